@@ -1,0 +1,1 @@
+//! DynamoDB wire protocol: HTTP, SigV4, validation and errors.

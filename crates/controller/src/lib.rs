@@ -1,0 +1,1 @@
+//! Cluster map, table catalog and placement planner.

@@ -1,0 +1,136 @@
+//! The single ordered key space that all tables share.
+//!
+//! A key is `table id (4) | hash64 of the hash key (8) | hash key length (2) | hash key | sort key`, with big-endian
+//! integers. Keys compare as byte strings, so the items of one hash key are contiguous and in sort key order.
+
+use bytes::{BufMut, Bytes};
+use serde::{Deserialize, Serialize};
+
+/// Part of the storage format: another seed would move every key.
+const HASH_SEED: u64 = 0x636f_7070_6963_6531;
+const POSITION_BYTES: usize = 12;
+const HEADER_BYTES: usize = POSITION_BYTES + 2;
+
+/// An encoded item key, or a range boundary. A boundary can be any byte string that starts with a table id.
+pub type Key = Bytes;
+
+/// Identifies a table. An id is never reused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableId(pub u32);
+
+impl TableId {
+    /// The system table of transaction tokens.
+    pub const LEDGER: Self = Self(0);
+
+    /// Returns the table that contains `key`.
+    pub fn from_key(key: &[u8]) -> Self {
+        KeyPosition::from_key(key).table_id
+    }
+
+    /// Returns the range of all keys of this table.
+    pub fn get_range(self) -> KeyRange {
+        let encode_boundary = |id: u32| Bytes::copy_from_slice(&id.to_be_bytes());
+        KeyRange { start: encode_boundary(self.0), end: encode_boundary(self.0 + 1) }
+    }
+}
+
+/// The fixed-size start of a key. Positions are ordered like the keys that they come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct KeyPosition {
+    /// The table of the key.
+    pub table_id: TableId,
+    /// The hash of the hash key.
+    pub hash: u64,
+}
+
+impl KeyPosition {
+    /// Reads the position of `key`. A shorter boundary is padded with zeros.
+    pub fn from_key(key: &[u8]) -> Self {
+        let mut padded = [0; 16];
+        let length = key.len().min(POSITION_BYTES);
+        padded[4..4 + length].copy_from_slice(&key[..length]);
+        let value = u128::from_be_bytes(padded);
+        Self { table_id: TableId((value >> 64) as u32), hash: value as u64 }
+    }
+
+    /// Returns the boundary that precedes every key at this position.
+    pub fn to_boundary(self) -> Key {
+        [&self.table_id.0.to_be_bytes()[..], &self.hash.to_be_bytes()].concat().into()
+    }
+}
+
+/// Builds a key from the encoded hash key value and the order-preserving encoding of the sort key value.
+pub fn build_key(table_id: TableId, hash_key: &[u8], sort_key: &[u8]) -> Key {
+    let mut key = Vec::with_capacity(HEADER_BYTES + hash_key.len() + sort_key.len());
+    key.put_u32(table_id.0);
+    key.put_u64(xxhash_rust::xxh3::xxh3_64_with_seed(hash_key, HASH_SEED));
+    key.put_u16(u16::try_from(hash_key.len()).expect("hash key length is validated to be at most 2048"));
+    key.put_slice(hash_key);
+    key.put_slice(sort_key);
+    key.into()
+}
+
+/// Returns `key` without its sort key. A boundary that holds no complete hash key is returned unchanged.
+pub fn get_hash_prefix(key: &[u8]) -> &[u8] {
+    match key.get(POSITION_BYTES..HEADER_BYTES) {
+        Some(&[high, low]) => key.get(..HEADER_BYTES + usize::from(u16::from_be_bytes([high, low]))).unwrap_or(key),
+        _ => key,
+    }
+}
+
+/// Returns the smallest byte string that is greater than `key`.
+pub fn get_next_key(key: &[u8]) -> Key {
+    [key, &[0]].concat().into()
+}
+
+/// The order of a scan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Direction {
+    /// Ascending keys.
+    Forward,
+    /// Descending keys.
+    Backward,
+}
+
+/// The keys from `start` (inclusive) to `end` (exclusive).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyRange {
+    /// Inclusive lower bound.
+    pub start: Key,
+    /// Exclusive upper bound.
+    pub end: Key,
+}
+
+impl KeyRange {
+    /// Contains every key whose first 16 bytes are not all `0xff`, which holds for every stored key.
+    pub const ALL: Self = Self { start: Bytes::new(), end: Bytes::from_static(&[0xff; 16]) };
+
+    /// Returns the range of all keys that start with `prefix`.
+    pub fn from_prefix(prefix: &[u8]) -> Self {
+        let end = match prefix.iter().rposition(|&byte| byte != 0xff) {
+            Some(index) => [&prefix[..index], &[prefix[index] + 1]].concat().into(),
+            None => Self::ALL.end,
+        };
+        Self { start: Bytes::copy_from_slice(prefix), end }
+    }
+
+    /// Returns whether `key` is in the range.
+    pub fn contains(&self, key: &[u8]) -> bool {
+        *self.start <= *key && *key < *self.end
+    }
+
+    /// Returns whether the range holds no key.
+    pub fn is_empty(&self) -> bool {
+        self.start >= self.end
+    }
+
+    /// Returns whether a key is in both ranges.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        (&self.start).max(&other.start) < (&self.end).min(&other.end)
+    }
+
+    /// Returns the keys that are in both ranges. The result can be empty.
+    pub fn intersect(&self, other: &Self) -> Self {
+        Self { start: (&self.start).max(&other.start).clone(), end: (&self.end).min(&other.end).clone() }
+    }
+}

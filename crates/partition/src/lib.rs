@@ -1,0 +1,1 @@
+//! Partition tree, intents, item queues and migration of one replica group.

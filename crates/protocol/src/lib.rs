@@ -1,0 +1,1 @@
+//! Types and interfaces that the layers of a node share.

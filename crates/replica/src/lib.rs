@@ -1,0 +1,1 @@
+//! Raft replication of key-value effects, with rejoin and snapshots.

@@ -1,0 +1,1 @@
+//! RocksDB implementation of the storage engine.

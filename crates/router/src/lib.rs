@@ -1,0 +1,1 @@
+//! Route cache, retries, transaction coordinator and recovery.

@@ -1,0 +1,1 @@
+//! Write-ahead log, write buffer and checkpoints.
