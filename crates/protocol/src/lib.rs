@@ -1,1 +1,26 @@
 //! Types and interfaces that the layers of a node share.
+//!
+//! A request passes through them in this order: [`ClientRequest`] from the API to the router, [`GroupRequest`] from the
+//! router to a group's leader, and [`Effect`] from the leader to the replicated store.
+
+mod client;
+mod codec;
+mod group;
+mod ids;
+mod inspection;
+mod leader;
+mod map;
+mod range_map;
+mod store;
+mod time;
+
+pub use client::*;
+pub use codec::*;
+pub use group::*;
+pub use ids::*;
+pub use inspection::*;
+pub use leader::*;
+pub use map::*;
+pub use range_map::*;
+pub use store::*;
+pub use time::*;

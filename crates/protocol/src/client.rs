@@ -1,0 +1,219 @@
+//! Validated client operations: the interface between the API and a node's router.
+
+use crate::{SplitLimits, TableRecord, Timestamp};
+use coppicedb_model::{Direction, Item, Key, KeyRange, KeySchema, WriteAction, WriteFailure};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// Identifies one SDK call over all its automatic retries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CallIdentity {
+    /// A digest of the `amz-sdk-invocation-id` header and the request, or a random value without that header. Each
+    /// item of a batch has its own.
+    #[serde(with = "postcard::fixint::le")]
+    pub id: u128,
+    /// The attempt number of the `amz-sdk-request` header, from 1. Above 1, an earlier try may still be in flight.
+    pub try_number: u32,
+}
+
+/// Which versions of the item a write returns.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReturnedItems {
+    /// Return the previous item on success.
+    pub old: bool,
+    /// Return the resulting item on success.
+    pub new: bool,
+    /// Return the current item if the condition is false.
+    pub old_on_failure: bool,
+}
+
+/// An action on one item.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ItemWrite {
+    /// The item.
+    pub key: Key,
+    /// The condition and the change.
+    pub action: WriteAction,
+    /// In a transaction only `old_on_failure` applies.
+    pub returned_items: ReturnedItems,
+}
+
+/// A write that was evaluated and not applied.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WriteRejection {
+    /// The cause.
+    pub failure: WriteFailure,
+    /// The current item, if it exists and `old_on_failure` was set.
+    pub item: Option<Item>,
+}
+
+/// A write that was applied.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WriteReceipt {
+    /// Conflicting writes take effect in the order of this value.
+    pub timestamp: Timestamp,
+    /// The previous item, if it existed and was requested.
+    pub old_item: Option<Item>,
+    /// The resulting item, if it exists and was requested.
+    pub new_item: Option<Item>,
+    /// The greater of the sizes before and after, for consumed capacity.
+    pub size_bytes: u32,
+}
+
+/// The final result of a plain write. Every retry of the same call gets the same one.
+pub type WriteResult = Result<WriteReceipt, WriteRejection>;
+
+/// A request for one page of a range.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScanRequest {
+    /// Keys of one table.
+    pub range: KeyRange,
+    /// The order of the items.
+    pub direction: Direction,
+    /// The page ends with this many items. At least 1.
+    pub max_item_count: u32,
+    /// The page ends with the item that brings its total size to this value. At least 1.
+    pub max_size_bytes: u32,
+}
+
+/// Items in scan order.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Page {
+    /// The items.
+    pub items: Vec<Item>,
+    /// Whether a limit ended the page. If so, `items` is not empty and more items may follow its last one.
+    pub is_limit_reached: bool,
+}
+
+/// An atomic group of writes to distinct keys.
+#[derive(Clone, Debug, PartialEq)]
+pub struct WriteTransaction {
+    /// The key of the `ClientRequestToken` in the ledger table.
+    pub ledger_key: Key,
+    /// A digest of the canonical request, which detects a token that is reused with other parameters.
+    pub digest: u128,
+    /// The SDK call.
+    pub call: CallIdentity,
+    /// The actions, in request order.
+    pub writes: Vec<ItemWrite>,
+}
+
+/// The final result of a write transaction.
+#[derive(Clone, Debug, PartialEq)]
+pub enum TransactionResult {
+    /// Applied, by this request or by an earlier one with the same token.
+    Committed(Timestamp),
+    /// Not applied. There is one entry for each action, and at least one is `Some`.
+    Canceled(Vec<Option<WriteRejection>>),
+    /// Not applied: the token belongs to a committed transaction with another digest.
+    TokenMismatch,
+}
+
+/// The properties of a table that its owner can change.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TableSettings {
+    /// Refuse `DeleteTable`.
+    pub is_deletion_protected: bool,
+    /// The attribute that holds an item's expiry time.
+    pub time_to_live_attribute: Option<String>,
+    /// Resource tags.
+    pub tags: BTreeMap<String, String>,
+    /// Provisioned read and write capacity units. They are reported back and never enforced.
+    pub provisioned_throughput: Option<(u64, u64)>,
+    /// Replaces the cluster's default limits.
+    pub split_limits: Option<SplitLimits>,
+}
+
+/// One change to [`TableSettings`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TableChange {
+    /// Sets `is_deletion_protected`.
+    SetDeletionProtection(bool),
+    /// Sets `time_to_live_attribute`.
+    SetTimeToLive(Option<String>),
+    /// Adds or replaces tags.
+    AddTags(BTreeMap<String, String>),
+    /// Removes tags by key.
+    RemoveTags(Vec<String>),
+    /// Sets `provisioned_throughput`.
+    SetProvisionedThroughput(Option<(u64, u64)>),
+    /// Sets `split_limits`.
+    SetSplitLimits(Option<SplitLimits>),
+}
+
+/// A linearizable operation on the table catalog, which the controller executes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum CatalogRequest {
+    /// Creates a table that is usable at once. A retry with the same `call_id` succeeds again.
+    Create { name: String, key_schema: KeySchema, settings: TableSettings, created_unix_ms: u64, call_id: u128 },
+    /// Returns a table, which may be in deletion.
+    Describe { name: String },
+    /// Returns up to `limit` names greater than `after`, in order.
+    List { after: Option<String>, limit: u32 },
+    /// Changes a table's settings.
+    Update { name: String, changes: Vec<TableChange> },
+    /// Starts the deletion. The name stays in use until every group has logged it.
+    Delete { name: String },
+}
+
+/// The result of a [`CatalogRequest`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CatalogResponse {
+    /// The table after the operation.
+    Table(Arc<TableRecord>),
+    /// Table names.
+    Names(Vec<String>),
+    /// No table has that name.
+    NotFound,
+    /// The name is taken, or the table is in deletion.
+    InUse,
+    /// The request is not allowed, for the given reason.
+    Invalid(String),
+}
+
+/// An operation that a node executes for a client.
+#[derive(Clone, Debug, PartialEq)]
+pub enum ClientRequest {
+    /// Reads distinct keys at one point in time. Answered by [`ClientResponse::Items`].
+    Read(smallvec::SmallVec<[Key; 1]>),
+    /// Answered by [`ClientResponse::Page`].
+    Scan(ScanRequest),
+    /// Answered by [`ClientResponse::Write`].
+    Write(ItemWrite, CallIdentity),
+    /// Answered by [`ClientResponse::Transaction`].
+    Transaction(WriteTransaction),
+    /// Answered by [`ClientResponse::Catalog`].
+    Catalog(CatalogRequest),
+}
+
+/// The items of a read, in the order of its keys.
+pub type ReadItems = smallvec::SmallVec<[Option<Item>; 1]>;
+
+/// The answer to a [`ClientRequest`].
+#[derive(Clone, Debug, PartialEq)]
+#[allow(missing_docs)]
+pub enum ClientResponse {
+    Items(ReadItems),
+    Page(Page),
+    Write(WriteResult),
+    Transaction(TransactionResult),
+    Catalog(CatalogResponse),
+}
+
+/// Why a [`ClientRequest`] has no answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClientError {
+    /// No try of this call was or will be applied. The client can retry.
+    #[error("the request was not applied: {0}")]
+    Refused(&'static str),
+    /// This or an earlier try of the call may have been applied. A later read reveals it.
+    #[error("the outcome of the request is unknown: {0}")]
+    Unknown(&'static str),
+    /// Nothing was applied, because a table id of the request was deleted. The caller resolves the name again.
+    #[error("the table was deleted")]
+    TableDropped,
+}
+
+/// The result of a [`ClientRequest`].
+pub type ClientResult = Result<ClientResponse, ClientError>;

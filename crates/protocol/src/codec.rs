@@ -1,0 +1,33 @@
+//! The binary encoding of messages and stored records.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// The error of [`decode`].
+pub type DecodeError = postcard::Error;
+
+/// Appends the encoding of `value` to `buffer`.
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
+    postcard::to_io(value, buffer).expect("encoding to memory cannot fail");
+}
+
+/// Returns the encoding of `value` in an allocation of its exact size.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    let size_bytes = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
+    let mut buffer = Vec::with_capacity(size_bytes.expect("computing an encoded size cannot fail"));
+    encode_into(value, &mut buffer);
+    buffer.into()
+}
+
+/// Decodes a value from the start of `bytes`.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    postcard::from_bytes(bytes)
+}
+
+/// Decodes a record that this program stored under a checksum.
+///
+/// # Panics
+/// If the record is malformed, which is a bug.
+pub fn decode_stored<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> T {
+    decode(bytes).unwrap_or_else(|error| panic!("stored {} is malformed: {error}", std::any::type_name::<T>()))
+}

@@ -1,0 +1,221 @@
+//! Requests to the leader of a replica group.
+//!
+//! A request addresses keys, never partitions. A leader executes it only if it owns every key; otherwise it executes
+//! nothing and redirects. The transport never duplicates a request.
+
+use crate::*;
+use bytes::Bytes;
+use coppicedb_model::{Item, Key, KeyRange};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// The keys of one request.
+pub type Keys = SmallVec<[Key; 1]>;
+
+/// The statement that `group_id` owned `range` at `generation`. Where two routes overlap, the higher generation wins.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    /// Keys of one table.
+    pub range: KeyRange,
+    /// The owner.
+    pub group_id: GroupId,
+    /// Grows with every split, merge and migration. A table's root has generation 0.
+    pub generation: u64,
+}
+
+/// The state of a leader in which it read some keys. It is opaque to the reader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadVersion {
+    /// The group that was read.
+    pub group_id: GroupId,
+    /// The leader's term.
+    pub term: Term,
+    /// The leader's count of item changes in that term.
+    pub change_count: u64,
+}
+
+/// The role of a read in its transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadMode {
+    /// The only round: this group owns all the keys of the transaction.
+    Complete,
+    /// The first of two rounds. Its items may be uncommitted, and are valid only after [`GroupRequest::Validate`].
+    Tentative,
+    /// Like `Tentative`, and writers of the keys wait until the validation or a short timeout. Used by retries.
+    Holding,
+}
+
+/// The ledger entry of a transaction, which is one more "put if absent" among its writes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LedgerWrite {
+    /// See [`WriteTransaction::digest`].
+    #[serde(with = "postcard::fixint::le")]
+    pub digest: u128,
+    /// A yes vote for a try above 1 also bars the earlier tries of the call.
+    pub call: CallIdentity,
+    /// Every data key of the transaction, in all groups.
+    pub keys: Vec<Key>,
+}
+
+/// The first phase of a transaction, for the keys of one group.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Prepare {
+    /// Fresh for each attempt.
+    pub attempt: Stamp,
+    /// The stamp of the first attempt.
+    pub priority: Stamp,
+    /// The key whose owner decides the outcome.
+    pub ledger_key: Key,
+    /// Present in the one request that is addressed to `ledger_key`.
+    pub ledger_write: Option<LedgerWrite>,
+    /// The actions on this group's keys.
+    pub writes: Vec<ItemWrite>,
+}
+
+/// A participant's answer to a [`Prepare`]. After any vote but `Yes`, the attempt can never commit.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Vote {
+    /// Every intent is durable. The commit timestamp is the highest vote.
+    Yes(Timestamp),
+    /// An action failed. There is one entry for each write of the request. If the request had the ledger write, the
+    /// token is unused and earlier tries are barred, as after `Yes`.
+    No(Vec<Option<WriteRejection>>),
+    /// The attempt gave way to another transaction, or it is fenced. The coordinator starts a new attempt.
+    Conflict,
+    /// The token belongs to a committed transaction with the same digest.
+    AlreadyCommitted(Timestamp),
+    /// The token belongs to a committed transaction with another digest.
+    TokenMismatch,
+    /// A later try of the call has taken over, so the outcome of the call is unknown to this try.
+    Superseded,
+}
+
+/// The outcome of an attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// Apply the intents at this timestamp.
+    Commit(Timestamp),
+    /// Discard the intents.
+    Abort,
+}
+
+/// What the owner of a ledger key knows about an attempt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AttemptStatus {
+    /// The ledger intent exists and has no verdict. Never the answer to a proposal.
+    Undecided {
+        /// The data keys.
+        keys: Vec<Key>,
+    },
+    /// The verdict is commit, and some data keys may still have intents.
+    Committing {
+        /// The commit timestamp.
+        timestamp: Timestamp,
+        /// The data keys.
+        keys: Vec<Key>,
+    },
+    /// Every data key and the ledger entry are committed. Outcome markers can be released.
+    Committed(Timestamp),
+    /// The attempt is fenced and never commits. Its intents can be released.
+    Aborted,
+    /// The attempt's record may have expired. What remains of it can be released, and a client is told "unknown".
+    Expired,
+}
+
+/// A request to a group's leader. Each variant names its [`GroupResponse`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum GroupRequest {
+    /// Reads the keys once none has an intent. Answered by `Items`, or by [`GroupError::Contended`].
+    Read { keys: Keys, mode: ReadMode, priority: Stamp },
+    /// The second round of a read transaction. It drops the holds of `priority`. Answered by `Validated`.
+    Validate { keys: Keys, version: ReadVersion, priority: Stamp },
+    /// Scans the part of the range that this group owns contiguously from the range's first key in scan order.
+    /// Answered by `Page`.
+    Scan(ScanRequest),
+    /// Answered by `Write`. It can be sent again after any error, since a retry record makes it idempotent.
+    Write { write: ItemWrite, call_id: u128 },
+    /// Answered by `Vote`. It is sent again only if it is known not to have been executed.
+    Prepare(Prepare),
+    /// Applies the attempt's intents and keeps outcome markers. The ledger key is committed alone, after every data
+    /// key has answered. Idempotent. Answered by `Done`, without hurry.
+    Commit { attempt: Stamp, keys: Keys, timestamp: Timestamp },
+    /// Drops the attempt's intents, queued prepares and outcome markers. Sent only when the attempt can never commit,
+    /// or after its ledger key is committed. Idempotent. Answered by `Done` at once: recovery repeats a lost release.
+    Release { attempt: Stamp, keys: Keys },
+    /// Asks whether every key is prepared or committed, and fences the attempt if not. Answered by `Probed`.
+    Probe { attempt: Stamp, keys: Keys },
+    /// Asks the ledger key's owner for the attempt's status, after logging `proposal` if there is no verdict yet. An
+    /// attempt without a trace is fenced. Idempotent. Answered by `Status`.
+    Decide { attempt: Stamp, ledger_key: Key, proposal: Option<Verdict> },
+    /// An instruction from an operator or the controller. Answered by `Command`.
+    Command(GroupCommand),
+    /// Answered by `Inspection`.
+    Inspect(InspectionRequest),
+    /// An idempotent message that the leader's own crate defines: a migration step, or a controller request. Answered
+    /// by `Internal`.
+    Internal(Bytes),
+}
+
+impl GroupRequest {
+    /// Returns whether a late execution could change an item, so that the request needs a deadline in the receiver's
+    /// clock. These are also the requests that are refused while the disk is full or backlogged.
+    pub fn is_client_write(&self) -> bool {
+        matches!(self, Self::Write { .. } | Self::Prepare(_))
+    }
+}
+
+/// The answer to a [`GroupRequest`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum GroupResponse {
+    Items {
+        items: ReadItems,
+        version: ReadVersion,
+    },
+    /// Whether no key has changed or been prepared since the read.
+    Validated(bool),
+    /// `remainder` is the part of the range that is left to scan although no limit was reached.
+    Page {
+        items: Vec<Item>,
+        is_limit_reached: bool,
+        remainder: Option<KeyRange>,
+    },
+    Write(WriteResult),
+    Vote(Vote),
+    Done,
+    /// The highest vote of the keys, or `None` if the attempt is now fenced.
+    Probed(Option<Timestamp>),
+    Status(AttemptStatus),
+    /// A description of what was started, or of why nothing was.
+    Command(Result<String, String>),
+    Inspection(Inspection),
+    Internal(Bytes),
+}
+
+/// Why a [`GroupRequest`] has no answer. Every variant but `Unknown` means that it was not executed and never will be.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum GroupError {
+    /// The node does not lead the group.
+    NotLeader {
+        /// The node that it believes to lead the group.
+        leader: Option<NodeId>,
+    },
+    /// The group does not own every key. The routes cover the keys that it knows about, and some neighbours.
+    Redirect(Vec<Route>),
+    /// The deadline passed, or it was expressed in the clock of another process.
+    Expired,
+    /// A queue is full, or the leader is not ready.
+    Overloaded,
+    /// The leader's disk is full.
+    DiskFull,
+    /// The request gave way to a transaction.
+    Contended,
+    /// A key belongs to a deleted table.
+    TableDropped,
+    /// The request may have been executed: leadership, the connection or the reply was lost.
+    Unknown,
+}
+
+/// The result of a [`GroupRequest`].
+pub type GroupResult = Result<GroupResponse, GroupError>;

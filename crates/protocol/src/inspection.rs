@@ -1,0 +1,140 @@
+//! What operators and the controller ask of a data group, and what it reports about itself.
+
+use crate::{GroupId, PartitionId, Stamp};
+use coppicedb_model::{Key, KeyRange, TableId};
+use serde::{Deserialize, Serialize};
+
+/// An instruction to the leader of a data group.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum GroupCommand {
+    /// Splits a leaf into two halves by size.
+    Split { partition_id: PartitionId },
+    /// Migrates a leaf.
+    Migrate { partition_id: PartitionId, destination: GroupId },
+    /// Migrates leaves of the leader's choice that together carry about `load` (see [`GroupLoad::get_load`]).
+    MoveLoad { destination: GroupId, load: f64 },
+    /// Migrates leaves of the leader's choice that together hold about `size_bytes`.
+    MoveBytes { destination: GroupId, size_bytes: u64 },
+}
+
+/// A summary of one data group. Rates are item operations per second over about the last second.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct GroupLoad {
+    /// Item writes, transactional ones included.
+    pub write_rate: f64,
+    /// Item reads.
+    pub read_rate: f64,
+    /// The load of the busiest leaf, which a migration cannot divide.
+    pub max_leaf_load: f64,
+    /// The size of all owned items.
+    pub size_bytes: u64,
+    /// Owned leaves.
+    pub leaf_count: u32,
+    /// Outgoing and incoming migrations.
+    pub migration_count: u32,
+    /// Transactions that have held an intent for over a second.
+    pub in_doubt_transaction_count: u32,
+    /// The highest [`crate::ClusterMap::drop_version`] that the group has committed.
+    pub drop_version: u64,
+}
+
+/// Combines rates into one measure of CPU cost, in which a write is 1.
+pub fn compute_load(write_rate: f64, read_rate: f64) -> f64 {
+    write_rate + read_rate / 8.0
+}
+
+impl GroupLoad {
+    /// See [`compute_load`].
+    pub fn get_load(&self) -> f64 {
+        compute_load(self.write_rate, self.read_rate)
+    }
+}
+
+/// Counts of events in all the groups that a node has led since it started.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PartitionCounters {
+    /// Splits, promotions included.
+    pub split_count: u64,
+    /// Hash keys that got a range leaf.
+    pub promotion_count: u64,
+    /// Merges.
+    pub merge_count: u64,
+    /// Outgoing migrations that finished.
+    pub migration_count: u64,
+    /// Outgoing migrations that were aborted.
+    pub aborted_migration_count: u64,
+    /// Requests that waited in an item's queue.
+    pub queued_request_count: u64,
+    /// Prepares and reads that gave way to a younger transaction.
+    pub give_way_count: u64,
+    /// Intents and plain writes that shared an item with other intents.
+    pub shared_write_count: u64,
+    /// Writes that were answered from a retry record.
+    pub repeated_write_count: u64,
+    /// Attempts that were fenced.
+    pub fence_count: u64,
+}
+
+/// Selects what an [`Inspection`] lists.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct InspectionRequest {
+    /// Lists this table only, or every table.
+    pub table_id: Option<TableId>,
+    /// Lists the most recent forwarders too.
+    pub includes_forwarders: bool,
+}
+
+/// The role of a partition in its tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum PartitionKind {
+    /// A leaf that splits between hash keys.
+    Hash,
+    /// A leaf of one hash key, which splits between sort keys.
+    Range,
+    /// A former leaf.
+    Forwarder,
+}
+
+/// One partition.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct PartitionView {
+    pub id: PartitionId,
+    pub parent_ids: Vec<PartitionId>,
+    pub depth: u32,
+    pub kind: PartitionKind,
+    /// The hash key of a range leaf is that of `range.start`.
+    pub range: KeyRange,
+    pub generation: u64,
+    pub size_bytes: u64,
+    pub item_count: u64,
+    pub write_rate: f64,
+    pub read_rate: f64,
+    /// The destination of a migration in progress.
+    pub migrating_to: Option<GroupId>,
+}
+
+/// The sampled traffic of one item, or of one hash key if `key` has no sort key part and `is_hash_key` is set.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct HotKey {
+    pub key: Key,
+    pub is_hash_key: bool,
+    pub write_rate: f64,
+    pub read_rate: f64,
+}
+
+/// The state of one data group.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Inspection {
+    /// Leaves, and forwarders if requested.
+    pub partitions: Vec<PartitionView>,
+    /// The busiest hash keys and items.
+    pub hot_keys: Vec<HotKey>,
+    /// Attempts that have held an intent for over a second, with that time in milliseconds.
+    pub in_doubt_attempts: Vec<(Stamp, u64)>,
+    /// Intents and outcome markers of any age.
+    pub intent_count: u64,
+}

@@ -1,0 +1,90 @@
+//! The interface between a node and the logic that runs on a group's leader: partitions, or the controller.
+//!
+//! The logic is created from the store when a leader has applied every earlier term's entries, and is dropped when
+//! leadership ends. It performs no I/O and reads no clock.
+
+use crate::*;
+use coppicedb_model::Key;
+
+/// Identifies a request that awaits its reply. The node assigns it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+/// Something that a leader asks its node to do.
+#[derive(Debug)]
+#[allow(missing_docs)]
+pub enum LeaderOutput {
+    /// Answers a request. If leadership ends before the barrier is passed, the node answers [`GroupError::Unknown`].
+    Reply { ticket: Ticket, result: GroupResult },
+    /// Sends an idempotent request to the leader of `group_id`. The node retries it for a few seconds, and passes the
+    /// result to [`GroupLeader::handle_call_result`] exactly once if this leadership still lasts.
+    Call { call_id: u64, group_id: GroupId, request: GroupRequest },
+    /// Resolves an attempt that has held intents or outcome markers on `keys` for too long. Repeated while they remain.
+    Recover { attempt: Stamp, ledger_key: Key, keys: Keys },
+    /// Adds a route to the node's cache, from where it spreads.
+    PublishRoute(Route),
+}
+
+/// Looks up the owner of a key in a route cache.
+pub trait RouteSource {
+    /// Returns the group that is believed to own `key`.
+    fn find_group(&self, key: &[u8]) -> Option<GroupId>;
+}
+
+/// What a leader can use during one call.
+#[allow(missing_docs)]
+pub struct LeaderContext<'a> {
+    pub store: &'a mut dyn GroupStore,
+    pub clock: &'a mut HybridClock,
+    pub now: MonotonicTime,
+    pub map: &'a ClusterMap,
+    pub routes: &'a dyn RouteSource,
+    pub rng: &'a mut fastrand::Rng,
+    pub counters: &'a mut PartitionCounters,
+    /// Whether the node's disk is full or backlogged, so that bulk writes must wait.
+    pub is_storage_saturated: bool,
+    /// Each output is executed once its barrier is passed, in any order.
+    pub outputs: &'a mut Vec<(Barrier, LeaderOutput)>,
+}
+
+impl LeaderContext<'_> {
+    /// Answers `ticket` once every write so far is committed and leadership is confirmed.
+    pub fn reply_durably(&mut self, ticket: Ticket, result: GroupResult) {
+        let barrier = Barrier::confirm_after(self.store.get_write_index());
+        self.outputs.push((barrier, LeaderOutput::Reply { ticket, result }));
+    }
+
+    /// Answers `ticket` at once, with a result that does not depend on uncommitted state or on leadership.
+    pub fn reply_now(&mut self, ticket: Ticket, result: GroupResult) {
+        self.outputs.push((Barrier::default(), LeaderOutput::Reply { ticket, result }));
+    }
+
+    /// Executes `output` once every write so far is committed.
+    pub fn emit_durably(&mut self, output: LeaderOutput) {
+        self.outputs.push((Barrier::commit_through(self.store.get_write_index()), output));
+    }
+}
+
+/// The logic of a group's leader.
+pub trait GroupLeader {
+    /// Executes or queues `request`. It gets exactly one reply, and has no effect after `deadline`.
+    fn handle_request(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        ticket: Ticket,
+        request: GroupRequest,
+        deadline: MonotonicTime,
+    );
+
+    /// Receives the result of a [`LeaderOutput::Call`].
+    fn handle_call_result(&mut self, context: &mut LeaderContext<'_>, call_id: u64, result: GroupResult);
+
+    /// Runs timers and background work.
+    fn handle_tick(&mut self, context: &mut LeaderContext<'_>);
+
+    /// Returns the time at which [`Self::handle_tick`] is due. Any other call can make it earlier.
+    fn get_next_tick(&self) -> MonotonicTime;
+
+    /// Ends the leadership, and returns the requests that were queued and never executed.
+    fn take_queued_tickets(&mut self) -> Vec<Ticket>;
+}

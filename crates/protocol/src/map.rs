@@ -1,0 +1,122 @@
+//! The cluster map: nodes, groups and tables. The controller owns it, and every node has a copy that may be stale.
+
+use crate::{GroupId, NodeId, PeerAddress, TableSettings};
+use coppicedb_model::{KeySchema, TableId};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// The thresholds above which a leaf splits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SplitLimits {
+    /// Item bytes.
+    pub size_bytes: u64,
+    /// Item writes per second.
+    pub write_rate: u32,
+    /// Item reads per second.
+    pub read_rate: u32,
+}
+
+/// Settings of the whole cluster, taken from the node that founds it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterSettings {
+    /// The limits of tables that have none of their own.
+    pub split_limits: SplitLimits,
+    /// Bytes per second that each migration copies.
+    pub migration_rate: u64,
+}
+
+impl Default for ClusterSettings {
+    fn default() -> Self {
+        let split_limits = SplitLimits { size_bytes: 64 << 20, write_rate: 500, read_rate: 1_500 };
+        Self { split_limits, migration_rate: 32 << 20 }
+    }
+}
+
+/// The membership state of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    /// It reports to the controller.
+    Up,
+    /// It has stopped reporting.
+    Down,
+    /// Its replicas are being moved away.
+    Draining,
+    /// An operator declared it lost for good. Restarted replicas do not wait for it.
+    Removed,
+}
+
+/// One node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct NodeRecord {
+    pub id: NodeId,
+    pub peer_address: PeerAddress,
+    pub api_url: String,
+    pub machine: String,
+    pub zone: String,
+    pub thread_count: u32,
+    pub state: NodeState,
+}
+
+/// One replica group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupRecord {
+    /// The group.
+    pub id: GroupId,
+    /// The nodes that hosted its voters at its last report, with the leader first.
+    pub members: Vec<NodeId>,
+    /// The nodes that should host it, with the preferred leader first. Its leader moves towards this placement.
+    pub target_members: Vec<NodeId>,
+}
+
+/// One table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TableRecord {
+    /// Assigned in ascending order.
+    pub id: TableId,
+    /// Unique among the tables in the map.
+    pub name: String,
+    /// The primary key.
+    pub key_schema: KeySchema,
+    /// The group of the root partition. It creates the root at the first request.
+    pub root_group_id: GroupId,
+    /// For display only.
+    pub created_unix_ms: u64,
+    /// The table was deleted, and some group may not have logged that yet.
+    pub is_deleting: bool,
+    /// The properties that can change.
+    pub settings: TableSettings,
+}
+
+/// The committed state of the controller at one version.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ClusterMap {
+    /// Grows with every change. It is 0 until the node has joined a cluster.
+    pub version: u64,
+    /// The version that last marked a table as deleting.
+    pub drop_version: u64,
+    /// Every lower table id was assigned, so one that is not in `tables` is deleted.
+    pub next_table_id: TableId,
+    /// Settings of the whole cluster.
+    pub settings: ClusterSettings,
+    /// All nodes.
+    pub nodes: BTreeMap<NodeId, NodeRecord>,
+    /// All groups, the controller included.
+    pub groups: BTreeMap<GroupId, GroupRecord>,
+    /// All tables, the ledger included.
+    pub tables: BTreeMap<TableId, Arc<TableRecord>>,
+}
+
+impl ClusterMap {
+    /// Returns whether the table is known to be deleted or in deletion.
+    pub fn is_table_dropped(&self, table_id: TableId) -> bool {
+        self.tables.get(&table_id).map_or(table_id < self.next_table_id, |table| table.is_deleting)
+    }
+
+    /// Returns the split thresholds of a table.
+    pub fn get_split_limits(&self, table_id: TableId) -> SplitLimits {
+        let table_limits = self.tables.get(&table_id).and_then(|table| table.settings.split_limits);
+        table_limits.unwrap_or(self.settings.split_limits)
+    }
+}

@@ -1,0 +1,93 @@
+//! The replicated key-value store of one group, as its leader sees it.
+//!
+//! All replicated state is key-value pairs. Only the leader runs logic: it reads its committed state overlaid with its
+//! own uncommitted writes, and logs effects, which followers apply without interpreting them.
+
+use crate::{LogIndex, Term};
+use bytes::Bytes;
+use coppicedb_model::{Direction, KeyRange};
+use serde::{Deserialize, Serialize};
+
+/// One of the separate key spaces of a group. Values are below [`Column::COUNT`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Column(pub u8);
+
+impl Column {
+    /// The number of columns.
+    pub const COUNT: u8 = 8;
+}
+
+/// A change to a group's store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Effect {
+    /// Sets a value.
+    Put { column: Column, key: Bytes, value: Bytes },
+    /// Sets the value of a key that was never written before. Deleting it before a checkpoint needs no tombstone.
+    Insert { column: Column, key: Bytes, value: Bytes },
+    /// Removes a key.
+    Delete { column: Column, key: Bytes },
+    /// Removes a range of keys.
+    DeleteRange { column: Column, range: KeyRange },
+    /// Sets `key` to the value of the existing `source_key`, so that a value that is already logged is not sent again.
+    /// The source is removed.
+    Move { source_column: Column, source_key: Bytes, column: Column, key: Bytes },
+}
+
+/// A group's store on its leader.
+///
+/// Writes are visible to reads at once. They collect in the open batch, which becomes one log entry at the end of a
+/// turn, so the writes of one handler call are atomic. If leadership is lost, uncommitted writes may be discarded.
+pub trait GroupStore {
+    /// Returns a value.
+    fn get(&mut self, column: Column, key: &[u8]) -> Option<Bytes>;
+
+    /// Calls `visitor` with each key and value of `range` until it returns false.
+    fn scan(
+        &mut self,
+        column: Column,
+        range: &KeyRange,
+        direction: Direction,
+        visitor: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    );
+
+    /// Adds `effect` to the open batch.
+    fn write(&mut self, effect: Effect);
+
+    /// Returns the highest index among the uncommitted entries whose writes or deletes were seen by `get` or `scan`
+    /// since the last call, or 0.
+    fn take_read_dependency(&mut self) -> LogIndex;
+
+    /// Returns the index of the entry that holds the latest write, which may be the open batch.
+    fn get_write_index(&self) -> LogIndex;
+
+    /// Returns the highest committed index.
+    fn get_commit_index(&self) -> LogIndex;
+
+    /// Returns the leader's term.
+    fn get_term(&self) -> Term;
+}
+
+/// The condition under which an output of a leader may leave it. The default lets it leave at once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Barrier {
+    /// This index must be committed in the leader's present term of office.
+    pub index: LogIndex,
+    /// A quorum must confirm the leadership after the request arrived. The commit of an entry that is proposed after
+    /// the arrival is such a confirmation.
+    pub needs_confirmation: bool,
+    /// Nobody waits for the output, so the open batch may wait some milliseconds for other writes to share its entry.
+    pub is_lazy: bool,
+}
+
+impl Barrier {
+    /// Returns the barrier of an answer that depends on the entries up to `index` and on still being the leader.
+    pub fn confirm_after(index: LogIndex) -> Self {
+        Self { index, needs_confirmation: true, is_lazy: false }
+    }
+
+    /// Returns the barrier of an output that only needs the entries up to `index` to be committed.
+    pub fn commit_through(index: LogIndex) -> Self {
+        Self { index, needs_confirmation: false, is_lazy: false }
+    }
+}
