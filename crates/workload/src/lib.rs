@@ -1,1 +1,3 @@
 //! Load generator and history checker.
+
+pub mod history;
