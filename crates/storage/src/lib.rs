@@ -1,1 +1,30 @@
-//! Write-ahead log, write buffer and checkpoints.
+//! A node's durable state: one write-ahead log and one ordered key-value store.
+//!
+//! [`Storage`] belongs to the node's core thread. It performs no blocking write: it returns [`LogJob`]s and
+//! [`CheckpointJob`]s, the runtime executes them on a [`LogWorker`] and a [`CheckpointWorker`], and hands the resulting
+//! [`StorageEvent`]s back.
+//!
+//! Invariant: the store has no log of its own. After a crash it holds exactly the state of one checkpoint, and the log
+//! holds every synced record that was appended after that checkpoint began. The caller replays those records.
+
+mod cache;
+mod checkpoint;
+mod config;
+mod disk;
+mod error;
+mod log;
+mod marker;
+pub mod memory;
+mod snapshot;
+mod storage;
+mod store;
+mod write_buffer;
+
+pub use checkpoint::{CheckpointId, CheckpointJob, CheckpointWorker};
+pub use config::StorageConfig;
+pub use disk::{BLOCK_BYTES, Disk, DiskUsage, Engine, EngineReader, EngineStatus, File, FileSystem, MarkerStore};
+pub use error::{OpenError, StorageError};
+pub use log::{LogJob, LogSequence, LogWorker, MAX_RECORD_BYTES};
+pub use snapshot::{SnapshotCursor, SnapshotEntry, StoreSnapshot};
+pub use storage::{Opened, Recovery, Storage, StorageEvent, StorageHealth, StorageStatistics};
+pub use write_buffer::{SpaceBuffer, SpaceId, Visitor, WriteBuffer};

@@ -1,0 +1,173 @@
+//! A byte-bounded cache of values, with CLOCK eviction.
+//!
+//! Invariant: a value that the cache returns is the store's current one, because every write passes through it.
+//! A range deletion cannot enumerate a hash table, so it is recorded with an epoch and checked at lookup.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use coppicedb_model::KeyRange;
+use hashbrown::HashTable;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::SpaceId;
+
+/// Estimated memory that an entry occupies beside its key and value.
+const ENTRY_OVERHEAD_BYTES: usize = 160;
+/// Range deletions remembered for a space. Entries last read before the oldest of them are invalid.
+const MAX_DELETED_RANGES: usize = 32;
+
+struct Slot {
+    hash: u64,
+    space: SpaceId,
+    key: SmallVec<[u8; 56]>,
+    value: Bytes,
+    /// The cache's epoch when the value was last known to be current.
+    epoch: u64,
+    is_referenced: bool,
+}
+
+impl Slot {
+    fn get_size_bytes(&self) -> usize {
+        ENTRY_OVERHEAD_BYTES + self.key.len() + self.value.len()
+    }
+}
+
+#[derive(Default)]
+struct SpaceState {
+    /// Entries of an earlier epoch are invalid.
+    first_epoch: u64,
+    /// Each range invalidates the entries of earlier epochs that it contains.
+    deleted_ranges: VecDeque<(u64, KeyRange)>,
+}
+
+pub(crate) struct ItemCache {
+    /// Indexes into `slots`, by the hash of the space and key.
+    table: HashTable<u32>,
+    slots: Vec<Option<Slot>>,
+    free_indexes: Vec<u32>,
+    clock_index: usize,
+    /// A space without a state has no valid entry.
+    spaces: FxHashMap<SpaceId, SpaceState>,
+    epoch: u64,
+    seed: u64,
+    size_bytes: usize,
+    capacity_bytes: usize,
+}
+
+impl ItemCache {
+    /// `seed` must be unknown to clients, who choose the keys.
+    pub fn new(capacity_bytes: usize, seed: u64) -> Self {
+        Self {
+            table: HashTable::new(),
+            slots: Vec::new(),
+            free_indexes: Vec::new(),
+            clock_index: 0,
+            spaces: FxHashMap::default(),
+            epoch: 0,
+            seed,
+            size_bytes: 0,
+            capacity_bytes,
+        }
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    pub fn get(&mut self, space: SpaceId, key: &[u8]) -> Option<Bytes> {
+        let index = self.find_index(space, key)?;
+        let slot = self.slots[index].as_mut()?;
+        let is_valid = slot.epoch == self.epoch
+            || self.spaces.get(&space).is_some_and(|state| {
+                let mut later_ranges = state.deleted_ranges.iter().rev().take_while(|(epoch, _)| *epoch > slot.epoch);
+                slot.epoch >= state.first_epoch && !later_ranges.any(|(_, range)| range.contains(key))
+            });
+        if !is_valid {
+            self.remove_slot(index);
+            return None;
+        }
+        slot.epoch = self.epoch;
+        slot.is_referenced = true;
+        Some(slot.value.clone())
+    }
+
+    /// Adds `key` after [`Self::get`] missed it. `value` must not be a slice of a larger allocation.
+    pub fn insert(&mut self, space: SpaceId, key: &[u8], value: Bytes) {
+        let (hash, epoch) = (self.compute_hash(space, key), self.epoch);
+        self.spaces.entry(space).or_insert_with(|| SpaceState { first_epoch: epoch, ..SpaceState::default() });
+        let slot = Slot { hash, space, key: SmallVec::from_slice(key), value, epoch, is_referenced: false };
+        self.size_bytes += slot.get_size_bytes();
+        let index = self.free_indexes.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            (self.slots.len() - 1) as u32
+        });
+        self.slots[index as usize] = Some(slot);
+        self.table.insert_unique(hash, index, |index| self.slots[*index as usize].as_ref().map_or(0, |slot| slot.hash));
+        self.evict_excess();
+    }
+
+    /// Records a write. Only a key that is already cached keeps its value, so unread writes evict nothing.
+    pub fn update(&mut self, space: SpaceId, key: &[u8], value: Option<&[u8]>) {
+        let Some(index) = self.find_index(space, key) else { return };
+        match (&mut self.slots[index], value) {
+            (Some(slot), Some(value)) => {
+                self.size_bytes = self.size_bytes - slot.value.len() + value.len();
+                // A copy, because the caller's value is usually a slice of a large network buffer.
+                slot.value = Bytes::copy_from_slice(value);
+                self.evict_excess();
+            }
+            _ => self.remove_slot(index),
+        }
+    }
+
+    pub fn delete_range(&mut self, space: SpaceId, range: &KeyRange) {
+        let Some(state) = self.spaces.get_mut(&space) else { return };
+        self.epoch += 1;
+        let range = KeyRange { start: Bytes::copy_from_slice(&range.start), end: Bytes::copy_from_slice(&range.end) };
+        state.deleted_ranges.retain(|(_, other)| other.start < range.start || other.end > range.end);
+        state.deleted_ranges.push_back((self.epoch, range));
+        if state.deleted_ranges.len() > MAX_DELETED_RANGES
+            && let Some((epoch, _)) = state.deleted_ranges.pop_front()
+        {
+            state.first_epoch = epoch;
+        }
+    }
+
+    pub fn drop_spaces(&mut self, spaces: &std::ops::Range<SpaceId>) {
+        self.epoch += 1;
+        self.spaces.retain(|space, _| !spaces.contains(space));
+    }
+
+    fn compute_hash(&self, space: SpaceId, key: &[u8]) -> u64 {
+        xxh3_64_with_seed(key, self.seed ^ space.0)
+    }
+
+    fn find_index(&self, space: SpaceId, key: &[u8]) -> Option<usize> {
+        let is_match = |index: &u32| {
+            self.slots[*index as usize].as_ref().is_some_and(|slot| slot.space == space && *slot.key == *key)
+        };
+        self.table.find(self.compute_hash(space, key), is_match).map(|index| *index as usize)
+    }
+
+    fn remove_slot(&mut self, index: usize) {
+        let Some(slot) = self.slots[index].take() else { return };
+        if let Ok(entry) = self.table.find_entry(slot.hash, |other| *other as usize == index) {
+            entry.remove();
+        }
+        self.size_bytes -= slot.get_size_bytes();
+        self.free_indexes.push(index as u32);
+    }
+
+    fn evict_excess(&mut self) {
+        while self.size_bytes > self.capacity_bytes {
+            self.clock_index = (self.clock_index + 1) % self.slots.len();
+            match &mut self.slots[self.clock_index] {
+                Some(slot) if slot.is_referenced => slot.is_referenced = false,
+                _ => self.remove_slot(self.clock_index),
+            }
+        }
+    }
+}

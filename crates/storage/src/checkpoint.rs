@@ -1,0 +1,101 @@
+//! Checkpoint metadata, and the worker that writes checkpoints and prepares log segments.
+
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::log::{LogPosition, SegmentPool};
+use crate::storage::EventKind;
+use crate::{Engine, LogSequence, OpenError, StorageEvent, WriteBuffer};
+
+/// Version of the metadata, the log and the engine's key layout.
+const FORMAT_VERSION: u32 = 1;
+
+/// Counts checkpoints, and survives restarts. Zero is the empty checkpoint of a new disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CheckpointId(pub u64);
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct CheckpointMetadata {
+    pub disk_identity: u64,
+    pub id: CheckpointId,
+    /// The last record that the checkpoint covers.
+    pub sequence: LogSequence,
+    /// A batch boundary at or before `sequence`, where recovery starts to read.
+    pub position: LogPosition,
+    pub state: Bytes,
+}
+
+impl CheckpointMetadata {
+    pub fn encode(&self) -> Vec<u8> {
+        let LogPosition { file_number, offset, frame_number, checksum, sequence } = self.position;
+        let mut output = FORMAT_VERSION.to_le_bytes().to_vec();
+        let fields = [self.disk_identity, self.id.0, self.sequence.0];
+        for field in fields.into_iter().chain([file_number, offset, frame_number, checksum, sequence.0]) {
+            output.put_u64_le(field);
+        }
+        output.put_slice(&self.state);
+        output.put_u64_le(xxh3_64(&output));
+        output
+    }
+
+    pub fn decode(mut input: Bytes) -> Result<Self, OpenError> {
+        let size_bytes = input.len();
+        let create_error = || OpenError::Damaged(format!("checkpoint metadata of size_bytes={size_bytes} is invalid"));
+        let mut checksum = input.split_off(size_bytes.checked_sub(8).ok_or_else(create_error)?);
+        if checksum.get_u64_le() != xxh3_64(&input) {
+            return Err(create_error());
+        }
+        let format_version = input.try_get_u32_le().map_err(|_| create_error())?;
+        if format_version > FORMAT_VERSION {
+            return Err(OpenError::NewerFormat { format_version, supported_version: FORMAT_VERSION });
+        }
+        let mut read_field = || input.try_get_u64_le().map_err(|_| create_error());
+        Ok(Self {
+            disk_identity: read_field()?,
+            id: CheckpointId(read_field()?),
+            sequence: LogSequence(read_field()?),
+            position: LogPosition {
+                file_number: read_field()?,
+                offset: read_field()?,
+                frame_number: read_field()?,
+                checksum: read_field()?,
+                sequence: LogSequence(read_field()?),
+            },
+            state: input,
+        })
+    }
+}
+
+/// Blocking work for the [`CheckpointWorker`].
+pub struct CheckpointJob(pub(crate) CheckpointTask);
+
+pub(crate) enum CheckpointTask {
+    Write(WriteBuffer, CheckpointMetadata),
+    /// Frees a checkpointed buffer, which takes milliseconds.
+    Release(WriteBuffer),
+    MaintainSegments,
+}
+
+/// Executes [`CheckpointJob`]s, one at a time.
+pub struct CheckpointWorker {
+    pub(crate) engine: Arc<dyn Engine>,
+    pub(crate) pool: Arc<SegmentPool>,
+}
+
+impl CheckpointWorker {
+    /// Executes `job`. The result goes to [`crate::Storage::handle_event`].
+    pub fn run(&mut self, job: CheckpointJob) -> StorageEvent {
+        StorageEvent(match job.0 {
+            CheckpointTask::Write(changes, metadata) => {
+                EventKind::CheckpointWritten(self.engine.write_checkpoint(&changes, &metadata.encode()))
+            }
+            CheckpointTask::Release(changes) => {
+                drop(changes);
+                EventKind::MaintenanceFinished(Ok(()))
+            }
+            CheckpointTask::MaintainSegments => EventKind::MaintenanceFinished(self.pool.maintain_segments()),
+        })
+    }
+}

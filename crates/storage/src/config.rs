@@ -1,0 +1,35 @@
+//! Sizes and thresholds.
+
+const MIB: u64 = 1 << 20;
+
+/// Sizes and thresholds of a [`crate::Storage`]. Any of them can change between restarts.
+#[derive(Clone, Debug)]
+pub struct StorageConfig {
+    /// Size of a log segment. Rounded up to a multiple of [`crate::BLOCK_BYTES`].
+    pub segment_bytes: u64,
+    /// Size of the write buffer at which a checkpoint is due. A frozen buffer exists beside the active one.
+    pub write_buffer_bytes: u64,
+    /// Log growth at which a checkpoint is due. Bounds the log's disk space and the replay at startup.
+    pub checkpoint_log_bytes: u64,
+    /// Size of the appended but unsynced records above which the storage reports a backlog.
+    pub max_unsynced_bytes: u64,
+    /// Capacity of the item cache.
+    pub cache_bytes: u64,
+    /// Free disk space below which the storage reports a full disk. At most an eighth of the disk is reserved.
+    pub reserved_disk_bytes: u64,
+}
+
+impl StorageConfig {
+    /// Divides `budget_bytes` between the write buffers and the item cache, and leaves an eighth for the engine.
+    pub fn from_memory_budget(budget_bytes: u64) -> Self {
+        let write_buffer_bytes = (budget_bytes / 6).clamp(MIB, 256 * MIB);
+        Self {
+            segment_bytes: 4 * MIB,
+            write_buffer_bytes,
+            checkpoint_log_bytes: (2 * write_buffer_bytes).max(16 * MIB),
+            max_unsynced_bytes: (write_buffer_bytes / 4).max(8 * MIB),
+            cache_bytes: (budget_bytes - budget_bytes / 8).saturating_sub(write_buffer_bytes * 5 / 2),
+            reserved_disk_bytes: 256 * MIB + 3 * write_buffer_bytes,
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! The interfaces to the machine. `coppicedb-rocksdb` implements them for a real disk, [`crate::memory`] in memory.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coppicedb_model::{Direction, KeyRange};
+
+use crate::{SpaceId, StorageError, Visitor, WriteBuffer};
+
+/// Alignment of the offset, length and memory address of every [`File`] transfer, as direct I/O requires.
+pub const BLOCK_BYTES: usize = 4096;
+
+/// Everything that a [`crate::Storage`] persists to.
+pub struct Disk {
+    /// The directory of log segments.
+    pub file_system: Box<dyn FileSystem>,
+    /// The checkpointed key-value data.
+    pub engine: Arc<dyn Engine>,
+    /// The restart marker, which must not be on the data disk.
+    pub marker: Box<dyn MarkerStore>,
+}
+
+/// Capacity of the volume that holds the data directory.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskUsage {
+    /// Bytes that this process can still allocate.
+    pub free_bytes: u64,
+    /// Size of the volume.
+    pub total_bytes: u64,
+}
+
+/// A directory of numbered files.
+pub trait FileSystem: Send + Sync {
+    /// Returns the number and length in bytes of every file.
+    fn list_files(&self) -> io::Result<Vec<(u64, u64)>>;
+    /// Opens a file, and creates it if it is absent.
+    fn open_file(&self, file_number: u64) -> io::Result<Box<dyn File>>;
+    /// Removes a file if it exists.
+    fn remove_file(&self, file_number: u64) -> io::Result<()>;
+    /// Makes earlier creations and removals durable.
+    fn sync_directory(&self) -> io::Result<()>;
+    /// Returns the capacity of the volume. Must not block.
+    fn get_usage(&self) -> io::Result<DiskUsage>;
+    /// Returns a random number that no copy of this disk will ever be given.
+    fn generate_nonce(&self) -> u64;
+}
+
+/// An open file. Transfers are aligned to [`BLOCK_BYTES`].
+pub trait File: Send {
+    /// Fills `buffer` from `offset`. Reading past the end is an error.
+    fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Writes all of `data` at `offset`, which is at most the file's length.
+    fn write_at(&mut self, offset: u64, data: &[u8]) -> io::Result<()>;
+    /// Makes earlier writes durable.
+    fn sync_data(&mut self) -> io::Result<()>;
+}
+
+/// Memory that outlives the process but not a reboot, and that is not restored with the data disk.
+pub trait MarkerStore: Send {
+    /// Returns the marker that was written for `disk_identity` since the machine booted.
+    fn read_marker(&mut self, disk_identity: u64) -> io::Result<Option<Vec<u8>>>;
+    /// Replaces the marker of `disk_identity`. Every marker has the same length.
+    fn write_marker(&mut self, disk_identity: u64, marker: &[u8]) -> io::Result<()>;
+    /// Removes the marker of `disk_identity` if it exists.
+    fn remove_marker(&mut self, disk_identity: u64) -> io::Result<()>;
+}
+
+/// Synchronous reads of checkpointed data.
+pub trait EngineReader: Send + Sync {
+    /// Returns the value of `key`, in an allocation of its own.
+    fn get(&self, space: SpaceId, key: &[u8]) -> Result<Option<Bytes>, StorageError>;
+    /// Visits the entries of the non-empty `range` in order until `visit` returns false.
+    fn scan(
+        &self,
+        space: SpaceId,
+        range: &KeyRange,
+        direction: Direction,
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), StorageError>;
+    /// Returns the lowest space at or above `start` that holds a key.
+    fn find_space(&self, start: SpaceId) -> Result<Option<SpaceId>, StorageError>;
+}
+
+/// The condition of an engine's background work.
+#[derive(Clone, Debug, Default)]
+pub struct EngineStatus {
+    /// Disk space that the engine occupies.
+    pub used_bytes: u64,
+    /// Whether compaction is so far behind that writes should be shed.
+    pub is_backlogged: bool,
+}
+
+/// A sorted store that changes only by whole checkpoints.
+pub trait Engine: EngineReader {
+    /// Returns the `metadata` of the last checkpoint.
+    fn read_metadata(&self) -> Result<Option<Bytes>, StorageError>;
+    /// Applies `changes` and stores `metadata`, atomically and durably. Repeating a failed call is harmless.
+    fn write_checkpoint(&self, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), StorageError>;
+    /// Returns a reader that no later checkpoint affects.
+    fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader>;
+    /// Returns the condition of background work, or the damage that it found. Must not block.
+    fn get_status(&self) -> Result<EngineStatus, StorageError>;
+}

@@ -1,0 +1,55 @@
+//! Errors of the storage layer.
+
+use std::io;
+
+/// The reason why a data directory cannot be opened.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// Synced data is missing or fails its checksum. The caller sets the directory aside and starts as a new node.
+    #[error("stored data is damaged: {0}")]
+    Damaged(String),
+    /// A newer release wrote the directory. It is intact and must not be modified.
+    #[error("format_version={format_version} is newer than supported_version={supported_version}")]
+    NewerFormat {
+        /// The version on disk.
+        format_version: u32,
+        /// The highest version that this release reads.
+        supported_version: u32,
+    },
+    /// The environment refused an operation. The data can be intact.
+    #[error("{0}")]
+    Io(String),
+}
+
+/// A failed operation on the disk or the engine.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StorageError {
+    /// The disk has no free space. The operation had no effect and can be retried.
+    #[error("no free disk space: {0}")]
+    NoSpace(String),
+    /// Stored data fails its checksum. The node must stop, and its replicas must be rebuilt from its peers.
+    #[error("stored data is damaged: {0}")]
+    Damaged(String),
+    /// Any other failure, including a failed sync. The node must stop.
+    #[error("{0}")]
+    Io(String),
+}
+
+impl StorageError {
+    /// Classifies the `error` of `operation`, which must be safe to retry when the disk was full.
+    pub fn from_io(operation: &str, error: &io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::NoSpace(format!("{operation}: {error}")),
+            _ => Self::Io(format!("{operation}: {error}")),
+        }
+    }
+}
+
+impl From<StorageError> for OpenError {
+    fn from(error: StorageError) -> Self {
+        match error {
+            StorageError::Damaged(message) => Self::Damaged(message),
+            StorageError::NoSpace(_) | StorageError::Io(_) => Self::Io(error.to_string()),
+        }
+    }
+}

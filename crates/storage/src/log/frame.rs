@@ -1,0 +1,97 @@
+//! Encoding of one frame: a header, a slice of a batch of records, and padding to a block boundary.
+
+use bytes::{Buf, BufMut};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{BLOCK_BYTES, CheckpointId};
+
+pub(super) const HEADER_BYTES: usize = 56;
+const STARTS_BATCH: u32 = 1;
+const ENDS_BATCH: u32 = 2;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct FrameHeader {
+    /// Never reused, so a frame left over in a recycled segment cannot pass for a new one.
+    pub frame_number: u64,
+    pub previous_checksum: u64,
+    /// Random for each process, so two continuations of one log never have the same checksums.
+    pub nonce: u64,
+    /// A checkpoint that was durable before the frame was written.
+    pub checkpoint_id: CheckpointId,
+    pub body_checksum: u64,
+    pub payload_bytes: usize,
+    pub starts_batch: bool,
+    pub ends_batch: bool,
+    /// Covers the other fields. Seeded with the disk identity, so a client's value cannot imitate a header.
+    pub checksum: u64,
+}
+
+impl FrameHeader {
+    pub fn get_frame_bytes(&self) -> usize {
+        (HEADER_BYTES + self.payload_bytes).next_multiple_of(BLOCK_BYTES)
+    }
+
+    /// Sets the size and checksums, and returns the encoded frame.
+    pub fn encode_frame<'a>(&mut self, disk_identity: u64, payload: &[u8], buffer: &'a mut AlignedBuffer) -> &'a [u8] {
+        self.payload_bytes = payload.len();
+        let frame = buffer.get_blocks(self.get_frame_bytes());
+        let (header, body) = frame.split_at_mut(HEADER_BYTES);
+        body[..payload.len()].copy_from_slice(payload);
+        body[payload.len()..].fill(0);
+        self.body_checksum = xxh3_64_with_seed(body, 0);
+        let (fields, mut checksum) = header.split_at_mut(HEADER_BYTES - 8);
+        let mut output = &mut *fields;
+        for field in [self.frame_number, self.previous_checksum, self.nonce, self.checkpoint_id.0, self.body_checksum] {
+            output.put_u64_le(field);
+        }
+        output.put_u32_le(self.payload_bytes as u32);
+        output.put_u32_le((u32::from(self.starts_batch) * STARTS_BATCH) | (u32::from(self.ends_batch) * ENDS_BATCH));
+        self.checksum = xxh3_64_with_seed(fields, disk_identity);
+        checksum.put_u64_le(self.checksum);
+        frame
+    }
+
+    /// Returns the header at the start of `data` if its checksum is valid.
+    pub fn decode(disk_identity: u64, data: &[u8]) -> Option<Self> {
+        let (mut fields, mut checksum) = data.get(..HEADER_BYTES)?.split_at(HEADER_BYTES - 8);
+        let checksum = checksum.get_u64_le();
+        if checksum != xxh3_64_with_seed(fields, disk_identity) {
+            return None;
+        }
+        let [frame_number, previous_checksum, nonce, checkpoint_id, body_checksum] =
+            std::array::from_fn(|_| fields.get_u64_le());
+        let (payload_bytes, flags) = (fields.get_u32_le() as usize, fields.get_u32_le());
+        Some(Self {
+            frame_number,
+            previous_checksum,
+            nonce,
+            checkpoint_id: CheckpointId(checkpoint_id),
+            body_checksum,
+            payload_bytes,
+            starts_batch: flags & STARTS_BATCH != 0,
+            ends_batch: flags & ENDS_BATCH != 0,
+            checksum,
+        })
+    }
+
+    /// Returns the payload of this header's frame, which starts `data`, if its checksum is valid.
+    pub fn decode_payload<'a>(&self, data: &'a [u8]) -> Option<&'a [u8]> {
+        let body = data.get(HEADER_BYTES..self.get_frame_bytes())?;
+        (xxh3_64_with_seed(body, 0) == self.body_checksum).then(|| &body[..self.payload_bytes])
+    }
+}
+
+/// Reusable memory for direct I/O.
+#[derive(Default)]
+pub(super) struct AlignedBuffer(Vec<u8>);
+
+impl AlignedBuffer {
+    /// Returns `size_bytes` at an address that is a multiple of the block size. New memory is zero.
+    pub fn get_blocks(&mut self, size_bytes: usize) -> &mut [u8] {
+        if self.0.len() < size_bytes + BLOCK_BYTES {
+            self.0 = vec![0; size_bytes.next_power_of_two() + BLOCK_BYTES];
+        }
+        let start = self.0.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+        &mut self.0[start..start + size_bytes]
+    }
+}

@@ -1,0 +1,142 @@
+//! An in-memory disk with seeded faults, for tests and the simulator.
+//!
+//! To crash a node, drop its [`crate::Storage`] and workers, optionally call [`MemoryDisk::lose_power`], and open
+//! [`MemoryDisk::create_disk`] again. Jobs run inline, so [`MemoryDisk::fail_after`] is what stops one halfway.
+
+mod engine;
+mod file_system;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use engine::EngineContents;
+use file_system::MemoryFile;
+use parking_lot::Mutex;
+
+use crate::{Disk, MarkerStore};
+
+/// The persistent contents of a [`MemoryDisk`] at one moment. Shares its data with the disk.
+#[derive(Clone, Default)]
+pub struct DiskImage {
+    files: BTreeMap<u64, MemoryFile>,
+    engine: Arc<EngineContents>,
+}
+
+struct DiskState {
+    image: DiskImage,
+    markers: BTreeMap<u64, Vec<u8>>,
+    rng: fastrand::Rng,
+    capacity_bytes: u64,
+    /// Writes and syncs that succeed before all of them fail.
+    remaining_operation_count: Option<u64>,
+}
+
+impl DiskState {
+    fn get_used_bytes(&self) -> u64 {
+        self.image.engine.size_bytes + self.image.files.values().map(MemoryFile::get_size_bytes).sum::<u64>()
+    }
+
+    fn get_free_bytes(&self) -> u64 {
+        self.capacity_bytes.saturating_sub(self.get_used_bytes())
+    }
+
+    fn count_operation(&mut self) -> io::Result<()> {
+        if let Some(count) = &mut self.remaining_operation_count {
+            *count = count.checked_sub(1).ok_or_else(|| io::Error::other("injected I/O error"))?;
+        }
+        Ok(())
+    }
+}
+
+/// One machine's disk and marker memory. A clone is another handle to the same machine.
+#[derive(Clone)]
+pub struct MemoryDisk(Arc<Mutex<DiskState>>);
+
+impl MemoryDisk {
+    /// Returns an empty disk of 1 TiB. `seed` decides its identity and the outcome of its faults.
+    pub fn new(seed: u64) -> Self {
+        Self(Arc::new(Mutex::new(DiskState {
+            image: DiskImage::default(),
+            markers: BTreeMap::new(),
+            rng: fastrand::Rng::with_seed(seed),
+            capacity_bytes: 1 << 40,
+            remaining_operation_count: None,
+        })))
+    }
+
+    /// Returns the argument for [`crate::Storage::open`], and cancels [`Self::fail_after`].
+    pub fn create_disk(&self) -> Disk {
+        self.0.lock().remaining_operation_count = None;
+        Disk { file_system: Box::new(self.clone()), engine: Arc::new(self.clone()), marker: Box::new(self.clone()) }
+    }
+
+    /// Makes every write, sync and marker update fail once `operation_count` more of them have succeeded.
+    pub fn fail_after(&self, operation_count: u64) {
+        self.0.lock().remaining_operation_count = Some(operation_count);
+    }
+
+    /// Keeps, drops or tears each unsynced block and file, and loses the marker.
+    pub fn lose_power(&self) {
+        let state = &mut *self.0.lock();
+        state.image.files.retain(|_, file| file.lose_power(&mut state.rng));
+        state.markers.clear();
+    }
+
+    /// Loses the marker and keeps all data, as an orderly reboot does.
+    pub fn reboot(&self) {
+        self.0.lock().markers.clear();
+    }
+
+    /// Returns a backup of the log and the engine.
+    pub fn create_image(&self) -> DiskImage {
+        self.0.lock().image.clone()
+    }
+
+    /// Replaces the log and the engine, and keeps the marker. The default image is an empty disk.
+    pub fn restore_image(&self, image: &DiskImage) {
+        self.0.lock().image = image.clone();
+    }
+
+    /// Sets the size of the volume. Writes that would exceed it fail.
+    pub fn set_capacity(&self, capacity_bytes: u64) {
+        self.0.lock().capacity_bytes = capacity_bytes;
+    }
+
+    /// Returns the space that the log and the engine occupy.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.0.lock().get_used_bytes()
+    }
+
+    /// Inverts one random bit of the log's files. It can be in a block that recovery does not need.
+    pub fn flip_log_bit(&self) {
+        let state = &mut *self.0.lock();
+        if let Some(file) = state.rng.choice(state.image.files.values_mut()) {
+            file.flip_bit(&mut state.rng);
+        }
+    }
+
+    /// Makes one random key of the engine fail its checksum whenever it is read, until it is overwritten.
+    pub fn damage_engine_value(&self) {
+        let state = &mut *self.0.lock();
+        Arc::make_mut(&mut state.image.engine).damage_value(&mut state.rng);
+    }
+}
+
+impl MarkerStore for MemoryDisk {
+    fn read_marker(&mut self, disk_identity: u64) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.0.lock().markers.get(&disk_identity).cloned())
+    }
+
+    fn write_marker(&mut self, disk_identity: u64, marker: &[u8]) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.count_operation()?;
+        marker.clone_into(state.markers.entry(disk_identity).or_default());
+        Ok(())
+    }
+
+    fn remove_marker(&mut self, disk_identity: u64) -> io::Result<()> {
+        self.0.lock().markers.remove(&disk_identity);
+        Ok(())
+    }
+}

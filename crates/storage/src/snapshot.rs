@@ -1,0 +1,84 @@
+//! Point-in-time reads that outlive the turn in which they began.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use coppicedb_model::{Direction, KeyRange};
+
+use crate::store::Layers;
+use crate::{SpaceId, StorageError, Visitor};
+
+/// An unchanging view of a range of spaces. It pins their buffered writes and engine files until it is dropped.
+///
+/// A read error is returned, and is also latched in the [`crate::Storage`] that created the snapshot.
+pub struct StoreSnapshot {
+    pub(crate) layers: Layers,
+    pub(crate) spaces: Range<SpaceId>,
+}
+
+/// The position of the next entry of a [`StoreSnapshot`]. The default is the start.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SnapshotCursor {
+    space: SpaceId,
+    key: Bytes,
+}
+
+/// One key of a [`StoreSnapshot`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SnapshotEntry {
+    /// The space of the key.
+    pub space: SpaceId,
+    /// The key.
+    pub key: Bytes,
+    /// The value.
+    pub value: Bytes,
+}
+
+impl StoreSnapshot {
+    /// Visits the entries of `range` in order until `visit` returns false. `space` must be one of the snapshot's.
+    pub fn scan(
+        &self,
+        space: SpaceId,
+        range: &KeyRange,
+        direction: Direction,
+        visit: &mut Visitor<'_>,
+    ) -> Result<(), StorageError> {
+        assert!(self.spaces.contains(&space), "space={space:?} is outside the snapshot's spaces={:?}", self.spaces);
+        self.layers.scan(space, range, direction, visit);
+        self.check_failure()
+    }
+
+    /// Returns the entries from `cursor` on until they reach `max_bytes`, and advances `cursor` past them.
+    /// The result is empty only at the end of the snapshot.
+    pub fn read_chunk(
+        &self,
+        cursor: &mut SnapshotCursor,
+        max_bytes: usize,
+    ) -> Result<Vec<SnapshotEntry>, StorageError> {
+        let mut entries: Vec<SnapshotEntry> = Vec::new();
+        let mut size_bytes = 0;
+        while let Some(space) = self.layers.find_space(cursor.space.max(self.spaces.start)..self.spaces.end) {
+            let start = if space == cursor.space { cursor.key.clone() } else { Bytes::new() };
+            let mut next_cursor = SnapshotCursor { space: SpaceId(space.0 + 1), key: Bytes::new() };
+            self.scan(space, &KeyRange { start, ..KeyRange::ALL }, Direction::Forward, &mut |key, value| {
+                let key = Bytes::copy_from_slice(key);
+                if size_bytes >= max_bytes && !entries.is_empty() {
+                    next_cursor = SnapshotCursor { space, key };
+                    return false;
+                }
+                size_bytes += key.len() + value.len();
+                entries.push(SnapshotEntry { space, key, value: Bytes::copy_from_slice(value) });
+                true
+            })?;
+            *cursor = next_cursor;
+            if cursor.space == space {
+                break;
+            }
+        }
+        self.check_failure().map(|()| entries)
+    }
+
+    fn check_failure(&self) -> Result<(), StorageError> {
+        self.layers.failure.get().cloned().map_or(Ok(()), Err)
+    }
+}

@@ -1,0 +1,80 @@
+//! Reads and writes of the key-value store. A write is durable once a checkpoint that began after it is.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coppicedb_model::{Direction, KeyRange};
+
+use crate::store::Layers;
+use crate::{SpaceId, Storage, StoreSnapshot, Visitor};
+
+impl Storage {
+    /// Returns the value of `key`. After an engine error the result is meaningless and [`Self::get_failure`] is set.
+    pub fn get(&mut self, space: SpaceId, key: &[u8]) -> Option<Bytes> {
+        self.counters.get_count += 1;
+        if let Some(value) = self.cache.get(space, key) {
+            self.counters.cache_hit_count += 1;
+            return Some(value);
+        }
+        if let Some(value) = self.layers.get_buffered(space, key) {
+            return value.cloned();
+        }
+        self.counters.engine_read_count += 1;
+        let value = self.layers.get_checkpointed(space, key)?;
+        self.cache.insert(space, key, value.clone());
+        Some(value)
+    }
+
+    /// Visits the entries of `range` in order until `visit` returns false. Errors are latched as in [`Self::get`].
+    pub fn scan(&mut self, space: SpaceId, range: &KeyRange, direction: Direction, visit: &mut Visitor<'_>) {
+        self.counters.scan_count += 1;
+        self.layers.scan(space, range, direction, visit);
+    }
+
+    /// Sets `key`, which must be in [`KeyRange::ALL`], to `value`.
+    pub fn put(&mut self, space: SpaceId, key: Bytes, value: Bytes) {
+        self.cache.update(space, &key, Some(&value));
+        self.layers.active.put(space, key, value);
+    }
+
+    /// Sets `key`, which must be absent, to `value`. If it is deleted before the next checkpoint, the engine never
+    /// sees it.
+    pub fn insert_new(&mut self, space: SpaceId, key: Bytes, value: Bytes) {
+        self.layers.active.insert_new(space, key, value);
+    }
+
+    /// Deletes `key`.
+    pub fn delete(&mut self, space: SpaceId, key: Bytes) {
+        self.cache.update(space, &key, None);
+        self.layers.active.delete(space, key);
+    }
+
+    /// Deletes every key in `range`, at a cost that does not depend on the checkpointed keys.
+    pub fn delete_range(&mut self, space: SpaceId, range: &KeyRange) {
+        self.cache.delete_range(space, range);
+        self.layers.active.delete_range(space, range);
+    }
+
+    /// Deletes every key of `spaces`. They can be written again afterwards.
+    pub fn drop_spaces(&mut self, spaces: Range<SpaceId>) {
+        self.cache.drop_spaces(&spaces);
+        self.layers.active.drop_spaces(spaces);
+    }
+
+    /// Returns the spaces that hold a key, in ascending order.
+    pub fn list_spaces(&self) -> Vec<SpaceId> {
+        self.layers.list_spaces(SpaceId::ALL)
+    }
+
+    /// Returns an unchanging view of `spaces`. The next write to each of them copies the index of its buffered writes.
+    pub fn create_snapshot(&self, spaces: Range<SpaceId>) -> StoreSnapshot {
+        let layers = Layers {
+            active: self.layers.active.clone_spaces(&spaces),
+            frozen: self.layers.frozen.clone_spaces(&spaces),
+            engine: Arc::clone(&self.engine).create_snapshot().into(),
+            failure: Arc::clone(&self.layers.failure),
+        };
+        StoreSnapshot { layers, spaces }
+    }
+}

@@ -1,0 +1,84 @@
+//! Back-pressure and statistics.
+
+use crate::{Storage, StorageError};
+
+/// Whether the node should admit client writes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StorageHealth {
+    /// Free space is below the reserve. The node refuses client writes; the log, deletes and checkpoints continue.
+    pub is_full: bool,
+    /// The log, a checkpoint or compaction is behind. The node sheds client writes.
+    pub is_backlogged: bool,
+    /// The log found no free space, and syncs nothing until some is freed. Leaders should step down.
+    pub is_log_blocked: bool,
+}
+
+/// Counters since the storage was opened, and current sizes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StorageStatistics {
+    /// Syncs of the log.
+    pub sync_count: u64,
+    /// Bytes written to the log, padding included.
+    pub log_written_bytes: u64,
+    /// Checkpoints written.
+    pub checkpoint_count: u64,
+    /// Point reads.
+    pub get_count: u64,
+    /// Point reads that the item cache answered.
+    pub cache_hit_count: u64,
+    /// Point reads that reached the engine.
+    pub engine_read_count: u64,
+    /// Range reads.
+    pub scan_count: u64,
+    /// Memory of the item cache.
+    pub cache_bytes: u64,
+    /// Memory of the active and frozen write buffers.
+    pub write_buffer_bytes: u64,
+    /// Disk space of the log and the engine.
+    pub used_disk_bytes: u64,
+    /// Free space of the volume.
+    pub free_disk_bytes: u64,
+    /// Size of the volume.
+    pub total_disk_bytes: u64,
+}
+
+impl Storage {
+    /// Returns whether the node should admit client writes. Cheap enough to call for each request.
+    pub fn get_health(&self) -> StorageHealth {
+        let reserved_bytes = self.config.reserved_disk_bytes.min(self.disk_usage.total_bytes / 8);
+        let unsynced_bytes = (self.next_batch.data.len() + self.in_flight_bytes) as u64;
+        let is_checkpoint_behind = self.pending_checkpoint.is_some()
+            && (self.layers.active.get_size_bytes() as u64 > self.config.write_buffer_bytes.saturating_mul(3) / 2
+                || self.uncheckpointed_log_bytes > self.config.checkpoint_log_bytes.saturating_mul(2));
+        StorageHealth {
+            is_full: self.disk_usage.free_bytes < reserved_bytes
+                || self.log_worker.is_out_of_space
+                || self.checkpoint_worker.is_out_of_space,
+            is_backlogged: is_checkpoint_behind
+                || unsynced_bytes > self.config.max_unsynced_bytes
+                || self.engine_status.is_backlogged,
+            is_log_blocked: self.log_worker.is_out_of_space,
+        }
+    }
+
+    /// Returns the counters and current sizes. Disk figures are as of the last tick.
+    pub fn get_statistics(&self) -> StorageStatistics {
+        StorageStatistics {
+            sync_count: self.log_progress.sync_count,
+            log_written_bytes: self.log_progress.written_bytes,
+            cache_bytes: self.cache.get_size_bytes() as u64,
+            write_buffer_bytes: (self.layers.active.get_size_bytes() + self.layers.frozen.get_size_bytes()) as u64,
+            used_disk_bytes: self.pool.get_size_bytes() + self.engine_status.used_bytes,
+            free_disk_bytes: self.disk_usage.free_bytes,
+            total_disk_bytes: self.disk_usage.total_bytes,
+            ..self.counters
+        }
+    }
+
+    pub(super) fn refresh_status(&mut self) {
+        let usage = self.pool.file_system.get_usage();
+        let usage = usage.map_err(|error| StorageError::Io(format!("cannot read the free disk space: {error}")));
+        self.disk_usage = self.layers.latch_error(usage);
+        self.engine_status = self.layers.latch_error(self.engine.get_status());
+    }
+}

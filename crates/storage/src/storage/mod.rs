@@ -1,0 +1,245 @@
+//! The core thread's handle: the state machine that orders log batches and checkpoints.
+//!
+//! A checkpoint passes through four steps. The write buffer is frozen; the log is synced up to the freeze; the engine
+//! writes the buffer; a log frame records that it did. Only then is it reported durable, so the restart marker covers
+//! checkpoints as well as records.
+
+mod access;
+mod health;
+mod open;
+
+use std::mem;
+use std::sync::Arc;
+
+use bytes::Bytes;
+pub use health::{StorageHealth, StorageStatistics};
+pub use open::{Opened, Recovery};
+
+use crate::cache::ItemCache;
+use crate::checkpoint::{CheckpointMetadata, CheckpointTask};
+use crate::log::{LogProgress, SegmentPool};
+use crate::store::Layers;
+use crate::{
+    CheckpointId, CheckpointJob, DiskUsage, Engine, EngineStatus, LogJob, LogSequence, StorageConfig, StorageError,
+    WriteBuffer,
+};
+
+/// A batch buffer with a larger capacity is freed instead of reused.
+const MAX_REUSED_BUFFER_BYTES: usize = 4 << 20;
+
+/// The outcome of a job, for [`Storage::handle_event`].
+pub struct StorageEvent(pub(crate) EventKind);
+
+pub(crate) enum EventKind {
+    LogWritten(LogJob, Result<LogProgress, StorageError>),
+    CheckpointWritten(Result<(), StorageError>),
+    MaintenanceFinished(Result<(), StorageError>),
+}
+
+/// Whether a worker can be given a job.
+#[derive(Clone, Copy, Debug, Default)]
+struct WorkerState {
+    is_busy: bool,
+    /// The last write found no free space.
+    is_out_of_space: bool,
+    /// The retry after such a write waits for the next tick.
+    is_paused: bool,
+}
+
+/// The log and the key-value store of one node.
+///
+/// Each turn, the owner calls [`Self::take_log_job`] and [`Self::take_checkpoint_job`], and checks
+/// [`Self::get_failure`] before it sends any output. It calls [`Self::handle_tick`] about every 100 ms.
+pub struct Storage {
+    config: StorageConfig,
+    engine: Arc<dyn Engine>,
+    pool: Arc<SegmentPool>,
+    layers: Layers,
+    cache: ItemCache,
+
+    /// The records that no job has taken, and the settings of the next job.
+    next_batch: LogJob,
+    /// The next batch must be written even if it has no record.
+    is_batch_required: bool,
+    spare_buffer: Vec<u8>,
+    in_flight_bytes: usize,
+    log_progress: LogProgress,
+    log_worker: WorkerState,
+
+    disk_identity: u64,
+    /// The checkpoint of `layers.frozen`, until the engine has written it.
+    pending_checkpoint: Option<CheckpointMetadata>,
+    durable_checkpoint: CheckpointId,
+    /// Log growth since the last checkpoint began.
+    uncheckpointed_log_bytes: u64,
+    /// A checkpointed buffer that the checkpoint worker has yet to free.
+    released_buffer: Option<WriteBuffer>,
+    checkpoint_worker: WorkerState,
+
+    disk_usage: DiskUsage,
+    engine_status: EngineStatus,
+    counters: StorageStatistics,
+}
+
+impl Storage {
+    /// Appends the record that `write` adds to the end of the given buffer, whose existing bytes it must not change.
+    pub fn append_record(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> LogSequence {
+        self.next_batch.append_record(write);
+        self.next_batch.last_sequence
+    }
+
+    /// Returns the sequence of the last appended record.
+    pub fn get_appended_sequence(&self) -> LogSequence {
+        self.next_batch.last_sequence
+    }
+
+    /// Returns the sequence up to which all records are durable.
+    pub fn get_synced_sequence(&self) -> LogSequence {
+        self.log_progress.position.sequence
+    }
+
+    /// Starts to write the restart marker after a recovery that was not current. The first marker covers every record
+    /// appended so far. Until this call, nothing that is reported durable may be acknowledged to a peer.
+    pub fn enable_marker(&mut self) {
+        self.is_batch_required |= !self.next_batch.should_write_marker;
+        self.next_batch.should_write_marker = true;
+    }
+
+    /// Returns the accumulated records as a job, unless there are none or a job is in flight.
+    pub fn take_log_job(&mut self) -> Option<LogJob> {
+        let has_work = self.is_batch_required || !self.next_batch.data.is_empty();
+        if !has_work || !self.is_available(self.log_worker) {
+            return None;
+        }
+        let data = mem::replace(&mut self.next_batch.data, mem::take(&mut self.spare_buffer));
+        self.in_flight_bytes = data.len();
+        self.is_batch_required = false;
+        self.log_worker.is_busy = true;
+        Some(LogJob { data, ..self.next_batch })
+    }
+
+    /// Returns whether the write buffer or the log is large enough for a checkpoint, and none is running.
+    pub fn needs_checkpoint(&self) -> bool {
+        self.pending_checkpoint.is_none()
+            && (self.layers.active.get_size_bytes() as u64 >= self.config.write_buffer_bytes
+                || self.uncheckpointed_log_bytes >= self.config.checkpoint_log_bytes)
+    }
+
+    /// Starts a checkpoint of the store as it is now, together with `state`. Returns `None` while one is running.
+    ///
+    /// Recovery from it returns only the records appended after this call. The caller must therefore put whatever it
+    /// still needs of earlier records into the store or into `state`.
+    pub fn begin_checkpoint(&mut self, state: Bytes) -> Option<CheckpointId> {
+        if self.pending_checkpoint.is_some() {
+            return None;
+        }
+        let id = CheckpointId(self.next_batch.checkpoint_id.0 + 1);
+        self.pending_checkpoint = Some(CheckpointMetadata {
+            disk_identity: self.disk_identity,
+            id,
+            sequence: self.get_appended_sequence(),
+            position: self.log_progress.position,
+            state,
+        });
+        self.layers.frozen = mem::take(&mut self.layers.active);
+        self.uncheckpointed_log_bytes = 0;
+        Some(id)
+    }
+
+    /// Returns whether [`Self::begin_checkpoint`] would return `None`.
+    pub fn is_checkpoint_running(&self) -> bool {
+        self.pending_checkpoint.is_some()
+    }
+
+    /// Returns the last checkpoint that is durable. It advances on the log job that follows the checkpoint job.
+    pub fn get_durable_checkpoint(&self) -> CheckpointId {
+        self.durable_checkpoint
+    }
+
+    /// Returns the next job for the checkpoint worker, which also prewrites log segments, unless a job is in flight.
+    pub fn take_checkpoint_job(&mut self) -> Option<CheckpointJob> {
+        if !self.is_available(self.checkpoint_worker) {
+            return None;
+        }
+        let task = if let Some(buffer) = self.released_buffer.take() {
+            CheckpointTask::Release(buffer)
+        } else if let Some(checkpoint) = &self.pending_checkpoint
+            && checkpoint.sequence <= self.get_synced_sequence()
+        {
+            CheckpointTask::Write(self.layers.frozen.clone(), checkpoint.clone())
+        } else if self.pool.needs_maintenance() {
+            CheckpointTask::MaintainSegments
+        } else {
+            self.checkpoint_worker.is_out_of_space &= self.pending_checkpoint.is_some();
+            return None;
+        };
+        self.checkpoint_worker.is_busy = true;
+        Some(CheckpointJob(task))
+    }
+
+    /// Applies the outcome of a job.
+    pub fn handle_event(&mut self, event: StorageEvent) {
+        match event.0 {
+            EventKind::LogWritten(job, result) => {
+                self.log_worker = self.classify_result(&result);
+                self.finish_log_job(job, result.ok());
+            }
+            EventKind::CheckpointWritten(result) => {
+                self.checkpoint_worker = self.classify_result(&result);
+                if let Some(checkpoint) = self.pending_checkpoint.take_if(|_| result.is_ok()) {
+                    self.released_buffer = Some(mem::take(&mut self.layers.frozen));
+                    self.next_batch.checkpoint_id = checkpoint.id;
+                    self.next_batch.first_needed_frame_number = checkpoint.position.frame_number;
+                    self.is_batch_required = true;
+                    self.counters.checkpoint_count += 1;
+                }
+                self.refresh_status();
+            }
+            EventKind::MaintenanceFinished(result) => self.checkpoint_worker = self.classify_result(&result),
+        }
+    }
+
+    /// Refreshes the free disk space and the engine's status, and permits one retry of a job that found no space.
+    pub fn handle_tick(&mut self) {
+        self.log_worker.is_paused = false;
+        self.checkpoint_worker.is_paused = false;
+        self.refresh_status();
+    }
+
+    /// Returns the first fatal error. Once there is one, reads can be wrong and the node must stop without output.
+    pub fn get_failure(&self) -> Option<&StorageError> {
+        self.layers.failure.get()
+    }
+
+    fn is_available(&self, worker: WorkerState) -> bool {
+        !worker.is_busy && !worker.is_paused && self.get_failure().is_none()
+    }
+
+    /// Returns a worker's state after a job with `result`, and latches a fatal error.
+    fn classify_result<T>(&self, result: &Result<T, StorageError>) -> WorkerState {
+        let is_out_of_space = matches!(result, Err(StorageError::NoSpace(_)));
+        if let Err(error) = result
+            && !is_out_of_space
+        {
+            self.layers.failure.get_or_init(|| error.clone());
+        }
+        WorkerState { is_busy: false, is_out_of_space, is_paused: is_out_of_space }
+    }
+
+    fn finish_log_job(&mut self, mut job: LogJob, progress: Option<LogProgress>) {
+        self.in_flight_bytes = 0;
+        let Some(progress) = progress else {
+            job.data.extend_from_slice(&self.next_batch.data);
+            self.next_batch.data = job.data;
+            self.is_batch_required = true;
+            return;
+        };
+        self.uncheckpointed_log_bytes += progress.written_bytes - self.log_progress.written_bytes;
+        self.log_progress = progress;
+        self.durable_checkpoint = job.checkpoint_id;
+        if job.data.capacity() <= MAX_REUSED_BUFFER_BYTES {
+            job.data.clear();
+            self.spare_buffer = job.data;
+        }
+    }
+}

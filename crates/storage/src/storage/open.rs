@@ -1,0 +1,129 @@
+//! Creation and recovery.
+//!
+//! Invariant: a new disk receives an empty checkpoint before its first log file, so log files without a checkpoint are
+//! damage. Every open syncs one empty batch, so the marker covers all that recovery returned.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::WorkerState;
+use crate::cache::ItemCache;
+use crate::checkpoint::CheckpointMetadata;
+use crate::log::{SegmentPool, recover_log};
+use crate::marker::RestartMarker;
+use crate::store::Layers;
+use crate::{
+    CheckpointId, CheckpointWorker, Disk, LogJob, LogWorker, OpenError, Storage, StorageConfig, StorageError,
+    WriteBuffer,
+};
+
+/// What a disk held when it was opened.
+#[derive(Clone, Debug)]
+pub struct Recovery {
+    /// The state passed to the last checkpoint that completed, or `None` if none did. The store is as of that one.
+    pub checkpoint_state: Option<Bytes>,
+    /// The records appended after that checkpoint began, in order. The last has [`Storage::get_synced_sequence`].
+    pub records: Vec<Bytes>,
+    /// Whether the disk provably holds everything that it ever reported durable. If not, which includes a new disk,
+    /// the caller appends its rejoin records and then calls [`Storage::enable_marker`].
+    pub is_current: bool,
+}
+
+/// An open storage, its two workers and its recovered contents.
+pub struct Opened {
+    /// The handle for the core thread.
+    pub storage: Storage,
+    /// Executes log jobs.
+    pub log_worker: LogWorker,
+    /// Executes checkpoint jobs.
+    pub checkpoint_worker: CheckpointWorker,
+    /// The contents to replay.
+    pub recovery: Recovery,
+}
+
+impl Storage {
+    /// Recovers `disk`, or initializes it if it is empty.
+    pub fn open(disk: Disk, config: StorageConfig) -> Result<Opened, OpenError> {
+        let Disk { file_system, engine, marker } = disk;
+        let files = file_system.list_files().and_then(|files| file_system.sync_directory().map(|()| files));
+        let files = BTreeMap::from_iter(files.map_err(|error| StorageError::from_io("cannot list the log", &error))?);
+        let checkpoint = match engine.read_metadata()? {
+            Some(metadata) => CheckpointMetadata::decode(metadata)?,
+            None if files.is_empty() => {
+                let checkpoint =
+                    CheckpointMetadata { disk_identity: file_system.generate_nonce(), ..Default::default() };
+                engine.write_checkpoint(&WriteBuffer::default(), &checkpoint.encode())?;
+                checkpoint
+            }
+            None => {
+                let message = format!("the log has file_count={}, but the engine has no checkpoint", files.len());
+                return Err(OpenError::Damaged(message));
+            }
+        };
+        let disk_identity = checkpoint.disk_identity;
+        let pool = Arc::new(SegmentPool::new(file_system, &config));
+        let log = recover_log(&pool, files, &checkpoint)?;
+        let mut marker = RestartMarker { store: marker, disk_identity };
+        let is_current = marker.verify_positions(&log.batch_boundaries)?;
+
+        let mut log_worker = LogWorker::new(Arc::clone(&pool), marker, log.segments, log.end);
+        let next_batch = LogJob {
+            data: Vec::new(),
+            last_sequence: log.end.sequence,
+            should_write_marker: is_current,
+            checkpoint_id: checkpoint.id,
+            first_needed_frame_number: checkpoint.position.frame_number,
+        };
+        let log_progress = log_worker.write_batch(&next_batch)?;
+        let checkpoint_worker = CheckpointWorker { engine: Arc::clone(&engine), pool: Arc::clone(&pool) };
+        let mut storage = Self {
+            layers: Layers {
+                active: WriteBuffer::default(),
+                frozen: WriteBuffer::default(),
+                engine: engine.clone(),
+                failure: Arc::default(),
+            },
+            cache: ItemCache::new(config.cache_bytes as usize, disk_identity),
+            config,
+            engine,
+            pool,
+            next_batch,
+            is_batch_required: false,
+            spare_buffer: Vec::new(),
+            in_flight_bytes: 0,
+            log_progress,
+            log_worker: WorkerState::default(),
+            disk_identity,
+            pending_checkpoint: None,
+            durable_checkpoint: checkpoint.id,
+            uncheckpointed_log_bytes: log.size_bytes,
+            released_buffer: None,
+            checkpoint_worker: WorkerState::default(),
+            disk_usage: Default::default(),
+            engine_status: Default::default(),
+            counters: Default::default(),
+        };
+        storage.refresh_status();
+        let checkpoint_state = (checkpoint.id > CheckpointId(0)).then_some(checkpoint.state);
+        let recovery = Recovery { checkpoint_state, records: log.records, is_current };
+        Ok(Opened { storage, log_worker, checkpoint_worker, recovery })
+    }
+}
+
+impl Opened {
+    /// Executes jobs on the calling thread until there is none, for tests and tools that need no concurrency.
+    pub fn run_jobs(&mut self) {
+        loop {
+            let event = if let Some(job) = self.storage.take_log_job() {
+                self.log_worker.run(job)
+            } else if let Some(job) = self.storage.take_checkpoint_job() {
+                self.checkpoint_worker.run(job)
+            } else {
+                return;
+            };
+            self.storage.handle_event(event);
+        }
+    }
+}

@@ -1,0 +1,284 @@
+//! An ordered overlay of puts, deletes and range deletes on top of some base store.
+//!
+//! Invariant: an entry is newer than every range deletion that covers its key, and a space's buffer is newer than every
+//! drop of that space. Applying drops, then range deletions, then entries therefore reproduces the writes, and doing so
+//! twice changes nothing.
+
+use std::collections::{BTreeMap, btree_map};
+use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coppicedb_model::{Direction, KeyRange};
+
+/// Estimated memory that an entry occupies beside its key and value.
+const ENTRY_OVERHEAD_BYTES: usize = 128;
+
+/// Names an independent ordered key space. `SpaceId(u64::MAX)` is reserved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SpaceId(pub u64);
+
+impl SpaceId {
+    /// Every space that can hold keys.
+    pub const ALL: Range<Self> = Self(0)..Self(u64::MAX);
+}
+
+/// Receives a key and its value, and returns whether the scan continues.
+pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> bool + 'a;
+
+#[derive(Clone, Debug)]
+struct Entry {
+    /// `None` is a tombstone.
+    value: Option<Bytes>,
+    /// The base lacks the key, so deleting it needs no tombstone.
+    is_new: bool,
+}
+
+/// The buffered changes of one space.
+#[derive(Clone, Debug, Default)]
+pub struct SpaceBuffer {
+    entries: BTreeMap<Bytes, Entry>,
+    /// Start to end of ranges that neither overlap nor touch.
+    deleted_ranges: BTreeMap<Bytes, Bytes>,
+    size_bytes: usize,
+}
+
+fn get_entry_bytes(key: &[u8], value: Option<&Bytes>) -> usize {
+    ENTRY_OVERHEAD_BYTES + key.len() + value.map_or(0, Bytes::len)
+}
+
+impl SpaceBuffer {
+    /// Returns the keys in ascending order, each with its value or `None` for a deletion.
+    pub fn iterate_entries(&self) -> impl Iterator<Item = (&[u8], Option<&Bytes>)> {
+        self.entries.iter().map(|(key, entry)| (&key[..], entry.value.as_ref()))
+    }
+
+    /// Returns the inclusive start and exclusive end of each deleted range, in ascending order.
+    pub fn iterate_deleted_ranges(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        self.deleted_ranges.iter().map(|(start, end)| (&start[..], &end[..]))
+    }
+
+    /// Returns the estimated memory use.
+    pub fn get_size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    fn write_entry(&mut self, key: Bytes, value: Option<Bytes>, is_new: bool) {
+        self.size_bytes += get_entry_bytes(&key, value.as_ref());
+        match self.entries.entry(key) {
+            btree_map::Entry::Vacant(slot) => {
+                slot.insert(Entry { value, is_new });
+            }
+            btree_map::Entry::Occupied(mut slot) => {
+                self.size_bytes -= get_entry_bytes(slot.key(), slot.get().value.as_ref());
+                if value.is_none() && slot.get().is_new {
+                    self.size_bytes -= get_entry_bytes(slot.key(), None);
+                    slot.remove();
+                } else {
+                    slot.get_mut().value = value;
+                }
+            }
+        }
+    }
+
+    fn delete_range(&mut self, range: &KeyRange) {
+        for (key, entry) in self.entries.extract_if(range.start.clone()..range.end.clone(), |_, _| true) {
+            self.size_bytes -= get_entry_bytes(&key, entry.value.as_ref());
+        }
+        let (mut start, mut end) = (range.start.clone(), range.end.clone());
+        while let Some((other_start, other_end)) = self.find_deleted_range(&end).filter(|other| *other.1 >= start) {
+            let (other_start, other_end) = (other_start.clone(), other_end.clone());
+            self.deleted_ranges.remove(&other_start);
+            self.size_bytes -= get_entry_bytes(&other_start, Some(&other_end));
+            start = start.min(other_start);
+            end = end.max(other_end);
+        }
+        self.size_bytes += get_entry_bytes(&start, Some(&end));
+        self.deleted_ranges.insert(start, end);
+    }
+
+    /// Returns the last deleted range that starts at or before `key`.
+    fn find_deleted_range(&self, key: &[u8]) -> Option<(&Bytes, &Bytes)> {
+        self.deleted_ranges.range::<[u8], _>((Unbounded, Included(key))).next_back()
+    }
+
+    /// Returns the parts of `range` that no range deletion covers, in ascending order.
+    fn subtract_deleted_ranges(&self, range: &KeyRange) -> smallvec::SmallVec<[KeyRange; 2]> {
+        let first = self.find_deleted_range(&range.start);
+        let others = self.deleted_ranges.range::<[u8], _>((Excluded(&range.start[..]), Excluded(&range.end[..])));
+        let mut parts = smallvec::SmallVec::new();
+        let mut start = &range.start;
+        for (deleted_start, deleted_end) in first.into_iter().chain(others) {
+            if start < deleted_start {
+                parts.push(KeyRange { start: start.clone(), end: deleted_start.clone() });
+            }
+            start = start.max(deleted_end);
+        }
+        if *start < range.end {
+            parts.push(KeyRange { start: start.clone(), end: range.end.clone() });
+        }
+        parts
+    }
+}
+
+/// Changes to many spaces, readable on top of a base store. A clone shares each space until one side writes to it.
+#[derive(Clone, Debug, Default)]
+pub struct WriteBuffer {
+    spaces: BTreeMap<SpaceId, Arc<SpaceBuffer>>,
+    dropped_spaces: Vec<Range<SpaceId>>,
+    size_bytes: usize,
+}
+
+impl WriteBuffer {
+    /// Returns `None` if the base decides, `Some(None)` if `key` is deleted, and otherwise its value.
+    pub fn get(&self, space: SpaceId, key: &[u8]) -> Option<Option<&Bytes>> {
+        if let Some(buffer) = self.spaces.get(&space) {
+            if let Some(entry) = buffer.entries.get(key) {
+                return Some(entry.value.as_ref());
+            }
+            if buffer.find_deleted_range(key).is_some_and(|(_, end)| *key < **end) {
+                return Some(None);
+            }
+        }
+        self.is_dropped(space).then_some(None)
+    }
+
+    /// Visits the entries of `range` as they appear on top of a base, until `visit` returns false.
+    ///
+    /// `scan_base` must visit the base's entries of the given non-empty range in `direction`, until its visitor returns
+    /// false. It is called once for each part of `range` that no range deletion covers.
+    pub fn scan(
+        &self,
+        space: SpaceId,
+        range: &KeyRange,
+        direction: Direction,
+        scan_base: &mut dyn FnMut(&KeyRange, &mut Visitor<'_>),
+        visit: &mut Visitor<'_>,
+    ) {
+        if range.is_empty() {
+            return;
+        }
+        let Some(buffer) = self.spaces.get(&space) else {
+            if !self.is_dropped(space) {
+                scan_base(range, visit);
+            }
+            return;
+        };
+        let parts = if self.is_dropped(space) { Default::default() } else { buffer.subtract_deleted_ranges(range) };
+        let entries = buffer.entries.range::<[u8], _>((Included(&range.start[..]), Excluded(&range.end[..])));
+        let entries = entries.map(|(key, entry)| (&key[..], entry.value.as_deref()));
+        match direction {
+            Direction::Forward => merge_entries(entries, parts.iter(), |a, b| a <= b, scan_base, visit),
+            Direction::Backward => merge_entries(entries.rev(), parts.iter().rev(), |a, b| a >= b, scan_base, visit),
+        }
+    }
+
+    /// Sets `key` to `value`.
+    pub fn put(&mut self, space: SpaceId, key: Bytes, value: Bytes) {
+        self.update_space(space, |buffer| buffer.write_entry(key, Some(value), false));
+    }
+
+    /// Sets `key`, which must be absent, to `value`. Deleting it from this buffer then leaves no tombstone.
+    pub fn insert_new(&mut self, space: SpaceId, key: Bytes, value: Bytes) {
+        self.update_space(space, |buffer| buffer.write_entry(key, Some(value), true));
+    }
+
+    /// Deletes `key`.
+    pub fn delete(&mut self, space: SpaceId, key: Bytes) {
+        self.update_space(space, |buffer| buffer.write_entry(key, None, false));
+    }
+
+    /// Deletes every key in `range`.
+    pub fn delete_range(&mut self, space: SpaceId, range: &KeyRange) {
+        if !range.is_empty() {
+            self.update_space(space, |buffer| buffer.delete_range(range));
+        }
+    }
+
+    /// Deletes every key of `spaces`. They can be written again afterwards.
+    pub fn drop_spaces(&mut self, mut spaces: Range<SpaceId>) {
+        if spaces.is_empty() {
+            return;
+        }
+        for (_, buffer) in self.spaces.extract_if(spaces.clone(), |_, _| true) {
+            self.size_bytes -= buffer.size_bytes;
+        }
+        self.dropped_spaces.retain(|other| {
+            let is_separate = other.end < spaces.start || spaces.end < other.start;
+            if !is_separate {
+                spaces = spaces.start.min(other.start)..spaces.end.max(other.end);
+            }
+            is_separate
+        });
+        let index = self.dropped_spaces.partition_point(|other| other.start < spaces.start);
+        self.dropped_spaces.insert(index, spaces);
+    }
+
+    /// Returns the estimated memory use.
+    pub fn get_size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    /// Returns the dropped spaces as disjoint ascending ranges. They apply before [`Self::iterate_spaces`].
+    pub fn get_dropped_spaces(&self) -> &[Range<SpaceId>] {
+        &self.dropped_spaces
+    }
+
+    /// Returns the changed spaces in ascending order.
+    pub fn iterate_spaces(&self) -> impl Iterator<Item = (SpaceId, &SpaceBuffer)> {
+        self.spaces.iter().map(|(space, buffer)| (*space, &**buffer))
+    }
+
+    /// Returns a copy that is valid only for reading `spaces`.
+    pub(crate) fn clone_spaces(&self, spaces: &Range<SpaceId>) -> Self {
+        let mut copy = self.clone();
+        copy.spaces.retain(|space, _| spaces.contains(space));
+        copy
+    }
+
+    /// Returns the lowest changed space at or above `start`.
+    pub(crate) fn find_space(&self, start: SpaceId) -> Option<SpaceId> {
+        self.spaces.range(start..).next().map(|(space, _)| *space)
+    }
+
+    fn is_dropped(&self, space: SpaceId) -> bool {
+        self.dropped_spaces.iter().any(|spaces| spaces.contains(&space))
+    }
+
+    fn update_space(&mut self, space: SpaceId, update: impl FnOnce(&mut SpaceBuffer)) {
+        assert!(SpaceId::ALL.contains(&space), "space={space:?} is reserved");
+        let buffer = Arc::make_mut(self.spaces.entry(space).or_default());
+        self.size_bytes -= buffer.size_bytes;
+        update(buffer);
+        self.size_bytes += buffer.size_bytes;
+    }
+}
+
+/// Interleaves `entries` with the base's entries in `base_ranges`. An entry hides the base's entry of the same key.
+fn merge_entries<'a>(
+    entries: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    base_ranges: impl Iterator<Item = &'a KeyRange>,
+    is_not_after: impl Fn(&[u8], &[u8]) -> bool,
+    scan_base: &mut dyn FnMut(&KeyRange, &mut Visitor<'_>),
+    visit: &mut Visitor<'_>,
+) {
+    let mut entries = entries.peekable();
+    let mut should_continue = true;
+    for base_range in base_ranges {
+        scan_base(base_range, &mut |base_key, base_value| {
+            while let Some((key, value)) = entries.next_if(|(key, _)| is_not_after(key, base_key)) {
+                should_continue = value.is_none_or(|value| visit(key, value));
+                if !should_continue || key == base_key {
+                    return should_continue;
+                }
+            }
+            should_continue = visit(base_key, base_value);
+            should_continue
+        });
+        if !should_continue {
+            return;
+        }
+    }
+    entries.all(|(key, value)| value.is_none_or(|value| visit(key, value)));
+}
