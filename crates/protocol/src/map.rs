@@ -3,7 +3,7 @@
 use crate::{GroupId, NodeId, PeerAddress, TableSettings};
 use coppicedb_model::{KeySchema, TableId};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// The thresholds above which a leaf splits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,12 +23,24 @@ pub struct ClusterSettings {
     pub split_limits: SplitLimits,
     /// Bytes per second that each migration copies.
     pub migration_rate: u64,
+    /// Groups that a node leads for each of its threads, up to 4 a node, and up to 2 on a large cluster.
+    pub groups_per_thread: u32,
+    /// More groups are created when the mean group holds more item bytes than this.
+    pub group_size_bytes: u64,
+    /// The replicas of a node that stays down for this long are rebuilt on other nodes.
+    pub replacement_timeout: Duration,
 }
 
 impl Default for ClusterSettings {
     fn default() -> Self {
         let split_limits = SplitLimits { size_bytes: 64 << 20, write_rate: 500, read_rate: 1_500 };
-        Self { split_limits, migration_rate: 32 << 20 }
+        Self {
+            split_limits,
+            migration_rate: 32 << 20,
+            groups_per_thread: 2,
+            group_size_bytes: 4 << 30,
+            replacement_timeout: Duration::from_secs(30),
+        }
     }
 }
 
@@ -68,6 +80,8 @@ pub struct GroupRecord {
     pub members: Vec<NodeId>,
     /// The nodes that should host it, with the preferred leader first. Its leader moves towards this placement.
     pub target_members: Vec<NodeId>,
+    /// It has been fully replicated once. Only such a group gets tables and leaves, so any other can be abandoned.
+    pub is_active: bool,
 }
 
 /// One table.
@@ -92,6 +106,8 @@ pub struct TableRecord {
 /// The committed state of the controller at one version.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct ClusterMap {
+    /// Random, and chosen when the cluster is founded. It is 0 until the node has joined a cluster.
+    pub cluster_id: u64,
     /// Grows with every change. It is 0 until the node has joined a cluster.
     pub version: u64,
     /// The version that last marked a table as deleting.
