@@ -72,10 +72,13 @@ pub fn build_key(table_id: TableId, hash_key: &[u8], sort_key: &[u8]) -> Key {
 
 /// Returns `key` without its sort key. A boundary that holds no complete hash key is returned unchanged.
 pub fn get_hash_prefix(key: &[u8]) -> &[u8] {
-    match key.get(POSITION_BYTES..HEADER_BYTES) {
-        Some(&[high, low]) => key.get(..HEADER_BYTES + usize::from(u16::from_be_bytes([high, low]))).unwrap_or(key),
-        _ => key,
-    }
+    split_key(key).map_or(key, |(_, sort_key)| &key[..key.len() - sort_key.len()])
+}
+
+/// Returns the hash key and sort key values of `key`, or `None` for a boundary that holds no complete hash key.
+pub(crate) fn split_key(key: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (length, values) = key.get(POSITION_BYTES..)?.split_first_chunk()?;
+    values.split_at_checked(usize::from(u16::from_be_bytes(*length)))
 }
 
 /// Returns the smallest byte string that is greater than `key`.

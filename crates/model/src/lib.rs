@@ -1,5 +1,28 @@
 //! Attribute values, decimals, key encoding and expressions.
+//!
+//! An item is encoded once, from DynamoDB JSON into a canonical binary form. Conditions, updates, projections and
+//! JSON output all work on those bytes; no tree of values exists. `docs/formats-items.md` describes the formats.
 
+mod decimal;
+mod error;
+mod escrow;
+mod expression;
+mod item;
+mod json;
 mod key;
+mod node;
+mod number;
+mod schema;
+mod value;
+mod write;
 
+pub use decimal::Decimal;
+pub use error::ValidationError;
+pub use escrow::Escrow;
+pub use expression::{Condition, ExpressionBinder, ExpressionNames, ExpressionValues, Projection, Update};
+pub use item::{Item, MAX_ITEM_BYTES, MAX_NESTING_LEVELS};
+pub use json::{parse_json, write_json_string};
 pub use key::{Direction, Key, KeyPosition, KeyRange, TableId, build_key, get_hash_prefix, get_next_key};
+pub use schema::{KeyAttribute, KeySchema, KeyType};
+pub use value::{OwnedValue, Value};
+pub use write::{Change, WriteAction, WriteFailure, WriteKind};
