@@ -1,1 +1,20 @@
 //! DynamoDB wire protocol: HTTP, SigV4, validation and errors.
+//!
+//! A process creates one [`ServerConfig`]. Each of its threads creates a [`Server`] around a [`Backend`], and serves
+//! accepted connections with it on a current-thread tokio runtime.
+
+mod authentication;
+mod backend;
+mod connection;
+mod credentials;
+mod error;
+mod message;
+mod operation;
+mod server;
+mod sigv4;
+
+pub use backend::{Backend, OtherRequest, OtherResponse, TableStatistics};
+pub use credentials::{AccessKey, CredentialStore, Credentials, CredentialsError};
+pub use operation::Operation;
+pub use server::{Server, ServerConfig};
+pub use sigv4::{SignatureHeaders, Signer};

@@ -1,0 +1,72 @@
+//! What the API needs from the node that it runs in.
+
+use crate::Operation;
+use bytes::Bytes;
+use coppicedb_model::TableId;
+use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+
+/// A node, as one API thread sees it. Neither the implementation nor its futures need to be `Send`.
+pub trait Backend: 'static {
+    /// Returns the version of the map that [`Self::get_cluster_map`] would return. Called for every request.
+    fn get_map_version(&self) -> u64;
+
+    /// Returns the node's copy of the cluster map. The server caches tables by name until the version changes.
+    fn get_cluster_map(&self) -> Arc<ClusterMap>;
+
+    /// Executes a request. The future must complete by the node's request deadline.
+    fn execute(&self, request: ClientRequest) -> impl Future<Output = ClientResult>;
+
+    /// Returns whether new requests are refused. Called for every request, before authentication and parsing.
+    fn is_overloaded(&self) -> bool;
+
+    /// Returns the approximate size of a table, or zeros if it is not known.
+    fn get_table_statistics(&self, table_id: TableId) -> impl Future<Output = TableStatistics>;
+
+    /// Returns the hash values, of every table, whose expired items this node deletes. The ranges of all live nodes
+    /// must cover all values. An overlap only duplicates work.
+    fn get_expiry_range(&self) -> Option<RangeInclusive<u64>>;
+
+    /// Serves every request other than `POST /`. A `GET` must have no side effect.
+    fn serve_other(&self, request: OtherRequest<'_>) -> impl Future<Output = OtherResponse>;
+
+    /// Records a completed DynamoDB request. `error_name` is the error type, such as `ThrottlingException`.
+    fn record_request(&self, operation: Operation, error_name: Option<&'static str>, duration: Duration);
+}
+
+/// The size figures that `DescribeTable` reports.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TableStatistics {
+    /// The number of items.
+    pub item_count: u64,
+    /// The total size of the items.
+    pub size_bytes: u64,
+}
+
+/// An HTTP request outside the DynamoDB protocol. It has passed the `Host` and `Origin` checks.
+#[derive(Clone, Debug)]
+pub struct OtherRequest<'a> {
+    /// The method. `HEAD` is passed as `GET`.
+    pub method: &'a str,
+    /// The percent-encoded path.
+    pub path: &'a str,
+    /// The percent-encoded query string without the `?`, or an empty string.
+    pub query: &'a str,
+    /// The body.
+    pub body: &'a [u8],
+    /// `Ok` if the signature is valid or the server has no credentials, else a message for the client.
+    pub authentication: Result<(), String>,
+}
+
+/// The response to an [`OtherRequest`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OtherResponse {
+    /// The HTTP status code.
+    pub status: u16,
+    /// The `Content-Type` header.
+    pub content_type: &'static str,
+    /// Further headers, as name and value.
+    pub headers: &'static [(&'static str, &'static str)],
+    /// The body.
+    pub body: Bytes,
+}

@@ -1,0 +1,245 @@
+//! The request loop of one connection.
+//!
+//! A request that arrives whole costs one read and one write. Every wait for the client has a deadline, and every
+//! buffer beyond a small size counts against the memory limit that all connections share.
+
+use crate::error::{ApiError, ApiResult, ErrorKind};
+use crate::message::{MAX_HEAD_BYTES, MAX_HEADER_COUNT, Request, ResponseBuffer};
+use crate::{Backend, Server};
+use std::future::poll_fn;
+use std::mem::MaybeUninit;
+use std::pin::{Pin, pin};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::task::Poll;
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::time::{Instant, Sleep};
+
+/// Each of a connection's two buffers can keep this size without counting against the memory limit.
+const UNCOUNTED_BUFFER_BYTES: usize = MAX_HEAD_BYTES;
+/// How long input is discarded before a close. Unread input would reset the connection and lose the error response.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Bytes that are counted in a shared total until this value is dropped.
+struct Reservation<'a> {
+    total_bytes: &'a AtomicUsize,
+    size_bytes: usize,
+}
+
+impl<'a> Reservation<'a> {
+    fn new(total_bytes: &'a AtomicUsize) -> Self {
+        Self { total_bytes, size_bytes: 0 }
+    }
+
+    /// Counts a buffer of `size_bytes`, which must not shrink. Returns whether the total is within `limit_bytes`.
+    fn grow_to(&mut self, size_bytes: usize, limit_bytes: usize) -> bool {
+        if size_bytes <= UNCOUNTED_BUFFER_BYTES {
+            return true;
+        }
+        let added_bytes = size_bytes - std::mem::replace(&mut self.size_bytes, size_bytes);
+        self.total_bytes.fetch_add(added_bytes, Ordering::Relaxed) + added_bytes <= limit_bytes
+    }
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        if self.size_bytes > 0 {
+            self.total_bytes.fetch_sub(self.size_bytes, Ordering::Relaxed);
+        }
+    }
+}
+
+/// Applies deadlines with one timer that is not registered again for each request: it may fire before the current
+/// deadline, and only then is it moved.
+struct DeadlineTimer(Pin<Box<Sleep>>);
+
+impl DeadlineTimer {
+    /// Returns the output of `future`, or `None` at `deadline`.
+    async fn run_until<T>(&mut self, deadline: Instant, future: impl Future<Output = T>) -> Option<T> {
+        let mut future = pin!(future);
+        poll_fn(|context| {
+            if let Poll::Ready(output) = future.as_mut().poll(context) {
+                return Poll::Ready(Some(output));
+            }
+            if self.0.deadline() > deadline {
+                self.0.as_mut().reset(deadline);
+            }
+            while self.0.as_mut().poll(context).is_ready() {
+                if self.0.deadline() == deadline {
+                    return Poll::Ready(None);
+                }
+                self.0.as_mut().reset(deadline);
+            }
+            Poll::Pending
+        })
+        .await
+    }
+}
+
+/// Why the request loop ends.
+enum Termination {
+    /// The client has closed the connection, or nothing is left to tell it.
+    Close,
+    /// The request cannot be read to its end, so the connection closes after this response.
+    Reject(ApiError),
+}
+
+struct Connection<'a, B, S> {
+    server: &'a Server<B>,
+    stream: S,
+    timer: DeadlineTimer,
+    input: Vec<u8>,
+    response: ResponseBuffer,
+}
+
+impl<B: Backend> Server<B> {
+    /// Serves requests on an accepted connection until either side closes it. The caller sets `TCP_NODELAY` and limits
+    /// the number of connections.
+    pub async fn serve_connection(&self, stream: impl AsyncRead + AsyncWrite + Unpin) {
+        let timer = DeadlineTimer(Box::pin(tokio::time::sleep(self.config.transfer_timeout)));
+        let input = Vec::with_capacity(UNCOUNTED_BUFFER_BYTES);
+        let mut connection = Connection { server: self, stream, timer, input, response: ResponseBuffer::default() };
+        // A new connection sends its first request at once, so it gets the shorter timeout.
+        let mut idle_timeout = self.config.transfer_timeout;
+        let mut shutdown = pin!(self.wait_for_shutdown());
+        let termination = loop {
+            if !connection.wait_for_request(idle_timeout, shutdown.as_mut()).await {
+                break Termination::Close;
+            }
+            if let Err(termination) = connection.serve_request().await {
+                break termination;
+            }
+            idle_timeout = self.config.idle_timeout;
+        };
+        Box::pin(connection.close_stream(termination)).await;
+    }
+}
+
+impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
+    /// Returns whether the first bytes of a request have arrived.
+    async fn wait_for_request(&mut self, timeout: Duration, shutdown: Pin<&mut impl Future<Output = ()>>) -> bool {
+        if self.input.is_empty() {
+            let read = pin!(self.stream.read_buf(&mut self.input));
+            self.timer.run_until(Instant::now() + timeout, futures_util::future::select(read, shutdown)).await;
+        }
+        !self.input.is_empty()
+    }
+
+    async fn serve_request(&mut self) -> Result<(), Termination> {
+        let server = self.server;
+        let started_at = Instant::now();
+        let mut input_reservation = Reservation::new(&server.config.buffered_bytes);
+        let mut headers;
+        let request = loop {
+            headers = [const { MaybeUninit::uninit() }; MAX_HEADER_COUNT];
+            let (size_bytes, is_retry) = match Request::parse(&self.input, &mut headers).map_err(Termination::Reject)? {
+                Some(request) if request.size_bytes <= self.input.len() => break request,
+                Some(request) => {
+                    let progress = (request.size_bytes, request.get_try_number() > 1);
+                    if request.expects_continue {
+                        write_message(&mut self.stream, &mut self.timer, server, b"HTTP/1.1 100 Continue\r\n\r\n")
+                            .await?;
+                    }
+                    progress
+                }
+                None => (self.input.len() + 1, false),
+            };
+            while self.input.len() < size_bytes {
+                let growth = self.grow_input(size_bytes, &mut input_reservation);
+                growth.map_err(|error| Termination::Reject(error.account_for_retry(is_retry)))?;
+                self.read_input(started_at + server.config.transfer_timeout).await?;
+            }
+        };
+
+        if server.has_resumed_recently(started_at) {
+            // The socket's readiness may date from before the pause. Yielding lets the runtime poll it again.
+            tokio::task::yield_now().await;
+        }
+        let pipelined_byte = probe_stream(&mut self.stream).await?;
+        server.handle_request(&request, &mut self.response, started_at).await;
+
+        let is_keep_alive = request.is_keep_alive && !server.is_shutting_down();
+        let message = self.response.finish_message(is_keep_alive, request.method != "HEAD");
+        // A response that exists is sent even above the limit. It is counted so that further requests are refused.
+        let mut output_reservation = Reservation::new(&server.config.buffered_bytes);
+        output_reservation.grow_to(message.len(), usize::MAX);
+        write_message(&mut self.stream, &mut self.timer, server, message).await?;
+
+        let request_bytes = request.size_bytes;
+        self.input.drain(..request_bytes);
+        self.input.extend(pipelined_byte);
+        self.input.shrink_to(UNCOUNTED_BUFFER_BYTES);
+        self.response.limit_capacity(UNCOUNTED_BUFFER_BYTES);
+        if is_keep_alive { Ok(()) } else { Err(Termination::Close) }
+    }
+
+    /// Makes room for more input. The buffer grows with the bytes that have arrived, not with the declared length.
+    fn grow_input(&mut self, size_bytes: usize, reservation: &mut Reservation<'_>) -> ApiResult {
+        if self.input.len() == self.input.capacity() {
+            let capacity = size_bytes.min(self.input.len() * 4);
+            let limit_bytes = self.server.config.max_buffered_bytes;
+            if !reservation.grow_to(capacity, limit_bytes) {
+                let message = format!("buffered requests and responses exceed limit_bytes={limit_bytes}");
+                return Err(ApiError::new(ErrorKind::NotSubmitted, message));
+            }
+            self.input.reserve_exact(capacity - self.input.len());
+        }
+        Ok(())
+    }
+
+    async fn read_input(&mut self, deadline: Instant) -> Result<(), Termination> {
+        match self.timer.run_until(deadline, self.stream.read_buf(&mut self.input)).await {
+            Some(Ok(1..)) => Ok(()),
+            Some(_) => Err(Termination::Close),
+            None => {
+                let timeout = self.server.config.transfer_timeout;
+                let message = format!("the request did not arrive within timeout={timeout:?}");
+                Err(Termination::Reject(ApiError::new(ErrorKind::Http(408), message)))
+            }
+        }
+    }
+
+    async fn close_stream(mut self, termination: Termination) {
+        self.input = Vec::new();
+        let close = async {
+            let Termination::Reject(error) = termination else { return self.stream.shutdown().await };
+            self.server.write_error(&error, &mut self.response);
+            self.stream.write_all(self.response.finish_message(false, true)).await?;
+            self.stream.shutdown().await?;
+            tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await.map(drop)
+        };
+        if let Some(Err(error)) = self.timer.run_until(Instant::now() + LINGER_TIMEOUT, close).await {
+            tracing::debug!(%error, "closing an API connection failed");
+        }
+    }
+}
+
+async fn write_message<B>(
+    stream: &mut (impl AsyncWrite + Unpin),
+    timer: &mut DeadlineTimer,
+    server: &Server<B>,
+    message: &[u8],
+) -> Result<(), Termination> {
+    let write = async {
+        stream.write_all(message).await?;
+        stream.flush().await
+    };
+    let result = timer.run_until(Instant::now() + server.config.transfer_timeout, write).await;
+    result.and_then(Result::ok).ok_or(Termination::Close)
+}
+
+/// Fails if the client has hung up, since it may already have concluded that its request was not applied. Returns the
+/// first byte of a pipelined request, if any. On a drained socket tokio answers without a system call.
+async fn probe_stream(stream: &mut (impl AsyncRead + Unpin)) -> Result<Option<u8>, Termination> {
+    let probe = poll_fn(|context| {
+        let mut byte = [0];
+        let mut buffer = ReadBuf::new(&mut byte);
+        Poll::Ready(match (Pin::new(&mut *stream).poll_read(context, &mut buffer), buffer.filled()) {
+            (Poll::Pending, _) => Ok(None),
+            (Poll::Ready(Ok(())), &[byte]) => Ok(Some(byte)),
+            (Poll::Ready(_), _) => Err(Termination::Close),
+        })
+    });
+    // With its cooperative budget exhausted, a task would see `Pending` on a closed socket.
+    tokio::task::unconstrained(probe).await
+}

@@ -1,0 +1,210 @@
+//! Access keys from a file in the AWS shared credentials format. No error message or debug output contains a secret.
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::{fmt, fs, io};
+
+const ID_SETTING: &str = "aws_access_key_id";
+const SECRET_SETTING: &str = "aws_secret_access_key";
+
+/// An access key id with its secret.
+#[derive(Clone, PartialEq, Eq)]
+pub struct AccessKey {
+    /// The public identifier.
+    pub id: String,
+    /// The secret that signatures are derived from.
+    pub secret: String,
+}
+
+impl fmt::Debug for AccessKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("AccessKey").field("id", &self.id).finish_non_exhaustive()
+    }
+}
+
+/// Why a credentials file is unusable.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum CredentialsError {
+    #[error("cannot read credentials file {path:?}: {cause}")]
+    Read { path: PathBuf, cause: io::Error },
+    #[error("invalid credentials file {path:?}: {reason}")]
+    Invalid { path: PathBuf, reason: String },
+}
+
+/// The access keys of all profiles of a file, in file order. There is at least one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Credentials {
+    profiles: Vec<(String, AccessKey)>,
+}
+
+#[derive(Default)]
+struct Section<'a> {
+    name: &'a str,
+    id: Option<&'a str>,
+    secret: Option<&'a str>,
+}
+
+impl Credentials {
+    /// Reads a credentials file. Settings other than the key id and the secret are skipped.
+    pub fn load(path: &Path) -> Result<Self, CredentialsError> {
+        let content = fs::read(path).map_err(|cause| CredentialsError::Read { path: path.into(), cause })?;
+        let (text, ..) = encoding_rs::UTF_8.decode(&content);
+        Self::parse(&text).map_err(|reason| CredentialsError::Invalid { path: path.into(), reason })
+    }
+
+    fn parse(text: &str) -> Result<Self, String> {
+        let mut credentials = Self { profiles: Vec::new() };
+        for Section { name, id, secret } in parse_sections(text)? {
+            let key = match (id, secret) {
+                (Some(id), Some(secret)) => AccessKey { id: id.into(), secret: secret.into() },
+                (None, None) => continue,
+                (None, _) => return Err(format!("profile {name:?} has no {ID_SETTING}")),
+                (_, None) => return Err(format!("profile {name:?} has no {SECRET_SETTING}")),
+            };
+            if credentials.find_key(&key.id).is_some_and(|earlier| *earlier != key) {
+                return Err(format!("profile {name:?} repeats {ID_SETTING}={:?} with another secret", key.id));
+            }
+            credentials.profiles.push((name.into(), key));
+        }
+        if credentials.profiles.is_empty() {
+            return Err(format!("no profile has {ID_SETTING} and {SECRET_SETTING}"));
+        }
+        Ok(credentials)
+    }
+
+    /// Returns the key with the given id.
+    pub fn find_key(&self, id: &str) -> Option<&AccessKey> {
+        self.profiles.iter().map(|(_, key)| key).find(|key| key.id == id)
+    }
+
+    /// Returns the key of a profile. The name is case-insensitive.
+    pub fn find_profile(&self, name: &str) -> Option<&AccessKey> {
+        self.profiles.iter().find(|(profile, _)| profile.eq_ignore_ascii_case(name)).map(|(_, key)| key)
+    }
+
+    /// Returns the key of the `default` profile, or else the first key.
+    pub fn get_default_key(&self) -> &AccessKey {
+        self.find_profile("default").unwrap_or(&self.profiles[0].1)
+    }
+}
+
+fn parse_sections(text: &str) -> Result<Vec<Section<'_>>, String> {
+    let mut sections = Vec::new();
+    let mut section = Section { name: "default", ..Section::default() };
+    for (line, line_number) in text.lines().zip(1..) {
+        let line = strip_comment(line).trim();
+        if let Some(header) = line.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')) {
+            let name = header.trim().trim_start_matches("profile ").trim();
+            sections.push(std::mem::replace(&mut section, Section { name, ..Section::default() }));
+        } else if let Some((setting, value)) = line.split_once(['=', ':']) {
+            let (setting, target) = match setting.trim().to_ascii_lowercase().as_str() {
+                ID_SETTING => (ID_SETTING, &mut section.id),
+                SECRET_SETTING => (SECRET_SETTING, &mut section.secret),
+                _ => continue,
+            };
+            let value = value.trim().trim_matches(['"', '\'']);
+            if value.is_empty() || !value.bytes().all(|byte| byte.is_ascii_graphic()) {
+                return Err(format!("line {line_number}: {setting} must be printable ASCII without spaces"));
+            }
+            if target.replace(value).is_some() {
+                return Err(format!("line {line_number}: {setting} occurs twice; give each key its own [profile]"));
+            }
+        } else if !line.is_empty() {
+            return Err(format!("line {line_number}: expected `[profile]` or `name = value`"));
+        }
+    }
+    sections.push(section);
+    Ok(sections)
+}
+
+/// A comment starts with `#` or `;`, at the start of the line or after whitespace.
+fn strip_comment(line: &str) -> &str {
+    let mut marker_indexes = line.match_indices(['#', ';']).map(|(index, _)| index);
+    let start = marker_indexes.find(|&index| index == 0 || line[..index].ends_with(char::is_whitespace));
+    &line[..start.unwrap_or(line.len())]
+}
+
+/// The credentials that all threads of a server verify against. Reloading the file rotates keys without a restart.
+#[derive(Debug)]
+pub struct CredentialStore {
+    path: PathBuf,
+    current: Mutex<Arc<Credentials>>,
+    /// Changes after `current` does, so that threads discard their cached signing keys.
+    version: AtomicU64,
+}
+
+impl CredentialStore {
+    /// Loads the file at `path`.
+    pub fn open(path: &Path) -> Result<Self, CredentialsError> {
+        let current = Mutex::new(Arc::new(Credentials::load(path)?));
+        Ok(Self { path: path.into(), current, version: AtomicU64::new(0) })
+    }
+
+    /// Reads the file again and returns whether its keys changed. After an error the previous keys remain valid.
+    pub fn reload_file(&self) -> Result<bool, CredentialsError> {
+        let credentials = Credentials::load(&self.path)?;
+        let mut current = self.current.lock().unwrap_or_else(PoisonError::into_inner);
+        let is_changed = **current != credentials;
+        if is_changed {
+            *current = Arc::new(credentials);
+            self.version.fetch_add(1, Ordering::Release);
+        }
+        Ok(is_changed)
+    }
+
+    /// Returns the current keys.
+    pub fn get_credentials(&self) -> Arc<Credentials> {
+        self.current.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    pub(crate) fn get_version(&self) -> u64 {
+        self.version.load(Ordering::Acquire)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CLEAN_FILE: &str = "[default]\naws_access_key_id = AKID\naws_secret_access_key = a/b+c#=\n";
+
+    fn load_content(content: &[u8]) -> Result<Credentials, CredentialsError> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(file.path(), content).unwrap();
+        Credentials::load(file.path())
+    }
+
+    #[test]
+    fn test_file_variants_give_the_same_key() {
+        let utf16_file = format!("\u{feff}{CLEAN_FILE}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+        let variants: [Vec<u8>; 6] = [
+            CLEAN_FILE.into(),
+            utf16_file,
+            format!("\u{feff}{}", CLEAN_FILE.replace('\n', " \r\n\r\n")).into(),
+            b"# caf\xe9\n[ Default ] ; main\n\tAWS_ACCESS_KEY_ID=AKID # old\nAws_Secret_Access_Key: \"a/b+c#=\"".into(),
+            CLEAN_FILE.replace("[default]\n", "").into(),
+            format!("[sso]\nregion = x\n[profile b]\n{ID_SETTING}=B\n{SECRET_SETTING}=s\n{CLEAN_FILE}").into(),
+        ];
+        let expected_key = AccessKey { id: "AKID".into(), secret: "a/b+c#=".into() };
+        for variant in variants {
+            assert_eq!(load_content(&variant).unwrap().get_default_key(), &expected_key, "variant={variant:?}");
+        }
+    }
+
+    #[test]
+    fn test_invalid_file_names_the_cause_without_the_secret() {
+        for (content, expected_reason) in [
+            (String::new(), "no profile has"),
+            ("[a]\naws_secret_access_key = hunter2".into(), "profile \"a\" has no aws_access_key_id"),
+            ("[a]\naws_access_key_id = A\nhunter2".into(), "line 3: expected"),
+            ("[a]\naws_secret_access_key = hunter2 x".into(), "line 2: aws_secret_access_key must be"),
+            (format!("{CLEAN_FILE}aws_secret_access_key = hunter2"), "line 4: aws_secret_access_key occurs twice"),
+            (format!("{CLEAN_FILE}[b]\n{ID_SETTING}=AKID\n{SECRET_SETTING}=hunter2"), "with another secret"),
+        ] {
+            let message = load_content(content.as_bytes()).unwrap_err().to_string();
+            assert!(message.contains(expected_reason) && !message.contains("hunter2"), "message={message}");
+        }
+    }
+}

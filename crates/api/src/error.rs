@@ -1,0 +1,126 @@
+//! Error responses. The type tells an SDK whether to retry, and the caller whether anything was applied.
+
+use coppicedb_protocol::ClientError;
+
+/// A longer message is truncated, since it can quote client input.
+const MAX_MESSAGE_BYTES: usize = 2_048;
+const DYNAMODB_NAMESPACE: &str = "com.amazonaws.dynamodb.v20120810";
+const SERVICE_NAMESPACE: &str = "com.amazon.coral.service";
+
+pub(crate) type ApiResult<T = ()> = Result<T, ApiError>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ErrorKind {
+    Validation,
+    Serialization,
+    UnknownOperation,
+    MissingAuthenticationToken,
+    IncompleteSignature,
+    UnrecognizedClient,
+    InvalidSignature,
+    AccessDenied,
+    ResourceNotFound,
+    /// A table id was deleted. The request runs again after its table names are resolved through the catalog.
+    TableDropped,
+    ResourceInUse,
+    ConditionalCheckFailed,
+    TransactionCanceled,
+    IdempotentParameterMismatch,
+    /// No try of the call was applied.
+    Refused,
+    /// This try was not submitted. Nothing is known about earlier tries; see [`ApiError::account_for_retry`].
+    NotSubmitted,
+    /// The outcome is unknown.
+    Unknown,
+    /// A violation of HTTP or of a limit of the connection, with its status code.
+    Http(u16),
+}
+
+impl ErrorKind {
+    /// Returns the HTTP status code, the namespace and the name of the error type.
+    fn get_wire_type(self) -> (u16, &'static str, &'static str) {
+        match self {
+            Self::Validation => (400, "com.amazon.coral.validate", "ValidationException"),
+            Self::Serialization => (400, SERVICE_NAMESPACE, "SerializationException"),
+            Self::UnknownOperation => (400, SERVICE_NAMESPACE, "UnknownOperationException"),
+            Self::MissingAuthenticationToken => (400, SERVICE_NAMESPACE, "MissingAuthenticationTokenException"),
+            Self::IncompleteSignature => (400, SERVICE_NAMESPACE, "IncompleteSignatureException"),
+            Self::UnrecognizedClient => (400, SERVICE_NAMESPACE, "UnrecognizedClientException"),
+            Self::InvalidSignature => (400, SERVICE_NAMESPACE, "InvalidSignatureException"),
+            Self::AccessDenied => (403, SERVICE_NAMESPACE, "AccessDeniedException"),
+            Self::ResourceNotFound | Self::TableDropped => (400, DYNAMODB_NAMESPACE, "ResourceNotFoundException"),
+            Self::ResourceInUse => (400, DYNAMODB_NAMESPACE, "ResourceInUseException"),
+            Self::ConditionalCheckFailed => (400, DYNAMODB_NAMESPACE, "ConditionalCheckFailedException"),
+            Self::TransactionCanceled => (400, DYNAMODB_NAMESPACE, "TransactionCanceledException"),
+            Self::IdempotentParameterMismatch => (400, DYNAMODB_NAMESPACE, "IdempotentParameterMismatchException"),
+            // SDKs retry throttling for seconds, and a 503 only for milliseconds.
+            Self::Refused | Self::NotSubmitted => (400, DYNAMODB_NAMESPACE, "ThrottlingException"),
+            Self::Unknown => (500, DYNAMODB_NAMESPACE, "InternalServerError"),
+            Self::Http(408) => (408, SERVICE_NAMESPACE, "RequestTimeoutException"),
+            Self::Http(status @ (413 | 431)) => (status, SERVICE_NAMESPACE, "RequestEntityTooLargeException"),
+            Self::Http(status) => (status, SERVICE_NAMESPACE, "MalformedHttpRequestException"),
+        }
+    }
+
+    pub fn get_status(self) -> u16 {
+        self.get_wire_type().0
+    }
+
+    pub fn get_name(self) -> &'static str {
+        self.get_wire_type().2
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct ApiError {
+    pub kind: ErrorKind,
+    pub message: String,
+    /// Further members of the response object as JSON text, each preceded by a comma.
+    pub extra_members: Vec<u8>,
+}
+
+impl ApiError {
+    #[cold]
+    pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
+        Self { kind, message: message.into(), extra_members: Vec::new() }
+    }
+
+    /// A refusal promises that no try of the call was applied. For a retried mutation only the backend can know that.
+    pub fn account_for_retry(self, is_retried_mutation: bool) -> Self {
+        if self.kind == ErrorKind::NotSubmitted && is_retried_mutation {
+            Self::new(ErrorKind::Unknown, format!("{}; the outcome of earlier attempts is unknown", self.message))
+        } else {
+            self
+        }
+    }
+
+    /// Appends the response body.
+    pub fn write_json(&self, output: &mut Vec<u8>) {
+        let (_, namespace, name) = self.kind.get_wire_type();
+        let is_capitalized =
+            matches!(self.kind, ErrorKind::TransactionCanceled | ErrorKind::IdempotentParameterMismatch);
+        let message_member = if is_capitalized { r#"","Message":"# } else { r#"","message":"# };
+        for part in [r#"{"__type":""#, namespace, "#", name, message_member] {
+            output.extend_from_slice(part.as_bytes());
+        }
+        write_value(output, &self.message[..self.message.floor_char_boundary(MAX_MESSAGE_BYTES)]);
+        output.extend_from_slice(&self.extra_members);
+        output.push(b'}');
+    }
+}
+
+/// Appends `value` as JSON.
+pub(crate) fn write_value(output: &mut Vec<u8>, value: &(impl serde::Serialize + ?Sized)) {
+    serde_json::to_writer(output, value).expect("response values have string keys, and a Vec accepts every write");
+}
+
+impl From<ClientError> for ApiError {
+    fn from(error: ClientError) -> Self {
+        let kind = match error {
+            ClientError::Refused(_) => ErrorKind::Refused,
+            ClientError::Unknown(_) => ErrorKind::Unknown,
+            ClientError::TableDropped => ErrorKind::TableDropped,
+        };
+        Self::new(kind, error.to_string())
+    }
+}

@@ -1,0 +1,173 @@
+//! HTTP/1.1 messages. A request borrows the connection's input buffer, and a response is one contiguous buffer.
+//!
+//! Only `Content-Length` frames a request, and any ambiguity about it is an error, so a proxy in front of the server
+//! cannot disagree about where a request ends.
+
+use crate::error::{ApiError, ApiResult, ErrorKind};
+use httparse::{Header, Status};
+use std::mem::MaybeUninit;
+
+pub(crate) const MAX_HEAD_BYTES: usize = 16 << 10;
+pub(crate) const MAX_BODY_BYTES: usize = 16 << 20;
+pub(crate) const MAX_HEADER_COUNT: usize = 64;
+pub(crate) const JSON_CONTENT_TYPE: &str = "application/x-amz-json-1.0";
+/// Space before a response body, into which the head is written once the length of the body is known.
+const RESERVED_HEAD_BYTES: usize = 256;
+
+/// A request. An absent header is empty or `None`.
+#[derive(Default)]
+pub(crate) struct Request<'a> {
+    pub method: &'a str,
+    pub path_and_query: &'a str,
+    pub headers: &'a [Header<'a>],
+    pub host: &'a [u8],
+    pub origin: Option<&'a [u8]>,
+    pub authorization: Option<&'a [u8]>,
+    /// `X-Amz-Target`.
+    pub target: &'a [u8],
+    /// `X-Amz-Date`.
+    pub timestamp: &'a [u8],
+    /// `amz-sdk-invocation-id`.
+    pub invocation_id: &'a [u8],
+    /// `amz-sdk-request`.
+    pub retry_state: &'a [u8],
+    pub expects_continue: bool,
+    pub is_keep_alive: bool,
+    /// The length of the head plus the declared length of the body.
+    pub size_bytes: usize,
+    /// Empty until the input holds `size_bytes`.
+    pub body: &'a [u8],
+}
+
+impl<'a> Request<'a> {
+    /// Parses the request at the start of `input`. Returns `None` while its head is incomplete.
+    pub fn parse(input: &'a [u8], headers: &'a mut [MaybeUninit<Header<'a>>]) -> ApiResult<Option<Self>> {
+        let reject = |status, message: String| Err(ApiError::new(ErrorKind::Http(status), message));
+        let mut head = httparse::Request::new(&mut []);
+        let head_bytes = match head.parse_with_uninit_headers(&input[..input.len().min(MAX_HEAD_BYTES)], headers) {
+            Ok(Status::Complete(head_bytes)) => head_bytes,
+            Ok(Status::Partial) if input.len() < MAX_HEAD_BYTES => return Ok(None),
+            Ok(Status::Partial) | Err(httparse::Error::TooManyHeaders) => {
+                return reject(431, format!("headers exceed limit_bytes={MAX_HEAD_BYTES} or count={MAX_HEADER_COUNT}"));
+            }
+            Err(error) => return reject(400, format!("the request is not valid HTTP/1.1: {error}")),
+        };
+        let mut request = Self {
+            method: head.method.unwrap_or_default(),
+            path_and_query: head.path.unwrap_or_default(),
+            is_keep_alive: head.version == Some(1),
+            headers: head.headers,
+            ..Self::default()
+        };
+        let mut content_length = None;
+        for &Header { name, value } in request.headers {
+            let is_named = |expected: &str| name.eq_ignore_ascii_case(expected);
+            match name.len() {
+                4 if is_named("host") => request.host = value,
+                6 if is_named("origin") => request.origin = Some(value),
+                6 if is_named("expect") => request.expects_continue = value.eq_ignore_ascii_case(b"100-continue"),
+                10 if is_named("x-amz-date") => request.timestamp = value,
+                10 if is_named("connection") => {
+                    let mut options = value.split(|&byte| byte == b',');
+                    request.is_keep_alive &= !options.any(|option| option.trim_ascii().eq_ignore_ascii_case(b"close"));
+                }
+                12 if is_named("x-amz-target") => request.target = value,
+                13 if is_named("authorization") => request.authorization = Some(value),
+                14 if is_named("content-length") => match (content_length, parse_decimal(value)) {
+                    (None, Some(length)) => content_length = Some(length),
+                    _ => {
+                        let value = String::from_utf8_lossy(value);
+                        return reject(400, format!("Content-Length={value:?} must be a single decimal number"));
+                    }
+                },
+                15 if is_named("amz-sdk-request") => request.retry_state = value,
+                17 if is_named("transfer-encoding") => {
+                    return reject(411, "Transfer-Encoding is not supported; send Content-Length".into());
+                }
+                21 if is_named("amz-sdk-invocation-id") => request.invocation_id = value,
+                _ => {}
+            }
+        }
+        let body_bytes = content_length.unwrap_or(0);
+        if body_bytes > MAX_BODY_BYTES {
+            return reject(413, format!("Content-Length={body_bytes} exceeds limit_bytes={MAX_BODY_BYTES}"));
+        }
+        request.size_bytes = head_bytes + body_bytes;
+        request.body = input.get(head_bytes..request.size_bytes).unwrap_or_default();
+        Ok(Some(request))
+    }
+
+    /// Returns the attempt number in `amz-sdk-request: attempt=2; max=4`, from 1.
+    pub fn get_try_number(&self) -> u32 {
+        let mut fields = self.retry_state.split(|&byte| byte == b';');
+        let attempt = fields.find_map(|field| parse_decimal(field.trim_ascii().strip_prefix(b"attempt=")?));
+        attempt.map_or(1, |attempt| u32::try_from(attempt).unwrap_or(u32::MAX).max(1))
+    }
+}
+
+fn parse_decimal(digits: &[u8]) -> Option<usize> {
+    digits.first().filter(|first| first.is_ascii_digit())?;
+    str::from_utf8(digits).ok()?.parse().ok()
+}
+
+/// Builds responses in reused buffers, without moving the body.
+#[derive(Default)]
+pub(crate) struct ResponseBuffer {
+    head: Vec<u8>,
+    message: Vec<u8>,
+}
+
+impl ResponseBuffer {
+    /// Discards any earlier body and returns the buffer that the body is appended to.
+    pub fn start_body(&mut self) -> &mut Vec<u8> {
+        self.message.resize(RESERVED_HEAD_BYTES, 0);
+        &mut self.message
+    }
+
+    pub fn get_body(&self) -> &[u8] {
+        &self.message[RESERVED_HEAD_BYTES..]
+    }
+
+    /// Starts the head, after the body is complete.
+    pub fn start_head(&mut self, status: u16, content_type: &str) {
+        let status = http::StatusCode::from_u16(status).unwrap_or(http::StatusCode::INTERNAL_SERVER_ERROR);
+        self.head.clear();
+        for part in ["HTTP/1.1 ", status.as_str(), " ", status.canonical_reason().unwrap_or_default(), "\r\n"] {
+            self.head.extend_from_slice(part.as_bytes());
+        }
+        self.add_header("content-type", content_type);
+        self.add_header("content-length", itoa::Buffer::new().format(self.get_body().len()));
+    }
+
+    #[inline]
+    pub fn add_header(&mut self, name: &str, value: &str) {
+        for part in [name, ": ", value, "\r\n"] {
+            self.head.extend_from_slice(part.as_bytes());
+        }
+    }
+
+    /// Returns the bytes to send.
+    pub fn finish_message(&mut self, is_keep_alive: bool, has_body: bool) -> &[u8] {
+        if !is_keep_alive {
+            self.add_header("connection", "close");
+        }
+        self.head.extend_from_slice(b"\r\n");
+        if !has_body {
+            return &self.head;
+        }
+        if let Some(start) = RESERVED_HEAD_BYTES.checked_sub(self.head.len()) {
+            self.message[start..RESERVED_HEAD_BYTES].copy_from_slice(&self.head);
+            &self.message[start..]
+        } else {
+            self.head.extend_from_slice(&self.message[RESERVED_HEAD_BYTES..]);
+            &self.head
+        }
+    }
+
+    /// Frees the buffers if they have grown beyond `max_bytes`.
+    pub fn limit_capacity(&mut self, max_bytes: usize) {
+        if self.head.capacity() + self.message.capacity() > max_bytes {
+            *self = Self::default();
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! The supported operations, and the reasons for refusing the others.
+
+use crate::error::{ApiError, ErrorKind};
+
+macro_rules! define_operations {
+    ($($name:ident),* $(,)?) => {
+        /// A supported DynamoDB operation. `operation as usize` is its index in [`Operation::ALL`].
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+        #[allow(missing_docs)]
+        pub enum Operation { $($name),* }
+
+        impl Operation {
+            /// Every operation.
+            pub const ALL: &[Self] = &[$(Self::$name),*];
+
+            /// Returns the name in the `X-Amz-Target` header.
+            pub fn get_name(self) -> &'static str {
+                match self { $(Self::$name => stringify!($name)),* }
+            }
+        }
+    };
+}
+
+define_operations!(
+    GetItem,
+    UpdateItem,
+    PutItem,
+    TransactWriteItems,
+    DeleteItem,
+    TransactGetItems,
+    Query,
+    Scan,
+    BatchGetItem,
+    BatchWriteItem,
+    CreateTable,
+    DescribeTable,
+    ListTables,
+    UpdateTable,
+    DeleteTable,
+    TagResource,
+    UntagResource,
+    ListTagsOfResource,
+    UpdateTimeToLive,
+    DescribeTimeToLive,
+    DescribeContinuousBackups,
+    DescribeEndpoints,
+    DescribeLimits,
+);
+
+/// Substrings of the targets of unsupported operations, and the feature that each belongs to.
+const UNSUPPORTED_FEATURES: [(&str, &str); 10] = [
+    ("DynamoDBStreams", "Streams"),
+    ("Kinesis", "Streams"),
+    ("Execute", "PartiQL"),
+    ("Backup", "backups"),
+    ("Restore", "backups"),
+    ("Export", "exports"),
+    ("Import", "imports"),
+    ("GlobalTable", "global tables"),
+    ("Replica", "global tables"),
+    ("ResourcePolicy", "resource policies"),
+];
+
+impl Operation {
+    /// Parses the value of an `X-Amz-Target` header.
+    pub(crate) fn from_target(target: &[u8]) -> Result<Self, ApiError> {
+        let name = target.strip_prefix(b"DynamoDB_20120810.").unwrap_or_default();
+        Self::ALL.iter().copied().find(|operation| operation.get_name().as_bytes() == name).ok_or_else(|| {
+            let target = String::from_utf8_lossy(target);
+            let feature = UNSUPPORTED_FEATURES.iter().find(|(substring, _)| target.contains(substring));
+            let feature = feature.map_or("this operation", |(_, feature)| feature);
+            let message = format!("X-Amz-Target={target:?}: CoppiceDB does not support {feature}");
+            ApiError::new(ErrorKind::UnknownOperation, message)
+        })
+    }
+
+    /// Returns whether the operation can change items or tables.
+    pub(crate) fn is_mutation(self) -> bool {
+        use Operation::*;
+        matches!(self, PutItem | UpdateItem | DeleteItem | TransactWriteItems | BatchWriteItem)
+            || matches!(self, CreateTable | UpdateTable | DeleteTable | TagResource | UntagResource | UpdateTimeToLive)
+    }
+}

@@ -1,0 +1,191 @@
+//! The state of one API thread, and the dispatch of a complete HTTP request.
+//!
+//! Threads share only values that change rarely, so a small request takes no lock and writes no shared cache line.
+
+use crate::authentication::{Verifier, check_local_origin};
+use crate::error::{ApiError, ApiResult, ErrorKind};
+use crate::message::{JSON_CONTENT_TYPE, Request, ResponseBuffer};
+use crate::{Backend, CredentialStore, Operation, OtherRequest};
+use std::cell::{Cell, RefCell};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, SystemTime};
+use tokio::{sync::Notify, time::Instant};
+
+/// A gap of this length between two requests may be a pause of the process.
+const PAUSE_THRESHOLD: Duration = Duration::from_millis(250);
+
+/// The settings of the API. The clones of one value share one memory limit.
+#[derive(Clone, Debug)]
+pub struct ServerConfig {
+    /// The accepted access keys. `None` accepts every request from the same machine, and is only for loopback.
+    pub credentials: Option<Arc<CredentialStore>>,
+    /// The limit on the total size of large requests and responses in memory. It must exceed one request, 16 MB.
+    pub max_buffered_bytes: usize,
+    /// The time that a client has to send one request, or to receive one response.
+    pub transfer_timeout: Duration,
+    /// The time after which a connection without requests is closed.
+    pub idle_timeout: Duration,
+    /// The number of items per second that [`Server::run_expiry`] reads.
+    pub expiry_scan_rate: u32,
+    /// The minimum time between the starts of two passes of [`Server::run_expiry`].
+    pub expiry_interval: Duration,
+    pub(crate) buffered_bytes: Arc<AtomicUsize>,
+}
+
+impl ServerConfig {
+    /// Returns the default settings.
+    pub fn new(credentials: Option<Arc<CredentialStore>>) -> Self {
+        Self {
+            credentials,
+            max_buffered_bytes: 128 << 20,
+            transfer_timeout: Duration::from_secs(20),
+            idle_timeout: Duration::from_secs(300),
+            expiry_scan_rate: 500,
+            expiry_interval: Duration::from_secs(5),
+            buffered_bytes: Arc::default(),
+        }
+    }
+}
+
+/// The API on one thread. Put it in an `Rc`, and spawn a local task with [`Server::serve_connection`] for each
+/// accepted connection.
+pub struct Server<B> {
+    pub(crate) backend: B,
+    pub(crate) config: ServerConfig,
+    verifier: Option<RefCell<Verifier>>,
+    /// Starts at a random value, so that ids are unique across threads and processes.
+    next_unique_id: Cell<u128>,
+    latest_request_at: Cell<Instant>,
+    resumed_at: Cell<Instant>,
+    is_shutting_down: Cell<bool>,
+    shutdown: Notify,
+}
+
+impl<B: Backend> Server<B> {
+    /// Creates the server of the calling thread.
+    pub fn new(backend: B, config: ServerConfig) -> Self {
+        let mut seed = [0; 16];
+        getrandom::fill(&mut seed).expect("the operating system provides random bytes");
+        Self {
+            backend,
+            verifier: config.credentials.clone().map(|store| RefCell::new(Verifier::new(store))),
+            config,
+            next_unique_id: Cell::new(u128::from_le_bytes(seed)),
+            latest_request_at: Cell::new(Instant::now()),
+            resumed_at: Cell::new(Instant::now()),
+            is_shutting_down: Cell::new(false),
+            shutdown: Notify::new(),
+        }
+    }
+
+    /// Returns the backend.
+    pub fn get_backend(&self) -> &B {
+        &self.backend
+    }
+
+    /// Starts a graceful shutdown: idle connections close at once, and the others after their current response. The
+    /// caller stops accepting, and waits for its [`Self::serve_connection`] and [`Self::run_expiry`] futures.
+    pub fn begin_shutdown(&self) {
+        self.is_shutting_down.set(true);
+        self.shutdown.notify_waiters();
+    }
+
+    /// Deletes expired items until shutdown. One thread of each node runs it.
+    pub async fn run_expiry(&self) {
+        self.wait_for_shutdown().await;
+    }
+
+    pub(crate) fn is_shutting_down(&self) -> bool {
+        self.is_shutting_down.get()
+    }
+
+    pub(crate) async fn wait_for_shutdown(&self) {
+        if !self.is_shutting_down() {
+            self.shutdown.notified().await;
+        }
+    }
+
+    /// Returns whether this thread may have been paused shortly before `now`.
+    pub(crate) fn has_resumed_recently(&self, now: Instant) -> bool {
+        if now > self.latest_request_at.replace(now) + PAUSE_THRESHOLD {
+            self.resumed_at.set(now);
+        }
+        now < self.resumed_at.get() + PAUSE_THRESHOLD
+    }
+
+    pub(crate) fn generate_unique_id(&self) -> u128 {
+        self.next_unique_id.replace(self.next_unique_id.get().wrapping_add(1))
+    }
+
+    /// Leaves the response to `request` in `response`.
+    pub(crate) async fn handle_request(&self, request: &Request<'_>, response: &mut ResponseBuffer, now: Instant) {
+        if self.verifier.is_none()
+            && let Err(error) = check_local_origin(request)
+        {
+            return self.write_error(&error, response);
+        }
+        if request.method != "POST" || request.path_and_query != "/" {
+            return Box::pin(self.handle_other_request(request, response)).await;
+        }
+        let operation = match Operation::from_target(request.target) {
+            Ok(operation) => operation,
+            Err(error) => return self.write_error(&error, response),
+        };
+        let error_name = match self.handle_operation(operation, request, response.start_body()).await {
+            Ok(()) => {
+                self.write_head(200, response);
+                None
+            }
+            Err(error) => {
+                let error = error.account_for_retry(operation.is_mutation() && request.get_try_number() > 1);
+                self.write_error(&error, response);
+                Some(error.kind.get_name())
+            }
+        };
+        self.backend.record_request(operation, error_name, now.elapsed());
+    }
+
+    async fn handle_operation(&self, operation: Operation, request: &Request<'_>, output: &mut Vec<u8>) -> ApiResult {
+        if self.backend.is_overloaded()
+            || self.config.buffered_bytes.load(Ordering::Relaxed) > self.config.max_buffered_bytes
+        {
+            return Err(ApiError::new(ErrorKind::NotSubmitted, "the node is overloaded"));
+        }
+        self.verify_signature(request)?;
+        let _ = output;
+        Err(ApiError::new(ErrorKind::UnknownOperation, operation.get_name()))
+    }
+
+    fn verify_signature(&self, request: &Request<'_>) -> ApiResult {
+        let Some(verifier) = &self.verifier else { return Ok(()) };
+        verifier.borrow_mut().verify_request(request, SystemTime::now())
+    }
+
+    async fn handle_other_request(&self, request: &Request<'_>, response: &mut ResponseBuffer) {
+        let (path, query) = request.path_and_query.split_once('?').unwrap_or((request.path_and_query, ""));
+        let method = if request.method == "HEAD" { "GET" } else { request.method };
+        let authentication = self.verify_signature(request).map_err(|error| error.message);
+        let reply = self.backend.serve_other(OtherRequest { method, path, query, body: request.body, authentication });
+        let reply = reply.await;
+        response.start_body().extend_from_slice(&reply.body);
+        response.start_head(reply.status, reply.content_type);
+        response.add_header("x-content-type-options", "nosniff");
+        reply.headers.iter().for_each(|(name, value)| response.add_header(name, value));
+    }
+
+    pub(crate) fn write_error(&self, error: &ApiError, response: &mut ResponseBuffer) {
+        error.write_json(response.start_body());
+        self.write_head(error.kind.get_status(), response);
+        if error.kind == ErrorKind::InvalidSignature {
+            // SDKs correct their clock skew from this header.
+            response.add_header("date", &httpdate::fmt_http_date(SystemTime::now()));
+        }
+    }
+
+    fn write_head(&self, status: u16, response: &mut ResponseBuffer) {
+        response.start_head(status, JSON_CONTENT_TYPE);
+        response.add_header("x-amzn-requestid", itoa::Buffer::new().format(self.generate_unique_id() as u64));
+        response.add_header("x-amz-crc32", itoa::Buffer::new().format(crc32fast::hash(response.get_body())));
+    }
+}
