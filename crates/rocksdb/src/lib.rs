@@ -1,1 +1,56 @@
-//! RocksDB implementation of the storage engine.
+//! The real disk under `coppicedb-storage`: RocksDB as the engine, log segments as files, and the restart marker on
+//! tmpfs.
+
+mod engine;
+mod file_system;
+mod marker;
+mod options;
+
+use std::fs::{self, TryLockError};
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use coppicedb_storage::{Disk, OpenError};
+pub use marker::get_default_runtime_directory;
+
+use crate::engine::RocksEngine;
+use crate::file_system::LogDirectory;
+use crate::marker::MarkerDirectory;
+
+/// Opens or creates `data_directory`, and locks it until every part of the result has been dropped.
+///
+/// `runtime_directory` holds the restart marker. If it is not a private directory on tmpfs, a warning is logged and
+/// every restart is treated like a reboot. The engine's cache takes a small part of `memory_budget_bytes`, which is the
+/// number also given to [`coppicedb_storage::StorageConfig::from_memory_budget`].
+pub fn open_disk(data_directory: &Path, runtime_directory: &Path, memory_budget_bytes: u64) -> Result<Disk, OpenError> {
+    let describe_error =
+        |error| OpenError::Io(format!("cannot use data_directory={}: {error}", data_directory.display()));
+    let data_directory = std::path::absolute(data_directory).map_err(describe_error)?;
+    let (log_directory, store_directory) = (data_directory.join("log"), data_directory.join("store"));
+    create_durable_directory(&log_directory).map_err(describe_error)?;
+    create_durable_directory(&store_directory).map_err(describe_error)?;
+    let lock = Arc::new(lock_directory(&data_directory).map_err(describe_error)?);
+    Ok(Disk {
+        file_system: Box::new(LogDirectory::open(log_directory, Arc::clone(&lock)).map_err(describe_error)?),
+        engine: Arc::new(RocksEngine::open(store_directory, memory_budget_bytes, lock)?),
+        marker: Box::new(MarkerDirectory::open(runtime_directory)),
+    })
+}
+
+/// Creates the absolute `path` and its ancestors, and syncs the entry of each directory that it creates.
+fn create_durable_directory(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_durable_directory(parent)?;
+    fs::create_dir_all(path)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+fn lock_directory(data_directory: &Path) -> io::Result<fs::File> {
+    let file = fs::File::create(data_directory.join("lock"))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(io::Error::other("another process is using it")),
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}

@@ -1,0 +1,256 @@
+//! Measures the CPU that one node's storage spends on each write, with its log and checkpoint threads and compaction.
+//!
+//! It loads the keys in random order, then offers writes and reads at a fixed rate and checks every value that it reads.
+
+use std::path::PathBuf;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use bytes::Bytes;
+use clap::Parser;
+use coppicedb_model::{Direction, KeyRange, TableId, build_key};
+use coppicedb_storage::{CheckpointJob, LogJob, Opened, SpaceId, Storage, StorageConfig, StorageEvent};
+use rustix::time::{ClockId, clock_gettime};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const ITEMS_PER_PLAYER: usize = 75;
+const GROUP_COUNT: usize = 12;
+const WRITES_PER_TURN: u64 = 64;
+/// Writes after which a small sequential record expires.
+const RECORD_LIFETIME: u64 = 1_000_000;
+
+#[derive(Parser)]
+struct Arguments {
+    /// A new directory, which is removed afterwards.
+    data_directory: PathBuf,
+    #[arg(long, default_value_t = 1_000_000)]
+    key_count: usize,
+    #[arg(long, default_value_t = 2_000_000)]
+    write_count: u64,
+    #[arg(long, default_value_t = 80_000)]
+    writes_per_second: u64,
+    /// Point reads for each write. One scan of a player follows every 67 of them.
+    #[arg(long, default_value_t = 0)]
+    reads_per_write: u64,
+    /// Zipf exponent of the players, below 1. Zero is uniform.
+    #[arg(long, default_value_t = 0.0)]
+    skew: f64,
+    #[arg(long, default_value_t = 1024)]
+    memory_mib: u64,
+    /// Overrides the size of the item cache.
+    #[arg(long)]
+    cache_mib: Option<u64>,
+}
+
+struct Node {
+    storage: Storage,
+    log_jobs: Sender<LogJob>,
+    checkpoint_jobs: Sender<CheckpointJob>,
+    events: Receiver<StorageEvent>,
+    last_tick: Instant,
+    /// The current version of each key, which is also the offset of its value in `random_bytes`.
+    versions: Vec<u32>,
+    random_bytes: Bytes,
+    rng: fastrand::Rng,
+    write_count: u64,
+    get_time: Duration,
+    scan_time: Duration,
+}
+
+fn spawn_worker<Job: Send + 'static>(
+    events: Sender<StorageEvent>,
+    mut run: impl FnMut(Job) -> StorageEvent + Send + 'static,
+) -> Sender<Job> {
+    let (sender, jobs) = channel();
+    thread::spawn(move || jobs.into_iter().try_for_each(|job| events.send(run(job))).is_ok());
+    sender
+}
+
+fn get_cpu_seconds(clock: ClockId) -> f64 {
+    let time = clock_gettime(clock);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
+fn read_process_counter(file_name: &str, counter: &str) -> f64 {
+    let text = fs::read_to_string(format!("/proc/self/{file_name}")).unwrap();
+    text.lines().find_map(|line| line.strip_prefix(counter)?.split_whitespace().next()?.parse().ok()).unwrap()
+}
+
+/// Returns the item space of a key's group, and the key.
+fn locate_key(key_index: usize) -> (SpaceId, Bytes) {
+    let player = key_index / ITEMS_PER_PLAYER;
+    let key = build_key(TableId(1), &(player as u128).to_be_bytes(), &(key_index as u64).to_be_bytes());
+    (SpaceId((player % GROUP_COUNT * 8) as u64), key)
+}
+
+impl Node {
+    fn get_expected_value(&self, key_index: usize) -> Bytes {
+        let offset = self.versions[key_index] as usize;
+        self.random_bytes.slice(offset..offset + 1536 + offset % 1024)
+    }
+
+    fn choose_key(&mut self, skew: f64) -> usize {
+        let player_count = (self.versions.len() / ITEMS_PER_PLAYER) as f64;
+        let rank = (1.0 + self.rng.f64() * ((player_count + 1.0).powf(1.0 - skew) - 1.0)).powf(1.0 / (1.0 - skew));
+        ((rank as usize - 1) * ITEMS_PER_PLAYER + self.rng.usize(..ITEMS_PER_PLAYER)).min(self.versions.len() - 1)
+    }
+
+    /// Logs and stores one item. Every fourth write also stores a small record that expires by range deletion.
+    fn write_item(&mut self, key_index: usize) {
+        self.versions[key_index] = self.rng.u32(..self.random_bytes.len() as u32 - 4096);
+        let ((space, key), value) = (locate_key(key_index), self.get_expected_value(key_index));
+        self.storage.append_record(|output| [&key, &value].iter().for_each(|part| output.extend_from_slice(part)));
+        self.write_count += 1;
+        let encode_count = |count: u64| Bytes::copy_from_slice(&count.to_be_bytes());
+        if self.write_count.is_multiple_of(4) {
+            self.storage.insert_new(SpaceId(space.0 + 1), encode_count(self.write_count), value.slice(..64));
+        }
+        if self.write_count.is_multiple_of(4096) {
+            let end = encode_count(self.write_count.saturating_sub(RECORD_LIFETIME));
+            self.storage.delete_range(SpaceId(space.0 + 1), &KeyRange { start: Bytes::new(), end });
+        }
+        self.storage.put(space, key, value);
+    }
+
+    fn read_items(&mut self, skew: f64, read_count: u64) {
+        let start = Instant::now();
+        for _ in 0..read_count {
+            let key_index = self.choose_key(skew);
+            let (space, key) = locate_key(key_index);
+            assert_eq!(self.storage.get(space, &key), Some(self.get_expected_value(key_index)));
+        }
+        self.get_time += start.elapsed();
+        let start = Instant::now();
+        for _ in 0..(read_count + self.rng.u64(..67)) / 67 {
+            let first_index = self.choose_key(skew) / ITEMS_PER_PLAYER * ITEMS_PER_PLAYER;
+            let (space, key) = locate_key(first_index);
+            let indexes = first_index..self.versions.len().min(first_index + ITEMS_PER_PLAYER);
+            let expected_values: Vec<Bytes> = indexes.map(|index| self.get_expected_value(index)).collect();
+            let mut expected_values = expected_values.iter();
+            let range = KeyRange::from_prefix(&key[..key.len() - 8]);
+            self.storage.scan(space, &range, Direction::Forward, &mut |_, value| {
+                assert_eq!(Some(value), expected_values.next().map(|value| &value[..]));
+                true
+            });
+            assert_eq!(expected_values.next(), None);
+        }
+        self.scan_time += start.elapsed();
+    }
+
+    fn finish_turn(&mut self) {
+        self.events.try_iter().for_each(|event| self.storage.handle_event(event));
+        if self.last_tick.elapsed() > Duration::from_millis(100) {
+            self.last_tick = Instant::now();
+            self.storage.handle_tick();
+        }
+        if self.storage.needs_checkpoint() {
+            self.storage.begin_checkpoint(Bytes::new());
+        }
+        self.storage.take_log_job().into_iter().for_each(|job| self.log_jobs.send(job).unwrap());
+        self.storage.take_checkpoint_job().into_iter().for_each(|job| self.checkpoint_jobs.send(job).unwrap());
+        assert_eq!(self.storage.get_failure(), None);
+    }
+
+    fn wait_for_backlog(&mut self) {
+        while self.storage.get_health().is_backlogged {
+            thread::sleep(Duration::from_millis(1));
+            self.finish_turn();
+        }
+    }
+
+    /// Returns once the process has been almost idle for half a second.
+    fn wait_for_compaction(&mut self) {
+        loop {
+            let cpu_seconds = get_cpu_seconds(ClockId::ProcessCPUTime);
+            self.finish_turn();
+            thread::sleep(Duration::from_millis(500));
+            if get_cpu_seconds(ClockId::ProcessCPUTime) - cpu_seconds < 0.005 {
+                return;
+            }
+        }
+    }
+}
+
+fn open_node(arguments: &Arguments) -> Node {
+    fs::create_dir(&arguments.data_directory).expect("data_directory must not exist");
+    let budget_bytes = arguments.memory_mib << 20;
+    let runtime_directory = coppicedb_rocksdb::get_default_runtime_directory();
+    let disk = coppicedb_rocksdb::open_disk(&arguments.data_directory, &runtime_directory, budget_bytes).unwrap();
+    let mut config = StorageConfig::from_memory_budget(budget_bytes);
+    config.cache_bytes = arguments.cache_mib.map_or(config.cache_bytes, |mib| mib << 20);
+    let Opened { mut storage, mut log_worker, mut checkpoint_worker, .. } = Storage::open(disk, config).unwrap();
+    storage.enable_marker();
+    let (event_sender, events) = channel();
+    let mut rng = fastrand::Rng::new();
+    Node {
+        storage,
+        log_jobs: spawn_worker(event_sender.clone(), move |job| log_worker.run(job)),
+        checkpoint_jobs: spawn_worker(event_sender, move |job| checkpoint_worker.run(job)),
+        events,
+        last_tick: Instant::now(),
+        versions: vec![0; arguments.key_count],
+        random_bytes: (0..4 << 20).map(|_| rng.u8(..)).collect(),
+        rng,
+        write_count: 0,
+        get_time: Duration::ZERO,
+        scan_time: Duration::ZERO,
+    }
+}
+
+fn main() {
+    let arguments = Arguments::parse();
+    let mut node = open_node(&arguments);
+    let mut key_indexes: Vec<usize> = (0..arguments.key_count).collect();
+    node.rng.shuffle(&mut key_indexes);
+    for chunk in key_indexes.chunks(1024) {
+        chunk.iter().for_each(|key_index| node.write_item(*key_index));
+        node.finish_turn();
+        node.wait_for_backlog();
+    }
+    node.wait_for_compaction();
+
+    let read_totals = || {
+        let [total, core] = [ClockId::ProcessCPUTime, ClockId::ThreadCPUTime].map(|clock| get_cpu_seconds(clock) * 1e6);
+        [total, core, read_process_counter("io", "write_bytes:"), read_process_counter("io", "read_bytes:")]
+    };
+    let (start, totals_before) = (Instant::now(), read_totals());
+    let mut turn_times = Vec::new();
+    for write_index in (0..arguments.write_count).step_by(WRITES_PER_TURN as usize) {
+        let due_time = Duration::from_secs_f64(write_index as f64 / arguments.writes_per_second as f64);
+        thread::sleep(due_time.saturating_sub(start.elapsed()));
+        let turn_start = Instant::now();
+        node.read_items(arguments.skew, arguments.reads_per_write * WRITES_PER_TURN);
+        for _ in 0..WRITES_PER_TURN {
+            let key_index = node.choose_key(arguments.skew);
+            node.write_item(key_index);
+        }
+        node.finish_turn();
+        turn_times.push(turn_start.elapsed());
+        node.wait_for_backlog();
+    }
+    let rate = arguments.write_count as f64 / start.elapsed().as_secs_f64();
+    node.wait_for_compaction();
+
+    let totals = read_totals();
+    let [cpu_us, core_us, written_bytes, read_bytes] =
+        std::array::from_fn(|index| (totals[index] - totals_before[index]) / arguments.write_count as f64);
+    let statistics = node.storage.get_statistics();
+    let divide_us = |time: Duration, count: u64| time.as_secs_f64() * 1e6 / count.max(1) as f64;
+    turn_times.sort();
+    println!(
+        "writes_per_s={rate:.0} cpu_us={cpu_us:.1} core_us={core_us:.1} written_bytes={written_bytes:.0} \
+         read_bytes={read_bytes:.0} turn_p999={:.1?} turn_max={:.1?} get_us={:.1} scan_us={:.0} engine_reads={:.0}% \
+         disk_mib={} peak_rss_mib={:.0}",
+        turn_times[turn_times.len() * 999 / 1000],
+        turn_times[turn_times.len() - 1],
+        divide_us(node.get_time, statistics.get_count),
+        divide_us(node.scan_time, statistics.scan_count),
+        statistics.engine_read_count as f64 * 100.0 / statistics.get_count.max(1) as f64,
+        statistics.used_disk_bytes >> 20,
+        read_process_counter("status", "VmHWM:") / 1024.0,
+    );
+    fs::remove_dir_all(&arguments.data_directory).unwrap();
+}

@@ -1,0 +1,92 @@
+//! Log segments as files named `<number>.segment`, with direct I/O where the file system supports it.
+
+use std::fs::{self, OpenOptions};
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use coppicedb_storage::{DiskUsage, File, FileSystem};
+
+const SEGMENT_SUFFIX: &str = ".segment";
+
+pub(crate) struct LogDirectory {
+    path: PathBuf,
+    directory: fs::File,
+    _lock: Arc<fs::File>,
+}
+
+impl LogDirectory {
+    pub fn open(path: PathBuf, lock: Arc<fs::File>) -> io::Result<Self> {
+        Ok(Self { directory: fs::File::open(&path)?, path, _lock: lock })
+    }
+
+    fn get_segment_path(&self, file_number: u64) -> PathBuf {
+        self.path.join(format!("{file_number:08}{SEGMENT_SUFFIX}"))
+    }
+}
+
+impl FileSystem for LogDirectory {
+    fn list_files(&self) -> io::Result<Vec<(u64, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            let name = entry.file_name();
+            if let Some(file_number) = name.to_str().and_then(|name| name.strip_suffix(SEGMENT_SUFFIX)?.parse().ok()) {
+                files.push((file_number, entry.metadata()?.len()));
+            }
+        }
+        Ok(files)
+    }
+
+    fn open_file(&self, file_number: u64) -> io::Result<Box<dyn File>> {
+        let path = self.get_segment_path(file_number);
+        let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).open(path)?;
+        // EINVAL means that the file system has no direct I/O. The syncs make buffered writes equally durable.
+        #[cfg(target_os = "linux")]
+        match rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT) {
+            Ok(()) | Err(rustix::io::Errno::INVAL) => {}
+            Err(error) => return Err(error.into()),
+        }
+        Ok(Box::new(SegmentFile(file)))
+    }
+
+    fn remove_file(&self, file_number: u64) -> io::Result<()> {
+        ignore_not_found(fs::remove_file(self.get_segment_path(file_number)))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.directory.sync_all()
+    }
+
+    fn get_usage(&self) -> io::Result<DiskUsage> {
+        let volume = rustix::fs::fstatvfs(&self.directory)?;
+        Ok(DiskUsage { free_bytes: volume.f_bavail * volume.f_frsize, total_bytes: volume.f_blocks * volume.f_frsize })
+    }
+
+    fn generate_nonce(&self) -> u64 {
+        // Each `RandomState` has a distinct key that derives from the operating system's generator.
+        RandomState::new().hash_one(std::time::SystemTime::now())
+    }
+}
+
+pub(crate) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+struct SegmentFile(fs::File);
+
+impl File for SegmentFile {
+    fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(data, offset)
+    }
+
+    fn sync_data(&mut self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}
