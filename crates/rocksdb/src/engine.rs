@@ -118,6 +118,8 @@ impl RocksEngine {
         let mut paths = Vec::new();
         let mut open_writer = || {
             paths.push(self.directory.join(format!("checkpoint-{}.partial", paths.len())));
+            // A crash can leave this name as a hard link to an ingested file, which opening it would truncate.
+            let _ = fs::remove_file(&paths[paths.len() - 1]);
             let writer = SstFileWriter::create(&self.options);
             writer.open(&paths[paths.len() - 1]).map(|()| writer)
         };

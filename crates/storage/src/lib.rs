@@ -15,6 +15,7 @@ mod error;
 mod log;
 mod marker;
 pub mod memory;
+pub mod model_check;
 mod snapshot;
 mod storage;
 mod store;

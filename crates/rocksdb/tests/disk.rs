@@ -1,0 +1,180 @@
+//! Tests of the storage layer on a real directory.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use bytes::Bytes;
+use coppicedb_model::{Direction, KeyRange};
+use coppicedb_rocksdb::open_disk;
+use coppicedb_storage::model_check::{StoreModel, generate_spaces};
+use coppicedb_storage::{OpenError, Opened, SpaceId, Storage, StorageConfig, StorageError};
+use tempfile::TempDir;
+
+const BUDGET_BYTES: u64 = 1 << 20;
+const SPACE: SpaceId = SpaceId(1);
+
+/// A data directory and a runtime directory.
+struct Directories(TempDir, TempDir);
+
+impl Directories {
+    fn new() -> Self {
+        Self(TempDir::new().unwrap(), TempDir::new_in("/dev/shm").unwrap())
+    }
+
+    fn open_storage(&self) -> Result<Opened, OpenError> {
+        open_storage(self.0.path(), self.1.path())
+    }
+
+    /// Checkpoints 1,000 values, and returns the table file that holds them.
+    fn write_table_file(&self) -> PathBuf {
+        let mut opened = self.open_storage().unwrap();
+        (0..1000u32).for_each(|key| opened.storage.put(SPACE, key.to_be_bytes().to_vec().into(), vec![7; 500].into()));
+        complete_checkpoint(&mut opened);
+        let paths = fs::read_dir(self.0.path().join("store")).unwrap().map(|entry| entry.unwrap().path());
+        let table_paths = paths.filter(|path| path.extension().is_some_and(|extension| extension == "sst"));
+        table_paths.max_by_key(|path| path.metadata().unwrap().len()).unwrap()
+    }
+}
+
+fn open_storage(data_directory: &Path, runtime_directory: &Path) -> Result<Opened, OpenError> {
+    let config = StorageConfig { segment_bytes: 64 << 10, ..StorageConfig::from_memory_budget(BUDGET_BYTES) };
+    Storage::open(open_disk(data_directory, runtime_directory, BUDGET_BYTES)?, config)
+}
+
+fn complete_checkpoint(opened: &mut Opened) {
+    let id = opened.storage.begin_checkpoint(Bytes::new()).unwrap();
+    opened.run_jobs();
+    assert_eq!((opened.storage.get_durable_checkpoint(), opened.storage.get_failure()), (id, None));
+}
+
+#[test]
+fn test_store_matches_the_model_across_checkpoints_and_restarts() {
+    let directories = Directories::new();
+    let (mut rng, mut model) = (fastrand::Rng::with_seed(1), StoreModel::default());
+    for _ in 0..4 {
+        let mut opened = directories.open_storage().unwrap();
+        model.check_contents(&opened.storage);
+        for _ in 0..40 {
+            let spaces = generate_spaces(&mut rng);
+            let (snapshot, snapshot_model) = (opened.storage.create_snapshot(spaces.clone()), model.clone());
+            for _ in 0..rng.usize(..100) {
+                model.apply_random_write(&mut opened.storage, &mut rng);
+                (0..4).for_each(|_| model.check_random_reads(&mut opened.storage, &mut rng));
+            }
+            complete_checkpoint(&mut opened);
+            snapshot_model.check_snapshot(&snapshot, &spaces, 100);
+        }
+    }
+}
+
+/// Increments a counter in the log and in three spaces for ever, and prints each synced value.
+fn run_counter(data_directory: &Path, runtime_directory: &Path) {
+    let mut opened = open_storage(data_directory, runtime_directory).unwrap();
+    opened.storage.enable_marker();
+    loop {
+        let counter = opened.storage.get_appended_sequence().0 + 1;
+        let value = Bytes::copy_from_slice(&counter.to_le_bytes());
+        opened.storage.append_record(|output| output.extend_from_slice(&value));
+        (0..3).for_each(|space| opened.storage.put(SpaceId(space), "counter".into(), value.clone()));
+        if counter.is_multiple_of(3) {
+            opened.storage.begin_checkpoint(value);
+        }
+        opened.run_jobs();
+        println!("\nsynced={}", opened.storage.get_synced_sequence().0);
+    }
+}
+
+#[test]
+fn test_killed_process_restarts_current_with_an_atomic_checkpoint() {
+    if let [Some(data), Some(runtime)] = ["COUNTER_DATA", "COUNTER_RUNTIME"].map(std::env::var_os) {
+        return run_counter(data.as_ref(), runtime.as_ref());
+    }
+    let directories = Directories::new();
+    for iteration in 0..15 {
+        let mut child = Command::new(std::env::current_exe().unwrap())
+            .args(["test_killed_process", "--nocapture"])
+            .envs([("COUNTER_DATA", directories.0.path()), ("COUNTER_RUNTIME", directories.1.path())])
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        let mut counters = lines.filter_map(|line| line.unwrap().strip_prefix("synced=")?.parse::<u64>().ok());
+        let first_counter = counters.nth(iteration).unwrap();
+        std::thread::sleep(std::time::Duration::from_micros(iteration as u64 * 700));
+        child.kill().unwrap();
+        child.wait().unwrap();
+        let synced_counter = counters.last().unwrap_or(first_counter);
+
+        let Opened { mut storage, recovery, .. } = directories.open_storage().unwrap();
+        assert!(recovery.is_current && storage.get_synced_sequence().0 >= synced_counter);
+        assert!((0..3).all(|space| storage.get(SpaceId(space), b"counter") == recovery.checkpoint_state));
+        let first = recovery.checkpoint_state.map_or(0, |state| u64::from_le_bytes(state[..].try_into().unwrap())) + 1;
+        let expected: Vec<_> = (first..=storage.get_synced_sequence().0).map(|n| n.to_le_bytes().to_vec()).collect();
+        assert_eq!(recovery.records, expected);
+    }
+}
+
+#[test]
+fn test_copy_at_another_path_outdates_the_original() {
+    let (directories, copy_directory) = (Directories::new(), TempDir::new().unwrap());
+    let mut opened = directories.open_storage().unwrap();
+    opened.storage.enable_marker();
+    opened.run_jobs();
+    drop(opened);
+    let copy_path = copy_directory.path().join("copy");
+    assert!(Command::new("cp").arg("-r").arg(directories.0.path()).arg(&copy_path).status().unwrap().success());
+    assert!(open_storage(&copy_path, directories.1.path()).unwrap().recovery.is_current);
+    assert!(!directories.open_storage().unwrap().recovery.is_current);
+}
+
+#[test]
+fn test_directory_is_locked_while_open() {
+    let directories = Directories::new();
+    let opened = directories.open_storage().unwrap();
+    let error = directories.open_storage().err().unwrap();
+    assert!(matches!(&error, OpenError::Io(message) if message.contains("another process")), "error={error}");
+    drop(opened);
+    assert!(directories.open_storage().is_ok());
+}
+
+#[test]
+fn test_flipped_bit_in_a_table_is_latched_and_reported_by_the_next_start() {
+    let reads: [fn(&mut Storage); 2] = [
+        |storage| drop(storage.get(SPACE, &[0; 4])),
+        |storage| storage.scan(SPACE, &KeyRange::ALL, Direction::Backward, &mut |_, _| true),
+    ];
+    for read in reads {
+        let directories = Directories::new();
+        let path = directories.write_table_file();
+        let mut contents = fs::read(&path).unwrap();
+        contents[100] ^= 1;
+        fs::write(&path, contents).unwrap();
+        let mut storage = directories.open_storage().unwrap().storage;
+        read(&mut storage);
+        assert!(matches!(storage.get_failure(), Some(StorageError::Damaged(_))));
+        drop(storage);
+        assert!(matches!(directories.open_storage(), Err(OpenError::Damaged(_))));
+    }
+}
+
+#[test]
+fn test_missing_or_truncated_file_is_damage() {
+    let faults: [fn(&Path) -> std::io::Result<()>; 5] = [
+        |table_path| fs::remove_file(table_path),
+        |table_path| fs::write(table_path, b""),
+        |table_path| fs::remove_file(table_path.with_file_name("CURRENT")),
+        |table_path| {
+            let manifest_name = fs::read_to_string(table_path.with_file_name("CURRENT"))?;
+            fs::remove_file(table_path.with_file_name(manifest_name.trim()))
+        },
+        |table_path| fs::remove_dir_all(table_path.parent().unwrap()),
+    ];
+    for (index, inject_fault) in faults.into_iter().enumerate() {
+        let directories = Directories::new();
+        inject_fault(&directories.write_table_file()).unwrap();
+        let error = directories.open_storage().err();
+        assert!(matches!(error, Some(OpenError::Damaged(_))), "index={index}, error={error:?}");
+    }
+}

@@ -1,0 +1,186 @@
+//! Damage, full disks, back-pressure and size limits.
+
+use bytes::Bytes;
+use coppicedb_model::{Direction, KeyRange};
+use coppicedb_storage::memory::MemoryDisk;
+use coppicedb_storage::{
+    Engine, FileSystem, OpenError, SnapshotCursor, SpaceId, Storage, StorageConfig, StorageError, StorageHealth,
+    WriteBuffer,
+};
+
+use crate::{complete_checkpoint, create_config, open_storage, sync_record};
+
+const SPACE: SpaceId = SpaceId(7);
+
+fn get_open_error(disk: &MemoryDisk) -> Option<OpenError> {
+    Storage::open(disk.create_disk(), create_config()).err()
+}
+
+#[test]
+fn test_flipped_bit_is_reported_or_costs_only_the_last_batch() {
+    let (mut damaged_count, mut truncated_count) = (0, 0);
+    for seed in 0..1000 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let disk = MemoryDisk::new(seed);
+        let mut opened = open_storage(&disk);
+        opened.storage.enable_marker();
+        (0..rng.usize(..12)).for_each(|_| sync_record(&mut opened, b"covered by the checkpoint"));
+        complete_checkpoint(&mut opened, "state");
+        let records: Vec<_> = (0..rng.u8(1..12)).map(|index| vec![index; rng.usize(..9000)]).collect();
+        records.iter().for_each(|record| sync_record(&mut opened, record));
+        disk.flip_log_bit();
+        match Storage::open(disk.create_disk(), create_config()) {
+            Err(OpenError::Damaged(_)) => damaged_count += 1,
+            Err(error) => panic!("seed={seed}, error={error}"),
+            Ok(opened) => {
+                let lost_count = usize::from(!opened.recovery.is_current);
+                assert!(opened.recovery.records == records[..records.len() - lost_count], "seed={seed}");
+                truncated_count += lost_count;
+            }
+        }
+    }
+    assert!(damaged_count > 0 && truncated_count > 0);
+}
+
+#[test]
+fn test_missing_segment_is_damage() {
+    let disk = MemoryDisk::new(1);
+    let mut opened = open_storage(&disk);
+    (0..20).for_each(|_| sync_record(&mut opened, b"record"));
+    disk.remove_file(2).unwrap();
+    assert!(matches!(get_open_error(&disk), Some(OpenError::Damaged(_))));
+}
+
+#[test]
+fn test_engine_that_lost_a_checkpoint_is_damage() {
+    let disk = MemoryDisk::new(1);
+    let mut opened = open_storage(&disk);
+    let metadata = disk.read_metadata().unwrap().unwrap();
+    complete_checkpoint(&mut opened, "state");
+    disk.write_checkpoint(&WriteBuffer::default(), &metadata).unwrap();
+    assert!(matches!(get_open_error(&disk), Some(OpenError::Damaged(_))));
+}
+
+#[test]
+fn test_newer_format_is_refused() {
+    let disk = MemoryDisk::new(1);
+    let version = 2u32.to_le_bytes();
+    let metadata = [&version[..], &xxhash_rust::xxh3::xxh3_64(&version).to_le_bytes()].concat();
+    disk.write_checkpoint(&WriteBuffer::default(), &metadata).unwrap();
+    assert!(matches!(get_open_error(&disk), Some(OpenError::NewerFormat { format_version: 2, .. })));
+}
+
+#[test]
+fn test_engine_error_is_latched_by_every_kind_of_read() {
+    let reads: [fn(&mut Storage); 3] = [
+        |storage| drop(storage.get(SPACE, b"key")),
+        |storage| storage.scan(SPACE, &KeyRange::ALL, Direction::Forward, &mut |_, _| true),
+        |storage| {
+            drop(storage.create_snapshot(SpaceId::ALL).read_chunk(&mut SnapshotCursor::default(), 1).unwrap_err())
+        },
+    ];
+    for read in reads {
+        let disk = MemoryDisk::new(1);
+        let mut opened = open_storage(&disk);
+        opened.storage.put(SPACE, "key".into(), "value".into());
+        complete_checkpoint(&mut opened, "state");
+        disk.damage_engine_value();
+        read(&mut opened.storage);
+        assert!(matches!(opened.storage.get_failure(), Some(StorageError::Damaged(_))));
+    }
+}
+
+#[test]
+fn test_full_disk_is_reported_early_and_cured_by_free_space() {
+    let disk = MemoryDisk::new(1);
+    let mut opened = open_storage(&disk);
+    disk.set_capacity(1 << 20);
+    while !opened.storage.get_health().is_full {
+        sync_record(&mut opened, &[1; 8000]);
+        opened.storage.handle_tick();
+    }
+    assert!(!opened.storage.get_health().is_log_blocked);
+
+    let sequence = opened.storage.append_record(|output| output.extend_from_slice(&[2; 1 << 20]));
+    opened.storage.put(SPACE, "key".into(), vec![3; 1 << 20].into());
+    let id = opened.storage.begin_checkpoint(Bytes::new()).unwrap();
+    opened.run_jobs();
+    assert!(opened.storage.get_health().is_log_blocked && opened.storage.get_synced_sequence() < sequence);
+
+    disk.set_capacity(1 << 30);
+    opened.storage.handle_tick();
+    opened.run_jobs();
+    assert_eq!((opened.storage.get_synced_sequence(), opened.storage.get_durable_checkpoint()), (sequence, id));
+    assert_eq!((opened.storage.get_health(), opened.storage.get_failure()), (StorageHealth::default(), None));
+}
+
+#[test]
+fn test_slow_checkpoint_is_reported_as_backlog() {
+    let mut opened = open_storage(&MemoryDisk::new(1));
+    let value = Bytes::from(vec![0; 2 * create_config().write_buffer_bytes as usize]);
+    opened.storage.put(SPACE, "first".into(), value.clone());
+    assert!(opened.storage.needs_checkpoint());
+    opened.storage.begin_checkpoint(Bytes::new()).unwrap();
+    opened.storage.put(SPACE, "second".into(), value);
+    assert!(opened.storage.get_health().is_backlogged && !opened.storage.needs_checkpoint());
+    assert_eq!(opened.storage.begin_checkpoint(Bytes::new()), None);
+    opened.run_jobs();
+    assert!(!opened.storage.get_health().is_backlogged && opened.storage.needs_checkpoint());
+}
+
+#[test]
+fn test_log_reuses_its_segments() {
+    let disk = MemoryDisk::new(1);
+    let mut opened = open_storage(&disk);
+    let mut run_cycles = || {
+        for _ in 0..10 {
+            (0..20).for_each(|_| sync_record(&mut opened, &[1; 5000]));
+            complete_checkpoint(&mut opened, "state");
+        }
+        disk.list_files().unwrap()
+    };
+    assert_eq!(run_cycles(), run_cycles());
+}
+
+#[test]
+fn test_record_of_64_mib_is_recovered() {
+    let disk = MemoryDisk::new(1);
+    let open = || Storage::open(disk.create_disk(), StorageConfig::from_memory_budget(1 << 30)).unwrap();
+    let record: Vec<u8> = (0..64 << 20).map(|index| (index % 251) as u8).collect();
+    sync_record(&mut open(), &record);
+    assert!(open().recovery.records == [record]);
+}
+
+#[test]
+fn test_deleted_new_key_leaves_nothing_to_checkpoint() {
+    let mut storage = open_storage(&MemoryDisk::new(1)).storage;
+    storage.insert_new(SPACE, "key".into(), "first".into());
+    storage.put(SPACE, "key".into(), "second".into());
+    storage.delete(SPACE, "key".into());
+    assert_eq!(storage.get_statistics().write_buffer_bytes, 0);
+}
+
+#[test]
+fn test_cache_answers_repeated_reads_within_its_capacity() {
+    let config = StorageConfig { cache_bytes: 10_000, ..create_config() };
+    let mut opened = Storage::open(MemoryDisk::new(1).create_disk(), config).unwrap();
+    (0..100).for_each(|index| opened.storage.put(SPACE, vec![index].into(), vec![index; 1000].into()));
+    complete_checkpoint(&mut opened, "state");
+    for index in (1..100).flat_map(|index| [0, 0, index]) {
+        assert_eq!(opened.storage.get(SPACE, &[index]), Some(vec![index; 1000].into()));
+    }
+    let statistics = opened.storage.get_statistics();
+    assert!(statistics.engine_read_count == 100 && statistics.cache_bytes <= 10_000, "{statistics:?}");
+}
+
+#[test]
+fn test_cache_stays_coherent_across_many_range_deletions() {
+    let mut opened = open_storage(&MemoryDisk::new(1));
+    (0..200).for_each(|index| opened.storage.put(SPACE, vec![index].into(), "value".into()));
+    complete_checkpoint(&mut opened, "state");
+    assert!((0..200).all(|index| opened.storage.get(SPACE, &[index]).is_some()));
+    for index in (0..200).step_by(2) {
+        opened.storage.delete_range(SPACE, &KeyRange::from_prefix(&[index]));
+    }
+    assert!((0..200).all(|index| opened.storage.get(SPACE, &[index]).is_some() == (index % 2 == 1)));
+}

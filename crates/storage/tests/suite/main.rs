@@ -1,0 +1,30 @@
+//! Tests of the storage layer on the in-memory disk.
+
+mod crashes;
+mod faults;
+mod restart_marker;
+
+use bytes::Bytes;
+use coppicedb_storage::memory::MemoryDisk;
+use coppicedb_storage::{Opened, Storage, StorageConfig};
+
+fn create_config() -> StorageConfig {
+    StorageConfig { segment_bytes: 16 << 10, ..StorageConfig::from_memory_budget(1 << 20) }
+}
+
+fn open_storage(disk: &MemoryDisk) -> Opened {
+    Storage::open(disk.create_disk(), create_config()).unwrap()
+}
+
+/// Appends `record` as a batch of its own.
+fn sync_record(opened: &mut Opened, record: &[u8]) {
+    let sequence = opened.storage.append_record(|output| output.extend_from_slice(record));
+    opened.run_jobs();
+    assert_eq!(opened.storage.get_synced_sequence(), sequence);
+}
+
+fn complete_checkpoint(opened: &mut Opened, state: &'static str) {
+    let id = opened.storage.begin_checkpoint(Bytes::from(state)).unwrap();
+    opened.run_jobs();
+    assert_eq!(opened.storage.get_durable_checkpoint(), id);
+}
