@@ -17,8 +17,8 @@ use fastrand::Rng;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const ITEM_COUNT: usize = 256;
-const ROUND_COUNT: usize = 15;
-const ROUND_DURATION: Duration = Duration::from_millis(20);
+const ROUND_COUNT: usize = 201;
+const ROUND_DURATION: Duration = Duration::from_millis(2);
 const KEY: &str = r#"{"pk":{"S":"player#1"},"sk":{"S":"item#1"}}"#;
 const NAMES: &str = r##"{"#owner":"owner","#level":"level"}"##;
 const VALUES: &str = r#"{":owner":{"S":"player#1"},":zero":{"N":"0"},":one":{"N":"1"},":time":{"N":"1799229999123"}}"#;
