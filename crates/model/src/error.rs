@@ -17,18 +17,19 @@ pub struct ValidationError(Box<Details>);
 struct Details {
     message: String,
     is_malformed_json: bool,
+    unknown_field: Option<String>,
 }
 
 impl ValidationError {
     /// Creates the error for well-formed input with an invalid value.
     #[cold]
     pub fn new(message: impl Into<String>) -> Self {
-        Self(Box::new(Details { message: message.into(), is_malformed_json: false }))
+        Self(Box::new(Details { message: message.into(), is_malformed_json: false, unknown_field: None }))
     }
 
     #[cold]
     pub(crate) fn from_malformed_json(message: impl Display) -> Self {
-        Self(Box::new(Details { message: message.to_string(), is_malformed_json: true }))
+        Self(Box::new(Details { message: message.to_string(), is_malformed_json: true, unknown_field: None }))
     }
 
     #[cold]
@@ -45,6 +46,11 @@ impl ValidationError {
     pub fn is_malformed_json(&self) -> bool {
         self.0.is_malformed_json
     }
+
+    /// Returns the JSON member that the target type does not accept, if that caused the error.
+    pub fn get_unknown_field(&self) -> Option<&str> {
+        self.0.unknown_field.as_deref()
+    }
 }
 
 impl serde::de::Error for ValidationError {
@@ -56,6 +62,13 @@ impl serde::de::Error for ValidationError {
         Self::new(format!(
             "1 validation error detected: Value null at '{field}' failed to satisfy constraint: Member must not be null"
         ))
+    }
+
+    fn unknown_field(field: &str, _: &'static [&'static str]) -> Self {
+        let field = format_excerpt(field.as_bytes());
+        let mut error = Self::new(format!("The parameter {field} is not supported"));
+        error.0.unknown_field = Some(field.into_owned());
+        error
     }
 
     fn unknown_variant(variant: &str, expected: &'static [&'static str]) -> Self {
