@@ -73,6 +73,11 @@ impl<'a> Authorization<'a> {
     }
 }
 
+/// Returns the region that a request was signed for.
+pub(crate) fn get_signing_region<'a>(request: &Request<'a>) -> Option<&'a str> {
+    Authorization::parse(request.authorization?)?.credential.split('/').nth(2)
+}
+
 /// Verifies signatures on one thread.
 pub(crate) struct Verifier {
     store: Arc<CredentialStore>,

@@ -1,5 +1,6 @@
 //! Error responses. The type tells an SDK whether to retry, and the caller whether anything was applied.
 
+use coppicedb_model::ValidationError;
 use coppicedb_protocol::ClientError;
 
 /// A longer message is truncated, since it can quote client input.
@@ -12,6 +13,8 @@ pub(crate) type ApiResult<T = ()> = Result<T, ApiError>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ErrorKind {
     Validation,
+    /// Invalid for a key schema that may be stale. The request runs again, as after `TableDropped`.
+    SchemaMismatch,
     Serialization,
     UnknownOperation,
     MissingAuthenticationToken,
@@ -40,7 +43,7 @@ impl ErrorKind {
     /// Returns the HTTP status code, the namespace and the name of the error type.
     fn get_wire_type(self) -> (u16, &'static str, &'static str) {
         match self {
-            Self::Validation => (400, "com.amazon.coral.validate", "ValidationException"),
+            Self::Validation | Self::SchemaMismatch => (400, "com.amazon.coral.validate", "ValidationException"),
             Self::Serialization => (400, SERVICE_NAMESPACE, "SerializationException"),
             Self::UnknownOperation => (400, SERVICE_NAMESPACE, "UnknownOperationException"),
             Self::MissingAuthenticationToken => (400, SERVICE_NAMESPACE, "MissingAuthenticationTokenException"),
@@ -85,6 +88,19 @@ impl ApiError {
         Self { kind, message: message.into(), extra_members: Vec::new() }
     }
 
+    pub fn from_invalid_input(message: impl Into<String>) -> Self {
+        Self::new(ErrorKind::Validation, message)
+    }
+
+    pub fn from_schema_error(error: ValidationError) -> Self {
+        Self::new(ErrorKind::SchemaMismatch, error.get_message())
+    }
+
+    /// The backend answered with a response for another kind of request, which is a bug.
+    pub fn from_unexpected_response() -> Self {
+        Self::new(ErrorKind::Unknown, "the backend returned a response that does not match the request")
+    }
+
     /// A refusal promises that no try of the call was applied. For a retried mutation only the backend can know that.
     pub fn account_for_retry(self, is_retried_mutation: bool) -> Self {
         if self.kind == ErrorKind::NotSubmitted && is_retried_mutation {
@@ -112,6 +128,13 @@ impl ApiError {
 /// Appends `value` as JSON.
 pub(crate) fn write_value(output: &mut Vec<u8>, value: &(impl serde::Serialize + ?Sized)) {
     serde_json::to_writer(output, value).expect("response values have string keys, and a Vec accepts every write");
+}
+
+impl From<ValidationError> for ApiError {
+    fn from(error: ValidationError) -> Self {
+        let kind = if error.is_malformed_json() { ErrorKind::Serialization } else { ErrorKind::Validation };
+        Self::new(kind, error.get_message())
+    }
 }
 
 impl From<ClientError> for ApiError {

@@ -8,13 +8,16 @@ mod backend;
 mod connection;
 mod credentials;
 mod error;
+mod expiry;
 mod message;
-mod operation;
+mod operations;
 mod server;
 mod sigv4;
+mod table_cache;
+mod target;
 
 pub use backend::{Backend, OtherRequest, OtherResponse, TableStatistics};
 pub use credentials::{AccessKey, CredentialStore, Credentials, CredentialsError};
-pub use operation::Operation;
 pub use server::{Server, ServerConfig};
 pub use sigv4::{SignatureHeaders, Signer};
+pub use target::Operation;

@@ -5,6 +5,8 @@
 use crate::authentication::{Verifier, check_local_origin};
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::message::{JSON_CONTENT_TYPE, Request, ResponseBuffer};
+use crate::operations::execute_operation;
+use crate::table_cache::TableCache;
 use crate::{Backend, CredentialStore, Operation, OtherRequest};
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
@@ -53,9 +55,10 @@ impl ServerConfig {
 pub struct Server<B> {
     pub(crate) backend: B,
     pub(crate) config: ServerConfig,
+    pub(crate) table_cache: RefCell<TableCache>,
     verifier: Option<RefCell<Verifier>>,
     /// Starts at a random value, so that ids are unique across threads and processes.
-    next_unique_id: Cell<u128>,
+    id_counter: Cell<u128>,
     latest_request_at: Cell<Instant>,
     resumed_at: Cell<Instant>,
     is_shutting_down: Cell<bool>,
@@ -71,7 +74,8 @@ impl<B: Backend> Server<B> {
             backend,
             verifier: config.credentials.clone().map(|store| RefCell::new(Verifier::new(store))),
             config,
-            next_unique_id: Cell::new(u128::from_le_bytes(seed)),
+            table_cache: RefCell::default(),
+            id_counter: Cell::new(u128::from_le_bytes(seed)),
             latest_request_at: Cell::new(Instant::now()),
             resumed_at: Cell::new(Instant::now()),
             is_shutting_down: Cell::new(false),
@@ -89,11 +93,6 @@ impl<B: Backend> Server<B> {
     pub fn begin_shutdown(&self) {
         self.is_shutting_down.set(true);
         self.shutdown.notify_waiters();
-    }
-
-    /// Deletes expired items until shutdown. One thread of each node runs it.
-    pub async fn run_expiry(&self) {
-        self.wait_for_shutdown().await;
     }
 
     pub(crate) fn is_shutting_down(&self) -> bool {
@@ -115,7 +114,7 @@ impl<B: Backend> Server<B> {
     }
 
     pub(crate) fn generate_unique_id(&self) -> u128 {
-        self.next_unique_id.replace(self.next_unique_id.get().wrapping_add(1))
+        xxhash_rust::xxh3::xxh3_128(&self.id_counter.replace(self.id_counter.get().wrapping_add(1)).to_le_bytes())
     }
 
     /// Leaves the response to `request` in `response`.
@@ -132,7 +131,11 @@ impl<B: Backend> Server<B> {
             Ok(operation) => operation,
             Err(error) => return self.write_error(&error, response),
         };
-        let error_name = match self.handle_operation(operation, request, response.start_body()).await {
+        let result = match self.admit_request(request) {
+            Ok(()) => execute_operation(self, operation, request, now, response.start_body()).await,
+            refusal => refusal,
+        };
+        let error_name = match result {
             Ok(()) => {
                 self.write_head(200, response);
                 None
@@ -146,15 +149,14 @@ impl<B: Backend> Server<B> {
         self.backend.record_request(operation, error_name, now.elapsed());
     }
 
-    async fn handle_operation(&self, operation: Operation, request: &Request<'_>, output: &mut Vec<u8>) -> ApiResult {
+    /// Decides whether a request is decoded. Load is shed before the signature is verified, which costs more.
+    fn admit_request(&self, request: &Request<'_>) -> ApiResult {
         if self.backend.is_overloaded()
             || self.config.buffered_bytes.load(Ordering::Relaxed) > self.config.max_buffered_bytes
         {
             return Err(ApiError::new(ErrorKind::NotSubmitted, "the node is overloaded"));
         }
-        self.verify_signature(request)?;
-        let _ = output;
-        Err(ApiError::new(ErrorKind::UnknownOperation, operation.get_name()))
+        self.verify_signature(request)
     }
 
     fn verify_signature(&self, request: &Request<'_>) -> ApiResult {

@@ -1,0 +1,239 @@
+//! BatchGetItem and BatchWriteItem. The items of a batch are independent requests that run concurrently.
+//!
+//! Invariant: a write is reported as unprocessed only if it was not and will not be applied. Callers send unprocessed
+//! writes again as a new call, which nothing would deduplicate. One unknown outcome therefore fails the whole batch:
+//! the SDK retries it as the same call, and each write that was applied is recognized by its identity.
+
+use super::call::{Call, Usage, derive_identity, require_distinct_keys};
+use super::decoding::{
+    BoundedList, BoundedMap, ReturnConsumedCapacity, ReturnItemCollectionMetrics, bind_projection, decode_input,
+    require_range,
+};
+use super::encoding::{begin_element, begin_member, write_item, write_member};
+use super::read::get_item_size;
+use crate::Backend;
+use crate::error::{ApiError, ApiResult, ErrorKind};
+use coppicedb_model::{ExpressionNames, Item, Projection, TableId, WriteAction, WriteKind};
+use coppicedb_protocol::{ItemWrite, ReturnedItems};
+use futures_util::future::join_all;
+use serde::Deserialize;
+use smallvec::smallvec;
+use std::collections::BTreeMap;
+
+const MAX_READ_COUNT: usize = 100;
+const MAX_WRITE_COUNT: usize = 25;
+const MAX_RESPONSE_BYTES: usize = 16 << 20;
+const DUPLICATE_KEY_MESSAGE: &str = "Provided list of item keys contains duplicates";
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
+struct BatchGetItemInput {
+    request_items: BoundedMap<KeysAndAttributes, MAX_READ_COUNT>,
+    return_consumed_capacity: Option<ReturnConsumedCapacity>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
+struct KeysAndAttributes {
+    keys: BoundedList<Item, MAX_READ_COUNT>,
+    consistent_read: Option<bool>,
+    projection_expression: Option<String>,
+    expression_attribute_names: Option<ExpressionNames>,
+}
+
+/// The parameters of a table that `UnprocessedKeys` repeats. They are decoded only if a key is unprocessed.
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct RepeatedInput {
+    request_items: BTreeMap<String, RepeatedParameters>,
+}
+
+#[derive(Deserialize, serde::Serialize)]
+#[serde(rename_all = "PascalCase")]
+struct RepeatedParameters {
+    consistent_read: Option<bool>,
+    projection_expression: Option<String>,
+    expression_attribute_names: Option<BTreeMap<String, String>>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
+struct BatchWriteItemInput {
+    request_items: BoundedMap<BoundedList<WriteRequest, MAX_WRITE_COUNT>, MAX_WRITE_COUNT>,
+    return_consumed_capacity: Option<ReturnConsumedCapacity>,
+    #[serde(rename = "ReturnItemCollectionMetrics")]
+    _return_item_collection_metrics: Option<ReturnItemCollectionMetrics>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
+struct WriteRequest {
+    put_request: Option<PutRequest>,
+    delete_request: Option<DeleteRequest>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
+struct PutRequest {
+    item: Item,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
+struct DeleteRequest {
+    key: Item,
+}
+
+impl WriteRequest {
+    fn write_json(&self, output: &mut Vec<u8>) {
+        let put = self.put_request.iter().map(|request| (r#"{"PutRequest":{"Item":"#, &request.item));
+        let delete = self.delete_request.iter().map(|request| (r#"{"DeleteRequest":{"Key":"#, &request.key));
+        for (prefix, attributes) in put.chain(delete) {
+            output.extend_from_slice(prefix.as_bytes());
+            attributes.write_json(output);
+            output.extend_from_slice(b"}}");
+        }
+    }
+}
+
+/// The part of a batch for one table.
+struct TableBatch<Element> {
+    /// The name or ARN, as the request has it.
+    reference: String,
+    table_id: TableId,
+    elements: Vec<Element>,
+}
+
+/// A repeated member name would make the response ambiguous.
+fn require_distinct_tables<T>(tables: &[(String, T)]) -> ApiResult {
+    let is_repeated = |&index: &usize| tables[..index].iter().any(|(earlier, _)| *earlier == tables[index].0);
+    match (0..tables.len()).find(is_repeated) {
+        Some(index) => Err(ApiError::from_invalid_input(format!("RequestItems repeats table={:?}", tables[index].0))),
+        None => Ok(()),
+    }
+}
+
+/// Fails if no request succeeded, or if an error does not permit reporting its request as unprocessed.
+fn check_results<T>(results: &[ApiResult<T>], is_unprocessed: impl Fn(ErrorKind) -> bool) -> ApiResult {
+    let mut errors = results.iter().filter_map(|result| result.as_ref().err());
+    let fatal_error = errors.clone().find(|error| !is_unprocessed(error.kind));
+    let error = fatal_error.or_else(|| errors.next().filter(|_| results.iter().all(Result::is_err)));
+    error.map_or(Ok(()), |error| Err(error.clone()))
+}
+
+impl<B: Backend> Call<'_, B> {
+    pub async fn read_batch(&mut self, output: &mut Vec<u8>) -> ApiResult {
+        let input: BatchGetItemInput = decode_input(self.request.body)?;
+        let tables = input.request_items.0.into_elements("RequestItems", 1)?;
+        require_distinct_tables(&tables)?;
+        let mut batches: Vec<(TableBatch<Item>, Option<Projection>, bool)> = Vec::new();
+        let mut keys = Vec::new();
+        for (reference, request) in tables {
+            let elements = request.keys.into_elements("Keys", 1)?;
+            require_range("number of keys in RequestItems", keys.len() + elements.len(), 1..=MAX_READ_COUNT)?;
+            let projection =
+                bind_projection(request.projection_expression.as_deref(), request.expression_attribute_names.as_ref())?;
+            let table = self.resolve_table(&reference).await?;
+            for key_attributes in &elements {
+                keys.push(table.build_lookup_key(key_attributes)?);
+            }
+            let is_consistent = request.consistent_read == Some(true);
+            batches.push((TableBatch { reference, table_id: table.id, elements }, projection, is_consistent));
+        }
+        require_distinct_keys(keys.iter(), DUPLICATE_KEY_MESSAGE)?;
+
+        let results = join_all(keys.into_iter().map(|key| self.read_keys(smallvec![key]))).await;
+        check_results(&results, |kind| kind != ErrorKind::TableDropped)?;
+        let (mut results, mut total_bytes) = (results.into_iter(), 0);
+        begin_member(output, "Responses").push(b'{');
+        for (batch, projection, is_consistent) in &mut batches {
+            begin_member(output, &batch.reference).push(b'[');
+            batch.elements.retain(|_| {
+                let Some(Ok(items)) = results.next() else { return true };
+                let size_bytes = get_item_size(items[0].as_ref());
+                if total_bytes + size_bytes > MAX_RESPONSE_BYTES {
+                    return true;
+                }
+                total_bytes += size_bytes;
+                items.iter().flatten().for_each(|item| write_item(begin_element(output), item, projection.as_ref()));
+                self.record_usage(batch.table_id, Usage::Read { size_bytes, is_consistent: *is_consistent });
+                false
+            });
+            output.push(b']');
+        }
+        output.push(b'}');
+        let unprocessed = batches.iter().map(|(batch, ..)| batch).filter(|batch| !batch.elements.is_empty());
+        self.write_unprocessed_keys(&unprocessed.collect::<Vec<_>>(), output)?;
+        self.write_capacity_list(input.return_consumed_capacity, output);
+        Ok(())
+    }
+
+    fn write_unprocessed_keys(&self, batches: &[&TableBatch<Item>], output: &mut Vec<u8>) -> ApiResult {
+        begin_member(output, "UnprocessedKeys").push(b'{');
+        if !batches.is_empty() {
+            let input: RepeatedInput = decode_input(self.request.body)?;
+            for batch in batches {
+                begin_member(output, &batch.reference).extend_from_slice(br#"{"Keys":["#);
+                batch.elements.iter().for_each(|key_attributes| key_attributes.write_json(begin_element(output)));
+                output.push(b']');
+                let parameters = serde_json::json!(input.request_items.get(&batch.reference));
+                for (name, value) in parameters.as_object().into_iter().flatten().filter(|(_, value)| !value.is_null())
+                {
+                    write_member(output, name, value);
+                }
+                output.push(b'}');
+            }
+        }
+        output.push(b'}');
+        Ok(())
+    }
+
+    pub async fn write_batch(&mut self, output: &mut Vec<u8>) -> ApiResult {
+        let input: BatchWriteItemInput = decode_input(self.request.body)?;
+        let tables = input.request_items.0.into_elements("RequestItems", 1)?;
+        require_distinct_tables(&tables)?;
+        let (mut batches, mut writes) = (Vec::new(), Vec::new());
+        for (reference, requests) in tables {
+            let elements = requests.into_elements("the write requests of a table", 1)?;
+            require_range("number of writes in RequestItems", writes.len() + elements.len(), 1..=MAX_WRITE_COUNT)?;
+            let table = self.resolve_table(&reference).await?;
+            for request in &elements {
+                let (key, kind) = match (&request.put_request, &request.delete_request) {
+                    (Some(PutRequest { item }), None) => (table.build_item_key(item)?, WriteKind::Put(item.clone())),
+                    (None, Some(DeleteRequest { key })) => (table.build_lookup_key(key)?, WriteKind::Delete),
+                    _ => {
+                        let message = "each write request must have exactly one of PutRequest and DeleteRequest";
+                        return Err(ApiError::from_invalid_input(message));
+                    }
+                };
+                let action = WriteAction { kind, condition: None };
+                writes.push(ItemWrite { key, action, returned_items: ReturnedItems::default() });
+            }
+            batches.push(TableBatch { reference, table_id: table.id, elements });
+        }
+        require_distinct_keys(writes.iter().map(|write| &write.key), DUPLICATE_KEY_MESSAGE)?;
+
+        let identity = self.compute_identity();
+        let submit_write = |(index, write)| self.submit_write(write, derive_identity(identity, index));
+        let results = join_all(writes.into_iter().enumerate().map(submit_write)).await;
+        // After a write to another table, a dropped table cannot fail the batch: that would claim that nothing applied.
+        check_results(&results, |kind| matches!(kind, ErrorKind::Refused | ErrorKind::TableDropped))?;
+        let mut results = results.into_iter();
+        begin_member(output, "UnprocessedItems").push(b'{');
+        for TableBatch { reference, table_id, mut elements } in batches {
+            elements.retain(|_| {
+                let Some(Ok(receipt)) = results.next() else { return true };
+                self.record_usage(table_id, Usage::Write { size_bytes: receipt.size_bytes as usize });
+                false
+            });
+            if !elements.is_empty() {
+                begin_member(output, &reference).push(b'[');
+                elements.iter().for_each(|request| request.write_json(begin_element(output)));
+                output.push(b']');
+            }
+        }
+        output.push(b'}');
+        self.write_capacity_list(input.return_consumed_capacity, output);
+        Ok(())
+    }
+}

@@ -1,0 +1,192 @@
+//! The state of one request: its identity, and the tables that it names.
+//!
+//! Invariant: within one execution of a request, a table name always resolves to the same table.
+
+use super::decoding::ReturnConsumedCapacity;
+use super::encoding::{begin_element, begin_member, write_member};
+use crate::error::{ApiError, ApiResult, ErrorKind};
+use crate::message::Request;
+use crate::table_cache::{Table, parse_table_name};
+use crate::{Backend, Server};
+use coppicedb_model::{Item, Key, TableId};
+use coppicedb_protocol::{CallIdentity, CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, TableRecord};
+use smallvec::SmallVec;
+use std::{rc::Rc, sync::Arc, time::Duration};
+use tokio::time::Instant;
+use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
+
+/// A request that has spent longer on table lookups is not submitted, which bounds the time until a write can apply.
+const MAX_RESOLUTION_TIME: Duration = Duration::from_secs(5);
+
+/// A number of bytes that is read or written, in the terms of `ConsumedCapacity`.
+#[derive(Clone, Copy)]
+pub(super) enum Usage {
+    Read { size_bytes: usize, is_consistent: bool },
+    TransactionalRead { size_bytes: usize },
+    Write { size_bytes: usize },
+    TransactionalWrite { size_bytes: usize },
+}
+
+impl Usage {
+    fn get_half_units(self) -> usize {
+        let (size_bytes, unit_bytes, half_units) = match self {
+            Self::Read { size_bytes, is_consistent } => (size_bytes, 4_096, 1 + usize::from(is_consistent)),
+            Self::TransactionalRead { size_bytes } => (size_bytes, 4_096, 4),
+            Self::Write { size_bytes } => (size_bytes, 1_024, 2),
+            Self::TransactionalWrite { size_bytes } => (size_bytes, 1_024, 4),
+        };
+        size_bytes.div_ceil(unit_bytes).max(1) * half_units
+    }
+}
+
+struct UsedTable {
+    table: Rc<Table>,
+    consumed_half_units: usize,
+}
+
+pub(super) struct Call<'a, B> {
+    pub server: &'a Server<B>,
+    pub request: &'a Request<'a>,
+    started_at: Instant,
+    is_cache_bypassed: bool,
+    used_tables: SmallVec<[UsedTable; 2]>,
+}
+
+impl<'a, B: Backend> Call<'a, B> {
+    pub fn new(server: &'a Server<B>, request: &'a Request<'a>, started_at: Instant) -> Self {
+        Self { server, request, started_at, is_cache_bypassed: false, used_tables: SmallVec::new() }
+    }
+
+    /// Prepares another execution that resolves names through the catalog. Returns false if this one did.
+    pub fn bypass_table_cache(&mut self) -> bool {
+        self.used_tables.clear();
+        !std::mem::replace(&mut self.is_cache_bypassed, true)
+    }
+
+    /// Returns the identity that all tries of this SDK call share.
+    pub fn compute_identity(&self) -> CallIdentity {
+        let Request { invocation_id, target, body, .. } = self.request;
+        let id = if invocation_id.is_empty() {
+            self.server.generate_unique_id()
+        } else {
+            let digests = [invocation_id, target, body].map(|part| xxh3_128(part).to_le_bytes());
+            xxh3_128(digests.as_flattened())
+        };
+        CallIdentity { id, try_number: self.request.get_try_number() }
+    }
+
+    /// Returns the table with the name or ARN `reference`.
+    pub async fn resolve_table(&mut self, reference: &str) -> ApiResult<Rc<Table>> {
+        let name = parse_table_name("TableName", reference)?;
+        if let Some(used) = self.used_tables.iter().find(|used| used.table.name == name) {
+            return Ok(used.table.clone());
+        }
+        let find_cached_table = || self.server.table_cache.borrow_mut().find_table(&self.server.backend, name);
+        let table = match (!self.is_cache_bypassed).then(find_cached_table).flatten() {
+            Some(table) => table,
+            None => Box::pin(self.fetch_table(name)).await?,
+        };
+        self.used_tables.push(UsedTable { table: table.clone(), consumed_half_units: 0 });
+        Ok(table)
+    }
+
+    async fn fetch_table(&self, name: &str) -> ApiResult<Rc<Table>> {
+        let record = self.fetch_record(name).await?;
+        let table = self.server.table_cache.borrow_mut().insert_table(&record);
+        if self.started_at.elapsed() > MAX_RESOLUTION_TIME {
+            let message = format!("looking up table={name:?} exceeded timeout={MAX_RESOLUTION_TIME:?}");
+            return Err(ApiError::new(ErrorKind::NotSubmitted, message));
+        }
+        table.ok_or_else(|| create_not_found_error(name))
+    }
+
+    /// Returns the catalog's current record of a table, which may be in deletion.
+    pub async fn fetch_record(&self, name: &str) -> ApiResult<Arc<TableRecord>> {
+        let result = self.execute_table_request(name, CatalogRequest::Describe { name: name.into() }).await;
+        result.map_err(|error| match error.kind {
+            // The backend's statement is about the lookup, not about the request that needs it.
+            ErrorKind::Refused | ErrorKind::Unknown => {
+                let message = format!("the catalog is unavailable for table={name:?}: {}", error.message);
+                ApiError::new(ErrorKind::NotSubmitted, message)
+            }
+            _ => error,
+        })
+    }
+
+    /// Executes a catalog request about the table `name`, and returns the table afterwards.
+    pub async fn execute_table_request(&self, name: &str, request: CatalogRequest) -> ApiResult<Arc<TableRecord>> {
+        match self.server.backend.execute(ClientRequest::Catalog(request)).await? {
+            ClientResponse::Catalog(CatalogResponse::Table(record)) => Ok(record),
+            ClientResponse::Catalog(CatalogResponse::NotFound) => Err(create_not_found_error(name)),
+            ClientResponse::Catalog(CatalogResponse::InUse) => Err(ApiError::new(
+                ErrorKind::ResourceInUse,
+                format!("Table already exists or is being deleted: {name}"),
+            )),
+            ClientResponse::Catalog(CatalogResponse::Invalid(reason)) => Err(ApiError::from_invalid_input(reason)),
+            _ => Err(ApiError::from_unexpected_response()),
+        }
+    }
+
+    pub fn record_usage(&mut self, table_id: TableId, usage: Usage) {
+        if let Some(used) = self.used_tables.iter_mut().find(|used| used.table.id == table_id) {
+            used.consumed_half_units += usage.get_half_units();
+        }
+    }
+
+    /// Appends `ConsumedCapacity` for an operation on one table, if `mode` asks for it.
+    pub fn write_capacity(&self, mode: Option<ReturnConsumedCapacity>, output: &mut Vec<u8>) {
+        if let (Some(mode), [used]) = (mode.filter(|mode| *mode != ReturnConsumedCapacity::None), &*self.used_tables) {
+            write_member(output, "ConsumedCapacity", &used.describe_capacity(mode));
+        }
+    }
+
+    /// Appends `ConsumedCapacity` as a list with an entry for each table, if `mode` asks for it.
+    pub fn write_capacity_list(&self, mode: Option<ReturnConsumedCapacity>, output: &mut Vec<u8>) {
+        if let Some(mode) = mode.filter(|mode| *mode != ReturnConsumedCapacity::None) {
+            begin_member(output, "ConsumedCapacity").push(b'[');
+            for used in &self.used_tables {
+                crate::error::write_value(begin_element(output), &used.describe_capacity(mode));
+            }
+            output.push(b']');
+        }
+    }
+}
+
+impl UsedTable {
+    fn describe_capacity(&self, mode: ReturnConsumedCapacity) -> serde_json::Value {
+        let units = self.consumed_half_units as f64 / 2.0;
+        let mut capacity = serde_json::json!({ "TableName": self.table.name, "CapacityUnits": units });
+        if mode == ReturnConsumedCapacity::Indexes {
+            capacity["Table"] = serde_json::json!({ "CapacityUnits": units });
+        }
+        capacity
+    }
+}
+
+impl Table {
+    /// Returns the key of a `Key` parameter.
+    pub(super) fn build_lookup_key(&self, key_attributes: &Item) -> ApiResult<Key> {
+        self.key_schema.build_lookup_key(self.id, key_attributes).map_err(ApiError::from_schema_error)
+    }
+
+    /// Returns the key of an `Item` parameter.
+    pub(super) fn build_item_key(&self, item: &Item) -> ApiResult<Key> {
+        self.key_schema.build_item_key(self.id, item).map_err(ApiError::from_schema_error)
+    }
+}
+
+/// Returns the identity of the write at `index` of a batch.
+pub(super) fn derive_identity(batch: CallIdentity, index: usize) -> CallIdentity {
+    CallIdentity { id: xxh3_128_with_seed(&batch.id.to_le_bytes(), index as u64), ..batch }
+}
+
+/// Fails with `message` if two of `keys` are equal.
+pub(super) fn require_distinct_keys<'a>(keys: impl Iterator<Item = &'a Key>, message: &str) -> ApiResult {
+    let mut keys: SmallVec<[&Key; 8]> = keys.collect();
+    keys.sort_unstable();
+    if keys.is_sorted_by(|left, right| left < right) { Ok(()) } else { Err(ApiError::from_invalid_input(message)) }
+}
+
+fn create_not_found_error(name: &str) -> ApiError {
+    ApiError::new(ErrorKind::ResourceNotFound, format!("Requested resource not found: Table: {name} not found"))
+}

@@ -1,0 +1,107 @@
+//! Operations that describe tables and the service. They ask the catalog, so they show every acknowledged change.
+
+use super::call::Call;
+use super::decoding::{decode_input, require_range};
+use crate::Backend;
+use crate::authentication::get_signing_region;
+use crate::error::{ApiError, ApiResult};
+use crate::table_cache::{format_table_arn, parse_table_name};
+use coppicedb_protocol::{CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, TableRecord};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+const MAX_NAMES_PER_PAGE: i64 = 100;
+/// Reported where the protocol requires a throughput limit. None is enforced.
+const UNLIMITED_UNITS: i32 = i32::MAX;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
+struct ListTablesInput {
+    exclusive_start_table_name: Option<String>,
+    limit: Option<i64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct EmptyInput {}
+
+impl<B: Backend> Call<'_, B> {
+    /// Returns a `TableDescription`.
+    pub async fn build_description(&self, record: &TableRecord) -> Value {
+        let TableRecord { id, name, key_schema, created_unix_ms, settings, .. } = record;
+        let statistics = self.server.backend.get_table_statistics(*id).await;
+        let definitions = key_schema.iterate_attributes().map(
+            |attribute| json!({ "AttributeName": attribute.name, "AttributeType": attribute.key_type.get_type_name() }),
+        );
+        let elements = key_schema.iterate_attributes().zip(["HASH", "RANGE"]);
+        let elements = elements.map(|(attribute, role)| json!({ "AttributeName": attribute.name, "KeyType": role }));
+        let (read_units, write_units) = settings.provisioned_throughput.unwrap_or_default();
+        let billing_mode = if settings.provisioned_throughput.is_some() { "PROVISIONED" } else { "PAY_PER_REQUEST" };
+        json!({
+            "TableName": name,
+            "TableArn": format_table_arn(get_signing_region(self.request).unwrap_or("us-east-1"), name),
+            "TableId": format!("{:08x}-0000-4000-8000-{created_unix_ms:012x}", id.0),
+            "TableStatus": if record.is_deleting { "DELETING" } else { "ACTIVE" },
+            "CreationDateTime": *created_unix_ms as f64 / 1e3,
+            "AttributeDefinitions": definitions.collect::<Value>(),
+            "KeySchema": elements.collect::<Value>(),
+            "ItemCount": statistics.item_count,
+            "TableSizeBytes": statistics.size_bytes,
+            "DeletionProtectionEnabled": settings.is_deletion_protected,
+            "BillingModeSummary": { "BillingMode": billing_mode },
+            "ProvisionedThroughput": {
+                "ReadCapacityUnits": read_units, "WriteCapacityUnits": write_units, "NumberOfDecreasesToday": 0,
+            },
+            // Terraform's provider waits for this member.
+            "WarmThroughput": {
+                "ReadUnitsPerSecond": 12_000, "WriteUnitsPerSecond": 4_000, "Status": "ACTIVE",
+            },
+        })
+    }
+
+    pub async fn describe_table(&self) -> ApiResult<Value> {
+        let record = self.fetch_record(&self.decode_table_name()?).await?;
+        Ok(json!({ "Table": self.build_description(&record).await }))
+    }
+
+    pub async fn list_tables(&self) -> ApiResult<Value> {
+        let ListTablesInput { exclusive_start_table_name: after, limit } = decode_input(self.request.body)?;
+        let after =
+            after.map(|name| parse_table_name("ExclusiveStartTableName", &name).map(String::from)).transpose()?;
+        let limit = require_range("Limit", limit.unwrap_or(MAX_NAMES_PER_PAGE), 1..=MAX_NAMES_PER_PAGE)? as usize;
+        // One more name than the limit shows whether another page follows.
+        let request = ClientRequest::Catalog(CatalogRequest::List { after, limit: limit as u32 + 1 });
+        match self.server.backend.execute(request).await? {
+            ClientResponse::Catalog(CatalogResponse::Names(names)) if names.len() > limit => {
+                Ok(json!({ "TableNames": names[..limit], "LastEvaluatedTableName": names[limit - 1] }))
+            }
+            ClientResponse::Catalog(CatalogResponse::Names(names)) => Ok(json!({ "TableNames": names })),
+            _ => Err(ApiError::from_unexpected_response()),
+        }
+    }
+
+    pub async fn describe_backups(&self) -> ApiResult<Value> {
+        self.fetch_record(&self.decode_table_name()?).await?;
+        Ok(json!({ "ContinuousBackupsDescription": {
+            "ContinuousBackupsStatus": "DISABLED",
+            "PointInTimeRecoveryDescription": { "PointInTimeRecoveryStatus": "DISABLED" },
+        }}))
+    }
+
+    /// Names the address that the client already uses, which may be a load balancer's.
+    pub fn describe_endpoints(&self) -> ApiResult<Value> {
+        let EmptyInput {} = decode_input(self.request.body)?;
+        let address = String::from_utf8_lossy(self.request.host);
+        Ok(json!({ "Endpoints": [{ "Address": address, "CachePeriodInMinutes": 24 * 60 }] }))
+    }
+
+    pub fn describe_limits(&self) -> ApiResult<Value> {
+        let EmptyInput {} = decode_input(self.request.body)?;
+        Ok(json!({
+            "AccountMaxReadCapacityUnits": UNLIMITED_UNITS,
+            "AccountMaxWriteCapacityUnits": UNLIMITED_UNITS,
+            "TableMaxReadCapacityUnits": UNLIMITED_UNITS,
+            "TableMaxWriteCapacityUnits": UNLIMITED_UNITS,
+        }))
+    }
+}

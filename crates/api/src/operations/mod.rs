@@ -1,0 +1,89 @@
+//! Turns the body of a request into backend requests, and their results into the body of a response.
+//!
+//! Invariant: a request is validated completely before any part of it is submitted, so an invalid request applies
+//! nothing. Decoding refuses unknown members, so no parameter is ignored.
+
+mod batch;
+mod call;
+mod decoding;
+mod description;
+mod encoding;
+mod page;
+mod read;
+mod table;
+mod table_settings;
+mod transaction;
+mod write;
+
+use crate::error::{ApiResult, ErrorKind};
+use crate::message::Request;
+use crate::{Backend, Operation, Server};
+use call::Call;
+pub(crate) use page::{build_hash_range, read_page};
+use tokio::time::Instant;
+use write::ActionType;
+
+/// Executes `request` and appends the response body to `output`.
+pub(crate) async fn execute_operation<B: Backend>(
+    server: &Server<B>,
+    operation: Operation,
+    request: &Request<'_>,
+    started_at: Instant,
+    output: &mut Vec<u8>,
+) -> ApiResult {
+    let mut call = Call::new(server, request, started_at);
+    let output_start = output.len();
+    loop {
+        output.push(b'{');
+        let result = match operation {
+            Operation::GetItem => call.get_item(output).await,
+            Operation::PutItem | Operation::UpdateItem | Operation::DeleteItem => {
+                call.write_item(ActionType::from_operation(operation), output).await
+            }
+            // Boxed, because the size of this future is part of every connection and is moved for every request.
+            _ => Box::pin(execute_large_operation(&mut call, operation, output)).await,
+        };
+        output.push(b'}');
+        let is_stale = |kind| matches!(kind, ErrorKind::TableDropped | ErrorKind::SchemaMismatch);
+        if !(result.as_ref().is_err_and(|error| is_stale(error.kind)) && call.bypass_table_cache()) {
+            return result;
+        }
+        output.truncate(output_start);
+    }
+}
+
+/// Like every operation, appends the members of the response object without its braces.
+async fn execute_large_operation<B: Backend>(
+    call: &mut Call<'_, B>,
+    operation: Operation,
+    output: &mut Vec<u8>,
+) -> ApiResult {
+    let members = match operation {
+        Operation::TransactWriteItems => return call.write_transaction(output).await,
+        Operation::TransactGetItems => return call.read_transaction(output).await,
+        Operation::Query => return call.query_items(output).await,
+        Operation::Scan => return call.scan_items(output).await,
+        Operation::BatchGetItem => return call.read_batch(output).await,
+        Operation::BatchWriteItem => return call.write_batch(output).await,
+        Operation::CreateTable => call.create_table().await?,
+        Operation::DescribeTable => call.describe_table().await?,
+        Operation::ListTables => call.list_tables().await?,
+        Operation::UpdateTable => call.update_table().await?,
+        Operation::DeleteTable => call.delete_table().await?,
+        Operation::TagResource => call.add_tags().await?,
+        Operation::UntagResource => call.remove_tags().await?,
+        Operation::ListTagsOfResource => call.list_tags().await?,
+        Operation::UpdateTimeToLive => call.update_time_to_live().await?,
+        Operation::DescribeTimeToLive => call.describe_time_to_live().await?,
+        Operation::DescribeContinuousBackups => call.describe_backups().await?,
+        Operation::DescribeEndpoints => call.describe_endpoints()?,
+        Operation::DescribeLimits => call.describe_limits()?,
+        Operation::GetItem | Operation::PutItem | Operation::UpdateItem | Operation::DeleteItem => {
+            unreachable!("operation={operation:?} is executed without boxing")
+        }
+    };
+    for (name, value) in members.as_object().into_iter().flatten() {
+        encoding::write_member(output, name, value);
+    }
+    Ok(())
+}

@@ -1,0 +1,215 @@
+//! Query and Scan.
+//!
+//! Invariant: a page is defined by a key range, and a segment by a range of hash values. Neither refers to partitions,
+//! so paging returns each item once while leaves split, merge and migrate.
+
+use super::call::{Call, Usage};
+use super::decoding::{
+    ReturnConsumedCapacity, Text, create_unsupported_error, decode_input, refuse_parameters, require_parameter,
+    require_range,
+};
+use super::encoding::{begin_element, begin_member, write_item, write_member};
+use crate::Backend;
+use crate::error::{ApiError, ApiResult, ErrorKind};
+use crate::table_cache::Table;
+use coppicedb_model::{
+    Condition, Direction, ExpressionBinder, ExpressionNames, ExpressionValues, Item, KeyPosition, KeyRange, Projection,
+    TableId, get_hash_prefix, get_next_key,
+};
+use coppicedb_protocol::{ClientRequest, ClientResponse, Page, ScanRequest};
+use serde::Deserialize;
+use std::ops::RangeInclusive;
+
+const MAX_PAGE_BYTES: u32 = 1 << 20;
+const MAX_SEGMENT_COUNT: i64 = 1_000_000;
+
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "SCREAMING_SNAKE_CASE")]
+enum Select {
+    AllAttributes,
+    AllProjectedAttributes,
+    SpecificAttributes,
+    Count,
+}
+
+/// The parameters of both operations. Each refuses those of the other.
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
+struct PageInput<'a> {
+    #[serde(borrow)]
+    table_name: Text<'a>,
+    key_condition_expression: Option<Text<'a>>,
+    scan_index_forward: Option<bool>,
+    segment: Option<i64>,
+    total_segments: Option<i64>,
+    filter_expression: Option<Text<'a>>,
+    projection_expression: Option<Text<'a>>,
+    expression_attribute_names: Option<ExpressionNames>,
+    expression_attribute_values: Option<ExpressionValues>,
+    select: Option<Select>,
+    limit: Option<i64>,
+    exclusive_start_key: Option<Item>,
+    consistent_read: Option<bool>,
+    return_consumed_capacity: Option<ReturnConsumedCapacity>,
+}
+
+struct Expressions {
+    key_condition: Option<Condition>,
+    filter: Option<Condition>,
+    projection: Option<Projection>,
+}
+
+impl PageInput<'_> {
+    fn bind_expressions(&self) -> ApiResult<Expressions> {
+        match (self.select, self.projection_expression.is_some()) {
+            (Some(Select::AllProjectedAttributes), _) => {
+                return Err(create_unsupported_error("Select=ALL_PROJECTED_ATTRIBUTES"));
+            }
+            (Some(Select::SpecificAttributes), false) | (Some(Select::AllAttributes | Select::Count), true) => {
+                let message = "Select must be SPECIFIC_ATTRIBUTES exactly if there is a ProjectionExpression";
+                return Err(ApiError::from_invalid_input(message));
+            }
+            _ => {}
+        }
+        let (names, values) = (self.expression_attribute_names.as_ref(), self.expression_attribute_values.as_ref());
+        let mut binder = ExpressionBinder::new(names, values);
+        let expressions = Expressions {
+            key_condition: self
+                .key_condition_expression
+                .as_ref()
+                .map(|text| binder.bind_key_condition(text))
+                .transpose()?,
+            filter: self.filter_expression.as_ref().map(|text| binder.bind_filter(text)).transpose()?,
+            projection: self.projection_expression.as_ref().map(|text| binder.bind_projection(text)).transpose()?,
+        };
+        binder.finish()?;
+        Ok(expressions)
+    }
+
+    /// Returns the hash values that a Scan covers.
+    fn get_segment_hashes(&self) -> ApiResult<RangeInclusive<u64>> {
+        if self.segment.is_none() && self.total_segments.is_none() {
+            return Ok(0..=u64::MAX);
+        }
+        let segment_count = require_parameter("TotalSegments", self.total_segments)?;
+        let segment_count = require_range("TotalSegments", segment_count, 1..=MAX_SEGMENT_COUNT)?;
+        let segment = require_range("Segment", require_parameter("Segment", self.segment)?, 0..=segment_count - 1)?;
+        let get_first_hash = |segment: i64| ((segment as u128) << 64) / segment_count as u128;
+        Ok(get_first_hash(segment) as u64..=(get_first_hash(segment + 1) - 1) as u64)
+    }
+
+    /// Removes the keys up to `ExclusiveStartKey` from `range`. That key must be in `permitted_range`.
+    fn skip_to_start_key(
+        &self,
+        table: &Table,
+        range: KeyRange,
+        direction: Direction,
+        permitted_range: &KeyRange,
+    ) -> ApiResult<KeyRange> {
+        let Some(key_attributes) = &self.exclusive_start_key else { return Ok(range) };
+        let start_key = table.build_lookup_key(key_attributes).map_err(|error| {
+            ApiError::new(error.kind, format!("The provided starting key is invalid: {}", error.message))
+        })?;
+        if !permitted_range.contains(&start_key) {
+            let message = format!(
+                "The provided starting key is outside the queried partition key or the scanned segment: \
+                 ExclusiveStartKey={key_attributes:?}"
+            );
+            return Err(ApiError::new(ErrorKind::Validation, message));
+        }
+        Ok(range.intersect(&match direction {
+            Direction::Forward => KeyRange { start: get_next_key(&start_key), ..KeyRange::ALL },
+            Direction::Backward => KeyRange { end: start_key, ..KeyRange::ALL },
+        }))
+    }
+}
+
+/// Returns the keys of a table whose hash value is in `hashes`.
+pub(crate) fn build_hash_range(table_id: TableId, hashes: &RangeInclusive<u64>) -> KeyRange {
+    let build_boundary = |hash| KeyPosition { table_id, hash }.to_boundary();
+    let end = hashes.end().checked_add(1).map_or_else(|| table_id.get_range().end, build_boundary);
+    KeyRange { start: build_boundary(*hashes.start()), end }
+}
+
+/// Reads up to `max_item_count` items and about 1 MB. The range can be empty.
+pub(crate) async fn read_page(
+    backend: &impl Backend,
+    range: KeyRange,
+    direction: Direction,
+    max_item_count: u32,
+) -> ApiResult<Page> {
+    if range.is_empty() {
+        return Ok(Page::default());
+    }
+    let request = ScanRequest { range, direction, max_item_count, max_size_bytes: MAX_PAGE_BYTES };
+    match backend.execute(ClientRequest::Scan(request)).await? {
+        ClientResponse::Page(page) => Ok(page),
+        _ => Err(ApiError::from_unexpected_response()),
+    }
+}
+
+impl<B: Backend> Call<'_, B> {
+    pub async fn query_items(&mut self, output: &mut Vec<u8>) -> ApiResult {
+        let input: PageInput<'_> = decode_input(self.request.body)?;
+        refuse_parameters([("Segment", input.segment.is_some()), ("TotalSegments", input.total_segments.is_some())])?;
+        let expressions = input.bind_expressions()?;
+        let key_condition = require_parameter("KeyConditionExpression", expressions.key_condition.as_ref())?;
+        let table = self.resolve_table(&input.table_name).await?;
+        if let Some(filter) = &expressions.filter {
+            table.key_schema.validate_query_filter(filter).map_err(ApiError::from_schema_error)?;
+        }
+        let range = table.key_schema.build_key_range(table.id, key_condition).map_err(ApiError::from_schema_error)?;
+        let direction = if input.scan_index_forward == Some(false) { Direction::Backward } else { Direction::Forward };
+        let hash_key_range = KeyRange::from_prefix(get_hash_prefix(&range.start));
+        let range = input.skip_to_start_key(&table, range, direction, &hash_key_range)?;
+        self.write_page(&input, &expressions, &table, range, direction, output).await
+    }
+
+    pub async fn scan_items(&mut self, output: &mut Vec<u8>) -> ApiResult {
+        let input: PageInput<'_> = decode_input(self.request.body)?;
+        refuse_parameters([
+            ("KeyConditionExpression", input.key_condition_expression.is_some()),
+            ("ScanIndexForward", input.scan_index_forward.is_some()),
+        ])?;
+        let (expressions, hashes) = (input.bind_expressions()?, input.get_segment_hashes()?);
+        let table = self.resolve_table(&input.table_name).await?;
+        let segment_range = build_hash_range(table.id, &hashes);
+        let range = input.skip_to_start_key(&table, segment_range.clone(), Direction::Forward, &segment_range)?;
+        self.write_page(&input, &expressions, &table, range, Direction::Forward, output).await
+    }
+
+    async fn write_page(
+        &mut self,
+        input: &PageInput<'_>,
+        expressions: &Expressions,
+        table: &Table,
+        range: KeyRange,
+        direction: Direction,
+        output: &mut Vec<u8>,
+    ) -> ApiResult {
+        let max_limit = i64::from(i32::MAX);
+        let max_item_count = require_range("Limit", input.limit.unwrap_or(max_limit), 1..=max_limit)? as u32;
+        let page = read_page(&self.server.backend, range, direction, max_item_count).await?;
+        let size_bytes = page.items.iter().map(Item::get_size_bytes).sum();
+        let is_match = |item: &&Item| expressions.filter.as_ref().is_none_or(|filter| filter.evaluate(Some(item)));
+        let matching_items: Vec<_> = page.items.iter().filter(is_match).collect();
+        if input.select != Some(Select::Count) {
+            if expressions.projection.is_none() {
+                output.reserve(matching_items.iter().map(|item| item.as_bytes().len() * 2).sum());
+            }
+            begin_member(output, "Items").push(b'[');
+            for item in &matching_items {
+                write_item(begin_element(output), item, expressions.projection.as_ref());
+            }
+            output.push(b']');
+        }
+        write_member(output, "Count", &matching_items.len());
+        write_member(output, "ScannedCount", &page.items.len());
+        if let Some(last_item) = page.items.last().filter(|_| page.is_limit_reached) {
+            table.key_schema.extract_key(last_item).write_json(begin_member(output, "LastEvaluatedKey"));
+        }
+        self.record_usage(table.id, Usage::Read { size_bytes, is_consistent: input.consistent_read == Some(true) });
+        self.write_capacity(input.return_consumed_capacity, output);
+        Ok(())
+    }
+}

@@ -1,0 +1,112 @@
+//! GetItem and TransactGetItems. Every read is strongly consistent; `ConsistentRead` only affects consumed capacity.
+
+use super::call::{Call, Usage, require_distinct_keys};
+use super::decoding::{BoundedList, ReturnConsumedCapacity, Text, bind_projection, decode_input, require_range};
+use super::encoding::{begin_element, begin_member, write_item};
+use super::transaction::{DUPLICATE_ITEM_MESSAGE, MAX_ACTION_COUNT, MAX_TRANSACTION_BYTES};
+use crate::Backend;
+use crate::error::{ApiError, ApiResult};
+use coppicedb_model::{ExpressionNames, Item, Key, Projection, TableId};
+use coppicedb_protocol::{ClientRequest, ClientResponse, ReadItems};
+use serde::Deserialize;
+use smallvec::{SmallVec, smallvec};
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
+struct GetItemInput<'a> {
+    #[serde(borrow)]
+    table_name: Text<'a>,
+    key: Item,
+    consistent_read: Option<bool>,
+    projection_expression: Option<Text<'a>>,
+    expression_attribute_names: Option<ExpressionNames>,
+    return_consumed_capacity: Option<ReturnConsumedCapacity>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
+struct TransactGetItemsInput<'a> {
+    #[serde(borrow)]
+    transact_items: BoundedList<TransactGetItem<'a>, MAX_ACTION_COUNT>,
+    return_consumed_capacity: Option<ReturnConsumedCapacity>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
+struct TransactGetItem<'a> {
+    #[serde(borrow)]
+    get: Get<'a>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
+struct Get<'a> {
+    #[serde(borrow)]
+    table_name: Text<'a>,
+    key: Item,
+    projection_expression: Option<Text<'a>>,
+    expression_attribute_names: Option<ExpressionNames>,
+}
+
+pub(super) fn get_item_size(item: Option<&Item>) -> usize {
+    item.map_or(0, Item::get_size_bytes)
+}
+
+fn write_item_member(output: &mut Vec<u8>, item: Option<&Item>, projection: Option<&Projection>) {
+    if let Some(item) = item {
+        write_item(begin_member(output, "Item"), item, projection);
+    }
+}
+
+impl<B: Backend> Call<'_, B> {
+    /// Returns one entry for each key, as of one point in time.
+    pub async fn read_keys(&self, keys: SmallVec<[Key; 1]>) -> ApiResult<ReadItems> {
+        let key_count = keys.len();
+        match self.server.backend.execute(ClientRequest::Read(keys)).await? {
+            ClientResponse::Items(items) if items.len() == key_count => Ok(items),
+            _ => Err(ApiError::from_unexpected_response()),
+        }
+    }
+
+    pub async fn get_item(&mut self, output: &mut Vec<u8>) -> ApiResult {
+        let input: GetItemInput<'_> = decode_input(self.request.body)?;
+        let projection =
+            bind_projection(input.projection_expression.as_deref(), input.expression_attribute_names.as_ref())?;
+        let table = self.resolve_table(&input.table_name).await?;
+        let items = self.read_keys(smallvec![table.build_lookup_key(&input.key)?]).await?;
+        let (item, is_consistent) = (items[0].as_ref(), input.consistent_read == Some(true));
+        write_item_member(output, item, projection.as_ref());
+        self.record_usage(table.id, Usage::Read { size_bytes: get_item_size(item), is_consistent });
+        self.write_capacity(input.return_consumed_capacity, output);
+        Ok(())
+    }
+
+    pub async fn read_transaction(&mut self, output: &mut Vec<u8>) -> ApiResult {
+        let input: TransactGetItemsInput<'_> = decode_input(self.request.body)?;
+        let actions = input.transact_items.into_elements("TransactItems", 1)?;
+        let mut keys = SmallVec::with_capacity(actions.len());
+        let mut results: SmallVec<[(TableId, Option<Projection>); 8]> = SmallVec::new();
+        for TransactGetItem { get } in actions {
+            let projection =
+                bind_projection(get.projection_expression.as_deref(), get.expression_attribute_names.as_ref())?;
+            let table = self.resolve_table(&get.table_name).await?;
+            keys.push(table.build_lookup_key(&get.key)?);
+            results.push((table.id, projection));
+        }
+        require_distinct_keys(keys.iter(), DUPLICATE_ITEM_MESSAGE)?;
+
+        let items = self.read_keys(keys).await?;
+        let size_bytes = items.iter().flatten().map(Item::get_size_bytes).sum();
+        require_range("total size_bytes of the items", size_bytes, 0..=MAX_TRANSACTION_BYTES)?;
+        begin_member(output, "Responses").push(b'[');
+        for (item, (table_id, projection)) in items.iter().zip(results) {
+            begin_element(output).push(b'{');
+            write_item_member(output, item.as_ref(), projection.as_ref());
+            output.push(b'}');
+            self.record_usage(table_id, Usage::TransactionalRead { size_bytes: get_item_size(item.as_ref()) });
+        }
+        output.push(b']');
+        self.write_capacity_list(input.return_consumed_capacity, output);
+        Ok(())
+    }
+}

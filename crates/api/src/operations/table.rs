@@ -1,0 +1,229 @@
+//! CreateTable, UpdateTable and DeleteTable. The catalog executes each of them atomically.
+
+use super::call::Call;
+use super::decoding::{BoundedList, decode_input, refuse_parameters, require_length, require_parameter, require_range};
+use super::table_settings::{TagList, collect_tags};
+use crate::Backend;
+use crate::error::{ApiError, ApiResult};
+use crate::table_cache::parse_table_name;
+use coppicedb_model::{KeyAttribute, KeySchema, KeyType};
+use coppicedb_protocol::{CatalogRequest, TableChange, TableSettings};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::{Value, json};
+use std::time::SystemTime;
+
+pub(super) const MAX_KEY_NAME_LENGTH: usize = 255;
+
+/// The parameters of CreateTable and UpdateTable. Each refuses those of the other.
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
+struct TableInput {
+    table_name: String,
+    attribute_definitions: Option<BoundedList<AttributeDefinition, 2>>,
+    key_schema: Option<BoundedList<KeySchemaElement, 2>>,
+    billing_mode: Option<BillingMode>,
+    provisioned_throughput: Option<ProvisionedThroughput>,
+    deletion_protection_enabled: Option<bool>,
+    tags: Option<TagList>,
+    // Tools send the following with values that select no feature.
+    global_secondary_indexes: Option<Vec<IgnoredAny>>,
+    local_secondary_indexes: Option<Vec<IgnoredAny>>,
+    stream_specification: Option<StreamSpecification>,
+    #[serde(rename = "SSESpecification")]
+    encryption_specification: Option<EncryptionSpecification>,
+    table_class: Option<String>,
+}
+
+/// The input of operations that take only a table.
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
+struct TableNameInput {
+    table_name: String,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
+struct AttributeDefinition {
+    attribute_name: String,
+    attribute_type: AttributeType,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+enum AttributeType {
+    S,
+    N,
+    B,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
+struct KeySchemaElement {
+    attribute_name: String,
+    key_type: KeyRole,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "SCREAMING_SNAKE_CASE")]
+enum KeyRole {
+    Hash,
+    Range,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "SCREAMING_SNAKE_CASE")]
+enum BillingMode {
+    Provisioned,
+    PayPerRequest,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
+struct ProvisionedThroughput {
+    read_capacity_units: i64,
+    write_capacity_units: i64,
+}
+
+/// Its other members have no meaning while streams are disabled.
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct StreamSpecification {
+    stream_enabled: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct EncryptionSpecification {
+    enabled: Option<bool>,
+    #[serde(rename = "SSEType")]
+    encryption_type: Option<IgnoredAny>,
+    #[serde(rename = "KMSMasterKeyId")]
+    key_id: Option<IgnoredAny>,
+}
+
+impl EncryptionSpecification {
+    fn is_enabled(&self) -> bool {
+        self.enabled.unwrap_or(self.encryption_type.is_some() || self.key_id.is_some())
+    }
+}
+
+impl TableInput {
+    fn decode(body: &[u8]) -> ApiResult<Self> {
+        let input: Self = decode_input(body)?;
+        let has_elements = |list: &Option<Vec<_>>| list.as_ref().is_some_and(|list| !list.is_empty());
+        refuse_parameters([
+            ("GlobalSecondaryIndexes", has_elements(&input.global_secondary_indexes)),
+            ("LocalSecondaryIndexes", has_elements(&input.local_secondary_indexes)),
+            ("StreamSpecification", input.stream_specification.as_ref().is_some_and(|stream| stream.stream_enabled)),
+            (
+                "SSESpecification",
+                input.encryption_specification.as_ref().is_some_and(EncryptionSpecification::is_enabled),
+            ),
+            ("TableClass", input.table_class.as_ref().is_some_and(|class| class != "STANDARD")),
+        ])?;
+        Ok(input)
+    }
+
+    /// Returns the provisioned read and write units, or `None` for an on-demand table.
+    fn get_throughput(&self) -> ApiResult<Option<(u64, u64)>> {
+        if self.billing_mode == Some(BillingMode::PayPerRequest) {
+            let message = "ProvisionedThroughput cannot be specified when BillingMode is PAY_PER_REQUEST";
+            return self.provisioned_throughput.map_or(Ok(None), |_| Err(ApiError::from_invalid_input(message)));
+        }
+        let throughput = self.provisioned_throughput.ok_or_else(|| {
+            ApiError::from_invalid_input("ProvisionedThroughput is required unless BillingMode is PAY_PER_REQUEST")
+        })?;
+        let read_units = require_range("ReadCapacityUnits", throughput.read_capacity_units, 1..=i64::MAX)?;
+        let write_units = require_range("WriteCapacityUnits", throughput.write_capacity_units, 1..=i64::MAX)?;
+        Ok(Some((read_units as u64, write_units as u64)))
+    }
+}
+
+fn build_key_schema(elements: &[KeySchemaElement], definitions: &[AttributeDefinition]) -> ApiResult<KeySchema> {
+    let build_attribute = |element: &KeySchemaElement, expected_role| {
+        let name = &element.attribute_name;
+        require_length("AttributeName", name, 1..=MAX_KEY_NAME_LENGTH)?;
+        if element.key_type != expected_role {
+            let message = "KeySchema must have one HASH key, optionally followed by one RANGE key";
+            return Err(ApiError::from_invalid_input(message));
+        }
+        let definition = definitions.iter().find(|definition| definition.attribute_name == *name).ok_or_else(|| {
+            ApiError::from_invalid_input(format!("key attribute {name:?} is missing from AttributeDefinitions"))
+        })?;
+        let key_type = match definition.attribute_type {
+            AttributeType::S => KeyType::String,
+            AttributeType::N => KeyType::Number,
+            AttributeType::B => KeyType::Binary,
+        };
+        Ok(KeyAttribute { name: name.clone(), key_type })
+    };
+    let hash_key = build_attribute(&elements[0], KeyRole::Hash)?;
+    let sort_key = elements.get(1).map(|element| build_attribute(element, KeyRole::Range)).transpose()?;
+    if sort_key.as_ref().is_some_and(|sort_key| sort_key.name == hash_key.name) {
+        return Err(ApiError::from_invalid_input(format!("KeySchema repeats the attribute {:?}", hash_key.name)));
+    }
+    if definitions.len() != elements.len() {
+        return Err(ApiError::from_invalid_input(
+            "AttributeDefinitions must define exactly the attributes in KeySchema",
+        ));
+    }
+    Ok(KeySchema { hash_key, sort_key })
+}
+
+impl<B: Backend> Call<'_, B> {
+    /// Decodes a request whose only parameter is `TableName`.
+    pub fn decode_table_name(&self) -> ApiResult<String> {
+        let input: TableNameInput = decode_input(self.request.body)?;
+        Ok(parse_table_name("TableName", &input.table_name)?.into())
+    }
+
+    pub async fn create_table(&self) -> ApiResult<Value> {
+        let input = TableInput::decode(self.request.body)?;
+        let name = parse_table_name("TableName", &input.table_name)?;
+        let settings = TableSettings {
+            provisioned_throughput: input.get_throughput()?,
+            is_deletion_protected: input.deletion_protection_enabled == Some(true),
+            tags: input.tags.map(collect_tags).transpose()?.unwrap_or_default(),
+            ..TableSettings::default()
+        };
+        let elements = require_parameter("KeySchema", input.key_schema)?.into_elements("KeySchema", 1)?;
+        let definitions = require_parameter("AttributeDefinitions", input.attribute_definitions)?;
+        let request = CatalogRequest::Create {
+            name: name.into(),
+            key_schema: build_key_schema(&elements, &definitions.into_elements("AttributeDefinitions", 1)?)?,
+            settings,
+            created_unix_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            call_id: self.compute_identity().id,
+        };
+        self.change_table(name, request).await
+    }
+
+    pub async fn update_table(&self) -> ApiResult<Value> {
+        let input = TableInput::decode(self.request.body)?;
+        let name = parse_table_name("TableName", &input.table_name)?;
+        refuse_parameters([
+            ("KeySchema", input.key_schema.is_some()),
+            ("Tags", input.tags.is_some()),
+            ("AttributeDefinitions", input.attribute_definitions.is_some()),
+        ])?;
+        let mut changes = Vec::from_iter(input.deletion_protection_enabled.map(TableChange::SetDeletionProtection));
+        if input.billing_mode.is_some() || input.provisioned_throughput.is_some() {
+            changes.push(TableChange::SetProvisionedThroughput(input.get_throughput()?));
+        }
+        if changes.is_empty() {
+            let message = "UpdateTable needs BillingMode, ProvisionedThroughput or DeletionProtectionEnabled";
+            return Err(ApiError::from_invalid_input(message));
+        }
+        self.change_table(name, CatalogRequest::Update { name: name.into(), changes }).await
+    }
+
+    pub async fn delete_table(&self) -> ApiResult<Value> {
+        let name = self.decode_table_name()?;
+        self.change_table(&name, CatalogRequest::Delete { name: name.clone() }).await
+    }
+
+    async fn change_table(&self, name: &str, request: CatalogRequest) -> ApiResult<Value> {
+        let record = self.execute_table_request(name, request).await?;
+        Ok(json!({ "TableDescription": self.build_description(&record).await }))
+    }
+}

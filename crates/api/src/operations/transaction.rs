@@ -1,0 +1,155 @@
+//! TransactWriteItems.
+//!
+//! Invariant: the digest of a transaction covers its validated actions, whose encoding is canonical. It does not depend
+//! on JSON member order, whitespace, placeholder names or the spelling of numbers.
+
+use super::call::{Call, Usage, require_distinct_keys};
+use super::decoding::{
+    BoundedList, ReturnConsumedCapacity, ReturnItemCollectionMetrics, Text, decode_input, require_length, require_range,
+};
+use super::encoding::{begin_element, begin_member, write_member};
+use super::write::{ActionType, WriteInput};
+use crate::Backend;
+use crate::error::{ApiError, ApiResult, ErrorKind};
+use coppicedb_model::{Condition, Key, TableId, WriteFailure, WriteKind, build_key};
+use coppicedb_protocol::{
+    CallIdentity, ClientRequest, ClientResponse, ItemWrite, TransactionResult, WriteRejection, WriteTransaction,
+    encode_into,
+};
+use serde::Deserialize;
+
+pub(super) const MAX_ACTION_COUNT: usize = 100;
+pub(super) const MAX_TRANSACTION_BYTES: usize = 4 << 20;
+pub(super) const DUPLICATE_ITEM_MESSAGE: &str = "Transaction request cannot include multiple operations on one item";
+const MAX_TOKEN_LENGTH: usize = 36;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
+struct TransactWriteItemsInput<'a> {
+    #[serde(borrow)]
+    transact_items: BoundedList<TransactWriteItem<'a>, MAX_ACTION_COUNT>,
+    client_request_token: Option<Text<'a>>,
+    return_consumed_capacity: Option<ReturnConsumedCapacity>,
+    #[serde(rename = "ReturnItemCollectionMetrics")]
+    _return_item_collection_metrics: Option<ReturnItemCollectionMetrics>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
+struct TransactWriteItem<'a> {
+    #[serde(borrow)]
+    put: Option<Box<WriteInput<'a>>>,
+    update: Option<Box<WriteInput<'a>>>,
+    delete: Option<Box<WriteInput<'a>>>,
+    condition_check: Option<Box<WriteInput<'a>>>,
+}
+
+impl<'a> TransactWriteItem<'a> {
+    fn into_action(self) -> ApiResult<(ActionType, Box<WriteInput<'a>>)> {
+        match (self.put, self.update, self.delete, self.condition_check) {
+            (Some(input), None, None, None) => Ok((ActionType::Put, input)),
+            (None, Some(input), None, None) => Ok((ActionType::Update, input)),
+            (None, None, Some(input), None) => Ok((ActionType::Delete, input)),
+            (None, None, None, Some(input)) => Ok((ActionType::ConditionCheck, input)),
+            _ => Err(ApiError::from_invalid_input(
+                "each element of TransactItems must have exactly one of ConditionCheck, Put, Update and Delete",
+            )),
+        }
+    }
+}
+
+/// Returns the bytes of data that an action sends.
+fn get_payload_size(write: &ItemWrite) -> usize {
+    match &write.action.kind {
+        WriteKind::Put(item) => item.get_size_bytes(),
+        WriteKind::Update(update) => update.get_size_bytes(),
+        WriteKind::Delete | WriteKind::Check => 0,
+    }
+}
+
+fn build_ledger_key(token: Option<&str>, call: CallIdentity) -> Key {
+    match token {
+        Some(token) => build_key(TableId::LEDGER, token.as_bytes(), &[]),
+        // No client can send this token, because UTF-8 has no byte 0xff.
+        None => build_key(TableId::LEDGER, &[&[0xff], &call.id.to_le_bytes()[..]].concat(), &[]),
+    }
+}
+
+/// Uses the spare end of `buffer`.
+fn compute_digest(writes: &[ItemWrite], buffer: &mut Vec<u8>) -> u128 {
+    let start = buffer.len();
+    encode_into(writes, buffer);
+    let digest = xxhash_rust::xxh3::xxh3_128(&buffer[start..]);
+    buffer.truncate(start);
+    digest
+}
+
+fn create_cancellation_error(rejections: &[Option<WriteRejection>]) -> ApiError {
+    let get_code = |rejection: &Option<WriteRejection>| match rejection.as_ref().map(|rejection| &rejection.failure) {
+        None => "None",
+        Some(WriteFailure::ConditionFailed) => "ConditionalCheckFailed",
+        Some(WriteFailure::Invalid(_)) => "ValidationError",
+    };
+    let codes = rejections.iter().map(get_code).collect::<Vec<_>>().join(", ");
+    let message = format!("Transaction cancelled, please refer cancellation reasons for specific reasons [{codes}]");
+    let mut error = ApiError::new(ErrorKind::TransactionCanceled, message);
+    let output = &mut error.extra_members;
+    begin_member(output, "CancellationReasons").push(b'[');
+    for rejection in rejections {
+        begin_element(output).push(b'{');
+        write_member(output, "Code", get_code(rejection));
+        if let Some(WriteRejection { failure, item }) = rejection {
+            write_member(output, "Message", &failure.to_string());
+            item.iter().for_each(|item| item.write_json(begin_member(output, "Item")));
+        }
+        output.push(b'}');
+    }
+    output.push(b']');
+    error
+}
+
+impl<B: Backend> Call<'_, B> {
+    pub async fn write_transaction(&mut self, output: &mut Vec<u8>) -> ApiResult {
+        let input: TransactWriteItemsInput<'_> = decode_input(self.request.body)?;
+        let token = input.client_request_token.as_deref();
+        token.map_or(Ok(()), |token| require_length("ClientRequestToken", token, 1..=MAX_TOKEN_LENGTH))?;
+        let writes = self.build_actions(input.transact_items.into_elements("TransactItems", 1)?).await?;
+        let call = self.compute_identity();
+        let (ledger_key, digest) = (build_ledger_key(token, call), compute_digest(&writes, output));
+
+        let transaction = WriteTransaction { ledger_key, digest, call, writes };
+        match self.server.backend.execute(ClientRequest::Transaction(transaction)).await? {
+            ClientResponse::Transaction(TransactionResult::Committed(_)) => {
+                self.write_capacity_list(input.return_consumed_capacity, output);
+                Ok(())
+            }
+            ClientResponse::Transaction(TransactionResult::Canceled(rejections)) => {
+                Err(create_cancellation_error(&rejections))
+            }
+            ClientResponse::Transaction(TransactionResult::TokenMismatch) => {
+                let token = token.unwrap_or_default();
+                let message = format!("ClientRequestToken={token:?} belongs to a transaction with other parameters");
+                Err(ApiError::new(ErrorKind::IdempotentParameterMismatch, message))
+            }
+            _ => Err(ApiError::from_unexpected_response()),
+        }
+    }
+
+    async fn build_actions(&mut self, actions: Vec<TransactWriteItem<'_>>) -> ApiResult<Vec<ItemWrite>> {
+        let mut writes = Vec::with_capacity(actions.len());
+        let mut total_bytes = 0;
+        for action in actions {
+            let (action_type, input) = action.into_action()?;
+            input.validate_as_action(action_type)?;
+            let table = self.resolve_table(&input.table_name).await?;
+            let write = input.build_write(action_type, &table)?;
+            let size_bytes = get_payload_size(&write);
+            total_bytes += size_bytes + write.action.condition.as_ref().map_or(0, Condition::get_size_bytes);
+            require_range("size_bytes of the transaction", total_bytes, 0..=MAX_TRANSACTION_BYTES)?;
+            self.record_usage(table.id, Usage::TransactionalWrite { size_bytes });
+            writes.push(write);
+        }
+        require_distinct_keys(writes.iter().map(|write| &write.key), DUPLICATE_ITEM_MESSAGE)?;
+        Ok(writes)
+    }
+}

@@ -1,0 +1,177 @@
+//! PutItem, UpdateItem and DeleteItem, and the validation that they share with the actions of a transaction.
+
+use super::call::{Call, Usage};
+use super::decoding::{
+    ReturnConsumedCapacity, ReturnItemCollectionMetrics, Text, decode_input, refuse_parameters, require_parameter,
+};
+use super::encoding::begin_member;
+use crate::error::{ApiError, ApiResult, ErrorKind};
+use crate::table_cache::Table;
+use crate::{Backend, Operation};
+use coppicedb_model::{
+    ExpressionBinder, ExpressionNames, ExpressionValues, Item, WriteAction, WriteFailure, WriteKind,
+};
+use coppicedb_protocol::{
+    CallIdentity, ClientRequest, ClientResponse, ItemWrite, ReturnedItems, WriteReceipt, WriteRejection,
+};
+use serde::Deserialize;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ActionType {
+    Put,
+    Update,
+    Delete,
+    ConditionCheck,
+}
+
+impl ActionType {
+    pub fn from_operation(operation: Operation) -> Self {
+        match operation {
+            Operation::PutItem => Self::Put,
+            Operation::UpdateItem => Self::Update,
+            Operation::DeleteItem => Self::Delete,
+            _ => unreachable!("operation={operation:?} is not a write of one item"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "SCREAMING_SNAKE_CASE")]
+enum ReturnValues {
+    None,
+    AllOld,
+    UpdatedOld,
+    AllNew,
+    UpdatedNew,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "SCREAMING_SNAKE_CASE")]
+enum ReturnValuesOnFailure {
+    AllOld,
+    None,
+}
+
+/// The parameters of every kind of write to one item. Validation refuses those that its kind does not have.
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
+pub(super) struct WriteInput<'a> {
+    #[serde(borrow)]
+    pub table_name: Text<'a>,
+    item: Option<Item>,
+    key: Option<Item>,
+    update_expression: Option<Text<'a>>,
+    condition_expression: Option<Text<'a>>,
+    expression_attribute_names: Option<ExpressionNames>,
+    expression_attribute_values: Option<ExpressionValues>,
+    return_values_on_condition_check_failure: Option<ReturnValuesOnFailure>,
+    return_values: Option<ReturnValues>,
+    return_consumed_capacity: Option<ReturnConsumedCapacity>,
+    return_item_collection_metrics: Option<ReturnItemCollectionMetrics>,
+}
+
+impl WriteInput<'_> {
+    /// Checks the rules that apply only inside a transaction.
+    pub fn validate_as_action(&self, action_type: ActionType) -> ApiResult {
+        match action_type {
+            ActionType::Update => {
+                require_parameter("UpdateExpression", self.update_expression.as_ref())?;
+            }
+            ActionType::ConditionCheck => {
+                require_parameter("ConditionExpression", self.condition_expression.as_ref())?;
+            }
+            ActionType::Put | ActionType::Delete => {}
+        }
+        refuse_parameters([
+            ("ReturnValues", self.return_values.is_some()),
+            ("ReturnConsumedCapacity", self.return_consumed_capacity.is_some()),
+            ("ReturnItemCollectionMetrics", self.return_item_collection_metrics.is_some()),
+        ])
+    }
+
+    pub fn build_write(self, action_type: ActionType, table: &Table) -> ApiResult<ItemWrite> {
+        refuse_parameters([
+            ("Item", self.item.is_some() && action_type != ActionType::Put),
+            ("Key", self.key.is_some() && action_type == ActionType::Put),
+            ("UpdateExpression", self.update_expression.is_some() && action_type != ActionType::Update),
+        ])?;
+        let returned_items = self.select_returned_items(action_type)?;
+        let (names, values) = (self.expression_attribute_names.as_ref(), self.expression_attribute_values.as_ref());
+        let mut binder = ExpressionBinder::new(names, values);
+        let condition = self.condition_expression.map(|text| binder.bind_condition(&text)).transpose()?;
+        let (key, kind) = if action_type == ActionType::Put {
+            let item = require_parameter("Item", self.item)?;
+            (table.build_item_key(&item)?, WriteKind::Put(item))
+        } else {
+            let key_attributes = require_parameter("Key", self.key)?;
+            let key = table.build_lookup_key(&key_attributes)?;
+            match action_type {
+                ActionType::Update => {
+                    (key, WriteKind::Update(binder.bind_update(self.update_expression.as_deref(), &key_attributes)?))
+                }
+                ActionType::Delete => (key, WriteKind::Delete),
+                _ => (key, WriteKind::Check),
+            }
+        };
+        binder.finish()?;
+        Ok(ItemWrite { key, action: WriteAction { kind, condition }, returned_items })
+    }
+
+    fn select_returned_items(&self, action_type: ActionType) -> ApiResult<ReturnedItems> {
+        let return_values = self.return_values.unwrap_or(ReturnValues::None);
+        if action_type != ActionType::Update && !matches!(return_values, ReturnValues::None | ReturnValues::AllOld) {
+            return Err(ApiError::from_invalid_input("ReturnValues can only be ALL_OLD or NONE"));
+        }
+        Ok(ReturnedItems {
+            old: matches!(return_values, ReturnValues::AllOld | ReturnValues::UpdatedOld),
+            new: matches!(return_values, ReturnValues::AllNew | ReturnValues::UpdatedNew),
+            old_on_failure: self.return_values_on_condition_check_failure == Some(ReturnValuesOnFailure::AllOld),
+        })
+    }
+}
+
+fn create_rejection_error(rejection: WriteRejection) -> ApiError {
+    let kind = match rejection.failure {
+        WriteFailure::ConditionFailed => ErrorKind::ConditionalCheckFailed,
+        WriteFailure::Invalid(_) => ErrorKind::Validation,
+    };
+    let mut error = ApiError::new(kind, rejection.failure.to_string());
+    if let Some(item) = rejection.item {
+        item.write_json(begin_member(&mut error.extra_members, "Item"));
+    }
+    error
+}
+
+impl<B: Backend> Call<'_, B> {
+    pub async fn submit_write(&self, write: ItemWrite, identity: CallIdentity) -> ApiResult<WriteReceipt> {
+        match self.server.backend.execute(ClientRequest::Write(write, identity)).await? {
+            ClientResponse::Write(result) => result.map_err(create_rejection_error),
+            _ => Err(ApiError::from_unexpected_response()),
+        }
+    }
+
+    pub async fn write_item(&mut self, action_type: ActionType, output: &mut Vec<u8>) -> ApiResult {
+        let input: WriteInput<'_> = decode_input(self.request.body)?;
+        let (return_values, capacity_mode) = (input.return_values, input.return_consumed_capacity);
+        let table = self.resolve_table(&input.table_name).await?;
+        let write = input.build_write(action_type, &table)?;
+        let updated_paths = match (&write.action.kind, return_values) {
+            (WriteKind::Update(update), Some(ReturnValues::UpdatedOld | ReturnValues::UpdatedNew)) => {
+                Some(update.get_target_paths())
+            }
+            _ => None,
+        };
+
+        let receipt = self.submit_write(write, self.compute_identity()).await?;
+        let attributes = match (receipt.old_item.or(receipt.new_item), updated_paths) {
+            (Some(item), Some(paths)) => Some(paths.apply(&item)).filter(|attributes| !attributes.is_empty()),
+            (item, _) => item,
+        };
+        if let Some(attributes) = attributes {
+            attributes.write_json(begin_member(output, "Attributes"));
+        }
+        self.record_usage(table.id, Usage::Write { size_bytes: receipt.size_bytes as usize });
+        self.write_capacity(capacity_mode, output);
+        Ok(())
+    }
+}

@@ -1,0 +1,65 @@
+//! Table names and ARNs, and one thread's cache of the tables that they refer to.
+//!
+//! An entry is only a hint. Table ids are never reused, so a stale entry makes a request fail with `TableDropped`.
+
+use crate::Backend;
+use crate::error::{ApiError, ApiResult};
+use coppicedb_model::{KeySchema, TableId};
+use coppicedb_protocol::TableRecord;
+use rustc_hash::FxHashMap;
+use std::rc::Rc;
+
+/// The immutable properties of a table. Each thread has a copy, so that no reference count is shared.
+pub(crate) struct Table {
+    pub id: TableId,
+    pub name: String,
+    pub key_schema: KeySchema,
+}
+
+#[derive(Default)]
+pub(crate) struct TableCache {
+    map_version: u64,
+    tables: FxHashMap<Box<str>, Rc<Table>>,
+}
+
+impl TableCache {
+    /// Returns the table called `name`, if this thread or the node's cluster map knows it.
+    pub fn find_table(&mut self, backend: &impl Backend, name: &str) -> Option<Rc<Table>> {
+        let map_version = backend.get_map_version();
+        if self.map_version != map_version {
+            self.map_version = map_version;
+            self.tables.clear();
+        }
+        if let Some(table) = self.tables.get(name) {
+            return Some(table.clone());
+        }
+        let map = backend.get_cluster_map();
+        self.insert_table(map.tables.values().find(|record| record.name == name)?)
+    }
+
+    /// Caches a table until the map changes. Returns `None` for a table that clients cannot use.
+    pub fn insert_table(&mut self, record: &TableRecord) -> Option<Rc<Table>> {
+        if record.is_deleting || record.id == TableId::LEDGER {
+            return None;
+        }
+        let table = Rc::new(Table { id: record.id, name: record.name.clone(), key_schema: record.key_schema.clone() });
+        self.tables.insert(record.name.as_str().into(), table.clone());
+        Some(table)
+    }
+}
+
+/// Returns the table name in `reference`, which is a name or a table ARN with any region and account.
+pub(crate) fn parse_table_name<'a>(parameter: &str, reference: &'a str) -> ApiResult<&'a str> {
+    let arn_resource = reference.strip_prefix("arn:").and_then(|fields| fields.splitn(5, ':').nth(4));
+    let name = arn_resource.and_then(|resource| resource.strip_prefix("table/")).unwrap_or(reference);
+    let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'.' | b'-');
+    if (3..=255).contains(&name.len()) && name.bytes().all(is_name_byte) {
+        return Ok(name);
+    }
+    let message = format!("{parameter} must be 3 to 255 characters of [a-zA-Z0-9_.-] or a table ARN: {reference:?}");
+    Err(ApiError::from_invalid_input(message))
+}
+
+pub(crate) fn format_table_arn(region: &str, name: &str) -> String {
+    format!("arn:aws:dynamodb:{region}:000000000000:table/{name}")
+}
