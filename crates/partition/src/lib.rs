@@ -1,1 +1,23 @@
-//! Partition tree, intents, item queues and migration of one replica group.
+//! The logic of a data group's leader: the partition tree, item operations, intents, item queues and migration.
+//!
+//! It performs no I/O and reads no clock. Its memory is derived from the group's store when leadership begins, and runs
+//! ahead of the commit index: every answer waits behind a barrier until the state that it came from is committed.
+
+mod config;
+mod inspection;
+mod intents;
+mod layout;
+mod leader;
+mod migration;
+mod operations;
+mod queue;
+mod retention;
+mod shape;
+mod state;
+mod tables;
+mod tree;
+mod versions;
+
+pub use config::{ConflictRule, PartitionConfig};
+pub use layout::ITEMS as ITEM_COLUMN;
+pub use leader::PartitionLeader;

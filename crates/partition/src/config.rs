@@ -1,0 +1,64 @@
+//! Timeouts and bounds of a data group's leader.
+
+use std::time::Duration;
+
+/// How a prepare is treated when it meets another transaction on an item.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ConflictRule {
+    /// Raise a timestamp that is below the item's, in place of refusing the prepare.
+    pub raises_timestamps: bool,
+    /// Queue a prepare behind an intent, in place of refusing it.
+    pub queues_prepares: bool,
+    /// Let commuting updates hold one item together.
+    pub shares_commuting_updates: bool,
+}
+
+impl ConflictRule {
+    /// Queues and escrow.
+    pub const DEFAULT: Self = Self { raises_timestamps: true, queues_prepares: true, shares_commuting_updates: true };
+
+    /// The rule of DynamoDB's paper: a prepare is refused at once, and the gateway retries it. No prepare waits while
+    /// its transaction holds other items, so those stay available. It is off because it limits a hot item to one
+    /// transaction for each lock hold time. Turn it on to compare with that rule (journal/004-hot-items.md).
+    pub const FAIL_FAST: Self =
+        Self { raises_timestamps: false, queues_prepares: false, shares_commuting_updates: false };
+}
+
+/// Settings of a data group's leader. No promise but the two record lifetimes depends on a duration.
+#[derive(Clone, Debug)]
+pub struct PartitionConfig {
+    /// See [`ConflictRule`].
+    pub conflict_rule: ConflictRule,
+    /// The least lifetime of retry records and fences.
+    pub retry_record_lifetime: Duration,
+    /// The least lifetime of a committed transaction's token.
+    pub ledger_lifetime: Duration,
+    /// The age at which an intent is recovered. One that blocks a request is recovered at a quarter of it.
+    pub recovery_delay: Duration,
+    /// How long a read transaction's hold can delay writers.
+    pub read_hold_timeout: Duration,
+    /// The period over which traffic is measured before a leaf splits by heat.
+    pub traffic_window: Duration,
+    /// How long leaves must stay cold before they merge.
+    pub merge_delay: Duration,
+    /// The most requests that wait for one item.
+    pub max_queue_length: usize,
+    /// The bytes that one step of a migration or of a size survey reads.
+    pub chunk_size_bytes: usize,
+}
+
+impl Default for PartitionConfig {
+    fn default() -> Self {
+        Self {
+            conflict_rule: ConflictRule::DEFAULT,
+            retry_record_lifetime: Duration::from_secs(300),
+            ledger_lifetime: Duration::from_secs(600),
+            recovery_delay: Duration::from_secs(1),
+            read_hold_timeout: Duration::from_millis(50),
+            traffic_window: Duration::from_millis(500),
+            merge_delay: Duration::from_secs(60),
+            max_queue_length: 4_096,
+            chunk_size_bytes: 256 << 10,
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Reports on a data group, for the controller and for operators.
+
+use crate::layout::RecordKind;
+use crate::leader::PartitionLeader;
+use crate::tree::LeafRecord;
+use coppicedb_model::TableId;
+use coppicedb_protocol::*;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const IN_DOUBT_AGE: Duration = Duration::from_secs(1);
+const MAX_HOT_KEY_COUNT: usize = 40;
+const MAX_HOT_LEAF_COUNT: usize = 32;
+
+fn build_forwarder_view(record: LeafRecord) -> PartitionView {
+    PartitionView {
+        id: record.id,
+        parent_ids: record.parent_ids,
+        depth: record.depth,
+        kind: PartitionKind::Forwarder,
+        range: record.shape.range,
+        generation: record.generation,
+        size_bytes: 0,
+        item_count: 0,
+        write_rate: 0.0,
+        read_rate: 0.0,
+        migrating_to: None,
+    }
+}
+
+impl PartitionLeader {
+    /// Returns the summary that the node reports to the controller.
+    pub fn get_load(&self, context: &LeaderContext<'_>) -> GroupLoad {
+        let mut load = GroupLoad {
+            leaf_count: self.tree.leaves.len() as u32,
+            migration_count: self.migrations.list_ranges().count() as u32,
+            in_doubt_transaction_count: self.find_in_doubt_attempts(context.now).len() as u32,
+            drop_version: self.drop_progress.finished_version,
+            ..GroupLoad::default()
+        };
+        for (_, leaf) in self.tree.leaves.iter() {
+            load.write_rate += leaf.traffic.get_write_rate();
+            load.read_rate += leaf.traffic.get_read_rate();
+            load.max_leaf_load = load.max_leaf_load.max(leaf.traffic.get_load());
+            load.size_bytes += leaf.get_size_bytes();
+        }
+        load
+    }
+
+    /// Returns the age in milliseconds of each attempt that is in doubt.
+    fn find_in_doubt_attempts(&self, now: MonotonicTime) -> BTreeMap<Stamp, u64> {
+        let overdue = self.intents.iter().filter(|intent| !intent.is_marker() && now - intent.created_at > IN_DOUBT_AGE);
+        overdue.map(|intent| (intent.record.attempt, (now - intent.created_at).as_millis() as u64)).collect()
+    }
+
+    pub(crate) fn inspect_group(&mut self, context: &mut LeaderContext<'_>, request: &InspectionRequest) -> Inspection {
+        self.create_roots(context);
+        let map = context.map;
+        let is_selected = |record: &LeafRecord| {
+            let table_id = TableId::from_key(&record.shape.range.start);
+            request.table_id.is_none_or(|selected| selected == table_id) && !map.is_table_dropped(table_id)
+        };
+        let mut leaves: Vec<_> = self.tree.leaves.iter().map(|entry| entry.1).filter(|leaf| is_selected(&leaf.record)).collect();
+        let mut partitions: Vec<_> = leaves
+            .iter()
+            .map(|leaf| PartitionView {
+                kind: if leaf.record.shape.is_range_leaf { PartitionKind::Range } else { PartitionKind::Hash },
+                size_bytes: leaf.get_size_bytes(),
+                item_count: leaf.record.shape.usage.item_count.max(0) as u64,
+                write_rate: leaf.traffic.get_write_rate(),
+                read_rate: leaf.traffic.get_read_rate(),
+                migrating_to: self.migrations.get_destination(&leaf.record.shape.range.start),
+                ..build_forwarder_view(leaf.record.clone())
+            })
+            .collect();
+        if request.includes_forwarders {
+            let forwarders = RecordKind::Forwarder.load_records(context.store);
+            partitions.extend(forwarders.into_iter().filter(is_selected).map(build_forwarder_view));
+        }
+        leaves.retain(|leaf| leaf.get_table_id() != TableId::LEDGER);
+        leaves.sort_by(|left, right| right.traffic.get_load().total_cmp(&left.traffic.get_load()));
+        let busiest = leaves.iter().take(MAX_HOT_LEAF_COUNT).map(|leaf| &leaf.traffic);
+        Inspection {
+            partitions,
+            hot_keys: crate::shape::find_hot_keys(busiest, MAX_HOT_KEY_COUNT),
+            in_doubt_attempts: self.find_in_doubt_attempts(context.now).into_iter().collect(),
+            intent_count: self.intents.iter().count() as u64,
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! The columns of a data group's store, and access to the records in them.
+
+use bytes::Bytes;
+use coppicedb_model::{Direction, KeyRange};
+use coppicedb_protocol::{Column, Effect, GroupStore, decode_stored, encode};
+use serde::{Serialize, de::DeserializeOwned};
+
+/// Records that start with a [`RecordKind`].
+const METADATA: Column = Column(0);
+/// Encoded items by key. It also has staged and not yet deleted ranges of migrations, which the group does not own.
+pub const ITEMS: Column = Column(1);
+/// Intents and outcome markers by slot.
+pub(crate) const INTENTS: Column = Column(2);
+/// The items of prepared puts, by the slot of their intent.
+pub(crate) const STAGED_ITEMS: Column = Column(3);
+/// Retry records and fences by sequence number.
+pub(crate) const RETRY_RECORDS: Column = Column(4);
+/// Committed tokens by sequence number.
+pub(crate) const LEDGER_RECORDS: Column = Column(5);
+/// The index blocks of the two columns above.
+pub(crate) const RETENTION_INDEX: Column = Column(6);
+
+/// The first byte of a key in the metadata column.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub(crate) enum RecordKind {
+    GroupState = 0,
+    Leaf = 1,
+    Departure = 2,
+    Forwarder = 3,
+    OutgoingMigration = 4,
+    IncomingMigration = 5,
+    TreeCounts = 6,
+}
+
+impl RecordKind {
+    fn build_key(self, suffix: &[u8]) -> Bytes {
+        [&[self as u8], suffix].concat().into()
+    }
+
+    pub(crate) fn put_record(self, store: &mut dyn GroupStore, suffix: &[u8], record: &impl Serialize) {
+        store.write(Effect::Put { column: METADATA, key: self.build_key(suffix), value: encode(record) });
+    }
+
+    pub(crate) fn delete_record(self, store: &mut dyn GroupStore, suffix: &[u8]) {
+        store.write(Effect::Delete { column: METADATA, key: self.build_key(suffix) });
+    }
+
+    /// Returns all records of this kind, in the order of their suffixes.
+    pub(crate) fn load_records<T: DeserializeOwned>(self, store: &mut dyn GroupStore) -> Vec<T> {
+        let mut records = Vec::new();
+        store.scan(METADATA, &KeyRange::from_prefix(&[self as u8]), Direction::Forward, &mut |_, value| {
+            records.push(decode_stored(value));
+            true
+        });
+        records
+    }
+}

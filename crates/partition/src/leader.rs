@@ -1,0 +1,155 @@
+//! The state of a data group's leader, and its entry points.
+
+use crate::config::PartitionConfig;
+use crate::intents::Intents;
+use crate::layout::{LEDGER_RECORDS, RETRY_RECORDS};
+use crate::migration::Migrations;
+use crate::operations::Operation;
+use crate::queue::Queues;
+use crate::retention::RetentionLog;
+use crate::shape::Shaper;
+use crate::state::GroupState;
+use crate::tables::DropProgress;
+use crate::tree::Tree;
+use crate::versions::ChangeTracker;
+use coppicedb_protocol::*;
+use std::time::Duration;
+
+/// The period of recovery checks, expiry and other maintenance.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
+/// The pause between two steps of a survey or of a migration's copy, in which requests are served.
+pub(crate) const BACKGROUND_STEP_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Returns the first multiple of `interval` after `now`, so that the timers of a node's groups fire together.
+pub(crate) fn align_after(now: MonotonicTime, interval: Duration) -> MonotonicTime {
+    let interval_ns = interval.as_nanos() as u64;
+    MonotonicTime((now.0 / interval_ns + 1) * interval_ns)
+}
+
+/// Hosts the partitions of one replica group while this node leads it.
+pub struct PartitionLeader {
+    pub(crate) group_id: GroupId,
+    pub(crate) config: PartitionConfig,
+    pub(crate) state: GroupState,
+    pub(crate) tree: Tree,
+    /// The entry that last changed which keys the group owns. Every answer depends on it.
+    pub(crate) ownership_index: LogIndex,
+    pub(crate) intents: Intents,
+    pub(crate) queues: Queues,
+    pub(crate) changes: ChangeTracker,
+    pub(crate) retry_records: RetentionLog,
+    pub(crate) ledger_records: RetentionLog,
+    /// A moving average of the time from prepare to commit.
+    pub(crate) hold_time: Duration,
+    pub(crate) shaper: Shaper,
+    pub(crate) migrations: Migrations,
+    pub(crate) drop_progress: DropProgress,
+    next_maintenance_at: MonotonicTime,
+}
+
+impl PartitionLeader {
+    /// Derives the leader's state from the store, to which every entry of earlier terms has been applied.
+    pub fn load(context: &mut LeaderContext<'_>, group_id: GroupId, config: PartitionConfig) -> Self {
+        Self {
+            group_id,
+            state: GroupState::load(context),
+            tree: Tree::load(context.store, group_id, context.now),
+            ownership_index: 0,
+            intents: Intents::load(context.store, context.now),
+            queues: Queues::default(),
+            changes: ChangeTracker::new(),
+            retry_records: RetentionLog::load(context.store, RETRY_RECORDS, config.retry_record_lifetime),
+            ledger_records: RetentionLog::load(context.store, LEDGER_RECORDS, config.ledger_lifetime),
+            hold_time: Duration::ZERO,
+            shaper: Shaper::default(),
+            migrations: Migrations::load(context.store, context.now),
+            drop_progress: DropProgress::default(),
+            next_maintenance_at: context.now,
+            config,
+        }
+    }
+
+    fn run_maintenance(&mut self, context: &mut LeaderContext<'_>) {
+        self.request_recoveries(context);
+        self.drop_deleted_tables(context);
+        let elapsed_ms = self.state.get_elapsed_ms(context.now);
+        for log in [&mut self.retry_records, &mut self.ledger_records] {
+            if let Some(floor) = log.expire_records(context.store, elapsed_ms) {
+                self.state.raise_attempt_floor(context, floor);
+            }
+        }
+    }
+
+    fn execute_command(&mut self, context: &mut LeaderContext<'_>, command: GroupCommand) -> Result<String, String> {
+        let find_range = |partition_id| match self.tree.find_leaf(partition_id) {
+            Some(leaf) => Ok(leaf.record.shape.range.clone()),
+            None => Err(format!("partition_id={partition_id} is not a leaf of group_id={}", self.group_id)),
+        };
+        match command {
+            GroupCommand::Split { partition_id } => {
+                find_range(partition_id)?;
+                self.shaper.request_split(partition_id);
+                Ok(format!("splitting partition_id={partition_id}"))
+            }
+            GroupCommand::Migrate { partition_id, destination } => {
+                let range = find_range(partition_id)?;
+                self.start_migration(context, range, destination)?;
+                Ok(format!("migrating partition_id={partition_id} to group_id={destination}"))
+            }
+            GroupCommand::MoveLoad { destination, load } => self.move_load(context, destination, load),
+            GroupCommand::MoveBytes { destination, size_bytes } => self.move_bytes(context, destination, size_bytes),
+        }
+    }
+}
+
+impl GroupLeader for PartitionLeader {
+    fn handle_request(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        ticket: Ticket,
+        request: GroupRequest,
+        deadline: MonotonicTime,
+    ) {
+        match request {
+            GroupRequest::Command(command) => {
+                let result = self.execute_command(context, command);
+                context.reply_now(ticket, Ok(GroupResponse::Command(result)));
+            }
+            GroupRequest::Inspect(request) => {
+                let inspection = self.inspect_group(context, &request);
+                context.reply_durably(ticket, Ok(GroupResponse::Inspection(inspection)));
+            }
+            GroupRequest::Internal(payload) => self.handle_migration_request(context, ticket, &payload),
+            request => {
+                let operation = Operation::new(request, deadline, self.intents.get_next_ordinal());
+                self.start_operation(context, ticket, operation);
+            }
+        }
+        self.serve_changed_items(context);
+    }
+
+    fn handle_call_result(&mut self, context: &mut LeaderContext<'_>, call_id: u64, result: GroupResult) {
+        self.handle_migration_reply(context, call_id, result);
+        self.serve_changed_items(context);
+    }
+
+    fn handle_tick(&mut self, context: &mut LeaderContext<'_>) {
+        self.handle_timeouts(context);
+        if context.now >= self.next_maintenance_at {
+            self.next_maintenance_at = align_after(context.now, MAINTENANCE_INTERVAL);
+            self.run_maintenance(context);
+        }
+        self.reshape_tree(context);
+        self.advance_migrations(context);
+        self.serve_changed_items(context);
+    }
+
+    fn get_next_tick(&self) -> MonotonicTime {
+        let optional_ticks = [self.queues.get_next_timeout(), self.migrations.get_next_step()];
+        optional_ticks.into_iter().flatten().fold(self.next_maintenance_at.min(self.shaper.get_next_step()), Ord::min)
+    }
+
+    fn take_queued_tickets(&mut self) -> Vec<Ticket> {
+        self.queues.take_tickets()
+    }
+}

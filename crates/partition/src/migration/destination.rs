@@ -1,0 +1,143 @@
+//! The receiving side of a migration. Staged items lie at their final keys, and are invisible because no leaf has them.
+
+use super::messages::{Chunk, Handoff, MigrationId, Reply};
+use crate::layout::{ITEMS, RecordKind};
+use crate::leader::PartitionLeader;
+use crate::shape::Traffic;
+use coppicedb_model::{KeyRange, TableId};
+use coppicedb_protocol::*;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// The period at which the destination asks whether the source has aborted.
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct IncomingRecord {
+    id: MigrationId,
+    range: KeyRange,
+    next_sequence: u64,
+}
+
+pub(super) struct Incoming {
+    record: IncomingRecord,
+    /// `None` while a check is in flight.
+    pub(super) next_check_at: Option<MonotonicTime>,
+}
+
+impl Incoming {
+    pub(super) fn from_record(record: IncomingRecord, now: MonotonicTime) -> (MigrationId, Self) {
+        (record.id, Self { record, next_check_at: Some(now + CHECK_INTERVAL) })
+    }
+
+    pub(super) fn get_range(&self) -> &KeyRange {
+        &self.record.range
+    }
+
+    fn save(&self, store: &mut dyn GroupStore) {
+        RecordKind::IncomingMigration.put_record(store, &encode(&self.record.id), &self.record);
+    }
+}
+
+impl PartitionLeader {
+    pub(super) fn reserve_range(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        id: MigrationId,
+        range: KeyRange,
+        generation: u64,
+    ) -> Reply {
+        if self.migrations.incoming.contains_key(&id) {
+            return Reply::Accepted;
+        }
+        // A later departure shows that this is a delayed copy of a step of a migration that has ended.
+        if self.tree.get_departure_generation(&range) > Some(generation)
+            || self.tree.leaves.iter_overlapping(&range).next().is_some()
+            || self.migrations.overlaps(&range)
+            || context.is_storage_saturated
+            || context.map.is_table_dropped(TableId::from_key(&range.start))
+            || context.map.drop_version < self.state.get_drop_version()
+        {
+            return Reply::Refused;
+        }
+        let (_, incoming) = Incoming::from_record(IncomingRecord { id, range, next_sequence: 0 }, context.now);
+        incoming.save(context.store);
+        self.migrations.incoming.insert(id, incoming);
+        Reply::Accepted
+    }
+
+    pub(super) fn stage_chunk(&mut self, context: &mut LeaderContext<'_>, id: MigrationId, chunk: Chunk) -> Reply {
+        let Some(incoming) = self.migrations.incoming.get_mut(&id) else { return Reply::Refused };
+        if chunk.sequence != incoming.record.next_sequence {
+            return if chunk.sequence < incoming.record.next_sequence { Reply::Accepted } else { Reply::Refused };
+        }
+        if context.is_storage_saturated {
+            return Reply::Busy;
+        }
+        incoming.record.next_sequence += 1;
+        incoming.save(context.store);
+        self.apply_chunk(context, chunk);
+        Reply::Accepted
+    }
+
+    fn apply_chunk(&mut self, context: &mut LeaderContext<'_>, chunk: Chunk) {
+        for (key, value) in chunk.items {
+            context.store.write(match value {
+                Some(value) => Effect::Put { column: ITEMS, key, value },
+                None => Effect::Delete { column: ITEMS, key },
+            });
+        }
+        // These records state committed facts, so they do no harm if the migration is aborted.
+        let elapsed_ms = self.state.get_elapsed_ms(context.now);
+        self.retry_records.import_records(context.store, elapsed_ms, chunk.retry_records);
+        self.ledger_records.import_records(context.store, elapsed_ms, chunk.ledger_records);
+    }
+
+    fn remove_incoming(&mut self, store: &mut dyn GroupStore, id: MigrationId) -> Option<IncomingRecord> {
+        let incoming = self.migrations.incoming.remove(&id)?;
+        RecordKind::IncomingMigration.delete_record(store, &encode(&id));
+        Some(incoming.record)
+    }
+
+    /// A sealed migration is never discarded, so one that has no record here is already active.
+    pub(super) fn activate_range(&mut self, context: &mut LeaderContext<'_>, id: MigrationId, handoff: Handoff) -> Reply {
+        if let Some(IncomingRecord { range, next_sequence, .. }) = self.remove_incoming(context.store, id) {
+            assert_eq!(handoff.last_chunk.sequence, next_sequence, "a chunk of migration={id:?} is missing");
+            self.apply_chunk(context, handoff.last_chunk);
+            self.state.raise_high_water(context, handoff.high_water);
+            self.state.raise_attempt_floor(context, handoff.attempt_floor);
+            self.tree.remove_departures(context.store, &range);
+            let generation = handoff.leaves.iter().map(|leaf| leaf.record.generation).max().unwrap_or_default();
+            for mut leaf in handoff.leaves {
+                leaf.record.generation = generation;
+                let traffic = Traffic::from_migration(context.now, leaf.write_rate, leaf.read_rate);
+                let shape = leaf.record.shape.clone();
+                self.tree.create_leaf(context.store, context.now, &[leaf.record], shape, traffic);
+            }
+            for (record, staged_item) in handoff.intents {
+                self.intents.add_intent(context.store, context.now, record, staged_item);
+            }
+            self.changes.record_change_of_all_keys();
+            self.ownership_index = context.store.get_write_index();
+            let route = Route { range, group_id: self.group_id, generation: generation + 1 };
+            context.emit_durably(LeaderOutput::PublishRoute(route));
+        }
+        // While the source waits, it holds back the end of the deletion, for which these intents must be resolved.
+        if self.has_intents_on_deleted_tables(context) { Reply::Busy } else { Reply::Accepted }
+    }
+
+    pub(super) fn discard_range(&mut self, context: &mut LeaderContext<'_>, id: MigrationId) -> Reply {
+        if let Some(IncomingRecord { range, .. }) = self.remove_incoming(context.store, id) {
+            context.store.write(Effect::DeleteRange { column: ITEMS, range });
+        }
+        Reply::Accepted
+    }
+
+    pub(super) fn handle_source_reply(&mut self, context: &mut LeaderContext<'_>, id: MigrationId, reply: Option<Reply>) {
+        if reply == Some(Reply::Refused) {
+            self.discard_range(context, id);
+        } else if let Some(incoming) = self.migrations.incoming.get_mut(&id) {
+            incoming.next_check_at = Some(context.now + CHECK_INTERVAL);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! The requests that the two groups of a migration exchange. Each is idempotent and names its migration.
+
+use crate::intents::IntentRecord;
+use crate::retention::Record;
+use crate::tree::LeafRecord;
+use bytes::Bytes;
+use coppicedb_model::{Key, KeyRange};
+use coppicedb_protocol::{GroupId, Term, Timestamp};
+use serde::{Deserialize, Serialize};
+
+/// Unique in the cluster, since only one leader of the source group has this term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct MigrationId {
+    pub(super) source: GroupId,
+    pub(super) term: Term,
+    pub(super) ordinal: u64,
+}
+
+/// Committed state of the range. The destination applies chunks in sequence.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Chunk {
+    pub(super) sequence: u64,
+    /// Current values. `None` is a deleted item.
+    pub(super) items: Vec<(Key, Option<Bytes>)>,
+    pub(super) retry_records: Vec<Record>,
+    pub(super) ledger_records: Vec<Record>,
+}
+
+impl Chunk {
+    pub(super) fn is_empty(&self) -> bool {
+        self.items.is_empty() && self.retry_records.is_empty() && self.ledger_records.is_empty()
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct MovedLeaf {
+    pub(super) record: LeafRecord,
+    pub(super) write_rate: f64,
+    pub(super) read_rate: f64,
+}
+
+/// Everything that the destination lacks at the seal. The source logs it, so any later leader can deliver it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Handoff {
+    pub(super) last_chunk: Chunk,
+    pub(super) leaves: Vec<MovedLeaf>,
+    /// Intents and outcome markers, with their staged items.
+    pub(super) intents: Vec<(IntentRecord, Option<Bytes>)>,
+    pub(super) high_water: Timestamp,
+    pub(super) attempt_floor: Timestamp,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Step {
+    /// To the destination. `generation` is the highest among the range's leaves.
+    Reserve { range: KeyRange, generation: u64 },
+    /// To the destination.
+    Stage(Chunk),
+    /// To the destination, after the seal is committed.
+    Activate(Handoff),
+    /// To the destination, after the source has aborted.
+    Discard,
+    /// To the source: accepted while the migration can still be sealed or activated.
+    CheckAlive,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Reply {
+    Accepted,
+    /// Send the step again later.
+    Busy,
+    Refused,
+}

@@ -1,0 +1,125 @@
+//! Moves a range of leaves to another group while it keeps serving.
+//!
+//! The destination reserves the range. The source sends its items, then its retry records, then the items that have
+//! changed meanwhile, until what is left fits one chunk. One entry in the source's log seals the migration: the leaves
+//! become forwarders, and the rest is logged as a handoff. The destination activates the range from that handoff, and
+//! only then does the source delete its copy and redirect the requests that it has held.
+//!
+//! Invariant: only the source's log decides between seal and abort. An unsealed migration exists only in its leader's
+//! memory, so the end of that leadership aborts it. The destination never decides on a timeout: it asks the source.
+
+mod destination;
+mod messages;
+mod selection;
+mod source;
+
+use crate::layout::RecordKind;
+use crate::leader::PartitionLeader;
+use coppicedb_model::{Key, KeyRange};
+use coppicedb_protocol::*;
+use destination::Incoming;
+use messages::{MigrationId, Reply, Step};
+use source::Outgoing;
+use std::collections::BTreeMap;
+
+pub(crate) struct Migrations {
+    outgoing: BTreeMap<MigrationId, Outgoing>,
+    incoming: BTreeMap<MigrationId, Incoming>,
+    /// Each migration has at most one call in flight.
+    calls: BTreeMap<u64, MigrationId>,
+    next_ordinal: u64,
+}
+
+impl Migrations {
+    pub(crate) fn load(store: &mut dyn GroupStore, now: MonotonicTime) -> Self {
+        let outgoing = RecordKind::OutgoingMigration.load_records(store).into_iter();
+        let incoming = RecordKind::IncomingMigration.load_records(store).into_iter();
+        Self {
+            outgoing: outgoing.map(|record| Outgoing::from_record(record, now)).collect(),
+            incoming: incoming.map(|record| Incoming::from_record(record, now)).collect(),
+            calls: BTreeMap::new(),
+            next_ordinal: 0,
+        }
+    }
+
+    fn issue_ordinal(&mut self) -> u64 {
+        self.next_ordinal += 1;
+        self.next_ordinal
+    }
+
+    /// Returns the ranges of all migrations, outgoing and incoming.
+    pub(crate) fn list_ranges(&self) -> impl Iterator<Item = &KeyRange> {
+        let outgoing = self.outgoing.values().map(|migration| &migration.range);
+        outgoing.chain(self.incoming.values().map(Incoming::get_range))
+    }
+
+    pub(crate) fn overlaps(&self, range: &KeyRange) -> bool {
+        self.list_ranges().any(|other| other.overlaps(range))
+    }
+
+    fn find_outgoing(&self, key: &[u8]) -> Option<&Outgoing> {
+        self.outgoing.values().find(|migration| migration.range.contains(key))
+    }
+
+    pub(crate) fn is_sealed(&self, key: &[u8]) -> bool {
+        self.find_outgoing(key).is_some_and(Outgoing::is_sealed)
+    }
+
+    pub(crate) fn get_destination(&self, key: &[u8]) -> Option<GroupId> {
+        self.find_outgoing(key).map(|migration| migration.destination)
+    }
+
+    pub(crate) fn record_change(&mut self, key: &Key) {
+        self.outgoing.values_mut().for_each(|migration| migration.record_change(key));
+    }
+
+    pub(crate) fn get_next_step(&self) -> Option<MonotonicTime> {
+        let outgoing = self.outgoing.values().map(|migration| migration.next_step_at);
+        outgoing.chain(self.incoming.values().map(|migration| migration.next_check_at)).flatten().min()
+    }
+
+    /// Sends `step` once everything that it was computed from is committed.
+    fn send_step(&mut self, context: &mut LeaderContext<'_>, group_id: GroupId, id: MigrationId, step: &Step) {
+        let call_id = self.issue_ordinal();
+        self.calls.insert(call_id, id);
+        context.emit_durably(LeaderOutput::Call { call_id, group_id, request: GroupRequest::Internal(encode(&(id, step))) });
+    }
+}
+
+impl PartitionLeader {
+    pub(crate) fn handle_migration_request(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket, payload: &[u8]) {
+        let reply = match decode::<(MigrationId, Step)>(payload) {
+            Ok((id, Step::Reserve { range, generation })) => self.reserve_range(context, id, range, generation),
+            Ok((id, Step::Stage(chunk))) => self.stage_chunk(context, id, chunk),
+            Ok((id, Step::Activate(handoff))) => self.activate_range(context, id, handoff),
+            Ok((id, Step::Discard)) => self.discard_range(context, id),
+            Ok((id, Step::CheckAlive)) if self.migrations.outgoing.contains_key(&id) => Reply::Accepted,
+            Ok((_, Step::CheckAlive)) => Reply::Refused,
+            Err(_) => Reply::Busy,
+        };
+        context.reply_durably(ticket, Ok(GroupResponse::Internal(encode(&reply))));
+    }
+
+    pub(crate) fn handle_migration_reply(&mut self, context: &mut LeaderContext<'_>, call_id: u64, result: GroupResult) {
+        let Some(id) = self.migrations.calls.remove(&call_id) else { return };
+        let reply = if let Ok(GroupResponse::Internal(payload)) = result { decode(&payload).ok() } else { None };
+        if id.source == self.group_id {
+            self.handle_destination_reply(context, id, reply);
+        } else {
+            self.handle_source_reply(context, id, reply);
+        }
+    }
+
+    pub(crate) fn advance_migrations(&mut self, context: &mut LeaderContext<'_>) {
+        let now = context.now;
+        let is_due = |time: &mut Option<MonotonicTime>| time.take_if(|time| *time <= now).is_some();
+        let outgoing = self.migrations.outgoing.iter_mut();
+        for id in outgoing.filter_map(|(id, migration)| is_due(&mut migration.next_step_at).then_some(*id)).collect::<Vec<_>>() {
+            self.advance_outgoing(context, id);
+        }
+        let incoming = self.migrations.incoming.iter_mut();
+        for id in incoming.filter_map(|(id, migration)| is_due(&mut migration.next_check_at).then_some(*id)).collect::<Vec<_>>() {
+            self.migrations.send_step(context, id.source, id, &Step::CheckAlive);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Chooses the leaves that carry out the controller's instruction to move load or bytes.
+//!
+//! Adjacent leaves migrate together, which costs one pass over the retry records and leaves one route.
+
+use crate::leader::PartitionLeader;
+use crate::tree::Leaf;
+use coppicedb_model::KeyRange;
+use coppicedb_protocol::{GroupId, LeaderContext};
+use std::time::Duration;
+
+const MAX_RUN_COUNT: usize = 6;
+/// A run ends at this size, so that its load moves within seconds.
+const MAX_RUN_BYTES: u64 = 64 << 20;
+/// A leaf is chosen if it exceeds the remaining amount by at most this factor.
+const OVERSHOOT_FACTOR: f64 = 1.3;
+/// A leaf stays this long after a migration, until its group's report shows it.
+const MIN_RESIDENCE: Duration = Duration::from_millis(1_500);
+/// The fixed cost of a migration, expressed as bytes to copy.
+const OVERHEAD_BYTES: f64 = (4 << 20) as f64;
+
+impl PartitionLeader {
+    pub(crate) fn move_load(&mut self, context: &mut LeaderContext<'_>, destination: GroupId, load: f64) -> Result<String, String> {
+        let get_score = |leaf: &Leaf| leaf.traffic.get_load() / (leaf.get_size_bytes() as f64 + OVERHEAD_BYTES);
+        self.migrate_runs(context, destination, load, |leaf| leaf.traffic.get_load(), get_score)
+    }
+
+    pub(crate) fn move_bytes(&mut self, context: &mut LeaderContext<'_>, destination: GroupId, size_bytes: u64) -> Result<String, String> {
+        let get_score = |leaf: &Leaf| leaf.get_size_bytes() as f64 / (leaf.traffic.get_load() + 1.0);
+        self.migrate_runs(context, destination, size_bytes as f64, |leaf| leaf.get_size_bytes() as f64, get_score)
+    }
+
+    /// Migrates leaves whose weights add up to about `amount`. Each run grows around the leaf with the best score.
+    fn migrate_runs(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        destination: GroupId,
+        amount: f64,
+        get_weight: impl Fn(&Leaf) -> f64,
+        get_score: impl Fn(&Leaf) -> f64,
+    ) -> Result<String, String> {
+        let mut remaining = amount;
+        for _ in 0..MAX_RUN_COUNT {
+            let is_movable = |leaf: &Leaf, remaining: f64| {
+                get_weight(leaf) <= remaining * OVERSHOOT_FACTOR
+                    && leaf.traffic.arrived_at.is_none_or(|time| context.now - time >= MIN_RESIDENCE)
+                    && !self.migrations.overlaps(&leaf.record.shape.range)
+                    && !context.map.is_table_dropped(leaf.get_table_id())
+            };
+            let leaves = self.tree.leaves.iter().map(|entry| entry.1);
+            let seeds = leaves.filter(|leaf| get_weight(leaf) > 0.0 && is_movable(leaf, remaining));
+            let Some(seed) = seeds.max_by(|left, right| get_score(left).total_cmp(&get_score(right))) else { break };
+            let mut run: KeyRange = seed.record.shape.range.clone();
+            let mut run_bytes = seed.get_size_bytes();
+            remaining -= get_weight(seed);
+            while remaining > 0.0 {
+                let neighbours = [self.tree.leaves.get_before(&run.start), self.tree.leaves.get(&run.end)];
+                let candidates = neighbours.into_iter().flatten().filter(|(_, leaf)| {
+                    leaf.get_table_id() == seed.get_table_id()
+                        && run_bytes + leaf.get_size_bytes() <= MAX_RUN_BYTES
+                        && is_movable(leaf, remaining)
+                });
+                let Some((range, leaf)) = candidates.max_by(|left, right| get_score(left.1).total_cmp(&get_score(right.1)))
+                else {
+                    break;
+                };
+                run = KeyRange { start: run.start.min(range.start.clone()), end: run.end.max(range.end.clone()) };
+                run_bytes += leaf.get_size_bytes();
+                remaining -= get_weight(leaf);
+            }
+            self.start_migration(context, run, destination)?;
+        }
+        if remaining < amount {
+            Ok(format!("migrating an amount of {:.0} to group_id={destination}", amount - remaining))
+        } else {
+            Err(format!("no leaf of group_id={} can move within amount={amount:.0}", self.group_id))
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! The sending side of a migration.
+//!
+//! The copy needs no snapshot. A cursor moves through the live items, and a key that is written behind the cursor is
+//! sent again. Only the first pass is rate-limited, so a range that is written faster than the limit still converges.
+
+use super::messages::{Chunk, Handoff, MigrationId, MovedLeaf, Reply, Step};
+use crate::layout::{ITEMS, RecordKind};
+use crate::leader::{BACKGROUND_STEP_INTERVAL, PartitionLeader};
+use crate::retention::ExportCursor;
+use bytes::Bytes;
+use coppicedb_model::{Direction, Key, KeyRange, TableId, get_next_key};
+use coppicedb_protocol::*;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+const MAX_OUTGOING_COUNT: usize = 16;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// An unsealed migration is aborted when the destination has been busy this many times in a row.
+const MAX_BUSY_COUNT: u32 = 100;
+/// While the changes outrun the chunks, a chunk grows up to this multiple of its usual size.
+const MAX_CHUNK_GROWTH: usize = 32;
+
+/// Stored from the seal until the activation.
+#[derive(Serialize, Deserialize)]
+pub(super) struct SealedRecord {
+    id: MigrationId,
+    route: Route,
+    handoff: Handoff,
+}
+
+#[derive(Default)]
+struct CopyProgress {
+    next_sequence: u64,
+    /// The first key that the first pass has not sent.
+    item_cursor: Key,
+    /// Keys behind the cursor that were written after they were last sent.
+    changed_keys: BTreeSet<Key>,
+    retry_cursor: ExportCursor,
+    ledger_cursor: ExportCursor,
+    /// Chunks that could not hold all changed keys.
+    overflow_count: usize,
+    /// The rate limit allows the next chunk at this time.
+    resume_at: MonotonicTime,
+}
+
+enum Phase {
+    Copying(Box<CopyProgress>),
+    Sealed { generation: u64 },
+}
+
+pub(super) struct Outgoing {
+    pub(super) range: KeyRange,
+    pub(super) destination: GroupId,
+    phase: Phase,
+    /// The step that the destination has not accepted yet.
+    pending_step: Option<Step>,
+    busy_count: u32,
+    /// `None` while a call is in flight.
+    pub(super) next_step_at: Option<MonotonicTime>,
+}
+
+impl Outgoing {
+    pub(super) fn from_record(SealedRecord { id, route, handoff }: SealedRecord, now: MonotonicTime) -> (MigrationId, Self) {
+        let Route { range, group_id: destination, generation } = route;
+        let (phase, pending_step) = (Phase::Sealed { generation }, Some(Step::Activate(handoff)));
+        (id, Self { range, destination, phase, pending_step, busy_count: 0, next_step_at: Some(now) })
+    }
+
+    pub(super) fn is_sealed(&self) -> bool {
+        matches!(self.phase, Phase::Sealed { .. })
+    }
+
+    pub(super) fn record_change(&mut self, key: &Key) {
+        if let Phase::Copying(copy) = &mut self.phase
+            && (&self.range.start..&copy.item_cursor).contains(&key)
+        {
+            copy.changed_keys.insert(key.clone());
+        }
+    }
+}
+
+impl PartitionLeader {
+    /// Starts to migrate `range`, which consists of whole leaves. They can still split.
+    pub(crate) fn start_migration(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        range: KeyRange,
+        destination: GroupId,
+    ) -> Result<(), String> {
+        let is_active = context.map.groups.get(&destination).is_some_and(|group| group.is_active);
+        if !is_active || destination == self.group_id || destination == GroupId::CONTROLLER {
+            return Err(format!("group_id={destination} is not another active data group"));
+        }
+        if self.migrations.overlaps(&range) {
+            return Err("the leaf is already migrating".into());
+        }
+        if self.migrations.outgoing.len() >= MAX_OUTGOING_COUNT {
+            return Err(format!("group_id={} already has {MAX_OUTGOING_COUNT} outgoing migrations", self.group_id));
+        }
+        let id = MigrationId { source: self.group_id, term: context.store.get_term(), ordinal: self.migrations.issue_ordinal() };
+        let generation = self.get_generation(&range);
+        let outgoing = Outgoing {
+            phase: Phase::Copying(Box::new(CopyProgress { item_cursor: range.start.clone(), ..CopyProgress::default() })),
+            pending_step: Some(Step::Reserve { range: range.clone(), generation }),
+            range,
+            destination,
+            busy_count: 0,
+            next_step_at: Some(context.now),
+        };
+        self.migrations.outgoing.insert(id, outgoing);
+        Ok(())
+    }
+
+    fn get_generation(&self, range: &KeyRange) -> u64 {
+        self.tree.leaves.iter_overlapping(range).map(|(_, leaf)| leaf.record.generation).max().unwrap_or_default()
+    }
+
+    pub(super) fn advance_outgoing(&mut self, context: &mut LeaderContext<'_>, id: MigrationId) {
+        let mut outgoing = self.migrations.outgoing.remove(&id).expect("the caller has found the migration");
+        if let Phase::Copying(copy) = &mut outgoing.phase {
+            if context.map.is_table_dropped(TableId::from_key(&outgoing.range.start)) {
+                return self.abort_migration(context, id, outgoing.destination);
+            }
+            if outgoing.pending_step.is_none() {
+                let (chunk, is_last) = self.read_chunk(context, &outgoing.range, copy);
+                if is_last {
+                    let floor = copy.retry_cursor.floor.max(copy.ledger_cursor.floor);
+                    return self.seal_migration(context, id, outgoing, chunk, floor);
+                }
+                if !chunk.is_empty() {
+                    copy.next_sequence += 1;
+                    outgoing.pending_step = Some(Step::Stage(chunk));
+                }
+            }
+        }
+        match &outgoing.pending_step {
+            Some(step) => self.migrations.send_step(context, outgoing.destination, id, step),
+            None => outgoing.next_step_at = Some(context.now + BACKGROUND_STEP_INTERVAL),
+        }
+        self.migrations.outgoing.insert(id, outgoing);
+    }
+
+    /// Returns the next chunk, and whether the destination has all items and records once it has that chunk.
+    fn read_chunk(&self, context: &mut LeaderContext<'_>, range: &KeyRange, copy: &mut CopyProgress) -> (Chunk, bool) {
+        let mut chunk = Chunk { sequence: copy.next_sequence, ..Chunk::default() };
+        let mut budget_bytes = self.config.chunk_size_bytes * (1 + copy.overflow_count).min(MAX_CHUNK_GROWTH);
+        if copy.item_cursor < range.end {
+            let unsent = KeyRange { start: std::mem::replace(&mut copy.item_cursor, range.end.clone()), end: range.end.clone() };
+            let mut size_bytes = 0;
+            context.store.scan(ITEMS, &unsent, Direction::Forward, &mut |key, value| {
+                chunk.items.push((Bytes::copy_from_slice(key), Some(Bytes::copy_from_slice(value))));
+                size_bytes += key.len() + value.len();
+                if size_bytes >= budget_bytes {
+                    copy.item_cursor = get_next_key(key).min(range.end.clone());
+                }
+                size_bytes < budget_bytes
+            });
+            budget_bytes = budget_bytes.saturating_sub(size_bytes);
+            let migration_rate = context.map.settings.migration_rate.max(1);
+            copy.resume_at = context.now + Duration::from_secs_f64(size_bytes as f64 / migration_rate as f64);
+        }
+        let elapsed_ms = self.state.get_elapsed_ms(context.now);
+        let store = &mut *context.store;
+        chunk.retry_records = self.retry_records.export_records(store, elapsed_ms, range, &mut copy.retry_cursor, &mut budget_bytes);
+        chunk.ledger_records = self.ledger_records.export_records(store, elapsed_ms, range, &mut copy.ledger_cursor, &mut budget_bytes);
+        if budget_bytes == 0 {
+            // The records can also be written faster than chunks of the usual size read them.
+            copy.overflow_count += usize::from(copy.item_cursor >= range.end && chunk.sequence % 16 == 15);
+            return (chunk, false);
+        }
+        while budget_bytes > 0
+            && let Some(key) = copy.changed_keys.pop_first()
+        {
+            let value = store.get(ITEMS, &key);
+            budget_bytes = budget_bytes.saturating_sub(key.len() + value.as_ref().map_or(0, Bytes::len));
+            chunk.items.push((key, value));
+        }
+        copy.overflow_count += usize::from(!copy.changed_keys.is_empty() && chunk.sequence % 4 == 3);
+        (chunk, copy.changed_keys.is_empty())
+    }
+
+    /// The commit point. `floor` covers the expired records that were not sent.
+    fn seal_migration(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        id: MigrationId,
+        outgoing: Outgoing,
+        last_chunk: Chunk,
+        floor: Timestamp,
+    ) {
+        let Outgoing { range, destination, .. } = outgoing;
+        let route = Route { generation: self.get_generation(&range) + 1, range: range.clone(), group_id: destination };
+        let leaves = self.tree.retire_leaves(context.store, &range).into_iter().map(|leaf| MovedLeaf {
+            write_rate: leaf.traffic.get_write_rate(),
+            read_rate: leaf.traffic.get_read_rate(),
+            record: leaf.record,
+        });
+        let handoff = Handoff {
+            last_chunk,
+            leaves: leaves.collect(),
+            intents: self.intents.extract_range(context.store, &range),
+            high_water: context.clock.get_latest(),
+            attempt_floor: self.state.get_attempt_floor().max(floor),
+        };
+        self.tree.add_departure(context.store, route.clone());
+        let record = SealedRecord { id, route, handoff };
+        RecordKind::OutgoingMigration.put_record(context.store, &encode(&id), &record);
+        self.migrations.outgoing.extend([Outgoing::from_record(record, context.now)]);
+        self.retry_waiters_in(context, &range);
+        self.migrations.outgoing.entry(id).and_modify(|outgoing| outgoing.next_step_at = None);
+        self.advance_outgoing(context, id);
+    }
+
+    fn abort_migration(&mut self, context: &mut LeaderContext<'_>, id: MigrationId, destination: GroupId) {
+        self.migrations.outgoing.remove(&id);
+        context.counters.aborted_migration_count += 1;
+        self.migrations.send_step(context, destination, id, &Step::Discard);
+    }
+
+    pub(super) fn handle_destination_reply(&mut self, context: &mut LeaderContext<'_>, id: MigrationId, reply: Option<Reply>) {
+        let Some(outgoing) = self.migrations.outgoing.get_mut(&id) else { return };
+        let destination = outgoing.destination;
+        match (&outgoing.phase, reply) {
+            (Phase::Copying(copy), Some(Reply::Accepted)) => {
+                outgoing.next_step_at = Some(copy.resume_at);
+                outgoing.pending_step = None;
+                outgoing.busy_count = 0;
+            }
+            (&Phase::Sealed { generation }, Some(Reply::Accepted)) => {
+                let range = outgoing.range.clone();
+                self.migrations.outgoing.remove(&id);
+                RecordKind::OutgoingMigration.delete_record(context.store, &encode(&id));
+                context.store.write(Effect::DeleteRange { column: ITEMS, range: range.clone() });
+                context.counters.migration_count += 1;
+                let route = Route { range: range.clone(), group_id: destination, generation };
+                context.outputs.push((Barrier::default(), LeaderOutput::PublishRoute(route)));
+                self.retry_waiters_in(context, &range);
+            }
+            (Phase::Copying(_), reply) if reply != Some(Reply::Busy) || outgoing.busy_count >= MAX_BUSY_COUNT => {
+                self.abort_migration(context, id, destination);
+            }
+            _ => {
+                outgoing.busy_count = outgoing.busy_count.saturating_add(1);
+                outgoing.next_step_at = Some(context.now + RETRY_DELAY);
+            }
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! Requests that address keys. Each is tried on arrival, and again whenever what blocked it has changed.
+//!
+//! Invariant: a try checks the deadline and the ownership of every key, and then has all of its effects or none.
+
+mod read;
+mod resolve;
+mod scheduler;
+mod prepare;
+mod write;
+
+use crate::layout::ITEMS;
+use crate::leader::PartitionLeader;
+use crate::tree::Usage;
+use coppicedb_model::{Change, Item, Key, TableId};
+use coppicedb_protocol::*;
+
+/// A leaf's record is stored again when its size has changed by this fraction of the limit.
+const UNSAVED_SIZE_DIVISOR: u64 = 64;
+
+pub(crate) struct Operation {
+    pub(crate) request: GroupRequest,
+    pub(crate) deadline: MonotonicTime,
+    /// Intents from this ordinal on were prepared after the request arrived.
+    arrival_ordinal: u64,
+    /// What a scan has read so far.
+    scanned_items: Vec<Item>,
+    /// The highest uncommitted entry that earlier tries have read.
+    read_dependency: LogIndex,
+}
+
+impl Operation {
+    pub(crate) fn new(request: GroupRequest, deadline: MonotonicTime, arrival_ordinal: u64) -> Self {
+        Self { request, deadline, arrival_ordinal, scanned_items: Vec::new(), read_dependency: 0 }
+    }
+}
+
+/// Why a try did not produce a response.
+enum Obstacle {
+    /// These items are locked, held, or awaited by an older request.
+    Items(Keys),
+    /// A key's migration is sealed, and its destination is about to take over.
+    Migration,
+    /// The request is refused, and was not executed.
+    Refusal(GroupError),
+}
+
+type TryResult = Result<(GroupResponse, Barrier), Obstacle>;
+
+/// Returns the barrier of a response that depends on every write so far.
+fn get_durable_barrier(context: &LeaderContext<'_>) -> Barrier {
+    Barrier::confirm_after(context.store.get_write_index())
+}
+
+fn read_item(store: &mut dyn GroupStore, key: &[u8]) -> Option<Item> {
+    store.get(ITEMS, key).map(Item::from_encoded)
+}
+
+/// Whether a request is served for a table that is being deleted.
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Access,
+    /// Its transaction may span live tables, and must stay atomic for them.
+    Resolution,
+}
+
+impl PartitionLeader {
+    fn try_operation(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket, operation: &mut Operation) -> TryResult {
+        if context.now >= operation.deadline {
+            return Err(Obstacle::Refusal(GroupError::Expired));
+        }
+        if context.map.drop_version < self.state.get_drop_version() {
+            return Err(Obstacle::Refusal(GroupError::Overloaded));
+        }
+        // Discards the dependencies of earlier requests.
+        context.store.take_read_dependency();
+        match &mut operation.request {
+            GroupRequest::Read { keys, mode, priority } => self.try_read(context, ticket, keys, *mode, *priority),
+            GroupRequest::Validate { keys, version, priority } => self.try_validate(context, keys, *version, *priority),
+            GroupRequest::Scan(request) => {
+                let Operation { arrival_ordinal, scanned_items, read_dependency, .. } = operation;
+                self.try_scan(context, request, *arrival_ordinal, scanned_items, read_dependency)
+            }
+            GroupRequest::Write { write, call_id } => self.try_write(context, write, *call_id),
+            GroupRequest::Prepare(prepare) => self.try_prepare(context, ticket, prepare),
+            GroupRequest::Commit { attempt, keys, timestamp } => self.try_commit(context, *attempt, keys, *timestamp),
+            GroupRequest::Release { attempt, keys } => self.try_release(context, *attempt, keys),
+            GroupRequest::Probe { attempt, keys } => self.try_probe(context, *attempt, keys),
+            GroupRequest::Decide { attempt, ledger_key, proposal } => {
+                self.try_decide(context, *attempt, ledger_key, *proposal)
+            }
+            GroupRequest::Command(_) | GroupRequest::Inspect(_) | GroupRequest::Internal(_) => {
+                unreachable!("handle_request answers the requests that address no key")
+            }
+        }
+    }
+
+    /// Succeeds if the group owns every key and serves its table.
+    fn check_ownership<'k>(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        keys: impl IntoIterator<Item = &'k Key>,
+        purpose: Purpose,
+    ) -> Result<(), Obstacle> {
+        let mut routes: Option<Vec<Route>> = None;
+        for key in keys {
+            let table_id = TableId::from_key(key);
+            let is_served = purpose == Purpose::Resolution && context.map.tables.contains_key(&table_id);
+            if !is_served && context.map.is_table_dropped(table_id) {
+                return Err(Obstacle::Refusal(GroupError::TableDropped));
+            }
+            if self.tree.leaves.get(key).is_some() || self.create_root(context, table_id) {
+                continue;
+            }
+            if self.migrations.is_sealed(key) {
+                return Err(Obstacle::Migration);
+            }
+            let routes = routes.get_or_insert_default();
+            if !routes.iter().any(|route| route.range.contains(key)) {
+                // A sealed migration's route may be uncommitted, and a cache would keep it for ever.
+                let is_final = |route: &Route| !self.migrations.is_sealed(&route.range.start);
+                routes.extend(self.tree.list_departures_near(key).filter(is_final));
+            }
+        }
+        routes.map_or(Ok(()), |routes| Err(Obstacle::Refusal(GroupError::Redirect(routes))))
+    }
+
+    /// Logs `change` of the owned item `key`, whose previous value is `current`.
+    fn apply_change(&mut self, context: &mut LeaderContext<'_>, key: &Key, current: Option<&Item>, change: &Change) {
+        let (effect, new_item) = match change {
+            Change::Put(item) => (Effect::Put { column: ITEMS, key: key.clone(), value: item.as_bytes().clone() }, Some(item)),
+            Change::Delete => (Effect::Delete { column: ITEMS, key: key.clone() }, None),
+            Change::Keep => return,
+        };
+        self.write_item(context, key, effect, Usage::from_item(new_item) - Usage::from_item(current));
+    }
+
+    /// The only writer of owned items: leaf sizes, surveys and migrations follow the changes from here.
+    fn write_item(&mut self, context: &mut LeaderContext<'_>, key: &Key, effect: Effect, usage_change: Usage) {
+        context.store.write(effect);
+        self.migrations.record_change(key);
+        if usage_change == Usage::default() {
+            return;
+        }
+        let (_, leaf) = self.tree.leaves.get_mut(key).expect("the caller has checked the ownership");
+        leaf.record.shape.usage += usage_change;
+        let max_unsaved_bytes = context.map.get_split_limits(leaf.get_table_id()).size_bytes / UNSAVED_SIZE_DIVISOR;
+        if (leaf.record.shape.usage - leaf.saved_usage).size_bytes.unsigned_abs() > max_unsaved_bytes {
+            leaf.save(context.store);
+        }
+        self.shaper.record_change(leaf.record.id, key, usage_change);
+    }
+
+    fn record_access(&mut self, context: &mut LeaderContext<'_>, key: &Key, access: crate::shape::Access) {
+        if let Some((_, leaf)) = self.tree.leaves.get_mut(key) {
+            leaf.traffic.record_access(key, access, context.rng);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! The first phase of a transaction.
+//!
+//! Invariant: a prepare logs an intent for every key or for none, and it holds nothing in this group while it waits.
+//! Any vote but yes is final although it is not logged, because a prepare that was executed is never sent again.
+
+use super::write::evaluate_write;
+use super::{Obstacle, Purpose, TryResult, get_durable_barrier, read_item};
+use crate::intents::{IntentRecord, IntentState};
+use crate::leader::PartitionLeader;
+use crate::retention::{RecordId, Retained};
+use crate::shape::Access;
+use crate::tree::Usage;
+use coppicedb_model::{Item, Key, WriteKind};
+use coppicedb_protocol::*;
+use smallvec::SmallVec;
+
+const CONFLICT: (GroupResponse, Barrier) =
+    (GroupResponse::Vote(Vote::Conflict), Barrier { index: 0, needs_confirmation: false, is_lazy: false });
+
+impl PartitionLeader {
+    pub(super) fn try_prepare(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket, prepare: &mut Prepare) -> TryResult {
+        let ledger_key = prepare.ledger_write.as_ref().map(|_| &prepare.ledger_key);
+        let keys = || prepare.writes.iter().map(|write| &write.key).chain(ledger_key);
+        self.check_ownership(context, keys(), Purpose::Access)?;
+        if prepare.attempt.time <= self.state.get_attempt_floor() || self.is_fenced(context.store, prepare.attempt) {
+            return Ok(CONFLICT);
+        }
+        if let Some(vote) = self.check_token(context.store, prepare) {
+            return Ok((GroupResponse::Vote(vote), get_durable_barrier(context)));
+        }
+        let rule = self.config.conflict_rule;
+        if !rule.raises_timestamps && keys().any(|key| prepare.attempt.time <= self.changes.get_write_timestamp(key)) {
+            return Ok(CONFLICT);
+        }
+        let blocking_keys = self.find_blocking_keys(context.store, ticket, prepare);
+        if !blocking_keys.is_empty() {
+            return if rule.queues_prepares { Err(Obstacle::Items(blocking_keys)) } else { Ok(CONFLICT) };
+        }
+
+        for key in keys() {
+            self.record_access(context, key, Access::Write);
+        }
+        self.bar_earlier_tries(context, prepare);
+        let evaluate = |write: &ItemWrite| {
+            let current = read_item(context.store, &write.key);
+            (evaluate_write(write, current.as_ref()).err(), current)
+        };
+        let (rejections, current_items): (SmallVec<[_; 4]>, SmallVec<[_; 4]>) = prepare.writes.iter().map(evaluate).unzip();
+        let vote = if rejections.iter().any(Option::is_some) {
+            Vote::No(rejections.into_vec())
+        } else {
+            Vote::Yes(self.log_intents(context, prepare, &current_items))
+        };
+        Ok((GroupResponse::Vote(vote), get_durable_barrier(context)))
+    }
+
+    pub(super) fn is_fenced(&self, store: &mut dyn GroupStore, attempt: Stamp) -> bool {
+        self.retry_records.find_record(store, RecordId::from_attempt(attempt)).is_some()
+    }
+
+    /// Returns the vote of a ledger write whose token is used, or whose call has a later try.
+    fn check_token(&self, store: &mut dyn GroupStore, prepare: &Prepare) -> Option<Vote> {
+        let ledger_write = prepare.ledger_write.as_ref()?;
+        let token = self.ledger_records.find_record(store, RecordId::from_ledger_key(&prepare.ledger_key));
+        if let Some(Retained::Token { digest, timestamp, .. }) = token {
+            return Some(if digest == ledger_write.digest { Vote::AlreadyCommitted(timestamp) } else { Vote::TokenMismatch });
+        }
+        let call = ledger_write.call;
+        let latest_try = self.retry_records.find_record(store, RecordId::from_transaction_call(call.id));
+        matches!(latest_try, Some(Retained::LatestTry { try_number }) if try_number > call.try_number)
+            .then_some(Vote::Superseded)
+    }
+
+    /// Lets a retry report a refusal: no earlier try of its call has committed, and none can from now on.
+    fn bar_earlier_tries(&mut self, context: &mut LeaderContext<'_>, prepare: &Prepare) {
+        if let Some(LedgerWrite { call, .. }) = prepare.ledger_write.as_ref().filter(|write| write.call.try_number > 1) {
+            let (id, content) = (RecordId::from_transaction_call(call.id), Retained::LatestTry { try_number: call.try_number });
+            let elapsed_ms = self.state.get_elapsed_ms(context.now);
+            self.retry_records.insert_record(context.store, elapsed_ms, id, &prepare.ledger_key, content);
+        }
+    }
+
+    fn find_blocking_keys(&mut self, store: &mut dyn GroupStore, ticket: Ticket, prepare: &Prepare) -> Keys {
+        let data_keys = prepare.writes.iter().map(|write| (&write.key, Some(write)));
+        let ledger_key = prepare.ledger_write.as_ref().map(|_| (&prepare.ledger_key, None));
+        let is_blocked = |(key, write): &(&Key, Option<&ItemWrite>)| {
+            self.queues.has_earlier_waiter(key, prepare.priority, ticket)
+                || self.queues.get_youngest_hold(key).is_some()
+                || (self.intents.is_locked(key) && !write.is_some_and(|write| self.can_share_item(store, write)))
+        };
+        data_keys.chain(ledger_key).filter(is_blocked).map(|(key, _)| key.clone()).collect()
+    }
+
+    /// Logs the intents, and returns the vote's timestamp. `current_items` has the value of each written key.
+    fn log_intents(&mut self, context: &mut LeaderContext<'_>, prepare: &mut Prepare, current_items: &[Option<Item>]) -> Timestamp {
+        context.clock.observe_timestamp(prepare.attempt.time);
+        let vote = self.state.issue_timestamp(context);
+        let Prepare { attempt, priority, ref ledger_key, .. } = *prepare;
+        let build_record = |key, state| IntentRecord { key, attempt, priority, ledger_key: ledger_key.clone(), vote, state };
+        for (ItemWrite { key, action, .. }, current) in prepare.writes.drain(..).zip(current_items) {
+            self.changes.record_change(&key, attempt.time);
+            if self.intents.is_locked(&key) {
+                context.counters.shared_write_count += 1;
+                self.intents.reserve_share(&key, &action, current.as_ref());
+            }
+            let (state, staged_item) = match action.kind {
+                WriteKind::Put(item) => {
+                    let usage_change = Usage::from_item(Some(&item)) - Usage::from_item(current.as_ref());
+                    (IntentState::StagedPut { usage_change }, Some(item.into_bytes()))
+                }
+                _ => (IntentState::Action(action), None),
+            };
+            self.intents.add_intent(context.store, context.now, build_record(key, state), staged_item);
+        }
+        if let Some(LedgerWrite { digest, keys, .. }) = prepare.ledger_write.take() {
+            let record = build_record(ledger_key.clone(), IntentState::Ledger { digest, keys, verdict: None });
+            self.intents.add_intent(context.store, context.now, record, None);
+        }
+        vote
+    }
+}

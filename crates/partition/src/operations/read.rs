@@ -1,0 +1,133 @@
+//! Point reads, read transactions and scans.
+//!
+//! Invariant: no read passes an intent that was logged before the read arrived, because its transaction may already
+//! be acknowledged.
+
+use super::{Obstacle, Purpose, TryResult, get_durable_barrier, read_item};
+use crate::layout::ITEMS;
+use crate::leader::PartitionLeader;
+use crate::shape::Access;
+use bytes::Bytes;
+use coppicedb_model::{Direction, Item, Key, KeyRange, get_next_key};
+use coppicedb_protocol::*;
+
+impl PartitionLeader {
+    fn get_read_version(&self, context: &LeaderContext<'_>) -> ReadVersion {
+        let change_count = self.changes.get_change_count();
+        ReadVersion { group_id: self.group_id, term: context.store.get_term(), change_count }
+    }
+
+    pub(super) fn try_read(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        ticket: Ticket,
+        keys: &Keys,
+        mode: ReadMode,
+        priority: Stamp,
+    ) -> TryResult {
+        self.check_ownership(context, keys, Purpose::Access)?;
+        let is_holding = mode == ReadMode::Holding;
+        let is_blocked = |key: &&Key| {
+            self.intents.is_locked(key) || (is_holding && self.queues.has_earlier_waiter(key, priority, ticket))
+        };
+        let blocking_keys: Keys = keys.iter().filter(is_blocked).cloned().collect();
+        if !blocking_keys.is_empty() {
+            return Err(Obstacle::Items(blocking_keys));
+        }
+        let items = keys.iter().map(|key| read_item(context.store, key)).collect();
+        for key in keys {
+            self.record_access(context, key, Access::Read);
+            if is_holding {
+                self.queues.add_hold(key, priority, context.now + self.config.read_hold_timeout);
+            }
+        }
+        // The validation of a tentative read confirms the same term and commits what it has read.
+        let barrier = match mode {
+            ReadMode::Complete => Barrier::confirm_after(context.store.take_read_dependency().max(self.ownership_index)),
+            ReadMode::Tentative | ReadMode::Holding => Barrier::default(),
+        };
+        Ok((GroupResponse::Items { items, version: self.get_read_version(context) }, barrier))
+    }
+
+    pub(super) fn try_validate(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        keys: &Keys,
+        version: ReadVersion,
+        priority: Stamp,
+    ) -> TryResult {
+        for key in keys {
+            self.queues.remove_hold(key, priority);
+        }
+        let is_valid = (version.group_id, version.term) == (self.group_id, context.store.get_term())
+            && self.check_ownership(context, keys, Purpose::Access).is_ok()
+            && keys.iter().all(|key| self.changes.is_unchanged_since(key, version.change_count));
+        let barrier = if is_valid { get_durable_barrier(context) } else { Barrier::default() };
+        Ok((GroupResponse::Validated(is_valid), barrier))
+    }
+
+    /// Returns the part of `request.range` that the group owns contiguously from the first key in scan order.
+    fn find_owned_range(&mut self, context: &mut LeaderContext<'_>, request: &ScanRequest) -> Result<KeyRange, Obstacle> {
+        let range = &request.range;
+        let first_key = match request.direction {
+            Direction::Forward => range.start.clone(),
+            Direction::Backward => self.tree.get_key_before(range),
+        };
+        self.check_ownership(context, [&first_key], Purpose::Access)?;
+        let mut owned = KeyRange { start: first_key.clone(), end: first_key };
+        while let Some((leaf_range, _)) = self.tree.leaves.get(&owned.end).filter(|_| owned.end < range.end) {
+            owned.end = leaf_range.end.clone();
+        }
+        while let Some((leaf_range, _)) = self.tree.leaves.get_before(&owned.start).filter(|_| owned.start > range.start) {
+            owned.start = leaf_range.start.clone();
+        }
+        Ok(owned.intersect(range))
+    }
+
+    /// Appends to `items` and shrinks `request` by what it has read, so that a later try continues from there.
+    pub(super) fn try_scan(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        request: &mut ScanRequest,
+        arrival_ordinal: u64,
+        items: &mut Vec<Item>,
+        read_dependency: &mut LogIndex,
+    ) -> TryResult {
+        let mut is_limit_reached = false;
+        if !request.range.is_empty() {
+            let mut readable = self.find_owned_range(context, request)?;
+            let locked_key = self.intents.find_locked_key(&readable, request.direction, arrival_ordinal);
+            match (&locked_key, request.direction) {
+                (Some(key), Direction::Forward) => readable.end = key.clone(),
+                (Some(key), Direction::Backward) => readable.start = get_next_key(key),
+                (None, _) => {}
+            }
+            let mut first_key = None;
+            if !readable.is_empty() {
+                context.store.scan(ITEMS, &readable, request.direction, &mut |key, value| {
+                    first_key.get_or_insert_with(|| Bytes::copy_from_slice(key));
+                    let item = Item::from_encoded(Bytes::copy_from_slice(value));
+                    request.max_item_count = request.max_item_count.saturating_sub(1);
+                    request.max_size_bytes = request.max_size_bytes.saturating_sub(item.get_size_bytes() as u32);
+                    items.push(item);
+                    is_limit_reached = request.max_item_count == 0 || request.max_size_bytes == 0;
+                    !is_limit_reached
+                });
+            }
+            if let Some(key) = first_key {
+                self.record_access(context, &key, Access::Read);
+            }
+            *read_dependency = context.store.take_read_dependency().max(*read_dependency);
+            match request.direction {
+                Direction::Forward => request.range.start = readable.end,
+                Direction::Backward => request.range.end = readable.start,
+            }
+            if let Some(key) = locked_key.filter(|_| !is_limit_reached) {
+                return Err(Obstacle::Items([key].into()));
+            }
+        }
+        let remainder = (!is_limit_reached && !request.range.is_empty()).then(|| request.range.clone());
+        let page = GroupResponse::Page { items: std::mem::take(items), is_limit_reached, remainder };
+        Ok((page, Barrier::confirm_after(self.ownership_index.max(*read_dependency))))
+    }
+}

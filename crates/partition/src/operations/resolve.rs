@@ -1,0 +1,171 @@
+//! The second phase of a transaction, and the participant's side of recovery.
+//!
+//! Invariants: the first verdict that the ledger key's owner logs is final. "No such intent" is answered only by the
+//! key's confirmed owner, after it has logged a fence or found the attempt at or below its floor.
+
+use super::{Purpose, TryResult, get_durable_barrier, read_item};
+use crate::intents::{IntentRecord, IntentState};
+use crate::layout::{ITEMS, STAGED_ITEMS};
+use crate::leader::PartitionLeader;
+use crate::retention::{RecordId, Retained};
+use coppicedb_model::Key;
+use coppicedb_protocol::*;
+use std::collections::BTreeMap;
+
+/// The weight of the previous value in the moving average of lock hold times.
+const HOLD_TIME_SMOOTHING: u32 = 15;
+/// An intent that blocks a request is recovered at this fraction of the usual delay.
+const BLOCKING_DELAY_DIVISOR: u32 = 4;
+
+impl PartitionLeader {
+    pub(super) fn try_commit(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        attempt: Stamp,
+        keys: &Keys,
+        timestamp: Timestamp,
+    ) -> TryResult {
+        self.check_ownership(context, keys, Purpose::Resolution)?;
+        self.state.raise_high_water(context, timestamp);
+        for key in keys {
+            self.commit_intent(context, attempt, key, timestamp);
+        }
+        // The client has its answer, and the items are unlocked in memory, so the entry can wait for company.
+        Ok((GroupResponse::Done, Barrier { is_lazy: true, ..get_durable_barrier(context) }))
+    }
+
+    fn commit_intent(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, key: &Key, timestamp: Timestamp) {
+        let Some(intent) = self.intents.get_intent(attempt, key).filter(|intent| !intent.is_marker()) else { return };
+        if let IntentState::Ledger { digest, .. } = intent.record.state {
+            self.intents.remove_intent(context.store, attempt, key);
+            let (id, token) = (RecordId::from_ledger_key(key), Retained::Token { digest, attempt, timestamp });
+            self.ledger_records.insert_record(context.store, self.state.get_elapsed_ms(context.now), id, key, token);
+            return self.queues.mark_changed(key);
+        }
+        let state = std::mem::replace(&mut intent.record.state, IntentState::Committed);
+        intent.save(context.store);
+        let source_key = intent.slot.clone();
+        self.hold_time = (self.hold_time * HOLD_TIME_SMOOTHING + (context.now - intent.created_at)) / (HOLD_TIME_SMOOTHING + 1);
+        intent.checked_at = context.now;
+        match state {
+            IntentState::StagedPut { usage_change } => {
+                let effect = Effect::Move { source_column: STAGED_ITEMS, source_key, column: ITEMS, key: key.clone() };
+                self.write_item(context, key, effect, usage_change);
+            }
+            IntentState::Action(action) => {
+                let current = read_item(context.store, key);
+                let change = action.evaluate(current.as_ref()).expect("the lock keeps a prepared action valid");
+                self.apply_change(context, key, current.as_ref(), &change);
+            }
+            IntentState::Ledger { .. } | IntentState::Committed => unreachable!("both states have returned above"),
+        }
+        self.intents.unlock_item(attempt, key);
+        self.queues.mark_changed(key);
+    }
+
+    pub(super) fn try_release(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, keys: &Keys) -> TryResult {
+        for ticket in self.queues.list_prepares(attempt) {
+            self.refuse_waiter(context, ticket, GroupError::Contended);
+        }
+        self.check_ownership(context, keys, Purpose::Resolution)?;
+        for key in keys {
+            self.release_intent(context, attempt, key);
+        }
+        Ok((GroupResponse::Done, Barrier::default()))
+    }
+
+    fn release_intent(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, key: &Key) {
+        if self.intents.remove_intent(context.store, attempt, key).is_some_and(|intent| !intent.is_marker()) {
+            self.queues.mark_changed(key);
+        }
+    }
+
+    /// Makes sure that the attempt never prepares `key`, here or in any group that the key migrates to.
+    fn fence_attempt(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, key: &Key) {
+        context.counters.fence_count += 1;
+        context.clock.observe_timestamp(attempt.time);
+        let (elapsed_ms, id) = (self.state.get_elapsed_ms(context.now), RecordId::from_attempt(attempt));
+        self.retry_records.insert_record(context.store, elapsed_ms, id, key, Retained::Fence { attempt });
+        for ticket in self.queues.list_prepares(attempt) {
+            self.refuse_waiter(context, ticket, GroupError::Contended);
+        }
+    }
+
+    pub(super) fn try_probe(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, keys: &Keys) -> TryResult {
+        self.check_ownership(context, keys, Purpose::Resolution)?;
+        let mut highest_vote = Some(Timestamp::default());
+        for key in keys {
+            let Some(intent) = self.intents.get_intent(attempt, key) else {
+                self.fence_attempt(context, attempt, key);
+                highest_vote = None;
+                break;
+            };
+            highest_vote = highest_vote.max(Some(intent.record.vote));
+        }
+        Ok((GroupResponse::Probed(highest_vote), get_durable_barrier(context)))
+    }
+
+    pub(super) fn try_decide(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        attempt: Stamp,
+        ledger_key: &Key,
+        proposal: Option<Verdict>,
+    ) -> TryResult {
+        self.check_ownership(context, [ledger_key], Purpose::Resolution)?;
+        let status = self.decide_attempt(context, attempt, ledger_key, proposal);
+        Ok((GroupResponse::Status(status), get_durable_barrier(context)))
+    }
+
+    fn decide_attempt(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        attempt: Stamp,
+        ledger_key: &Key,
+        proposal: Option<Verdict>,
+    ) -> AttemptStatus {
+        if let Some(intent) = self.intents.get_intent(attempt, ledger_key)
+            && let IntentState::Ledger { keys, verdict, .. } = &mut intent.record.state
+        {
+            let keys = keys.clone();
+            match (*verdict, proposal) {
+                (Some(timestamp), _) => return AttemptStatus::Committing { timestamp, keys },
+                (None, None) => return AttemptStatus::Undecided { keys },
+                (None, Some(Verdict::Commit(timestamp))) => {
+                    *verdict = Some(timestamp);
+                    intent.save(context.store);
+                    return AttemptStatus::Committing { timestamp, keys };
+                }
+                (None, Some(Verdict::Abort)) => self.release_intent(context, attempt, ledger_key),
+            }
+        } else {
+            match self.ledger_records.find_record(context.store, RecordId::from_ledger_key(ledger_key)) {
+                Some(Retained::Token { attempt: committed, timestamp, .. }) if committed == attempt => {
+                    return AttemptStatus::Committed(timestamp);
+                }
+                _ if attempt.time <= self.state.get_attempt_floor() => return AttemptStatus::Expired,
+                _ => {}
+            }
+        }
+        self.fence_attempt(context, attempt, ledger_key);
+        AttemptStatus::Aborted
+    }
+
+    /// Asks the node to resolve the attempts whose intents or markers have stayed too long.
+    pub(crate) fn request_recoveries(&mut self, context: &mut LeaderContext<'_>) {
+        let mut overdue: BTreeMap<Stamp, (Key, Keys)> = BTreeMap::new();
+        let delay = self.config.recovery_delay;
+        for intent in self.intents.iter_mut() {
+            let age = context.now - intent.checked_at;
+            let is_blocking = || !intent.is_marker() && self.queues.get_queue_length(&intent.record.key) > 0;
+            if age >= delay || (age >= delay / BLOCKING_DELAY_DIVISOR && is_blocking()) {
+                intent.checked_at = context.now;
+                let IntentRecord { key, attempt, ledger_key, .. } = &intent.record;
+                overdue.entry(*attempt).or_insert_with(|| (ledger_key.clone(), Keys::new())).1.push(key.clone());
+            }
+        }
+        for (attempt, (ledger_key, keys)) in overdue {
+            context.outputs.push((Barrier::default(), LeaderOutput::Recover { attempt, ledger_key, keys }));
+        }
+    }
+}

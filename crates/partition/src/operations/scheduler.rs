@@ -1,0 +1,113 @@
+//! Decides when a request is tried, and when it stops waiting. See [`crate::queue`] for the order.
+
+use super::{Obstacle, Operation, TryResult};
+use crate::leader::PartitionLeader;
+use coppicedb_model::KeyRange;
+use coppicedb_protocol::*;
+use std::time::Duration;
+
+/// A request gives way after this many average lock hold times, within the bounds below. Most younger holders are not
+/// waiting for it and finish sooner (journal/004-hot-items.md).
+const GIVE_WAY_HOLD_TIME_COUNT: u32 = 3;
+const MIN_GIVE_WAY_DELAY: Duration = Duration::from_millis(3);
+const MAX_GIVE_WAY_DELAY: Duration = Duration::from_millis(50);
+
+impl PartitionLeader {
+    pub(crate) fn start_operation(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket, mut operation: Operation) {
+        let result = self.try_operation(context, ticket, &mut operation);
+        if let Some(obstacle) = send_reply(context, ticket, result) {
+            context.counters.queued_request_count += 1;
+            self.queues.add_waiter(ticket, operation);
+            self.wait_for_obstacle(context, ticket, obstacle);
+        }
+    }
+
+    pub(crate) fn retry_waiter(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket) {
+        let Some(mut operation) = self.queues.get_waiter(ticket).and_then(|waiter| waiter.operation.take()) else {
+            return;
+        };
+        let result = self.try_operation(context, ticket, &mut operation);
+        let Some(obstacle) = send_reply(context, ticket, result) else { return self.queues.remove_waiter(ticket) };
+        self.queues.get_waiter(ticket).expect("a try does not remove its own waiter").operation = Some(operation);
+        self.wait_for_obstacle(context, ticket, obstacle);
+    }
+
+    fn wait_for_obstacle(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket, obstacle: Obstacle) {
+        let Obstacle::Items(keys) = obstacle else { return self.queues.leave_queues(ticket) };
+        let mut has_joined = false;
+        for key in keys {
+            let is_full = self.queues.get_queue_length(&key) >= self.config.max_queue_length;
+            if self.queues.join_queue(ticket, key) {
+                has_joined = true;
+                if is_full {
+                    return self.refuse_waiter(context, ticket, GroupError::Overloaded);
+                }
+            }
+        }
+        // No younger request becomes a holder of an item in whose queue this one is, so one check is enough.
+        if has_joined && self.must_give_way(ticket) {
+            let delay = (self.hold_time * GIVE_WAY_HOLD_TIME_COUNT).clamp(MIN_GIVE_WAY_DELAY, MAX_GIVE_WAY_DELAY);
+            self.queues.advance_timeout(ticket, context.now + delay);
+        }
+    }
+
+    fn must_give_way(&mut self, ticket: Ticket) -> bool {
+        let Some(waiter) = self.queues.get_waiter(ticket) else { return false };
+        let Some(priority) = waiter.policy.get_priority() else { return false };
+        waiter.keys.clone().iter().any(|key| {
+            self.intents.has_younger_holder(key, priority) || self.queues.get_youngest_hold(key) > Some(priority)
+        })
+    }
+
+    pub(super) fn refuse_waiter(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket, error: GroupError) {
+        let Some(operation) = self.queues.get_waiter(ticket).and_then(|waiter| waiter.operation.take()) else { return };
+        let result = match (operation.request, error) {
+            (GroupRequest::Prepare(_), GroupError::Contended) => Ok(GroupResponse::Vote(Vote::Conflict)),
+            (_, error) => Err(error),
+        };
+        context.reply_now(ticket, result);
+        self.queues.remove_waiter(ticket);
+    }
+
+    pub(crate) fn handle_timeouts(&mut self, context: &mut LeaderContext<'_>) {
+        self.queues.expire_holds(context.now);
+        while let Some(ticket) = self.queues.pop_due_waiter(context.now) {
+            if self.queues.get_waiter(ticket).is_some_and(|waiter| context.now >= waiter.deadline) {
+                self.refuse_waiter(context, ticket, GroupError::Expired);
+            } else if self.must_give_way(ticket) {
+                context.counters.give_way_count += 1;
+                self.refuse_waiter(context, ticket, GroupError::Contended);
+            }
+        }
+    }
+
+    /// Tries the waiters of every item that has changed, until nothing changes any more.
+    pub(crate) fn serve_changed_items(&mut self, context: &mut LeaderContext<'_>) {
+        while let Some(key) = self.queues.pop_changed_key() {
+            for ticket in self.queues.list_eager_waiters(&key) {
+                self.retry_waiter(context, ticket);
+            }
+            // A waiter that leaves the queue marks the item as changed, so the next one is tried in a later iteration.
+            if let Some(ticket) = self.queues.get_first_waiter(&key) {
+                self.retry_waiter(context, ticket);
+            }
+        }
+    }
+
+    /// Tries the waiters again after the ownership of `range` has changed.
+    pub(crate) fn retry_waiters_in(&mut self, context: &mut LeaderContext<'_>, range: &KeyRange) {
+        for ticket in self.queues.list_waiters(range) {
+            self.retry_waiter(context, ticket);
+        }
+    }
+}
+
+/// Replies if the try has ended the request, and otherwise returns what it waits for.
+fn send_reply(context: &mut LeaderContext<'_>, ticket: Ticket, result: TryResult) -> Option<Obstacle> {
+    match result {
+        Ok((response, barrier)) => context.outputs.push((barrier, LeaderOutput::Reply { ticket, result: Ok(response) })),
+        Err(Obstacle::Refusal(error)) => context.reply_now(ticket, Err(error)),
+        Err(obstacle) => return Some(obstacle),
+    }
+    None
+}

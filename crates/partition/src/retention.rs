@@ -1,0 +1,283 @@
+//! Records that are kept for a fixed time: retry records, fences and committed tokens.
+//!
+//! Records are stored under ascending sequence numbers, so they expire by one range delete and never by a delete each.
+//! The leader finds them through an index in memory. It logs that index in blocks, so that a new leader reads 8 bytes
+//! for each record and not the records.
+//!
+//! Invariant: a record is found until it is dropped, and the caller raises the attempt floor above every dropped one.
+
+use crate::layout::RETENTION_INDEX;
+use bytes::Bytes;
+use coppicedb_model::{Direction, KeyPosition, KeyRange};
+use coppicedb_protocol::{Column, Effect, GroupStore, Stamp, Timestamp, WriteResult, decode_stored, encode};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const BLOCK_RECORD_COUNT: usize = 1_024;
+/// Sharding bounds the pause of a rehash or of a sweep.
+const SHARD_COUNT: usize = 32;
+/// Expiry runs this many times in a lifetime. A record outlives its lifetime by at most two such periods.
+const EXPIRY_STEP_COUNT: u64 = 20;
+
+/// Identifies a record. The constructors keep the kinds apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RecordId(#[serde(with = "postcard::fixint::le")] u128);
+
+impl RecordId {
+    pub(crate) fn from_write_call(call_id: u128) -> Self {
+        Self(call_id)
+    }
+
+    pub(crate) fn from_transaction_call(call_id: u128) -> Self {
+        Self(!call_id)
+    }
+
+    pub(crate) fn from_attempt(attempt: Stamp) -> Self {
+        Self(u128::from(attempt.time.0) << 64 | u128::from(attempt.node_id.0))
+    }
+
+    pub(crate) fn from_ledger_key(key: &[u8]) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_128(key))
+    }
+
+    fn get_index_key(self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&self.0.to_le_bytes())
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Retained {
+    /// The result of a plain write.
+    Write(WriteResult),
+    /// The attempt can no longer prepare.
+    Fence { attempt: Stamp },
+    /// Lower tries of a transaction's call can no longer prepare.
+    LatestTry { try_number: u32 },
+    /// A committed token.
+    Token {
+        #[serde(with = "postcard::fixint::le")]
+        digest: u128,
+        attempt: Stamp,
+        timestamp: Timestamp,
+    },
+}
+
+impl Retained {
+    /// Returns the attempt floor that must hold once this record is dropped.
+    fn get_floor(&self) -> Timestamp {
+        match self {
+            Self::Fence { attempt } | Self::Token { attempt, .. } => attempt.time,
+            Self::Write(_) | Self::LatestTry { .. } => Timestamp::default(),
+        }
+    }
+}
+
+/// The start of a stored record. Its content follows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RecordHeader {
+    id: RecordId,
+    /// Decides which migrations carry the record.
+    position: KeyPosition,
+    /// The group's elapsed time at expiry. In a migration it is the remaining lifetime.
+    expiry_ms: u64,
+}
+
+pub(crate) type Record = (RecordHeader, Retained);
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct BlockSummary {
+    end_sequence: u64,
+    expiry_ms: u64,
+    floor: Timestamp,
+}
+
+/// The progress of one migration through a log.
+#[derive(Default)]
+pub(crate) struct ExportCursor {
+    next_sequence: u64,
+    /// The attempt floor of the expired records that were left out.
+    pub(crate) floor: Timestamp,
+}
+
+pub(crate) struct RetentionLog {
+    column: Column,
+    lifetime_ms: u64,
+    shards: Vec<FxHashMap<u64, u64>>,
+    blocks: VecDeque<BlockSummary>,
+    /// Its `end_sequence` is the next sequence number.
+    open_block: BlockSummary,
+    open_index_keys: Vec<u8>,
+    first_sequence: u64,
+    next_expiry_ms: u64,
+    unswept_shard_count: usize,
+}
+
+fn encode_sequence(sequence: u64) -> Bytes {
+    Bytes::copy_from_slice(&sequence.to_be_bytes())
+}
+
+fn decode_sequence(key: &[u8]) -> u64 {
+    u64::from_be_bytes(key.try_into().expect("a sequence number has 8 bytes"))
+}
+
+impl RetentionLog {
+    pub(crate) fn load(store: &mut dyn GroupStore, column: Column, lifetime: Duration) -> Self {
+        let mut log = Self {
+            column,
+            lifetime_ms: lifetime.as_millis() as u64,
+            shards: vec![FxHashMap::default(); SHARD_COUNT],
+            blocks: VecDeque::new(),
+            open_block: BlockSummary::default(),
+            open_index_keys: Vec::new(),
+            first_sequence: 0,
+            next_expiry_ms: 0,
+            unswept_shard_count: 0,
+        };
+        store.scan(RETENTION_INDEX, &KeyRange::from_prefix(&[column.0]), Direction::Forward, &mut |_, value| {
+            let (block, index_keys): (BlockSummary, &[u8]) = decode_stored(value);
+            let (index_keys, _) = index_keys.as_chunks::<8>();
+            for (sequence, index_key) in (block.end_sequence - index_keys.len() as u64..).zip(index_keys) {
+                log.index_record(u64::from_le_bytes(*index_key), sequence);
+            }
+            log.open_block.end_sequence = block.end_sequence;
+            log.blocks.push_back(block);
+            true
+        });
+        store.scan(column, &log.get_range_from(log.open_block.end_sequence), Direction::Forward, &mut |key, value| {
+            log.open_block.end_sequence = decode_sequence(key);
+            log.add_to_open_block(&decode_stored(value));
+            true
+        });
+        log
+    }
+
+    fn get_range_from(&self, sequence: u64) -> KeyRange {
+        KeyRange { start: encode_sequence(sequence), end: KeyRange::ALL.end }
+    }
+
+    fn build_block_key(&self, end_sequence: u64) -> Bytes {
+        [&[self.column.0][..], &end_sequence.to_be_bytes()].concat().into()
+    }
+
+    fn index_record(&mut self, index_key: u64, sequence: u64) {
+        self.shards[index_key as usize % SHARD_COUNT].insert(index_key, sequence);
+    }
+
+    fn add_to_open_block(&mut self, (header, content): &Record) {
+        let index_key = header.id.get_index_key();
+        self.index_record(index_key, self.open_block.end_sequence);
+        self.open_index_keys.extend(index_key.to_le_bytes());
+        self.open_block.end_sequence += 1;
+        self.open_block.expiry_ms = self.open_block.expiry_ms.max(header.expiry_ms);
+        self.open_block.floor = self.open_block.floor.max(content.get_floor());
+    }
+
+    fn close_block(&mut self, store: &mut dyn GroupStore) {
+        let block = self.open_block;
+        let value = encode(&(block, Bytes::from(std::mem::take(&mut self.open_index_keys))));
+        store.write(Effect::Put { column: RETENTION_INDEX, key: self.build_block_key(block.end_sequence), value });
+        self.blocks.push_back(block);
+        self.open_block = BlockSummary { end_sequence: block.end_sequence, ..BlockSummary::default() };
+    }
+
+    fn append_record(&mut self, store: &mut dyn GroupStore, record: &Record) {
+        let key = encode_sequence(self.open_block.end_sequence);
+        store.write(Effect::Put { column: self.column, key, value: encode(record) });
+        self.add_to_open_block(record);
+        if self.open_index_keys.len() >= BLOCK_RECORD_COUNT * size_of::<u64>() {
+            self.close_block(store);
+        }
+    }
+
+    /// Adds a record that moves with `key`. It replaces an earlier one with the same id.
+    pub(crate) fn insert_record(
+        &mut self,
+        store: &mut dyn GroupStore,
+        elapsed_ms: u64,
+        id: RecordId,
+        key: &[u8],
+        content: Retained,
+    ) {
+        let header = RecordHeader { id, position: KeyPosition::from_key(key), expiry_ms: elapsed_ms + self.lifetime_ms };
+        self.append_record(store, &(header, content));
+    }
+
+    pub(crate) fn find_record(&self, store: &mut dyn GroupStore, id: RecordId) -> Option<Retained> {
+        let index_key = id.get_index_key();
+        let sequence = self.shards[index_key as usize % SHARD_COUNT].get(&index_key)?;
+        let (header, content): Record = decode_stored(&store.get(self.column, &sequence.to_be_bytes())?);
+        (header.id == id).then_some(content)
+    }
+
+    /// Drops expired records when a step is due. It then returns the attempt floor, which the caller logs together
+    /// with the elapsed time.
+    pub(crate) fn expire_records(&mut self, store: &mut dyn GroupStore, elapsed_ms: u64) -> Option<Timestamp> {
+        if let Some(shard_index) = self.unswept_shard_count.checked_sub(1) {
+            self.unswept_shard_count = shard_index;
+            let shard = &mut self.shards[shard_index];
+            shard.retain(|_, sequence| *sequence >= self.first_sequence);
+            shard.shrink_to(2 * shard.len());
+        }
+        if elapsed_ms < self.next_expiry_ms || (self.blocks.is_empty() && self.open_index_keys.is_empty()) {
+            return None;
+        }
+        self.next_expiry_ms = elapsed_ms + self.lifetime_ms / EXPIRY_STEP_COUNT;
+        if !self.open_index_keys.is_empty() {
+            self.close_block(store);
+        }
+        let mut floor = Timestamp::default();
+        let previous_first_sequence = self.first_sequence;
+        while let Some(block) = self.blocks.pop_front_if(|block| block.expiry_ms < elapsed_ms) {
+            floor = floor.max(block.floor);
+            self.first_sequence = block.end_sequence;
+        }
+        if self.first_sequence > previous_first_sequence {
+            let records = KeyRange { start: Bytes::new(), end: encode_sequence(self.first_sequence) };
+            let blocks = KeyRange { start: self.build_block_key(0), end: self.build_block_key(self.first_sequence + 1) };
+            store.write(Effect::DeleteRange { column: self.column, range: records });
+            store.write(Effect::DeleteRange { column: RETENTION_INDEX, range: blocks });
+            self.unswept_shard_count = SHARD_COUNT;
+        }
+        Some(floor)
+    }
+
+    /// Returns the next live records of `range`, and subtracts the bytes that it read from `budget_bytes`. The export
+    /// is complete if some budget remains. Where `range` is part of a hash key, it gets all records of that hash key.
+    pub(crate) fn export_records(
+        &self,
+        store: &mut dyn GroupStore,
+        elapsed_ms: u64,
+        range: &KeyRange,
+        cursor: &mut ExportCursor,
+        budget_bytes: &mut usize,
+    ) -> Vec<Record> {
+        let (first, last) = (KeyPosition::from_key(&range.start), KeyPosition::from_key(&range.end));
+        let is_last_included = last.to_boundary() < range.end;
+        let mut records = Vec::new();
+        if *budget_bytes == 0 {
+            return records;
+        }
+        store.scan(self.column, &self.get_range_from(cursor.next_sequence), Direction::Forward, &mut |key, value| {
+            let RecordHeader { position, expiry_ms, .. } = decode_stored(value);
+            if (first..last).contains(&position) || (position == last && is_last_included) {
+                let (header, content): Record = decode_stored(value);
+                match expiry_ms.checked_sub(elapsed_ms) {
+                    Some(expiry_ms) => records.push((RecordHeader { expiry_ms, ..header }, content)),
+                    None => cursor.floor = cursor.floor.max(content.get_floor()),
+                }
+            }
+            cursor.next_sequence = decode_sequence(key) + 1;
+            *budget_bytes = budget_bytes.saturating_sub(value.len());
+            *budget_bytes > 0
+        });
+        records
+    }
+
+    pub(crate) fn import_records(&mut self, store: &mut dyn GroupStore, elapsed_ms: u64, records: Vec<Record>) {
+        for (header, content) in records {
+            self.append_record(store, &(RecordHeader { expiry_ms: elapsed_ms + header.expiry_ms, ..header }, content));
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Chooses the children of a leaf that is over its rate limit.
+//!
+//! The sampled keys are cut into runs of equal traffic. A hash key that is hot by itself gets a range leaf, and an item
+//! that is hot by itself gets a leaf of one key. Ascending or descending keys are cut once, at the hot end.
+
+use super::traffic::{Meter, Sample};
+use super::{ChildPlan, get_hash_boundary};
+use crate::tree::{Leaf, LeafShape, Usage};
+use coppicedb_model::{Key, KeyRange, TableId, get_hash_prefix, get_next_key};
+use coppicedb_protocol::SplitLimits;
+
+/// A child starts at about this share of the limit.
+const TARGET_SHARE: f64 = 0.6;
+const MAX_CHILD_COUNT: usize = 32;
+/// Fewer samples do not show a trend.
+const MIN_SEQUENCE_SAMPLE_COUNT: usize = 12;
+
+/// Returns the latest key if the keys of the window's last third lie beyond nearly all keys of its first third.
+fn find_sequential_end(samples: &[Sample]) -> Option<&Key> {
+    if samples.len() < MIN_SEQUENCE_SAMPLE_COUNT {
+        return None;
+    }
+    let mut by_time: Vec<&Sample> = samples.iter().collect();
+    by_time.sort_by_key(|sample| sample.ordinal);
+    let third = by_time.len() / 3;
+    let [early, late] = [&by_time[..third], &by_time[by_time.len() - third..]].map(|part| {
+        let mut keys: Vec<&Key> = part.iter().map(|sample| &sample.key).collect();
+        keys.sort();
+        (keys[third / 10], keys[third - 1 - third / 10])
+    });
+    if early.1 < late.0 { Some(late.1) } else { (late.1 < early.0).then_some(late.0) }
+}
+
+fn plan_cuts(shape: &LeafShape, meter: &Meter, limit: u32) -> ChildPlan {
+    let mut plan = ChildPlan::new(shape);
+    if shape.is_range_leaf
+        && let Some(key) = find_sequential_end(&meter.samples)
+    {
+        if !shape.is_sequential_end {
+            plan.start_child(key.clone());
+            plan.children.iter_mut().for_each(|child| child.is_sequential_end = true);
+        }
+        return plan;
+    }
+    let get_unit = |key| if shape.is_range_leaf { key } else { get_hash_prefix(key) };
+    let mut units: Vec<&[u8]> = meter.samples.iter().map(|sample| get_unit(&sample.key[..])).collect();
+    units.sort_unstable();
+    let share = TARGET_SHARE * f64::from(limit) / meter.window_rate;
+    let target_count = ((units.len() as f64 * share) as usize).max(units.len() / MAX_CHILD_COUNT).max(2);
+    let can_isolate = TableId::from_key(&shape.range.start) != TableId::LEDGER;
+    let mut child_count = 0;
+    for run in units.chunk_by(|left, right| left == right) {
+        let unit = run[0];
+        if run.len() >= target_count && can_isolate {
+            child_count = 0;
+            if !shape.is_range_leaf {
+                plan.promote_hash_key(unit);
+            } else if get_hash_prefix(unit) != unit {
+                plan.isolate_range(KeyRange { start: Key::copy_from_slice(unit), end: get_next_key(unit) });
+            }
+            continue;
+        }
+        if child_count + run.len() > target_count && child_count > 0 {
+            child_count = 0;
+            plan.start_child(if shape.is_range_leaf { Key::copy_from_slice(unit) } else { get_hash_boundary(unit) });
+        }
+        child_count += run.len();
+    }
+    plan
+}
+
+/// Returns the children of `leaf`, if its last window was over a limit and a split can help.
+pub(super) fn plan_heat_split(leaf: &Leaf, limits: SplitLimits) -> Option<Vec<LeafShape>> {
+    let shape = &leaf.record.shape;
+    let meters = [(&leaf.traffic.writes, limits.write_rate), (&leaf.traffic.reads, limits.read_rate)];
+    let over_limit = meters.into_iter().filter(|(meter, limit)| meter.window_rate > f64::from(*limit));
+    let mut children = over_limit.map(|(meter, limit)| plan_cuts(shape, meter, limit).children).find(|children| children.len() > 1)?;
+    let child_count = children.len() as i64;
+    for child in &mut children {
+        child.usage = Usage { size_bytes: shape.usage.size_bytes / child_count, item_count: shape.usage.item_count / child_count };
+        child.is_usage_estimated = true;
+    }
+    Some(children)
+}

@@ -1,0 +1,103 @@
+//! Merges cold, small leaves, so that a range that was once hot does not cost memory for ever.
+//!
+//! The thresholds are far below those of a split, and a leaf must stay under them for a while, so nothing oscillates.
+
+use super::Traffic;
+use crate::leader::PartitionLeader;
+use crate::tree::{Leaf, LeafShape};
+use coppicedb_model::{KeyRange, TableId, get_hash_prefix};
+use coppicedb_protocol::{LeaderContext, SplitLimits};
+
+/// A leaf is cold below this share of each rate limit.
+pub(super) const COLD_SHARE: f64 = 1.0 / 8.0;
+/// A merged leaf stays below this share of every limit.
+const MERGED_SHARE: f64 = 1.0 / 4.0;
+/// A leaf below this share of the rate limits is idle. The controller never moves one to spread load.
+const IDLE_SHARE: f64 = 1.0 / 100.0;
+
+/// Returns the leaf's traffic as a share of the nearer rate limit.
+pub(super) fn get_rate_share(traffic: &Traffic, limits: SplitLimits) -> f64 {
+    (traffic.get_write_rate() / f64::from(limits.write_rate)).max(traffic.get_read_rate() / f64::from(limits.read_rate))
+}
+
+/// Returns whether the leaf holds whole hash keys only.
+fn has_whole_hash_keys(shape: &LeafShape) -> bool {
+    !shape.is_range_leaf || shape.range == KeyRange::from_prefix(get_hash_prefix(&shape.range.start))
+}
+
+/// Returns the leaf that two adjacent leaves make, unless that would put part of a hash key into a hash leaf.
+fn join_shapes(left: &LeafShape, right: &LeafShape) -> Option<LeafShape> {
+    let is_range_leaf = left.is_range_leaf
+        && right.is_range_leaf
+        && get_hash_prefix(&left.range.start) == get_hash_prefix(&right.range.start);
+    let is_adjacent = left.range.end == right.range.start
+        && TableId::from_key(&left.range.start) == TableId::from_key(&right.range.start);
+    if !is_adjacent || !(is_range_leaf || (has_whole_hash_keys(left) && has_whole_hash_keys(right))) {
+        return None;
+    }
+    let mut usage = left.usage;
+    usage += right.usage;
+    let range = KeyRange { start: left.range.start.clone(), end: right.range.end.clone() };
+    Some(LeafShape { range, is_range_leaf, usage, is_usage_estimated: false, is_sequential_end: false })
+}
+
+/// Adjacent leaves that can become one.
+struct Run {
+    shape: LeafShape,
+    rate_share: f64,
+    leaf_count: usize,
+}
+
+impl PartitionLeader {
+    fn is_mergeable(&self, context: &LeaderContext<'_>, leaf: &Leaf) -> bool {
+        context.now - leaf.traffic.warm_at >= self.config.merge_delay
+            && !leaf.record.shape.is_usage_estimated
+            && !self.migrations.overlaps(&leaf.record.shape.range)
+    }
+
+    pub(super) fn merge_cold_leaves(&mut self, context: &mut LeaderContext<'_>) {
+        let mut runs: Vec<Run> = Vec::new();
+        for (_, leaf) in self.tree.leaves.iter().filter(|(_, leaf)| self.is_mergeable(context, leaf)) {
+            let limits = context.map.get_split_limits(leaf.get_table_id());
+            let rate_share = get_rate_share(&leaf.traffic, limits);
+            if let Some(run) = runs.last_mut()
+                && let Some(shape) = join_shapes(&run.shape, &leaf.record.shape)
+                && shape.usage.get_size_bytes() as f64 <= MERGED_SHARE * limits.size_bytes as f64
+                && run.rate_share + rate_share <= MERGED_SHARE
+            {
+                *run = Run { shape, rate_share: run.rate_share + rate_share, leaf_count: run.leaf_count + 1 };
+            } else {
+                runs.push(Run { shape: leaf.record.shape.clone(), rate_share, leaf_count: 1 });
+            }
+        }
+        for run in runs {
+            if run.leaf_count > 1 {
+                let parents: Vec<_> =
+                    self.tree.retire_leaves(context.store, &run.shape.range).into_iter().map(|leaf| leaf.record).collect();
+                self.tree.create_leaf(context.store, context.now, &parents, run.shape, Traffic::new(context.now));
+                context.counters.merge_count += 1;
+            } else if run.rate_share <= IDLE_SHARE {
+                self.move_to_left_neighbour(context, run.shape);
+            }
+        }
+    }
+
+    /// Migrates a small, idle leaf to the group of the keys before it, where it can merge. Leaves only move left, so
+    /// two neighbours never swap groups. The ledger stays spread, ready for the next peak.
+    fn move_to_left_neighbour(&mut self, context: &mut LeaderContext<'_>, shape: LeafShape) {
+        let table_id = TableId::from_key(&shape.range.start);
+        let max_bytes = context.map.get_split_limits(table_id).size_bytes as f64 * MERGED_SHARE / 2.0;
+        if table_id == TableId::LEDGER
+            || shape.usage.get_size_bytes() as f64 > max_bytes
+            || shape.range.start == table_id.get_range().start
+            || self.tree.leaves.get_before(&shape.range.start).is_some()
+            || self.migrations.list_ranges().next().is_some()
+        {
+            return;
+        }
+        if let Some(destination) = context.routes.find_group_before(&shape.range.start) {
+            // A refusal leaves the leaf where it is.
+            let _ = self.start_migration(context, shape.range, destination);
+        }
+    }
+}

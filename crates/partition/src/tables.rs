@@ -1,0 +1,92 @@
+//! The start and the end of a table's tree.
+//!
+//! A deletion has two steps. While the table is marked as deleting, the group refuses access to it, finishes its
+//! transactions and migrations, and then reports the drop version. Once every group has, the table leaves the cluster
+//! map, and the group frees its items and partitions.
+
+use crate::layout::ITEMS;
+use crate::leader::PartitionLeader;
+use crate::shape::Traffic;
+use crate::tree::{LeafShape, Usage};
+use coppicedb_model::TableId;
+use coppicedb_protocol::{Effect, LeaderContext, LogIndex};
+use std::collections::BTreeSet;
+
+#[derive(Default)]
+pub(crate) struct DropProgress {
+    /// The highest drop version that is known to be committed with nothing left in flight on its tables.
+    pub(crate) finished_version: u64,
+    /// A drop version that is finished once this index is committed.
+    pending: Option<(u64, LogIndex)>,
+    /// The last map version for which the deleted tables were freed.
+    purged_map_version: u64,
+}
+
+impl PartitionLeader {
+    /// Creates the table's root leaf if it belongs here and has never existed. Returns whether it did.
+    pub(crate) fn create_root(&mut self, context: &mut LeaderContext<'_>, table_id: TableId) -> bool {
+        if context.map.tables.get(&table_id).is_none_or(|table| table.root_group_id != self.group_id) {
+            return false;
+        }
+        let range = table_id.get_range();
+        if self.tree.leaves.iter_overlapping(&range).next().is_some() || self.tree.get_departure_generation(&range).is_some() {
+            return false;
+        }
+        let shape = LeafShape {
+            range,
+            is_range_leaf: false,
+            usage: Usage::default(),
+            is_usage_estimated: false,
+            is_sequential_end: false,
+        };
+        self.tree.create_leaf(context.store, context.now, &[], shape, Traffic::new(context.now));
+        true
+    }
+
+    pub(crate) fn has_intents_on_deleted_tables(&self, context: &LeaderContext<'_>) -> bool {
+        self.intents.iter().any(|intent| context.map.is_table_dropped(TableId::from_key(&intent.record.key)))
+    }
+
+    pub(crate) fn drop_deleted_tables(&mut self, context: &mut LeaderContext<'_>) {
+        let map = context.map;
+        if map.drop_version > self.state.get_drop_version() {
+            self.state.set_drop_version(context, map.drop_version);
+        }
+        let is_migrating = self.migrations.list_ranges().any(|range| map.is_table_dropped(TableId::from_key(&range.start)));
+        if let Some((version, _)) = self.drop_progress.pending.take_if(|(_, index)| *index <= context.store.get_commit_index()) {
+            self.drop_progress.finished_version = version;
+        }
+        if self.drop_progress.finished_version < map.drop_version
+            && self.drop_progress.pending.is_none()
+            && !is_migrating
+            && !self.has_intents_on_deleted_tables(context)
+        {
+            // The write makes the commit a proof that this node still led the group when it saw nothing in flight.
+            self.state.save(context.store, context.now);
+            self.drop_progress.pending = Some((map.drop_version, context.store.get_write_index()));
+        }
+        if self.drop_progress.purged_map_version < map.version && !is_migrating {
+            self.drop_progress.purged_map_version = map.version;
+            let is_gone = |table_id: &TableId| map.is_table_dropped(*table_id) && !map.tables.contains_key(table_id);
+            for table_id in self.tree.list_table_ids().filter(is_gone).collect::<BTreeSet<_>>() {
+                self.purge_table(context, table_id);
+            }
+        }
+    }
+
+    fn purge_table(&mut self, context: &mut LeaderContext<'_>, table_id: TableId) {
+        let range = table_id.get_range();
+        self.intents.extract_range(context.store, &range);
+        self.tree.retire_leaves(context.store, &range);
+        self.tree.remove_departures(context.store, &range);
+        context.store.write(Effect::DeleteRange { column: ITEMS, range: range.clone() });
+        self.retry_waiters_in(context, &range);
+    }
+
+    /// Creates the roots that belong here, so that a table without items has a tree to show.
+    pub(crate) fn create_roots(&mut self, context: &mut LeaderContext<'_>) {
+        for table in context.map.tables.values().filter(|table| !table.is_deleting) {
+            self.create_root(context, table.id);
+        }
+    }
+}

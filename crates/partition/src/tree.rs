@@ -1,0 +1,220 @@
+//! The part of the partition tree that one group knows: the leaves that it owns and the ranges that have left it.
+//!
+//! Invariant: a key that the group ever owned is in exactly one of the two maps, so the tree alone reaches every key
+//! from its root. Forwarders within the group route nothing, so only the most recent ones are kept, for display.
+
+use crate::layout::RecordKind;
+use crate::shape::Traffic;
+use coppicedb_model::{KeyRange, TableId};
+use coppicedb_protocol::{GroupId, GroupStore, MonotonicTime, PartitionId, RangeMap, Route};
+use serde::{Deserialize, Serialize};
+use std::ops::{AddAssign, Sub};
+
+const MAX_FORWARDER_COUNT: u64 = 4_096;
+/// The ranges on each side of a key that a redirect also teaches.
+const REDIRECT_NEIGHBOUR_COUNT: usize = 8;
+
+/// The items in a range, or a difference of two such amounts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Usage {
+    pub(crate) size_bytes: i64,
+    pub(crate) item_count: i64,
+}
+
+impl Usage {
+    pub(crate) fn from_item(item: Option<&coppicedb_model::Item>) -> Self {
+        item.map_or_else(Self::default, |item| Self { size_bytes: item.get_size_bytes() as i64, item_count: 1 })
+    }
+
+    /// An estimate can be negative after deletes.
+    pub(crate) fn get_size_bytes(self) -> u64 {
+        self.size_bytes.max(0) as u64
+    }
+}
+
+impl AddAssign for Usage {
+    fn add_assign(&mut self, other: Self) {
+        self.size_bytes += other.size_bytes;
+        self.item_count += other.item_count;
+    }
+}
+
+impl Sub for Usage {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self { size_bytes: self.size_bytes - other.size_bytes, item_count: self.item_count - other.item_count }
+    }
+}
+
+/// What a new leaf is made from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LeafShape {
+    pub(crate) range: KeyRange,
+    /// The leaf holds one hash key, or part of one.
+    pub(crate) is_range_leaf: bool,
+    pub(crate) usage: Usage,
+    /// `usage` is a guess, which a survey must replace.
+    pub(crate) is_usage_estimated: bool,
+    /// The leaf was cut off as the hot end of ascending or descending sort keys.
+    pub(crate) is_sequential_end: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LeafRecord {
+    pub(crate) id: PartitionId,
+    pub(crate) parent_ids: Vec<PartitionId>,
+    pub(crate) depth: u32,
+    pub(crate) generation: u64,
+    pub(crate) shape: LeafShape,
+}
+
+pub(crate) struct Leaf {
+    pub(crate) record: LeafRecord,
+    pub(crate) traffic: Traffic,
+    /// The usage in the stored record, which lags by a bounded amount.
+    pub(crate) saved_usage: Usage,
+    /// When this leader loaded or created the leaf.
+    pub(crate) created_at: MonotonicTime,
+}
+
+impl Leaf {
+    fn new(record: LeafRecord, traffic: Traffic, now: MonotonicTime) -> Self {
+        Self { saved_usage: record.shape.usage, record, traffic, created_at: now }
+    }
+
+    pub(crate) fn get_table_id(&self) -> TableId {
+        TableId::from_key(&self.record.shape.range.start)
+    }
+
+    pub(crate) fn get_size_bytes(&self) -> u64 {
+        self.record.shape.usage.get_size_bytes()
+    }
+
+    pub(crate) fn save(&mut self, store: &mut dyn GroupStore) {
+        self.saved_usage = self.record.shape.usage;
+        RecordKind::Leaf.put_record(store, &self.record.shape.range.start, &self.record);
+    }
+}
+
+/// The counts that make partition ids and forwarder keys unique.
+#[derive(Default, Serialize, Deserialize)]
+struct TreeCounts {
+    leaf_count: u32,
+    forwarder_count: u64,
+}
+
+pub(crate) struct Tree {
+    group_id: GroupId,
+    counts: TreeCounts,
+    pub(crate) leaves: RangeMap<Leaf>,
+    /// The destination and generation of each range that has migrated away.
+    departures: RangeMap<(GroupId, u64)>,
+}
+
+fn build_route((range, &(group_id, generation)): (&KeyRange, &(GroupId, u64))) -> Route {
+    Route { range: range.clone(), group_id, generation }
+}
+
+impl Tree {
+    pub(crate) fn load(store: &mut dyn GroupStore, group_id: GroupId, now: MonotonicTime) -> Self {
+        let counts = RecordKind::TreeCounts.load_records(store).pop().unwrap_or_default();
+        let mut tree = Self { group_id, counts, leaves: RangeMap::default(), departures: RangeMap::default() };
+        for record in RecordKind::Leaf.load_records::<LeafRecord>(store) {
+            tree.leaves.insert(record.shape.range.clone(), Leaf::new(record, Traffic::new(now), now));
+        }
+        for route in RecordKind::Departure.load_records::<Route>(store) {
+            tree.departures.insert(route.range, (route.group_id, route.generation));
+        }
+        tree
+    }
+
+    pub(crate) fn find_leaf(&self, id: PartitionId) -> Option<&Leaf> {
+        self.leaves.iter().map(|(_, leaf)| leaf).find(|leaf| leaf.record.id == id)
+    }
+
+    /// Creates a leaf that succeeds `parents`, or a root if there are none.
+    pub(crate) fn create_leaf(
+        &mut self,
+        store: &mut dyn GroupStore,
+        now: MonotonicTime,
+        parents: &[LeafRecord],
+        shape: LeafShape,
+        traffic: Traffic,
+    ) {
+        self.counts.leaf_count += 1;
+        RecordKind::TreeCounts.put_record(store, &[], &self.counts);
+        let record = LeafRecord {
+            id: PartitionId(u64::from(self.group_id.0) << 32 | u64::from(self.counts.leaf_count)),
+            parent_ids: parents.iter().map(|parent| parent.id).collect(),
+            depth: parents.iter().map(|parent| parent.depth + 1).max().unwrap_or(0),
+            generation: parents.iter().map(|parent| parent.generation + 1).max().unwrap_or(0),
+            shape,
+        };
+        let mut leaf = Leaf::new(record, traffic, now);
+        leaf.save(store);
+        self.leaves.insert(leaf.record.shape.range.clone(), leaf);
+    }
+
+    /// Turns the leaves of `range` into forwarders and returns them. The caller creates their successors, or a
+    /// departure, in the same log entry.
+    pub(crate) fn retire_leaves(&mut self, store: &mut dyn GroupStore, range: &KeyRange) -> Vec<Leaf> {
+        let leaves: Vec<Leaf> = self.leaves.remove_overlapping(range).into_iter().map(|(_, leaf)| leaf).collect();
+        for leaf in &leaves {
+            RecordKind::Leaf.delete_record(store, &leaf.record.shape.range.start);
+            let ring_index = self.counts.forwarder_count % MAX_FORWARDER_COUNT;
+            RecordKind::Forwarder.put_record(store, &ring_index.to_be_bytes(), &leaf.record);
+            self.counts.forwarder_count += 1;
+        }
+        RecordKind::TreeCounts.put_record(store, &[], &self.counts);
+        leaves
+    }
+
+    pub(crate) fn add_departure(&mut self, store: &mut dyn GroupStore, route: Route) {
+        RecordKind::Departure.put_record(store, &route.range.start, &route);
+        self.departures.insert(route.range, (route.group_id, route.generation));
+    }
+
+    /// Forgets where the keys of `range` went, because they have returned or their table is gone.
+    pub(crate) fn remove_departures(&mut self, store: &mut dyn GroupStore, range: &KeyRange) {
+        let overlapping: Vec<KeyRange> = self.departures.iter_overlapping(range).map(|entry| entry.0.clone()).collect();
+        self.departures.remove_range(range);
+        for previous in overlapping {
+            RecordKind::Departure.delete_record(store, &previous.start);
+            for route in self.departures.iter_overlapping(&previous).map(build_route) {
+                RecordKind::Departure.put_record(store, &route.range.start, &route);
+            }
+        }
+    }
+
+    /// Returns the highest generation at which a key of `range` left the group.
+    pub(crate) fn get_departure_generation(&self, range: &KeyRange) -> Option<u64> {
+        self.departures.iter_overlapping(range).map(|(_, &(_, generation))| generation).max()
+    }
+
+    /// Returns a key of the non-empty `range` that has the same owner as its last key.
+    pub(crate) fn get_key_before(&self, range: &KeyRange) -> bytes::Bytes {
+        let leaf_range = self.leaves.get_before(&range.end).map(|entry| entry.0);
+        if let Some(last) = leaf_range.or_else(|| self.departures.get_before(&range.end).map(|entry| entry.0)) {
+            return (&last.start).max(&range.start).clone();
+        }
+        // The group never owned the last key, nor any other after the last range that it knows.
+        let last_leaf = self.leaves.iter_overlapping(range).next_back().map(|entry| &entry.0.end);
+        let last_departure = self.departures.iter_overlapping(range).next_back().map(|entry| &entry.0.end);
+        last_leaf.max(last_departure).unwrap_or(&range.start).clone()
+    }
+
+    /// Returns the departures around `key`, within its table.
+    pub(crate) fn list_departures_near(&self, key: &bytes::Bytes) -> impl Iterator<Item = Route> {
+        let table = TableId::from_key(key).get_range();
+        let before = self.departures.iter_overlapping(&KeyRange { start: table.start, end: key.clone() });
+        let after = self.departures.iter_overlapping(&KeyRange { start: key.clone(), end: table.end });
+        after.take(REDIRECT_NEIGHBOUR_COUNT).chain(before.rev().take(REDIRECT_NEIGHBOUR_COUNT)).map(build_route)
+    }
+
+    /// Returns the tables that have a leaf or a departure here, with repetitions.
+    pub(crate) fn list_table_ids(&self) -> impl Iterator<Item = TableId> {
+        let ranges = self.leaves.iter().map(|entry| entry.0).chain(self.departures.iter().map(|entry| entry.0));
+        ranges.map(|range| TableId::from_key(&range.start))
+    }
+}
