@@ -66,7 +66,12 @@ impl Item {
 
     /// Returns the size under DynamoDB's rule, in constant time.
     pub fn get_size_bytes(&self) -> usize {
-        self.0.first_chunk().map_or(0, |header| u32::from_le_bytes(*header) as usize)
+        Self::read_size_bytes(&self.0)
+    }
+
+    /// Returns the size of an encoded item without taking ownership of its bytes.
+    pub fn read_size_bytes(encoded: &[u8]) -> usize {
+        encoded.first_chunk().map_or(0, |header| u32::from_le_bytes(*header) as usize)
     }
 
     /// Returns whether the item has no attribute.

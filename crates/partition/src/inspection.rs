@@ -49,7 +49,8 @@ impl PartitionLeader {
 
     /// Returns the age in milliseconds of each attempt that is in doubt.
     fn find_in_doubt_attempts(&self, now: MonotonicTime) -> BTreeMap<Stamp, u64> {
-        let overdue = self.intents.iter().filter(|intent| !intent.is_marker() && now - intent.created_at > IN_DOUBT_AGE);
+        let overdue =
+            self.intents.iter().filter(|intent| !intent.is_marker() && now - intent.created_at > IN_DOUBT_AGE);
         overdue.map(|intent| (intent.record.attempt, (now - intent.created_at).as_millis() as u64)).collect()
     }
 
@@ -60,7 +61,8 @@ impl PartitionLeader {
             let table_id = TableId::from_key(&record.shape.range.start);
             request.table_id.is_none_or(|selected| selected == table_id) && !map.is_table_dropped(table_id)
         };
-        let mut leaves: Vec<_> = self.tree.leaves.iter().map(|entry| entry.1).filter(|leaf| is_selected(&leaf.record)).collect();
+        let mut leaves: Vec<_> =
+            self.tree.leaves.iter().map(|entry| entry.1).filter(|leaf| is_selected(&leaf.record)).collect();
         let mut partitions: Vec<_> = leaves
             .iter()
             .map(|leaf| PartitionView {

@@ -189,7 +189,8 @@ impl Intents {
         range: &KeyRange,
     ) -> Vec<(IntentRecord, Option<Bytes>)> {
         let selected = self.intents.iter().filter(|((_, key), _)| range.contains(key));
-        let selected: Vec<_> = selected.map(|(id, intent)| (id.clone(), store.get(STAGED_ITEMS, &intent.slot))).collect();
+        let selected: Vec<_> =
+            selected.map(|(id, intent)| (id.clone(), store.get(STAGED_ITEMS, &intent.slot))).collect();
         let remove = |((attempt, key), item)| Some((self.remove_intent(store, attempt, &key)?.record, item));
         selected.into_iter().filter_map(remove).collect()
     }

@@ -79,12 +79,14 @@ pub(crate) struct Queues {
 impl Queues {
     /// Registers a request that waits, in no queue yet.
     pub(crate) fn add_waiter(&mut self, ticket: Ticket, operation: Operation) {
-        let attempt = if let GroupRequest::Prepare(prepare) = &operation.request { Some(prepare.attempt) } else { None };
+        let attempt =
+            if let GroupRequest::Prepare(prepare) = &operation.request { Some(prepare.attempt) } else { None };
         self.prepares.extend(attempt.map(|attempt| (attempt, ticket)));
         let (policy, deadline) = (WaitPolicy::from_request(&operation.request), operation.deadline);
         self.timeouts.insert((deadline, ticket));
         let operation = Some(operation);
-        self.waiters.insert(ticket, Waiter { operation, policy, deadline, attempt, keys: Keys::new(), timeout_at: deadline });
+        self.waiters
+            .insert(ticket, Waiter { operation, policy, deadline, attempt, keys: Keys::new(), timeout_at: deadline });
     }
 
     pub(crate) fn get_waiter(&mut self, ticket: Ticket) -> Option<&mut Waiter> {

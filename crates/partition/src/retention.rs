@@ -200,7 +200,8 @@ impl RetentionLog {
         key: &[u8],
         content: Retained,
     ) {
-        let header = RecordHeader { id, position: KeyPosition::from_key(key), expiry_ms: elapsed_ms + self.lifetime_ms };
+        let header =
+            RecordHeader { id, position: KeyPosition::from_key(key), expiry_ms: elapsed_ms + self.lifetime_ms };
         self.append_record(store, &(header, content));
     }
 
@@ -235,7 +236,8 @@ impl RetentionLog {
         }
         if self.first_sequence > previous_first_sequence {
             let records = KeyRange { start: Bytes::new(), end: encode_sequence(self.first_sequence) };
-            let blocks = KeyRange { start: self.build_block_key(0), end: self.build_block_key(self.first_sequence + 1) };
+            let blocks =
+                KeyRange { start: self.build_block_key(0), end: self.build_block_key(self.first_sequence + 1) };
             store.write(Effect::DeleteRange { column: self.column, range: records });
             store.write(Effect::DeleteRange { column: RETENTION_INDEX, range: blocks });
             self.unswept_shard_count = SHARD_COUNT;

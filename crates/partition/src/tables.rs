@@ -29,7 +29,9 @@ impl PartitionLeader {
             return false;
         }
         let range = table_id.get_range();
-        if self.tree.leaves.iter_overlapping(&range).next().is_some() || self.tree.get_departure_generation(&range).is_some() {
+        if self.tree.leaves.iter_overlapping(&range).next().is_some()
+            || self.tree.get_departure_generation(&range).is_some()
+        {
             return false;
         }
         let shape = LeafShape {
@@ -52,8 +54,11 @@ impl PartitionLeader {
         if map.drop_version > self.state.get_drop_version() {
             self.state.set_drop_version(context, map.drop_version);
         }
-        let is_migrating = self.migrations.list_ranges().any(|range| map.is_table_dropped(TableId::from_key(&range.start)));
-        if let Some((version, _)) = self.drop_progress.pending.take_if(|(_, index)| *index <= context.store.get_commit_index()) {
+        let is_migrating =
+            self.migrations.list_ranges().any(|range| map.is_table_dropped(TableId::from_key(&range.start)));
+        if let Some((version, _)) =
+            self.drop_progress.pending.take_if(|(_, index)| *index <= context.store.get_commit_index())
+        {
             self.drop_progress.finished_version = version;
         }
         if self.drop_progress.finished_version < map.drop_version

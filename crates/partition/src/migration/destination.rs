@@ -100,7 +100,12 @@ impl PartitionLeader {
     }
 
     /// A sealed migration is never discarded, so one that has no record here is already active.
-    pub(super) fn activate_range(&mut self, context: &mut LeaderContext<'_>, id: MigrationId, handoff: Handoff) -> Reply {
+    pub(super) fn activate_range(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        id: MigrationId,
+        handoff: Handoff,
+    ) -> Reply {
         if let Some(IncomingRecord { range, next_sequence, .. }) = self.remove_incoming(context.store, id) {
             assert_eq!(handoff.last_chunk.sequence, next_sequence, "a chunk of migration={id:?} is missing");
             self.apply_chunk(context, handoff.last_chunk);
@@ -133,7 +138,12 @@ impl PartitionLeader {
         Reply::Accepted
     }
 
-    pub(super) fn handle_source_reply(&mut self, context: &mut LeaderContext<'_>, id: MigrationId, reply: Option<Reply>) {
+    pub(super) fn handle_source_reply(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        id: MigrationId,
+        reply: Option<Reply>,
+    ) {
         if reply == Some(Reply::Refused) {
             self.discard_range(context, id);
         } else if let Some(incoming) = self.migrations.incoming.get_mut(&id) {

@@ -82,7 +82,11 @@ impl Migrations {
     fn send_step(&mut self, context: &mut LeaderContext<'_>, group_id: GroupId, id: MigrationId, step: &Step) {
         let call_id = self.issue_ordinal();
         self.calls.insert(call_id, id);
-        context.emit_durably(LeaderOutput::Call { call_id, group_id, request: GroupRequest::Internal(encode(&(id, step))) });
+        context.emit_durably(LeaderOutput::Call {
+            call_id,
+            group_id,
+            request: GroupRequest::Internal(encode(&(id, step))),
+        });
     }
 }
 
@@ -100,7 +104,12 @@ impl PartitionLeader {
         context.reply_durably(ticket, Ok(GroupResponse::Internal(encode(&reply))));
     }
 
-    pub(crate) fn handle_migration_reply(&mut self, context: &mut LeaderContext<'_>, call_id: u64, result: GroupResult) {
+    pub(crate) fn handle_migration_reply(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        call_id: u64,
+        result: GroupResult,
+    ) {
         let Some(id) = self.migrations.calls.remove(&call_id) else { return };
         let reply = if let Ok(GroupResponse::Internal(payload)) = result { decode(&payload).ok() } else { None };
         if id.source == self.group_id {
@@ -114,11 +123,17 @@ impl PartitionLeader {
         let now = context.now;
         let is_due = |time: &mut Option<MonotonicTime>| time.take_if(|time| *time <= now).is_some();
         let outgoing = self.migrations.outgoing.iter_mut();
-        for id in outgoing.filter_map(|(id, migration)| is_due(&mut migration.next_step_at).then_some(*id)).collect::<Vec<_>>() {
+        for id in outgoing
+            .filter_map(|(id, migration)| is_due(&mut migration.next_step_at).then_some(*id))
+            .collect::<Vec<_>>()
+        {
             self.advance_outgoing(context, id);
         }
         let incoming = self.migrations.incoming.iter_mut();
-        for id in incoming.filter_map(|(id, migration)| is_due(&mut migration.next_check_at).then_some(*id)).collect::<Vec<_>>() {
+        for id in incoming
+            .filter_map(|(id, migration)| is_due(&mut migration.next_check_at).then_some(*id))
+            .collect::<Vec<_>>()
+        {
             self.migrations.send_step(context, id.source, id, &Step::CheckAlive);
         }
     }

@@ -19,12 +19,22 @@ const MIN_RESIDENCE: Duration = Duration::from_millis(1_500);
 const OVERHEAD_BYTES: f64 = (4 << 20) as f64;
 
 impl PartitionLeader {
-    pub(crate) fn move_load(&mut self, context: &mut LeaderContext<'_>, destination: GroupId, load: f64) -> Result<String, String> {
+    pub(crate) fn move_load(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        destination: GroupId,
+        load: f64,
+    ) -> Result<String, String> {
         let get_score = |leaf: &Leaf| leaf.traffic.get_load() / (leaf.get_size_bytes() as f64 + OVERHEAD_BYTES);
         self.migrate_runs(context, destination, load, |leaf| leaf.traffic.get_load(), get_score)
     }
 
-    pub(crate) fn move_bytes(&mut self, context: &mut LeaderContext<'_>, destination: GroupId, size_bytes: u64) -> Result<String, String> {
+    pub(crate) fn move_bytes(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        destination: GroupId,
+        size_bytes: u64,
+    ) -> Result<String, String> {
         let get_score = |leaf: &Leaf| leaf.get_size_bytes() as f64 / (leaf.traffic.get_load() + 1.0);
         self.migrate_runs(context, destination, size_bytes as f64, |leaf| leaf.get_size_bytes() as f64, get_score)
     }
@@ -59,7 +69,8 @@ impl PartitionLeader {
                         && run_bytes + leaf.get_size_bytes() <= MAX_RUN_BYTES
                         && is_movable(leaf, remaining)
                 });
-                let Some((range, leaf)) = candidates.max_by(|left, right| get_score(left.1).total_cmp(&get_score(right.1)))
+                let Some((range, leaf)) =
+                    candidates.max_by(|left, right| get_score(left.1).total_cmp(&get_score(right.1)))
                 else {
                     break;
                 };

@@ -61,7 +61,10 @@ pub(super) struct Outgoing {
 }
 
 impl Outgoing {
-    pub(super) fn from_record(SealedRecord { id, route, handoff }: SealedRecord, now: MonotonicTime) -> (MigrationId, Self) {
+    pub(super) fn from_record(
+        SealedRecord { id, route, handoff }: SealedRecord,
+        now: MonotonicTime,
+    ) -> (MigrationId, Self) {
         let Route { range, group_id: destination, generation } = route;
         let (phase, pending_step) = (Phase::Sealed { generation }, Some(Step::Activate(handoff)));
         (id, Self { range, destination, phase, pending_step, busy_count: 0, next_step_at: Some(now) })
@@ -98,10 +101,17 @@ impl PartitionLeader {
         if self.migrations.outgoing.len() >= MAX_OUTGOING_COUNT {
             return Err(format!("group_id={} already has {MAX_OUTGOING_COUNT} outgoing migrations", self.group_id));
         }
-        let id = MigrationId { source: self.group_id, term: context.store.get_term(), ordinal: self.migrations.issue_ordinal() };
+        let id = MigrationId {
+            source: self.group_id,
+            term: context.store.get_term(),
+            ordinal: self.migrations.issue_ordinal(),
+        };
         let generation = self.get_generation(&range);
         let outgoing = Outgoing {
-            phase: Phase::Copying(Box::new(CopyProgress { item_cursor: range.start.clone(), ..CopyProgress::default() })),
+            phase: Phase::Copying(Box::new(CopyProgress {
+                item_cursor: range.start.clone(),
+                ..CopyProgress::default()
+            })),
             pending_step: Some(Step::Reserve { range: range.clone(), generation }),
             range,
             destination,
@@ -146,7 +156,8 @@ impl PartitionLeader {
         let mut chunk = Chunk { sequence: copy.next_sequence, ..Chunk::default() };
         let mut budget_bytes = self.config.chunk_size_bytes * (1 + copy.overflow_count).min(MAX_CHUNK_GROWTH);
         if copy.item_cursor < range.end {
-            let unsent = KeyRange { start: std::mem::replace(&mut copy.item_cursor, range.end.clone()), end: range.end.clone() };
+            let unsent =
+                KeyRange { start: std::mem::replace(&mut copy.item_cursor, range.end.clone()), end: range.end.clone() };
             let mut size_bytes = 0;
             context.store.scan(ITEMS, &unsent, Direction::Forward, &mut |key, value| {
                 chunk.items.push((Bytes::copy_from_slice(key), Some(Bytes::copy_from_slice(value))));
@@ -162,8 +173,10 @@ impl PartitionLeader {
         }
         let elapsed_ms = self.state.get_elapsed_ms(context.now);
         let store = &mut *context.store;
-        chunk.retry_records = self.retry_records.export_records(store, elapsed_ms, range, &mut copy.retry_cursor, &mut budget_bytes);
-        chunk.ledger_records = self.ledger_records.export_records(store, elapsed_ms, range, &mut copy.ledger_cursor, &mut budget_bytes);
+        chunk.retry_records =
+            self.retry_records.export_records(store, elapsed_ms, range, &mut copy.retry_cursor, &mut budget_bytes);
+        chunk.ledger_records =
+            self.ledger_records.export_records(store, elapsed_ms, range, &mut copy.ledger_cursor, &mut budget_bytes);
         if budget_bytes == 0 {
             // The records can also be written faster than chunks of the usual size read them.
             copy.overflow_count += usize::from(copy.item_cursor >= range.end && chunk.sequence % 16 == 15);
@@ -218,7 +231,12 @@ impl PartitionLeader {
         self.migrations.send_step(context, destination, id, &Step::Discard);
     }
 
-    pub(super) fn handle_destination_reply(&mut self, context: &mut LeaderContext<'_>, id: MigrationId, reply: Option<Reply>) {
+    pub(super) fn handle_destination_reply(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        id: MigrationId,
+        reply: Option<Reply>,
+    ) {
         let Some(outgoing) = self.migrations.outgoing.get_mut(&id) else { return };
         let destination = outgoing.destination;
         match (&outgoing.phase, reply) {

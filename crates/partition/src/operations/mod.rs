@@ -2,10 +2,10 @@
 //!
 //! Invariant: a try checks the deadline and the ownership of every key, and then has all of its effects or none.
 
+mod prepare;
 mod read;
 mod resolve;
 mod scheduler;
-mod prepare;
 mod write;
 
 use crate::layout::ITEMS;
@@ -64,7 +64,12 @@ enum Purpose {
 }
 
 impl PartitionLeader {
-    fn try_operation(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket, operation: &mut Operation) -> TryResult {
+    fn try_operation(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        ticket: Ticket,
+        operation: &mut Operation,
+    ) -> TryResult {
         if context.now >= operation.deadline {
             return Err(Obstacle::Refusal(GroupError::Expired));
         }
@@ -127,7 +132,9 @@ impl PartitionLeader {
     /// Logs `change` of the owned item `key`, whose previous value is `current`.
     fn apply_change(&mut self, context: &mut LeaderContext<'_>, key: &Key, current: Option<&Item>, change: &Change) {
         let (effect, new_item) = match change {
-            Change::Put(item) => (Effect::Put { column: ITEMS, key: key.clone(), value: item.as_bytes().clone() }, Some(item)),
+            Change::Put(item) => {
+                (Effect::Put { column: ITEMS, key: key.clone(), value: item.as_bytes().clone() }, Some(item))
+            }
             Change::Delete => (Effect::Delete { column: ITEMS, key: key.clone() }, None),
             Change::Keep => return,
         };

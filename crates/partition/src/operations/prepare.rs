@@ -18,7 +18,12 @@ const CONFLICT: (GroupResponse, Barrier) =
     (GroupResponse::Vote(Vote::Conflict), Barrier { index: 0, needs_confirmation: false, is_lazy: false });
 
 impl PartitionLeader {
-    pub(super) fn try_prepare(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket, prepare: &mut Prepare) -> TryResult {
+    pub(super) fn try_prepare(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        ticket: Ticket,
+        prepare: &mut Prepare,
+    ) -> TryResult {
         let ledger_key = prepare.ledger_write.as_ref().map(|_| &prepare.ledger_key);
         let keys = || prepare.writes.iter().map(|write| &write.key).chain(ledger_key);
         self.check_ownership(context, keys(), Purpose::Access)?;
@@ -45,7 +50,8 @@ impl PartitionLeader {
             let current = read_item(context.store, &write.key);
             (evaluate_write(write, current.as_ref()).err(), current)
         };
-        let (rejections, current_items): (SmallVec<[_; 4]>, SmallVec<[_; 4]>) = prepare.writes.iter().map(evaluate).unzip();
+        let (rejections, current_items): (SmallVec<[_; 4]>, SmallVec<[_; 4]>) =
+            prepare.writes.iter().map(evaluate).unzip();
         let vote = if rejections.iter().any(Option::is_some) {
             Vote::No(rejections.into_vec())
         } else {
@@ -63,7 +69,11 @@ impl PartitionLeader {
         let ledger_write = prepare.ledger_write.as_ref()?;
         let token = self.ledger_records.find_record(store, RecordId::from_ledger_key(&prepare.ledger_key));
         if let Some(Retained::Token { digest, timestamp, .. }) = token {
-            return Some(if digest == ledger_write.digest { Vote::AlreadyCommitted(timestamp) } else { Vote::TokenMismatch });
+            return Some(if digest == ledger_write.digest {
+                Vote::AlreadyCommitted(timestamp)
+            } else {
+                Vote::TokenMismatch
+            });
         }
         let call = ledger_write.call;
         let latest_try = self.retry_records.find_record(store, RecordId::from_transaction_call(call.id));
@@ -73,8 +83,10 @@ impl PartitionLeader {
 
     /// Lets a retry report a refusal: no earlier try of its call has committed, and none can from now on.
     fn bar_earlier_tries(&mut self, context: &mut LeaderContext<'_>, prepare: &Prepare) {
-        if let Some(LedgerWrite { call, .. }) = prepare.ledger_write.as_ref().filter(|write| write.call.try_number > 1) {
-            let (id, content) = (RecordId::from_transaction_call(call.id), Retained::LatestTry { try_number: call.try_number });
+        if let Some(LedgerWrite { call, .. }) = prepare.ledger_write.as_ref().filter(|write| write.call.try_number > 1)
+        {
+            let (id, content) =
+                (RecordId::from_transaction_call(call.id), Retained::LatestTry { try_number: call.try_number });
             let elapsed_ms = self.state.get_elapsed_ms(context.now);
             self.retry_records.insert_record(context.store, elapsed_ms, id, &prepare.ledger_key, content);
         }
@@ -92,11 +104,17 @@ impl PartitionLeader {
     }
 
     /// Logs the intents, and returns the vote's timestamp. `current_items` has the value of each written key.
-    fn log_intents(&mut self, context: &mut LeaderContext<'_>, prepare: &mut Prepare, current_items: &[Option<Item>]) -> Timestamp {
+    fn log_intents(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        prepare: &mut Prepare,
+        current_items: &[Option<Item>],
+    ) -> Timestamp {
         context.clock.observe_timestamp(prepare.attempt.time);
         let vote = self.state.issue_timestamp(context);
         let Prepare { attempt, priority, ref ledger_key, .. } = *prepare;
-        let build_record = |key, state| IntentRecord { key, attempt, priority, ledger_key: ledger_key.clone(), vote, state };
+        let build_record =
+            |key, state| IntentRecord { key, attempt, priority, ledger_key: ledger_key.clone(), vote, state };
         for (ItemWrite { key, action, .. }, current) in prepare.writes.drain(..).zip(current_items) {
             self.changes.record_change(&key, attempt.time);
             if self.intents.is_locked(&key) {

@@ -43,7 +43,9 @@ impl PartitionLeader {
         }
         // The validation of a tentative read confirms the same term and commits what it has read.
         let barrier = match mode {
-            ReadMode::Complete => Barrier::confirm_after(context.store.take_read_dependency().max(self.ownership_index)),
+            ReadMode::Complete => {
+                Barrier::confirm_after(context.store.take_read_dependency().max(self.ownership_index))
+            }
             ReadMode::Tentative | ReadMode::Holding => Barrier::default(),
         };
         Ok((GroupResponse::Items { items, version: self.get_read_version(context) }, barrier))
@@ -67,7 +69,11 @@ impl PartitionLeader {
     }
 
     /// Returns the part of `request.range` that the group owns contiguously from the first key in scan order.
-    fn find_owned_range(&mut self, context: &mut LeaderContext<'_>, request: &ScanRequest) -> Result<KeyRange, Obstacle> {
+    fn find_owned_range(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        request: &ScanRequest,
+    ) -> Result<KeyRange, Obstacle> {
         let range = &request.range;
         let first_key = match request.direction {
             Direction::Forward => range.start.clone(),
@@ -78,7 +84,9 @@ impl PartitionLeader {
         while let Some((leaf_range, _)) = self.tree.leaves.get(&owned.end).filter(|_| owned.end < range.end) {
             owned.end = leaf_range.end.clone();
         }
-        while let Some((leaf_range, _)) = self.tree.leaves.get_before(&owned.start).filter(|_| owned.start > range.start) {
+        while let Some((leaf_range, _)) =
+            self.tree.leaves.get_before(&owned.start).filter(|_| owned.start > range.start)
+        {
             owned.start = leaf_range.start.clone();
         }
         Ok(owned.intersect(range))

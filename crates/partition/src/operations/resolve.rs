@@ -45,7 +45,8 @@ impl PartitionLeader {
         let state = std::mem::replace(&mut intent.record.state, IntentState::Committed);
         intent.save(context.store);
         let source_key = intent.slot.clone();
-        self.hold_time = (self.hold_time * HOLD_TIME_SMOOTHING + (context.now - intent.created_at)) / (HOLD_TIME_SMOOTHING + 1);
+        self.hold_time =
+            (self.hold_time * HOLD_TIME_SMOOTHING + (context.now - intent.created_at)) / (HOLD_TIME_SMOOTHING + 1);
         intent.checked_at = context.now;
         match state {
             IntentState::StagedPut { usage_change } => {

@@ -13,7 +13,12 @@ const MIN_GIVE_WAY_DELAY: Duration = Duration::from_millis(3);
 const MAX_GIVE_WAY_DELAY: Duration = Duration::from_millis(50);
 
 impl PartitionLeader {
-    pub(crate) fn start_operation(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket, mut operation: Operation) {
+    pub(crate) fn start_operation(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        ticket: Ticket,
+        mut operation: Operation,
+    ) {
         let result = self.try_operation(context, ticket, &mut operation);
         if let Some(obstacle) = send_reply(context, ticket, result) {
             context.counters.queued_request_count += 1;
@@ -105,7 +110,9 @@ impl PartitionLeader {
 /// Replies if the try has ended the request, and otherwise returns what it waits for.
 fn send_reply(context: &mut LeaderContext<'_>, ticket: Ticket, result: TryResult) -> Option<Obstacle> {
     match result {
-        Ok((response, barrier)) => context.outputs.push((barrier, LeaderOutput::Reply { ticket, result: Ok(response) })),
+        Ok((response, barrier)) => {
+            context.outputs.push((barrier, LeaderOutput::Reply { ticket, result: Ok(response) }))
+        }
         Err(Obstacle::Refusal(error)) => context.reply_now(ticket, Err(error)),
         Err(obstacle) => return Some(obstacle),
     }

@@ -9,8 +9,9 @@ use coppicedb_protocol::*;
 
 /// Evaluates `write` on the item's `current` value.
 pub(super) fn evaluate_write(write: &ItemWrite, current: Option<&Item>) -> Result<Change, WriteRejection> {
-    write.action.evaluate(current).map_err(|failure| {
-        WriteRejection { failure, item: current.filter(|_| write.returned_items.old_on_failure).cloned() }
+    write.action.evaluate(current).map_err(|failure| WriteRejection {
+        failure,
+        item: current.filter(|_| write.returned_items.old_on_failure).cloned(),
     })
 }
 

@@ -74,10 +74,14 @@ pub(super) fn plan_heat_split(leaf: &Leaf, limits: SplitLimits) -> Option<Vec<Le
     let shape = &leaf.record.shape;
     let meters = [(&leaf.traffic.writes, limits.write_rate), (&leaf.traffic.reads, limits.read_rate)];
     let over_limit = meters.into_iter().filter(|(meter, limit)| meter.window_rate > f64::from(*limit));
-    let mut children = over_limit.map(|(meter, limit)| plan_cuts(shape, meter, limit).children).find(|children| children.len() > 1)?;
+    let mut children =
+        over_limit.map(|(meter, limit)| plan_cuts(shape, meter, limit).children).find(|children| children.len() > 1)?;
     let child_count = children.len() as i64;
     for child in &mut children {
-        child.usage = Usage { size_bytes: shape.usage.size_bytes / child_count, item_count: shape.usage.item_count / child_count };
+        child.usage = Usage {
+            size_bytes: shape.usage.size_bytes / child_count,
+            item_count: shape.usage.item_count / child_count,
+        };
         child.is_usage_estimated = true;
     }
     Some(children)

@@ -41,6 +41,14 @@ fn join_shapes(left: &LeafShape, right: &LeafShape) -> Option<LeafShape> {
     Some(LeafShape { range, is_range_leaf, usage, is_usage_estimated: false, is_sequential_end: false })
 }
 
+/// Returns a key just below `boundary`.
+fn build_key_below(boundary: &[u8]) -> Vec<u8> {
+    match boundary {
+        [start @ .., last_byte @ 1..=u8::MAX] => [start, &[last_byte - 1], &KeyRange::ALL.end].concat(),
+        _ => boundary[..boundary.len().saturating_sub(1)].to_vec(),
+    }
+}
+
 /// Adjacent leaves that can become one.
 struct Run {
     shape: LeafShape,
@@ -72,8 +80,12 @@ impl PartitionLeader {
         }
         for run in runs {
             if run.leaf_count > 1 {
-                let parents: Vec<_> =
-                    self.tree.retire_leaves(context.store, &run.shape.range).into_iter().map(|leaf| leaf.record).collect();
+                let parents: Vec<_> = self
+                    .tree
+                    .retire_leaves(context.store, &run.shape.range)
+                    .into_iter()
+                    .map(|leaf| leaf.record)
+                    .collect();
                 self.tree.create_leaf(context.store, context.now, &parents, run.shape, Traffic::new(context.now));
                 context.counters.merge_count += 1;
             } else if run.rate_share <= IDLE_SHARE {
@@ -95,7 +107,7 @@ impl PartitionLeader {
         {
             return;
         }
-        if let Some(destination) = context.routes.find_group_before(&shape.range.start) {
+        if let Some(destination) = context.routes.find_group(&build_key_below(&shape.range.start)) {
             // A refusal leaves the leaf where it is.
             let _ = self.start_migration(context, shape.range, destination);
         }

@@ -107,7 +107,8 @@ impl PartitionLeader {
         }
         if context.now >= self.shaper.next_save_at {
             self.shaper.next_save_at = align_after(context.now, SAVE_INTERVAL.min(self.config.merge_delay));
-            for (_, leaf) in self.tree.leaves.iter_mut().filter(|(_, leaf)| leaf.saved_usage != leaf.record.shape.usage) {
+            for (_, leaf) in self.tree.leaves.iter_mut().filter(|(_, leaf)| leaf.saved_usage != leaf.record.shape.usage)
+            {
                 leaf.save(context.store);
             }
             self.merge_cold_leaves(context);
@@ -146,7 +147,8 @@ impl PartitionLeader {
     }
 
     fn start_survey(&mut self, context: &LeaderContext<'_>) -> Option<Survey> {
-        let requested = std::iter::from_fn(|| self.shaper.requested_splits.pop()).find_map(|id| self.tree.find_leaf(id));
+        let requested =
+            std::iter::from_fn(|| self.shaper.requested_splits.pop()).find_map(|id| self.tree.find_leaf(id));
         let leaf = requested.or_else(|| {
             let leaves = self.tree.leaves.iter().map(|entry| entry.1);
             let candidates = leaves.filter(|leaf| leaf.record.shape.is_usage_estimated || is_oversized(context, leaf));

@@ -92,7 +92,10 @@ impl Survey {
         self.get_last_segment().usage += usage;
         self.hash_key_usage += usage;
         let hash_key_usage = self.hash_key_usage;
-        if !self.is_range_leaf && hash_key_usage.get_size_bytes() > self.target_bytes && !self.get_last_segment().is_dominant {
+        if !self.is_range_leaf
+            && hash_key_usage.get_size_bytes() > self.target_bytes
+            && !self.get_last_segment().is_dominant
+        {
             self.get_last_segment().usage += Usage::default() - hash_key_usage;
             self.start_segment(Key::copy_from_slice(hash_prefix));
             self.get_last_segment().usage += hash_key_usage;
@@ -102,7 +105,10 @@ impl Survey {
 
     /// Counts about `budget_bytes` more, and returns whether the scan has ended.
     pub(super) fn scan_step(&mut self, store: &mut dyn GroupStore, mut budget_bytes: usize) -> bool {
-        let unscanned = KeyRange { start: std::mem::replace(&mut self.cursor, self.range.end.clone()), end: self.range.end.clone() };
+        let unscanned = KeyRange {
+            start: std::mem::replace(&mut self.cursor, self.range.end.clone()),
+            end: self.range.end.clone(),
+        };
         store.scan(ITEMS, &unscanned, Direction::Forward, &mut |key, value| {
             self.count_item(key, Usage { size_bytes: Item::read_size_bytes(value) as i64, item_count: 1 });
             budget_bytes = budget_bytes.saturating_sub(key.len() + value.len());
