@@ -1,0 +1,133 @@
+//! Opening a connection: TCP, then TLS if there is a cluster key, then one [`Hello`] in each direction.
+//!
+//! The dialer sends no frame before it has the acceptor's hello, so an abandoned dial never delivers one.
+
+use crate::frame::{HEADER_SIZE_BYTES, append_frame, parse_payload_size, take_frame};
+use crate::tls::TlsEndpoints;
+use coppicedb_protocol::{PeerAddress, decode, encode};
+use serde::{Deserialize, Serialize};
+use std::{io, time::Duration};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::rustls::pki_types::ServerName;
+
+const MAGIC: &[u8; 7] = b"COPPICE";
+/// The version of the handshake, of the frame format and of the messages inside frames.
+const WIRE_VERSION: u8 = 1;
+const MAX_HELLO_SIZE_BYTES: usize = 1024;
+
+/// Linux repeats a SYN every second at first and then backs off. A new dial after this long keeps the delay after a
+/// partition heals near one second.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection is closed when sent data stays unacknowledged for this long. An idle connection sends nothing.
+#[cfg(target_os = "linux")]
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(5);
+/// Lets TLS encrypt a whole turn's frames before it writes to the socket.
+const TLS_BUFFER_LIMIT_BYTES: usize = 1 << 20;
+
+pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// Identifies one side's state for one peer, from one disconnect to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SessionId {
+    /// Random for each process.
+    pub(crate) incarnation: u64,
+    /// Grows within a process.
+    pub(crate) sequence: u64,
+}
+
+/// The first message in each direction.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    /// The advertised address of the sender.
+    pub(crate) source: PeerAddress,
+    /// The address under which the sender knows the receiver.
+    pub(crate) destination: PeerAddress,
+    pub(crate) session_id: SessionId,
+}
+
+impl Hello {
+    pub(crate) fn append_to(&self, buffer: &mut Vec<u8>) {
+        buffer.extend_from_slice(MAGIC);
+        buffer.push(WIRE_VERSION);
+        append_frame(&encode(self), buffer);
+    }
+
+    pub(crate) async fn write_to(&self, stream: &mut dyn Stream) -> io::Result<()> {
+        let mut buffer = Vec::new();
+        self.append_to(&mut buffer);
+        stream.write_all(&buffer).await?;
+        stream.flush().await
+    }
+
+    async fn read_from(stream: &mut dyn Stream) -> io::Result<Self> {
+        let create_error = |message: String| io::Error::new(io::ErrorKind::InvalidData, message);
+        let mut preamble = [0; MAGIC.len() + 1];
+        stream.read_exact(&mut preamble).await?;
+        let [magic @ .., version] = &preamble;
+        if magic != MAGIC {
+            return Err(create_error("not a CoppiceDB peer, or only one side has a --cluster-key-file".into()));
+        }
+        if *version != WIRE_VERSION {
+            return Err(create_error(format!("peer has wire_version={version}, expected {WIRE_VERSION}")));
+        }
+        let mut header = [0; HEADER_SIZE_BYTES];
+        stream.read_exact(&mut header).await?;
+        let mut frame = header.to_vec();
+        frame.resize(HEADER_SIZE_BYTES + parse_payload_size(&header, MAX_HELLO_SIZE_BYTES)?, 0);
+        stream.read_exact(&mut frame[HEADER_SIZE_BYTES..]).await?;
+        let payload = take_frame(&mut frame.as_slice())?.unwrap_or_default();
+        decode(payload).map_err(|error| create_error(format!("malformed hello: {error}")))
+    }
+}
+
+/// A stream, and the hello that was read from it.
+pub(crate) type Handshake = (Box<dyn Stream>, Hello);
+
+fn configure_socket(socket: &TcpStream) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+    socket.set_nodelay(true)
+}
+
+/// Connects to `hello.destination` and exchanges hellos.
+pub(crate) async fn dial_peer(hello: Hello, tls: Option<TlsEndpoints>) -> io::Result<Handshake> {
+    let socket = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(&*hello.destination)).await??;
+    configure_socket(&socket)?;
+    let ip_address = socket.peer_addr()?.ip();
+    let handshake = async {
+        let mut stream: Box<dyn Stream> = match tls {
+            Some(tls) => {
+                let mut stream = tls.connector.connect(ServerName::from(ip_address), socket).await?;
+                stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_LIMIT_BYTES));
+                Box::new(stream)
+            }
+            None if ip_address.to_canonical().is_loopback() => Box::new(socket),
+            None => return Err(io::Error::other("a peer that is not on loopback requires --cluster-key-file")),
+        };
+        hello.write_to(&mut *stream).await?;
+        let reply = Hello::read_from(&mut *stream).await?;
+        Ok((stream, reply))
+    };
+    tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?
+}
+
+/// Reads the dialer's hello. The caller sends the reply.
+pub(crate) async fn accept_peer(socket: TcpStream, tls: Option<TlsEndpoints>) -> io::Result<Handshake> {
+    configure_socket(&socket)?;
+    let handshake = async {
+        let mut stream: Box<dyn Stream> = match tls {
+            Some(tls) => {
+                let mut stream = tls.acceptor.accept(socket).await?;
+                stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_LIMIT_BYTES));
+                Box::new(stream)
+            }
+            None => Box::new(socket),
+        };
+        let hello = Hello::read_from(&mut *stream).await?;
+        Ok((stream, hello))
+    };
+    tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?
+}
