@@ -1,1 +1,23 @@
-//! Route cache, retries, transaction coordinator and recovery.
+//! Route cache, retries, transaction coordinator and recovery. Performs no I/O and reads no clock.
+//!
+//! The crate has two layers. A *call* delivers one [`coppicedb_protocol::GroupRequest`] to whichever leaders own its
+//! keys: it follows redirects, splits the request by group, finds leaders and retries. An *operation* is the state
+//! machine of a read transaction, a scan, a write transaction or a recovery, and sees only the final results of calls.
+
+mod addressing;
+mod admission;
+mod calls;
+mod coordinator;
+mod gossip;
+mod interface;
+mod leaders;
+mod operation;
+mod read;
+mod resolution;
+mod route_cache;
+mod router;
+mod scan;
+
+pub use interface::*;
+pub use route_cache::RouteCache;
+pub use router::Router;

@@ -1,0 +1,121 @@
+//! Decides whether a client request may start. Requests that are in progress are never shed here.
+//!
+//! Two limits apply. A group may hold no more bytes than remain free, so one unavailable group takes at most half of
+//! the capacity, and its requests wait for a new leader instead of failing. A group that does answer, but only slowly,
+//! has a standing queue: more requests would add latency and no throughput, so they are refused.
+
+use crate::RouterConfig;
+use coppicedb_protocol::{GroupError, GroupId, GroupRequest, GroupResult, MonotonicTime};
+use rustc_hash::FxHashMap;
+use std::time::Duration;
+
+/// The charge for a request beside its encoded size: its state here, its connection and its reply.
+const REQUEST_OVERHEAD_BYTES: u64 = 8 << 10;
+/// A congested group is still sent this many requests, which keeps its batches full.
+const CONGESTED_CALL_COUNT: u32 = 256;
+/// Slow replies must persist for this long to count as congestion, which ends this long after the last of them.
+const CONGESTION_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Default)]
+struct Congestion {
+    slow_since: Option<MonotonicTime>,
+    congested_until: MonotonicTime,
+}
+
+#[derive(Default)]
+struct GroupUsage {
+    call_count: u32,
+    size_bytes: u64,
+    /// Of reads, and of writes. Fast reads must not hide a slow log.
+    congestion: [Congestion; 2],
+}
+
+pub(crate) struct Admission {
+    max_size_bytes: u64,
+    congestion_latency: Duration,
+    size_bytes: u64,
+    groups: FxHashMap<GroupId, GroupUsage>,
+}
+
+/// The capacity that one call holds. A call without a group waits for its first try or for the map.
+#[derive(Clone, Copy)]
+pub(crate) struct Charge {
+    size_bytes: u64,
+    group_id: Option<GroupId>,
+}
+
+impl Admission {
+    pub fn new(config: &RouterConfig) -> Self {
+        let (max_size_bytes, congestion_latency) = (config.max_in_flight_bytes, config.congestion_latency);
+        Self { max_size_bytes, congestion_latency, size_bytes: 0, groups: FxHashMap::default() }
+    }
+
+    /// Returns whether a request that needs `group_ids` may start. They are evaluated only under load.
+    pub fn is_admitted(&self, group_ids: impl Iterator<Item = GroupId>, is_write: bool, now: MonotonicTime) -> bool {
+        let free_bytes = self.max_size_bytes.saturating_sub(self.size_bytes);
+        if self.size_bytes < free_bytes.min(u64::from(CONGESTED_CALL_COUNT) * REQUEST_OVERHEAD_BYTES) {
+            return true;
+        }
+        free_bytes > 0
+            && group_ids.filter_map(|group_id| self.groups.get(&group_id)).all(|group| {
+                let is_congested = now < group.congestion[usize::from(is_write)].congested_until;
+                group.size_bytes < free_bytes && !(is_congested && group.call_count >= CONGESTED_CALL_COUNT)
+            })
+    }
+
+    pub fn create_charge(&mut self, request: &GroupRequest) -> Charge {
+        let encoded_size_bytes = match request.is_client_write() {
+            true => postcard::serialize_with_flavor(request, postcard::ser_flavors::Size::default()).unwrap_or(0),
+            false => 0,
+        };
+        let size_bytes = REQUEST_OVERHEAD_BYTES + encoded_size_bytes as u64;
+        self.size_bytes += size_bytes;
+        Charge { size_bytes, group_id: None }
+    }
+
+    pub fn move_charge(&mut self, charge: &mut Charge, group_id: Option<GroupId>) {
+        if let Some(group) = charge.group_id.and_then(|group_id| self.groups.get_mut(&group_id)) {
+            group.call_count -= 1;
+            group.size_bytes -= charge.size_bytes;
+        }
+        if let Some(group) = group_id.map(|group_id| self.groups.entry(group_id).or_default()) {
+            group.call_count += 1;
+            group.size_bytes += charge.size_bytes;
+        }
+        charge.group_id = group_id;
+    }
+
+    pub fn release_charge(&mut self, mut charge: Charge) {
+        self.move_charge(&mut charge, None);
+        self.size_bytes -= charge.size_bytes;
+    }
+
+    /// Records the reply to a client's request that was sent at `sent_at`.
+    pub fn observe_reply(
+        &mut self,
+        group_id: GroupId,
+        is_write: bool,
+        result: &GroupResult,
+        sent_at: MonotonicTime,
+        now: MonotonicTime,
+    ) {
+        let congestion = &mut self.groups.entry(group_id).or_default().congestion[usize::from(is_write)];
+        let is_congested = match result {
+            Err(error) => *error == GroupError::Overloaded,
+            Ok(_) if now - sent_at > self.congestion_latency => {
+                // A gap in the slow replies is a stall and not a standing queue, so the interval starts again.
+                let slow_since = congestion.slow_since.filter(|&since| {
+                    now < congestion.congested_until.max(since + CONGESTION_INTERVAL) + self.congestion_latency
+                });
+                now - *congestion.slow_since.insert(slow_since.unwrap_or(now)) >= CONGESTION_INTERVAL
+            }
+            Ok(_) => {
+                *congestion = Congestion::default();
+                false
+            }
+        };
+        if is_congested {
+            congestion.congested_until = now + CONGESTION_INTERVAL;
+        }
+    }
+}

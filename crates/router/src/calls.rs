@@ -1,0 +1,391 @@
+//! Delivers requests to the leaders that own their keys.
+//!
+//! A call is ready, delayed or in flight. Each try resolves the keys again, so a route that is learned meanwhile takes
+//! effect, and a call whose keys have several owners is replaced by one call for each.
+//!
+//! Invariants: a prepare is sent again only if no earlier try can have been executed. Any other call that may have been
+//! executed is retried until its deadline, so its outcome is reported as unknown only when no try can land any more.
+
+use crate::addressing::{Resolver, Target, is_client_request, split_request};
+use crate::admission::{Admission, Charge};
+use crate::leaders::Leaders;
+use crate::{Delivery, RouteCache, RouterConfig, RouterContext, TryId};
+use coppicedb_protocol::*;
+use slab::Slab;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
+
+/// A try in flight is examined this often. The constant interval keeps the queue of checks sorted.
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Checks are rounded up to a multiple of this many nanoseconds, so that many share one wake-up.
+const CHECK_RESOLUTION_NS: u64 = 10_000_000;
+const MAX_BACKOFF_EXPONENT: u32 = 6;
+/// Failures that come with new information are retried without delay this many times.
+const MAX_IMMEDIATE_RETRY_COUNT: u32 = 3;
+/// A client's request fails after this many refusals by an overloaded leader, which take about 200 ms.
+const MAX_REFUSAL_COUNT: u32 = 6;
+/// A prepare fails after this many delays, so that the attempt's intents in other groups are released.
+const MAX_PREPARE_DELAY_COUNT: u32 = 6;
+
+/// Who receives the result of a call.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Owner {
+    /// A client's plain write or single-key read.
+    Client { token: u64, try_number: u32 },
+    /// An operation, as long as it is in the same phase.
+    Operation { index: usize, phase: u64 },
+    /// The caller of [`crate::Router::submit_call`].
+    External { token: u64 },
+    /// Nobody.
+    Detached,
+}
+
+/// The final result of a call, or of the part of it that `request` holds.
+pub(crate) struct Completion {
+    pub owner: Owner,
+    pub request: GroupRequest,
+    /// The error of a client write is [`GroupError::Unknown`] if and only if some try may have been executed.
+    pub result: GroupResult,
+    pub redirect_count: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Try {
+    sequence: u64,
+    group_id: GroupId,
+    node_id: NodeId,
+    sent_at: MonotonicTime,
+    is_executable: bool,
+}
+
+/// The state that the parts of a split call inherit.
+#[derive(Clone)]
+struct Progress {
+    owner: Owner,
+    /// The group of a request that does not follow its keys.
+    fixed_group_id: Option<GroupId>,
+    deadline: MonotonicTime,
+    last_error: GroupError,
+    is_maybe_executed: bool,
+    redirect_count: u32,
+    immediate_retry_count: u32,
+    delay_count: u32,
+    refusal_count: u32,
+}
+
+struct Call {
+    request: GroupRequest,
+    progress: Progress,
+    charge: Charge,
+    current_try: Option<Try>,
+}
+
+pub(crate) struct Calls {
+    pub routes: RouteCache,
+    pub leaders: Leaders,
+    pub admission: Admission,
+    pub completions: VecDeque<Completion>,
+    pub retry_count: u64,
+    calls: Slab<Call>,
+    ready_indices: VecDeque<usize>,
+    delayed_indices: BinaryHeap<Reverse<(MonotonicTime, usize)>>,
+    checks: VecDeque<(MonotonicTime, TryId)>,
+    last_sequence: u64,
+    try_timeout: Duration,
+    rng: fastrand::Rng,
+}
+
+impl Calls {
+    pub fn new(config: &RouterConfig, mut rng: fastrand::Rng) -> Self {
+        Self {
+            routes: RouteCache::default(),
+            leaders: Leaders::default(),
+            admission: Admission::new(config),
+            completions: VecDeque::new(),
+            retry_count: 0,
+            calls: Slab::new(),
+            ready_indices: VecDeque::new(),
+            delayed_indices: BinaryHeap::new(),
+            checks: VecDeque::new(),
+            last_sequence: rng.u64(..1 << 63),
+            try_timeout: config.try_timeout,
+            rng,
+        }
+    }
+
+    pub fn get_call_count(&self) -> usize {
+        self.calls.len()
+    }
+
+    /// Creates a call whose first try is sent at `start_at`, or at once.
+    pub fn start_call(
+        &mut self,
+        owner: Owner,
+        fixed_group_id: Option<GroupId>,
+        request: GroupRequest,
+        start_at: Option<MonotonicTime>,
+        deadline: MonotonicTime,
+    ) {
+        let progress = Progress {
+            owner,
+            fixed_group_id,
+            deadline,
+            last_error: GroupError::Expired,
+            is_maybe_executed: false,
+            redirect_count: 0,
+            immediate_retry_count: 0,
+            delay_count: 0,
+            refusal_count: 0,
+        };
+        let index = self.insert_call(request, progress);
+        match start_at {
+            Some(start_at) => self.delayed_indices.push(Reverse((start_at.min(deadline), index))),
+            None => self.ready_indices.push_back(index),
+        }
+    }
+
+    /// Returns a random delay of about 2^`exponent` milliseconds.
+    pub fn choose_backoff(&mut self, exponent: u32) -> Duration {
+        let mean_us = 1_000 << exponent.min(MAX_BACKOFF_EXPONENT);
+        Duration::from_micros(self.rng.u64(mean_us / 2..mean_us * 3 / 2))
+    }
+
+    /// Returns a call that the caller must pass to [`Self::send_call`] or [`Self::remove_call`].
+    pub fn pop_ready_call(&mut self) -> Option<(usize, Owner)> {
+        self.ready_indices.pop_front().map(|index| (index, self.calls[index].progress.owner))
+    }
+
+    pub fn remove_call(&mut self, index: usize) {
+        self.admission.release_charge(self.calls.remove(index).charge);
+    }
+
+    pub fn send_call(&mut self, context: &mut RouterContext<'_>, index: usize) {
+        let call = &self.calls[index];
+        if context.now >= call.progress.deadline {
+            return self.complete_call(index, Err(call.progress.last_error.clone()));
+        }
+        if let Some(group_id) = call.progress.fixed_group_id {
+            return self.send_try(context, index, Target::Group(group_id));
+        }
+        let targets = Resolver { routes: &self.routes, map: context.map }.resolve_request(&call.request);
+        let Some(&first_target) = targets.first() else { return self.complete_call(index, Ok(GroupResponse::Done)) };
+        if targets.iter().all(|&target| target == first_target) {
+            return self.send_try(context, index, first_target);
+        }
+        let call = self.calls.remove(index);
+        self.admission.release_charge(call.charge);
+        for (target, request) in split_request(call.request, &targets) {
+            let index = self.insert_call(request, call.progress.clone());
+            self.send_try(context, index, target);
+        }
+    }
+
+    pub fn handle_reply(&mut self, context: &RouterContext<'_>, try_id: TryId, result: GroupResult) {
+        let Some(current_try) = self.find_try(try_id) else { return };
+        let (index, Try { group_id, node_id, sent_at, .. }) = (try_id.call_index, current_try);
+        let call = &mut self.calls[index];
+        call.current_try = None;
+        if is_client_request(&call.request) {
+            self.admission.observe_reply(group_id, call.request.is_client_write(), &result, sent_at, context.now);
+        }
+        if !matches!(result, Err(GroupError::NotLeader { .. } | GroupError::Expired | GroupError::Unknown)) {
+            self.leaders.observe_reply(group_id, node_id, context.now);
+        }
+        match result {
+            Ok(response) => self.complete_call(index, Ok(response)),
+            Err(GroupError::Redirect(routes)) => self.handle_redirect(context, index, group_id, routes),
+            Err(error) => self.handle_error(context, index, current_try, error),
+        }
+    }
+
+    /// Fails the tries that were sent to `node_id`.
+    pub fn handle_disconnect(&mut self, context: &RouterContext<'_>, node_id: NodeId) {
+        self.leaders.observe_disconnect(node_id, context.now);
+        let tries = self.calls.iter().filter_map(|(index, call)| Some((index, call.current_try?)));
+        let lost_tries: Vec<_> = tries.filter(|(_, lost_try)| lost_try.node_id == node_id).collect();
+        for (index, lost_try) in lost_tries {
+            self.abandon_try(context, index, lost_try);
+        }
+    }
+
+    pub fn handle_tick(&mut self, context: &mut RouterContext<'_>) {
+        while let Some(&Reverse((due, index))) = self.delayed_indices.peek()
+            && due <= context.now
+        {
+            self.delayed_indices.pop();
+            self.ready_indices.push_back(index);
+        }
+        while let Some(&(due, try_id)) = self.checks.front() {
+            let current_try = self.find_try(try_id);
+            if current_try.is_some() && due > context.now {
+                break;
+            }
+            self.checks.pop_front();
+            if let Some(current_try) = current_try {
+                self.check_try(context, try_id, current_try);
+            }
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        let next_retry = self.delayed_indices.peek().map(|&Reverse((due, _))| due);
+        next_retry.into_iter().chain(self.checks.front().map(|&(due, _)| due)).min()
+    }
+
+    fn insert_call(&mut self, request: GroupRequest, progress: Progress) -> usize {
+        let charge = self.admission.create_charge(&request);
+        self.calls.insert(Call { request, progress, charge, current_try: None })
+    }
+
+    fn find_try(&self, try_id: TryId) -> Option<Try> {
+        self.calls.get(try_id.call_index)?.current_try.filter(|current_try| current_try.sequence == try_id.sequence)
+    }
+
+    fn send_try(&mut self, context: &mut RouterContext<'_>, index: usize, target: Target) {
+        let no_leader = GroupError::NotLeader { leader: None };
+        let group_id = match target {
+            Target::Group(group_id) => group_id,
+            Target::Dropped => return self.complete_call(index, Err(GroupError::TableDropped)),
+            Target::Unmapped => return self.delay_call(context, index, no_leader),
+        };
+        let call = &mut self.calls[index];
+        self.admission.move_charge(&mut call.charge, Some(group_id));
+        let Some(node_id) = self.leaders.choose_node(context, group_id) else {
+            return self.delay_call(context, index, no_leader);
+        };
+        self.last_sequence += 1;
+        let try_id = TryId { call_index: index, sequence: self.last_sequence };
+        let delivery = context.transport.send_request(node_id, try_id, group_id, &call.request, call.progress.deadline);
+        if delivery == Delivery::Unaddressable {
+            self.leaders.reject_node(context, group_id, node_id);
+            return self.delay_call(context, index, no_leader);
+        }
+        let is_executable = delivery == Delivery::Executable;
+        call.current_try = Some(Try { sequence: try_id.sequence, group_id, node_id, sent_at: context.now, is_executable });
+        self.schedule_check(try_id, context.now);
+    }
+
+    fn schedule_check(&mut self, try_id: TryId, now: MonotonicTime) {
+        let due = MonotonicTime((now + CHECK_INTERVAL).0.next_multiple_of(CHECK_RESOLUTION_NS));
+        self.checks.push_back((due, try_id));
+    }
+
+    fn check_try(&mut self, context: &mut RouterContext<'_>, try_id: TryId, current_try: Try) {
+        let (index, Try { group_id, node_id, sent_at, .. }) = (try_id.call_index, current_try);
+        if context.now - sent_at >= self.try_timeout {
+            self.leaders.reject_node(context, group_id, node_id);
+            self.abandon_try(context, index, current_try);
+        } else if context.now >= self.calls[index].progress.deadline
+            || self.leaders.has_other_leader(group_id, node_id)
+            || !self.is_routed_to(context, index, group_id)
+        {
+            self.abandon_try(context, index, current_try);
+        } else {
+            self.leaders.probe_if_silent(context, group_id, node_id, sent_at);
+            self.schedule_check(try_id, context.now);
+        }
+    }
+
+    /// Returns whether the cache still sends every key of a call to `group_id`.
+    fn is_routed_to(&self, context: &RouterContext<'_>, index: usize, group_id: GroupId) -> bool {
+        let call = &self.calls[index];
+        let resolver = Resolver { routes: &self.routes, map: context.map };
+        call.progress.fixed_group_id.is_some()
+            || resolver.resolve_request(&call.request).iter().all(|&target| target == Target::Group(group_id))
+    }
+
+    fn abandon_try(&mut self, context: &RouterContext<'_>, index: usize, lost_try: Try) {
+        self.calls[index].current_try = None;
+        let error = if lost_try.is_executable { GroupError::Unknown } else { GroupError::NotLeader { leader: None } };
+        self.retry_call(context, index, error, true);
+    }
+
+    fn handle_redirect(&mut self, context: &RouterContext<'_>, index: usize, group_id: GroupId, routes: Vec<Route>) {
+        if self.calls[index].progress.fixed_group_id.is_some() {
+            routes.iter().for_each(|route| self.routes.insert_route(route.clone(), context.map));
+            return self.complete_call(index, Err(GroupError::Redirect(routes)));
+        }
+        routes.into_iter().for_each(|route| self.routes.insert_route(route, context.map));
+        if self.is_routed_to(context, index, group_id) {
+            // The range is sealed at its source and not yet active here, or this group's map is behind.
+            return self.delay_call(context, index, GroupError::Redirect(Vec::new()));
+        }
+        self.calls[index].progress.redirect_count += 1;
+        self.ready_indices.push_back(index);
+    }
+
+    fn handle_error(&mut self, context: &RouterContext<'_>, index: usize, failed_try: Try, error: GroupError) {
+        let Try { group_id, node_id, .. } = failed_try;
+        let Call { request, progress, .. } = &mut self.calls[index];
+        let may_fail_early = is_client_request(request) && !(progress.is_maybe_executed && request.is_client_write());
+        match error {
+            GroupError::NotLeader { leader } => {
+                let leader = leader.filter(|&leader| leader != node_id);
+                if !leader.is_some_and(|leader| self.leaders.observe_leader(group_id, leader, context.now)) {
+                    self.leaders.reject_node(context, group_id, node_id);
+                }
+                self.retry_call(context, index, error, self.leaders.has_other_leader(group_id, node_id));
+            }
+            GroupError::Overloaded | GroupError::DiskFull => {
+                progress.refusal_count += 1;
+                progress.delay_count = progress.delay_count.max(3);
+                if may_fail_early && progress.refusal_count >= MAX_REFUSAL_COUNT {
+                    return self.complete_call(index, Err(error));
+                }
+                self.retry_call(context, index, error, false);
+            }
+            GroupError::Contended => match request {
+                GroupRequest::Read { mode: ReadMode::Tentative | ReadMode::Holding, .. } | GroupRequest::Prepare(_) => {
+                    self.complete_call(index, Err(error));
+                }
+                _ => self.retry_call(context, index, error, true),
+            },
+            // Any other request may also name keys of live tables. It is split once the table has left the local map.
+            GroupError::TableDropped if may_fail_early || progress.fixed_group_id.is_some() => {
+                self.complete_call(index, Err(error));
+            }
+            GroupError::TableDropped | GroupError::Redirect(_) => self.retry_call(context, index, error, false),
+            GroupError::Expired | GroupError::Unknown => self.retry_call(context, index, error, true),
+        }
+    }
+
+    fn retry_call(&mut self, context: &RouterContext<'_>, index: usize, error: GroupError, is_immediate: bool) {
+        let Call { request, progress, .. } = &mut self.calls[index];
+        progress.is_maybe_executed |= error == GroupError::Unknown;
+        if progress.is_maybe_executed && matches!(request, GroupRequest::Prepare(_)) {
+            return self.complete_call(index, Err(error));
+        }
+        self.retry_count += 1;
+        if is_immediate && progress.immediate_retry_count < MAX_IMMEDIATE_RETRY_COUNT {
+            progress.immediate_retry_count += 1;
+            progress.last_error = error;
+            self.ready_indices.push_back(index);
+        } else {
+            self.delay_call(context, index, error);
+        }
+    }
+
+    fn delay_call(&mut self, context: &RouterContext<'_>, index: usize, error: GroupError) {
+        let delay = self.choose_backoff(self.calls[index].progress.delay_count);
+        let Call { request, progress, .. } = &mut self.calls[index];
+        if progress.delay_count >= MAX_PREPARE_DELAY_COUNT && matches!(request, GroupRequest::Prepare(_)) {
+            return self.complete_call(index, Err(error));
+        }
+        progress.delay_count += 1;
+        progress.last_error = error;
+        self.delayed_indices.push(Reverse(((context.now + delay).min(progress.deadline), index)));
+    }
+
+    fn complete_call(&mut self, index: usize, mut result: GroupResult) {
+        let Call { request, progress, charge, .. } = self.calls.remove(index);
+        self.admission.release_charge(charge);
+        // An earlier try is irrelevant to anything but a client write if the table is deleted.
+        let is_irrelevant = !request.is_client_write() && matches!(result, Err(GroupError::TableDropped));
+        if result.is_err() && progress.is_maybe_executed && !is_irrelevant {
+            result = Err(GroupError::Unknown);
+        }
+        let Progress { owner, redirect_count, .. } = progress;
+        self.completions.push_back(Completion { owner, request, result, redirect_count });
+    }
+}

@@ -1,0 +1,237 @@
+//! The coordinator of one write transaction, up to the answer to the client. It keeps no durable state.
+//!
+//! An attempt commits if and only if every participant votes yes before it is fenced. Invariants:
+//!
+//! - Intents are released only when the attempt can never commit: some prepare was refused or was never executed and
+//!   will not be sent again, or the ledger key's owner has answered with an abort.
+//! - After a lost vote, the coordinator proposes an abort and obeys the answer, since a recoverer may have committed.
+//! - "Not applied" is reported only if no earlier try of the SDK call can commit. A yes or no vote of the ledger key's
+//!   owner proves that.
+
+use crate::addressing::find_key_indices;
+use crate::operation::{Step, Transition, convert_error};
+use crate::resolution::Resolution;
+use coppicedb_protocol::*;
+use smallvec::SmallVec;
+use std::time::Duration;
+
+/// The proposal of an abort gets at least this long, even after the client's deadline.
+const MIN_DECISION_TIMEOUT: Duration = Duration::from_millis(250);
+/// The transaction fails after this many attempts that an overloaded group refused.
+const MAX_REFUSAL_COUNT: u32 = 2;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum KeyState {
+    /// The vote is outstanding or was lost.
+    Pending,
+    Prepared,
+    /// The key has no intent, or its release was sent.
+    Released,
+}
+
+pub(crate) struct Coordinator {
+    transaction: WriteTransaction,
+    deadline: MonotonicTime,
+    priority: Stamp,
+    retry_count: u32,
+    refusal_count: u32,
+    are_earlier_tries_barred: bool,
+
+    attempt: Stamp,
+    /// One entry for each write, and a last one for the ledger key.
+    key_states: SmallVec<[KeyState; 16]>,
+    pending_key_count: usize,
+    has_ledger_voted: bool,
+    /// The highest vote of the data keys. A recoverer computes the same value, since it probes only those.
+    timestamp: Timestamp,
+    /// Empty until a participant votes no, and then one entry for each write.
+    rejections: Vec<Option<WriteRejection>>,
+}
+
+impl Coordinator {
+    pub fn start(step: &mut Step<'_>, transaction: WriteTransaction, deadline: MonotonicTime) -> Self {
+        let priority = step.issue_stamp();
+        let mut coordinator = Self {
+            are_earlier_tries_barred: transaction.call.try_number <= 1,
+            transaction,
+            deadline,
+            priority,
+            retry_count: 0,
+            refusal_count: 0,
+            attempt: priority,
+            key_states: SmallVec::new(),
+            pending_key_count: 0,
+            has_ledger_voted: false,
+            timestamp: Timestamp::default(),
+            rejections: Vec::new(),
+        };
+        coordinator.start_attempt(step, priority, None);
+        coordinator
+    }
+
+    pub fn handle_result(&mut self, step: &mut Step<'_>, request: GroupRequest, result: GroupResult) -> Transition {
+        match (request, result) {
+            (GroupRequest::Prepare(prepare), Ok(GroupResponse::Vote(vote))) => self.handle_vote(step, &prepare, vote),
+            (GroupRequest::Prepare(prepare), result) => {
+                self.handle_failure(step, &prepare, result.err().unwrap_or(GroupError::Unknown))
+            }
+            (_, Ok(GroupResponse::Status(AttemptStatus::Aborted))) => self.retry_transaction(step, GroupError::Unknown),
+            (_, Ok(GroupResponse::Status(AttemptStatus::Committing { timestamp, .. }))) => self.commit(step, timestamp),
+            (_, Ok(GroupResponse::Status(AttemptStatus::Committed(timestamp)))) => {
+                self.key_states[self.transaction.writes.len()] = KeyState::Released;
+                self.finish_with_result(step, TransactionResult::Committed(timestamp))
+            }
+            (_, Ok(GroupResponse::Status(AttemptStatus::Expired))) => {
+                self.finish_with_error(step, ClientError::Unknown("the record of the transaction has expired"))
+            }
+            _ => Transition::Respond(Err(convert_error(&GroupError::Unknown, true))),
+        }
+    }
+
+    /// Reports the cancellation with the reasons that have arrived.
+    pub fn cancel_transaction(&mut self, step: &mut Step<'_>) -> Transition {
+        let rejections = std::mem::take(&mut self.rejections);
+        self.finish_with_result(step, TransactionResult::Canceled(rejections))
+    }
+
+    fn start_attempt(&mut self, step: &mut Step<'_>, attempt: Stamp, backoff_exponent: Option<u32>) {
+        let WriteTransaction { ledger_key, digest, call, writes } = &self.transaction;
+        self.attempt = attempt;
+        self.pending_key_count = writes.len() + 1;
+        self.key_states = SmallVec::from_elem(KeyState::Pending, self.pending_key_count);
+        self.has_ledger_voted = false;
+        self.timestamp = Timestamp::default();
+        self.rejections.clear();
+        let keys = writes.iter().map(|write| write.key.clone()).collect();
+        let prepare = Prepare {
+            attempt,
+            priority: self.priority,
+            ledger_key: ledger_key.clone(),
+            ledger_write: Some(LedgerWrite { digest: *digest, call: *call, keys }),
+            writes: writes.clone(),
+        };
+        step.start_phase();
+        step.call_owners(GroupRequest::Prepare(prepare), backoff_exponent, self.deadline);
+    }
+
+    fn handle_vote(&mut self, step: &mut Step<'_>, prepare: &Prepare, vote: Vote) -> Transition {
+        let was_canceled = self.is_canceled();
+        match vote {
+            Vote::Yes(timestamp) => {
+                self.record_result(prepare, KeyState::Prepared);
+                if !prepare.writes.is_empty() {
+                    self.timestamp = self.timestamp.max(timestamp);
+                }
+            }
+            Vote::No(rejections) => {
+                self.rejections.resize(self.transaction.writes.len(), None);
+                for (index, rejection) in self.record_result(prepare, KeyState::Released).into_iter().zip(rejections) {
+                    self.rejections[index] = rejection;
+                }
+            }
+            Vote::Conflict => return self.handle_failure(step, prepare, GroupError::Contended),
+            Vote::AlreadyCommitted(timestamp) => {
+                return self.finish_with_result(step, TransactionResult::Committed(timestamp));
+            }
+            Vote::TokenMismatch => return self.finish_with_result(step, TransactionResult::TokenMismatch),
+            Vote::Superseded => {
+                return self.finish_with_error(step, ClientError::Unknown("a later try of the call has taken over"));
+            }
+        }
+        self.has_ledger_voted |= prepare.ledger_write.is_some();
+        self.are_earlier_tries_barred |= self.has_ledger_voted;
+        if !self.rejections.is_empty() {
+            self.release_keys(step, |state| state == KeyState::Prepared);
+        }
+        match (self.pending_key_count, self.is_canceled()) {
+            (0, true) => self.cancel_transaction(step),
+            (0, false) => self.commit(step, self.timestamp),
+            (_, true) if !was_canceled => Transition::AwaitVotes,
+            _ => Transition::Continue,
+        }
+    }
+
+    fn handle_failure(&mut self, step: &mut Step<'_>, prepare: &Prepare, error: GroupError) -> Transition {
+        let is_executed = error == GroupError::Unknown;
+        self.record_result(prepare, if is_executed { KeyState::Pending } else { KeyState::Released });
+        if self.rejections.is_empty() && is_executed {
+            let (attempt, ledger_key) = (self.attempt, self.transaction.ledger_key.clone());
+            let request = GroupRequest::Decide { attempt, ledger_key, proposal: Some(Verdict::Abort) };
+            step.start_phase();
+            step.call_owners(request, None, self.deadline.max(step.now + MIN_DECISION_TIMEOUT));
+            Transition::Continue
+        } else if self.rejections.is_empty() || prepare.ledger_write.is_some() {
+            self.retry_transaction(step, error)
+        } else if self.pending_key_count == 0 {
+            self.cancel_transaction(step)
+        } else {
+            Transition::Continue
+        }
+    }
+
+    /// Returns whether an action failed and the token is known to be unused.
+    fn is_canceled(&self) -> bool {
+        !self.rejections.is_empty() && self.has_ledger_voted
+    }
+
+    /// Sets the state of the keys of `prepare`, and returns the indices of its writes.
+    fn record_result(&mut self, prepare: &Prepare, state: KeyState) -> SmallVec<[usize; 8]> {
+        let writes = &self.transaction.writes;
+        let part_keys = prepare.writes.iter().map(|write| &write.key);
+        let indices: SmallVec<_> = find_key_indices(writes.iter().map(|write| &write.key), part_keys).collect();
+        for index in indices.iter().copied().chain(prepare.ledger_write.as_ref().map(|_| writes.len())) {
+            self.key_states[index] = state;
+            self.pending_key_count -= 1;
+        }
+        indices
+    }
+
+    /// Ends an attempt that can never commit, and starts another unless `error` is final.
+    fn retry_transaction(&mut self, step: &mut Step<'_>, error: GroupError) -> Transition {
+        self.refusal_count += u32::from(matches!(error, GroupError::Overloaded | GroupError::DiskFull));
+        if step.now >= self.deadline || self.refusal_count >= MAX_REFUSAL_COUNT || error == GroupError::TableDropped {
+            return self.finish_with_error(step, convert_error(&error, !self.are_earlier_tries_barred));
+        }
+        self.release_keys(step, |state| state != KeyState::Released);
+        self.retry_count += 1;
+        *step.retry_count += 1;
+        let backoff_exponent = match error {
+            GroupError::Contended | GroupError::Unknown => self.retry_count.checked_sub(3).map(|count| count.min(3)),
+            // A group is unavailable. The pause lets other requests use the items of the available ones.
+            _ => Some(6),
+        };
+        let attempt = step.issue_stamp();
+        self.start_attempt(step, attempt, backoff_exponent);
+        Transition::Continue
+    }
+
+    fn commit(&mut self, step: &mut Step<'_>, timestamp: Timestamp) -> Transition {
+        step.clock.observe_timestamp(timestamp);
+        let keys = self.transaction.writes.drain(..).map(|write| write.key).collect();
+        let mut resolution = Resolution::new(self.attempt, std::mem::take(&mut self.transaction.ledger_key), keys);
+        resolution.commit_data_keys(step, timestamp);
+        Transition::Commit(timestamp, resolution)
+    }
+
+    fn finish_with_result(&mut self, step: &mut Step<'_>, result: TransactionResult) -> Transition {
+        self.release_keys(step, |state| state != KeyState::Released);
+        Transition::Respond(Ok(ClientResponse::Transaction(result)))
+    }
+
+    fn finish_with_error(&mut self, step: &mut Step<'_>, error: ClientError) -> Transition {
+        self.release_keys(step, |state| state != KeyState::Released);
+        Transition::Respond(Err(error))
+    }
+
+    fn release_keys(&mut self, step: &mut Step<'_>, is_selected: fn(KeyState) -> bool) {
+        let all_keys = self.transaction.writes.iter().map(|write| &write.key).chain([&self.transaction.ledger_key]);
+        let mut keys = Keys::new();
+        for (key, state) in all_keys.zip(&mut self.key_states).filter(|(_, state)| is_selected(**state)) {
+            *state = KeyState::Released;
+            keys.push(key.clone());
+        }
+        if !keys.is_empty() {
+            step.release_keys(self.attempt, keys);
+        }
+    }
+}

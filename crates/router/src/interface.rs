@@ -1,0 +1,140 @@
+//! What the router needs from its node, and what it reports.
+
+use coppicedb_protocol::*;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// Limits and timeouts of a [`crate::Router`].
+#[derive(Clone, Debug)]
+pub struct RouterConfig {
+    /// The bound on requests in flight. A request counts as its encoded size plus 8 KiB.
+    pub max_in_flight_bytes: u64,
+    /// A group whose replies all take longer than this is congested, and new requests for it are refused.
+    pub congestion_latency: Duration,
+    /// A try without a reply is abandoned after this time, even if no other leader is known.
+    pub try_timeout: Duration,
+    /// The interval between route requests to a peer that has changes.
+    pub gossip_interval: Duration,
+    /// Stops this node from fetching routes, so that only redirects update its cache. It exists to measure stale
+    /// caches (journal entry 030), and is off because such a cache depends on ancestor groups being available.
+    pub is_gossip_frozen: bool,
+}
+
+impl Default for RouterConfig {
+    fn default() -> Self {
+        Self {
+            max_in_flight_bytes: 256 << 20,
+            congestion_latency: Duration::from_millis(200),
+            try_timeout: Duration::from_millis(2_500),
+            gossip_interval: Duration::from_millis(200),
+            is_gossip_frozen: false,
+        }
+    }
+}
+
+/// Identifies one transmission of a request. Sequences start at a random value, so a reply to an earlier process of
+/// the same node matches nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TryId {
+    pub(crate) call_index: usize,
+    #[serde(with = "postcard::fixint::le")]
+    pub(crate) sequence: u64,
+}
+
+/// A position in the change log of one process's route cache. The default precedes every change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RouteCursor {
+    pub(crate) log_id: u64,
+    pub(crate) sequence: u64,
+}
+
+/// A message between routers. Any of them may be lost.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum RouterMessage {
+    /// Asks for the routes that changed after the cursor.
+    GetRoutes(RouteCursor),
+    /// One page of changed routes, and the cursor of its last one.
+    Routes { routes: Vec<Route>, cursor: RouteCursor, has_more: bool },
+    /// Asks a member of the group who leads it. Answered only if the member knows.
+    GetLeader(GroupId),
+    /// The answer to `GetLeader`.
+    Leader(GroupId, NodeId),
+}
+
+/// What became of a request that was passed to [`Transport::send_request`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    /// The receiver may execute it.
+    Executable,
+    /// It was sent without a valid deadline. The receiver answers [`GroupError::Expired`] and never executes it.
+    Expired,
+    /// It was not sent, because the node's address is unknown.
+    Unaddressable,
+}
+
+/// The router's access to other nodes and to local replicas.
+pub trait Transport {
+    /// Sends `request` to a node, which may be the local one. A client write has no effect after `deadline`, which is
+    /// in the local clock. The reply is passed to [`crate::Router::handle_reply`].
+    fn send_request(
+        &mut self,
+        node_id: NodeId,
+        try_id: TryId,
+        group_id: GroupId,
+        request: &GroupRequest,
+        deadline: MonotonicTime,
+    ) -> Delivery;
+
+    /// Sends `message` to the router of a node, which may be the local one.
+    fn send_message(&mut self, node_id: NodeId, message: RouterMessage);
+
+    /// Returns the leader that the local replica of the group follows or is.
+    fn get_local_leader(&self, group_id: GroupId) -> Option<NodeId>;
+}
+
+/// What the router can use during one call.
+#[allow(missing_docs)]
+pub struct RouterContext<'a> {
+    pub now: MonotonicTime,
+    pub map: &'a ClusterMap,
+    pub clock: &'a mut HybridClock,
+    pub transport: &'a mut dyn Transport,
+}
+
+/// The results that the router has produced, by token. The node drains them.
+#[derive(Debug, Default)]
+pub struct RouterOutput {
+    /// Results of [`crate::Router::submit_request`].
+    pub responses: Vec<(u64, ClientResult)>,
+    /// Results of [`crate::Router::submit_call`].
+    pub call_results: Vec<(u64, GroupResult)>,
+}
+
+/// The inclusive upper bounds of [`RouterCounters::redirect_histogram`].
+pub const REDIRECT_BUCKETS: [u32; 5] = [0, 1, 2, 4, 8];
+
+/// Counts of events since the router was created.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RouterCounters {
+    /// Admitted client requests by their longest chain of redirects. There is one entry for each of
+    /// [`REDIRECT_BUCKETS`] and a last one for longer chains. Entries are not cumulative.
+    pub redirect_histogram: [u64; REDIRECT_BUCKETS.len() + 1],
+    /// The sum of the values in `redirect_histogram`.
+    pub redirect_count: u64,
+    /// Tries that failed for another reason than a redirect, and were sent again.
+    pub retry_count: u64,
+    /// Attempts of read and write transactions after the first.
+    pub transaction_retry_count: u64,
+    /// Recoveries of in-doubt transactions that were started.
+    pub recovery_count: u64,
+    /// Client requests that admission control refused.
+    pub shed_request_count: u64,
+}
+
+impl RouterCounters {
+    pub(crate) fn record_redirects(&mut self, redirect_count: u32) {
+        self.redirect_histogram[REDIRECT_BUCKETS.partition_point(|&bound| bound < redirect_count)] += 1;
+        self.redirect_count += u64::from(redirect_count);
+    }
+}

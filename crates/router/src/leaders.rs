@@ -1,0 +1,129 @@
+//! Chooses the node to which a group's requests are sent. Every choice is a hint: a wrong one costs a round trip.
+
+use crate::{RouterContext, RouterMessage};
+use coppicedb_protocol::{ClusterMap, GroupId, MonotonicTime, NodeId};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use std::time::Duration;
+
+/// After a disconnect, a node is not tried for this long unless it is heard from, even if a follower names it.
+const NAMED_EXCLUSION: Duration = Duration::from_millis(200);
+/// After a disconnect, a node is skipped for this long when the members of a group are tried in turn.
+const ROTATION_EXCLUSION: Duration = Duration::from_secs(2);
+/// The other members of a group are asked for its leader once it has been silent for this long.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+struct GroupHint {
+    /// The node that gets the next request.
+    candidate: Option<NodeId>,
+    /// Whether `candidate` answered as the leader or was named as such, as opposed to being the next member in turn.
+    is_leader: bool,
+    replied_at: MonotonicTime,
+    next_probe_at: MonotonicTime,
+}
+
+#[derive(Default)]
+pub(crate) struct Leaders {
+    hints: FxHashMap<GroupId, GroupHint>,
+    disconnected_at: FxHashMap<NodeId, MonotonicTime>,
+}
+
+impl Leaders {
+    pub fn choose_node(&mut self, context: &RouterContext<'_>, group_id: GroupId) -> Option<NodeId> {
+        let hint = self.hints.get(&group_id);
+        let candidate = hint.and_then(|hint| hint.candidate);
+        let is_usable = |node_id: &NodeId| !self.is_excluded(*node_id, NAMED_EXCLUSION, context.now);
+        if hint.is_some_and(|hint| hint.is_leader) && candidate.is_some_and(|node_id| is_usable(&node_id)) {
+            return candidate;
+        }
+        let known_node = context.transport.get_local_leader(group_id).filter(is_usable);
+        known_node.or(candidate.filter(is_usable)).or_else(|| self.rotate_candidate(context, group_id, candidate))
+    }
+
+    /// Returns whether another node than `node_id` is believed to lead the group.
+    pub fn has_other_leader(&self, group_id: GroupId, node_id: NodeId) -> bool {
+        self.hints.get(&group_id).is_some_and(|hint| hint.is_leader && hint.candidate != Some(node_id))
+    }
+
+    /// Records that `node_id` answered as the group's leader.
+    pub fn observe_reply(&mut self, group_id: GroupId, node_id: NodeId, now: MonotonicTime) {
+        let hint = self.hints.entry(group_id).or_default();
+        (hint.candidate, hint.is_leader, hint.replied_at) = (Some(node_id), true, now);
+    }
+
+    /// Records that a member named `leader`. Returns whether that node will be tried.
+    pub fn observe_leader(&mut self, group_id: GroupId, leader: NodeId, now: MonotonicTime) -> bool {
+        let is_usable = !self.is_excluded(leader, NAMED_EXCLUSION, now);
+        if is_usable {
+            let hint = self.hints.entry(group_id).or_default();
+            (hint.candidate, hint.is_leader) = (Some(leader), true);
+        }
+        is_usable
+    }
+
+    /// Records that `node_id` does not serve the group, unless the hint has already moved on to another leader.
+    pub fn reject_node(&mut self, context: &RouterContext<'_>, group_id: GroupId, node_id: NodeId) {
+        if !self.has_other_leader(group_id, node_id) {
+            self.rotate_candidate(context, group_id, Some(node_id));
+        }
+    }
+
+    pub fn observe_disconnect(&mut self, node_id: NodeId, now: MonotonicTime) {
+        self.disconnected_at.retain(|_, &mut disconnected_at| now - disconnected_at < ROTATION_EXCLUSION);
+        self.disconnected_at.insert(node_id, now);
+    }
+
+    pub fn observe_frame(&mut self, node_id: NodeId) {
+        if !self.disconnected_at.is_empty() {
+            self.disconnected_at.remove(&node_id);
+        }
+    }
+
+    /// Asks the other members for the leader if `node_id` has answered nothing for a while since `sent_at`. A request
+    /// that merely queues, or whose connection is slow to open, is not disturbed: the members name the same node.
+    pub fn probe_if_silent(
+        &mut self,
+        context: &mut RouterContext<'_>,
+        group_id: GroupId,
+        node_id: NodeId,
+        sent_at: MonotonicTime,
+    ) {
+        let hint = self.hints.entry(group_id).or_default();
+        if context.now - hint.replied_at.max(sent_at) >= SILENCE_TIMEOUT && context.now >= hint.next_probe_at {
+            hint.next_probe_at = context.now + PROBE_INTERVAL;
+            for member in list_members(context.map, group_id).into_iter().filter(|&member| member != node_id) {
+                context.transport.send_message(member, RouterMessage::GetLeader(group_id));
+            }
+        }
+    }
+
+    /// Makes the member after `previous` the candidate.
+    fn rotate_candidate(
+        &mut self,
+        context: &RouterContext<'_>,
+        group_id: GroupId,
+        previous: Option<NodeId>,
+    ) -> Option<NodeId> {
+        let mut members = list_members(context.map, group_id);
+        let next_index = members.iter().position(|&member| Some(member) == previous).map_or(0, |index| index + 1);
+        members.rotate_left(next_index);
+        let connected_member = members.iter().find(|&&id| !self.is_excluded(id, ROTATION_EXCLUSION, context.now));
+        let candidate = connected_member.or(members.first()).copied();
+        let hint = self.hints.entry(group_id).or_default();
+        (hint.candidate, hint.is_leader) = (candidate, false);
+        candidate
+    }
+
+    fn is_excluded(&self, node_id: NodeId, duration: Duration, now: MonotonicTime) -> bool {
+        self.disconnected_at.get(&node_id).is_some_and(|&disconnected_at| now - disconnected_at < duration)
+    }
+}
+
+/// Returns the present and the planned members of a group, with the last reported leader first.
+fn list_members(map: &ClusterMap, group_id: GroupId) -> SmallVec<[NodeId; 6]> {
+    let Some(group) = map.groups.get(&group_id) else { return SmallVec::new() };
+    let planned_members = group.target_members.iter().filter(|node_id| !group.members.contains(node_id));
+    group.members.iter().chain(planned_members).copied().collect()
+}

@@ -1,0 +1,95 @@
+//! The interface between the router and the state machines of requests that need several calls.
+//!
+//! Invariant: an operation receives only the results of calls that it started in its current phase, and a call of an
+//! earlier phase is never sent again. A prepare that waits for a retry is therefore canceled with its attempt.
+
+use crate::calls::{Calls, Owner};
+use crate::coordinator::Coordinator;
+use crate::read::ReadTransaction;
+use crate::resolution::Resolution;
+use crate::scan::Scan;
+use coppicedb_protocol::*;
+use std::time::Duration;
+
+/// How long a step that no client waits for is retried. Recovery repeats whatever is left undone.
+pub(crate) const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) enum Operation {
+    Read(ReadTransaction),
+    Scan(Scan),
+    Transaction(Coordinator),
+    Resolution(Resolution),
+}
+
+/// What happens to an operation after a step.
+#[must_use]
+pub(crate) enum Transition {
+    Continue,
+    /// Continues, and passes the end of a short timeout to the coordinator.
+    AwaitVotes,
+    /// Answers the client and ends.
+    Respond(ClientResult),
+    /// Answers the client that the transaction committed at the timestamp, and finishes it in the background.
+    Commit(Timestamp, Resolution),
+    /// Ends without an answer.
+    Finish,
+}
+
+/// What an operation can do in one step.
+pub(crate) struct Step<'a> {
+    pub now: MonotonicTime,
+    pub node_id: NodeId,
+    pub clock: &'a mut HybridClock,
+    pub calls: &'a mut Calls,
+    pub index: usize,
+    pub phase: &'a mut u64,
+    pub last_phase: &'a mut u64,
+    pub retry_count: &'a mut u64,
+}
+
+impl Step<'_> {
+    pub fn issue_stamp(&mut self) -> Stamp {
+        Stamp { time: self.clock.issue_timestamp(), node_id: self.node_id }
+    }
+
+    /// Abandons the calls that were started so far.
+    pub fn start_phase(&mut self) {
+        *self.last_phase += 1;
+        *self.phase = *self.last_phase;
+    }
+
+    /// Sends `request` to the owners of its keys, after a backoff of about 2^`backoff_exponent` milliseconds.
+    pub fn call_owners(&mut self, request: GroupRequest, backoff_exponent: Option<u32>, deadline: MonotonicTime) {
+        let start_at = backoff_exponent.map(|exponent| self.now + self.calls.choose_backoff(exponent));
+        self.calls.start_call(self.get_owner(), None, request, start_at, deadline);
+    }
+
+    pub fn call_group(&mut self, group_id: GroupId, request: GroupRequest, deadline: MonotonicTime) {
+        self.calls.start_call(self.get_owner(), Some(group_id), request, None, deadline);
+    }
+
+    /// Releases `keys` in the background.
+    pub fn release_keys(&mut self, attempt: Stamp, keys: Keys) {
+        let request = GroupRequest::Release { attempt, keys };
+        self.calls.start_call(Owner::Detached, None, request, None, self.now + BACKGROUND_TIMEOUT);
+    }
+
+    fn get_owner(&self) -> Owner {
+        Owner::Operation { index: self.index, phase: *self.phase }
+    }
+}
+
+/// Returns the client's error for a request that was not applied because of `error`. If `has_earlier_try`, another try
+/// of the same SDK call may have been applied.
+pub(crate) fn convert_error(error: &GroupError, has_earlier_try: bool) -> ClientError {
+    let reason = match error {
+        GroupError::TableDropped => return ClientError::TableDropped,
+        GroupError::NotLeader { .. } => "no leader of a replica group was reachable before the deadline",
+        GroupError::Redirect(_) => "a key range was migrating until the deadline",
+        GroupError::Expired | GroupError::Unknown => "the deadline passed without an answer from a replica group",
+        GroupError::Overloaded => "a replica group is overloaded",
+        GroupError::DiskFull => "the disk of a replica group's leader is full",
+        GroupError::Contended => "other transactions held an item until the deadline",
+    };
+    if has_earlier_try { ClientError::Unknown(reason) } else { ClientError::Refused(reason) }
+}

@@ -1,0 +1,385 @@
+//! The router's entry points, and the loop that passes the results of calls to their owners.
+//!
+//! Invariant: every submitted request and call gets exactly one result. When a method returns, nothing is left that
+//! could proceed without a message or a timer.
+
+use crate::addressing::{Resolver, Target};
+use crate::calls::{Calls, Completion, Owner};
+use crate::coordinator::Coordinator;
+use crate::gossip::Gossip;
+use crate::operation::{Operation, Step, Transition, convert_error};
+use crate::read::ReadTransaction;
+use crate::resolution::Resolution;
+use crate::scan::Scan;
+use crate::*;
+use coppicedb_model::Key;
+use coppicedb_protocol::*;
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// How long a canceled transaction waits for the remaining votes, which may add cancellation reasons.
+const VOTE_TIMEOUT: Duration = Duration::from_millis(50);
+
+struct Slot {
+    operation: Operation,
+    /// Unique among all phases of all operations.
+    phase: u64,
+    /// The client's token. It is unused once the operation is a resolution.
+    token: u64,
+    redirect_count: u32,
+}
+
+/// Executes client requests, and calls of the node's other components, against the leaders of replica groups.
+pub struct Router {
+    node_id: NodeId,
+    is_gossip_frozen: bool,
+    calls: Calls,
+    gossip: Gossip,
+    slots: Slab<Slot>,
+    last_phase: u64,
+    /// The slots of running recoveries, by attempt.
+    recoveries: FxHashMap<Stamp, usize>,
+    /// The expiry, slot and phase of each wait for votes, in expiry order.
+    vote_timeouts: VecDeque<(MonotonicTime, usize, u64)>,
+    counters: RouterCounters,
+    output: RouterOutput,
+}
+
+impl Router {
+    /// Creates a router with an empty route cache. `seed` must differ between the processes of a node.
+    pub fn new(config: &RouterConfig, node_id: NodeId, seed: u64) -> Self {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        Self {
+            node_id,
+            is_gossip_frozen: config.is_gossip_frozen,
+            gossip: Gossip::new(rng.u64(1..), config.gossip_interval),
+            calls: Calls::new(config, rng),
+            slots: Slab::new(),
+            last_phase: 0,
+            recoveries: FxHashMap::default(),
+            vote_timeouts: VecDeque::new(),
+            counters: RouterCounters::default(),
+            output: RouterOutput::default(),
+        }
+    }
+
+    /// Starts a data request, whose result appears in [`RouterOutput::responses`] shortly after `deadline` at the
+    /// latest. Catalog requests belong to the control plane and are refused.
+    pub fn submit_request(
+        &mut self,
+        context: &mut RouterContext<'_>,
+        token: u64,
+        request: ClientRequest,
+        deadline: MonotonicTime,
+    ) {
+        if !self.is_admitted(context, &request) {
+            self.counters.shed_request_count += 1;
+            return self.refuse_request(token, &request, "too many requests are in flight");
+        }
+        match request {
+            ClientRequest::Write(write, CallIdentity { id, try_number }) => {
+                let request = GroupRequest::Write { write, call_id: id };
+                self.calls.start_call(Owner::Client { token, try_number }, None, request, None, deadline);
+            }
+            ClientRequest::Read(keys) if keys.is_empty() => {
+                self.respond(token, Ok(ClientResponse::Items(ReadItems::new())), 0);
+            }
+            ClientRequest::Read(keys) if keys.len() == 1 => {
+                let priority = Stamp { time: context.clock.issue_timestamp(), node_id: self.node_id };
+                let request = GroupRequest::Read { keys, mode: ReadMode::Complete, priority };
+                self.calls.start_call(Owner::Client { token, try_number: 1 }, None, request, None, deadline);
+            }
+            ClientRequest::Read(keys) => {
+                self.start_operation(context, token, |step| Operation::Read(ReadTransaction::start(step, keys, deadline)));
+            }
+            ClientRequest::Scan(scan) if scan.range.is_empty() => {
+                self.respond(token, Ok(ClientResponse::Page(Page::default())), 0);
+            }
+            ClientRequest::Scan(scan) => {
+                self.start_operation(context, token, |step| Operation::Scan(Scan::start(step, scan, deadline)));
+            }
+            ClientRequest::Transaction(transaction) => {
+                let start = |step: &mut Step<'_>| Operation::Transaction(Coordinator::start(step, transaction, deadline));
+                self.start_operation(context, token, start);
+            }
+            ClientRequest::Catalog(_) => self.refuse_request(token, &request, "a catalog request has no keys to route"),
+        }
+        self.run_calls(context);
+    }
+
+    /// Fails `request` without executing it. The outcome of a write is unknown if an earlier try of its call exists.
+    pub fn refuse_request(&mut self, token: u64, request: &ClientRequest, reason: &'static str) {
+        let error = match request {
+            ClientRequest::Write(_, call) | ClientRequest::Transaction(WriteTransaction { call, .. })
+                if call.try_number > 1 =>
+            {
+                ClientError::Unknown(reason)
+            }
+            _ => ClientError::Refused(reason),
+        };
+        self.output.responses.push((token, Err(error)));
+    }
+
+    /// Sends the idempotent `request` to the leader of `group_id`, retrying until `deadline`. It is never shed, and
+    /// does not follow redirects. The result appears in [`RouterOutput::call_results`].
+    pub fn submit_call(
+        &mut self,
+        context: &mut RouterContext<'_>,
+        token: u64,
+        group_id: GroupId,
+        request: GroupRequest,
+        deadline: MonotonicTime,
+    ) {
+        self.calls.start_call(Owner::External { token }, Some(group_id), request, None, deadline);
+        self.run_calls(context);
+    }
+
+    /// Resolves an attempt that holds intents or outcome markers on `keys`, unless that is already in progress.
+    pub fn recover_attempt(&mut self, context: &mut RouterContext<'_>, attempt: Stamp, ledger_key: Key, keys: Keys) {
+        if let Some(&index) = self.recoveries.get(&attempt) {
+            if let Operation::Resolution(resolution) = &mut self.slots[index].operation {
+                resolution.add_keys(keys);
+            }
+            return;
+        }
+        self.counters.recovery_count += 1;
+        self.recoveries.insert(attempt, self.slots.vacant_key());
+        self.start_operation(context, 0, |step| {
+            let mut resolution = Resolution::new(attempt, ledger_key, keys);
+            resolution.ask_ledger(step, None);
+            Operation::Resolution(resolution)
+        });
+        self.run_calls(context);
+    }
+
+    /// Receives the reply to [`Transport::send_request`]. A reply to an abandoned try is ignored.
+    pub fn handle_reply(&mut self, context: &mut RouterContext<'_>, try_id: TryId, result: GroupResult) {
+        self.calls.handle_reply(context, try_id, result);
+        self.run_calls(context);
+    }
+
+    /// Receives a message from the router of `sender`.
+    pub fn handle_message(&mut self, context: &mut RouterContext<'_>, sender: NodeId, message: RouterMessage) {
+        let reply = match message {
+            RouterMessage::GetRoutes(cursor) => self.gossip.get_page(&self.calls.routes, cursor),
+            RouterMessage::GetLeader(group_id) => {
+                context.transport.get_local_leader(group_id).map(|leader| RouterMessage::Leader(group_id, leader))
+            }
+            RouterMessage::Routes { routes, cursor, has_more } => {
+                routes.into_iter().for_each(|route| self.insert_route(route, context.map));
+                return self.gossip.advance_cursor(sender, cursor, has_more, context.now);
+            }
+            RouterMessage::Leader(group_id, leader) => {
+                self.calls.leaders.observe_leader(group_id, leader, context.now);
+                return;
+            }
+        };
+        if let Some(reply) = reply {
+            context.transport.send_message(sender, reply);
+        }
+    }
+
+    /// Records that a frame arrived from `node_id`, which ends its exclusion after a disconnect.
+    pub fn observe_frame(&mut self, node_id: NodeId) {
+        self.calls.leaders.observe_frame(node_id);
+    }
+
+    /// Treats every try that awaits a reply from `node_id` as lost.
+    pub fn handle_disconnect(&mut self, context: &mut RouterContext<'_>, node_id: NodeId) {
+        self.calls.handle_disconnect(context, node_id);
+        self.run_calls(context);
+    }
+
+    /// Adapts to a new cluster map.
+    pub fn apply_map(&mut self, map: &ClusterMap, now: MonotonicTime) {
+        self.calls.routes.purge_tables(map);
+        if !self.is_gossip_frozen {
+            self.gossip.choose_sources(self.node_id, map, now);
+        }
+    }
+
+    /// Runs the timers that are due. It is cheap enough to call in every turn.
+    pub fn handle_tick(&mut self, context: &mut RouterContext<'_>) {
+        self.calls.handle_tick(context);
+        self.gossip.handle_tick(context);
+        while let Some((_, index, phase)) = self.vote_timeouts.pop_front_if(|(due, ..)| *due <= context.now) {
+            self.step_operation(context, index, phase, |operation, step| match operation {
+                Operation::Transaction(coordinator) => coordinator.cancel_transaction(step),
+                _ => Transition::Continue,
+            });
+        }
+        self.run_calls(context);
+    }
+
+    /// Returns the time at which [`Self::handle_tick`] is due.
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        let vote_timeout = self.vote_timeouts.front().map(|&(due, ..)| due);
+        [self.calls.get_next_deadline(), self.gossip.get_next_deadline(), vote_timeout].into_iter().flatten().min()
+    }
+
+    /// Adds a route to the cache, from where peers fetch it.
+    pub fn insert_route(&mut self, route: Route, map: &ClusterMap) {
+        self.calls.routes.insert_route(route, map);
+    }
+
+    /// Returns the route cache.
+    pub fn get_routes(&self) -> &RouteCache {
+        &self.calls.routes
+    }
+
+    /// Returns the results that have yet to be drained.
+    pub fn get_output_mut(&mut self) -> &mut RouterOutput {
+        &mut self.output
+    }
+
+    /// Returns the number of requests to groups that are in flight or wait for a retry.
+    pub fn get_call_count(&self) -> usize {
+        self.calls.get_call_count()
+    }
+
+    /// Returns the counters.
+    pub fn get_counters(&self) -> RouterCounters {
+        RouterCounters { retry_count: self.calls.retry_count, ..self.counters.clone() }
+    }
+
+    fn is_admitted(&self, context: &RouterContext<'_>, request: &ClientRequest) -> bool {
+        let resolver = Resolver { routes: &self.calls.routes, map: context.map };
+        let (keys, writes, scan): (&[Key], &[ItemWrite], _) = match request {
+            ClientRequest::Read(keys) => (keys, &[], None),
+            ClientRequest::Scan(scan) => (&[], &[], Some(scan)),
+            ClientRequest::Write(write, _) => (&[], std::slice::from_ref(write), None),
+            ClientRequest::Transaction(transaction) => {
+                (std::slice::from_ref(&transaction.ledger_key), &transaction.writes, None)
+            }
+            ClientRequest::Catalog(_) => (&[], &[], None),
+        };
+        let keys = keys.iter().chain(writes.iter().map(|write| &write.key));
+        let scan_target = scan.into_iter().map(|scan| resolver.resolve_scan(scan));
+        let targets = keys.map(|key| resolver.resolve_client_key(key)).chain(scan_target);
+        let group_ids = targets.filter_map(|target| match target {
+            Target::Group(group_id) => Some(group_id),
+            Target::Dropped | Target::Unmapped => None,
+        });
+        self.calls.admission.is_admitted(group_ids, !writes.is_empty(), context.now)
+    }
+
+    fn start_operation(
+        &mut self,
+        context: &mut RouterContext<'_>,
+        token: u64,
+        start: impl FnOnce(&mut Step<'_>) -> Operation,
+    ) {
+        let mut phase = 0;
+        let mut step = Step {
+            now: context.now,
+            node_id: self.node_id,
+            clock: context.clock,
+            calls: &mut self.calls,
+            index: self.slots.vacant_key(),
+            phase: &mut phase,
+            last_phase: &mut self.last_phase,
+            retry_count: &mut self.counters.transaction_retry_count,
+        };
+        step.start_phase();
+        let operation = start(&mut step);
+        self.slots.insert(Slot { operation, phase, token, redirect_count: 0 });
+    }
+
+    /// Runs `handler` on the operation at `index`, if it is still in `phase`.
+    fn step_operation(
+        &mut self,
+        context: &mut RouterContext<'_>,
+        index: usize,
+        phase: u64,
+        handler: impl FnOnce(&mut Operation, &mut Step<'_>) -> Transition,
+    ) {
+        let Some(slot) = self.slots.get_mut(index).filter(|slot| slot.phase == phase) else { return };
+        let mut step = Step {
+            now: context.now,
+            node_id: self.node_id,
+            clock: context.clock,
+            calls: &mut self.calls,
+            index,
+            phase: &mut slot.phase,
+            last_phase: &mut self.last_phase,
+            retry_count: &mut self.counters.transaction_retry_count,
+        };
+        let (token, redirect_count) = (slot.token, slot.redirect_count);
+        match handler(&mut slot.operation, &mut step) {
+            Transition::Continue => {}
+            Transition::AwaitVotes => self.vote_timeouts.push_back((context.now + VOTE_TIMEOUT, index, slot.phase)),
+            Transition::Respond(result) => {
+                self.slots.remove(index);
+                self.respond(token, result, redirect_count);
+            }
+            Transition::Commit(timestamp, resolution) => {
+                slot.operation = Operation::Resolution(resolution);
+                let response = ClientResponse::Transaction(TransactionResult::Committed(timestamp));
+                self.respond(token, Ok(response), redirect_count);
+            }
+            Transition::Finish => {
+                if let Operation::Resolution(resolution) = self.slots.remove(index).operation
+                    && self.recoveries.get(&resolution.attempt) == Some(&index)
+                {
+                    self.recoveries.remove(&resolution.attempt);
+                }
+            }
+        }
+    }
+
+    /// Passes results to their owners and sends the calls that are ready. Results go first, since they cancel calls.
+    fn run_calls(&mut self, context: &mut RouterContext<'_>) {
+        loop {
+            while let Some(completion) = self.calls.completions.pop_front() {
+                self.deliver_completion(context, completion);
+            }
+            match self.calls.pop_ready_call() {
+                Some((call_index, Owner::Operation { index, phase }))
+                    if self.slots.get(index).is_none_or(|slot| slot.phase != phase) =>
+                {
+                    self.calls.remove_call(call_index);
+                }
+                Some((call_index, _)) => self.calls.send_call(context, call_index),
+                None => return,
+            }
+        }
+    }
+
+    fn deliver_completion(&mut self, context: &mut RouterContext<'_>, completion: Completion) {
+        let Completion { owner, request, result, redirect_count } = completion;
+        match owner {
+            Owner::Client { token, try_number } => {
+                let result = match result {
+                    Ok(GroupResponse::Items { items, .. }) => Ok(ClientResponse::Items(items)),
+                    Ok(GroupResponse::Write(result)) => Ok(ClientResponse::Write(result)),
+                    result => {
+                        let error = result.err().unwrap_or(GroupError::Unknown);
+                        let is_maybe_applied = request.is_client_write() && error == GroupError::Unknown;
+                        Err(convert_error(&error, is_maybe_applied || try_number > 1))
+                    }
+                };
+                self.respond(token, result, redirect_count);
+            }
+            Owner::Operation { index, phase } => {
+                if let Some(slot) = self.slots.get_mut(index).filter(|slot| slot.phase == phase) {
+                    slot.redirect_count = slot.redirect_count.max(redirect_count);
+                }
+                self.step_operation(context, index, phase, |operation, step| match operation {
+                    Operation::Read(transaction) => transaction.handle_result(step, request, result),
+                    Operation::Scan(scan) => scan.handle_result(step, result),
+                    Operation::Transaction(coordinator) => coordinator.handle_result(step, request, result),
+                    Operation::Resolution(resolution) => resolution.handle_result(step, request, result),
+                });
+            }
+            Owner::External { token } => self.output.call_results.push((token, result)),
+            Owner::Detached => {}
+        }
+    }
+
+    fn respond(&mut self, token: u64, result: ClientResult, redirect_count: u32) {
+        self.counters.record_redirects(redirect_count);
+        self.output.responses.push((token, result));
+    }
+}
