@@ -53,7 +53,9 @@ impl Resolver<'_> {
                 targets.extend(prepare.writes.iter().map(|write| self.resolve_client_key(&write.key)));
                 targets.extend(prepare.ledger_write.as_ref().map(|_| resolve_key(&prepare.ledger_key)));
             }
-            GroupRequest::Commit { keys, .. } | GroupRequest::Release { keys, .. } | GroupRequest::Probe { keys, .. } => {
+            GroupRequest::Commit { keys, .. }
+            | GroupRequest::Release { keys, .. }
+            | GroupRequest::Probe { keys, .. } => {
                 targets.extend(keys.iter().map(resolve_key));
             }
             GroupRequest::Decide { ledger_key, .. } => targets.push(resolve_key(ledger_key)),

@@ -262,7 +262,8 @@ impl Calls {
             return self.delay_call(context, index, no_leader);
         }
         let is_executable = delivery == Delivery::Executable;
-        call.current_try = Some(Try { sequence: try_id.sequence, group_id, node_id, sent_at: context.now, is_executable });
+        call.current_try =
+            Some(Try { sequence: try_id.sequence, group_id, node_id, sent_at: context.now, is_executable });
         self.schedule_check(try_id, context.now);
     }
 

@@ -42,7 +42,12 @@ impl Gossip {
         self.sources.retain(|source| peers.contains(&source.node_id));
         for node_id in peers {
             if self.sources.iter().all(|source| source.node_id != node_id) {
-                self.sources.push(Source { node_id, cursor: RouteCursor::default(), interval: self.interval, due: now });
+                self.sources.push(Source {
+                    node_id,
+                    cursor: RouteCursor::default(),
+                    interval: self.interval,
+                    due: now,
+                });
             }
         }
     }

@@ -53,7 +53,8 @@ impl RouteCache {
         }
         let mut improved_ranges = Vec::new();
         let mut start = &route.range.start;
-        for (range, _) in self.entries.iter_overlapping(&route.range).filter(|(_, e)| e.generation >= route.generation) {
+        for (range, _) in self.entries.iter_overlapping(&route.range).filter(|(_, e)| e.generation >= route.generation)
+        {
             if *start < range.start {
                 improved_ranges.push(KeyRange { start: start.clone(), end: range.start.clone() });
             }

@@ -92,7 +92,9 @@ impl Router {
                 self.calls.start_call(Owner::Client { token, try_number: 1 }, None, request, None, deadline);
             }
             ClientRequest::Read(keys) => {
-                self.start_operation(context, token, |step| Operation::Read(ReadTransaction::start(step, keys, deadline)));
+                self.start_operation(context, token, |step| {
+                    Operation::Read(ReadTransaction::start(step, keys, deadline))
+                });
             }
             ClientRequest::Scan(scan) if scan.range.is_empty() => {
                 self.respond(token, Ok(ClientResponse::Page(Page::default())), 0);
@@ -101,7 +103,8 @@ impl Router {
                 self.start_operation(context, token, |step| Operation::Scan(Scan::start(step, scan, deadline)));
             }
             ClientRequest::Transaction(transaction) => {
-                let start = |step: &mut Step<'_>| Operation::Transaction(Coordinator::start(step, transaction, deadline));
+                let start =
+                    |step: &mut Step<'_>| Operation::Transaction(Coordinator::start(step, transaction, deadline));
                 self.start_operation(context, token, start);
             }
             ClientRequest::Catalog(_) => self.refuse_request(token, &request, "a catalog request has no keys to route"),
