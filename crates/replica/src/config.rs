@@ -1,0 +1,64 @@
+//! Timeouts and limits.
+
+use std::time::Duration;
+
+/// Timeouts and limits of a [`crate::ReplicaHost`]. Any of them can change between restarts.
+#[derive(Clone, Debug)]
+pub struct ReplicaConfig {
+    /// The period of the host's tick. Every leader sends a heartbeat on each tick.
+    pub heartbeat_interval: Duration,
+    /// The silence after which a follower campaigns, and the log stall after which a leader hands off.
+    pub election_timeout: Duration,
+    /// The delay between the campaigns of successive followers of a lost leader.
+    pub campaign_stagger: Duration,
+    /// The time for which writes that no urgent barrier waits on stay in the open batch.
+    pub lazy_batch_delay: Duration,
+    /// The size at which the open batch is proposed without waiting for the end of the turn.
+    pub max_batch_bytes: usize,
+    /// While a group has this many uncommitted entries, further writes accumulate in its open batch.
+    pub max_uncommitted_entries: u64,
+    /// The size of a group's unapplied writes above which it reports a backlog.
+    pub max_uncommitted_bytes: usize,
+    /// The memory of all groups' log entries above which lagging followers are left to catch up by snapshot.
+    pub log_memory_bytes: usize,
+    /// The size of a snapshot chunk. A snapshot of one chunk is installed through the log, without a checkpoint.
+    pub snapshot_chunk_bytes: usize,
+    /// The rate of all outgoing snapshots of the node.
+    pub snapshot_bytes_per_second: u64,
+    /// The time after which a rejoining replica stops waiting for unreachable members and trusts its disk.
+    ///
+    /// It restores availability without an operator when one machine reboots while another is down. It is off by
+    /// default, because a disk that was restored from a backup can then lose acknowledged writes. Turn it on only where
+    /// disks are never restored or rolled back. See `journal/026-replica-identity-and-rejoin.md`.
+    pub rejoin_timeout: Option<Duration>,
+}
+
+impl Default for ReplicaConfig {
+    fn default() -> Self {
+        Self {
+            heartbeat_interval: Duration::from_millis(100),
+            election_timeout: Duration::from_secs(1),
+            campaign_stagger: Duration::from_millis(25),
+            lazy_batch_delay: Duration::from_millis(10),
+            max_batch_bytes: 1 << 20,
+            max_uncommitted_entries: 8,
+            max_uncommitted_bytes: 16 << 20,
+            log_memory_bytes: 128 << 20,
+            snapshot_chunk_bytes: 256 << 10,
+            snapshot_bytes_per_second: 64 << 20,
+            rejoin_timeout: None,
+        }
+    }
+}
+
+impl ReplicaConfig {
+    /// Returns the defaults, with an eighth of the node's `budget_bytes` for log entries.
+    pub fn from_memory_budget(budget_bytes: u64) -> Self {
+        Self { log_memory_bytes: (budget_bytes / 8) as usize, ..Self::default() }
+    }
+
+    /// Timeouts are counted in ticks, so time during which this process did not run counts as one tick.
+    pub(crate) fn convert_to_ticks(&self, duration: Duration) -> u32 {
+        u32::try_from(duration.as_nanos() / self.heartbeat_interval.as_nanos().max(1)).unwrap_or(u32::MAX)
+    }
+}

@@ -1,0 +1,78 @@
+//! Delivers peer messages to replicas, and answers for replicas that do not exist.
+//!
+//! Invariant: leaders forget a node's acknowledgments before they see any message from another incarnation of it.
+
+use coppicedb_protocol::{GroupId, NodeId};
+
+use super::ReplicaHost;
+use crate::ReplicaMessage;
+use crate::context::Address;
+use crate::identity::{CommittedState, ReplicaId};
+use crate::message::{Body, RaftBody, Report};
+use crate::records::Record;
+use crate::replica::Verdict;
+
+impl ReplicaHost {
+    /// Handles a message from the node `from`.
+    pub fn handle_message(&mut self, from: NodeId, message: ReplicaMessage) {
+        if from == self.context.node_id {
+            return;
+        }
+        let ReplicaMessage { group_id, sender_nonce, receiver_nonce, sender_incarnation, receiver_incarnation, body } =
+            message;
+        if self.context.peer_incarnations.insert(from, sender_incarnation).is_some_and(|old| old != sender_incarnation)
+        {
+            self.replicas.touch_all(|replica| replica.handle_peer_lost(&mut self.context, from, true));
+        }
+        let local = ReplicaId::new(self.context.node_id, receiver_nonce);
+        let address = Address { group_id, local, remote: ReplicaId::new(from, sender_nonce) };
+        let is_current = receiver_incarnation == self.context.incarnation;
+        match (body, self.replicas.touch_replica(group_id).filter(|replica| replica.core.id == local)) {
+            (Body::Query { nonce }, _) => self.answer_query(address, nonce),
+            (Body::SnapshotChunk(chunk), _) => self.handle_snapshot_chunk(address, *chunk),
+            (body, Some(replica)) => {
+                match replica.handle_message(&mut self.context, address.remote, is_current, body) {
+                    Some(Verdict::Removed(proof)) => self.destroy_replica(group_id, proof),
+                    Some(Verdict::DiskContradicted) => {
+                        tracing::warn!(%group_id, leader = %from, "the disk lacks acknowledged entries; rejoining");
+                        self.distrust_disk();
+                    }
+                    None => {}
+                }
+            }
+            (Body::Raft { body: RaftBody::Heartbeat { .. }, .. }, None) => {
+                self.context.send_durably(address, Body::NoSuchReplica);
+            }
+            (_, None) => {}
+        }
+    }
+
+    /// Handles a closed connection to `node_id`. Its followers campaign at once.
+    pub fn handle_peer_lost(&mut self, node_id: NodeId) {
+        self.replicas.touch_all(|replica| replica.handle_peer_lost(&mut self.context, node_id, false));
+    }
+
+    fn answer_query(&mut self, address: Address, nonce: u64) {
+        let Address { group_id, local, .. } = address;
+        let replica = self.replicas.touch_replica(group_id);
+        let report = match replica.filter(|replica| local.is_node_address() || replica.core.id == local) {
+            Some(replica) => Some(replica.prepare_report(&mut self.context)),
+            None => self.node_state.find_tombstone(group_id, local).cloned(),
+        };
+        self.context.send_durably(address, Body::QueryResponse { nonce, report: report.map(Box::new) });
+    }
+
+    /// Leaves a tombstone, which answers the rejoin of a member whose log still names this replica.
+    pub(super) fn destroy_replica(&mut self, group_id: GroupId, proof: CommittedState) {
+        let Some(mut replica) = self.replicas.by_group.remove(&group_id) else { return };
+        tracing::info!(%group_id, "removed replica destroyed");
+        replica.step_down(&mut self.context);
+        let (id, last) = (replica.core.id, proof.position);
+        let term = replica.core.raft.term.max(last.term);
+        let tombstone = Report { id, term, last, committed: proof, additions: Vec::new() };
+        self.context.append_record(&Record::Destroy { group_id, tombstone: Box::new(tombstone.clone()) });
+        self.node_state.add_tombstone(group_id, tombstone);
+        self.context.storage.drop_spaces(replica.core.store_id.get_spaces());
+        self.context.pending_syncs.retain(|sync| sync.group_id != group_id);
+    }
+}

@@ -1,0 +1,82 @@
+//! The host's interface to the logic that runs on a leader.
+
+use coppicedb_protocol::{Barrier, GroupId, LogIndex, NodeId};
+
+use super::ReplicaHost;
+use crate::leadership::Leadership;
+use crate::log::Payload;
+use crate::{BarrierToken, LeaderStore, Witness};
+
+impl ReplicaHost {
+    fn get_leadership(&self, group_id: GroupId) -> Option<&Leadership> {
+        self.replicas.get_replica(group_id)?.get_serving_leadership()
+    }
+
+    /// Returns whether [`Self::get_leader_store`] would return a store.
+    pub fn is_leader(&self, group_id: GroupId) -> bool {
+        self.get_leadership(group_id).is_some()
+    }
+
+    /// Returns the group's store, if this node leads it. All writes through one returned value share a log entry.
+    pub fn get_leader_store(&mut self, group_id: GroupId) -> Option<LeaderStore<'_>> {
+        let replica = self.replicas.touch_replica(group_id)?;
+        if let Some(leadership) = replica.leadership.as_mut().filter(|state| state.is_batch_full(&self.context)) {
+            leadership.propose_batch(&mut replica.core, &mut self.context);
+            replica.flush_raft(&mut self.context);
+        }
+        let leadership = replica.leadership.as_mut().filter(|leadership| leadership.is_serving)?;
+        Some(LeaderStore::new(&replica.core, &mut leadership.overlay, &mut self.context.storage))
+    }
+
+    /// Starts the work that `barrier` waits for. The token never passes if this node does not lead the group.
+    pub fn register_barrier(&mut self, group_id: GroupId, barrier: Barrier) -> BarrierToken {
+        let Some(replica) = self.replicas.touch_replica(group_id) else { return BarrierToken::NEVER_PASSED };
+        match replica.leadership.as_mut().filter(|leadership| leadership.is_serving) {
+            Some(leadership) => leadership.register_barrier(&replica.core, barrier),
+            None => BarrierToken::NEVER_PASSED,
+        }
+    }
+
+    /// Returns whether the barrier has passed. Check a token when it is registered, and then on each
+    /// [`crate::ReplicaEvent::BarriersPassed`] and [`crate::ReplicaEvent::LeadershipLost`] of its group.
+    pub fn is_barrier_passed(&self, group_id: GroupId, token: BarrierToken) -> bool {
+        self.replicas.get_replica(group_id).is_some_and(|replica| replica.barrier_progress.is_passed(token))
+    }
+
+    /// Returns the local voter's statement of its term. A gateway takes it after the client's request has arrived.
+    pub fn get_witness(&self, group_id: GroupId) -> Option<Witness> {
+        let replica = self.replicas.get_replica(group_id)?;
+        let witness = Witness { replica_id: replica.core.id, term: replica.core.raft.term };
+        (!replica.is_rejoining() && replica.core.raft.promotable()).then_some(witness)
+    }
+
+    /// Returns whether this leader and `witness` are a quorum in the current term. If so, the barriers of the request
+    /// that carried `witness` need no confirmation.
+    pub fn is_confirmed_by(&self, group_id: GroupId, witness: Witness) -> bool {
+        self.replicas.get_replica(group_id).is_some_and(|replica| {
+            replica.get_serving_leadership().is_some_and(|state| state.is_confirmed_by(&replica.core, witness))
+        })
+    }
+
+    /// Returns whether the group's unapplied writes exceed their limit, so that the node must shed client writes.
+    pub fn is_backlogged(&self, group_id: GroupId) -> bool {
+        let limit_bytes = self.context.config.max_uncommitted_bytes;
+        self.get_leadership(group_id).is_some_and(|leadership| leadership.overlay.get_size_bytes() > limit_bytes)
+    }
+
+    /// Returns the node to which the leadership is being handed. New writes are not proposed meanwhile and are lost if
+    /// the transfer succeeds, so the node should hold or redirect requests.
+    pub fn get_transfer_target(&self, group_id: GroupId) -> Option<NodeId> {
+        self.get_leadership(group_id)?.get_transfer_target()
+    }
+
+    /// Logs an entry at which every replica hashes its store, and returns its index for [`Self::get_checksum`].
+    /// Returns `None` if this node does not lead the group, or is changing its leader or its members.
+    pub fn begin_checksum(&mut self, group_id: GroupId) -> Option<LogIndex> {
+        let replica = self.replicas.touch_replica(group_id)?;
+        let leadership = replica.leadership.as_mut()?;
+        let index = leadership.propose_payload(&mut replica.core, &mut self.context, |_| Payload::Checksum);
+        replica.flush_raft(&mut self.context);
+        index
+    }
+}

@@ -1,0 +1,367 @@
+//! The owner of a node's storage and replicas, and the turn in which they run.
+//!
+//! Invariant: a node has at most one replica of a group, and only this module's children create or destroy one.
+
+mod dispatch;
+mod leader;
+mod staging;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+
+use bytes::Bytes;
+use coppicedb_protocol::{GroupId, LogIndex, MonotonicTime, NodeId, encode};
+use coppicedb_storage::{CheckpointId, LogSequence, Recovery, Storage};
+use rustc_hash::FxHashMap;
+
+use self::staging::StagedSnapshot;
+use crate::context::Context;
+use crate::identity::{CommittedState, Configuration, LogPosition, ReplicaId};
+use crate::records::{NodeState, Record, ReplicaState, ReplicaStates, recover_state};
+use crate::replica::Replica;
+use crate::{ChecksumState, GroupStatus, ReplicaConfig, ReplicaMessage, ReplicaStatistics};
+
+/// A change on which the node must act.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReplicaEvent {
+    /// This node leads the group, and its store holds every write of earlier terms.
+    LeadershipGained(GroupId),
+    /// The leadership has ended. Its barriers that have not passed by now never will.
+    LeadershipLost(GroupId),
+    /// Barriers of the group may have passed.
+    BarriersPassed(GroupId),
+    /// The local replica has learned of a leader, or has lost it.
+    LeaderChanged {
+        /// The group.
+        group_id: GroupId,
+        /// The leader's node.
+        leader: Option<NodeId>,
+    },
+}
+
+/// The replicas, and the list of those that the current turn has given work.
+#[derive(Default)]
+struct Replicas {
+    by_group: FxHashMap<GroupId, Box<Replica>>,
+    queue: Vec<GroupId>,
+}
+
+impl Replicas {
+    fn get_replica(&self, group_id: GroupId) -> Option<&Replica> {
+        self.by_group.get(&group_id).map(Box::as_ref)
+    }
+
+    /// Returns the replica, and schedules it for the end of the turn.
+    fn touch_replica(&mut self, group_id: GroupId) -> Option<&mut Replica> {
+        let replica = self.by_group.get_mut(&group_id)?;
+        if !std::mem::replace(&mut replica.is_queued, true) {
+            self.queue.push(group_id);
+        }
+        Some(replica)
+    }
+
+    fn touch_all(&mut self, mut update: impl FnMut(&mut Replica)) {
+        self.queue.clear();
+        for (&group_id, replica) in &mut self.by_group {
+            replica.is_queued = true;
+            self.queue.push(group_id);
+            update(replica);
+        }
+    }
+
+    fn insert_replica(&mut self, replica: Replica) {
+        let group_id = replica.core.group_id;
+        self.by_group.insert(group_id, Box::new(replica));
+        self.touch_replica(group_id);
+    }
+}
+
+/// All replicas of one node, and its storage.
+pub struct ReplicaHost {
+    context: Context,
+    node_state: NodeState,
+    replicas: Replicas,
+    staged_snapshots: BTreeMap<GroupId, StagedSnapshot>,
+    timers: BinaryHeap<Reverse<(MonotonicTime, GroupId)>>,
+    next_tick: MonotonicTime,
+}
+
+impl ReplicaHost {
+    /// Recovers the replicas. A disk that has no node id yet adopts `new_node_id`, durably with the next sync.
+    ///
+    /// `seed` must differ between all starts of all nodes. Call [`Self::set_placement`] and [`Self::set_removed_nodes`]
+    /// with the stored cluster map before the first turn.
+    pub fn open(
+        mut storage: Storage,
+        recovery: Recovery,
+        config: ReplicaConfig,
+        new_node_id: NodeId,
+        seed: u64,
+        now: MonotonicTime,
+    ) -> Self {
+        let is_current = recovery.is_current;
+        let (mut node_state, states) = recover_state(&mut storage, recovery);
+        let mut context = Context::new(node_state.node_id.unwrap_or(new_node_id), config, storage, seed, now);
+        if node_state.node_id.is_none() {
+            assert!((1..1 << 40).contains(&new_node_id.0), "new_node_id={new_node_id} is outside 1..2^40");
+            node_state.node_id = Some(new_node_id);
+            context.append_record(&Record::SetNodeId(new_node_id));
+        }
+        let mut replicas = Replicas::default();
+        for (group_id, state) in states {
+            replicas.insert_replica(Replica::new(&mut context, group_id, state));
+        }
+        let (staged_snapshots, timers) = Default::default();
+        let mut host = Self { context, node_state, replicas, staged_snapshots, timers, next_tick: now };
+        if !is_current {
+            host.distrust_disk();
+            host.context.storage.enable_marker();
+        }
+        host
+    }
+
+    /// Makes every replica rejoin, under a new incarnation so that leaders forget what the old one acknowledged.
+    fn distrust_disk(&mut self) {
+        let context = &mut self.context;
+        context.append_record(&Record::BeginRejoin);
+        context.has_distrusted_disk = true;
+        context.incarnation = context.rng.u32(1..);
+        context.held_messages.clear();
+        self.replicas.touch_all(|replica| replica.begin_rejoin(context));
+    }
+
+    /// Returns the id of this data directory.
+    pub fn get_node_id(&self) -> NodeId {
+        self.context.node_id
+    }
+
+    /// Returns the storage, for its health, statistics and failure.
+    pub fn get_storage(&self) -> &Storage {
+        &self.context.storage
+    }
+
+    /// Returns the storage, to take its jobs and to pass it their events. The host ticks it and starts its checkpoints.
+    pub fn get_storage_mut(&mut self) -> &mut Storage {
+        &mut self.context.storage
+    }
+
+    /// Returns the counters.
+    pub fn get_statistics(&self) -> ReplicaStatistics {
+        self.context.statistics
+    }
+
+    /// Returns one of the node's own records.
+    pub fn get_node_record(&self, key: &str) -> Option<&Bytes> {
+        self.node_state.records.get(key)
+    }
+
+    /// Returns the node's own records in key order.
+    pub fn iterate_node_records(&self) -> impl Iterator<Item = (&str, &Bytes)> {
+        self.node_state.records.iter().map(|(key, value)| (key.as_str(), value))
+    }
+
+    /// Sets or deletes one of the node's own records. Every checkpoint rewrites all of them, so keep them small.
+    pub fn set_node_record(&mut self, key: &str, value: Option<Bytes>) -> LogSequence {
+        self.node_state.set_record(key.to_owned(), value.clone());
+        self.context.append_record(&Record::SetNodeValue { key: key.to_owned(), value })
+    }
+
+    /// Returns whether the record `sequence` and all earlier ones are durable.
+    pub fn is_synced(&self, sequence: LogSequence) -> bool {
+        sequence <= self.context.storage.get_synced_sequence()
+    }
+
+    /// Creates a group whose only voter is on this node. In a cluster's lifetime, this is called once per `group_id`.
+    /// A repetition on a node that has or had a replica of the group is ignored.
+    pub fn create_group(&mut self, group_id: GroupId) {
+        if self.has_replica(group_id) || self.node_state.tombstones.contains_key(&group_id) {
+            return;
+        }
+        let id = self.generate_replica_id(group_id);
+        let position = LogPosition { term: 1, index: 1 };
+        let configuration = Configuration { index: position.index, voters: vec![id], learners: Vec::new() };
+        let store_id = self.node_state.allocate_store_id();
+        let state = ReplicaState::new(id, store_id, CommittedState { position, configuration });
+        self.install_replica(group_id, state, Vec::new(), None);
+    }
+
+    /// Sets the nodes that should host the group, with the preferred leader first. It is not stored. While it is unset
+    /// or empty, a leader only removes members that are lost.
+    pub fn set_placement(&mut self, group_id: GroupId, nodes: &[NodeId]) {
+        if self.context.get_placement(group_id) != nodes {
+            self.context.placements.insert(group_id, nodes.to_vec());
+            self.replicas.touch_replica(group_id).map(request_reconciliation);
+        }
+    }
+
+    /// Sets the nodes that an operator declared lost for good. Leaders remove their replicas, and rejoining replicas
+    /// stop waiting for them. It is not stored.
+    pub fn set_removed_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        let nodes = nodes.into_iter().collect();
+        if self.context.removed_nodes != nodes {
+            self.context.removed_nodes = nodes;
+            self.replicas.touch_all(request_reconciliation);
+        }
+    }
+
+    /// Hands off every leadership, and declines new ones.
+    pub fn begin_shutdown(&mut self) {
+        self.context.is_shutting_down = true;
+        self.replicas.touch_all(request_reconciliation);
+    }
+
+    /// Returns whether every leadership that has a possible successor is handed off. The caller bounds its wait.
+    pub fn is_shutdown_finished(&self) -> bool {
+        let can_hand_off =
+            |replica: &Replica| replica.leadership.as_ref().is_some_and(|state| state.has_successor(&replica.core));
+        self.context.is_shutting_down
+            && self.context.held_messages.is_empty()
+            && !self.replicas.by_group.values().any(|replica| can_hand_off(replica))
+    }
+
+    /// Returns whether this node has a replica of the group.
+    pub fn has_replica(&self, group_id: GroupId) -> bool {
+        self.replicas.by_group.contains_key(&group_id)
+    }
+
+    /// Returns the groups that have a replica on this node, in ascending order.
+    pub fn list_groups(&self) -> Vec<GroupId> {
+        let mut group_ids: Vec<_> = self.replicas.by_group.keys().copied().collect();
+        group_ids.sort_unstable();
+        group_ids
+    }
+
+    /// Returns the local replica's view of its group.
+    pub fn get_status(&self, group_id: GroupId) -> Option<GroupStatus> {
+        Some(self.replicas.get_replica(group_id)?.get_status(&self.context))
+    }
+
+    /// Returns the node of the group's leader, if a local replica knows it.
+    pub fn get_leader_node(&self, group_id: GroupId) -> Option<NodeId> {
+        self.replicas.get_replica(group_id)?.get_leader_node()
+    }
+
+    /// Returns the local replica's checksum at the `index` that [`Self::begin_checksum`] returned on the leader.
+    pub fn get_checksum(&self, group_id: GroupId, index: LogIndex) -> ChecksumState {
+        self.replicas.get_replica(group_id).map_or(ChecksumState::Unavailable, |replica| {
+            replica.checksums.get_state(index, replica.core.raft.raft_log.applied)
+        })
+    }
+
+    /// Returns the next event, in the order of occurrence.
+    pub fn poll_event(&mut self) -> Option<ReplicaEvent> {
+        self.context.events.pop_front()
+    }
+
+    /// Runs timers, applies committed entries, proposes open batches, and appends the turn's messages to `messages`.
+    pub fn finish_turn(&mut self, now: MonotonicTime, messages: &mut Vec<(NodeId, ReplicaMessage)>) {
+        self.context.now = now;
+        self.handle_syncs();
+        if now >= self.next_tick {
+            self.next_tick = now + self.context.config.heartbeat_interval;
+            self.handle_tick();
+        }
+        while let Some(&Reverse((deadline, group_id))) = self.timers.peek().filter(|timer| timer.0.0 <= now) {
+            self.timers.pop();
+            if let Some(replica) = self.replicas.touch_replica(group_id) {
+                replica.timer.take_if(|timer| *timer == deadline);
+            }
+        }
+        self.advance_staged_snapshots();
+        for group_id in self.replicas.queue.drain(..) {
+            let Some(replica) = self.replicas.by_group.get_mut(&group_id) else { continue };
+            replica.is_queued = false;
+            if let Some(deadline) = replica.finish_turn(&mut self.context)
+                && replica.timer.is_none_or(|timer| deadline < timer)
+            {
+                replica.timer = Some(deadline);
+                self.timers.push(Reverse((deadline, group_id)));
+            }
+        }
+        if self.context.storage.needs_checkpoint() {
+            self.begin_checkpoint();
+        }
+        messages.append(&mut self.context.outbox);
+        if self.context.storage.get_failure().is_some() {
+            messages.clear();
+        }
+    }
+
+    /// Returns the time at which [`Self::finish_turn`] is due even without an input. It can be in the past.
+    pub fn get_next_deadline(&self) -> MonotonicTime {
+        if !self.replicas.queue.is_empty() || !self.context.outbox.is_empty() {
+            return self.context.now;
+        }
+        self.timers.peek().map_or(self.next_tick, |timer| timer.0.0.min(self.next_tick))
+    }
+
+    /// Starts a checkpoint now, unless one is running. One before a shutdown shortens the next recovery.
+    pub fn begin_checkpoint(&mut self) -> Option<CheckpointId> {
+        if self.context.storage.is_checkpoint_running() {
+            return None;
+        }
+        let states: ReplicaStates =
+            self.replicas.by_group.iter().map(|(&group_id, replica)| (group_id, replica.export_state())).collect();
+        self.context.storage.begin_checkpoint(encode(&(&self.node_state, states)))
+    }
+
+    fn handle_syncs(&mut self) {
+        self.context.release_messages();
+        let synced = self.context.storage.get_synced_sequence();
+        while let Some(sync) = self.context.pending_syncs.pop_front_if(|sync| sync.sequence <= synced) {
+            if let Some(replica) = self.replicas.touch_replica(sync.group_id) {
+                replica.handle_sync(&mut self.context, sync.last);
+            }
+        }
+    }
+
+    fn handle_tick(&mut self) {
+        let context = &mut self.context;
+        context.handle_tick();
+        let (mut log_bytes, mut large_snapshot_count) = (0, 0);
+        self.replicas.touch_all(|replica| {
+            replica.handle_tick(context);
+            log_bytes += replica.core.get_log().get_size_bytes();
+            large_snapshot_count += count_large_snapshots(replica);
+        });
+        context.large_snapshot_count = large_snapshot_count;
+        context.statistics.log_bytes = log_bytes as u64;
+        if log_bytes > context.config.log_memory_bytes {
+            let excess_bytes = log_bytes - context.config.log_memory_bytes;
+            self.shrink_logs(excess_bytes);
+        }
+        self.expire_staged_snapshots();
+    }
+
+    /// Shrinks the largest logs first, since a follower that loses any entry it needs has no use for the others. Logs
+    /// that a running snapshot needs come last.
+    fn shrink_logs(&mut self, mut excess_bytes: usize) {
+        let get_log_bytes = |replica: &Replica| replica.core.get_log().get_size_bytes();
+        let mut replicas: Vec<_> = self.replicas.by_group.values_mut().collect();
+        replicas.sort_by_key(|replica| (count_large_snapshots(replica) > 0, Reverse(get_log_bytes(replica))));
+        for replica in replicas {
+            let size_bytes = get_log_bytes(replica);
+            replica.compact_log(LogIndex::MAX, size_bytes.saturating_sub(excess_bytes));
+            excess_bytes = excess_bytes.saturating_sub(size_bytes - get_log_bytes(replica));
+        }
+    }
+
+    fn generate_replica_id(&mut self, group_id: GroupId) -> ReplicaId {
+        loop {
+            let id = ReplicaId::generate(self.context.node_id, &mut self.context.rng);
+            if self.node_state.find_tombstone(group_id, id).is_none() {
+                return id;
+            }
+        }
+    }
+}
+
+fn request_reconciliation(replica: &mut Replica) {
+    if let Some(leadership) = &mut replica.leadership {
+        leadership.needs_reconciliation = true;
+    }
+}
+
+fn count_large_snapshots(replica: &Replica) -> usize {
+    replica.leadership.as_ref().map_or(0, |leadership| leadership.count_large_snapshots())
+}

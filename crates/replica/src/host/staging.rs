@@ -1,0 +1,192 @@
+//! Receives snapshots and installs them.
+//!
+//! Invariant: a snapshot is staged in spaces that no replica uses, and one log record switches to it. Its data is
+//! either in that record or in a checkpoint that was durable before. Until then an existing replica is unchanged.
+
+use coppicedb_protocol::GroupId;
+use coppicedb_storage::CheckpointId;
+
+use super::ReplicaHost;
+use crate::context::{Address, NO_RECORD};
+use crate::identity::CommittedState;
+use crate::message::{Body, SnapshotChunk, SnapshotOutcome};
+use crate::records::{Record, ReplicaState};
+use crate::replica::Replica;
+use crate::spaces::{StoreEntry, StoreId};
+
+/// A transfer that sends nothing for this many election timeouts is discarded.
+const IDLE_TIMEOUTS: u32 = 10;
+
+pub(super) struct StagedSnapshot {
+    address: Address,
+    transfer_id: u64,
+    state: CommittedState,
+    store_id: StoreId,
+    chunk_count: u64,
+    is_complete: bool,
+    /// The checkpoint that began after the last chunk.
+    checkpoint_id: Option<CheckpointId>,
+    idle_ticks: u32,
+}
+
+impl ReplicaHost {
+    pub(super) fn handle_snapshot_chunk(&mut self, address: Address, chunk: SnapshotChunk) {
+        let SnapshotChunk { transfer_id, sequence, state, entries, is_last } = chunk;
+        let group_id = address.group_id;
+        if self.replicas.get_replica(group_id).is_some_and(|replica| replica.installed_transfer_id == Some(transfer_id))
+        {
+            return self.send_outcome(address, transfer_id, SnapshotOutcome::Installed);
+        }
+        let staged = self.staged_snapshots.get(&group_id);
+        if staged.is_none_or(|staged| staged.transfer_id != transfer_id) {
+            let is_superseded = staged.is_some_and(|staged| staged.state.position > state.position);
+            let is_disk_full = !is_last && self.context.storage.get_health().is_full;
+            let outcome = match sequence > 0 || is_superseded || is_disk_full {
+                true => Some(SnapshotOutcome::Refused),
+                false => self.prepare_installation(address, &state),
+            };
+            if let Some(outcome) = outcome {
+                return self.send_outcome(address, transfer_id, outcome);
+            }
+            self.discard_staged_snapshot(group_id);
+            let store_id = self.node_state.allocate_store_id();
+            let (chunk_count, is_complete, checkpoint_id, idle_ticks) = Default::default();
+            let staged = StagedSnapshot {
+                address,
+                transfer_id,
+                state,
+                store_id,
+                chunk_count,
+                is_complete,
+                checkpoint_id,
+                idle_ticks,
+            };
+            if is_last {
+                return self.install_snapshot(staged, entries);
+            }
+            self.staged_snapshots.insert(group_id, staged);
+        }
+
+        let Some(staged) = self.staged_snapshots.get_mut(&group_id) else { return };
+        staged.idle_ticks = 0;
+        let size_bytes = entries.iter().map(StoreEntry::get_size_bytes).sum();
+        if sequence == staged.chunk_count && !staged.is_complete && self.context.admit_bytes(size_bytes) {
+            staged.store_id.insert_entries(&mut self.context.storage, entries);
+            (staged.chunk_count, staged.is_complete) = (sequence + 1, is_last);
+        }
+        let outcome = SnapshotOutcome::Received(staged.chunk_count);
+        self.send_outcome(address, transfer_id, outcome);
+    }
+
+    fn send_outcome(&mut self, mut address: Address, transfer_id: u64, outcome: SnapshotOutcome) {
+        let body = Body::SnapshotResponse { transfer_id, outcome };
+        match (outcome, self.replicas.get_replica(address.group_id)) {
+            (SnapshotOutcome::Installed, Some(replica)) => {
+                address.local = replica.core.id;
+                self.context.send_durably(address, body);
+            }
+            _ => self.context.send_message(address, body, NO_RECORD),
+        }
+    }
+
+    /// Returns the answer to a snapshot that must not be installed. Destroys a replica that it proves to be removed.
+    fn prepare_installation(&mut self, address: Address, state: &CommittedState) -> Option<SnapshotOutcome> {
+        let replica = self.replicas.get_replica(address.group_id);
+        let member = state.configuration.find_member(self.context.node_id);
+        let is_valid = !state.configuration.voters.is_empty() && state.position.index > 0 && state.position.term > 0;
+        if address.local.is_node_address() && is_valid && member.is_none() {
+            if replica.is_none_or(|replica| state.proves_removal(replica.core.id, replica.core.get_last_position())) {
+                self.destroy_replica(address.group_id, state.clone());
+                return None;
+            }
+        } else if let Some(replica) = replica
+            && is_valid
+            && (replica.core.id, member) == (address.local, Some(address.local))
+            && !replica.is_rejoining()
+        {
+            // A log that contains the position can also contain later entries that this replica has acknowledged.
+            let (log, position) = (&replica.core.raft.raft_log, state.position);
+            let has_position = log.committed >= position.index || log.match_term(position.index, position.term);
+            return has_position.then_some(SnapshotOutcome::Installed);
+        }
+        Some(SnapshotOutcome::Refused)
+    }
+
+    /// `entries` is the part of the snapshot that no checkpoint holds.
+    fn install_snapshot(&mut self, staged: StagedSnapshot, entries: Vec<StoreEntry>) {
+        let StagedSnapshot { address, transfer_id, state: applied, store_id, .. } = staged;
+        let group_id = address.group_id;
+        if let Some(outcome) = self.prepare_installation(address, &applied) {
+            self.context.storage.drop_spaces(store_id.get_spaces());
+            return self.send_outcome(address, transfer_id, outcome);
+        }
+        let state = match self.replicas.by_group.remove(&group_id) {
+            Some(mut replica) => {
+                replica.step_down(&mut self.context);
+                self.context.storage.drop_spaces(replica.core.store_id.get_spaces());
+                self.context.pending_syncs.retain(|sync| sync.group_id != group_id);
+                let previous = replica.export_state();
+                let mut state = ReplicaState::new(previous.id, store_id, applied);
+                if previous.hard_state.term >= state.hard_state.term {
+                    (state.hard_state.term, state.hard_state.vote) =
+                        (previous.hard_state.term, previous.hard_state.vote);
+                }
+                ReplicaState { vote_floors: previous.vote_floors, ..state }
+            }
+            None => ReplicaState::new(self.generate_replica_id(group_id), store_id, applied),
+        };
+        tracing::info!(%group_id, index = state.applied.position.index, "snapshot installed");
+        self.context.statistics.installed_snapshot_count += 1;
+        self.install_replica(group_id, state, entries, Some(transfer_id));
+        self.send_outcome(address, transfer_id, SnapshotOutcome::Installed);
+    }
+
+    pub(super) fn install_replica(
+        &mut self,
+        group_id: GroupId,
+        state: ReplicaState,
+        entries: Vec<StoreEntry>,
+        transfer_id: Option<u64>,
+    ) {
+        let record = Record::Install { group_id, state: Box::new(state.clone()), entries: entries.clone() };
+        self.context.append_record(&record);
+        state.store_id.insert_entries(&mut self.context.storage, entries);
+        let mut replica = Replica::new(&mut self.context, group_id, state);
+        replica.installed_transfer_id = transfer_id;
+        self.replicas.insert_replica(replica);
+    }
+
+    /// Starts the checkpoint that complete snapshots wait for, and installs those whose checkpoint is durable.
+    pub(super) fn advance_staged_snapshots(&mut self) {
+        let needs_checkpoint = |staged: &StagedSnapshot| staged.is_complete && staged.checkpoint_id.is_none();
+        if self.staged_snapshots.values().any(needs_checkpoint) {
+            let checkpoint_id = self.begin_checkpoint();
+            for staged in self.staged_snapshots.values_mut().filter(|staged| needs_checkpoint(staged)) {
+                staged.checkpoint_id = checkpoint_id;
+            }
+        }
+        let durable_id = self.context.storage.get_durable_checkpoint();
+        let is_durable =
+            |_: &GroupId, staged: &mut StagedSnapshot| staged.checkpoint_id.is_some_and(|id| id <= durable_id);
+        for (_, staged) in self.staged_snapshots.extract_if(.., is_durable).collect::<Vec<_>>() {
+            self.install_snapshot(staged, Vec::new());
+        }
+    }
+
+    pub(super) fn expire_staged_snapshots(&mut self) {
+        let max_idle_ticks = IDLE_TIMEOUTS * self.context.election_ticks;
+        self.staged_snapshots.retain(|_, staged| {
+            staged.idle_ticks += 1;
+            if staged.idle_ticks > max_idle_ticks {
+                self.context.storage.drop_spaces(staged.store_id.get_spaces());
+            }
+            staged.idle_ticks <= max_idle_ticks
+        });
+    }
+
+    fn discard_staged_snapshot(&mut self, group_id: GroupId) {
+        if let Some(staged) = self.staged_snapshots.remove(&group_id) {
+            self.context.storage.drop_spaces(staged.store_id.get_spaces());
+        }
+    }
+}

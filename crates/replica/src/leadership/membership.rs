@@ -1,0 +1,57 @@
+//! Moves a group's configuration towards its placement, one member at a time.
+//!
+//! Invariant: a new member is a committed learner that holds the entry which added it before it becomes a voter, and a
+//! working voter is removed only after every node of the placement has a voter. A leader never removes itself.
+
+use coppicedb_protocol::NodeId;
+
+use super::Leadership;
+use crate::context::Context;
+use crate::identity::{Configuration, ReplicaId};
+use crate::log::Payload;
+use crate::replica::Core;
+
+/// Returns whether every node of a known placement hosts a voter.
+pub(super) fn is_placement_covered(configuration: &Configuration, placement: &[NodeId]) -> bool {
+    let has_voter = |&node_id: &NodeId| configuration.find_member(node_id).is_some_and(|id| configuration.is_voter(id));
+    !placement.is_empty() && placement.iter().all(has_voter)
+}
+
+impl Leadership {
+    pub(super) fn reconcile_members(&mut self, core: &mut Core, context: &mut Context) {
+        self.update_snapshots(core, context);
+        if !self.can_propose(core) || self.begin_transfer(core, context) {
+            return;
+        }
+        if let Some(configuration) = self.plan_configuration(core, context) {
+            let create_payload = |index| Payload::Configuration(Configuration { index, ..configuration });
+            if let Some(index) = self.propose_payload(core, context, create_payload) {
+                core.raft.pending_conf_index = index;
+            }
+        }
+    }
+
+    /// Returns the most urgent single change that leaves a quorum of live voters.
+    fn plan_configuration(&self, core: &Core, context: &Context) -> Option<Configuration> {
+        let current = core.get_configuration();
+        let placement = context.get_placement(core.group_id);
+        let is_surplus = |id: ReplicaId| !placement.is_empty() && !placement.contains(&id.get_node_id());
+
+        let useless_members = self.members.iter().filter(|member| {
+            member.is_missing
+                || context.is_removed(member.id)
+                || (!current.is_voter(member.id) && is_surplus(member.id))
+        });
+        let ready_learners = current.learners.iter().filter(|&&id| self.is_caught_up(core, id));
+        let is_covered = is_placement_covered(current, placement);
+        let surplus_voters = [false, true].into_iter().flat_map(|is_live| {
+            self.members.iter().filter(move |member| is_covered && member.is_live == is_live && is_surplus(member.id))
+        });
+
+        (useless_members.map(|member| current.clone().remove_member(member.id)))
+            .chain(self.iterate_installed_replicas().map(|id| current.clone().add_learner(id)))
+            .chain(ready_learners.map(|&id| current.clone().promote_learner(id)))
+            .chain(surplus_voters.map(|member| current.clone().remove_member(member.id)))
+            .find(|configuration| configuration.has_quorum(|id| self.is_live(core, id)))
+    }
+}

@@ -1,0 +1,293 @@
+//! The state of a replica during one term as leader: its followers, its open batch and its proposals.
+//!
+//! Invariant: no entry is proposed while a configuration entry is unapplied. Every later entry therefore travels with
+//! that entry's commit index, so whoever holds an entry also knows the configuration under which it commits.
+
+mod barrier;
+mod membership;
+mod overlay;
+mod snapshot;
+mod transfer;
+
+use coppicedb_protocol::{LogIndex, MonotonicTime, NodeId, Term};
+use raft::ProgressState;
+
+pub(crate) use self::barrier::BarrierProgress;
+pub use self::barrier::{BarrierToken, Witness};
+pub use self::overlay::LeaderStore;
+use self::{overlay::Overlay, snapshot::SnapshotSender, transfer::Transfer};
+use crate::ReplicaEvent;
+use crate::context::{Context, NO_RECORD};
+use crate::identity::ReplicaId;
+use crate::log::Payload;
+use crate::message::{Body, RaftBody};
+use crate::replica::Core;
+
+/// What the leader knows about another member, beyond Raft's progress.
+struct Member {
+    id: ReplicaId,
+    silent_ticks: u32,
+    /// It has answered since its connection last closed, and within half an election timeout.
+    is_live: bool,
+    /// Its node has no such replica.
+    is_missing: bool,
+    /// The ticks for which it has been live and willing to lead, or `None` if it is not.
+    eligible_ticks: Option<u32>,
+    confirmed_round: u64,
+}
+
+impl Member {
+    fn mark_unreachable(&mut self) {
+        (self.is_live, self.eligible_ticks) = (false, None);
+    }
+}
+
+pub(crate) struct Leadership {
+    pub term: Term,
+    /// An entry of this term is applied, so the store holds every earlier write.
+    pub is_serving: bool,
+    pub overlay: Overlay,
+    members: Vec<Member>,
+    /// The commit index at the last two ticks, older first.
+    commit_samples: [LogIndex; 2],
+
+    /// A barrier that is not lazy waits on the open batch.
+    is_batch_urgent: bool,
+    batch_deadline: Option<MonotonicTime>,
+    /// The last confirmation round that was sent.
+    round: u64,
+    is_round_needed: bool,
+
+    pub needs_reconciliation: bool,
+    transfer: Option<Transfer>,
+    snapshots: Vec<SnapshotSender>,
+}
+
+impl Leadership {
+    pub fn new(core: &Core, context: &mut Context) -> Self {
+        let mut leadership = Self {
+            term: core.raft.term,
+            is_serving: false,
+            overlay: Overlay::default(),
+            members: Vec::new(),
+            commit_samples: [core.raft.raft_log.last_index(); 2],
+            is_batch_urgent: false,
+            batch_deadline: None,
+            round: 0,
+            is_round_needed: false,
+            needs_reconciliation: true,
+            transfer: None,
+            snapshots: Vec::new(),
+        };
+        leadership.update_members(core);
+        context.statistics.won_election_count += 1;
+        leadership
+    }
+
+    pub fn update_members(&mut self, core: &Core) {
+        let configuration = core.get_configuration();
+        self.members.retain(|member| configuration.contains(member.id));
+        for id in configuration.iterate_members() {
+            if id != core.id && self.find_member(id).is_none() {
+                let (is_live, is_missing) = (false, false);
+                let member =
+                    Member { id, silent_ticks: 0, is_live, is_missing, eligible_ticks: None, confirmed_round: 0 };
+                self.members.push(member);
+            }
+        }
+        self.needs_reconciliation = true;
+    }
+
+    fn find_member(&self, id: ReplicaId) -> Option<&Member> {
+        self.members.iter().find(|member| member.id == id)
+    }
+
+    fn find_member_mut(&mut self, id: ReplicaId) -> Option<&mut Member> {
+        self.members.iter_mut().find(|member| member.id == id)
+    }
+
+    pub fn is_live(&self, core: &Core, id: ReplicaId) -> bool {
+        id == core.id || self.find_member(id).is_some_and(|member| member.is_live)
+    }
+
+    /// A member that is caught up also holds the entry of the current configuration.
+    pub fn is_caught_up(&self, core: &Core, id: ReplicaId) -> bool {
+        let required_index = self.commit_samples[0].max(core.get_configuration().index);
+        id == core.id || (self.is_live(core, id) && get_matched_index(core, id) >= required_index)
+    }
+
+    pub fn has_recent_quorum(&self, core: &Core, context: &Context) -> bool {
+        let is_recent = |member: &Member| member.silent_ticks <= context.election_ticks;
+        core.get_configuration().has_quorum(|id| self.find_member(id).is_none_or(is_recent))
+    }
+
+    /// Notes a Raft message of this term.
+    pub fn observe_message(&mut self, core: &Core, from: ReplicaId, body: &RaftBody) {
+        let Some(member) = self.find_member_mut(from) else { return };
+        match *body {
+            RaftBody::HeartbeatResponse { can_lead } => {
+                member.eligible_ticks = can_lead.then(|| member.eligible_ticks.unwrap_or(0));
+            }
+            RaftBody::AppendResponse { .. } => {}
+            _ => return,
+        }
+        (member.silent_ticks, member.is_live) = (0, true);
+        self.needs_reconciliation |= !core.get_configuration().learners.is_empty();
+    }
+
+    /// Handles a response that Raft does not see.
+    pub fn handle_response(&mut self, core: &mut Core, context: &mut Context, from: ReplicaId, body: Body) {
+        match body {
+            Body::ConfirmResponse { term, round } if term == self.term && round <= self.round => {
+                if let Some(member) = self.find_member_mut(from) {
+                    member.confirmed_round = member.confirmed_round.max(round);
+                }
+            }
+            Body::NoSuchReplica => {
+                if let Some(member) = self.find_member_mut(from) {
+                    member.is_missing = true;
+                    member.mark_unreachable();
+                    self.needs_reconciliation = true;
+                }
+            }
+            Body::SnapshotResponse { transfer_id, outcome } => {
+                self.handle_snapshot_response(core, context, from, transfer_id, outcome);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_peer_lost(&mut self, core: &mut Core, node_id: NodeId, has_restarted: bool) {
+        let Some(member) = self.members.iter_mut().find(|member| member.id.get_node_id() == node_id) else { return };
+        member.mark_unreachable();
+        if has_restarted {
+            // Its log can be shorter than the one that it acknowledged.
+            reset_progress(core, member.id, core.raft.raft_log.last_index());
+        } else if let Some(progress) = core.raft.mut_prs().get_mut(member.id.0)
+            && progress.state == ProgressState::Replicate
+        {
+            progress.become_probe();
+        }
+    }
+
+    /// Sends heartbeats, and returns the index up to which no member needs log entries.
+    pub fn handle_tick(&mut self, core: &Core, context: &mut Context) -> LogIndex {
+        let commit_index = core.raft.raft_log.committed;
+        self.commit_samples = [self.commit_samples[1], commit_index];
+        let compactable_index = self.get_compactable_index(core);
+        for member in &mut self.members {
+            member.silent_ticks = member.silent_ticks.saturating_add(1);
+            member.eligible_ticks = member.eligible_ticks.map(|ticks| ticks.saturating_add(1));
+            if member.silent_ticks > context.election_ticks / 2 {
+                member.mark_unreachable();
+            }
+            let matched_index = get_matched_index(core, member.id);
+            let body = RaftBody::Heartbeat { commit_index, matched_index, compactable_index };
+            context.send_message(core.get_address(member.id), Body::Raft { term: self.term, body }, core.term_sequence);
+        }
+        self.is_round_needed |= self.get_confirmed_round(core) < self.round;
+        self.needs_reconciliation = true;
+        self.tick_transfer(context);
+        self.tick_snapshots(core, context);
+        compactable_index
+    }
+
+    fn get_compactable_index(&self, core: &Core) -> LogIndex {
+        let base_index = core.get_log().get_base_index();
+        let member_indexes = self.members.iter().filter_map(|member| {
+            let progress = core.raft.prs().get(member.id.0)?;
+            (progress.next_idx > base_index).then_some(progress.matched)
+        });
+        let snapshot_indexes = self.snapshots.iter().filter_map(SnapshotSender::get_pinned_index);
+        member_indexes.chain(snapshot_indexes).fold(core.raft.raft_log.applied, LogIndex::min)
+    }
+
+    /// Returns the deadline of the open batch.
+    pub fn finish_turn(&mut self, core: &mut Core, context: &mut Context) -> Option<MonotonicTime> {
+        if !self.is_serving {
+            if !core.raft.apply_to_current_term() {
+                return None;
+            }
+            self.is_serving = true;
+            tracing::info!(group_id = %core.group_id, term = self.term, "leadership gained");
+            context.events.push_back(ReplicaEvent::LeadershipGained(core.group_id));
+        }
+        if self.overlay.has_open_batch() {
+            let deadline = *self.batch_deadline.get_or_insert(context.now + context.config.lazy_batch_delay);
+            let uncommitted_count = core.raft.raft_log.last_index() - core.raft.raft_log.committed;
+            let is_due = self.is_batch_urgent || deadline <= context.now;
+            if self.is_batch_full(context) || (is_due && uncommitted_count < context.config.max_uncommitted_entries) {
+                self.propose_batch(core, context);
+            }
+        }
+        if std::mem::take(&mut self.needs_reconciliation) {
+            self.reconcile_members(core, context);
+        }
+        self.advance_transfer(core, context);
+        self.send_snapshot_chunks(core, context);
+        if std::mem::take(&mut self.is_round_needed) {
+            self.round += 1;
+            context.statistics.confirmation_round_count += 1;
+            for &id in core.get_configuration().voters.iter().filter(|&&id| id != core.id) {
+                let body = Body::Confirm { term: self.term, round: self.round };
+                context.send_message(core.get_address(id), body, NO_RECORD);
+            }
+        }
+        // An overdue batch waits for a commit or for the end of a transfer, each of which starts a turn.
+        self.batch_deadline.filter(|&deadline| deadline > context.now)
+    }
+
+    pub fn is_batch_full(&self, context: &Context) -> bool {
+        self.overlay.get_open_bytes() >= context.config.max_batch_bytes
+    }
+
+    fn can_propose(&self, core: &Core) -> bool {
+        self.is_serving && self.transfer.is_none() && !core.raft.has_pending_conf()
+    }
+
+    /// Proposes the open batch, unless it is empty or proposals are suspended.
+    pub fn propose_batch(&mut self, core: &mut Core, context: &mut Context) {
+        if self.overlay.has_open_batch() && self.can_propose(core) {
+            let index = core.raft.raft_log.last_index() + 1;
+            let entry = self.overlay.seal_batch(index);
+            append_entry(core, context, entry);
+            (self.is_batch_urgent, self.batch_deadline) = (false, None);
+        }
+    }
+
+    /// Proposes the open batch, whose index is already promised, and then the payload for the given index.
+    pub fn propose_payload(
+        &mut self,
+        core: &mut Core,
+        context: &mut Context,
+        create_payload: impl FnOnce(LogIndex) -> Payload,
+    ) -> Option<LogIndex> {
+        if !self.can_propose(core) {
+            return None;
+        }
+        self.propose_batch(core, context);
+        let index = core.raft.raft_log.last_index() + 1;
+        append_entry(core, context, create_payload(index).to_entry());
+        Some(index)
+    }
+}
+
+/// Bypasses Raft's proposal message, which would parse a configuration entry as protobuf.
+fn append_entry(core: &mut Core, context: &mut Context, entry: raft::eraftpb::Entry) {
+    let is_appended = core.raft.append_entry(&mut [entry]);
+    assert!(is_appended, "Raft has no limit on uncommitted bytes");
+    core.raft.bcast_append();
+    context.statistics.proposed_entry_count += 1;
+}
+
+fn get_matched_index(core: &Core, id: ReplicaId) -> LogIndex {
+    core.raft.prs().get(id.0).map_or(0, |progress| progress.matched)
+}
+
+/// Forgets what `id` acknowledged, and probes its log at `index` next.
+fn reset_progress(core: &mut Core, id: ReplicaId, index: LogIndex) {
+    if let Some(progress) = core.raft.mut_prs().get_mut(id.0) {
+        progress.become_probe();
+        (progress.matched, progress.next_idx) = (0, index + 1);
+    }
+}

@@ -1,0 +1,285 @@
+//! The leader's view of its store: the applied state, overlaid with the effects of its unapplied entries.
+//!
+//! Invariant: a key's overlay entry is newer than every range deletion in the overlay that covers the key, and it is
+//! removed when the log entry that last wrote it is applied.
+
+use std::collections::{BTreeMap, VecDeque, btree_map};
+use std::mem;
+use std::ops::Bound::{Excluded, Included};
+
+use bytes::Bytes;
+use coppicedb_model::{Direction, KeyRange};
+use coppicedb_protocol::{Column, Effect, GroupStore, LogIndex, Term};
+use coppicedb_storage::{Storage, Visitor};
+use raft::eraftpb::Entry;
+
+use crate::log::Payload;
+use crate::replica::Core;
+use crate::spaces::StoreId;
+
+/// Estimated memory of an effect beside its keys and value.
+const EFFECT_OVERHEAD_BYTES: usize = 32;
+
+/// `value` is `None` for a deletion.
+struct Version {
+    value: Option<Bytes>,
+    index: LogIndex,
+}
+
+#[derive(Default)]
+struct ColumnOverlay {
+    versions: BTreeMap<Bytes, Version>,
+    /// In ascending order of index.
+    deleted_ranges: Vec<(KeyRange, LogIndex)>,
+}
+
+impl ColumnOverlay {
+    fn remove_version(&mut self, key: &Bytes, index: LogIndex) {
+        if self.versions.get(key).is_some_and(|version| version.index == index) {
+            self.versions.remove(key);
+        }
+    }
+
+    fn find_range_deletion(&self, key: &[u8]) -> Option<LogIndex> {
+        self.deleted_ranges.iter().rfind(|(range, _)| range.contains(key)).map(|(_, index)| *index)
+    }
+}
+
+#[derive(Default)]
+struct Batch {
+    effects: Vec<Effect>,
+    size_bytes: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Overlay {
+    columns: [ColumnOverlay; Column::COUNT as usize],
+    open_batch: Batch,
+    proposed_batches: VecDeque<(LogIndex, Batch)>,
+    /// The size of the open and the proposed batches.
+    size_bytes: usize,
+    read_dependency: LogIndex,
+}
+
+impl Overlay {
+    pub fn has_open_batch(&self) -> bool {
+        !self.open_batch.effects.is_empty()
+    }
+
+    pub fn get_open_bytes(&self) -> usize {
+        self.open_batch.size_bytes
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    /// Encodes the open batch as the entry `index`, and keeps its effects so that applying it needs no decoding.
+    pub fn seal_batch(&mut self, index: LogIndex) -> Entry {
+        let Batch { effects, size_bytes } = mem::take(&mut self.open_batch);
+        self.open_batch.effects.reserve(effects.len());
+        let payload = Payload::Effects(effects);
+        let entry = payload.to_entry();
+        if let Payload::Effects(effects) = payload {
+            self.proposed_batches.push_back((index, Batch { effects, size_bytes }));
+        }
+        entry
+    }
+
+    /// Removes the entry `index` from the overlay and returns its effects, which the caller applies at once.
+    pub fn take_batch(&mut self, index: LogIndex) -> Option<Vec<Effect>> {
+        let (_, batch) = self.proposed_batches.pop_front_if(|(batch_index, _)| *batch_index == index)?;
+        self.size_bytes -= batch.size_bytes;
+        if self.size_bytes == 0 {
+            self.columns = Default::default();
+            return Some(batch.effects);
+        }
+        for effect in &batch.effects {
+            match effect {
+                Effect::Put { column, key, .. }
+                | Effect::Insert { column, key, .. }
+                | Effect::Delete { column, key } => {
+                    self.get_column(*column).remove_version(key, index);
+                }
+                Effect::DeleteRange { column, .. } => {
+                    self.get_column(*column).deleted_ranges.retain(|(_, range_index)| *range_index != index);
+                }
+                Effect::Move { source_column, source_key, column, key } => {
+                    self.get_column(*source_column).remove_version(source_key, index);
+                    self.get_column(*column).remove_version(key, index);
+                }
+            }
+        }
+        Some(batch.effects)
+    }
+
+    fn get_column(&mut self, column: Column) -> &mut ColumnOverlay {
+        &mut self.columns[usize::from(column.0)]
+    }
+}
+
+/// A group's store on its leader, for the duration of one or more handler calls.
+pub struct LeaderStore<'a> {
+    overlay: &'a mut Overlay,
+    storage: &'a mut Storage,
+    store_id: StoreId,
+    term: Term,
+    commit_index: LogIndex,
+    open_index: LogIndex,
+}
+
+impl<'a> LeaderStore<'a> {
+    pub(crate) fn new(core: &Core, overlay: &'a mut Overlay, storage: &'a mut Storage) -> Self {
+        let (term, commit_index) = (core.raft.term, core.raft.raft_log.committed);
+        let open_index = core.raft.raft_log.last_index() + 1;
+        Self { overlay, storage, store_id: core.store_id, term, commit_index, open_index }
+    }
+
+    /// Returns the value, and the index of the unapplied entry that decided it or 0.
+    fn find_value(&mut self, column: Column, key: &[u8]) -> (Option<Bytes>, LogIndex) {
+        let overlay = self.overlay.get_column(column);
+        if let Some(version) = overlay.versions.get(key) {
+            (version.value.clone(), version.index)
+        } else if let Some(index) = overlay.find_range_deletion(key) {
+            (None, index)
+        } else {
+            (self.storage.get(self.store_id.get_space(column), key), 0)
+        }
+    }
+
+    fn set_version(&mut self, column: Column, key: &Bytes, value: Option<Bytes>) {
+        self.overlay.get_column(column).versions.insert(key.clone(), Version { value, index: self.open_index });
+    }
+}
+
+impl GroupStore for LeaderStore<'_> {
+    fn get(&mut self, column: Column, key: &[u8]) -> Option<Bytes> {
+        let (value, index) = self.find_value(column, key);
+        self.overlay.read_dependency = self.overlay.read_dependency.max(index);
+        value
+    }
+
+    fn scan(
+        &mut self,
+        column: Column,
+        range: &KeyRange,
+        direction: Direction,
+        visitor: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) {
+        if range.is_empty() {
+            return;
+        }
+        let overlay = &self.overlay.columns[usize::from(column.0)];
+        let range_deletion = overlay.deleted_ranges.iter().rfind(|(deleted, _)| deleted.overlaps(range));
+        let mut merge = Merge::new(overlay, range, direction, visitor);
+        self.storage.scan(self.store_id.get_space(column), range, direction, &mut |key, value| {
+            merge.visit_versions(Some(key))
+                && (merge.is_shadowed || overlay.find_range_deletion(key).is_some() || merge.visit_entry(key, value))
+        });
+        merge.visit_versions(None);
+        let dependency = merge.dependency.max(range_deletion.map_or(0, |(_, index)| *index));
+        self.overlay.read_dependency = self.overlay.read_dependency.max(dependency);
+    }
+
+    fn write(&mut self, effect: Effect) {
+        let size_bytes = match &effect {
+            Effect::Put { column, key, value } | Effect::Insert { column, key, value } => {
+                self.set_version(*column, key, Some(value.clone()));
+                key.len() + value.len()
+            }
+            Effect::Delete { column, key } => {
+                self.set_version(*column, key, None);
+                key.len()
+            }
+            Effect::DeleteRange { column, range } => {
+                let overlay = self.overlay.get_column(*column);
+                overlay.versions.retain(|key, _| !range.contains(key));
+                overlay.deleted_ranges.push((range.clone(), self.open_index));
+                range.start.len() + range.end.len()
+            }
+            Effect::Move { source_column, source_key, column, key } => {
+                if let (Some(value), _) = self.find_value(*source_column, source_key) {
+                    self.set_version(*source_column, source_key, None);
+                    self.set_version(*column, key, Some(value));
+                }
+                source_key.len() + key.len()
+            }
+        } + EFFECT_OVERHEAD_BYTES;
+        self.overlay.size_bytes += size_bytes;
+        self.overlay.open_batch.size_bytes += size_bytes;
+        self.overlay.open_batch.effects.push(effect);
+    }
+
+    fn take_read_dependency(&mut self) -> LogIndex {
+        let index = mem::take(&mut self.overlay.read_dependency);
+        if index > self.commit_index { index } else { 0 }
+    }
+
+    fn get_write_index(&self) -> LogIndex {
+        if self.overlay.has_open_batch() { self.open_index } else { self.open_index - 1 }
+    }
+
+    fn get_commit_index(&self) -> LogIndex {
+        self.commit_index
+    }
+
+    fn get_term(&self) -> Term {
+        self.term
+    }
+}
+
+/// Interleaves the overlay's versions with the keys of a storage scan.
+struct Merge<'a, 'b> {
+    versions: btree_map::Range<'a, Bytes, Version>,
+    next_version: Option<(&'a Bytes, &'a Version)>,
+    direction: Direction,
+    visitor: &'a mut Visitor<'b>,
+    is_stopped: bool,
+    /// The overlay has a version of the stored key that was last passed to `visit_versions`.
+    is_shadowed: bool,
+    dependency: LogIndex,
+}
+
+impl<'a, 'b> Merge<'a, 'b> {
+    fn new(overlay: &'a ColumnOverlay, range: &KeyRange, direction: Direction, visitor: &'a mut Visitor<'b>) -> Self {
+        let versions = overlay.versions.range::<[u8], _>((Included(&range.start[..]), Excluded(&range.end[..])));
+        let (is_stopped, is_shadowed) = (false, false);
+        let mut merge =
+            Self { versions, next_version: None, direction, visitor, is_stopped, is_shadowed, dependency: 0 };
+        merge.advance_version();
+        merge
+    }
+
+    fn advance_version(&mut self) {
+        self.next_version = match self.direction {
+            Direction::Forward => self.versions.next(),
+            Direction::Backward => self.versions.next_back(),
+        };
+    }
+
+    fn visit_entry(&mut self, key: &[u8], value: &[u8]) -> bool {
+        self.is_stopped = !(self.visitor)(key, value);
+        !self.is_stopped
+    }
+
+    /// Visits the versions up to and including `stored_key`, or all of them, and returns whether the scan continues.
+    fn visit_versions(&mut self, stored_key: Option<&[u8]>) -> bool {
+        self.is_shadowed = false;
+        while let Some((key, version)) = self.next_version.filter(|_| !self.is_stopped) {
+            let is_later = stored_key.is_some_and(|stored_key| match self.direction {
+                Direction::Forward => key[..] > *stored_key,
+                Direction::Backward => key[..] < *stored_key,
+            });
+            if is_later {
+                break;
+            }
+            self.is_shadowed = stored_key == Some(key);
+            self.dependency = self.dependency.max(version.index);
+            if let Some(value) = &version.value {
+                self.visit_entry(key, value);
+            }
+            self.advance_version();
+        }
+        !self.is_stopped
+    }
+}

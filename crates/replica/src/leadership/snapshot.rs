@@ -1,0 +1,236 @@
+//! Streams the leader's store to a node that needs a new replica, or whose replica is behind the retained log.
+//!
+//! Invariant: the log after a snapshot's index is retained until the receiver is a member with a progress of its own.
+//! If the memory limit removes those entries anyway, the transfer starts again.
+
+use std::collections::VecDeque;
+
+use coppicedb_protocol::LogIndex;
+use coppicedb_storage::{SnapshotCursor, StoreSnapshot};
+
+use super::{Leadership, reset_progress};
+use crate::context::{Context, NO_RECORD};
+use crate::identity::{CommittedState, ReplicaId};
+use crate::message::{Body, SnapshotChunk, SnapshotOutcome};
+use crate::replica::Core;
+use crate::spaces::StoreEntry;
+
+const WINDOW_CHUNKS: usize = 4;
+const RETRANSMIT_TICKS: u32 = 3;
+/// More concurrent transfers would share the same rate, and each would pin its log for longer.
+const MAX_LARGE_SNAPSHOTS: usize = 2;
+
+pub(super) struct SnapshotSender {
+    /// The lagging member, or the address of the node that needs a new replica.
+    target: ReplicaId,
+    phase: Phase,
+}
+
+enum Phase {
+    Streaming(Box<Stream>),
+    /// The new replica waits to be added as a learner.
+    Installed {
+        id: ReplicaId,
+        index: LogIndex,
+    },
+    /// The next attempt waits for this many ticks.
+    Backoff(u32),
+}
+
+struct Stream {
+    transfer_id: u64,
+    state: CommittedState,
+    snapshot: StoreSnapshot,
+    cursor: SnapshotCursor,
+    next_sequence: u64,
+    is_exhausted: bool,
+    unacknowledged: VecDeque<SnapshotChunk>,
+    ticks_without_progress: u32,
+    silent_ticks: u32,
+}
+
+impl Stream {
+    fn new(core: &Core, context: &mut Context) -> Self {
+        Self {
+            transfer_id: context.rng.u64(..),
+            state: core.get_applied_state(),
+            snapshot: context.storage.create_snapshot(core.store_id.get_spaces()),
+            cursor: SnapshotCursor::default(),
+            next_sequence: 0,
+            is_exhausted: false,
+            unacknowledged: VecDeque::new(),
+            ticks_without_progress: 0,
+            silent_ticks: 0,
+        }
+    }
+
+    /// Returns `None` after a read error, which is latched in the storage and stops the node.
+    fn read_chunk(&mut self, context: &Context) -> Option<SnapshotChunk> {
+        let max_bytes = context.config.snapshot_chunk_bytes.max(1);
+        let entries = self.snapshot.read_chunk(&mut self.cursor, max_bytes).ok()?;
+        let entries: Vec<_> = entries.into_iter().map(StoreEntry::from).collect();
+        self.is_exhausted = entries.iter().map(StoreEntry::get_size_bytes).sum::<usize>() < max_bytes;
+        let (transfer_id, sequence, state) = (self.transfer_id, self.next_sequence, self.state.clone());
+        let chunk = SnapshotChunk { transfer_id, sequence, state, entries, is_last: self.is_exhausted };
+        self.next_sequence += 1;
+        self.unacknowledged.push_back(chunk.clone());
+        Some(chunk)
+    }
+
+    /// The first chunk travels alone, since the receiver may be down or may refuse.
+    fn is_window_open(&self) -> bool {
+        let is_accepted = self.unacknowledged.front().is_none_or(|chunk| chunk.sequence > 0);
+        is_accepted && !self.is_exhausted && self.unacknowledged.len() < WINDOW_CHUNKS
+    }
+
+    fn is_large(&self) -> bool {
+        self.next_sequence > 1 || !self.is_exhausted
+    }
+}
+
+fn send_chunk(core: &Core, context: &mut Context, target: ReplicaId, chunk: SnapshotChunk) {
+    let size_bytes = chunk.entries.iter().map(StoreEntry::get_size_bytes).sum::<usize>();
+    context.snapshot_budget_bytes -= size_bytes as i64;
+    context.statistics.sent_snapshot_bytes += size_bytes as u64;
+    context.send_message(core.get_address(target), Body::SnapshotChunk(Box::new(chunk)), NO_RECORD);
+}
+
+impl SnapshotSender {
+    fn start(core: &Core, context: &mut Context, target: ReplicaId) -> Self {
+        let mut stream = Box::new(Stream::new(core, context));
+        let chunk = stream.read_chunk(context);
+        let phase = match chunk.filter(|chunk| chunk.is_last || context.large_snapshot_count < MAX_LARGE_SNAPSHOTS) {
+            Some(chunk) => {
+                context.large_snapshot_count += usize::from(stream.is_large());
+                send_chunk(core, context, target, chunk);
+                Phase::Streaming(stream)
+            }
+            None => Phase::Backoff(context.election_ticks / 2),
+        };
+        Self { target, phase }
+    }
+
+    /// Returns the index after which the receiver needs the log.
+    pub fn get_pinned_index(&self) -> Option<LogIndex> {
+        match &self.phase {
+            Phase::Streaming(stream) => Some(stream.state.position.index),
+            Phase::Installed { index, .. } => Some(*index),
+            Phase::Backoff(_) => None,
+        }
+    }
+}
+
+impl Leadership {
+    pub fn count_large_snapshots(&self) -> usize {
+        let is_large =
+            |sender: &&SnapshotSender| matches!(&sender.phase, Phase::Streaming(stream) if stream.is_large());
+        self.snapshots.iter().filter(is_large).count()
+    }
+
+    pub(super) fn iterate_installed_replicas(&self) -> impl Iterator<Item = ReplicaId> {
+        self.snapshots.iter().filter_map(|sender| match sender.phase {
+            Phase::Installed { id, .. } => Some(id),
+            _ => None,
+        })
+    }
+
+    /// Starts the transfers that are needed and ends the others.
+    pub(super) fn update_snapshots(&mut self, core: &Core, context: &mut Context) {
+        let base_index = core.get_log().get_base_index();
+        let is_lagging =
+            |id: ReplicaId| core.raft.prs().get(id.0).is_some_and(|progress| progress.next_idx <= base_index);
+        let vacant_nodes = (context.get_placement(core.group_id).iter())
+            .filter(|&&node_id| core.get_configuration().find_member(node_id).is_none())
+            .map(|&node_id| ReplicaId::from_node(node_id));
+        let lagging_members = self.members.iter().map(|member| member.id).filter(|&id| is_lagging(id));
+        let targets: Vec<_> = vacant_nodes.chain(lagging_members).filter(|&id| !context.is_removed(id)).collect();
+
+        self.snapshots.retain(|sender| {
+            targets.contains(&sender.target)
+                && !matches!(sender.phase, Phase::Backoff(0))
+                && sender.get_pinned_index().is_none_or(|index| index >= base_index)
+        });
+        for target in targets {
+            let is_reachable = target.is_node_address() || self.is_live(core, target);
+            if is_reachable && self.snapshots.iter().all(|sender| sender.target != target) {
+                self.snapshots.push(SnapshotSender::start(core, context, target));
+            }
+        }
+    }
+
+    pub(super) fn send_snapshot_chunks(&mut self, core: &Core, context: &mut Context) {
+        for sender in &mut self.snapshots {
+            let Phase::Streaming(stream) = &mut sender.phase else { continue };
+            while stream.is_window_open()
+                && context.snapshot_budget_bytes > 0
+                && let Some(chunk) = stream.read_chunk(context)
+            {
+                send_chunk(core, context, sender.target, chunk);
+            }
+        }
+    }
+
+    pub(super) fn handle_snapshot_response(
+        &mut self,
+        core: &mut Core,
+        context: &Context,
+        from: ReplicaId,
+        transfer_id: u64,
+        outcome: SnapshotOutcome,
+    ) {
+        let is_addressed = |sender: &&mut SnapshotSender| sender.target.get_node_id() == from.get_node_id();
+        let Some(sender) = self.snapshots.iter_mut().find(is_addressed) else { return };
+        let Phase::Streaming(stream) = &mut sender.phase else { return };
+        if stream.transfer_id != transfer_id {
+            return;
+        }
+        let index = stream.state.position.index;
+        match outcome {
+            SnapshotOutcome::Received(chunk_count) => {
+                stream.silent_ticks = 0;
+                // The last chunk stays unacknowledged, so its retransmission asks for the outcome of the installation.
+                let is_received = |chunk: &mut SnapshotChunk| chunk.sequence < chunk_count && !chunk.is_last;
+                while stream.unacknowledged.pop_front_if(is_received).is_some() {
+                    stream.ticks_without_progress = 0;
+                }
+            }
+            SnapshotOutcome::Installed if sender.target == from => {
+                sender.phase = Phase::Backoff(0);
+                reset_progress(core, from, index);
+                if core.get_configuration().contains(from) {
+                    core.raft.send_append(from.0);
+                }
+            }
+            SnapshotOutcome::Installed if sender.target.is_node_address() && !from.is_node_address() => {
+                sender.phase = Phase::Installed { id: from, index };
+                self.needs_reconciliation = true;
+            }
+            SnapshotOutcome::Installed | SnapshotOutcome::Refused => {
+                sender.phase = Phase::Backoff(context.election_ticks / 2);
+            }
+        }
+    }
+
+    pub(super) fn tick_snapshots(&mut self, core: &Core, context: &mut Context) {
+        for sender in &mut self.snapshots {
+            match &mut sender.phase {
+                Phase::Streaming(stream) if stream.silent_ticks > 3 * context.election_ticks => {
+                    sender.phase = Phase::Backoff(context.election_ticks / 2);
+                }
+                Phase::Streaming(stream) if !stream.unacknowledged.is_empty() => {
+                    stream.silent_ticks += 1;
+                    stream.ticks_without_progress += 1;
+                    if stream.ticks_without_progress.is_multiple_of(RETRANSMIT_TICKS) {
+                        // Behind a slow link the chunks are still queued, so only a responsive receiver gets them all.
+                        let count = if stream.silent_ticks > RETRANSMIT_TICKS { 1 } else { WINDOW_CHUNKS };
+                        for chunk in stream.unacknowledged.iter().take(count) {
+                            send_chunk(core, context, sender.target, chunk.clone());
+                        }
+                    }
+                }
+                Phase::Backoff(ticks) => *ticks = ticks.saturating_sub(1),
+                Phase::Streaming(_) | Phase::Installed { .. } => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Hands the leadership to another voter.
+//!
+//! Proposals are suspended until the target holds the whole log, and then it is told to campaign. Safety does not
+//! depend on the outcome, so a transfer that times out simply resumes the proposals.
+
+use coppicedb_protocol::NodeId;
+
+use super::membership::is_placement_covered;
+use super::{Leadership, Member, get_matched_index};
+use crate::context::{Context, NO_RECORD};
+use crate::identity::ReplicaId;
+use crate::message::{Body, RaftBody};
+use crate::replica::Core;
+
+pub(super) struct Transfer {
+    target: ReplicaId,
+    elapsed_ticks: u32,
+    /// The target was told to campaign since the last tick.
+    is_requested: bool,
+}
+
+impl Leadership {
+    pub fn get_transfer_target(&self) -> Option<NodeId> {
+        self.transfer.as_ref().map(|transfer| transfer.target.get_node_id())
+    }
+
+    fn iterate_successors(&self, core: &Core) -> impl Iterator<Item = &Member> {
+        let configuration = core.get_configuration();
+        self.members.iter().filter(|member| member.eligible_ticks.is_some() && configuration.is_voter(member.id))
+    }
+
+    /// Returns whether another voter is live and willing to lead.
+    pub fn has_successor(&self, core: &Core) -> bool {
+        self.iterate_successors(core).next().is_some()
+    }
+
+    /// Starts a transfer if this node should not lead, or if the preferred leader is ready. Returns whether it did.
+    pub(super) fn begin_transfer(&mut self, core: &mut Core, context: &mut Context) -> bool {
+        let placement = context.get_placement(core.group_id);
+        let get_rank = |id: ReplicaId| placement.iter().position(|&node_id| node_id == id.get_node_id());
+        let successors = self.iterate_successors(core).filter(|member| self.is_caught_up(core, member.id));
+        let Some(successor) = successors.min_by_key(|member| get_rank(member.id).unwrap_or(usize::MAX)) else {
+            return false;
+        };
+        let target = successor.id;
+        if context.can_lead() {
+            let is_leaving = get_rank(core.id).is_none() && is_placement_covered(core.get_configuration(), placement);
+            let is_preferred = get_rank(target) == Some(0) || (is_leaving && get_rank(target).is_some());
+            // The wait limits the rate of a group's transfers, also when two nodes disagree about its placement.
+            let is_stable = successor.eligible_ticks >= Some(context.election_ticks);
+            if !is_preferred || !is_stable || context.optional_transfer_budget == 0 {
+                return false;
+            }
+            context.optional_transfer_budget -= 1;
+        }
+        self.propose_batch(core, context);
+        tracing::info!(group_id = %core.group_id, target = %target.get_node_id(), "leader transfer started");
+        context.statistics.transfer_count += 1;
+        self.transfer = Some(Transfer { target, elapsed_ticks: 0, is_requested: false });
+        true
+    }
+
+    pub(super) fn advance_transfer(&mut self, core: &Core, context: &mut Context) {
+        let Some(transfer) = self.transfer.as_mut().filter(|transfer| !transfer.is_requested) else { return };
+        let last_index = core.raft.raft_log.last_index();
+        // Waiting for the commit lets pending writes be answered, but a stalled disk can prevent it.
+        let is_drained = core.raft.raft_log.committed == last_index || transfer.elapsed_ticks > 1;
+        if is_drained && get_matched_index(core, transfer.target) == last_index {
+            transfer.is_requested = true;
+            let body = Body::Raft { term: self.term, body: RaftBody::TimeoutNow };
+            context.send_message(core.get_address(transfer.target), body, NO_RECORD);
+        }
+    }
+
+    pub(super) fn tick_transfer(&mut self, context: &Context) {
+        let Some(transfer) = &mut self.transfer else { return };
+        transfer.elapsed_ticks += 1;
+        transfer.is_requested = false;
+        let (target, is_expired) = (transfer.target, transfer.elapsed_ticks > context.election_ticks / 2);
+        if let Some(member) = self.find_member_mut(target) {
+            if !is_expired && member.eligible_ticks.is_some() {
+                return;
+            }
+            member.eligible_ticks = None;
+        }
+        self.transfer = None;
+    }
+}

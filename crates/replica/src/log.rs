@@ -1,0 +1,186 @@
+//! A replica's Raft log. It lives in memory; the write-ahead log is read only at recovery.
+//!
+//! Invariant: every entry is appended to the write-ahead log before it enters this log, though it may not be synced.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use coppicedb_protocol::{Effect, LogIndex, Term, decode_stored, encode};
+use raft::eraftpb::{ConfState, Entry, EntryType, Snapshot};
+use raft::{GetEntriesContext, RaftState, StorageError};
+use serde::{Deserialize, Serialize};
+
+use crate::identity::{Configuration, LogPosition};
+
+/// The content of an entry. The entry with which a leader starts its term has none.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Payload {
+    Effects(Vec<Effect>),
+    Configuration(Configuration),
+    /// Every replica hashes its store at this entry.
+    Checksum,
+}
+
+impl Payload {
+    pub fn from_entry(entry: &Entry) -> Option<Self> {
+        (!entry.data.is_empty()).then(|| decode_stored(&entry.data))
+    }
+
+    /// Returns an entry whose term and index Raft has yet to assign.
+    pub fn to_entry(&self) -> Entry {
+        LogEntry { term: 0, is_configuration: matches!(self, Self::Configuration(_)), payload: encode(self) }
+            .into_entry(0)
+    }
+}
+
+/// An entry in a message or a record, where the preceding position implies its index.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LogEntry {
+    pub term: Term,
+    pub is_configuration: bool,
+    pub payload: Bytes,
+}
+
+impl From<&Entry> for LogEntry {
+    fn from(entry: &Entry) -> Self {
+        Self { term: entry.term, is_configuration: is_configuration(entry), payload: entry.data.clone() }
+    }
+}
+
+impl LogEntry {
+    /// Raft reads only the type of a configuration entry, to postpone campaigns until it is applied.
+    pub fn into_entry(self, index: LogIndex) -> Entry {
+        let entry_type = if self.is_configuration { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
+        Entry { entry_type, term: self.term, index, data: self.payload, ..Entry::default() }
+    }
+}
+
+fn is_configuration(entry: &Entry) -> bool {
+    entry.entry_type == EntryType::EntryConfChangeV2
+}
+
+fn get_entry_bytes(entry: &Entry) -> usize {
+    size_of::<Entry>() + entry.data.len()
+}
+
+pub(crate) struct MemoryLog {
+    /// The position before the first entry.
+    base: LogPosition,
+    entries: VecDeque<Entry>,
+    size_bytes: usize,
+    /// The applied configuration.
+    pub configuration: Configuration,
+}
+
+impl MemoryLog {
+    pub fn new(base: LogPosition, configuration: Configuration) -> Self {
+        Self { base, entries: VecDeque::new(), size_bytes: 0, configuration }
+    }
+
+    pub fn get_base_index(&self) -> LogIndex {
+        self.base.index
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    pub fn get_last_index(&self) -> LogIndex {
+        self.base.index + self.entries.len() as u64
+    }
+
+    /// `index` must be the base or an entry.
+    pub fn get_position(&self, index: LogIndex) -> LogPosition {
+        if index == self.base.index { self.base } else { LogPosition { term: self.get_entry(index).term, index } }
+    }
+
+    pub fn get_entry(&self, index: LogIndex) -> &Entry {
+        &self.entries[(index - self.base.index - 1) as usize]
+    }
+
+    pub fn iterate_after(&self, index: LogIndex) -> impl Iterator<Item = &Entry> {
+        self.entries.range((index - self.base.index) as usize..)
+    }
+
+    pub fn iterate_configurations_after(&self, index: LogIndex) -> impl Iterator<Item = Configuration> {
+        self.iterate_after(index).filter(|entry| is_configuration(entry)).filter_map(|entry| match Payload::from_entry(
+            entry,
+        ) {
+            Some(Payload::Configuration(configuration)) => Some(configuration),
+            _ => None,
+        })
+    }
+
+    /// Appends `entry`, after removing the entries at and above its index.
+    pub fn append_entry(&mut self, entry: Entry) {
+        let retained_count = (entry.index - self.base.index - 1) as usize;
+        self.size_bytes -= self.entries.drain(retained_count..).map(|entry| get_entry_bytes(&entry)).sum::<usize>();
+        self.size_bytes += get_entry_bytes(&entry);
+        self.entries.push_back(entry);
+    }
+
+    /// Removes the entries up to `index`, but no more than are needed to shrink the log to `target_bytes`.
+    pub fn compact_entries(&mut self, index: LogIndex, target_bytes: usize) {
+        while self.base.index < index
+            && self.size_bytes > target_bytes
+            && let Some(entry) = self.entries.pop_front()
+        {
+            self.base = LogPosition { term: entry.term, index: entry.index };
+            self.size_bytes -= get_entry_bytes(&entry);
+        }
+        if self.entries.capacity() > 4 * self.entries.len().max(1024) {
+            self.entries.shrink_to_fit();
+        }
+    }
+}
+
+impl raft::Storage for MemoryLog {
+    /// The replica loads the hard state itself.
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let Configuration { voters, learners, .. } = &self.configuration;
+        let conf_state = ConfState::from((voters.iter().map(|id| id.0), learners.iter().map(|id| id.0)));
+        Ok(RaftState { conf_state, ..RaftState::default() })
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        if low <= self.base.index {
+            return Err(StorageError::Compacted.into());
+        }
+        let max_bytes = max_size.into().unwrap_or(u64::MAX);
+        let mut size_bytes = 0;
+        let entries = self.iterate_after(low - 1).take((high - low) as usize).take_while(|entry| {
+            size_bytes += get_entry_bytes(entry) as u64;
+            entry.index == low || size_bytes <= max_bytes
+        });
+        Ok(entries.cloned().collect())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        if index < self.base.index {
+            Err(StorageError::Compacted.into())
+        } else if index > self.get_last_index() {
+            Err(StorageError::Unavailable.into())
+        } else {
+            Ok(self.get_position(index).term)
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.get_last_index())
+    }
+
+    /// Snapshots are streamed outside Raft, whose progress for the follower stays in the probe state meanwhile.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}

@@ -1,0 +1,213 @@
+//! The messages between replicas, and their translation to and from the `raft` crate's.
+//!
+//! Invariant: bytes from a peer never reach the protobuf parser, and only the message types below reach Raft.
+
+use coppicedb_protocol::{GroupId, LogIndex, Term};
+use raft::CAMPAIGN_TRANSFER;
+use raft::eraftpb::{Message, MessageType};
+use serde::{Deserialize, Serialize};
+
+use crate::identity::{CommittedState, LogPosition, ReplicaId};
+use crate::log::LogEntry;
+use crate::spaces::StoreEntry;
+
+/// A random number that identifies one run of a node's process. Zero means unknown.
+pub(crate) type Incarnation = u32;
+
+/// A message between two nodes about one group. It may be lost, duplicated or reordered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaMessage {
+    pub(crate) group_id: GroupId,
+    pub(crate) sender_nonce: u32,
+    pub(crate) receiver_nonce: u32,
+    pub(crate) sender_incarnation: Incarnation,
+    /// The receiver's incarnation as the sender knew it when it computed the body.
+    pub(crate) receiver_incarnation: Incarnation,
+    pub(crate) body: Body,
+}
+
+impl ReplicaMessage {
+    /// Returns the group that the message concerns.
+    pub fn get_group_id(&self) -> GroupId {
+        self.group_id
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Raft {
+        term: Term,
+        body: RaftBody,
+    },
+    Confirm {
+        term: Term,
+        round: u64,
+    },
+    ConfirmResponse {
+        term: Term,
+        round: u64,
+    },
+    /// Asks for a [`Report`]. Addressed to a node, it asks about any replica of the group there.
+    Query {
+        nonce: u64,
+    },
+    QueryResponse {
+        nonce: u64,
+        report: Option<Box<Report>>,
+    },
+    NoSuchReplica,
+    SnapshotChunk(Box<SnapshotChunk>),
+    SnapshotResponse {
+        transfer_id: u64,
+        outcome: SnapshotOutcome,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum RaftBody {
+    Append {
+        previous: LogPosition,
+        commit_index: LogIndex,
+        entries: Vec<LogEntry>,
+    },
+    AppendResponse {
+        index: LogIndex,
+        rejection_hint: Option<LogPosition>,
+    },
+    /// Some member still needs the entries after `compactable_index`.
+    Heartbeat {
+        commit_index: LogIndex,
+        matched_index: LogIndex,
+        compactable_index: LogIndex,
+    },
+    HeartbeatResponse {
+        can_lead: bool,
+    },
+    Vote {
+        kind: VoteKind,
+        last: LogPosition,
+        committed: LogPosition,
+    },
+    VoteResponse {
+        is_pre_vote: bool,
+        is_granted: bool,
+        committed: LogPosition,
+    },
+    TimeoutNow,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum VoteKind {
+    PreVote,
+    Election,
+    Transfer,
+}
+
+/// The durable state of a replica, or of a destroyed one at its end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub id: ReplicaId,
+    pub term: Term,
+    pub last: LogPosition,
+    pub committed: CommittedState,
+    /// The members that uncommitted entries add, each with its entry's index.
+    pub additions: Vec<(LogIndex, ReplicaId)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SnapshotChunk {
+    pub transfer_id: u64,
+    pub sequence: u64,
+    pub state: CommittedState,
+    pub entries: Vec<StoreEntry>,
+    pub is_last: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum SnapshotOutcome {
+    /// This many chunks are staged.
+    Received(u64),
+    /// The sending replica durably has the snapshot's position.
+    Installed,
+    Refused,
+}
+
+impl RaftBody {
+    /// Translates a message that Raft emitted. The caller fills in the fields that Raft does not know.
+    pub fn from_message(message: &Message) -> Option<Self> {
+        let position = LogPosition { term: message.log_term, index: message.index };
+        let committed = LogPosition { term: message.commit_term, index: message.commit };
+        let create_vote = |kind| Self::Vote { kind, last: position, committed };
+        let create_response = |is_pre_vote| Self::VoteResponse { is_pre_vote, is_granted: !message.reject, committed };
+        Some(match message.msg_type {
+            MessageType::MsgAppend => Self::Append {
+                previous: position,
+                commit_index: message.commit,
+                entries: message.entries.iter().map(LogEntry::from).collect(),
+            },
+            MessageType::MsgAppendResponse => Self::AppendResponse {
+                index: message.index,
+                rejection_hint: message.reject.then_some(LogPosition { index: message.reject_hint, ..position }),
+            },
+            MessageType::MsgHeartbeatResponse => Self::HeartbeatResponse { can_lead: false },
+            MessageType::MsgRequestPreVote => create_vote(VoteKind::PreVote),
+            MessageType::MsgRequestVote if message.context == CAMPAIGN_TRANSFER => create_vote(VoteKind::Transfer),
+            MessageType::MsgRequestVote => create_vote(VoteKind::Election),
+            MessageType::MsgRequestPreVoteResponse => create_response(true),
+            MessageType::MsgRequestVoteResponse => create_response(false),
+            _ => return None,
+        })
+    }
+
+    pub fn into_message(self, from: ReplicaId, to: ReplicaId, term: Term) -> Message {
+        let mut message = Message { from: from.0, to: to.0, term, ..Message::default() };
+        message.msg_type = match self {
+            Self::Append { previous, commit_index, entries } => {
+                (message.log_term, message.index, message.commit) = (previous.term, previous.index, commit_index);
+                let indexes = (1..).map(|offset| previous.index.saturating_add(offset));
+                message.entries =
+                    entries.into_iter().zip(indexes).map(|(entry, index)| entry.into_entry(index)).collect();
+                MessageType::MsgAppend
+            }
+            Self::AppendResponse { index, rejection_hint } => {
+                let hint = rejection_hint.unwrap_or_default();
+                (message.index, message.reject) = (index, rejection_hint.is_some());
+                (message.log_term, message.reject_hint) = (hint.term, hint.index);
+                MessageType::MsgAppendResponse
+            }
+            Self::Heartbeat { commit_index, matched_index, .. } => {
+                message.commit = commit_index.min(matched_index);
+                MessageType::MsgHeartbeat
+            }
+            Self::HeartbeatResponse { .. } => MessageType::MsgHeartbeatResponse,
+            Self::Vote { kind, last, committed } => {
+                (message.log_term, message.index) = (last.term, last.index);
+                (message.commit_term, message.commit) = (committed.term, committed.index);
+                if kind == VoteKind::Transfer {
+                    message.context = CAMPAIGN_TRANSFER.into();
+                }
+                if kind == VoteKind::PreVote { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote }
+            }
+            Self::VoteResponse { is_pre_vote, is_granted, committed } => {
+                (message.reject, message.commit_term, message.commit) = (!is_granted, committed.term, committed.index);
+                if is_pre_vote { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse }
+            }
+            Self::TimeoutNow => MessageType::MsgTimeoutNow,
+        };
+        message
+    }
+
+    pub fn is_response(&self) -> bool {
+        matches!(self, Self::AppendResponse { .. } | Self::HeartbeatResponse { .. } | Self::VoteResponse { .. })
+    }
+
+    /// Returns whether the message claims a vote or log entries, which must be durable before it is sent.
+    pub fn is_promise(&self) -> bool {
+        match self {
+            Self::AppendResponse { rejection_hint, .. } => rejection_hint.is_none(),
+            Self::Vote { kind, .. } => *kind != VoteKind::PreVote,
+            Self::VoteResponse { is_pre_vote, is_granted, .. } => !is_pre_vote && *is_granted,
+            _ => false,
+        }
+    }
+}

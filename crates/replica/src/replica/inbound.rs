@@ -1,0 +1,118 @@
+//! The checks that a message passes before it reaches Raft.
+//!
+//! Invariant: a message that relies on what an earlier incarnation of this node stored or requested has no effect on
+//! the log or on a vote count, because the disk may have been replaced by an older copy since.
+
+use coppicedb_protocol::{LogIndex, Term};
+use raft::eraftpb::MessageType;
+
+use super::Replica;
+use crate::context::{Context, NO_RECORD};
+use crate::identity::{CommittedState, ReplicaId};
+use crate::message::{Body, RaftBody, VoteKind};
+
+/// A conclusion from a message on which the host must act.
+pub(crate) enum Verdict {
+    /// This state proves that the replica is not a member.
+    Removed(CommittedState),
+    /// The disk lacks entries that this node acknowledged.
+    DiskContradicted,
+}
+
+impl Replica {
+    /// `is_current` tells whether the sender addressed this incarnation.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        from: ReplicaId,
+        is_current: bool,
+        body: Body,
+    ) -> Option<Verdict> {
+        match body {
+            Body::Raft { term, body } => return self.handle_raft_message(context, from, is_current, term, body),
+            Body::QueryResponse { nonce, report } => return self.handle_report(context, from, nonce, report),
+            // This replica has voted in no later term, which is all that the leader needs to know.
+            Body::Confirm { term, round } if !self.is_rejoining() && self.core.raft.term <= term => {
+                context.send_message(self.core.get_address(from), Body::ConfirmResponse { term, round }, NO_RECORD);
+            }
+            body => {
+                if let Some(leadership) = self.leadership.as_mut().filter(|_| is_current) {
+                    leadership.handle_response(&mut self.core, context, from, body);
+                    self.flush_raft(context);
+                }
+            }
+        }
+        None
+    }
+
+    fn handle_raft_message(
+        &mut self,
+        context: &mut Context,
+        from: ReplicaId,
+        is_current: bool,
+        term: Term,
+        mut body: RaftBody,
+    ) -> Option<Verdict> {
+        // Raft takes a message of term 0 for a local command.
+        let is_malformed = term == 0 || term == Term::MAX || from == self.core.id;
+        let is_unsolicited = body.is_response() && !(is_current && self.core.get_configuration().contains(from));
+        if self.is_rejoining() || is_malformed || is_unsolicited {
+            return None;
+        }
+        let last = self.core.get_last_position();
+        let is_admitted = match &mut body {
+            RaftBody::Append { entries, .. } => {
+                context.admit_bytes(entries.iter().map(|entry| entry.payload.len()).sum())
+            }
+            RaftBody::AppendResponse { index, .. } => *index <= last.index,
+            RaftBody::Heartbeat { matched_index, compactable_index, .. } => {
+                if term >= self.core.raft.term {
+                    if self.is_disk_contradicted(context, is_current, *matched_index) {
+                        return Some(Verdict::DiskContradicted);
+                    }
+                    self.compactable_index = *compactable_index;
+                }
+                if !is_current {
+                    *matched_index = 0;
+                }
+                true
+            }
+            RaftBody::Vote { last, .. } => self.is_log_electable(context, *last),
+            RaftBody::TimeoutNow => self.can_campaign(context),
+            RaftBody::HeartbeatResponse { .. } | RaftBody::VoteResponse { .. } => true,
+        };
+        if is_admitted {
+            self.step_raft(context, from, term, body);
+        }
+        None
+    }
+
+    fn is_disk_contradicted(&self, context: &Context, is_current: bool, matched_index: LogIndex) -> bool {
+        let last = self.core.get_last_position();
+        // A heartbeat from before a rejoin reveals nothing new.
+        let is_known = !is_current && (context.has_distrusted_disk || !self.is_log_electable(context, last));
+        matched_index > last.index && !is_known
+    }
+
+    fn step_raft(&mut self, context: &mut Context, from: ReplicaId, term: Term, body: RaftBody) {
+        if let Some(leadership) = self.leadership.as_mut().filter(|leadership| leadership.term == term) {
+            leadership.observe_message(&self.core, from, &body);
+        }
+        let is_pre_vote = matches!(body, RaftBody::Vote { kind: VoteKind::PreVote, .. });
+        let raft = &mut self.core.raft;
+        // Only proposals can fail, and no message translates to one.
+        let _ = raft.step(body.into_message(from, self.core.id, term));
+        if self.leadership.is_some()
+            && let Some(progress) = raft.mut_prs().get_mut(from.0)
+        {
+            // In raft 0.7, a reordered rejection can move the next index to or below the matched index.
+            progress.next_idx = progress.next_idx.max(progress.matched + 1);
+        }
+        let is_pre_vote_granted = is_pre_vote
+            && raft.msgs.iter().any(|reply| reply.msg_type == MessageType::MsgRequestPreVoteResponse && !reply.reject);
+        self.flush_raft(context);
+        if is_pre_vote_granted {
+            self.yield_to_pre_candidate(context, from);
+        }
+    }
+}

@@ -1,0 +1,360 @@
+//! One replica: a Raft state machine, its log and its store.
+//!
+//! Invariant: every call into Raft is followed by [`Replica::flush_raft`], which logs the changes and then stamps the
+//! messages. Raft is never ticked, so its random election timeout is never read and a run depends only on the seed.
+
+mod election;
+mod inbound;
+mod rejoin;
+
+use std::mem;
+
+use coppicedb_protocol::{GroupId, LogIndex, MonotonicTime, NodeId};
+use coppicedb_storage::LogSequence;
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, HardState as RaftHardState};
+use raft::{INVALID_ID, StateRole};
+
+pub(crate) use self::inbound::Verdict;
+use self::{election::Election, rejoin::Rejoin};
+use crate::checksum::Checksums;
+use crate::context::{Address, Context, NO_RECORD, PendingSync};
+use crate::identity::{CommittedState, Configuration, LogPosition, ReplicaId};
+use crate::leadership::{BarrierProgress, Leadership};
+use crate::log::{LogEntry, MemoryLog, Payload};
+use crate::message::{Body, RaftBody};
+use crate::records::{HardState, Record, ReplicaState, VoteFloors};
+use crate::spaces::StoreId;
+use crate::{GroupStatus, ReplicaEvent, Role};
+
+const MAX_APPEND_BYTES: u64 = 512 << 10;
+const MAX_IN_FLIGHT_APPENDS: usize = 32;
+
+pub(crate) type Raft = raft::Raft<MemoryLog>;
+
+/// The part of a replica that every role uses.
+pub(crate) struct Core {
+    pub group_id: GroupId,
+    pub id: ReplicaId,
+    pub store_id: StoreId,
+    pub raft: Raft,
+    /// The last record that changed the term or the vote.
+    pub term_sequence: LogSequence,
+}
+
+impl Core {
+    pub fn get_log(&self) -> &MemoryLog {
+        self.raft.store()
+    }
+
+    pub fn get_configuration(&self) -> &Configuration {
+        &self.get_log().configuration
+    }
+
+    pub fn get_last_position(&self) -> LogPosition {
+        LogPosition { term: self.raft.raft_log.last_term(), index: self.raft.raft_log.last_index() }
+    }
+
+    pub fn get_applied_state(&self) -> CommittedState {
+        let position = self.get_log().get_position(self.raft.raft_log.applied);
+        CommittedState { position, configuration: self.get_configuration().clone() }
+    }
+
+    pub fn get_address(&self, remote: ReplicaId) -> Address {
+        Address { group_id: self.group_id, local: self.id, remote }
+    }
+
+    fn get_hard_state(&self) -> HardState {
+        HardState { term: self.raft.term, vote: self.raft.vote, commit_index: self.raft.raft_log.committed }
+    }
+}
+
+pub(crate) struct Replica {
+    pub core: Core,
+    /// Present exactly while Raft's role is leader.
+    pub leadership: Option<Box<Leadership>>,
+    /// Outlives the leadership, so that barriers which passed before its end stay passed.
+    pub barrier_progress: BarrierProgress,
+    pub checksums: Checksums,
+    /// The snapshot transfer that created this copy of the store, to answer its retransmissions.
+    pub installed_transfer_id: Option<u64>,
+    /// Whether the host's list of groups with work contains this one.
+    pub is_queued: bool,
+    /// The earliest timer that the host holds for this replica.
+    pub timer: Option<MonotonicTime>,
+
+    election: Election,
+    rejoin: Option<Rejoin>,
+    vote_floors: VoteFloors,
+    logged_state: HardState,
+    reported_leader_id: u64,
+    /// The index up to which no member needs log entries, as the leader last announced it.
+    compactable_index: LogIndex,
+}
+
+impl Replica {
+    pub fn new(context: &mut Context, group_id: GroupId, state: ReplicaState) -> Self {
+        let ReplicaState { id, store_id, hard_state, applied, entries, is_rejoining, vote_floors } = state;
+        let mut log = MemoryLog::new(applied.position, applied.configuration);
+        for (entry, index) in entries.into_iter().zip(applied.position.index + 1..) {
+            log.append_entry(entry.into_entry(index));
+        }
+        let config = raft::Config {
+            id: id.0,
+            // Only Raft's refusal to vote while it hears a leader uses this. The refusal ends two ticks before a
+            // campaign would start, since the ticks of different nodes are not aligned.
+            election_tick: context.election_ticks as usize - 2,
+            heartbeat_tick: 1,
+            check_quorum: true,
+            pre_vote: true,
+            skip_bcast_commit: true,
+            max_size_per_msg: MAX_APPEND_BYTES,
+            max_inflight_msgs: MAX_IN_FLIGHT_APPENDS,
+            ..raft::Config::default()
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let mut raft = Raft::new(&config, log, &logger).expect("a stored configuration has a voter");
+        let HardState { term, vote, commit_index } = hard_state;
+        raft.load_state(&RaftHardState { term, vote, commit: commit_index, ..RaftHardState::default() });
+        Self {
+            core: Core { group_id, id, store_id, raft, term_sequence: NO_RECORD },
+            leadership: None,
+            barrier_progress: BarrierProgress::default(),
+            checksums: Checksums::default(),
+            installed_transfer_id: None,
+            is_queued: false,
+            timer: None,
+            election: Election::default(),
+            rejoin: is_rejoining.then(|| Rejoin::new(context)),
+            vote_floors,
+            logged_state: hard_state,
+            reported_leader_id: INVALID_ID,
+            compactable_index: 0,
+        }
+    }
+
+    pub fn export_state(&self) -> ReplicaState {
+        let applied = self.core.get_applied_state();
+        ReplicaState {
+            id: self.core.id,
+            store_id: self.core.store_id,
+            hard_state: self.core.get_hard_state(),
+            entries: self.core.get_log().iterate_after(applied.position.index).map(LogEntry::from).collect(),
+            applied,
+            is_rejoining: self.is_rejoining(),
+            vote_floors: self.vote_floors.clone(),
+        }
+    }
+
+    pub fn is_rejoining(&self) -> bool {
+        self.rejoin.is_some()
+    }
+
+    pub fn get_leader_node(&self) -> Option<NodeId> {
+        let leader_id = self.core.raft.leader_id;
+        (leader_id != INVALID_ID).then(|| ReplicaId(leader_id).get_node_id())
+    }
+
+    /// Returns the leadership if it serves requests.
+    pub fn get_serving_leadership(&self) -> Option<&Leadership> {
+        self.leadership.as_deref().filter(|leadership| leadership.is_serving)
+    }
+
+    /// Ends any leadership or campaign, and forgets the leader.
+    pub fn step_down(&mut self, context: &mut Context) {
+        let term = self.core.raft.term;
+        self.core.raft.become_follower(term, INVALID_ID);
+        self.flush_raft(context);
+    }
+
+    /// Logs Raft's changes, sends its messages and follows its change of role.
+    pub fn flush_raft(&mut self, context: &mut Context) {
+        let has_term_changed = self.core.raft.term != self.logged_state.term;
+        self.log_changes(context, false);
+
+        let mut messages = mem::take(&mut self.core.raft.msgs);
+        for message in messages.drain(..) {
+            let Some(mut body) = RaftBody::from_message(&message) else { continue };
+            let required = match &mut body {
+                // A sole voter leads before its term is synced.
+                RaftBody::Append { .. } => self.core.term_sequence,
+                RaftBody::HeartbeatResponse { can_lead } => {
+                    *can_lead = context.can_lead() && self.is_log_electable(context, self.core.get_last_position());
+                    NO_RECORD
+                }
+                body if body.is_promise() => context.storage.get_appended_sequence(),
+                _ => NO_RECORD,
+            };
+            let address = self.core.get_address(ReplicaId(message.to));
+            context.send_message(address, Body::Raft { term: message.term, body }, required);
+        }
+        self.core.raft.msgs = messages;
+
+        self.update_role(context);
+        self.update_election(context, has_term_changed);
+    }
+
+    /// A change of the commit index alone is logged only if `must_log_commit` is set.
+    fn log_changes(&mut self, context: &mut Context, must_log_commit: bool) {
+        let hard_state = self.core.get_hard_state();
+        let has_vote_changed = (hard_state.term, hard_state.vote) != (self.logged_state.term, self.logged_state.vote);
+        let group_id = self.core.group_id;
+        let raft_log = &mut self.core.raft.r.raft_log;
+        let unstable = raft_log.unstable_entries();
+        if unstable.is_empty() && !has_vote_changed && !(must_log_commit && hard_state != self.logged_state) {
+            return;
+        }
+        let (first_index, entries) = (raft_log.unstable.offset, unstable.iter().map(LogEntry::from).collect());
+        let sequence = context.append_record(&Record::Append { group_id, hard_state, first_index, entries });
+        if let Some(last) = unstable.last().map(|entry| LogPosition { term: entry.term, index: entry.index }) {
+            for entry in &raft_log.unstable.entries {
+                raft_log.store.append_entry(entry.clone());
+            }
+            raft_log.stable_entries(last.index, last.term);
+            context.pending_syncs.push_back(PendingSync { sequence, group_id, last });
+        }
+        if has_vote_changed {
+            self.core.term_sequence = sequence;
+        }
+        self.logged_state = hard_state;
+    }
+
+    fn update_role(&mut self, context: &mut Context) {
+        let Core { group_id, ref raft, .. } = self.core;
+        let is_leader = raft.state == StateRole::Leader;
+        if let Some(ended) = self.leadership.take_if(|leadership| !is_leader || leadership.term != raft.term)
+            && ended.is_serving
+        {
+            tracing::info!(%group_id, term = ended.term, "leadership lost");
+            context.events.push_back(ReplicaEvent::LeadershipLost(group_id));
+        }
+        if is_leader {
+            let leadership = self.leadership.get_or_insert_with(|| Box::new(Leadership::new(&self.core, context)));
+            leadership.update_barrier_progress(&self.core, &mut self.barrier_progress);
+        }
+        if raft.leader_id != self.reported_leader_id {
+            self.reported_leader_id = raft.leader_id;
+            context.events.push_back(ReplicaEvent::LeaderChanged { group_id, leader: self.get_leader_node() });
+        }
+    }
+
+    pub fn handle_sync(&mut self, context: &mut Context, last: LogPosition) {
+        self.core.raft.on_persist_entries(last.index, last.term);
+        self.flush_raft(context);
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        if let Some(rejoin) = &mut self.rejoin {
+            rejoin.handle_tick();
+        } else if let Some(leadership) = &mut self.leadership {
+            self.compactable_index = leadership.handle_tick(&self.core, context);
+            if !leadership.has_recent_quorum(&self.core, context) {
+                self.step_down(context);
+            }
+        } else {
+            self.tick_follower(context);
+        }
+        self.compact_log(self.compactable_index, 0);
+    }
+
+    /// Removes applied entries up to `index` until the log has shrunk to `target_bytes`.
+    pub fn compact_log(&mut self, index: LogIndex, target_bytes: usize) {
+        let index = index.min(self.core.raft.raft_log.applied);
+        self.core.raft.mut_store().compact_entries(index, target_bytes);
+    }
+
+    /// Does the work that the turn's inputs made due, and returns the time of the next work that needs no input.
+    pub fn finish_turn(&mut self, context: &mut Context) -> Option<MonotonicTime> {
+        self.apply_entries(context);
+        self.advance_rejoin(context);
+        let campaign_deadline = self.advance_election(context);
+        let mut batch_deadline = None;
+        if let Some(leadership) = &mut self.leadership {
+            batch_deadline = leadership.finish_turn(&mut self.core, context);
+            self.flush_raft(context);
+        }
+        if self.barrier_progress.take_change() {
+            context.events.push_back(ReplicaEvent::BarriersPassed(self.core.group_id));
+        }
+        if self.checksums.has_work() {
+            self.checksums.hash_chunk();
+            return Some(context.now);
+        }
+        batch_deadline.or(campaign_deadline)
+    }
+
+    fn apply_entries(&mut self, context: &mut Context) {
+        let raft_log = &self.core.raft.raft_log;
+        let store_id = self.core.store_id;
+        for index in raft_log.applied + 1..=raft_log.committed.min(raft_log.persisted) {
+            let proposed = self.leadership.as_mut().and_then(|leadership| leadership.overlay.take_batch(index));
+            let payload =
+                proposed.map(Payload::Effects).or_else(|| Payload::from_entry(self.core.get_log().get_entry(index)));
+            self.core.raft.commit_apply(index);
+            match payload {
+                Some(Payload::Effects(effects)) => {
+                    effects.into_iter().for_each(|effect| store_id.apply_effect(&mut context.storage, effect));
+                }
+                Some(Payload::Configuration(configuration)) => self.apply_configuration(context, configuration),
+                Some(Payload::Checksum) => {
+                    self.checksums.begin_checksum(index, context.storage.create_snapshot(store_id.get_spaces()));
+                }
+                None => {}
+            }
+        }
+    }
+
+    fn apply_configuration(&mut self, context: &mut Context, configuration: Configuration) {
+        let previous = self.core.get_configuration();
+        let get_membership = |configuration: &Configuration, id| match configuration.contains(id) {
+            true if configuration.is_voter(id) => ConfChangeType::AddNode,
+            true => ConfChangeType::AddLearnerNode,
+            false => ConfChangeType::RemoveNode,
+        };
+        let changes = (previous.iterate_members().chain(configuration.iterate_members()))
+            .find(|&id| get_membership(previous, id) != get_membership(&configuration, id))
+            .map(|id| ConfChangeSingle {
+                change_type: get_membership(&configuration, id),
+                node_id: id.0,
+                ..ConfChangeSingle::default()
+            });
+        let change = ConfChangeV2 { changes: changes.into_iter().collect(), ..ConfChangeV2::default() };
+        tracing::debug!(group_id = %self.core.group_id, ?configuration, "configuration applied");
+        self.core.raft.mut_store().configuration = configuration;
+        self.core.raft.apply_conf_change(&change).expect("a configuration entry changes exactly one member");
+        // A removed member destroys itself, so a restart must not bring back the configuration that needs its vote.
+        self.log_changes(context, true);
+        if let Some(leadership) = &mut self.leadership {
+            leadership.update_members(&self.core);
+        }
+        self.flush_raft(context);
+    }
+
+    pub fn get_status(&self, context: &Context) -> GroupStatus {
+        let (raft, configuration) = (&self.core.raft, self.core.get_configuration());
+        let role = match raft.state {
+            _ if self.is_rejoining() => Role::Rejoining,
+            StateRole::Leader => Role::Leader,
+            StateRole::Candidate | StateRole::PreCandidate => Role::Candidate,
+            StateRole::Follower if raft.promotable() => Role::Follower,
+            StateRole::Follower => Role::Learner,
+        };
+        let mut voters = configuration.voters.clone();
+        voters.sort_by_key(|id| id.0 != raft.leader_id);
+        let select_voters = |predicate: &dyn Fn(&Leadership, ReplicaId) -> bool| {
+            let is_selected = |id: &&ReplicaId| self.leadership.as_ref().is_some_and(|state| predicate(state, **id));
+            voters.iter().filter(is_selected).map(|id| id.get_node_id()).collect()
+        };
+        GroupStatus {
+            role,
+            term: raft.term,
+            leader: self.get_leader_node(),
+            live_voters: select_voters(&|leadership, id| leadership.is_live(&self.core, id)),
+            caught_up_voters: select_voters(&|leadership, id| leadership.is_caught_up(&self.core, id)),
+            voters: voters.iter().map(|id| id.get_node_id()).collect(),
+            learners: configuration.learners.iter().map(|id| id.get_node_id()).collect(),
+            commit_index: raft.raft_log.committed,
+            applied_index: raft.raft_log.applied,
+            awaited_nodes: self.list_awaited_members(context).into_iter().map(ReplicaId::get_node_id).collect(),
+        }
+    }
+}

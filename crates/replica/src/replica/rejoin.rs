@@ -1,0 +1,171 @@
+//! The proof that a replica gives after a restart that may have rolled its disk back, and the reports that it uses.
+//!
+//! Invariant: such a replica neither votes, acknowledges nor confirms until every other member has reported under a
+//! fresh nonce. Any vote that it has forgotten was cast in a term that the candidate reports, and any committed entry
+//! that it has forgotten is in the log of another voter. It therefore never again votes in the highest reported term,
+//! or for a log behind a reported one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+
+use raft::INVALID_ID;
+
+use super::{Replica, Verdict};
+use crate::context::{Context, NO_RECORD};
+use crate::identity::{CommittedState, Configuration, LogPosition, ReplicaId};
+use crate::message::{Body, Report};
+use crate::records::Record;
+
+pub(super) struct Rejoin {
+    nonce: u64,
+    reports: BTreeMap<ReplicaId, Report>,
+    /// Members that have reported, and nodes that have answered a query about any replica.
+    answered: BTreeSet<ReplicaId>,
+    /// The addresses that were queried since the last tick.
+    queried: BTreeSet<ReplicaId>,
+    elapsed_ticks: u32,
+}
+
+impl Rejoin {
+    pub fn new(context: &mut Context) -> Self {
+        let (answered, queried) = Default::default();
+        Self { nonce: context.rng.u64(1..), reports: BTreeMap::new(), answered, queried, elapsed_ticks: 0 }
+    }
+
+    pub fn handle_tick(&mut self) {
+        self.queried.clear();
+        self.elapsed_ticks = self.elapsed_ticks.saturating_add(1);
+    }
+
+    fn get_newest_configuration<'a>(&'a self, own_report: &'a Report) -> &'a Configuration {
+        let configurations = self.reports.values().map(|report| &report.committed.configuration);
+        configurations.fold(&own_report.committed.configuration, |newest, configuration| {
+            if configuration.index > newest.index { configuration } else { newest }
+        })
+    }
+}
+
+impl Replica {
+    /// The caller logs the start of the rejoin.
+    pub fn begin_rejoin(&mut self, context: &mut Context) {
+        self.step_down(context);
+        self.rejoin = Some(Rejoin::new(context));
+    }
+
+    /// Logs the commit index and returns the report, which may be sent once every record so far is synced. A position
+    /// that a crash could still take back would be a floor that no log reaches.
+    pub fn prepare_report(&mut self, context: &mut Context) -> Report {
+        self.log_changes(context, true);
+        self.create_report()
+    }
+
+    fn create_report(&self) -> Report {
+        let (log, raft) = (self.core.get_log(), &self.core.raft);
+        let position = log.get_position(raft.raft_log.committed);
+        let mut configuration = log.configuration.clone();
+        let mut additions = Vec::new();
+        for next in log.iterate_configurations_after(raft.raft_log.applied) {
+            if next.index <= position.index {
+                configuration = next;
+            } else {
+                additions.extend(
+                    next.iterate_members().filter(|&id| !configuration.contains(id)).map(|id| (next.index, id)),
+                );
+            }
+        }
+        let committed = CommittedState { position, configuration };
+        Report { id: self.core.id, term: raft.term, last: self.core.get_last_position(), committed, additions }
+    }
+
+    pub(super) fn handle_report(
+        &mut self,
+        context: &mut Context,
+        from: ReplicaId,
+        nonce: u64,
+        report: Option<Box<Report>>,
+    ) -> Option<Verdict> {
+        if let Some(report) = report.as_ref().filter(|_| self.leadership.is_none()) {
+            let position = report.committed.position;
+            let is_being_added = report.additions.iter().any(|&(_, id)| id == self.core.id);
+            // A rejoining replica's log may end before the entry that added it, so it waits for all reports.
+            if !self.is_rejoining()
+                && !is_being_added
+                && report.committed.proves_removal(self.core.id, self.core.get_last_position())
+            {
+                return Some(Verdict::Removed(report.committed.clone()));
+            }
+            if position.term > 0 && self.core.raft.raft_log.maybe_commit(position.index, position.term) {
+                // A campaign must not continue under a configuration that this commit has replaced.
+                if self.core.raft.leader_id == INVALID_ID {
+                    self.step_down(context);
+                }
+            }
+        }
+        let rejoin = self.rejoin.as_mut().filter(|rejoin| rejoin.nonce == nonce)?;
+        // A member's node that has no report has lost the member's state, which excuses nothing.
+        if from.is_node_address() || report.is_some() {
+            rejoin.answered.insert(from);
+        }
+        rejoin.reports.extend(report.map(|report| (report.id, *report)));
+        None
+    }
+
+    /// Returns whether this replica may vote for a log that ends at `last`, its own included.
+    pub(super) fn is_log_electable(&self, context: &Context, last: LogPosition) -> bool {
+        self.vote_floors.iter().all(|(node_id, floor)| last >= *floor || context.removed_nodes.contains(node_id))
+    }
+
+    pub(super) fn list_awaited_members(&self, context: &Context) -> BTreeSet<ReplicaId> {
+        let Some(rejoin) = &self.rejoin else { return BTreeSet::new() };
+        let own_report = self.create_report();
+        let configuration = rejoin.get_newest_configuration(&own_report);
+        let mut members: BTreeSet<_> = configuration.iterate_members().collect();
+        for report in rejoin.reports.values().chain([&own_report]) {
+            members.extend(report.additions.iter().filter(|(index, _)| *index > configuration.index).map(|(_, id)| id));
+        }
+        if own_report.committed.configuration.voters.len() == 1 {
+            // A sole voter commits alone, so its disk can predate every other member that the group has.
+            let placement = context.get_placement(self.core.group_id);
+            members.extend(placement.iter().copied().map(ReplicaId::from_node));
+        }
+        // Another replica on this node is a predecessor or successor of this one, and cannot run while this one exists.
+        members.retain(|&id| {
+            id.get_node_id() != context.node_id && !context.is_removed(id) && !rejoin.answered.contains(&id)
+        });
+        members
+    }
+
+    pub(super) fn advance_rejoin(&mut self, context: &mut Context) {
+        let awaited = self.list_awaited_members(context);
+        let Some(rejoin) = &mut self.rejoin else { return };
+        let timeout_ticks = context.config.rejoin_timeout.map(|timeout| context.config.convert_to_ticks(timeout));
+        if awaited.is_empty() || timeout_ticks.is_some_and(|ticks| rejoin.elapsed_ticks > ticks) {
+            return self.finish_rejoin(context);
+        }
+        for id in awaited.into_iter().filter(|&id| rejoin.queried.insert(id)) {
+            context.send_message(self.core.get_address(id), Body::Query { nonce: rejoin.nonce }, NO_RECORD);
+        }
+    }
+
+    fn finish_rejoin(&mut self, context: &mut Context) {
+        let Some(rejoin) = mem::take(&mut self.rejoin) else { return };
+        let own_report = self.create_report();
+        let configuration = rejoin.get_newest_configuration(&own_report);
+        // Only a voter's uncommitted entries can have counted towards a commit. A learner can hold entries that no
+        // voter has, and as a floor they would block every election.
+        let get_floor =
+            |report: &Report| if configuration.is_voter(report.id) { report.last } else { report.committed.position };
+        self.vote_floors = rejoin.reports.values().map(|report| (report.id.get_node_id(), get_floor(report))).collect();
+
+        let term = rejoin.reports.values().map(|report| report.term).fold(own_report.term, u64::max);
+        self.core.raft.become_follower(term, INVALID_ID);
+        self.core.raft.vote = self.core.id.0;
+        let (group_id, hard_state) = (self.core.group_id, self.core.get_hard_state());
+        let record = Record::FinishRejoin { group_id, hard_state, vote_floors: self.vote_floors.clone() };
+        self.core.term_sequence = context.append_record(&record);
+        self.logged_state = hard_state;
+        self.reset_election();
+        context.statistics.finished_rejoin_count += 1;
+        tracing::info!(%group_id, term, "rejoin finished");
+    }
+}

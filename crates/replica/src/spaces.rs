@@ -1,0 +1,73 @@
+//! The storage spaces of one copy of a group's store.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use coppicedb_protocol::{Column, Effect};
+use coppicedb_storage::{SnapshotEntry, SpaceId, Storage};
+use serde::{Deserialize, Serialize};
+
+const COLUMN_BITS: u32 = u8::BITS;
+
+/// Numbers a copy of a store on this node. Each installed snapshot gets a new one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct StoreId(pub u64);
+
+/// One key of a store, as a snapshot carries it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StoreEntry {
+    pub column: Column,
+    pub key: Bytes,
+    pub value: Bytes,
+}
+
+impl From<SnapshotEntry> for StoreEntry {
+    fn from(entry: SnapshotEntry) -> Self {
+        Self { column: Column(entry.space.0 as u8), key: entry.key, value: entry.value }
+    }
+}
+
+impl StoreEntry {
+    pub fn get_size_bytes(&self) -> usize {
+        self.key.len() + self.value.len()
+    }
+}
+
+impl StoreId {
+    pub fn from_space(space: SpaceId) -> Self {
+        Self(space.0 >> COLUMN_BITS)
+    }
+
+    pub fn get_next(self) -> Self {
+        Self(self.0 + 1)
+    }
+
+    pub fn get_space(self, column: Column) -> SpaceId {
+        SpaceId(self.0 << COLUMN_BITS | u64::from(column.0))
+    }
+
+    pub fn get_spaces(self) -> Range<SpaceId> {
+        self.get_space(Column(0))..self.get_next().get_space(Column(0))
+    }
+
+    pub fn insert_entries(self, storage: &mut Storage, entries: Vec<StoreEntry>) {
+        for StoreEntry { column, key, value } in entries {
+            storage.insert_new(self.get_space(column), key, value);
+        }
+    }
+
+    pub fn apply_effect(self, storage: &mut Storage, effect: Effect) {
+        match effect {
+            Effect::Put { column, key, value } => storage.put(self.get_space(column), key, value),
+            Effect::Insert { column, key, value } => storage.insert_new(self.get_space(column), key, value),
+            Effect::Delete { column, key } => storage.delete(self.get_space(column), key),
+            Effect::DeleteRange { column, range } => storage.delete_range(self.get_space(column), &range),
+            Effect::Move { source_column, source_key, column, key } => {
+                if let Some(value) = storage.get(self.get_space(source_column), &source_key) {
+                    storage.delete(self.get_space(source_column), source_key);
+                    storage.put(self.get_space(column), key, value);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! What a host reports about its replicas.
+
+use coppicedb_protocol::{LogIndex, NodeId, Term};
+use serde::{Deserialize, Serialize};
+
+/// The role of a replica in its group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// It won the election of its term.
+    Leader,
+    /// It is campaigning.
+    Candidate,
+    /// It votes and acknowledges entries.
+    Follower,
+    /// Its configuration does not name it as a voter.
+    Learner,
+    /// Its disk may be old, so it waits for reports from the other members.
+    Rejoining,
+}
+
+/// One replica's view of its group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    /// The role of the local replica.
+    pub role: Role,
+    /// Its term.
+    pub term: Term,
+    /// The node of the leader, if one is known.
+    pub leader: Option<NodeId>,
+    /// The nodes of the voters, with the leader first.
+    pub voters: Vec<NodeId>,
+    /// The nodes of the learners.
+    pub learners: Vec<NodeId>,
+    /// The voters that answer the leader, itself included. Empty on other replicas.
+    pub live_voters: Vec<NodeId>,
+    /// The live voters that lag by at most two heartbeat intervals. Empty on other replicas.
+    pub caught_up_voters: Vec<NodeId>,
+    /// The highest index that is known to be committed.
+    pub commit_index: LogIndex,
+    /// The highest index in the local store.
+    pub applied_index: LogIndex,
+    /// The nodes whose reports a rejoining replica waits for.
+    pub awaited_nodes: Vec<NodeId>,
+}
+
+/// Counters since the host was opened, and current sizes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ReplicaStatistics {
+    /// Entries that leaders on this node proposed.
+    pub proposed_entry_count: u64,
+    /// Rounds of leadership confirmation that they started.
+    pub confirmation_round_count: u64,
+    /// Elections that they won.
+    pub won_election_count: u64,
+    /// Leader transfers that they started.
+    pub transfer_count: u64,
+    /// Key and value bytes of the snapshots that they sent.
+    pub sent_snapshot_bytes: u64,
+    /// Snapshots that this node installed.
+    pub installed_snapshot_count: u64,
+    /// Rejoins that its replicas finished.
+    pub finished_rejoin_count: u64,
+    /// Memory of log entries at the last tick.
+    pub log_bytes: u64,
+}
