@@ -59,6 +59,7 @@ pub(crate) struct TlsEndpoints {
 
 impl TlsEndpoints {
     pub(crate) fn new(cluster_key: &ClusterKey) -> Self {
+        #[allow(deprecated, reason = "the provider is deprecated only because it has no post-quantum key exchange")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let private_key = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &cluster_key.0].concat());
         let signing_key =
