@@ -41,7 +41,7 @@ impl PartitionLeader {
             is_usage_estimated: false,
             is_sequential_end: false,
         };
-        self.tree.create_leaf(context.store, context.now, &[], shape, Traffic::new(context.now));
+        self.tree.create_leaf(context.store, &[], shape, Traffic::new(context.now));
         true
     }
 

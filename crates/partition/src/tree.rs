@@ -74,13 +74,11 @@ pub(crate) struct Leaf {
     pub(crate) traffic: Traffic,
     /// The usage in the stored record, which lags by a bounded amount.
     pub(crate) saved_usage: Usage,
-    /// When this leader loaded or created the leaf.
-    pub(crate) created_at: MonotonicTime,
 }
 
 impl Leaf {
-    fn new(record: LeafRecord, traffic: Traffic, now: MonotonicTime) -> Self {
-        Self { saved_usage: record.shape.usage, record, traffic, created_at: now }
+    fn new(record: LeafRecord, traffic: Traffic) -> Self {
+        Self { saved_usage: record.shape.usage, record, traffic }
     }
 
     pub(crate) fn get_table_id(&self) -> TableId {
@@ -121,7 +119,7 @@ impl Tree {
         let counts = RecordKind::TreeCounts.load_records(store).pop().unwrap_or_default();
         let mut tree = Self { group_id, counts, leaves: RangeMap::default(), departures: RangeMap::default() };
         for record in RecordKind::Leaf.load_records::<LeafRecord>(store) {
-            tree.leaves.insert(record.shape.range.clone(), Leaf::new(record, Traffic::new(now), now));
+            tree.leaves.insert(record.shape.range.clone(), Leaf::new(record, Traffic::new(now)));
         }
         for route in RecordKind::Departure.load_records::<Route>(store) {
             tree.departures.insert(route.range, (route.group_id, route.generation));
@@ -137,7 +135,6 @@ impl Tree {
     pub(crate) fn create_leaf(
         &mut self,
         store: &mut dyn GroupStore,
-        now: MonotonicTime,
         parents: &[LeafRecord],
         shape: LeafShape,
         traffic: Traffic,
@@ -151,7 +148,7 @@ impl Tree {
             generation: parents.iter().map(|parent| parent.generation + 1).max().unwrap_or(0),
             shape,
         };
-        let mut leaf = Leaf::new(record, traffic, now);
+        let mut leaf = Leaf::new(record, traffic);
         leaf.save(store);
         self.leaves.insert(leaf.record.shape.range.clone(), leaf);
     }
@@ -209,7 +206,8 @@ impl Tree {
         let table = TableId::from_key(key).get_range();
         let before = self.departures.iter_overlapping(&KeyRange { start: table.start, end: key.clone() });
         let after = self.departures.iter_overlapping(&KeyRange { start: key.clone(), end: table.end });
-        after.take(REDIRECT_NEIGHBOUR_COUNT).chain(before.rev().take(REDIRECT_NEIGHBOUR_COUNT)).map(build_route)
+        let before = before.rev().filter(|(range, _)| !range.contains(key));
+        after.take(REDIRECT_NEIGHBOUR_COUNT).chain(before.take(REDIRECT_NEIGHBOUR_COUNT)).map(build_route)
     }
 
     /// Returns the tables that have a leaf or a departure here, with repetitions.

@@ -117,7 +117,7 @@ impl PartitionLeader {
                 leaf.record.generation = generation;
                 let traffic = Traffic::from_migration(context.now, leaf.write_rate, leaf.read_rate);
                 let shape = leaf.record.shape.clone();
-                self.tree.create_leaf(context.store, context.now, &[leaf.record], shape, traffic);
+                self.tree.create_leaf(context.store, &[leaf.record], shape, traffic);
             }
             for (record, staged_item) in handoff.intents {
                 self.intents.add_intent(context.store, context.now, record, staged_item);

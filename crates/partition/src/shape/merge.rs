@@ -86,7 +86,7 @@ impl PartitionLeader {
                     .into_iter()
                     .map(|leaf| leaf.record)
                     .collect();
-                self.tree.create_leaf(context.store, context.now, &parents, run.shape, Traffic::new(context.now));
+                self.tree.create_leaf(context.store, &parents, run.shape, Traffic::new(context.now));
                 context.counters.merge_count += 1;
             } else if run.rate_share <= IDLE_SHARE {
                 self.move_to_left_neighbour(context, run.shape);

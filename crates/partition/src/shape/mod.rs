@@ -142,7 +142,7 @@ impl PartitionLeader {
         for child in children {
             context.counters.promotion_count += u64::from(child.is_range_leaf && !parent.record.shape.is_range_leaf);
             let traffic = parent.traffic.select_range(context.now, &child.range);
-            self.tree.create_leaf(context.store, context.now, std::slice::from_ref(&parent.record), child, traffic);
+            self.tree.create_leaf(context.store, std::slice::from_ref(&parent.record), child, traffic);
         }
     }
 

@@ -1,0 +1,308 @@
+//! Two groups whose writes commit at once, with manual time and manual delivery of calls between them.
+
+use bytes::Bytes;
+use coppicedb_model::*;
+use coppicedb_partition::{PartitionConfig, PartitionLeader};
+use coppicedb_protocol::*;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub const TABLE: TableId = TableId(1);
+pub const ROOT: GroupId = GroupId(1);
+pub const OTHER: GroupId = GroupId(2);
+
+struct Routes(RangeMap<GroupId>);
+
+impl RouteSource for Routes {
+    fn find_group(&self, key: &[u8]) -> Option<GroupId> {
+        Some(self.0.get(key).map_or(ROOT, |entry| *entry.1))
+    }
+}
+
+pub struct Cluster {
+    pub map: ClusterMap,
+    pub now: MonotonicTime,
+    pub counters: PartitionCounters,
+    pub recoveries: Vec<Stamp>,
+    /// Calls that are not delivered yet: source, call id, destination and request.
+    pub calls: VecDeque<(GroupId, u64, GroupId, GroupRequest)>,
+    config: PartitionConfig,
+    groups: BTreeMap<GroupId, (MemoryGroupStore, Option<PartitionLeader>)>,
+    replies: BTreeMap<Ticket, GroupResult>,
+    routes: Routes,
+    clock: HybridClock,
+    rng: fastrand::Rng,
+    next_id: u64,
+}
+
+pub fn create_key(hash_key: &str, sort_key: u32) -> Key {
+    build_key(TABLE, hash_key.as_bytes(), &sort_key.to_be_bytes())
+}
+
+pub fn create_item(gold: i64) -> Item {
+    Item::from_json(&format!(r#"{{"gold":{{"N":"{gold}"}},"padding":{{"S":"{:0100}"}}}}"#, 0)).unwrap()
+}
+
+fn create_write(key: &Key, kind: WriteKind, condition: Option<Condition>) -> ItemWrite {
+    ItemWrite { key: key.clone(), action: WriteAction { kind, condition }, returned_items: ReturnedItems::default() }
+}
+
+pub fn create_put(key: &Key, gold: i64) -> ItemWrite {
+    create_write(key, WriteKind::Put(create_item(gold)), None)
+}
+
+pub fn create_delete(key: &Key) -> ItemWrite {
+    create_write(key, WriteKind::Delete, None)
+}
+
+/// Adds `amount` on the condition that the result is not negative.
+pub fn create_add(key: &Key, amount: i64) -> ItemWrite {
+    let update = Update::parse("ADD gold :n", "{}", &format!(r#"{{":n":{{"N":"{amount}"}}}}"#)).unwrap();
+    let condition = Condition::parse("gold >= :n", &format!(r#"{{":n":{{"N":"{}"}}}}"#, -amount)).unwrap();
+    create_write(key, WriteKind::Update(update), Some(condition))
+}
+
+pub fn create_ledger_key(token: &str) -> Key {
+    build_key(TableId::LEDGER, token.as_bytes(), &[])
+}
+
+impl Cluster {
+    pub fn new() -> Self {
+        Self::with_config(PartitionConfig::default())
+    }
+
+    pub fn with_config(config: PartitionConfig) -> Self {
+        let mut map = ClusterMap { version: 1, next_table_id: TableId(2), ..ClusterMap::default() };
+        for id in [TableId::LEDGER, TABLE] {
+            let hash_key = KeyAttribute { name: "id".into(), key_type: KeyType::String };
+            let table = TableRecord {
+                id,
+                name: format!("table{}", id.0),
+                key_schema: KeySchema { hash_key, sort_key: None },
+                root_group_id: ROOT,
+                created_unix_ms: 0,
+                is_deleting: false,
+                settings: TableSettings::default(),
+            };
+            map.tables.insert(id, Arc::new(table));
+        }
+        for id in [ROOT, OTHER] {
+            map.groups.insert(id, GroupRecord { id, members: vec![], target_members: vec![], is_active: true });
+        }
+        let mut cluster = Self {
+            groups: map.groups.keys().map(|id| (*id, Default::default())).collect(),
+            map,
+            now: MonotonicTime(0),
+            counters: PartitionCounters::default(),
+            recoveries: Vec::new(),
+            calls: VecDeque::new(),
+            config,
+            replies: BTreeMap::new(),
+            routes: Routes(RangeMap::default()),
+            clock: HybridClock::new(Duration::from_secs(1), MonotonicTime(0)),
+            rng: fastrand::Rng::with_seed(1),
+            next_id: 0,
+        };
+        cluster.advance_time(Duration::from_millis(1));
+        cluster
+    }
+
+    pub fn call_leader<T>(
+        &mut self,
+        group_id: GroupId,
+        call: impl FnOnce(&mut PartitionLeader, &mut LeaderContext<'_>) -> T,
+    ) -> T {
+        let (store, leader) = self.groups.get_mut(&group_id).unwrap();
+        let mut outputs = Vec::new();
+        self.clock.advance_to(self.now);
+        let mut context = LeaderContext {
+            store,
+            clock: &mut self.clock,
+            now: self.now,
+            map: &self.map,
+            routes: &self.routes,
+            rng: &mut self.rng,
+            counters: &mut self.counters,
+            is_storage_saturated: false,
+            outputs: &mut outputs,
+        };
+        let leader = leader.get_or_insert_with(|| PartitionLeader::load(&mut context, group_id, self.config.clone()));
+        let result = call(leader, &mut context);
+        for (_, output) in outputs {
+            match output {
+                LeaderOutput::Reply { ticket, result } => assert!(self.replies.insert(ticket, result).is_none()),
+                LeaderOutput::Call { call_id, group_id: target, request } => {
+                    self.calls.push_back((group_id, call_id, target, request))
+                }
+                LeaderOutput::Recover { attempt, .. } => self.recoveries.push(attempt),
+                LeaderOutput::PublishRoute(route) => self.routes.0.replace_range(route.range, route.group_id),
+            }
+        }
+        result
+    }
+
+    /// Replaces the group's leader with one that loads its state from the store.
+    pub fn fail_over(&mut self, group_id: GroupId) {
+        let (store, leader) = self.groups.get_mut(&group_id).unwrap();
+        store.start_term();
+        *leader = None;
+        self.calls.retain(|call| call.0 != group_id);
+    }
+
+    pub fn count_stored_items(&mut self, group_id: GroupId) -> usize {
+        let mut item_count = 0;
+        let store = &mut self.groups.get_mut(&group_id).unwrap().0;
+        store.scan(coppicedb_partition::ITEM_COLUMN, &KeyRange::ALL, Direction::Forward, &mut |_, _| {
+            item_count += 1;
+            true
+        });
+        item_count
+    }
+
+    /// Runs the timers, and delivers no call.
+    pub fn advance_time(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            let next_ticks = [ROOT, OTHER].map(|id| self.call_leader(id, |leader, _| leader.get_next_tick()));
+            self.now = next_ticks[0].min(next_ticks[1]).clamp(self.now + Duration::from_micros(1), end);
+            for id in [ROOT, OTHER] {
+                self.call_leader(id, |leader, context| leader.handle_tick(context));
+            }
+        }
+    }
+
+    /// Delivers one call and its reply, and returns the call.
+    pub fn deliver_call(&mut self) -> Option<(GroupId, GroupRequest)> {
+        let (source, call_id, target, request) = self.calls.pop_front()?;
+        let result = self.execute_request(target, request.clone());
+        self.call_leader(source, |leader, context| leader.handle_call_result(context, call_id, result));
+        Some((target, request))
+    }
+
+    /// Runs the timers and delivers every call. Returns the calls.
+    pub fn run_for(&mut self, duration: Duration) -> Vec<(GroupId, GroupRequest)> {
+        let (end, mut calls) = (self.now + duration, Vec::new());
+        while self.now < end {
+            self.advance_time(Duration::from_millis(10));
+            calls.extend(std::iter::from_fn(|| self.deliver_call()));
+        }
+        calls
+    }
+
+    pub fn submit_request(&mut self, group_id: GroupId, request: GroupRequest) -> Ticket {
+        self.next_id += 1;
+        let (ticket, deadline) = (Ticket(self.next_id), self.now + Duration::from_secs(5));
+        self.call_leader(group_id, |leader, context| leader.handle_request(context, ticket, request, deadline));
+        ticket
+    }
+
+    pub fn take_reply(&mut self, ticket: Ticket) -> Option<GroupResult> {
+        self.replies.remove(&ticket)
+    }
+
+    pub fn execute_request(&mut self, group_id: GroupId, request: GroupRequest) -> GroupResult {
+        let ticket = self.submit_request(group_id, request);
+        self.take_reply(ticket).expect("the request is queued")
+    }
+
+    pub fn find_owner(&self, key: &[u8]) -> GroupId {
+        self.routes.find_group(key).unwrap()
+    }
+
+    pub fn issue_stamp(&mut self) -> Stamp {
+        Stamp { time: self.clock.issue_timestamp(), node_id: NodeId(1) }
+    }
+
+    pub fn submit_write(&mut self, write: ItemWrite) -> Ticket {
+        let call_id = self.rng.u128(..);
+        self.submit_request(self.find_owner(&write.key), GroupRequest::Write { write, call_id })
+    }
+
+    pub fn write_item(&mut self, write: ItemWrite) {
+        let ticket = self.submit_write(write);
+        let reply = self.take_reply(ticket);
+        assert!(matches!(reply, Some(Ok(GroupResponse::Write(Ok(_))))), "reply={reply:?}");
+    }
+
+    pub fn submit_read(&mut self, key: &Key) -> Ticket {
+        let request =
+            GroupRequest::Read { keys: [key.clone()].into(), mode: ReadMode::Complete, priority: self.issue_stamp() };
+        self.submit_request(self.find_owner(key), request)
+    }
+
+    pub fn take_item(&mut self, ticket: Ticket) -> Option<Item> {
+        match self.take_reply(ticket) {
+            Some(Ok(GroupResponse::Items { mut items, .. })) => items.remove(0),
+            reply => panic!("reply={reply:?}"),
+        }
+    }
+
+    pub fn read_item(&mut self, key: &Key) -> Option<Item> {
+        let ticket = self.submit_read(key);
+        self.take_item(ticket)
+    }
+
+    pub fn submit_prepare(&mut self, attempt: Stamp, write: ItemWrite) -> Ticket {
+        let owner = self.find_owner(&write.key);
+        let ledger_key = create_ledger_key("token");
+        let prepare = Prepare { attempt, priority: attempt, ledger_key, ledger_write: None, writes: vec![write] };
+        self.submit_request(owner, GroupRequest::Prepare(prepare))
+    }
+
+    pub fn take_vote(&mut self, ticket: Ticket) -> Option<Vote> {
+        self.take_reply(ticket).map(|reply| match reply {
+            Ok(GroupResponse::Vote(vote)) => vote,
+            reply => panic!("reply={reply:?}"),
+        })
+    }
+
+    /// Prepares `write` under a new attempt, which must get a yes vote at once.
+    pub fn prepare_write(&mut self, write: ItemWrite) -> Stamp {
+        let attempt = self.issue_stamp();
+        let ticket = self.submit_prepare(attempt, write);
+        let vote = self.take_vote(ticket);
+        assert!(matches!(vote, Some(Vote::Yes(_))), "vote={vote:?}");
+        attempt
+    }
+
+    pub fn commit_key(&mut self, attempt: Stamp, key: &Key) {
+        let request = GroupRequest::Commit { attempt, keys: [key.clone()].into(), timestamp: self.clock.get_latest() };
+        assert_eq!(self.execute_request(self.find_owner(key), request), Ok(GroupResponse::Done));
+    }
+
+    pub fn release_key(&mut self, attempt: Stamp, key: &Key) {
+        let request = GroupRequest::Release { attempt, keys: [key.clone()].into() };
+        assert_eq!(self.execute_request(self.find_owner(key), request), Ok(GroupResponse::Done));
+    }
+
+    pub fn probe_key(&mut self, attempt: Stamp, key: &Key) -> bool {
+        match self.execute_request(self.find_owner(key), GroupRequest::Probe { attempt, keys: [key.clone()].into() }) {
+            Ok(GroupResponse::Probed(vote)) => vote.is_some(),
+            reply => panic!("reply={reply:?}"),
+        }
+    }
+
+    /// Returns the group's leaves of `table_id` in key order.
+    pub fn list_leaves(&mut self, group_id: GroupId, table_id: TableId) -> Vec<PartitionView> {
+        let request = InspectionRequest { table_id: Some(table_id), includes_forwarders: false };
+        match self.execute_request(group_id, GroupRequest::Inspect(request)) {
+            Ok(GroupResponse::Inspection(inspection)) => inspection.partitions,
+            reply => panic!("reply={reply:?}"),
+        }
+    }
+
+    pub fn send_command(&mut self, group_id: GroupId, command: GroupCommand) {
+        let reply = self.execute_request(group_id, GroupRequest::Command(command));
+        assert!(matches!(reply, Ok(GroupResponse::Command(Ok(_)))), "reply={reply:?}");
+    }
+
+    /// Starts the migration of the leaf of `key` to the other group.
+    pub fn start_migration(&mut self, key: &Bytes) {
+        let source = self.find_owner(key);
+        let leaves = self.list_leaves(source, TableId::from_key(key));
+        let partition_id = leaves.iter().find(|leaf| leaf.range.contains(key)).unwrap().id;
+        let destination = if source == ROOT { OTHER } else { ROOT };
+        self.send_command(source, GroupCommand::Migrate { partition_id, destination });
+    }
+}

@@ -1,0 +1,110 @@
+use crate::harness::*;
+use coppicedb_partition::PartitionConfig;
+use coppicedb_protocol::*;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+fn create_filled_cluster(item_count: u32) -> Cluster {
+    let mut cluster = Cluster::with_config(PartitionConfig { chunk_size_bytes: 2_000, ..PartitionConfig::default() });
+    (0..item_count).for_each(|index| cluster.write_item(create_put(&create_key("player", index), 0)));
+    cluster
+}
+
+#[test]
+fn test_migration_converges_when_writes_outrun_rate_limit() {
+    let mut cluster = create_filled_cluster(200);
+    cluster.map.settings.migration_rate = 20_000;
+    let first_key = create_key("player", 0);
+    cluster.start_migration(&first_key);
+    let (mut rng, mut expected) = (fastrand::Rng::with_seed(3), BTreeMap::new());
+    for step in 0.. {
+        assert!(step < 1_000, "the migration has not finished");
+        if cluster.counters.migration_count == 1 {
+            break;
+        }
+        let mut tickets = Vec::new();
+        for _ in 0..40 {
+            let (key, gold) = (create_key("player", rng.u32(..200)), rng.bool().then_some(step));
+            tickets.push(cluster.submit_write(gold.map_or_else(|| create_delete(&key), |gold| create_put(&key, gold))));
+            expected.insert(key, gold.map(create_item));
+        }
+        assert!(tickets.into_iter().all(|ticket| matches!(cluster.take_reply(ticket), Some(Ok(_)))));
+        cluster.run_for(Duration::from_millis(10));
+    }
+    assert!(cluster.counters.split_count > 0, "the range did not split while it migrated");
+    assert_eq!(cluster.count_stored_items(ROOT), 0);
+    for (key, item) in expected {
+        assert_eq!(cluster.read_item(&key), item);
+    }
+}
+
+#[test]
+fn test_failover_at_any_step_keeps_one_owner_with_intents_and_retry_records() {
+    for (step_count, failed_group) in (0..12).flat_map(|step_count| [(step_count, ROOT), (step_count, OTHER)]) {
+        let mut cluster = create_filled_cluster(50);
+        let [locked_key, counter_key] = [1, 2].map(|index| create_key("player", index));
+        let attempt = cluster.prepare_write(create_put(&locked_key, 7));
+        let increment = GroupRequest::Write { write: create_add(&counter_key, 1), call_id: 1 };
+        let receipt = cluster.execute_request(ROOT, increment.clone());
+        cluster.start_migration(&locked_key);
+        for _ in 0..step_count {
+            cluster.deliver_call();
+            cluster.advance_time(Duration::from_millis(2));
+        }
+        cluster.fail_over(failed_group);
+        cluster.run_for(Duration::from_secs(3));
+
+        let owner = cluster.find_owner(&locked_key);
+        let item_counts = [ROOT, OTHER].map(|group_id| cluster.count_stored_items(group_id));
+        assert_eq!(item_counts, if owner == ROOT { [50, 0] } else { [0, 50] }, "step_count={step_count}");
+        assert!(owner == OTHER || (failed_group == ROOT && step_count < 11), "step_count={step_count}");
+        cluster.commit_key(attempt, &locked_key);
+        assert_eq!(cluster.read_item(&locked_key), Some(create_item(7)));
+        assert_eq!(cluster.execute_request(owner, increment), receipt);
+        assert_eq!(cluster.read_item(&counter_key), Some(create_item(1)));
+    }
+}
+
+#[test]
+fn test_sealed_range_holds_requests_and_then_redirects() {
+    let (mut cluster, key) = (create_filled_cluster(1), create_key("player", 0));
+    cluster.start_migration(&key);
+    cluster.advance_time(Duration::from_millis(1));
+    cluster.deliver_call();
+    cluster.advance_time(Duration::from_millis(1));
+    let write = cluster.submit_write(create_put(&key, 1));
+    assert_eq!(cluster.take_reply(write), None);
+    cluster.deliver_call();
+    let route = Route { range: TABLE.get_range(), group_id: OTHER, generation: 1 };
+    assert_eq!(cluster.take_reply(write), Some(Err(GroupError::Redirect(vec![route]))));
+}
+
+#[test]
+fn test_delayed_steps_of_finished_migration_change_nothing() {
+    let (mut cluster, key) = (create_filled_cluster(50), create_key("player", 0));
+    cluster.start_migration(&key);
+    let old_steps = cluster.run_for(Duration::from_secs(1));
+    cluster.start_migration(&key);
+    cluster.run_for(Duration::from_secs(1));
+    for (group_id, request) in old_steps {
+        cluster.execute_request(group_id, request).unwrap();
+    }
+    assert_eq!(cluster.list_leaves(OTHER, TABLE), []);
+    assert_eq!([ROOT, OTHER].map(|group_id| cluster.count_stored_items(group_id)), [50, 0]);
+}
+
+#[test]
+fn test_move_load_migrates_requested_share() {
+    let mut cluster = Cluster::new();
+    let write_for_one_second = |cluster: &mut Cluster| {
+        for step in 0..100 {
+            (0..40).for_each(|index| cluster.write_item(create_put(&create_key(&format!("{step}-{index}"), 0), 0)));
+            cluster.run_for(Duration::from_millis(10));
+        }
+    };
+    (0..3).for_each(|_| write_for_one_second(&mut cluster));
+    cluster.send_command(ROOT, GroupCommand::MoveLoad { destination: OTHER, load: 2_000.0 });
+    (0..3).for_each(|_| write_for_one_second(&mut cluster));
+    let moved_load = cluster.call_leader(OTHER, |leader, context| leader.get_load(context).get_load());
+    assert!((1_600.0..2_400.0).contains(&moved_load), "moved_load={moved_load}");
+}

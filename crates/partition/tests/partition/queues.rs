@@ -1,0 +1,102 @@
+use crate::harness::*;
+use coppicedb_partition::{ConflictRule, PartitionConfig};
+use coppicedb_protocol::*;
+use std::time::Duration;
+
+#[test]
+fn test_prepares_are_admitted_in_priority_order() {
+    let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+    let mut holder = cluster.prepare_write(create_put(&key, 0));
+    let attempts = [(); 3].map(|()| cluster.issue_stamp());
+    let [third, first, second] = [2, 0, 1].map(|index| cluster.submit_prepare(attempts[index], create_put(&key, 1)));
+    cluster.advance_time(Duration::from_millis(200));
+    for (attempt, ticket) in attempts.into_iter().zip([first, second, third]) {
+        assert_eq!(cluster.take_vote(ticket), None);
+        cluster.commit_key(holder, &key);
+        assert!(matches!(cluster.take_vote(ticket), Some(Vote::Yes(_))));
+        holder = attempt;
+    }
+}
+
+#[test]
+fn test_older_prepare_behind_read_gives_way_to_commuting_holder() {
+    let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+    cluster.write_item(create_put(&key, 0));
+    let older = cluster.issue_stamp();
+    cluster.prepare_write(create_add(&key, 1));
+    cluster.submit_read(&key);
+    let ticket = cluster.submit_prepare(older, create_add(&key, 1));
+    assert_eq!(cluster.take_vote(ticket), None);
+    cluster.advance_time(Duration::from_millis(60));
+    assert_eq!(cluster.take_vote(ticket), Some(Vote::Conflict));
+}
+
+#[test]
+fn test_escrow_never_oversells() {
+    let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+    cluster.write_item(create_put(&key, 10));
+    let holders = [-4, -4, 100].map(|amount| cluster.prepare_write(create_add(&key, amount)));
+    cluster.write_item(create_add(&key, -2));
+    let attempt = cluster.issue_stamp();
+    let ticket = cluster.submit_prepare(attempt, create_add(&key, -1));
+    cluster.commit_key(holders[0], &key);
+    cluster.commit_key(holders[1], &key);
+    assert_eq!(cluster.take_vote(ticket), None);
+    cluster.release_key(holders[2], &key);
+    assert!(matches!(cluster.take_vote(ticket), Some(Vote::No(_))));
+    assert_eq!(cluster.read_item(&key), Some(create_item(0)));
+}
+
+#[test]
+fn test_contended_item_is_served_in_phases() {
+    let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+    cluster.write_item(create_put(&key, 0));
+    let holder = cluster.prepare_write(create_add(&key, 1));
+    let waiters = [(); 4].map(|()| {
+        let (read, attempt) = (cluster.submit_read(&key), cluster.issue_stamp());
+        (read, cluster.submit_prepare(attempt, create_add(&key, 1)))
+    });
+    assert!(waiters.iter().all(|(_, prepare)| cluster.take_vote(*prepare).is_none()));
+    cluster.commit_key(holder, &key);
+    for (read, prepare) in waiters {
+        assert_eq!(cluster.take_item(read), Some(create_item(1)));
+        assert!(matches!(cluster.take_vote(prepare), Some(Vote::Yes(_))));
+    }
+}
+
+#[test]
+fn test_queued_write_has_no_effect_after_its_deadline() {
+    let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+    let holder = cluster.prepare_write(create_put(&key, 1));
+    let write = cluster.submit_write(create_put(&key, 2));
+    // The leader's timers do not run, as in a paused process.
+    cluster.now = cluster.now + Duration::from_secs(6);
+    cluster.commit_key(holder, &key);
+    assert_eq!(cluster.take_reply(write), Some(Err(GroupError::Expired)));
+    assert_eq!(cluster.read_item(&key), Some(create_item(1)));
+}
+
+#[test]
+fn test_full_queue_refuses_request() {
+    let mut cluster = Cluster::with_config(PartitionConfig { max_queue_length: 2, ..PartitionConfig::default() });
+    let key = create_key("bank", 1);
+    cluster.prepare_write(create_put(&key, 1));
+    let reads = [(); 3].map(|()| cluster.submit_read(&key));
+    assert_eq!(reads.map(|read| cluster.take_reply(read)), [None, None, Some(Err(GroupError::Overloaded))]);
+}
+
+#[test]
+fn test_fail_fast_rule_refuses_locked_and_older_prepares() {
+    let mut cluster =
+        Cluster::with_config(PartitionConfig { conflict_rule: ConflictRule::FAIL_FAST, ..PartitionConfig::default() });
+    let key = create_key("bank", 1);
+    cluster.write_item(create_put(&key, 0));
+    let older = cluster.issue_stamp();
+    let holder = cluster.prepare_write(create_add(&key, 1));
+    let younger = cluster.issue_stamp();
+    let ticket = cluster.submit_prepare(younger, create_add(&key, 1));
+    assert_eq!(cluster.take_vote(ticket), Some(Vote::Conflict));
+    cluster.commit_key(holder, &key);
+    let ticket = cluster.submit_prepare(older, create_add(&key, 1));
+    assert_eq!(cluster.take_vote(ticket), Some(Vote::Conflict));
+}

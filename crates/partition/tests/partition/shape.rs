@@ -1,0 +1,104 @@
+use crate::harness::*;
+use coppicedb_model::{Key, KeyRange, get_hash_prefix, get_next_key};
+use coppicedb_protocol::*;
+use std::time::Duration;
+
+/// Writes the keys of `choose_key` at `rate` for `seconds`.
+fn run_writes(cluster: &mut Cluster, rate: u32, seconds: u32, mut choose_key: impl FnMut() -> Key) {
+    for _ in 0..seconds * 100 {
+        (0..rate / 100).for_each(|_| cluster.write_item(create_put(&choose_key(), 0)));
+        cluster.run_for(Duration::from_millis(10));
+    }
+}
+
+/// Returns the leaves of both groups in key order, after checking that they cover the table exactly.
+fn list_all_leaves(cluster: &mut Cluster) -> Vec<PartitionView> {
+    let mut leaves = [ROOT, OTHER].map(|group_id| cluster.list_leaves(group_id, TABLE)).concat();
+    leaves.sort_by(|left, right| left.range.start.cmp(&right.range.start));
+    assert!(leaves.windows(2).all(|pair| pair[0].range.end == pair[1].range.start));
+    let covered = KeyRange { start: leaves[0].range.start.clone(), end: leaves[leaves.len() - 1].range.end.clone() };
+    assert_eq!(covered, TABLE.get_range());
+    leaves
+}
+
+#[test]
+fn test_size_splits_keep_exact_sizes_and_promote_large_hash_key() {
+    let mut cluster = Cluster::new();
+    cluster.map.settings.split_limits = SplitLimits { size_bytes: 20_000, write_rate: u32::MAX, read_rate: u32::MAX };
+    let mut rng = fastrand::Rng::with_seed(1);
+    run_writes(&mut cluster, 1_000, 3, || match rng.bool() {
+        true => create_key("guild", rng.u32(..)),
+        false => create_key(&rng.u32(..300).to_string(), rng.u32(..)),
+    });
+    cluster.run_for(Duration::from_secs(6));
+    cluster.fail_over(ROOT);
+    let leaves = list_all_leaves(&mut cluster);
+    assert!(leaves.iter().all(|leaf| leaf.size_bytes <= 20_000));
+    assert_eq!(leaves.iter().map(|leaf| leaf.size_bytes).sum::<u64>(), 3_000 * create_item(0).get_size_bytes() as u64);
+    let guild = KeyRange::from_prefix(get_hash_prefix(&create_key("guild", 0)));
+    assert!(leaves.iter().all(|leaf| (leaf.kind == PartitionKind::Range) == leaf.range.overlaps(&guild)));
+    assert!(leaves.len() < 45, "leaf_count={}", leaves.len());
+}
+
+#[test]
+fn test_viral_hash_key_splits_within_three_seconds_and_merges_when_cold() {
+    let mut cluster = Cluster::new();
+    let mut rng = fastrand::Rng::with_seed(2);
+    run_writes(&mut cluster, 20_000, 3, || match rng.bool() {
+        true => create_key("guild", rng.u32(..5_000)),
+        false => create_key(&rng.u32(..5_000).to_string(), 0),
+    });
+    let leaves = list_all_leaves(&mut cluster);
+    let max_rate = leaves.iter().map(|leaf| leaf.write_rate).fold(0.0, f64::max);
+    assert!(max_rate <= 520.0 && leaves.len() < 140, "max_rate={max_rate}, leaf_count={}", leaves.len());
+    assert_eq!(cluster.counters.promotion_count, 1);
+
+    cluster.start_migration(&create_key("guild", 2_500));
+    cluster.run_for(Duration::from_secs(600));
+    assert_eq!(list_all_leaves(&mut cluster).iter().map(|leaf| leaf.kind).collect::<Vec<_>>(), [PartitionKind::Hash]);
+}
+
+#[test]
+fn test_hot_item_is_isolated_once() {
+    let (mut cluster, key) = (Cluster::new(), create_key("bank", 7));
+    run_writes(&mut cluster, 3_000, 5, || key.clone());
+    let leaves = list_all_leaves(&mut cluster);
+    assert!(leaves.iter().any(|leaf| leaf.range == KeyRange { start: key.clone(), end: get_next_key(&key) }));
+    assert_eq!(cluster.counters.split_count, 2);
+}
+
+#[test]
+fn test_sequential_keys_are_cut_once() {
+    for step in [1, -1] {
+        let (mut cluster, mut sort_key) = (Cluster::new(), 1u32 << 20);
+        run_writes(&mut cluster, 3_000, 6, || {
+            sort_key = sort_key.wrapping_add_signed(step);
+            create_key("log", sort_key)
+        });
+        assert_eq!(cluster.counters.split_count, 2, "step={step}");
+    }
+}
+
+#[test]
+fn test_read_heat_splits_leaf() {
+    let mut cluster = Cluster::new();
+    for step in 0..100 {
+        (0..50).for_each(|index| drop(cluster.read_item(&create_key(&format!("{step}-{index}"), 0))));
+        cluster.run_for(Duration::from_millis(10));
+    }
+    assert!(list_all_leaves(&mut cluster).len() >= 4);
+}
+
+#[test]
+fn test_operator_splits_empty_and_small_leaves() {
+    for item_count in [0, 2, 100] {
+        let mut cluster = Cluster::new();
+        (0..item_count).for_each(|index| cluster.write_item(create_put(&create_key(&index.to_string(), 0), 0)));
+        let partition_id = cluster.list_leaves(ROOT, TABLE)[0].id;
+        cluster.send_command(ROOT, GroupCommand::Split { partition_id });
+        cluster.run_for(Duration::from_millis(100));
+        let leaves = list_all_leaves(&mut cluster);
+        assert_eq!(leaves.len(), 2, "item_count={item_count}");
+        assert!(leaves.iter().all(|leaf| leaf.parent_ids == [partition_id] && leaf.generation == 1));
+    }
+}

@@ -1,0 +1,230 @@
+use crate::harness::*;
+use coppicedb_model::{Direction, Key};
+use coppicedb_protocol::*;
+use std::sync::Arc;
+use std::time::Duration;
+
+fn prepare_token(cluster: &mut Cluster, attempt: Stamp, digest: u128, try_number: u32) -> Option<Vote> {
+    let ledger_write = Some(LedgerWrite { digest, call: CallIdentity { id: 7, try_number }, keys: vec![] });
+    let ledger_key = create_ledger_key("token");
+    let owner = cluster.find_owner(&ledger_key);
+    let prepare = Prepare { attempt, priority: attempt, ledger_key, ledger_write, writes: vec![] };
+    let ticket = cluster.submit_request(owner, GroupRequest::Prepare(prepare));
+    cluster.take_vote(ticket)
+}
+
+fn decide_attempt(cluster: &mut Cluster, attempt: Stamp, proposal: Option<Verdict>) -> AttemptStatus {
+    let ledger_key = create_ledger_key("token");
+    match cluster
+        .execute_request(cluster.find_owner(&ledger_key), GroupRequest::Decide { attempt, ledger_key, proposal })
+    {
+        Ok(GroupResponse::Status(status)) => status,
+        reply => panic!("reply={reply:?}"),
+    }
+}
+
+fn read_version(cluster: &mut Cluster, key: &Key, mode: ReadMode, priority: Stamp) -> ReadVersion {
+    match cluster.execute_request(ROOT, GroupRequest::Read { keys: [key.clone()].into(), mode, priority }) {
+        Ok(GroupResponse::Items { version, .. }) => version,
+        reply => panic!("reply={reply:?}"),
+    }
+}
+
+fn validate_version(cluster: &mut Cluster, key: &Key, version: ReadVersion, priority: Stamp) -> bool {
+    let request = GroupRequest::Validate { keys: [key.clone()].into(), version, priority };
+    cluster.execute_request(ROOT, request) == Ok(GroupResponse::Validated(true))
+}
+
+#[test]
+fn test_read_and_scan_wait_for_pending_insert_across_failover() {
+    let (mut cluster, key) = (Cluster::new(), create_key("player", 2));
+    cluster.write_item(create_put(&create_key("player", 1), 1));
+    let attempt = cluster.prepare_write(create_put(&key, 2));
+    cluster.fail_over(ROOT);
+    let read = cluster.submit_read(&key);
+    let scans = [Direction::Forward, Direction::Backward].map(|direction| {
+        let request = ScanRequest { range: TABLE.get_range(), direction, max_item_count: 10, max_size_bytes: 1 << 20 };
+        cluster.submit_request(ROOT, GroupRequest::Scan(request))
+    });
+    assert!([read, scans[0], scans[1]].iter().all(|ticket| cluster.take_reply(*ticket).is_none()));
+    cluster.commit_key(attempt, &key);
+    assert_eq!(cluster.take_item(read), Some(create_item(2)));
+    for (scan, golds) in scans.into_iter().zip([[1, 2], [2, 1]]) {
+        let expected =
+            GroupResponse::Page { items: golds.map(create_item).into(), is_limit_reached: false, remainder: None };
+        assert_eq!(cluster.take_reply(scan), Some(Ok(expected)));
+    }
+}
+
+#[test]
+fn test_probe_fences_missing_prepare_and_finds_marker() {
+    let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
+    let late_attempt = cluster.issue_stamp();
+    assert!(!cluster.probe_key(late_attempt, &key));
+    cluster.fail_over(ROOT);
+    let ticket = cluster.submit_prepare(late_attempt, create_put(&key, 1));
+    assert_eq!(cluster.take_vote(ticket), Some(Vote::Conflict));
+
+    let attempt = cluster.prepare_write(create_put(&key, 2));
+    cluster.commit_key(attempt, &key);
+    cluster.fail_over(ROOT);
+    assert!(cluster.probe_key(attempt, &key));
+}
+
+#[test]
+fn test_attempt_floor_outlasts_expired_fence() {
+    let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
+    let late_attempt = cluster.issue_stamp();
+    assert!(!cluster.probe_key(late_attempt, &key));
+    cluster.advance_time(Duration::from_secs(400));
+    cluster.start_migration(&key);
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.find_owner(&key), OTHER);
+    let ticket = cluster.submit_prepare(late_attempt, create_put(&key, 1));
+    assert_eq!(cluster.take_vote(ticket), Some(Vote::Conflict));
+}
+
+#[test]
+fn test_first_verdict_wins() {
+    let mut cluster = Cluster::new();
+    let [aborted, committed, unknown] = [(); 3].map(|()| cluster.issue_stamp());
+    assert!(matches!(prepare_token(&mut cluster, aborted, 1, 1), Some(Vote::Yes(_))));
+    assert_eq!(decide_attempt(&mut cluster, aborted, None), AttemptStatus::Undecided { keys: vec![] });
+    assert_eq!(decide_attempt(&mut cluster, aborted, Some(Verdict::Abort)), AttemptStatus::Aborted);
+    assert_eq!(decide_attempt(&mut cluster, aborted, Some(Verdict::Commit(Timestamp(9)))), AttemptStatus::Aborted);
+
+    assert!(matches!(prepare_token(&mut cluster, committed, 1, 1), Some(Vote::Yes(_))));
+    let expected = AttemptStatus::Committing { timestamp: Timestamp(9), keys: vec![] };
+    assert_eq!(decide_attempt(&mut cluster, committed, Some(Verdict::Commit(Timestamp(9)))), expected);
+    cluster.fail_over(ROOT);
+    assert_eq!(decide_attempt(&mut cluster, committed, Some(Verdict::Abort)), expected);
+
+    assert_eq!(decide_attempt(&mut cluster, unknown, None), AttemptStatus::Aborted);
+    assert_eq!(prepare_token(&mut cluster, unknown, 1, 1), Some(Vote::Conflict));
+}
+
+#[test]
+fn test_token_lasts_ten_minutes_across_migration_and_then_reports_expiry() {
+    let (mut cluster, ledger_key) = (Cluster::new(), create_ledger_key("token"));
+    let attempt = cluster.issue_stamp();
+    prepare_token(&mut cluster, attempt, 1, 1);
+    cluster.commit_key(attempt, &ledger_key);
+    cluster.advance_time(Duration::from_secs(300));
+    cluster.start_migration(&ledger_key);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.fail_over(OTHER);
+    cluster.advance_time(Duration::from_secs(298));
+    let repeat = cluster.issue_stamp();
+    assert!(matches!(prepare_token(&mut cluster, repeat, 1, 1), Some(Vote::AlreadyCommitted(_))));
+    assert_eq!(prepare_token(&mut cluster, repeat, 2, 1), Some(Vote::TokenMismatch));
+    assert!(matches!(decide_attempt(&mut cluster, attempt, Some(Verdict::Abort)), AttemptStatus::Committed(_)));
+
+    cluster.advance_time(Duration::from_secs(70));
+    assert_eq!(decide_attempt(&mut cluster, attempt, Some(Verdict::Abort)), AttemptStatus::Expired);
+    let reuse = cluster.issue_stamp();
+    assert!(matches!(prepare_token(&mut cluster, reuse, 2, 1), Some(Vote::Yes(_))));
+}
+
+#[test]
+fn test_retry_bars_earlier_try() {
+    let mut cluster = Cluster::new();
+    let [first, second] = [(); 2].map(|()| cluster.issue_stamp());
+    assert!(matches!(prepare_token(&mut cluster, second, 1, 2), Some(Vote::Yes(_))));
+    cluster.release_key(second, &create_ledger_key("token"));
+    assert_eq!(prepare_token(&mut cluster, first, 1, 1), Some(Vote::Superseded));
+}
+
+#[test]
+fn test_repeated_write_applies_once_and_keeps_failure() {
+    let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
+    cluster.write_item(create_put(&key, 5));
+    let requests =
+        [(1, -10), (2, 20)].map(|(call_id, amount)| GroupRequest::Write { write: create_add(&key, amount), call_id });
+    let results = requests.clone().map(|request| cluster.execute_request(ROOT, request));
+    assert!(matches!(results, [Ok(GroupResponse::Write(Err(_))), Ok(GroupResponse::Write(Ok(_)))]));
+    // These writes close an index block, from which the next leader learns the two records.
+    (0..2_000).for_each(|index| cluster.write_item(create_put(&create_key("other", index), 0)));
+    cluster.fail_over(ROOT);
+    cluster.advance_time(Duration::from_secs(299));
+    assert_eq!(requests.map(|request| cluster.execute_request(ROOT, request)), results);
+    assert_eq!(cluster.read_item(&key), Some(create_item(25)));
+}
+
+#[test]
+fn test_validation_fails_after_any_change() {
+    let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
+    let priority = cluster.issue_stamp();
+    let changes: [fn(&mut Cluster, &Key); 4] = [
+        |cluster, key| {
+            cluster.write_item(create_put(key, 1));
+            cluster.write_item(create_delete(key));
+        },
+        |cluster, key| {
+            let attempt = cluster.prepare_write(create_put(key, 1));
+            cluster.release_key(attempt, key);
+        },
+        |cluster, _| cluster.fail_over(ROOT),
+        |cluster, key| {
+            for _ in 0..2 {
+                cluster.start_migration(key);
+                cluster.run_for(Duration::from_secs(1));
+            }
+        },
+    ];
+    for change in changes {
+        let version = read_version(&mut cluster, &key, ReadMode::Tentative, priority);
+        assert!(validate_version(&mut cluster, &key, version, priority));
+        change(&mut cluster, &key);
+        assert!(!validate_version(&mut cluster, &key, version, priority));
+    }
+}
+
+#[test]
+fn test_read_hold_delays_writer_until_validation_or_timeout() {
+    let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
+    let priority = cluster.issue_stamp();
+    for is_validated in [true, false] {
+        let version = read_version(&mut cluster, &key, ReadMode::Holding, priority);
+        let write = cluster.submit_write(create_put(&key, 1));
+        assert_eq!(cluster.take_reply(write), None);
+        if !is_validated {
+            cluster.advance_time(Duration::from_millis(60));
+        }
+        assert_eq!(validate_version(&mut cluster, &key, version, priority), is_validated);
+        assert!(cluster.take_reply(write).is_some());
+    }
+}
+
+#[test]
+fn test_old_intent_is_recovered() {
+    let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
+    let attempt = cluster.prepare_write(create_put(&key, 1));
+    cluster.advance_time(Duration::from_millis(900));
+    assert_eq!(cluster.recoveries, []);
+    cluster.advance_time(Duration::from_millis(300));
+    assert_eq!(cluster.recoveries, [attempt]);
+}
+
+#[test]
+fn test_deletion_waits_for_intents_and_then_frees_items() {
+    let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
+    let attempt = cluster.prepare_write(create_put(&key, 1));
+    Arc::make_mut(cluster.map.tables.get_mut(&TABLE).unwrap()).is_deleting = true;
+    (cluster.map.version, cluster.map.drop_version) = (2, 2);
+    let get_drop_version = |cluster: &mut Cluster| {
+        cluster.advance_time(Duration::from_millis(300));
+        cluster.call_leader(ROOT, |leader, context| leader.get_load(context).drop_version)
+    };
+    assert_eq!(get_drop_version(&mut cluster), 0);
+    let write = cluster.submit_write(create_put(&key, 2));
+    assert_eq!(cluster.take_reply(write), Some(Err(GroupError::TableDropped)));
+    assert!(cluster.probe_key(attempt, &key));
+    cluster.commit_key(attempt, &key);
+    cluster.release_key(attempt, &key);
+    assert_eq!(get_drop_version(&mut cluster), 2);
+
+    cluster.map.tables.remove(&TABLE);
+    cluster.map.version = 3;
+    cluster.advance_time(Duration::from_millis(300));
+    assert_eq!(cluster.count_stored_items(ROOT), 0);
+}

@@ -1,0 +1,77 @@
+//! An unreplicated [`GroupStore`], for tests of the logic that runs on a leader.
+
+use crate::{Column, Effect, GroupStore, LogIndex, Term};
+use bytes::Bytes;
+use coppicedb_model::{Direction, KeyRange};
+use std::collections::BTreeMap;
+
+/// A group's store in memory, in which every write is committed at once.
+#[derive(Debug, Default)]
+pub struct MemoryGroupStore {
+    columns: [BTreeMap<Bytes, Bytes>; Column::COUNT as usize],
+    write_index: LogIndex,
+    term: Term,
+}
+
+impl MemoryGroupStore {
+    /// Hands the store to a new leader.
+    pub fn start_term(&mut self) {
+        self.term += 1;
+    }
+
+    fn get_column(&mut self, column: Column) -> &mut BTreeMap<Bytes, Bytes> {
+        &mut self.columns[usize::from(column.0)]
+    }
+}
+
+impl GroupStore for MemoryGroupStore {
+    fn get(&mut self, column: Column, key: &[u8]) -> Option<Bytes> {
+        self.get_column(column).get(key).cloned()
+    }
+
+    fn scan(
+        &mut self,
+        column: Column,
+        range: &KeyRange,
+        direction: Direction,
+        visitor: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) {
+        let mut entries = self.get_column(column).range::<Bytes, _>(&range.start..&range.end);
+        match direction {
+            Direction::Forward => entries.all(|(key, value)| visitor(key, value)),
+            Direction::Backward => entries.rev().all(|(key, value)| visitor(key, value)),
+        };
+    }
+
+    fn write(&mut self, effect: Effect) {
+        self.write_index += 1;
+        match effect {
+            Effect::Put { column, key, value } => drop(self.get_column(column).insert(key, value)),
+            Effect::Insert { column, key, value } => {
+                assert!(self.get_column(column).insert(key, value).is_none(), "an inserted key must be new");
+            }
+            Effect::Delete { column, key } => drop(self.get_column(column).remove(&key)),
+            Effect::DeleteRange { column, range } => self.get_column(column).retain(|key, _| !range.contains(key)),
+            Effect::Move { source_column, source_key, column, key } => {
+                let value = self.get_column(source_column).remove(&source_key).expect("a moved key must exist");
+                self.get_column(column).insert(key, value);
+            }
+        }
+    }
+
+    fn take_read_dependency(&mut self) -> LogIndex {
+        0
+    }
+
+    fn get_write_index(&self) -> LogIndex {
+        self.write_index
+    }
+
+    fn get_commit_index(&self) -> LogIndex {
+        self.write_index
+    }
+
+    fn get_term(&self) -> Term {
+        self.term
+    }
+}
