@@ -1,1 +1,20 @@
-//! Cluster map, table catalog and placement planner.
+//! The control plane: the cluster map, the table catalog, placement and administration. It performs no I/O and reads
+//! no clock.
+//!
+//! The [`Controller`] runs on the leader of the controller group and decides with the [`planner`]. An [`Agent`] runs on
+//! every node: it joins the cluster, reports, spreads the map and executes admin requests.
+
+mod admin;
+mod agent;
+mod controller;
+mod interface;
+mod messages;
+pub mod planner;
+mod topology;
+mod versioned_map;
+
+pub use admin::types::*;
+pub use agent::Agent;
+pub use controller::{Controller, LEDGER_TABLE_NAME};
+pub use interface::*;
+pub use messages::encode_catalog_request;

@@ -1,0 +1,256 @@
+//! Reduces the inspections of all data groups to one response.
+//!
+//! Each inspection is reduced when it arrives, so only a full tree takes memory in proportion to the leaf count.
+
+use super::types::*;
+use crate::topology::list_active_data_groups;
+use coppicedb_model::{Key, KeyPosition, KeyRange, KeySchema, TableId};
+use coppicedb_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::{cmp::Reverse, sync::Arc};
+
+const BUSIEST_LEAF_COUNT: usize = 100;
+const MAX_LIST_LENGTH: usize = 1_000;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum InspectionPurpose {
+    Tree,
+    Summary { bucket_count: usize },
+    HotKeys { limit: usize },
+    Activity,
+    Size,
+    Split { partition_id: PartitionId },
+    Migrate { partition_id: PartitionId, destination: Option<GroupId> },
+}
+
+pub(crate) struct Collector {
+    map: Arc<ClusterMap>,
+    /// `None` for [`InspectionPurpose::Activity`].
+    table: Option<Arc<TableRecord>>,
+    purpose: InspectionPurpose,
+    unanswered_groups: BTreeSet<GroupId>,
+    /// The partitions that the purpose needs.
+    partitions: Vec<(GroupId, PartitionView)>,
+    totals: LeafTotals,
+    buckets: Vec<KeyRangeBucket>,
+    /// Write and read rates, by whether the key is a hash key. The leaves of a hash key can be in many groups.
+    key_rates: BTreeMap<(bool, Key), (f64, f64)>,
+    in_doubt_attempts: BTreeMap<Stamp, (u64, Vec<GroupId>)>,
+    intent_count: u64,
+}
+
+#[derive(Default)]
+struct LeafTotals {
+    leaf_count: u64,
+    range_leaf_count: u64,
+    max_depth: u32,
+    size_bytes: u64,
+    item_count: u64,
+}
+
+/// Returns the bounds of a range as fractions of its table's hash space.
+fn compute_fractions(range: &KeyRange) -> (f64, f64) {
+    let (start, end) = (KeyPosition::from_key(&range.start), KeyPosition::from_key(&range.end));
+    let get_fraction = |hash: u64| hash as f64 / u64::MAX as f64;
+    (get_fraction(start.hash), if end.table_id == start.table_id { get_fraction(end.hash) } else { 1.0 })
+}
+
+fn add_to_buckets(buckets: &mut [KeyRangeBucket], leaf: &PartitionView) {
+    let (start, end) = compute_fractions(&leaf.range);
+    let (start, end) = (start * buckets.len() as f64, end * buckets.len() as f64);
+    let first = (start as usize).min(buckets.len() - 1);
+    let last = (end as usize).clamp(first, buckets.len() - 1);
+    buckets[first].leaf_count += 1;
+    for (index, bucket) in buckets.iter_mut().enumerate().take(last + 1).skip(first) {
+        let overlap = end.min((index + 1) as f64) - start.max(index as f64);
+        let share = if first == last { 1.0 } else { overlap / (end - start) };
+        bucket.size_bytes += (leaf.size_bytes as f64 * share).round() as u64;
+        bucket.write_rate += leaf.write_rate * share;
+        bucket.read_rate += leaf.read_rate * share;
+    }
+}
+
+fn build_partition(schema: Option<&KeySchema>, group_id: GroupId, view: PartitionView) -> TreePartition {
+    let (start_fraction, end_fraction) = compute_fractions(&view.range);
+    let schema = schema.filter(|_| view.kind == PartitionKind::Range);
+    TreePartition {
+        id: view.id,
+        hash_key: schema.and_then(|schema| schema.format_hash_key(&view.range.start)),
+        parent_ids: view.parent_ids,
+        depth: view.depth,
+        kind: view.kind,
+        group_id,
+        generation: view.generation,
+        size_bytes: view.size_bytes,
+        item_count: view.item_count,
+        write_rate: view.write_rate,
+        read_rate: view.read_rate,
+        start_fraction,
+        end_fraction,
+        migrating_to: view.migrating_to,
+    }
+}
+
+impl Collector {
+    pub fn new(map: Arc<ClusterMap>, table: Option<Arc<TableRecord>>, purpose: InspectionPurpose) -> Self {
+        let bucket_count = if let InspectionPurpose::Summary { bucket_count } = purpose { bucket_count } else { 0 };
+        Self {
+            unanswered_groups: list_active_data_groups(&map).map(|group| group.id).collect(),
+            map,
+            table,
+            purpose,
+            partitions: Vec::new(),
+            totals: LeafTotals::default(),
+            buckets: vec![KeyRangeBucket::default(); bucket_count],
+            key_rates: BTreeMap::new(),
+            in_doubt_attempts: BTreeMap::new(),
+            intent_count: 0,
+        }
+    }
+
+    pub fn build_request(&self) -> InspectionRequest {
+        let table_id = self.table.as_ref().map(|table| table.id);
+        InspectionRequest { table_id, includes_forwarders: self.purpose == InspectionPurpose::Tree }
+    }
+
+    pub fn add_inspection(&mut self, group_id: GroupId, inspection: Inspection) {
+        self.unanswered_groups.remove(&group_id);
+        for view in inspection.partitions {
+            self.totals.leaf_count += 1;
+            self.totals.range_leaf_count += u64::from(view.kind == PartitionKind::Range);
+            self.totals.max_depth = self.totals.max_depth.max(view.depth);
+            self.totals.size_bytes += view.size_bytes;
+            self.totals.item_count += view.item_count;
+            let is_needed = match self.purpose {
+                InspectionPurpose::Tree => true,
+                InspectionPurpose::Summary { .. } => {
+                    add_to_buckets(&mut self.buckets, &view);
+                    true
+                }
+                InspectionPurpose::Activity => view.migrating_to.is_some() && self.partitions.len() < MAX_LIST_LENGTH,
+                InspectionPurpose::Split { partition_id } | InspectionPurpose::Migrate { partition_id, .. } => {
+                    view.id == partition_id
+                }
+                InspectionPurpose::HotKeys { .. } | InspectionPurpose::Size => false,
+            };
+            self.partitions.extend(is_needed.then_some((group_id, view)));
+        }
+        match self.purpose {
+            InspectionPurpose::Summary { .. } => {
+                let get_load = |(_, leaf): &(GroupId, PartitionView)| compute_load(leaf.write_rate, leaf.read_rate);
+                self.partitions.sort_by(|left, right| get_load(right).total_cmp(&get_load(left)));
+                self.partitions.truncate(BUSIEST_LEAF_COUNT);
+            }
+            InspectionPurpose::HotKeys { .. } => {
+                for hot_key in inspection.hot_keys {
+                    let rates = self.key_rates.entry((hot_key.is_hash_key, hot_key.key)).or_default();
+                    *rates = (rates.0 + hot_key.write_rate, rates.1 + hot_key.read_rate);
+                }
+            }
+            InspectionPurpose::Activity => {
+                self.intent_count += inspection.intent_count;
+                for (attempt, age_ms) in inspection.in_doubt_attempts {
+                    let (max_age_ms, group_ids) = self.in_doubt_attempts.entry(attempt).or_default();
+                    *max_age_ms = age_ms.max(*max_age_ms);
+                    group_ids.push(group_id);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns the command for the group that owns the leaf, if the purpose was to find one.
+    pub fn build_command(&self) -> Result<Option<(GroupId, GroupCommand)>, AdminError> {
+        let (InspectionPurpose::Split { partition_id } | InspectionPurpose::Migrate { partition_id, .. }) =
+            self.purpose
+        else {
+            return Ok(None);
+        };
+        let Some(&(source, _)) = self.partitions.first() else {
+            let message = format!("partition_id={partition_id} is not a leaf of the table");
+            return Err(match self.unanswered_groups.first() {
+                Some(group_id) => AdminError::Unavailable(format!("{message}, but group_id={group_id} did not answer")),
+                None => AdminError::NotFound(message),
+            });
+        };
+        let InspectionPurpose::Migrate { destination, .. } = self.purpose else {
+            return Ok(Some((source, GroupCommand::Split { partition_id })));
+        };
+        let others = list_active_data_groups(&self.map).map(|group| group.id).filter(|&group_id| group_id != source);
+        let others = others.filter(|&group_id| destination.is_none_or(|destination| destination == group_id));
+        match (others.min_by_key(|&group_id| (group_id < source, group_id)), destination) {
+            (Some(destination), _) => Ok(Some((source, GroupCommand::Migrate { partition_id, destination }))),
+            (None, Some(group_id)) if group_id == source => {
+                Err(AdminError::Refused(format!("partition_id={partition_id} is already in group_id={group_id}")))
+            }
+            (None, Some(group_id)) => Err(AdminError::NotFound(format!("group_id={group_id} is not a data group"))),
+            (None, None) => Err(AdminError::Refused("the cluster has only one data group".into())),
+        }
+    }
+
+    pub fn build_response(mut self) -> AdminResponse {
+        let unavailable_groups = self.unanswered_groups.iter().copied().collect();
+        let table = self.table.as_ref().map(|table| table.name.clone()).unwrap_or_default();
+        let schema = self.table.as_ref().map(|table| &table.key_schema);
+        let build_partitions = |partitions: Vec<(GroupId, PartitionView)>| {
+            partitions.into_iter().map(|(group_id, view)| build_partition(schema, group_id, view)).collect()
+        };
+        let LeafTotals { leaf_count, range_leaf_count, max_depth, size_bytes, item_count } = self.totals;
+        match self.purpose {
+            InspectionPurpose::Tree => {
+                self.partitions.sort_by(|(_, a), (_, b)| (&a.range.start, a.depth).cmp(&(&b.range.start, b.depth)));
+                AdminResponse::Tree(Tree { table, partitions: build_partitions(self.partitions), unavailable_groups })
+            }
+            InspectionPurpose::Summary { .. } => AdminResponse::TreeSummary(TreeSummary {
+                table,
+                leaf_count,
+                range_leaf_count,
+                max_depth,
+                buckets: self.buckets,
+                busiest_leaves: build_partitions(self.partitions),
+                unavailable_groups,
+            }),
+            InspectionPurpose::HotKeys { limit } => {
+                let (hash_keys, items) = (self.list_key_rates(true, limit), self.list_key_rates(false, limit));
+                AdminResponse::HotKeys(HotKeys { table, hash_keys, items, unavailable_groups })
+            }
+            InspectionPurpose::Activity => AdminResponse::Activity(self.build_activity(unavailable_groups)),
+            _ => AdminResponse::TableSize(TableSize { size_bytes, item_count, unavailable_groups }),
+        }
+    }
+
+    fn list_key_rates(&self, is_hash_key: bool, limit: usize) -> Vec<KeyRate> {
+        let entries = self.key_rates.iter().filter(|((is_hash, _), _)| *is_hash == is_hash_key);
+        let mut rates: Vec<KeyRate> = entries
+            .filter_map(|((_, key), &(write_rate, read_rate))| {
+                let schema = &self.table.as_ref()?.key_schema;
+                let (hash_key, sort_key) = (schema.format_hash_key(key)?, schema.format_sort_key(key));
+                Some(KeyRate { hash_key, sort_key, write_rate, read_rate })
+            })
+            .collect();
+        rates
+            .sort_by(|left, right| (right.write_rate + right.read_rate).total_cmp(&(left.write_rate + left.read_rate)));
+        rates.truncate(limit);
+        rates
+    }
+
+    fn build_activity(self, unavailable_groups: Vec<GroupId>) -> Activity {
+        let mut in_doubt_transactions: Vec<_> = (self.in_doubt_attempts.into_iter())
+            .map(|(stamp, (age_ms, group_ids))| InDoubtTransaction {
+                attempt: stamp.time.0.to_string(),
+                coordinator: stamp.node_id,
+                age_ms,
+                group_ids,
+            })
+            .collect();
+        in_doubt_transactions.sort_by_key(|transaction| Reverse(transaction.age_ms));
+        in_doubt_transactions.truncate(MAX_LIST_LENGTH);
+        let migrations = self.partitions.into_iter().filter_map(|(source, leaf)| {
+            let table = self.map.tables.get(&TableId::from_key(&leaf.range.start))?.name.clone();
+            let (partition_id, size_bytes) = (leaf.id, leaf.size_bytes);
+            Some(Migration { table, partition_id, source, destination: leaf.migrating_to?, size_bytes })
+        });
+        let migrations = migrations.collect();
+        Activity { in_doubt_transactions, migrations, intent_count: self.intent_count, unavailable_groups }
+    }
+}

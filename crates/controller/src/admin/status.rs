@@ -1,0 +1,110 @@
+//! The status of a cluster, from what its nodes say now. The map only supplies what no node could say.
+
+use super::find_leaders;
+use super::types::*;
+use crate::messages::NodeDescription;
+use crate::topology::{get_expected_replica_count, has_same_nodes};
+use coppicedb_model::TableId;
+use coppicedb_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
+
+fn build_node_status(node: &NodeRecord, description: Option<&NodeDescription>) -> NodeStatus {
+    let disk = description.map(|description| description.disk).unwrap_or_default();
+    NodeStatus {
+        id: node.id,
+        api_url: node.api_url.clone(),
+        peer_address: node.peer_address.to_string(),
+        machine: node.machine.clone(),
+        zone: node.zone.clone(),
+        up: description.is_some(),
+        state: node.state,
+        leader_count: 0,
+        replica_count: 0,
+        leaf_count: 0,
+        size_bytes: 0,
+        write_rate: 0.0,
+        read_rate: 0.0,
+        disk_capacity_bytes: disk.capacity_bytes,
+        disk_free_bytes: disk.free_bytes,
+    }
+}
+
+pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, NodeDescription>) -> ClusterStatus {
+    let leaders = find_leaders(descriptions);
+    let replica_count = get_expected_replica_count(map);
+    let mut awaited_nodes: BTreeMap<GroupId, BTreeSet<NodeId>> = BTreeMap::new();
+    for replica in descriptions.values().flat_map(|node| &node.replicas) {
+        awaited_nodes.entry(replica.group_id).or_default().extend(&replica.awaited_nodes);
+    }
+    let mut nodes: BTreeMap<NodeId, NodeStatus> =
+        map.nodes.values().map(|node| (node.id, build_node_status(node, descriptions.get(&node.id)))).collect();
+
+    let mut groups = Vec::new();
+    for record in map.groups.values() {
+        let (leader, group) = leaders.get(&record.id).copied().unzip();
+        let members = group.map_or(&record.members, |group| &group.voters).clone();
+        let mut healthy_members = group.map(|group| group.healthy_voters.clone()).unwrap_or_default();
+        healthy_members.retain(|node_id| descriptions.contains_key(node_id));
+        let health = if record.is_active && healthy_members.len() * 2 <= members.len() {
+            GroupHealth::Unavailable
+        } else if healthy_members.len() < replica_count {
+            GroupHealth::UnderReplicated
+        } else if has_same_nodes(&members, &record.target_members) {
+            GroupHealth::Healthy
+        } else {
+            GroupHealth::Moving
+        };
+        let GroupLoad { size_bytes, write_rate, read_rate, leaf_count, .. } =
+            group.map(|group| group.load.clone()).unwrap_or_default();
+        for member in &members {
+            let Some(node) = nodes.get_mut(member) else { continue };
+            node.replica_count += 1;
+            node.size_bytes += size_bytes;
+            if leader == Some(*member) && record.id != GroupId::CONTROLLER {
+                node.leader_count += 1;
+                node.leaf_count += u64::from(leaf_count);
+                node.write_rate += write_rate;
+                node.read_rate += read_rate;
+            }
+        }
+        groups.push(GroupStatus {
+            id: record.id,
+            health,
+            leader,
+            members,
+            healthy_members,
+            target_members: record.target_members.clone(),
+            waiting_for: awaited_nodes.remove(&record.id).into_iter().flatten().collect(),
+            leaf_count: leaf_count.into(),
+            size_bytes,
+            write_rate,
+            read_rate,
+        });
+    }
+
+    let is_listed = |node: &NodeStatus| node.state != NodeState::Removed || node.replica_count > 0;
+    let mut nodes: Vec<NodeStatus> = nodes.into_values().filter(is_listed).collect();
+    nodes.sort_by(|left, right| left.api_url.cmp(&right.api_url));
+    let user_tables = map.tables.values().filter(|table| table.id != TableId::LEDGER && !table.is_deleting);
+    let tables: BTreeSet<String> = user_tables.map(|table| table.name.clone()).collect();
+    let count_groups = |health| groups.iter().filter(|group| group.health == health).count() as u32;
+    let sum_loads = |get: fn(&GroupLoad) -> u32| leaders.values().map(|(_, g)| u64::from(get(&g.load))).sum::<u64>();
+    ClusterStatus {
+        cluster_id: format!("{:x}", map.cluster_id),
+        map_version: map.version,
+        is_controller_available: groups.first().is_some_and(|group| group.health != GroupHealth::Unavailable),
+        under_replicated_group_count: count_groups(GroupHealth::UnderReplicated)
+            + count_groups(GroupHealth::Unavailable),
+        unavailable_group_count: count_groups(GroupHealth::Unavailable),
+        in_doubt_transaction_count: sum_loads(|load| load.in_doubt_transaction_count),
+        // Both ends count a migration.
+        migration_count: sum_loads(|load| load.migration_count).div_ceil(2),
+        leaf_count: sum_loads(|load| load.leaf_count),
+        size_bytes: groups.iter().map(|group| group.size_bytes).sum(),
+        write_rate: groups.iter().map(|group| group.write_rate).sum(),
+        read_rate: groups.iter().map(|group| group.read_rate).sum(),
+        nodes,
+        groups,
+        tables: tables.into_iter().collect(),
+    }
+}

@@ -1,0 +1,332 @@
+//! Admin requests and their responses. Their JSON forms are the admin API and the `--json` output of the CLI.
+
+use coppicedb_protocol::{GroupId, LogIndex, NodeId, NodeState, PartitionId, PartitionKind};
+use serde::{Deserialize, Serialize};
+
+/// An operator's request, which any node executes. In JSON, `operation` holds the variant's name in snake case.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "operation", rename_all = "snake_case", deny_unknown_fields)]
+#[allow(missing_docs)]
+pub enum AdminRequest {
+    /// Founds a cluster, and waits until it is fully replicated. Answered by `Message`.
+    Init,
+    /// Answered at once by `Health`, without any message to another node.
+    Health,
+    /// Answered by `Status`.
+    Status,
+    /// Lists the leaves and the recent forwarders of a table. Answered by `Tree`.
+    Tree { table: String },
+    /// Divides a table's hash space into `bucket_count` (1 to 4,096) equal ranges. Answered by `TreeSummary`.
+    TreeSummary { table: String, bucket_count: u32 },
+    /// Lists up to `limit` hash keys and `limit` items. Answered by `HotKeys`.
+    HotKeys { table: String, limit: u32 },
+    /// Lists in-doubt transactions and migrations in progress. Answered by `Activity`.
+    Activity,
+    /// Answered by `TableSize`.
+    TableSize { table: String },
+    /// Splits a leaf in two. Answered by `Message`.
+    Split { table: String, partition_id: PartitionId },
+    /// Starts the migration of a leaf, by default to the next group. Answered by `Message`.
+    Migrate { table: String, partition_id: PartitionId, destination: Option<GroupId> },
+    /// Changes the given split thresholds of a table. With none given, restores the defaults. Answered by `Message`.
+    SetLimits { table: String, size_bytes: Option<u64>, write_rate: Option<u32>, read_rate: Option<u32> },
+    /// Starts to move every replica off a node. Answered by `Message`; `Status` shows the progress.
+    DrainNode { node_id: NodeId },
+    /// Lets a draining node host replicas again. Answered by `Message`.
+    CancelDrain { node_id: NodeId },
+    /// Declares a node that is down lost for good. It needs no quorum. Answered by `Message`.
+    RemoveNode { node_id: NodeId },
+    /// Compares the checksums of each group's replicas. Answered by `ReplicaCheck`.
+    CheckReplicas,
+}
+
+/// The answer to an [`AdminRequest`]. It serializes as its content, so a client deserializes the content's type.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+#[serde(untagged)]
+#[allow(missing_docs)]
+pub enum AdminResponse {
+    Message(Confirmation),
+    Health(Health),
+    Status(ClusterStatus),
+    Tree(Tree),
+    TreeSummary(TreeSummary),
+    HotKeys(HotKeys),
+    Activity(Activity),
+    TableSize(TableSize),
+    ReplicaCheck(ReplicaCheck),
+}
+
+/// Why an [`AdminRequest`] failed. The text is for the operator.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AdminError {
+    /// The table, partition, group or node does not exist.
+    #[error("{0}")]
+    NotFound(String),
+    /// The request is not allowed, and a retry fails in the same way.
+    #[error("{0}")]
+    Refused(String),
+    /// A retry can succeed.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+/// The result of an [`AdminRequest`].
+pub type AdminResult = Result<AdminResponse, AdminError>;
+
+/// The outcome of a request that changes something.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Confirmation {
+    /// What was done or started.
+    pub message: String,
+}
+
+/// A node's own view of its health.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Health {
+    /// The node.
+    pub node_id: NodeId,
+    /// The node has joined a cluster.
+    pub is_in_cluster: bool,
+    /// The node is a member of a cluster that has data groups, so it can serve requests.
+    pub is_ready: bool,
+    /// The controller has recently found every group healthy and at its target placement.
+    pub is_fully_replicated: bool,
+    /// The version of the node's map.
+    pub map_version: u64,
+}
+
+/// The state of a cluster. Totals cover the groups whose leaders answered.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct ClusterStatus {
+    /// In hexadecimal.
+    pub cluster_id: String,
+    pub map_version: u64,
+    pub is_controller_available: bool,
+    /// Groups whose health is `UnderReplicated` or `Unavailable`.
+    pub under_replicated_group_count: u32,
+    pub unavailable_group_count: u32,
+    /// A transaction counts once in each group where it holds an intent.
+    pub in_doubt_transaction_count: u64,
+    pub migration_count: u64,
+    pub leaf_count: u64,
+    pub size_bytes: u64,
+    pub write_rate: f64,
+    pub read_rate: f64,
+    /// Ordered by `api_url`. A removed node is listed only while a group names it.
+    pub nodes: Vec<NodeStatus>,
+    pub groups: Vec<GroupStatus>,
+    /// The names of the tables that are not in deletion.
+    pub tables: Vec<String>,
+}
+
+/// One node of a [`ClusterStatus`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct NodeStatus {
+    pub id: NodeId,
+    pub api_url: String,
+    pub peer_address: String,
+    pub machine: String,
+    pub zone: String,
+    /// The node answers.
+    pub up: bool,
+    /// The state in the map, which follows `up` after a few seconds.
+    pub state: NodeState,
+    /// The data groups that it leads.
+    pub leader_count: u32,
+    /// The groups in which it is a voter, the controller included. It is 0 when a drain has finished.
+    pub replica_count: u32,
+    /// The leaves of the groups that it leads.
+    pub leaf_count: u64,
+    /// The item bytes of all its replicas.
+    pub size_bytes: u64,
+    /// The rates of the groups that it leads.
+    pub write_rate: f64,
+    pub read_rate: f64,
+    pub disk_capacity_bytes: u64,
+    pub disk_free_bytes: u64,
+}
+
+/// The condition of a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GroupHealth {
+    /// It has all its replicas, on its target nodes.
+    Healthy,
+    /// It has all its replicas, and one is being moved.
+    Moving,
+    /// It serves requests with fewer healthy replicas than it should have.
+    UnderReplicated,
+    /// No leader answered.
+    Unavailable,
+}
+
+/// One group of a [`ClusterStatus`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct GroupStatus {
+    /// Group 0 is the controller.
+    pub id: GroupId,
+    pub health: GroupHealth,
+    pub leader: Option<NodeId>,
+    pub members: Vec<NodeId>,
+    pub healthy_members: Vec<NodeId>,
+    pub target_members: Vec<NodeId>,
+    /// The nodes that a restarted replica must hear from before it votes. Start them, or remove them.
+    pub waiting_for: Vec<NodeId>,
+    pub leaf_count: u64,
+    pub size_bytes: u64,
+    pub write_rate: f64,
+    pub read_rate: f64,
+}
+
+/// The partitions of a table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Tree {
+    pub table: String,
+    /// Ordered by the start of the range, then by depth, so a parent precedes its children.
+    pub partitions: Vec<TreePartition>,
+    /// The groups that did not answer, whose partitions are missing.
+    pub unavailable_groups: Vec<GroupId>,
+}
+
+/// One partition of a [`Tree`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct TreePartition {
+    pub id: PartitionId,
+    pub parent_ids: Vec<PartitionId>,
+    pub depth: u32,
+    pub kind: PartitionKind,
+    pub group_id: GroupId,
+    pub generation: u64,
+    pub size_bytes: u64,
+    pub item_count: u64,
+    pub write_rate: f64,
+    pub read_rate: f64,
+    /// The bounds of the range as fractions of the hash space, from 0 to 1.
+    pub start_fraction: f64,
+    pub end_fraction: f64,
+    /// The hash key of a range leaf: a string, a number's digits, or binary in base64.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hash_key: Option<String>,
+    /// The destination of a migration in progress.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub migrating_to: Option<GroupId>,
+}
+
+/// A table's leaves in a form whose size does not depend on their number.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct TreeSummary {
+    pub table: String,
+    pub leaf_count: u64,
+    pub range_leaf_count: u64,
+    pub max_depth: u32,
+    /// Equal ranges of the hash space, in order.
+    pub buckets: Vec<KeyRangeBucket>,
+    /// Up to 100 leaves, the busiest first.
+    pub busiest_leaves: Vec<TreePartition>,
+    pub unavailable_groups: Vec<GroupId>,
+}
+
+/// One range of a [`TreeSummary`]. A leaf's rates and size are divided among the buckets that it overlaps.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct KeyRangeBucket {
+    /// The leaves that start in this bucket.
+    pub leaf_count: u64,
+    pub size_bytes: u64,
+    pub write_rate: f64,
+    pub read_rate: f64,
+}
+
+/// The busiest keys of a table, the busiest first.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct HotKeys {
+    pub table: String,
+    pub hash_keys: Vec<KeyRate>,
+    pub items: Vec<KeyRate>,
+    pub unavailable_groups: Vec<GroupId>,
+}
+
+/// The traffic of a hash key or an item, per second. Keys have the form of [`TreePartition::hash_key`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct KeyRate {
+    pub hash_key: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sort_key: Option<String>,
+    pub write_rate: f64,
+    pub read_rate: f64,
+}
+
+/// Work in progress in the whole cluster. Each list has at most 1,000 entries.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Activity {
+    /// The oldest first.
+    pub in_doubt_transactions: Vec<InDoubtTransaction>,
+    pub migrations: Vec<Migration>,
+    /// Intents and outcome markers of any age.
+    pub intent_count: u64,
+    pub unavailable_groups: Vec<GroupId>,
+}
+
+/// A transaction attempt that has held an intent for over a second.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct InDoubtTransaction {
+    /// The attempt's timestamp in decimal digits.
+    pub attempt: String,
+    pub coordinator: NodeId,
+    pub age_ms: u64,
+    pub group_ids: Vec<GroupId>,
+}
+
+/// A migration in progress.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Migration {
+    pub table: String,
+    pub partition_id: PartitionId,
+    pub source: GroupId,
+    pub destination: GroupId,
+    pub size_bytes: u64,
+}
+
+/// The totals of a table's leaves.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct TableSize {
+    pub size_bytes: u64,
+    pub item_count: u64,
+    pub unavailable_groups: Vec<GroupId>,
+}
+
+/// The comparison of every group's replicas.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct ReplicaCheck {
+    /// Both lists of groups are empty.
+    pub is_consistent: bool,
+    /// Groups in which two replicas have different checksums at the same log index.
+    pub mismatched_groups: Vec<GroupId>,
+    /// Groups in which some member gave no checksum.
+    pub incomplete_groups: Vec<GroupId>,
+    pub replicas: Vec<ReplicaChecksum>,
+}
+
+/// The checksum of one replica.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct ReplicaChecksum {
+    pub group_id: GroupId,
+    pub node_id: NodeId,
+    pub log_index: LogIndex,
+    /// In hexadecimal.
+    pub checksum: String,
+}

@@ -1,0 +1,156 @@
+//! Founds a cluster from waiting nodes.
+//!
+//! Invariant: no cluster is founded while a reachable node is in one, or is reserved by another founder. The founder
+//! stores a first map, creates the controller group alone, and then invites the reserved nodes.
+
+use super::Agent;
+use super::gossip::GREETING_INTERVAL;
+use super::tasks::{Reply, Target};
+use crate::messages::{Answer, PeerMessage, Query};
+use crate::versioned_map::{FOUNDING_VERSION, VersionedMap, list_record_keys};
+use crate::{AdminError, AgentOutput};
+use coppicedb_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// A node greets its join addresses at this interval for `STARTUP_TIME` after it starts, and less often later.
+const STARTUP_GREETING_INTERVAL: Duration = Duration::from_millis(100);
+const STARTUP_TIME: Duration = Duration::from_secs(5);
+/// How long a reservation, or the contact of a cluster's member, bars a founding.
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_CONTACT_COUNT: usize = 10_000;
+
+pub(super) struct Founding {
+    started_at: MonotonicTime,
+    /// Waiting nodes that have contacted this one.
+    contacts: BTreeSet<PeerAddress>,
+    /// The latest member of a cluster that has contacted this node, with an expiry time.
+    member: Option<(PeerAddress, MonotonicTime)>,
+    /// The founder that has reserved this node, with an expiry time.
+    founder: Option<(PeerAddress, MonotonicTime)>,
+    uninvited_addresses: Vec<PeerAddress>,
+}
+
+/// The search of an `init` request for waiting nodes.
+#[derive(Default)]
+pub(super) struct Discovery {
+    nodes: BTreeMap<NodeId, NodeRecord>,
+    known_addresses: BTreeSet<PeerAddress>,
+    asked_addresses: BTreeSet<PeerAddress>,
+    refusal: Option<AdminError>,
+}
+
+fn create_membership_error(address: &str) -> AdminError {
+    AdminError::Refused(format!("the node at {address} is already in a cluster; other nodes join it without init"))
+}
+
+fn get_unexpired(entry: &Option<(PeerAddress, MonotonicTime)>, now: MonotonicTime) -> Option<&PeerAddress> {
+    entry.as_ref().filter(|(_, expires_at)| now < *expires_at).map(|(address, _)| address)
+}
+
+impl Founding {
+    pub fn new(started_at: MonotonicTime) -> Self {
+        Self { started_at, contacts: BTreeSet::new(), member: None, founder: None, uninvited_addresses: Vec::new() }
+    }
+
+    pub fn get_greeting_interval(&self, now: MonotonicTime) -> Duration {
+        if now - self.started_at < STARTUP_TIME { STARTUP_GREETING_INTERVAL } else { 2 * GREETING_INTERVAL }
+    }
+
+    /// Returns the time by which members of an existing cluster, and nodes that have just started, have greeted.
+    pub fn get_discovery_time(&self, now: MonotonicTime) -> MonotonicTime {
+        (now + 3 * STARTUP_GREETING_INTERVAL).max(self.started_at + 2 * GREETING_INTERVAL + STARTUP_GREETING_INTERVAL)
+    }
+
+    pub fn observe_contact(&mut self, now: MonotonicTime, address: &PeerAddress, cluster_id: u64) {
+        if cluster_id != 0 {
+            self.member = Some((address.clone(), now + RESERVATION_TIMEOUT));
+        } else if self.contacts.len() < MAX_CONTACT_COUNT {
+            self.contacts.insert(address.clone());
+        }
+    }
+}
+
+impl Discovery {
+    pub fn add_reply(&mut self, target: &Target, reply: Reply) {
+        let (Target::Node(address, _), Reply::Node(answer)) = (target, reply) else { return };
+        match answer {
+            Answer::Reserved { node, addresses } => {
+                self.nodes.insert(node.id, node);
+                self.known_addresses.extend(addresses);
+            }
+            Answer::ReservedElsewhere(founder) => {
+                let message = format!("another init is in progress at {founder}; retry in {RESERVATION_TIMEOUT:?}");
+                self.refusal.get_or_insert(AdminError::Unavailable(message));
+            }
+            _ => self.refusal = Some(create_membership_error(address)),
+        }
+    }
+}
+
+impl Agent {
+    pub(super) fn answer_reservation(&mut self, now: MonotonicTime, founder: &PeerAddress) -> Answer {
+        if self.is_in_cluster() {
+            return Answer::InCluster;
+        }
+        if let Some(other) = get_unexpired(&self.founding.founder, now).filter(|&other| other != founder) {
+            return Answer::ReservedElsewhere(other.clone());
+        }
+        self.founding.founder = Some((founder.clone(), now + RESERVATION_TIMEOUT));
+        let member = get_unexpired(&self.founding.member, now);
+        let addresses = self.founding.contacts.iter().chain(&self.config.join_addresses).chain(member);
+        Answer::Reserved { node: self.config.node.clone(), addresses: addresses.cloned().collect() }
+    }
+
+    pub(super) fn check_waiting(&self, now: MonotonicTime) -> Result<(), AdminError> {
+        let own_address = self.is_in_cluster().then_some(&self.config.node.peer_address);
+        match own_address.or(get_unexpired(&self.founding.member, now)) {
+            Some(address) => Err(create_membership_error(address)),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the nodes to ask next. If there are none, it has founded the cluster.
+    pub(super) fn advance_discovery(
+        &mut self,
+        now: MonotonicTime,
+        discovery: &mut Discovery,
+    ) -> Result<Vec<Target>, AdminError> {
+        discovery.refusal.take().map_or_else(|| self.check_waiting(now), Err)?;
+        discovery.known_addresses.insert(self.config.node.peer_address.clone());
+        let addresses: Vec<_> = discovery.known_addresses.difference(&discovery.asked_addresses).cloned().collect();
+        discovery.asked_addresses.extend(addresses.iter().cloned());
+        if addresses.is_empty() {
+            self.found_cluster(now, std::mem::take(&mut discovery.nodes));
+        }
+        Ok(addresses.into_iter().map(|address| Target::Node(address, Query::Reserve)).collect())
+    }
+
+    fn found_cluster(&mut self, now: MonotonicTime, mut nodes: BTreeMap<NodeId, NodeRecord>) {
+        let own = &self.config.node;
+        self.founding.uninvited_addresses = nodes.values().map(|node| node.peer_address.clone()).collect();
+        nodes.insert(own.id, own.clone());
+        let (id, members) = (GroupId::CONTROLLER, vec![own.id]);
+        let map = ClusterMap {
+            cluster_id: self.rng.u64(1..),
+            version: FOUNDING_VERSION,
+            settings: self.config.cluster_settings.clone(),
+            nodes,
+            groups: [(id, GroupRecord { id, target_members: members.clone(), members, is_active: true })].into(),
+            ..ClusterMap::default()
+        };
+        self.adopt_delta(now, VersionedMap::default().build_change(&map, list_record_keys(&map)));
+    }
+
+    /// Takes the next step after a map has become durable.
+    pub(super) fn resume_founding(&mut self) {
+        if self.is_founding_map_durable() {
+            self.outputs.push(AgentOutput::CreateGroup(GroupId::CONTROLLER));
+        } else if self.copy.get_shared_version() > 0 {
+            self.founding.contacts.clear();
+            for address in std::mem::take(&mut self.founding.uninvited_addresses) {
+                self.send_message(address, PeerMessage::Hello { needs_reply: false });
+            }
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Spreads the map from peer to peer.
+//!
+//! A node pulls from any peer that shows a higher version, one pull at a time, so each node fetches each change about
+//! once. Each member also greets its successors in the order of node ids. That connects nodes that share no group, and
+//! reaches an emptied node that has no usable join address.
+
+use super::Agent;
+use crate::messages::PeerMessage;
+use crate::topology::{get_report_interval, list_named_nodes};
+use coppicedb_protocol::*;
+use std::{collections::BTreeSet, time::Duration};
+
+pub(super) const GREETING_INTERVAL: Duration = Duration::from_millis(500);
+const SUCCESSOR_COUNT: usize = 2;
+const PULL_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Gossip {
+    pub next_greeting_at: MonotonicTime,
+    pub pull_expires_at: MonotonicTime,
+    next_join_greeting_at: MonotonicTime,
+}
+
+impl Agent {
+    /// Notes the map version in a frame from a node of the same cluster.
+    pub fn observe_map_version(&mut self, now: MonotonicTime, peer: NodeId, version: u64) {
+        if version > self.get_map().version
+            && let Some(address) = self.get_map().nodes.get(&peer).map(|node| node.peer_address.clone())
+        {
+            self.pull_map(now, &address, version);
+        }
+    }
+
+    pub(super) fn pull_map(&mut self, now: MonotonicTime, address: &PeerAddress, version: u64) {
+        let known_version = self.get_map().version;
+        if version > known_version && now >= self.gossip.pull_expires_at {
+            self.gossip.pull_expires_at = now + PULL_TIMEOUT;
+            self.send_message(address.clone(), PeerMessage::PullMap { known_version });
+        }
+    }
+
+    pub(super) fn serve_map(&mut self, address: PeerAddress, known_version: u64) {
+        if known_version < self.copy.get_shared_version() {
+            self.send_message(address, PeerMessage::Map(self.copy.versioned.build_delta(known_version)));
+        }
+    }
+
+    pub(super) fn send_greetings(&mut self, now: MonotonicTime) {
+        let (map, own) = (self.copy.versioned.get_map(), &self.config.node);
+        let is_registered = map.nodes.get(&own.id).is_some_and(|node| node.peer_address == own.peer_address);
+        let interval = if self.is_in_cluster() { GREETING_INTERVAL } else { self.founding.get_greeting_interval(now) };
+        self.gossip.next_greeting_at = now + interval;
+
+        let nodes = &self.copy.published.nodes;
+        let members = nodes.range(own.id..).chain(nodes.range(..own.id)).map(|(_, node)| node);
+        let members = members.filter(|node| node.id != own.id && node.state != NodeState::Removed);
+        let mut addresses: BTreeSet<&PeerAddress> =
+            members.clone().take(SUCCESSOR_COUNT).map(|node| &node.peer_address).collect();
+        if !is_registered {
+            // The peers need this node's new address even if the controller has no quorum without it.
+            let groups = map.groups.values();
+            let groups = groups.filter(|group| group.id == GroupId::CONTROLLER || group.members.contains(&own.id));
+            addresses.extend(groups.flat_map(list_named_nodes).filter_map(|id| Some(&nodes.get(&id)?.peer_address)));
+            addresses.extend(&self.config.join_addresses);
+        } else if now >= self.gossip.next_join_greeting_at {
+            // A node that was removed and emptied may be waiting at a join address.
+            self.gossip.next_join_greeting_at = now + get_report_interval(map);
+            let is_unused = |address: &&PeerAddress| members.clone().all(|node| node.peer_address != **address);
+            addresses.extend(self.config.join_addresses.iter().filter(is_unused));
+        }
+        addresses.remove(&own.peer_address);
+        for address in addresses.into_iter().cloned().collect::<Vec<_>>() {
+            self.send_message(address, PeerMessage::Hello { needs_reply: !is_registered });
+        }
+    }
+}

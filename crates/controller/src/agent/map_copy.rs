@@ -1,0 +1,137 @@
+//! A node's durable copy of the map.
+//!
+//! The published map is the controller's, amended with what must work without the controller: nodes that an operator
+//! removed, and addresses that nodes announced themselves. Amendments never enter a delta.
+
+use super::Agent;
+use crate::AgentOutput;
+use crate::messages::{Answer, PeerMessage};
+use crate::versioned_map::{FOUNDING_VERSION, MapDelta, VersionedMap};
+use coppicedb_protocol::*;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{sync::Arc, time::Duration};
+
+/// The variant is the format version.
+#[derive(Serialize, Deserialize)]
+enum StoredCopy {
+    Version1 { map: MapDelta, removed_nodes: BTreeSet<NodeId> },
+}
+
+/// A `Remove` query that is answered once its removal is durable.
+type PendingAnswer = (PeerAddress, u64);
+
+#[derive(Default)]
+pub(super) struct MapCopy {
+    pub versioned: VersionedMap,
+    pub published: Arc<ClusterMap>,
+    /// Removals that the controller's map does not show yet.
+    pub removed_nodes: BTreeSet<NodeId>,
+    /// For each node that announced another address: the address in the controller's map, and the announced one.
+    moved_nodes: BTreeMap<NodeId, (PeerAddress, PeerAddress)>,
+    durable_version: u64,
+    has_unwritten_changes: bool,
+    unwritten_answers: Vec<PendingAnswer>,
+    /// The version and the answers of the write in progress.
+    write: Option<(u64, Vec<PendingAnswer>)>,
+    next_write_at: MonotonicTime,
+}
+
+impl MapCopy {
+    pub fn from_stored(stored: &[u8]) -> Result<Self, DecodeError> {
+        let StoredCopy::Version1 { map, removed_nodes } = decode(stored)?;
+        let mut copy = Self { removed_nodes, durable_version: map.header.version, ..Self::default() };
+        copy.versioned.apply_delta(map);
+        Ok(copy)
+    }
+
+    /// Returns 0 until a version of the controller is durable here. So when a founder restarts with only its founding
+    /// map, no other node has joined, and it can safely create the controller group again.
+    pub fn get_shared_version(&self) -> u64 {
+        if self.durable_version > FOUNDING_VERSION { self.published.version } else { 0 }
+    }
+}
+
+impl Agent {
+    /// Receives the completion of an [`AgentOutput::Persist`].
+    pub fn handle_persisted(&mut self, now: MonotonicTime) {
+        let Some((version, answers)) = self.copy.write.take() else { return };
+        self.copy.durable_version = version;
+        for (address, call_id) in answers {
+            self.send_message(address, PeerMessage::Answer { call_id, answer: Answer::Removed });
+        }
+        self.resume_founding();
+        self.persist_if_due(now);
+    }
+
+    pub(super) fn is_founding_map_durable(&self) -> bool {
+        self.copy.durable_version == FOUNDING_VERSION && self.get_map().version == FOUNDING_VERSION
+    }
+
+    pub(super) fn adopt_delta(&mut self, now: MonotonicTime, delta: MapDelta) {
+        if !self.copy.versioned.can_apply(&delta) {
+            return;
+        }
+        if !self.is_in_cluster() {
+            tracing::info!(cluster_id = format_args!("{:x}", delta.header.cluster_id), "entering a cluster");
+        }
+        self.copy.versioned.apply_delta(delta);
+        self.copy.has_unwritten_changes = true;
+        self.persist_if_due(now);
+        self.publish_map(now);
+    }
+
+    pub(super) fn remove_node(&mut self, now: MonotonicTime, node_id: NodeId, address: PeerAddress, call_id: u64) {
+        self.copy.removed_nodes.insert(node_id);
+        self.copy.unwritten_answers.push((address, call_id));
+        self.copy.has_unwritten_changes = true;
+        self.persist_if_due(now);
+        self.publish_map(now);
+    }
+
+    pub(super) fn observe_address(&mut self, now: MonotonicTime, node_id: NodeId, address: &PeerAddress) {
+        if self.get_map().nodes.get(&node_id).is_some_and(|node| node.peer_address != *address)
+            && let Some(node) = self.copy.versioned.get_map().nodes.get(&node_id)
+        {
+            self.copy.moved_nodes.insert(node_id, (node.peer_address.clone(), address.clone()));
+            self.publish_map(now);
+        }
+    }
+
+    pub(super) fn publish_map(&mut self, now: MonotonicTime) {
+        let copy = &mut self.copy;
+        let mut map = copy.versioned.get_map().clone();
+        copy.removed_nodes.retain(|id| map.nodes.get(id).is_some_and(|node| node.state != NodeState::Removed));
+        copy.moved_nodes
+            .retain(|id, (old, new)| old != new && map.nodes.get(id).is_some_and(|n| n.peer_address == *old));
+        for &node_id in &copy.removed_nodes {
+            Arc::make_mut(&mut map).nodes.entry(node_id).and_modify(|node| node.state = NodeState::Removed);
+        }
+        for (&node_id, (_, address)) in &copy.moved_nodes {
+            Arc::make_mut(&mut map).nodes.entry(node_id).and_modify(|node| node.peer_address = address.clone());
+        }
+        let own_id = self.config.node.id;
+        let is_removed = |map: &ClusterMap| map.nodes.get(&own_id).is_some_and(|n| n.state == NodeState::Removed);
+        if is_removed(&map) && !is_removed(&copy.published) {
+            tracing::error!(node_id = %own_id, "this node was removed; empty its data directory to join as a new node");
+        }
+        copy.published = map.clone();
+        self.outputs.push(AgentOutput::PublishMap(map));
+        self.reporting.observe_map_change(now);
+    }
+
+    /// Writes the whole copy, at a rate that falls with its size unless someone waits for the write.
+    pub(super) fn persist_if_due(&mut self, now: MonotonicTime) {
+        let copy = &mut self.copy;
+        let is_awaited = copy.durable_version <= FOUNDING_VERSION || !copy.unwritten_answers.is_empty();
+        if !copy.has_unwritten_changes || copy.write.is_some() || !(is_awaited || now >= copy.next_write_at) {
+            return;
+        }
+        let map = copy.versioned.build_delta(0);
+        copy.has_unwritten_changes = false;
+        copy.next_write_at = now + Duration::from_millis(map.records.len() as u64);
+        copy.write = Some((map.header.version, std::mem::take(&mut copy.unwritten_answers)));
+        let stored = StoredCopy::Version1 { map, removed_nodes: copy.removed_nodes.clone() };
+        self.outputs.push(AgentOutput::Persist(encode(&stored)));
+    }
+}

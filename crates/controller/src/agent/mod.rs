@@ -1,0 +1,216 @@
+//! The part of the control plane that runs on every node.
+//!
+//! Invariant: a node founds a cluster only for an `init` request. Until then, or until a member of a cluster contacts
+//! it, it has no map and serves nothing, so an emptied node cannot serve an empty database.
+
+mod founding;
+mod gossip;
+mod map_copy;
+mod operations;
+mod reporting;
+mod tasks;
+
+use crate::messages::*;
+use crate::{AgentConfig, AgentOutput, Health, LocalNode};
+use coppicedb_model::TableId;
+use coppicedb_protocol::*;
+use std::sync::Arc;
+
+/// Joins the cluster, reports to the controller, keeps and spreads the map, and executes admin requests.
+///
+/// After any call, the node executes [`Self::take_outputs`] and reads [`Self::get_next_tick`] again.
+pub struct Agent {
+    config: AgentConfig,
+    rng: fastrand::Rng,
+    copy: map_copy::MapCopy,
+    founding: founding::Founding,
+    gossip: gossip::Gossip,
+    reporting: reporting::Reporting,
+    tasks: tasks::Tasks,
+    /// Messages that the node sent to itself.
+    loopback: Vec<Envelope>,
+    outputs: Vec<AgentOutput>,
+    last_call_id: u64,
+}
+
+impl Agent {
+    /// Creates an agent from the record of its last [`AgentOutput::Persist`], if there was one. `seed` must differ
+    /// between processes.
+    pub fn new(config: AgentConfig, stored: Option<&[u8]>, seed: u64, now: MonotonicTime) -> Result<Self, DecodeError> {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut agent = Self {
+            // An answer to the previous process must not match a call of this one.
+            last_call_id: rng.u64(..1 << 40),
+            config,
+            rng,
+            copy: stored.map(map_copy::MapCopy::from_stored).transpose()?.unwrap_or_default(),
+            founding: founding::Founding::new(now),
+            gossip: gossip::Gossip::default(),
+            reporting: reporting::Reporting::default(),
+            tasks: tasks::Tasks::default(),
+            loopback: Vec::new(),
+            outputs: Vec::new(),
+        };
+        if stored.is_some() {
+            agent.publish_map(now);
+            agent.resume_founding();
+        }
+        Ok(agent)
+    }
+
+    /// Returns the map of the latest [`AgentOutput::PublishMap`], or an empty one.
+    pub fn get_map(&self) -> &Arc<ClusterMap> {
+        &self.copy.published
+    }
+
+    /// Returns what the node must do.
+    pub fn take_outputs(&mut self) -> Vec<AgentOutput> {
+        std::mem::take(&mut self.outputs)
+    }
+
+    /// Returns the node's own view of its health.
+    pub fn get_health(&self, now: MonotonicTime) -> Health {
+        let map = self.get_map();
+        let is_member = map.nodes.get(&self.config.node.id).is_some_and(|node| node.state != NodeState::Removed);
+        let is_ready = is_member && map.tables.contains_key(&TableId::LEDGER);
+        Health {
+            node_id: self.config.node.id,
+            is_in_cluster: self.is_in_cluster(),
+            is_ready,
+            is_fully_replicated: is_ready && self.is_fully_replicated(now),
+            map_version: map.version,
+        }
+    }
+
+    /// Receives the message of another node's [`AgentOutput::Send`]. A malformed one is ignored.
+    pub fn handle_message(&mut self, now: MonotonicTime, node: &dyn LocalNode, message: &[u8]) {
+        match decode(message) {
+            Ok(envelope) => self.handle_envelope(now, node, envelope),
+            Err(error) => tracing::debug!(%error, size_bytes = message.len(), "ignoring a malformed agent message"),
+        }
+    }
+
+    /// Receives the result of an [`AgentOutput::Call`].
+    pub fn handle_call_result(&mut self, now: MonotonicTime, call_id: u64, result: GroupResult) {
+        if self.reporting.update_calls.remove(&call_id) {
+            self.handle_update_result(now, call_id, result);
+        } else {
+            self.finish_call(now, call_id, result.ok().map(tasks::Reply::Group));
+        }
+    }
+
+    /// Decodes the response to [`crate::encode_catalog_request`], and fetches the map version that it reflects.
+    pub fn handle_catalog_response(&mut self, now: MonotonicTime, response: GroupResponse) -> Option<CatalogResponse> {
+        let ControllerResponse::Catalog { response, map_version } = ControllerResponse::from_group_response(&response)?
+        else {
+            return None;
+        };
+        if map_version > self.get_map().version {
+            self.start_watch(now);
+        }
+        Some(response)
+    }
+
+    /// Runs timers.
+    pub fn handle_tick(&mut self, now: MonotonicTime, node: &dyn LocalNode) {
+        for envelope in std::mem::take(&mut self.loopback) {
+            self.handle_envelope(now, node, envelope);
+        }
+        if now >= self.gossip.next_greeting_at {
+            self.send_greetings(now);
+        }
+        if self.is_in_cluster() && now >= self.reporting.next_poll_at {
+            self.poll_node(now, node);
+        }
+        self.persist_if_due(now);
+        self.run_task_timers(now);
+    }
+
+    /// Returns the time at which [`Self::handle_tick`] is due.
+    pub fn get_next_tick(&self) -> MonotonicTime {
+        if !self.loopback.is_empty() {
+            return MonotonicTime::default();
+        }
+        let next_poll = self.is_in_cluster().then_some(self.reporting.next_poll_at);
+        next_poll.into_iter().chain(self.tasks.get_next_timer()).fold(self.gossip.next_greeting_at, MonotonicTime::min)
+    }
+
+    fn is_in_cluster(&self) -> bool {
+        self.get_map().cluster_id != 0
+    }
+
+    fn allocate_call_id(&mut self) -> u64 {
+        self.last_call_id += 1;
+        self.last_call_id
+    }
+
+    fn send_message(&mut self, address: PeerAddress, body: PeerMessage) {
+        let envelope = Envelope {
+            sender_id: self.config.node.id,
+            sender_address: self.config.node.peer_address.clone(),
+            cluster_id: self.get_map().cluster_id,
+            map_version: self.copy.get_shared_version(),
+            body,
+        };
+        if address == envelope.sender_address {
+            self.loopback.push(envelope);
+        } else {
+            self.outputs.push(AgentOutput::Send { address, message: encode(&envelope) });
+        }
+    }
+
+    fn handle_envelope(&mut self, now: MonotonicTime, node: &dyn LocalNode, envelope: Envelope) {
+        let Envelope { sender_id, sender_address: address, cluster_id, map_version, body } = envelope;
+        let own_cluster_id = self.get_map().cluster_id;
+        let is_same_cluster = cluster_id == own_cluster_id && cluster_id != 0;
+        if is_same_cluster {
+            self.observe_address(now, sender_id, &address);
+        } else if own_cluster_id == 0 {
+            self.founding.observe_contact(now, &address, cluster_id);
+        } else if cluster_id != 0 {
+            return tracing::debug!(address = &*address, cluster_id, "ignoring a node of another cluster");
+        }
+        match body {
+            PeerMessage::Hello { needs_reply } => {
+                if needs_reply && self.is_in_cluster() {
+                    self.send_message(address.clone(), PeerMessage::Hello { needs_reply: false });
+                }
+            }
+            PeerMessage::PullMap { known_version } => self.serve_map(address.clone(), known_version),
+            PeerMessage::Map(delta) => {
+                self.gossip.pull_expires_at = now;
+                self.adopt_delta(now, delta);
+            }
+            PeerMessage::Query { call_id, query } => {
+                let answer = match query {
+                    Query::Reserve => Some(self.answer_reservation(now, &address)),
+                    _ if !is_same_cluster => None,
+                    Query::Describe => Some(self.describe_node(node)),
+                    Query::StartChecksums => {
+                        let groups = node.list_led_groups().into_iter();
+                        self.outputs.extend(groups.map(|group| AgentOutput::StartChecksum(group.id)));
+                        Some(self.describe_node(node))
+                    }
+                    Query::Remove(node_id) => {
+                        self.remove_node(now, node_id, address.clone(), call_id);
+                        None
+                    }
+                };
+                if let Some(answer) = answer {
+                    self.send_message(address.clone(), PeerMessage::Answer { call_id, answer });
+                }
+            }
+            PeerMessage::Answer { call_id, answer } => self.finish_call(now, call_id, Some(tasks::Reply::Node(answer))),
+        }
+        self.pull_map(now, &address, map_version);
+    }
+
+    fn describe_node(&self, node: &dyn LocalNode) -> Answer {
+        Answer::Description(NodeDescription {
+            node_id: self.config.node.id,
+            disk: node.get_disk_space(),
+            groups: node.list_led_groups(),
+            replicas: node.list_replicas(),
+        })
+    }
+}

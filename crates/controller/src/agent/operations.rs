@@ -1,0 +1,273 @@
+//! The steps of each admin request.
+
+use super::Agent;
+use super::founding::Discovery;
+use super::tasks::{Reply, Target};
+use crate::admin::inspection::{Collector, InspectionPurpose};
+use crate::admin::replica_check::ChecksumRun;
+use crate::admin::status::build_status;
+use crate::messages::*;
+use crate::topology::{get_down_timeout, list_active_data_groups};
+use crate::*;
+use coppicedb_protocol::*;
+use std::collections::BTreeMap;
+use std::{sync::Arc, time::Duration};
+
+const INIT_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_BUCKET_COUNT: u32 = 4_096;
+/// The interval at which a request checks the local map or health again.
+const LOCAL_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+const CHECKSUM_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+type Descriptions = BTreeMap<NodeId, NodeDescription>;
+
+/// The state of an admin request, into which the replies of a round are collected.
+pub(super) enum Operation {
+    Discover(Discovery),
+    AwaitReplication {
+        deadline: MonotonicTime,
+    },
+    Status(Descriptions),
+    Inspect(Box<Collector>),
+    /// One call that changes something, with the message for its success.
+    Change {
+        group_id: GroupId,
+        message: String,
+        response: Option<GroupResponse>,
+    },
+    /// Checks that a node is down before its removal.
+    Probe {
+        node_id: NodeId,
+        deadline: MonotonicTime,
+        descriptions: Descriptions,
+    },
+    Remove {
+        node_id: NodeId,
+        unconfirmed_addresses: Vec<PeerAddress>,
+    },
+    CompareChecksums(Option<ChecksumRun>, Descriptions),
+    AwaitChecksums(ChecksumRun),
+}
+
+pub(super) enum Step {
+    Call(Operation, Vec<Target>),
+    Wait(Operation, MonotonicTime),
+    Done(AdminResponse),
+}
+
+type StepResult = Result<Step, AdminError>;
+
+impl Operation {
+    pub fn add_reply(&mut self, target: &Target, reply: Reply) {
+        match (self, target, reply) {
+            (Self::Discover(discovery), _, reply) => discovery.add_reply(target, reply),
+            (
+                Self::Status(descriptions) | Self::Probe { descriptions, .. } | Self::CompareChecksums(_, descriptions),
+                _,
+                Reply::Node(Answer::Description(description)),
+            ) => drop(descriptions.insert(description.node_id, description)),
+            (Self::Inspect(collector), Target::Group(id, _), Reply::Group(GroupResponse::Inspection(inspection))) => {
+                collector.add_inspection(*id, inspection);
+            }
+            (Self::Change { response, .. }, _, Reply::Group(reply)) => *response = Some(reply),
+            (Self::Remove { unconfirmed_addresses, .. }, Target::Node(address, _), Reply::Node(Answer::Removed)) => {
+                unconfirmed_addresses.retain(|other| other != address);
+            }
+            _ => {}
+        }
+    }
+}
+
+fn confirm_change(message: String) -> StepResult {
+    Ok(Step::Done(AdminResponse::Message(Confirmation { message })))
+}
+
+fn start_change(group_id: GroupId, request: GroupRequest, message: String) -> StepResult {
+    Ok(Step::Call(Operation::Change { group_id, message, response: None }, vec![Target::Group(group_id, request)]))
+}
+
+fn finish_change(group_id: GroupId, message: String, response: Option<GroupResponse>) -> StepResult {
+    let unknown = || AdminError::Unavailable(format!("group_id={group_id} did not answer; the outcome is unknown"));
+    let result = match response.ok_or_else(unknown)? {
+        GroupResponse::Command(result) => result,
+        response => match ControllerResponse::from_group_response(&response).ok_or_else(unknown)? {
+            ControllerResponse::Drain(result) => result.map(|()| message),
+            ControllerResponse::Catalog { response: CatalogResponse::Table(_), .. } => Ok(message),
+            _ => Err("the table was deleted".into()),
+        },
+    };
+    confirm_change(result.map_err(AdminError::Refused)?)
+}
+
+impl Agent {
+    fn find_table(&self, name: &str) -> Result<Arc<TableRecord>, AdminError> {
+        let table = self.get_map().tables.values().find(|table| table.name == name && !table.is_deleting);
+        table.cloned().ok_or_else(|| AdminError::NotFound(format!("table {name:?} does not exist")))
+    }
+
+    fn find_node(&self, node_id: NodeId) -> Result<&NodeRecord, AdminError> {
+        let node = self.get_map().nodes.get(&node_id);
+        node.ok_or_else(|| AdminError::NotFound(format!("node_id={node_id} is not in the cluster")))
+    }
+
+    fn list_member_addresses(&self, excluded: Option<NodeId>) -> Vec<PeerAddress> {
+        let nodes = self.get_map().nodes.values();
+        let nodes = nodes.filter(|node| node.state != NodeState::Removed && Some(node.id) != excluded);
+        let mut addresses: Vec<_> = nodes.map(|node| node.peer_address.clone()).collect();
+        addresses.sort();
+        addresses.dedup();
+        addresses
+    }
+
+    fn query_members(&self, operation: Operation, query: Query) -> StepResult {
+        let addresses = self.list_member_addresses(None).into_iter();
+        Ok(Step::Call(operation, addresses.map(|address| Target::Node(address, query.clone())).collect()))
+    }
+
+    fn inspect_table(&self, name: &str, purpose: InspectionPurpose) -> StepResult {
+        self.inspect_groups(Some(self.find_table(name)?), purpose)
+    }
+
+    fn inspect_groups(&self, table: Option<Arc<TableRecord>>, purpose: InspectionPurpose) -> StepResult {
+        let collector = Collector::new(self.get_map().clone(), table, purpose);
+        let groups = list_active_data_groups(self.get_map());
+        let targets = groups.map(|group| Target::Group(group.id, GroupRequest::Inspect(collector.build_request())));
+        let targets = targets.collect();
+        Ok(Step::Call(Operation::Inspect(Box::new(collector)), targets))
+    }
+
+    fn start_drain(&self, node_id: NodeId, is_draining: bool) -> StepResult {
+        self.find_node(node_id)?;
+        let message = match is_draining {
+            true => format!("node {node_id} is draining; stop and remove it once status shows that it has 0 replicas"),
+            false => format!("node {node_id} can host replicas"),
+        };
+        start_change(GroupId::CONTROLLER, ControllerRequest::Drain { node_id, is_draining }.to_group_request(), message)
+    }
+
+    fn start_probe(&self, node_id: NodeId, deadline: MonotonicTime) -> StepResult {
+        let target = Target::Node(self.find_node(node_id)?.peer_address.clone(), Query::Describe);
+        Ok(Step::Call(Operation::Probe { node_id, deadline, descriptions: Descriptions::new() }, vec![target]))
+    }
+
+    pub(super) fn start_operation(&mut self, now: MonotonicTime, request: AdminRequest) -> StepResult {
+        if !matches!(request, AdminRequest::Init | AdminRequest::Health) && !self.is_in_cluster() {
+            let message = "this node is not in a cluster yet: run `coppice init`, or check its --join addresses";
+            return Err(AdminError::Unavailable(message.into()));
+        }
+        match request {
+            AdminRequest::Init => {
+                self.check_waiting(now)?;
+                Ok(Step::Wait(Operation::Discover(Discovery::default()), self.founding.get_discovery_time(now)))
+            }
+            AdminRequest::Health => Ok(Step::Done(AdminResponse::Health(self.get_health(now)))),
+            AdminRequest::Status => self.query_members(Operation::Status(Descriptions::new()), Query::Describe),
+            AdminRequest::Tree { table } => self.inspect_table(&table, InspectionPurpose::Tree),
+            AdminRequest::TreeSummary { table, bucket_count: bucket_count @ 1..=MAX_BUCKET_COUNT } => {
+                self.inspect_table(&table, InspectionPurpose::Summary { bucket_count: bucket_count as usize })
+            }
+            AdminRequest::TreeSummary { bucket_count, .. } => {
+                Err(AdminError::Refused(format!("bucket_count={bucket_count} is not in 1..={MAX_BUCKET_COUNT}")))
+            }
+            AdminRequest::HotKeys { table, limit } => {
+                self.inspect_table(&table, InspectionPurpose::HotKeys { limit: limit as usize })
+            }
+            AdminRequest::Activity => self.inspect_groups(None, InspectionPurpose::Activity),
+            AdminRequest::TableSize { table } => self.inspect_table(&table, InspectionPurpose::Size),
+            AdminRequest::Split { table, partition_id } => {
+                self.inspect_table(&table, InspectionPurpose::Split { partition_id })
+            }
+            AdminRequest::Migrate { table, partition_id, destination } => {
+                self.inspect_table(&table, InspectionPurpose::Migrate { partition_id, destination })
+            }
+            AdminRequest::SetLimits { table, size_bytes, write_rate, read_rate } => {
+                let current = self.get_map().get_split_limits(self.find_table(&table)?.id);
+                let is_reset = (size_bytes, write_rate, read_rate) == (None, None, None);
+                let limits = (!is_reset).then(|| SplitLimits {
+                    size_bytes: size_bytes.unwrap_or(current.size_bytes),
+                    write_rate: write_rate.unwrap_or(current.write_rate),
+                    read_rate: read_rate.unwrap_or(current.read_rate),
+                });
+                let SplitLimits { size_bytes, write_rate, read_rate } =
+                    limits.unwrap_or(self.get_map().settings.split_limits);
+                let values = format!("size_bytes={size_bytes}, write_rate={write_rate}, read_rate={read_rate}");
+                if size_bytes == 0 || write_rate == 0 || read_rate == 0 {
+                    return Err(AdminError::Refused(format!("every limit must be above 0: {values}")));
+                }
+                let message = format!("leaves of table {table} split at {values}");
+                let request =
+                    CatalogRequest::Update { name: table, changes: vec![TableChange::SetSplitLimits(limits)] };
+                start_change(GroupId::CONTROLLER, encode_catalog_request(request), message)
+            }
+            AdminRequest::DrainNode { node_id } => self.start_drain(node_id, true),
+            AdminRequest::CancelDrain { node_id } => self.start_drain(node_id, false),
+            AdminRequest::RemoveNode { node_id } => {
+                self.start_probe(node_id, now + 2 * get_down_timeout(self.get_map()))
+            }
+            AdminRequest::CheckReplicas => {
+                self.query_members(Operation::CompareChecksums(None, Descriptions::new()), Query::StartChecksums)
+            }
+        }
+    }
+
+    /// Takes the step after a round or a wait.
+    pub(super) fn advance_operation(&mut self, now: MonotonicTime, operation: Operation) -> StepResult {
+        match operation {
+            Operation::Discover(mut discovery) => match self.advance_discovery(now, &mut discovery)? {
+                targets if targets.is_empty() => {
+                    Ok(Step::Wait(Operation::AwaitReplication { deadline: now + INIT_TIMEOUT }, now))
+                }
+                targets => Ok(Step::Call(Operation::Discover(discovery), targets)),
+            },
+            Operation::AwaitReplication { .. } if self.get_health(now).is_fully_replicated => {
+                let map = self.get_map();
+                confirm_change(format!("founded cluster {:x} with {} nodes", map.cluster_id, map.nodes.len()))
+            }
+            Operation::AwaitReplication { deadline } if now >= deadline => Err(AdminError::Unavailable(format!(
+                "the cluster is founded, but not fully replicated after {INIT_TIMEOUT:?}; see `coppice status`"
+            ))),
+            Operation::AwaitReplication { .. } => Ok(Step::Wait(operation, now + LOCAL_CHECK_INTERVAL)),
+            Operation::Status(descriptions) => {
+                Ok(Step::Done(AdminResponse::Status(build_status(self.get_map(), &descriptions))))
+            }
+            Operation::Inspect(collector) => match collector.build_command()? {
+                Some((group_id, command)) => start_change(group_id, GroupRequest::Command(command), String::new()),
+                None => Ok(Step::Done(collector.build_response())),
+            },
+            Operation::Change { group_id, message, response } => finish_change(group_id, message, response),
+            Operation::Probe { node_id, deadline, descriptions } => {
+                // The node may be cut off from this one only, so the controller must agree if it can be asked.
+                let is_reporting = self.find_node(node_id)?.state == NodeState::Up && self.is_controller_reachable(now);
+                if descriptions.contains_key(&node_id) || (is_reporting && now >= deadline) {
+                    return Err(AdminError::Refused(format!("node_id={node_id} is up; drain it and stop it first")));
+                }
+                if is_reporting {
+                    let operation = Operation::Probe { node_id, deadline, descriptions };
+                    return Ok(Step::Wait(operation, now + LOCAL_CHECK_INTERVAL));
+                }
+                let unconfirmed_addresses = self.list_member_addresses(Some(node_id));
+                let targets = unconfirmed_addresses.iter().map(|to| Target::Node(to.clone(), Query::Remove(node_id)));
+                let targets = targets.collect();
+                Ok(Step::Call(Operation::Remove { node_id, unconfirmed_addresses }, targets))
+            }
+            Operation::Remove { node_id, unconfirmed_addresses } if unconfirmed_addresses.is_empty() => {
+                confirm_change(format!("node {node_id} is removed"))
+            }
+            Operation::Remove { node_id, unconfirmed_addresses } => confirm_change(format!(
+                "node {node_id} is removed; these nodes did not confirm it, and learn it from the controller or when \
+                 you repeat the command: {}",
+                unconfirmed_addresses.join(", ")
+            )),
+            Operation::CompareChecksums(run, descriptions) => {
+                let run = run.unwrap_or_else(|| ChecksumRun::new(now, &descriptions));
+                Ok(match run.compare_checksums(now, self.get_map(), &descriptions) {
+                    Some(check) => Step::Done(AdminResponse::ReplicaCheck(check)),
+                    None => Step::Wait(Operation::AwaitChecksums(run), now + CHECKSUM_POLL_INTERVAL),
+                })
+            }
+            Operation::AwaitChecksums(run) => {
+                self.query_members(Operation::CompareChecksums(Some(run), Descriptions::new()), Query::Describe)
+            }
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Reports to the controller, and passes its placement to the groups that this node leads.
+//!
+//! A node reports at the interval that the controller gives it, and early when one of its groups changes or its load
+//! rises. A watch is a long poll for the next version of the map. Every node of a small cluster keeps one; on a large
+//! cluster only the controller's own node does, and the map spreads from there.
+
+use super::Agent;
+use crate::messages::{ControllerRequest, ControllerResponse, Report, Watch};
+use crate::topology::{MIN_REPORT_INTERVAL, get_batch_interval, get_down_timeout};
+use crate::{AgentOutput, LedGroup, LocalNode};
+use coppicedb_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Groups react to a new map, so they are polled more often for `POLL_INTERVAL` after it.
+const FAST_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The least time between reports of rising load, and between retries.
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// A report without a reply delays the next one by at most this much, since its receiver may be silent.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_WATCHING_NODE_COUNT: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Reporting {
+    pub next_poll_at: MonotonicTime,
+    fast_polls_end_at: MonotonicTime,
+    /// Reports and watches in flight.
+    pub update_calls: BTreeSet<u64>,
+    report_call: Option<u64>,
+    watch_call: Option<u64>,
+    retry_at: MonotonicTime,
+    reported_at: MonotonicTime,
+    /// The groups of the last report, or `None` if it failed.
+    reported_groups: Option<Vec<LedGroup>>,
+    report_interval: Duration,
+    /// The time of the controller's last update, and whether it found the cluster fully replicated.
+    last_update: Option<(MonotonicTime, bool)>,
+    /// The term and the target that each led group was last given.
+    placements: BTreeMap<GroupId, (Term, Vec<NodeId>)>,
+}
+
+impl Reporting {
+    pub fn observe_map_change(&mut self, now: MonotonicTime) {
+        self.next_poll_at = now;
+        self.fast_polls_end_at = now + POLL_INTERVAL;
+    }
+}
+
+fn has_same_state(left: &[LedGroup], right: &[LedGroup]) -> bool {
+    fn get_state(group: &LedGroup) -> (GroupId, Term, &[NodeId], &[NodeId], u64) {
+        (group.id, group.term, &group.voters, &group.healthy_voters, group.load.drop_version)
+    }
+    left.iter().map(get_state).eq(right.iter().map(get_state))
+}
+
+fn sum_load(groups: &[LedGroup]) -> f64 {
+    groups.iter().map(|group| group.load.get_load()).sum()
+}
+
+impl Agent {
+    fn get_recent_update(&self, now: MonotonicTime) -> Option<bool> {
+        let (received_at, is_fully_replicated) = self.reporting.last_update?;
+        (now - received_at < get_down_timeout(self.get_map()) / 2).then_some(is_fully_replicated)
+    }
+
+    pub(super) fn is_controller_reachable(&self, now: MonotonicTime) -> bool {
+        self.get_recent_update(now).is_some()
+    }
+
+    pub(super) fn is_fully_replicated(&self, now: MonotonicTime) -> bool {
+        self.get_recent_update(now) == Some(true)
+    }
+
+    pub(super) fn poll_node(&mut self, now: MonotonicTime, node: &dyn LocalNode) {
+        let is_fast = now < self.reporting.fast_polls_end_at;
+        let fast_interval = FAST_POLL_INTERVAL.max(get_batch_interval(self.get_map())).min(POLL_INTERVAL);
+        self.reporting.next_poll_at = now + if is_fast { fast_interval } else { POLL_INTERVAL };
+
+        let mut groups = node.list_led_groups();
+        groups.sort_by_key(|group| group.id);
+        for group in &mut groups {
+            group.voters.sort();
+            group.healthy_voters.sort();
+        }
+        self.send_placements(&groups);
+        if now < self.reporting.retry_at {
+            return;
+        }
+        let leads_controller = groups.first().is_some_and(|group| group.id == GroupId::CONTROLLER);
+        if leads_controller || self.get_map().nodes.len() <= MAX_WATCHING_NODE_COUNT {
+            self.start_watch(now);
+        }
+        if self.is_report_due(now, &groups) {
+            let report = Report {
+                node: self.config.node.clone(),
+                map_version: self.get_map().version,
+                disk: node.get_disk_space(),
+                groups: groups.clone(),
+                removed_nodes: self.copy.removed_nodes.iter().copied().collect(),
+            };
+            self.reporting.report_call = Some(self.request_update(&ControllerRequest::Report(report)));
+            self.reporting.reported_at = now;
+            self.reporting.reported_groups = Some(groups);
+        }
+    }
+
+    fn send_placements(&mut self, groups: &[LedGroup]) {
+        let placements = &mut self.reporting.placements;
+        placements.retain(|&group_id, _| groups.iter().any(|group| group.id == group_id));
+        for group in groups {
+            let Some(record) = self.copy.published.groups.get(&group.id) else { continue };
+            let target_members = &record.target_members;
+            if placements.get(&group.id).is_none_or(|(term, target)| *term != group.term || target != target_members) {
+                placements.insert(group.id, (group.term, target_members.clone()));
+                self.outputs
+                    .push(AgentOutput::SetPlacement { group_id: group.id, target_members: target_members.clone() });
+            }
+        }
+    }
+
+    fn is_report_due(&self, now: MonotonicTime, groups: &[LedGroup]) -> bool {
+        let (reporting, map) = (&self.reporting, self.get_map());
+        let elapsed = now - reporting.reported_at;
+        let Some(reported_groups) = &reporting.reported_groups else { return true };
+        if reporting.report_call.is_some() && elapsed < REPORT_TIMEOUT {
+            return false;
+        }
+        let min_increase = f64::from(map.settings.split_limits.write_rate) / 4.0;
+        let has_load_risen = sum_load(groups) > 1.25 * sum_load(reported_groups) + min_increase;
+        elapsed >= reporting.report_interval.max(MIN_REPORT_INTERVAL)
+            || (elapsed >= get_batch_interval(map) && !has_same_state(groups, reported_groups))
+            || (elapsed >= RETRY_INTERVAL && has_load_risen)
+    }
+
+    pub(super) fn start_watch(&mut self, now: MonotonicTime) {
+        if self.reporting.watch_call.is_none() {
+            let (node_id, map_version) = (self.config.node.id, self.get_map().version);
+            let watch = Watch { node_id, map_version, is_fully_replicated: self.is_fully_replicated(now) };
+            self.reporting.watch_call = Some(self.request_update(&ControllerRequest::Watch(watch)));
+        }
+    }
+
+    fn request_update(&mut self, request: &ControllerRequest) -> u64 {
+        let call_id = self.allocate_call_id();
+        self.reporting.update_calls.insert(call_id);
+        let request = request.to_group_request();
+        self.outputs.push(AgentOutput::Call { call_id, group_id: GroupId::CONTROLLER, request });
+        call_id
+    }
+
+    pub(super) fn handle_update_result(&mut self, now: MonotonicTime, call_id: u64, result: GroupResult) {
+        let reporting = &mut self.reporting;
+        let is_report = reporting.report_call.take_if(|id| *id == call_id).is_some();
+        let is_watch = reporting.watch_call.take_if(|id| *id == call_id).is_some();
+        let Some(ControllerResponse::Update(update)) =
+            result.ok().as_ref().and_then(ControllerResponse::from_group_response)
+        else {
+            reporting.reported_groups.take_if(|_| is_report);
+            if is_report || is_watch {
+                reporting.retry_at = now + RETRY_INTERVAL.max(get_batch_interval(&self.copy.published));
+            }
+            return;
+        };
+        reporting.last_update = Some((now, update.is_fully_replicated));
+        reporting.report_interval = update.report_interval;
+        if is_watch {
+            reporting.next_poll_at = now;
+        }
+        if let Some(delta) = update.delta {
+            self.adopt_delta(now, delta);
+        }
+        for group_id in update.created_groups {
+            self.outputs.push(AgentOutput::CreateGroup(group_id));
+            self.reporting.observe_map_change(now);
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Runs admin requests as rounds of calls to many nodes or groups.
+//!
+//! Invariant: every round ends. A task has a bounded number of calls in flight, each call has a timeout, and a call
+//! without a reply only makes the task's answer partial.
+
+use super::Agent;
+use super::operations::{Operation, Step};
+use crate::messages::{Answer, PeerMessage, Query};
+use crate::{AdminError, AdminRequest, AgentOutput};
+use coppicedb_protocol::*;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+const MAX_TASK_COUNT: usize = 256;
+const MAX_CALLS_IN_FLIGHT: usize = 64;
+const NODE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Long enough for an election after a silent failure.
+const GROUP_TIMEOUT: Duration = Duration::from_secs(3);
+/// No further call of a round starts after this time.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub(super) enum Target {
+    Node(PeerAddress, Query),
+    Group(GroupId, GroupRequest),
+}
+
+pub(super) enum Reply {
+    Node(Answer),
+    Group(GroupResponse),
+}
+
+struct Task {
+    operation: Operation,
+    queued_targets: VecDeque<Target>,
+    call_count: usize,
+    round_ends_at: MonotonicTime,
+    /// The end of a wait between two rounds.
+    resumes_at: Option<MonotonicTime>,
+}
+
+struct Call {
+    request_id: u64,
+    target: Target,
+    expires_at: MonotonicTime,
+}
+
+#[derive(Default)]
+pub(super) struct Tasks {
+    by_request_id: BTreeMap<u64, Task>,
+    calls: BTreeMap<u64, Call>,
+}
+
+impl Tasks {
+    pub fn get_next_timer(&self) -> Option<MonotonicTime> {
+        let resume_times = self.by_request_id.values().filter_map(|task| task.resumes_at);
+        resume_times.chain(self.calls.values().map(|call| call.expires_at)).min()
+    }
+}
+
+impl Agent {
+    /// Starts `request`. It gets exactly one [`AgentOutput::AdminResponse`]. `request_id` is unique among the requests
+    /// in progress.
+    pub fn handle_admin_request(&mut self, now: MonotonicTime, request_id: u64, request: AdminRequest) {
+        let step = if request != AdminRequest::Health && self.tasks.by_request_id.len() >= MAX_TASK_COUNT {
+            Err(AdminError::Unavailable(format!("the limit of {MAX_TASK_COUNT} concurrent admin requests is reached")))
+        } else {
+            self.start_operation(now, request)
+        };
+        self.apply_step(now, request_id, step);
+    }
+
+    /// Notes that no connection to `address` can be made, so that admin requests need not wait for a timeout.
+    pub fn handle_peer_unreachable(&mut self, now: MonotonicTime, address: &str) {
+        self.fail_calls(now, |call| matches!(&call.target, Target::Node(target, _) if **target == *address));
+    }
+
+    fn fail_calls(&mut self, now: MonotonicTime, has_failed: impl Fn(&Call) -> bool) {
+        let failed_calls = self.tasks.calls.iter().filter(|(_, call)| has_failed(call));
+        for call_id in failed_calls.map(|(&call_id, _)| call_id).collect::<Vec<_>>() {
+            self.finish_call(now, call_id, None);
+        }
+    }
+
+    pub(super) fn run_task_timers(&mut self, now: MonotonicTime) {
+        self.fail_calls(now, |call| now >= call.expires_at);
+        let tasks = self.tasks.by_request_id.iter().filter(|(_, task)| task.resumes_at.is_some_and(|time| now >= time));
+        for request_id in tasks.map(|(&request_id, _)| request_id).collect::<Vec<_>>() {
+            self.run_task(now, request_id);
+        }
+    }
+
+    pub(super) fn finish_call(&mut self, now: MonotonicTime, call_id: u64, reply: Option<Reply>) {
+        let Some(call) = self.tasks.calls.remove(&call_id) else { return };
+        let Some(task) = self.tasks.by_request_id.get_mut(&call.request_id) else { return };
+        task.call_count -= 1;
+        if let Some(reply) = reply {
+            task.operation.add_reply(&call.target, reply);
+        }
+        self.run_task(now, call.request_id);
+    }
+
+    fn apply_step(&mut self, now: MonotonicTime, request_id: u64, step: Result<Step, AdminError>) {
+        let (operation, targets, resumes_at) = match step {
+            Ok(Step::Call(operation, targets)) => (operation, targets, None),
+            Ok(Step::Wait(operation, resumes_at)) => (operation, Vec::new(), Some(resumes_at)),
+            Ok(Step::Done(response)) => {
+                return self.outputs.push(AgentOutput::AdminResponse { request_id, result: Ok(response) });
+            }
+            Err(error) => return self.outputs.push(AgentOutput::AdminResponse { request_id, result: Err(error) }),
+        };
+        let (queued_targets, round_ends_at) = (targets.into(), now + ROUND_TIMEOUT);
+        let task = Task { operation, queued_targets, call_count: 0, round_ends_at, resumes_at };
+        self.tasks.by_request_id.insert(request_id, task);
+        if resumes_at.is_none() {
+            self.run_task(now, request_id);
+        }
+    }
+
+    /// Starts queued calls, or takes the next step if the round is over.
+    fn run_task(&mut self, now: MonotonicTime, request_id: u64) {
+        let Some(mut task) = self.tasks.by_request_id.remove(&request_id) else { return };
+        while task.call_count < MAX_CALLS_IN_FLIGHT
+            && now < task.round_ends_at
+            && let Some(target) = task.queued_targets.pop_front()
+        {
+            task.call_count += 1;
+            self.start_call(now, request_id, target);
+        }
+        if task.call_count > 0 {
+            self.tasks.by_request_id.insert(request_id, task);
+        } else {
+            let step = self.advance_operation(now, task.operation);
+            self.apply_step(now, request_id, step);
+        }
+    }
+
+    fn start_call(&mut self, now: MonotonicTime, request_id: u64, target: Target) {
+        let call_id = self.allocate_call_id();
+        let timeout = match &target {
+            Target::Node(address, query) => {
+                self.send_message(address.clone(), PeerMessage::Query { call_id, query: query.clone() });
+                NODE_TIMEOUT
+            }
+            Target::Group(group_id, request) => {
+                self.outputs.push(AgentOutput::Call { call_id, group_id: *group_id, request: request.clone() });
+                GROUP_TIMEOUT
+            }
+        };
+        // On a large cluster most calls need a new connection.
+        let timeout = timeout + Duration::from_millis(2 * self.get_map().nodes.len() as u64);
+        self.tasks.calls.insert(call_id, Call { request_id, target, expires_at: now + timeout });
+    }
+}

@@ -1,0 +1,189 @@
+//! The table catalog.
+//!
+//! Invariant: a deleted table keeps its name until every group that can hold leaves has logged the deletion. A node
+//! with a stale map therefore cannot use the old table once a new one has the name.
+
+use super::state::{read_creation_call, write_creation_call};
+use super::{Controller, HOLD_TIMEOUT, reply_confirmed};
+use crate::messages::ControllerResponse;
+use crate::topology::list_active_data_groups;
+use crate::versioned_map::RecordKey;
+use coppicedb_model::{KeyAttribute, KeySchema, KeyType, TableId};
+use coppicedb_protocol::*;
+use std::{ops::Bound, sync::Arc};
+
+/// The name of [`TableId::LEDGER`] in admin requests. It is not a valid name for a user's table.
+pub const LEDGER_TABLE_NAME: &str = "system:ledger";
+
+/// Every node holds the whole catalog.
+const MAX_TABLE_COUNT: usize = 10_000;
+const MAX_TAG_COUNT: usize = 50;
+
+/// An executed `Delete` whose reply waits briefly for the name to become free.
+pub(super) struct HeldDeletion {
+    pub expires_at: MonotonicTime,
+    ticket: Ticket,
+    table: Arc<TableRecord>,
+}
+
+fn apply_change(settings: &mut TableSettings, change: TableChange) {
+    match change {
+        TableChange::SetDeletionProtection(is_protected) => settings.is_deletion_protected = is_protected,
+        TableChange::SetTimeToLive(attribute) => settings.time_to_live_attribute = attribute,
+        TableChange::AddTags(tags) => settings.tags.extend(tags),
+        TableChange::RemoveTags(keys) => settings.tags.retain(|key, _| !keys.contains(key)),
+        TableChange::SetProvisionedThroughput(throughput) => settings.provisioned_throughput = throughput,
+        TableChange::SetSplitLimits(limits) => settings.split_limits = limits,
+    }
+}
+
+impl Controller {
+    fn find_table(&self, name: &str) -> Option<Arc<TableRecord>> {
+        let table_id = self.state.get_table_ids().get(name)?;
+        self.state.get_map().tables.get(table_id).cloned()
+    }
+
+    /// Takes the healthy groups in turn. `None` means that no group is active yet.
+    fn choose_root_group(&self) -> Option<GroupId> {
+        let map = self.state.get_map();
+        let is_healthy = |group_id: &GroupId| self.observations.groups.get(group_id).is_some_and(|g| g.is_healthy);
+        let mut group_ids: Vec<GroupId> = list_active_data_groups(map).map(|group| group.id).collect();
+        if group_ids.iter().any(is_healthy) {
+            group_ids.retain(is_healthy);
+        }
+        group_ids.get((map.next_table_id.0 as usize).checked_rem(group_ids.len())?).copied()
+    }
+
+    pub(super) fn create_ledger(&mut self) {
+        if !self.state.get_map().tables.contains_key(&TableId::LEDGER)
+            && let Some(root_group_id) = self.choose_root_group()
+        {
+            let hash_key = KeyAttribute { name: "token".into(), key_type: KeyType::String };
+            self.state.put_table(TableRecord {
+                id: TableId::LEDGER,
+                name: LEDGER_TABLE_NAME.into(),
+                key_schema: KeySchema { hash_key, sort_key: None },
+                root_group_id,
+                created_unix_ms: 0,
+                is_deleting: false,
+                settings: TableSettings::default(),
+            });
+        }
+    }
+
+    pub(super) fn execute_catalog_request(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        ticket: Ticket,
+        request: CatalogRequest,
+    ) {
+        let response = match request {
+            CatalogRequest::Create { name, key_schema, settings, created_unix_ms, call_id } => {
+                self.create_ledger();
+                let Some(root_group_id) = self.choose_root_group() else {
+                    return context.reply_now(ticket, Err(GroupError::Overloaded));
+                };
+                let id = self.state.get_map().next_table_id;
+                let table =
+                    TableRecord { id, name, key_schema, root_group_id, created_unix_ms, is_deleting: false, settings };
+                self.create_table(context, table, call_id)
+            }
+            CatalogRequest::Describe { name } => {
+                self.find_table(&name).map_or(CatalogResponse::NotFound, CatalogResponse::Table)
+            }
+            CatalogRequest::List { after, limit } => {
+                let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+                let tables = self.state.get_table_ids().range((start, Bound::Unbounded));
+                CatalogResponse::Names(tables.take(limit as usize).map(|(name, _)| name.clone()).collect())
+            }
+            CatalogRequest::Update { name, changes } => self.update_table(context, &name, changes),
+            CatalogRequest::Delete { name } => match self.find_table(&name) {
+                None => CatalogResponse::NotFound,
+                Some(table) if table.settings.is_deletion_protected => {
+                    CatalogResponse::Invalid(format!("table {name} is protected against deletion"))
+                }
+                Some(mut table) => {
+                    if !table.is_deleting {
+                        table = self.write_table(context, TableRecord { is_deleting: true, ..(*table).clone() });
+                    }
+                    return self.deletions.push(HeldDeletion { expires_at: context.now + HOLD_TIMEOUT, ticket, table });
+                }
+            },
+        };
+        self.reply_catalog(context, ticket, response);
+    }
+
+    fn write_table(&mut self, context: &mut LeaderContext<'_>, table: TableRecord) -> Arc<TableRecord> {
+        self.has_changed |= self.state.has_pending_changes();
+        let table = self.state.put_table(table);
+        self.state.write_version(context.store);
+        table
+    }
+
+    fn create_table(&mut self, context: &mut LeaderContext<'_>, table: TableRecord, call_id: u128) -> CatalogResponse {
+        match self.find_table(&table.name) {
+            Some(existing) if read_creation_call(context.store, existing.id) == Some(call_id) => {
+                CatalogResponse::Table(existing)
+            }
+            Some(_) => CatalogResponse::InUse,
+            None if self.state.get_table_ids().len() >= MAX_TABLE_COUNT => {
+                CatalogResponse::Invalid(format!("the cluster has reached its limit of {MAX_TABLE_COUNT} tables"))
+            }
+            None => {
+                write_creation_call(context.store, table.id, call_id);
+                CatalogResponse::Table(self.write_table(context, table))
+            }
+        }
+    }
+
+    fn update_table(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        name: &str,
+        changes: Vec<TableChange>,
+    ) -> CatalogResponse {
+        let ledger = || self.state.get_map().tables.get(&TableId::LEDGER).filter(|table| table.name == name).cloned();
+        let Some(table) = self.find_table(name).or_else(ledger) else { return CatalogResponse::NotFound };
+        if table.is_deleting {
+            return CatalogResponse::InUse;
+        }
+        let mut table = (*table).clone();
+        changes.into_iter().for_each(|change| apply_change(&mut table.settings, change));
+        match table.settings.tags.len() {
+            0..=MAX_TAG_COUNT => CatalogResponse::Table(self.write_table(context, table)),
+            tag_count => {
+                CatalogResponse::Invalid(format!("tag_count={tag_count} exceeds the limit of {MAX_TAG_COUNT}"))
+            }
+        }
+    }
+
+    fn reply_catalog(&self, context: &mut LeaderContext<'_>, ticket: Ticket, response: CatalogResponse) {
+        let map_version = self.state.get_map().version;
+        reply_confirmed(context, ticket, &ControllerResponse::Catalog { response, map_version });
+    }
+
+    pub(super) fn finish_deletions(&mut self, context: &mut LeaderContext<'_>) {
+        let map = self.state.get_map();
+        let mut tables: Vec<_> = map.tables.values().filter(|table| table.is_deleting).cloned().collect();
+        if tables.is_empty() {
+            return;
+        }
+        let get_drop_version = |group_id| self.observations.groups.get(&group_id).map_or(0, |g| g.load.drop_version);
+        let logged_version = list_active_data_groups(map).map(|group| get_drop_version(group.id)).min().unwrap_or(0);
+        tables
+            .retain(|table| self.state.get_written().get_record_version(RecordKey::Table(table.id)) <= logged_version);
+        for table in tables {
+            self.state.remove_table(context.store, &table);
+        }
+    }
+
+    pub(super) fn answer_deletions(&mut self, context: &mut LeaderContext<'_>) {
+        for deletion in std::mem::take(&mut self.deletions) {
+            if context.now >= deletion.expires_at || !self.state.get_map().tables.contains_key(&deletion.table.id) {
+                self.reply_catalog(context, deletion.ticket, CatalogResponse::Table(deletion.table));
+            } else {
+                self.deletions.push(deletion);
+            }
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! Tracks which nodes and groups are alive.
+//!
+//! Invariant: silence is measured only over time in which this controller was running as the leader, so a new or
+//! resumed leader declares no node down before it could report.
+
+use super::Controller;
+use crate::LedGroup;
+use crate::messages::Report;
+use crate::planner::{GroupObservation, NodeObservation};
+use crate::topology::*;
+use crate::versioned_map::Record;
+use coppicedb_model::TableId;
+use coppicedb_protocol::*;
+use std::time::Duration;
+
+/// A longer delay of a round means that the process was paused.
+const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
+
+impl Controller {
+    pub(super) fn apply_report(&mut self, now: MonotonicTime, report: Report) {
+        let node_id = report.node.id;
+        let previous = self.state.get_map().nodes.get(&node_id);
+        let state = match previous.map(|node| node.state) {
+            Some(NodeState::Removed) => return,
+            Some(NodeState::Draining) => NodeState::Draining,
+            _ => NodeState::Up,
+        };
+        let node = NodeRecord { state, ..report.node };
+        if previous != Some(&node) {
+            tracing::info!(%node_id, address = &*node.peer_address, ?state, "node registered");
+            let others = self.state.get_map().nodes.values();
+            let others = others.filter(|other| other.peer_address == node.peer_address && other.id != node_id);
+            for other_id in others.filter(|other| other.state != NodeState::Removed).map(|n| n.id).collect::<Vec<_>>() {
+                self.state.set_node_state(other_id, NodeState::Down);
+            }
+            self.state.put_node(node);
+        }
+        self.observations
+            .nodes
+            .insert(node_id, NodeObservation { reported_at: now, disk: report.disk, is_lost: false });
+        for removed_id in report.removed_nodes {
+            self.state.set_node_state(removed_id, NodeState::Removed);
+        }
+        for group in report.groups {
+            self.apply_group_report(now, node_id, group);
+        }
+    }
+
+    fn apply_group_report(&mut self, now: MonotonicTime, leader: NodeId, group: LedGroup) {
+        let is_deposed = self.group_reports.get(&group.id).is_some_and(|&(term, _)| term > group.term);
+        if is_deposed || !self.state.is_group_id_assigned(group.id) {
+            return;
+        }
+        self.group_reports.insert(group.id, (group.term, now));
+        let mut members = group.voters;
+        members.sort_by_key(|&node_id| (node_id != leader, node_id));
+        let is_healthy = has_same_nodes(&members, &group.healthy_voters);
+        let drop_version = group.load.drop_version;
+        let previous = self.observations.groups.insert(group.id, GroupObservation { load: group.load, is_healthy });
+        self.has_changed |=
+            previous.is_none_or(|old| old.is_healthy != is_healthy || old.load.drop_version != drop_version);
+
+        // A group without a record was abandoned, and is adopted again.
+        let map = self.state.get_map();
+        let record = map.groups.get(&group.id);
+        let target_members = record.map_or_else(|| vec![leader], |record| record.target_members.clone());
+        let is_active = record.is_some_and(|record| record.is_active)
+            || (is_healthy
+                && has_same_nodes(&members, &target_members)
+                && members.len() >= get_expected_replica_count(map));
+        self.state.put_group(GroupRecord { id: group.id, members, target_members, is_active });
+    }
+
+    pub(super) fn detect_failures(&mut self, now: MonotonicTime) {
+        let delay = now - self.get_next_round();
+        if delay > PAUSE_THRESHOLD {
+            let node_times = self.observations.nodes.values_mut().map(|node| &mut node.reported_at);
+            let group_times = self.group_reports.values_mut().map(|(_, reported_at)| reported_at);
+            node_times.chain(group_times).for_each(|reported_at| *reported_at = now.min(*reported_at + delay));
+        }
+        self.detect_node_failures(now);
+        self.detect_group_failures(now);
+    }
+
+    fn detect_node_failures(&mut self, now: MonotonicTime) {
+        let map = self.state.get_map();
+        let down_timeout = get_down_timeout(map);
+        let mut silent_nodes = Vec::new();
+        for node in map.nodes.values() {
+            let observation = self.observations.nodes.entry(node.id);
+            let observation = observation.or_insert(NodeObservation { reported_at: now, ..Default::default() });
+            let silence = now - observation.reported_at;
+            if node.state == NodeState::Up && silence > down_timeout {
+                silent_nodes.push(node.id);
+            }
+            let is_lost = silence > down_timeout.max(map.settings.replacement_timeout);
+            self.has_changed |= std::mem::replace(&mut observation.is_lost, is_lost) != is_lost;
+        }
+        let mut unused_nodes = find_superseded_nodes(map);
+        if !unused_nodes.is_empty() {
+            for node_id in map.groups.values().flat_map(list_named_nodes) {
+                unused_nodes.remove(&node_id);
+            }
+            // Until every leader has reported, the map may lack a voter.
+            if map.groups.keys().any(|group_id| !self.observations.groups.contains_key(group_id)) {
+                unused_nodes.clear();
+            }
+        }
+        for node_id in silent_nodes {
+            self.state.set_node_state(node_id, NodeState::Down);
+        }
+        for node_id in unused_nodes {
+            self.observations.nodes.remove(&node_id);
+            self.state.put_record(Record::Node(node_id, None));
+        }
+    }
+
+    fn detect_group_failures(&mut self, now: MonotonicTime) {
+        let map = self.state.get_map();
+        let down_timeout = get_down_timeout(map);
+        let mut abandoned_groups = Vec::new();
+        for group in map.groups.values() {
+            let (_, reported_at) = *self.group_reports.entry(group.id).or_insert((0, now));
+            if now - reported_at > down_timeout {
+                self.has_changed |= self.observations.groups.remove(&group.id).is_some();
+                abandoned_groups.extend((!group.is_active).then_some(group.id));
+            }
+        }
+        for group_id in abandoned_groups {
+            tracing::info!(%group_id, "abandoning an empty group that does not report");
+            self.group_reports.remove(&group_id);
+            self.state.put_record(Record::Group(group_id, None));
+            self.unsent_creations.retain(|_, group_ids| {
+                group_ids.retain(|&unsent_id| unsent_id != group_id);
+                !group_ids.is_empty()
+            });
+        }
+    }
+
+    pub(super) fn check_full_replication(&self) -> bool {
+        let map = self.state.get_map();
+        let replica_count = get_expected_replica_count(map);
+        let is_up = |node_id| map.nodes.get(node_id).is_some_and(|node| node.state == NodeState::Up);
+        map.tables.contains_key(&TableId::LEDGER)
+            && map.groups.values().all(|group| {
+                group.is_active
+                    && group.members.len() >= replica_count
+                    && group.members.iter().all(is_up)
+                    && has_same_nodes(&group.members, &group.target_members)
+                    && self.observations.groups.get(&group.id).is_some_and(|group| group.is_healthy)
+            })
+    }
+
+    pub(super) fn set_draining(&mut self, node_id: NodeId, is_draining: bool) -> Result<(), String> {
+        let map = self.state.get_map();
+        let state = map.nodes.get(&node_id).map(|node| node.state);
+        let other_count = map.nodes.values().filter(|node| node.state == NodeState::Up && node.id != node_id).count();
+        match (state, is_draining) {
+            (None | Some(NodeState::Removed), _) => return Err(format!("node_id={node_id} is not in the cluster")),
+            (Some(NodeState::Up | NodeState::Down), true) => {
+                let required_count = get_expected_replica_count(map);
+                if other_count < required_count {
+                    return Err(format!(
+                        "draining node_id={node_id} would leave {other_count} nodes for {required_count} replicas; \
+                         add a node first"
+                    ));
+                }
+                self.state.set_node_state(node_id, NodeState::Draining);
+            }
+            (Some(NodeState::Draining), false) => self.state.set_node_state(node_id, NodeState::Up),
+            _ => {}
+        }
+        self.has_changed = true;
+        self.is_fully_replicated = false;
+        Ok(())
+    }
+}

@@ -1,0 +1,214 @@
+//! The logic of the controller group's leader.
+//!
+//! Reports only update memory and the pending changes. A round, which runs at a bounded rate, then detects failures,
+//! plans, and writes everything as one version of the map. Catalog changes get a version at once.
+
+mod catalog;
+mod membership;
+mod state;
+
+pub use catalog::LEDGER_TABLE_NAME;
+
+use crate::messages::{ControllerRequest, ControllerResponse, Update, Watch};
+use crate::planner::{LoadBalancer, Observations, PlacementMove, plan_placement};
+use crate::topology::{MIN_REPORT_INTERVAL, get_batch_interval, get_report_interval};
+use coppicedb_protocol::*;
+use rustc_hash::FxHashMap;
+use state::MapState;
+use std::{collections::VecDeque, time::Duration};
+
+/// The longest time for which a watch or a deletion is held.
+const HOLD_TIMEOUT: Duration = Duration::from_millis(500);
+/// The interval of rounds when no report has changed a group or a node.
+const IDLE_ROUND_INTERVAL: Duration = Duration::from_millis(100);
+/// The interval of placement planning when no report has changed a group or a node.
+const IDLE_PLACEMENT_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The leader of [`GroupId::CONTROLLER`].
+pub struct Controller {
+    state: MapState,
+    observations: Observations,
+    /// The latest term of each group and the time of its report, or of the group's creation.
+    group_reports: FxHashMap<GroupId, (Term, MonotonicTime)>,
+    /// Creation commands that no reply has carried yet.
+    unsent_creations: FxHashMap<NodeId, Vec<GroupId>>,
+    balancer: LoadBalancer,
+    watches: VecDeque<(MonotonicTime, Ticket, Watch)>,
+    deletions: Vec<catalog::HeldDeletion>,
+    is_fully_replicated: bool,
+    /// Something has changed that can affect placement or a deletion.
+    has_changed: bool,
+    last_round_at: MonotonicTime,
+    last_placement_at: MonotonicTime,
+}
+
+impl Controller {
+    /// Reads the controller's state. The first leader finds an empty store, and takes the map of its founding node.
+    pub fn load(context: &mut LeaderContext<'_>) -> Self {
+        Self {
+            state: MapState::load(context.store, context.map),
+            observations: Observations::default(),
+            group_reports: FxHashMap::default(),
+            unsent_creations: FxHashMap::default(),
+            balancer: LoadBalancer::default(),
+            watches: VecDeque::new(),
+            deletions: Vec::new(),
+            is_fully_replicated: false,
+            has_changed: true,
+            last_round_at: context.now,
+            last_placement_at: context.now,
+        }
+    }
+
+    fn get_next_round(&self) -> MonotonicTime {
+        let batch_interval = get_batch_interval(self.state.get_map());
+        let is_urgent = self.has_changed || self.state.has_pending_changes();
+        self.last_round_at + if is_urgent { batch_interval } else { batch_interval.max(IDLE_ROUND_INTERVAL) }
+    }
+
+    fn run_round(&mut self, context: &mut LeaderContext<'_>) {
+        let now = context.now;
+        self.detect_failures(now);
+        self.last_round_at = now;
+        self.create_ledger();
+        self.finish_deletions(context);
+
+        let has_changed = std::mem::take(&mut self.has_changed) || self.state.has_pending_changes();
+        if has_changed || now - self.last_placement_at >= IDLE_PLACEMENT_INTERVAL {
+            self.last_placement_at = now;
+            for placement_move in plan_placement(self.state.get_map(), &self.observations) {
+                self.apply_placement_move(now, placement_move);
+            }
+            self.is_fully_replicated = self.check_full_replication();
+        }
+        self.state.write_version(context.store);
+
+        for (group_id, command) in self.balancer.plan_moves(now, self.state.get_map(), &self.observations) {
+            tracing::debug!(%group_id, ?command, "moving leaves");
+            // The destination must be durably active before it gets a leaf.
+            context.emit_durably(LeaderOutput::Call { call_id: 0, group_id, request: GroupRequest::Command(command) });
+        }
+    }
+
+    fn apply_placement_move(&mut self, now: MonotonicTime, placement_move: PlacementMove) {
+        tracing::debug!(?placement_move, "changing placement");
+        match placement_move {
+            PlacementMove::CreateGroup { target_members } => {
+                let leader = target_members[0];
+                let group_id = self.state.create_group(target_members);
+                self.unsent_creations.entry(leader).or_default().push(group_id);
+                self.group_reports.insert(group_id, (0, now));
+            }
+            PlacementMove::SetTarget { group_id, target_members } => {
+                let group = self.state.get_map().groups[&group_id].clone();
+                self.state.put_group(GroupRecord { target_members, ..group });
+                self.has_changed = true;
+            }
+        }
+    }
+
+    fn is_settled(&self) -> bool {
+        self.is_fully_replicated && !self.state.has_pending_changes()
+    }
+
+    fn has_update(&self, watch: &Watch) -> bool {
+        watch.map_version < self.state.get_map().version
+            || watch.is_fully_replicated != self.is_settled()
+            || self.unsent_creations.contains_key(&watch.node_id)
+    }
+
+    fn send_update(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket, node_id: NodeId, map_version: u64) {
+        let map = self.state.get_map();
+        let is_awaited = self.balancer.is_awaiting_report(node_id);
+        let update = Update {
+            delta: (map_version < map.version).then(|| self.state.get_written().build_delta(map_version)),
+            created_groups: self.unsent_creations.remove(&node_id).unwrap_or_default(),
+            is_fully_replicated: self.is_settled(),
+            report_interval: if is_awaited { MIN_REPORT_INTERVAL } else { get_report_interval(map) },
+        };
+        let result = Ok(GroupResponse::Internal(encode(&ControllerResponse::Update(update))));
+        context.emit_durably(LeaderOutput::Reply { ticket, result });
+    }
+
+    fn answer_watches(&mut self, context: &mut LeaderContext<'_>) {
+        for (expires_at, ticket, watch) in std::mem::take(&mut self.watches) {
+            if context.now >= expires_at || self.has_update(&watch) {
+                self.send_update(context, ticket, watch.node_id, watch.map_version);
+            } else {
+                self.watches.push_back((expires_at, ticket, watch));
+            }
+        }
+    }
+}
+
+fn reply_confirmed(context: &mut LeaderContext<'_>, ticket: Ticket, response: &ControllerResponse) {
+    context.reply_durably(ticket, Ok(GroupResponse::Internal(encode(response))));
+}
+
+impl GroupLeader for Controller {
+    fn handle_request(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        ticket: Ticket,
+        request: GroupRequest,
+        deadline: MonotonicTime,
+    ) {
+        if context.now > deadline {
+            return context.reply_now(ticket, Err(GroupError::Expired));
+        }
+        let request = match request {
+            GroupRequest::Internal(bytes) => decode(&bytes).ok(),
+            _ => None,
+        };
+        match request {
+            Some(ControllerRequest::Report(report)) => {
+                let (node_id, map_version) = (report.node.id, report.map_version);
+                self.apply_report(context.now, report);
+                self.send_update(context, ticket, node_id, map_version);
+            }
+            Some(ControllerRequest::Watch(watch)) if self.has_update(&watch) => {
+                self.send_update(context, ticket, watch.node_id, watch.map_version);
+            }
+            Some(ControllerRequest::Watch(watch)) => {
+                self.watches.push_back((context.now + HOLD_TIMEOUT, ticket, watch))
+            }
+            Some(ControllerRequest::Catalog(request)) => {
+                self.execute_catalog_request(context, ticket, request);
+                self.answer_watches(context);
+            }
+            Some(ControllerRequest::Drain { node_id, is_draining }) => {
+                let result = self.set_draining(node_id, is_draining);
+                self.state.write_version(context.store);
+                reply_confirmed(context, ticket, &ControllerResponse::Drain(result));
+                self.answer_watches(context);
+            }
+            None => {
+                let message = format!("group_id={} is the controller and hosts no partitions", GroupId::CONTROLLER);
+                context.reply_now(ticket, Ok(GroupResponse::Command(Err(message))));
+            }
+        }
+    }
+
+    /// The result only goes to the log: the next reports show what a command did.
+    fn handle_call_result(&mut self, _context: &mut LeaderContext<'_>, _call_id: u64, result: GroupResult) {
+        tracing::debug!(?result, "group answered a command");
+    }
+
+    fn handle_tick(&mut self, context: &mut LeaderContext<'_>) {
+        if context.now >= self.get_next_round() {
+            self.run_round(context);
+        }
+        self.answer_deletions(context);
+        self.answer_watches(context);
+    }
+
+    fn get_next_tick(&self) -> MonotonicTime {
+        let expiry_times = self.watches.front().map(|watch| watch.0).into_iter();
+        let expiry_times = expiry_times.chain(self.deletions.first().map(|deletion| deletion.expires_at));
+        expiry_times.fold(self.get_next_round(), MonotonicTime::min)
+    }
+
+    fn take_queued_tickets(&mut self) -> Vec<Ticket> {
+        self.watches.drain(..).map(|(_, ticket, _)| ticket).collect()
+    }
+}

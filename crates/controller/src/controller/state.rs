@@ -1,0 +1,150 @@
+//! The controller's durable state, and the changes that have no version yet.
+//!
+//! Invariant: a version is written to the store whole, before any reply shows it, and every reply waits for the commit
+//! of all earlier writes. So only committed versions leave the controller.
+
+use crate::versioned_map::{FOUNDING_VERSION, MapDelta, Record, RecordKey, VersionedMap, list_record_keys};
+use bytes::Bytes;
+use coppicedb_model::{Direction, KeyRange, TableId};
+use coppicedb_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// One key, which holds the map's header and the next group id.
+const HEADER_COLUMN: Column = Column(0);
+const HEADER_KEY: Bytes = Bytes::from_static(b"header");
+/// Each record and tombstone with its version.
+const RECORD_COLUMN: Column = Column(1);
+/// The id of the call that created each table.
+const CREATION_COLUMN: Column = Column(2);
+
+pub(super) struct MapState {
+    /// The latest written version, with the pending changes.
+    map: ClusterMap,
+    written: VersionedMap,
+    pending_keys: BTreeSet<RecordKey>,
+    next_group_id: GroupId,
+    /// User tables by name.
+    table_ids: BTreeMap<String, TableId>,
+}
+
+impl MapState {
+    /// Reads the store. An empty store starts from `founding_map`.
+    pub fn load(store: &mut dyn GroupStore, founding_map: &ClusterMap) -> Self {
+        let mut written = VersionedMap::default();
+        let Some(header) = store.get(HEADER_COLUMN, &HEADER_KEY) else {
+            let map = ClusterMap { version: FOUNDING_VERSION, ..founding_map.clone() };
+            let pending_keys = list_record_keys(&map).collect();
+            let mut state = Self { map, written, pending_keys, next_group_id: GroupId(1), table_ids: BTreeMap::new() };
+            state.write_version(store);
+            return state;
+        };
+        let (header, next_group_id) = decode_stored(&header);
+        let mut records = Vec::new();
+        store.scan(RECORD_COLUMN, &KeyRange::ALL, Direction::Forward, &mut |_, value| {
+            records.push(decode_stored(value));
+            true
+        });
+        written.apply_delta(MapDelta { base_version: 0, header, records });
+        let map = ClusterMap::clone(written.get_map());
+        let user_tables = map.tables.values().filter(|table| table.id != TableId::LEDGER);
+        let table_ids = user_tables.map(|table| (table.name.clone(), table.id)).collect();
+        Self { map, written, pending_keys: BTreeSet::new(), next_group_id, table_ids }
+    }
+
+    pub fn get_map(&self) -> &ClusterMap {
+        &self.map
+    }
+
+    pub fn get_written(&self) -> &VersionedMap {
+        &self.written
+    }
+
+    pub fn get_table_ids(&self) -> &BTreeMap<String, TableId> {
+        &self.table_ids
+    }
+
+    pub fn has_pending_changes(&self) -> bool {
+        !self.pending_keys.is_empty()
+    }
+
+    /// Makes the pending changes the next version.
+    pub fn write_version(&mut self, store: &mut dyn GroupStore) {
+        if self.pending_keys.is_empty() {
+            return;
+        }
+        self.map.version += 1;
+        let change = self.written.build_change(&self.map, std::mem::take(&mut self.pending_keys).into_iter());
+        for entry in &change.records {
+            store.write(Effect::Put { column: RECORD_COLUMN, key: encode(&entry.1.get_key()), value: encode(entry) });
+        }
+        for key in self.written.apply_delta(change) {
+            store.write(Effect::Delete { column: RECORD_COLUMN, key: encode(&key) });
+        }
+        let value = encode(&(self.written.build_header(), self.next_group_id));
+        store.write(Effect::Put { column: HEADER_COLUMN, key: HEADER_KEY, value });
+    }
+
+    pub fn put_record(&mut self, record: Record) {
+        self.pending_keys.insert(record.get_key());
+        record.write_to(&mut self.map);
+    }
+
+    pub fn put_node(&mut self, node: NodeRecord) {
+        if self.map.nodes.get(&node.id) != Some(&node) {
+            self.put_record(Record::Node(node.id, Some(node)));
+        }
+    }
+
+    pub fn set_node_state(&mut self, node_id: NodeId, state: NodeState) {
+        if let Some(node) = self.map.nodes.get(&node_id).filter(|node| node.state != state) {
+            tracing::info!(%node_id, address = &*node.peer_address, ?state, "node state changed");
+            self.put_node(NodeRecord { state, ..node.clone() });
+        }
+    }
+
+    pub fn put_group(&mut self, group: GroupRecord) {
+        if self.map.groups.get(&group.id) != Some(&group) {
+            self.put_record(Record::Group(group.id, Some(group)));
+        }
+    }
+
+    pub fn create_group(&mut self, target_members: Vec<NodeId>) -> GroupId {
+        let id = self.next_group_id;
+        self.next_group_id.0 += 1;
+        self.put_group(GroupRecord { id, members: Vec::new(), target_members, is_active: false });
+        id
+    }
+
+    pub fn is_group_id_assigned(&self, group_id: GroupId) -> bool {
+        group_id < self.next_group_id
+    }
+
+    /// Adds or changes a table. The version of a record in deletion is its drop version.
+    pub fn put_table(&mut self, table: TableRecord) -> Arc<TableRecord> {
+        if table.id != TableId::LEDGER {
+            self.table_ids.insert(table.name.clone(), table.id);
+        }
+        if table.is_deleting {
+            self.map.drop_version = self.map.version + 1;
+        }
+        self.map.next_table_id = self.map.next_table_id.max(TableId(table.id.0 + 1));
+        let table = Arc::new(table);
+        self.put_record(Record::Table(table.id, Some(table.clone())));
+        table
+    }
+
+    pub fn remove_table(&mut self, store: &mut dyn GroupStore, table: &TableRecord) {
+        self.table_ids.remove(&table.name);
+        self.put_record(Record::Table(table.id, None));
+        store.write(Effect::Delete { column: CREATION_COLUMN, key: encode(&table.id) });
+    }
+}
+
+pub(super) fn write_creation_call(store: &mut dyn GroupStore, table_id: TableId, call_id: u128) {
+    store.write(Effect::Put { column: CREATION_COLUMN, key: encode(&table_id), value: encode(&call_id) });
+}
+
+pub(super) fn read_creation_call(store: &mut dyn GroupStore, table_id: TableId) -> Option<u128> {
+    store.get(CREATION_COLUMN, &encode(&table_id)).map(|value| decode_stored(&value))
+}

@@ -1,0 +1,90 @@
+//! What an [`crate::Agent`] needs from its node, and what it asks the node to do.
+
+use crate::AdminResult;
+use bytes::Bytes;
+use coppicedb_protocol::*;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// The identity and command-line settings of a node.
+#[derive(Clone, Debug)]
+pub struct AgentConfig {
+    /// This node, with [`NodeState::Up`].
+    pub node: NodeRecord,
+    /// Peer addresses of other nodes. The list may be empty, and may contain this node's own address.
+    pub join_addresses: Vec<PeerAddress>,
+    /// The settings of the cluster if this node founds it.
+    pub cluster_settings: ClusterSettings,
+}
+
+/// A group that a node leads.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LedGroup {
+    /// The group, which may be [`GroupId::CONTROLLER`].
+    pub id: GroupId,
+    /// The leader's term.
+    pub term: Term,
+    /// The nodes of the voters, in any order.
+    pub voters: Vec<NodeId>,
+    /// The voters, the leader included, that are reachable, have rejoined and receive the log without a snapshot.
+    pub healthy_voters: Vec<NodeId>,
+    /// The default for the controller group.
+    pub load: GroupLoad,
+}
+
+/// A replica that a node hosts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HostedReplica {
+    /// The replica's group.
+    pub group_id: GroupId,
+    /// The nodes from which this restarted replica has yet to hear before it votes.
+    pub awaited_nodes: Vec<NodeId>,
+    /// The log index and value of the latest checksum of the replica's data.
+    pub checksum: Option<(LogIndex, u64)>,
+}
+
+/// The space of a node's data disk. A capacity of 0 means that it is unknown.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct DiskSpace {
+    pub capacity_bytes: u64,
+    pub free_bytes: u64,
+}
+
+/// The present state of the agent's own node.
+pub trait LocalNode {
+    /// Returns the groups that the node leads and is ready to serve. Called about ten times a second.
+    fn list_led_groups(&self) -> Vec<LedGroup>;
+
+    /// Returns all the node's replicas. Called only for admin requests.
+    fn list_replicas(&self) -> Vec<HostedReplica>;
+
+    /// Returns the space of the data disk.
+    fn get_disk_space(&self) -> DiskSpace;
+}
+
+/// Something that an agent asks its node to do. The node executes outputs in order.
+#[derive(Debug)]
+#[allow(missing_docs)]
+pub enum AgentOutput {
+    /// Delivers `message` to [`crate::Agent::handle_message`] on the node at `address`, whatever its cluster id. The
+    /// message may be lost. `address` is never the node's own.
+    Send { address: PeerAddress, message: Bytes },
+    /// Sends an idempotent request to the leader of `group_id`. The node retries it for a few seconds, and passes the
+    /// result to [`crate::Agent::handle_call_result`] exactly once.
+    Call { call_id: u64, group_id: GroupId, request: GroupRequest },
+    /// Replaces the node's copy of the map. Its `cluster_id` and `version` go into every frame, and its nodes with
+    /// [`NodeState::Removed`] are those that restarted replicas do not wait for.
+    PublishMap(Arc<ClusterMap>),
+    /// Replaces the durable record that the next start passes to [`crate::Agent::new`]. The node calls
+    /// [`crate::Agent::handle_persisted`] once it is durable. At most one is in progress.
+    Persist(Bytes),
+    /// Creates the group with this node as its only voter, unless the node already has a replica of it.
+    CreateGroup(GroupId),
+    /// Sets the placement of a group that the node leads, with the preferred leader first.
+    SetPlacement { group_id: GroupId, target_members: Vec<NodeId> },
+    /// Makes every replica of a group that the node leads compute its checksum at one log index.
+    StartChecksum(GroupId),
+    /// Answers [`crate::Agent::handle_admin_request`].
+    AdminResponse { request_id: u64, result: AdminResult },
+}

@@ -1,0 +1,142 @@
+//! The messages between an agent and the controller, and between agents.
+
+use crate::versioned_map::MapDelta;
+use crate::{DiskSpace, HostedReplica, LedGroup};
+use coppicedb_protocol::*;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// A node's state. Its first report registers it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub node: NodeRecord,
+    pub map_version: u64,
+    pub disk: DiskSpace,
+    pub groups: Vec<LedGroup>,
+    /// Nodes that an operator removed, and that the reporter's map does not show as removed.
+    pub removed_nodes: Vec<NodeId>,
+}
+
+/// What a node already knows.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Watch {
+    pub node_id: NodeId,
+    pub map_version: u64,
+    pub is_fully_replicated: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ControllerRequest {
+    /// Answered by `Update`.
+    Report(Report),
+    /// Answered by `Update`, once there is a change or after a timeout.
+    Watch(Watch),
+    /// Answered by `Catalog`.
+    Catalog(CatalogRequest),
+    /// Answered by `Drain`.
+    Drain { node_id: NodeId, is_draining: bool },
+}
+
+impl ControllerRequest {
+    pub fn to_group_request(&self) -> GroupRequest {
+        GroupRequest::Internal(encode(self))
+    }
+}
+
+/// Returns the request that makes the controller group execute `request`. Its response goes to
+/// [`crate::Agent::handle_catalog_response`].
+pub fn encode_catalog_request(request: CatalogRequest) -> GroupRequest {
+    ControllerRequest::Catalog(request).to_group_request()
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Update {
+    pub delta: Option<MapDelta>,
+    /// Groups for the receiver to create. Each id occurs in at most one update ever.
+    pub created_groups: Vec<GroupId>,
+    pub is_fully_replicated: bool,
+    pub report_interval: Duration,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ControllerResponse {
+    Update(Update),
+    Catalog { response: CatalogResponse, map_version: u64 },
+    Drain(Result<(), String>),
+}
+
+impl ControllerResponse {
+    pub fn from_group_response(response: &GroupResponse) -> Option<Self> {
+        match response {
+            GroupResponse::Internal(bytes) => decode(bytes).ok(),
+            _ => None,
+        }
+    }
+}
+
+/// A message between agents.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    pub sender_id: NodeId,
+    pub sender_address: PeerAddress,
+    /// It is 0 while the sender waits for a cluster.
+    pub cluster_id: u64,
+    /// The version that the sender can serve.
+    pub map_version: u64,
+    pub body: PeerMessage,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum PeerMessage {
+    /// Carries only the envelope.
+    Hello {
+        needs_reply: bool,
+    },
+    PullMap {
+        known_version: u64,
+    },
+    Map(MapDelta),
+    Query {
+        call_id: u64,
+        query: Query,
+    },
+    Answer {
+        call_id: u64,
+        answer: Answer,
+    },
+}
+
+/// A part of an admin request, for one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Query {
+    /// Asks a waiting node to take part in no other founding for a while.
+    Reserve,
+    /// Answered by `Description`.
+    Describe,
+    /// Starts a checksum in each group that the node leads. Answered by `Description`.
+    StartChecksums,
+    /// Answered by `Removed` once the removal is durable.
+    Remove(NodeId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    /// The node is reserved for the sender. `addresses` are the other nodes that it knows of.
+    Reserved {
+        node: NodeRecord,
+        addresses: Vec<PeerAddress>,
+    },
+    /// The node is reserved for the founder at this address.
+    ReservedElsewhere(PeerAddress),
+    InCluster,
+    Description(NodeDescription),
+    Removed,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct NodeDescription {
+    pub node_id: NodeId,
+    pub disk: DiskSpace,
+    pub groups: Vec<LedGroup>,
+    pub replicas: Vec<HostedReplica>,
+}

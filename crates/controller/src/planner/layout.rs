@@ -1,0 +1,223 @@
+//! An index of the target placement that finds the best node for a replica without visiting every node.
+
+use super::Observations;
+use crate::DiskSpace;
+use coppicedb_protocol::{ClusterMap, GroupId, NodeId, NodeState};
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::BTreeSet;
+
+/// The number of other nodes with which a node should share groups at most.
+pub(super) const MAX_PEER_COUNT: usize = 12;
+/// Each peer beyond this number has a cost, which leaves slack for repairs.
+const FREE_PEER_COUNT: usize = 10;
+/// The replicas that a node receives at one time, and those that it sends.
+pub(super) const MAX_MOVE_COUNT: u32 = 3;
+const CANDIDATE_ZONE_COUNT: usize = 3;
+const CANDIDATES_PER_ZONE: usize = 6;
+
+pub(super) type NodeIndex = usize;
+
+/// Orders the nodes of a zone: whether it is at its move limit, and its replica count.
+type Fill = (bool, u32);
+
+#[derive(Debug, Default)]
+pub(super) struct NodeSlot {
+    pub id: NodeId,
+    pub is_up: bool,
+    /// It is lost, draining or removed.
+    pub must_evacuate: bool,
+    /// It is draining, removed or superseded, so a group gives it up even without a replacement.
+    pub is_leaving: bool,
+    pub disk: DiskSpace,
+    /// Replicas of data groups.
+    pub replica_count: u32,
+    pub incoming_count: u32,
+    pub outgoing_count: u32,
+    zone: usize,
+    machine: usize,
+    /// Each peer with the number of shared groups.
+    peers: Vec<(NodeIndex, u32)>,
+}
+
+impl NodeSlot {
+    pub fn get_peer_count(&self) -> usize {
+        self.peers.len()
+    }
+
+    fn get_fill(&self) -> Fill {
+        (self.incoming_count >= MAX_MOVE_COUNT, self.replica_count)
+    }
+}
+
+/// The cost of adding a node to some members. Fields are in order of importance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Cost {
+    /// The members in the same zone, and those on the same machine.
+    pub conflicts: (usize, usize),
+    pub lacks_space: bool,
+    pub peer_excess: usize,
+    pub is_at_move_limit: bool,
+    pub replica_count: u32,
+    new_peer_count: usize,
+    pub exceeds_peer_limit: bool,
+    pub node: NodeIndex,
+}
+
+pub(super) struct Layout {
+    pub nodes: Vec<NodeSlot>,
+    indexes: FxHashMap<NodeId, NodeIndex>,
+    /// The nodes that are up, by zone.
+    zones: Vec<BTreeSet<(Fill, NodeIndex)>>,
+    /// Each zone under the fill of its first node.
+    zone_order: BTreeSet<(Fill, usize)>,
+    /// Zones and machines that have a node that is up.
+    pub domain_counts: (usize, usize),
+}
+
+fn intern_name<'a>(indexes: &mut FxHashMap<&'a str, usize>, name: &'a str) -> usize {
+    let next_index = indexes.len();
+    *indexes.entry(name).or_insert(next_index)
+}
+
+impl Layout {
+    pub fn new(map: &ClusterMap, observations: &Observations) -> Self {
+        let (mut zone_indexes, mut machine_indexes) = Default::default();
+        let superseded_nodes = crate::topology::find_superseded_nodes(map);
+        let nodes: Vec<NodeSlot> = (map.nodes.values())
+            .map(|node| {
+                let is_leaving = matches!(node.state, NodeState::Draining | NodeState::Removed)
+                    || superseded_nodes.contains(&node.id);
+                NodeSlot {
+                    id: node.id,
+                    is_up: node.state == NodeState::Up,
+                    must_evacuate: is_leaving || observations.nodes.get(&node.id).is_some_and(|node| node.is_lost),
+                    is_leaving,
+                    disk: observations.get_disk(node.id),
+                    zone: intern_name(&mut zone_indexes, &node.zone),
+                    machine: intern_name(&mut machine_indexes, &node.machine),
+                    ..NodeSlot::default()
+                }
+            })
+            .collect();
+        let indexes = nodes.iter().enumerate().map(|(index, node)| (node.id, index)).collect();
+        let count_domains = |get_domain: fn(&NodeSlot) -> usize| {
+            nodes.iter().filter(|node| node.is_up).map(get_domain).collect::<FxHashSet<_>>().len()
+        };
+        let domain_counts = (count_domains(|node| node.zone), count_domains(|node| node.machine));
+        let mut layout = Self { nodes, indexes, zones: Vec::new(), zone_order: BTreeSet::new(), domain_counts };
+
+        for group in map.groups.values() {
+            let target = layout.find_indexes(&group.target_members);
+            for (position, &node) in target.iter().enumerate() {
+                if group.id != GroupId::CONTROLLER {
+                    layout.nodes[node].replica_count += 1;
+                    layout.link_peers(node, &target[..position], true);
+                }
+                let is_copying = group.is_active
+                    && observations.groups.contains_key(&group.id)
+                    && layout.nodes[node].is_up
+                    && !group.members.contains(&layout.nodes[node].id);
+                if is_copying && let Some(leader) = group.members.first().and_then(|&id| layout.find_index(id)) {
+                    layout.nodes[node].incoming_count += 1;
+                    layout.nodes[leader].outgoing_count += 1;
+                }
+            }
+        }
+        layout.zones.resize(zone_indexes.len(), BTreeSet::new());
+        (0..layout.nodes.len()).for_each(|node| layout.update_node(node, |_| ()));
+        layout
+    }
+
+    pub fn find_index(&self, node_id: NodeId) -> Option<NodeIndex> {
+        self.indexes.get(&node_id).copied()
+    }
+
+    pub fn find_indexes(&self, node_ids: &[NodeId]) -> Vec<NodeIndex> {
+        node_ids.iter().filter_map(|&node_id| self.find_index(node_id)).collect()
+    }
+
+    pub fn get_ids(&self, nodes: &[NodeIndex]) -> Vec<NodeId> {
+        nodes.iter().map(|&node| self.nodes[node].id).collect()
+    }
+
+    /// Changes the counts of a node and keeps the orders current.
+    pub fn update_node(&mut self, node: NodeIndex, change: impl FnOnce(&mut NodeSlot)) {
+        let slot = &mut self.nodes[node];
+        if !slot.is_up {
+            return change(slot);
+        }
+        let zone = &mut self.zones[slot.zone];
+        if let Some(&(fill, _)) = zone.first() {
+            self.zone_order.remove(&(fill, slot.zone));
+        }
+        zone.remove(&(slot.get_fill(), node));
+        change(slot);
+        zone.insert((slot.get_fill(), node));
+        self.zone_order.extend(zone.first().map(|&(fill, _)| (fill, slot.zone)));
+    }
+
+    fn link_peers(&mut self, node: NodeIndex, members: &[NodeIndex], is_added: bool) {
+        for (from, to) in members.iter().flat_map(|&member| [(node, member), (member, node)]) {
+            let peers = &mut self.nodes[from].peers;
+            match (peers.iter().position(|&(peer, _)| peer == to), is_added) {
+                (Some(position), true) => peers[position].1 += 1,
+                (None, true) => peers.push((to, 1)),
+                (Some(position), false) if peers[position].1 > 1 => peers[position].1 -= 1,
+                (Some(position), false) => drop(peers.swap_remove(position)),
+                (None, false) => {}
+            }
+        }
+    }
+
+    /// Records that `node` joins or leaves the other `members` of a data group.
+    pub fn set_membership(&mut self, node: NodeIndex, members: &[NodeIndex], is_added: bool) {
+        self.link_peers(node, members, is_added);
+        let change = if is_added { 1 } else { -1 };
+        self.update_node(node, |slot| slot.replica_count = slot.replica_count.saturating_add_signed(change));
+    }
+
+    pub fn count_conflicts(&self, node: NodeIndex, members: &[NodeIndex]) -> (usize, usize) {
+        let slot = &self.nodes[node];
+        let others = members.iter().filter(|&&member| member != node).map(|&member| &self.nodes[member]);
+        let zone_count = others.clone().filter(|other| other.zone == slot.zone).count();
+        (zone_count, others.filter(|other| other.machine == slot.machine).count())
+    }
+
+    pub fn compute_cost(&self, node: NodeIndex, members: &[NodeIndex], size_bytes: u64) -> Cost {
+        let slot = &self.nodes[node];
+        let (mut new_peer_count, mut peer_excess, mut exceeds_peer_limit) = (0, 0, false);
+        for member in members.iter().filter(|&&member| slot.peers.iter().all(|&(peer, _)| peer != member)) {
+            new_peer_count += 1;
+            for peer_count in [slot.peers.len() + new_peer_count, self.nodes[*member].peers.len() + 1] {
+                peer_excess += peer_count.saturating_sub(FREE_PEER_COUNT);
+                exceeds_peer_limit |= peer_count > MAX_PEER_COUNT;
+            }
+        }
+        Cost {
+            conflicts: self.count_conflicts(node, members),
+            lacks_space: !slot.disk.has_space_for(size_bytes),
+            peer_excess,
+            is_at_move_limit: slot.incoming_count >= MAX_MOVE_COUNT,
+            replica_count: slot.replica_count,
+            new_peer_count,
+            exceeds_peer_limit,
+            node,
+        }
+    }
+
+    /// Returns the cheapest accepted addition to `members`, among their peers and the emptiest nodes of a few zones.
+    pub fn choose_node(&self, members: &[NodeIndex], size_bytes: u64, accept: impl Fn(&Cost) -> bool) -> Option<Cost> {
+        let member_zones = members.iter().map(|&member| self.nodes[member].zone);
+        let other_zones = self.zone_order.iter().map(|&(_, zone)| zone);
+        let other_zones = other_zones.filter(|&zone| member_zones.clone().all(|used_zone| used_zone != zone));
+        let separate_count = if self.domain_counts.1 > 1 { CANDIDATES_PER_ZONE } else { 0 };
+        let emptiest_nodes = other_zones.take(CANDIDATE_ZONE_COUNT).chain(member_zones.clone()).flat_map(|zone| {
+            let nodes = self.zones[zone].iter().map(|&(_, node)| node).filter(|node| !members.contains(node));
+            let on_other_machines = nodes.clone().filter(|&node| self.count_conflicts(node, members).1 == 0);
+            nodes.take(CANDIDATES_PER_ZONE).chain(on_other_machines.take(separate_count))
+        });
+        let peers = members.iter().flat_map(|&member| self.nodes[member].peers.iter().take(2 * MAX_PEER_COUNT));
+        let peers = peers.map(|&(peer, _)| peer).filter(|&peer| self.nodes[peer].is_up && !members.contains(&peer));
+        emptiest_nodes.chain(peers).map(|node| self.compute_cost(node, members, size_bytes)).filter(accept).min()
+    }
+}

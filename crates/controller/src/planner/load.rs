@@ -1,0 +1,289 @@
+//! Plans migrations of leaves from hot nodes and large groups.
+//!
+//! Invariant: a move of load lowers the sum of the squared node loads, and a move of bytes makes no node hot. A node
+//! takes part in no further move until its reports show the result of the last one.
+
+use super::Observations;
+use crate::topology::list_active_data_groups;
+use coppicedb_protocol::*;
+use rustc_hash::FxHashMap;
+use std::{cmp::Reverse, time::Duration};
+
+/// The cost of a write on a follower, where it is 1 on the leader.
+const FOLLOWER_WRITE_COST: f64 = 0.4;
+/// A node is hot above the mean by this fraction of the mean, and by at least `MIN_EXCESS_FRACTION` of a leaf's limit.
+const HOT_FRACTION: f64 = 0.1;
+const MIN_EXCESS_FRACTION: f64 = 0.4;
+/// A very hot node keeps one share of its load and gives one to each of this many destinations.
+const MAX_DESTINATION_COUNT: usize = 3;
+/// The coolest nodes that are compared for one move.
+const CANDIDATE_COUNT: usize = 8;
+/// Reports are not simultaneous, so a change of the total load looks like an imbalance for a moment. A node must stay
+/// hot for the short time if it is above 1.5 times the mean, and for the long time otherwise.
+const CONFIRMATION_TIMES: (Duration, Duration) = (Duration::from_millis(300), Duration::from_millis(1_500));
+/// Rates cover about a second, so they show the result of a migration this long after it.
+const SETTLING_TIME: Duration = Duration::from_millis(1_200);
+/// A long migration delays the next move of a node by at most this much.
+const MAX_SETTLING_TIME: Duration = Duration::from_secs(4);
+/// The size of one move of bytes, and the excess that a group needs for it, in leaves of the default size limit.
+const LEAVES_PER_BYTE_MOVE: u64 = 4;
+
+/// Chooses migrations. It remembers only when each node became hot and when it was last in a move.
+#[derive(Debug, Default)]
+pub struct LoadBalancer {
+    hot_since: FxHashMap<NodeId, MonotonicTime>,
+    /// The time of the node's last move, and the time from which its reports show the result.
+    settling: FxHashMap<NodeId, (MonotonicTime, MonotonicTime)>,
+}
+
+struct Group<'a> {
+    id: GroupId,
+    /// Indexes of nodes, with the leader first.
+    members: Vec<usize>,
+    summary: &'a GroupLoad,
+    /// `summary`'s load after the planned moves.
+    load: f64,
+    can_receive: bool,
+}
+
+#[derive(Default)]
+struct Node {
+    id: NodeId,
+    load: f64,
+    led_groups: Vec<usize>,
+    is_available: bool,
+}
+
+/// The state of one planning round.
+struct Round<'a> {
+    nodes: Vec<Node>,
+    groups: Vec<Group<'a>>,
+    mean_load: f64,
+    min_excess: f64,
+    hot_load: f64,
+    commands: Vec<(GroupId, GroupCommand)>,
+    moved_nodes: Vec<usize>,
+}
+
+impl LoadBalancer {
+    /// Returns whether the next decision waits for a report of this node.
+    pub fn is_awaiting_report(&self, node_id: NodeId) -> bool {
+        self.hot_since.contains_key(&node_id) || self.settling.contains_key(&node_id)
+    }
+
+    /// Returns the commands to send now, each with its source group.
+    pub fn plan_moves(
+        &mut self,
+        now: MonotonicTime,
+        map: &ClusterMap,
+        observations: &Observations,
+    ) -> Vec<(GroupId, GroupCommand)> {
+        let mut round = Round::new(map, observations);
+        for node in &mut round.nodes {
+            if let Some((moved_at, settled_at)) = self.settling.get_mut(&node.id) {
+                let reported_at = observations.nodes.get(&node.id).map_or(now, |node| node.reported_at);
+                if node.led_groups.iter().any(|&group| round.groups[group].summary.migration_count > 0) {
+                    *settled_at = (*settled_at).max(reported_at + SETTLING_TIME).min(*moved_at + MAX_SETTLING_TIME);
+                }
+                if reported_at >= *settled_at {
+                    self.settling.remove(&node.id);
+                } else {
+                    node.is_available = false;
+                }
+            }
+        }
+        self.settling.retain(|node_id, _| map.nodes.contains_key(node_id));
+
+        let mut order: Vec<usize> = (0..round.nodes.len()).collect();
+        order.sort_by(|&left, &right| round.nodes[right].load.total_cmp(&round.nodes[left].load));
+        let hot_count = order.partition_point(|&node| round.nodes[node].load > round.hot_load);
+        let (hot_nodes, other_nodes) = order.split_at(hot_count);
+        let is_destination = |&node: &usize| {
+            let node = &round.nodes[node];
+            node.is_available && node.load < round.mean_load && !node.led_groups.is_empty()
+        };
+        let mut cool_nodes: Vec<usize> = other_nodes.iter().copied().filter(is_destination).collect();
+
+        let previous_hot_since = std::mem::take(&mut self.hot_since);
+        for &source in hot_nodes {
+            let node = &round.nodes[source];
+            let hot_since = previous_hot_since.get(&node.id).copied().unwrap_or(now);
+            self.hot_since.insert(node.id, hot_since);
+            let delay = if node.load > 1.5 * round.mean_load { CONFIRMATION_TIMES.0 } else { CONFIRMATION_TIMES.1 };
+            if node.is_available && now - hot_since >= delay {
+                round.relieve_node(source, &mut cool_nodes);
+            }
+        }
+        round.balance_bytes(map, observations);
+
+        for &node in &round.moved_nodes {
+            self.settling.insert(round.nodes[node].id, (now, now + SETTLING_TIME));
+        }
+        round.commands
+    }
+}
+
+impl<'a> Round<'a> {
+    fn new(map: &ClusterMap, observations: &'a Observations) -> Self {
+        let up_nodes = map.nodes.values().filter(|node| node.state == NodeState::Up);
+        let mut nodes: Vec<Node> =
+            up_nodes.map(|node| Node { id: node.id, is_available: true, ..Node::default() }).collect();
+        let mut groups = Vec::new();
+        for record in list_active_data_groups(map) {
+            let find_node = |node_id: &NodeId| nodes.binary_search_by_key(node_id, |node| node.id).ok();
+            let leader = record.members.first().and_then(find_node);
+            let Some((observation, leader)) = observations.groups.get(&record.id).zip(leader) else { continue };
+            let members: Vec<usize> = record.members.iter().filter_map(find_node).collect();
+            let can_receive = observation.is_healthy
+                && members.len() == record.members.len()
+                && record.members.iter().all(|&node_id| !observations.get_disk(node_id).is_nearly_full());
+            let (summary, load) = (&observation.load, observation.load.get_load());
+            nodes[leader].load += load;
+            nodes[leader].led_groups.push(groups.len());
+            members[1..].iter().for_each(|&member| nodes[member].load += FOLLOWER_WRITE_COST * summary.write_rate);
+            groups.push(Group { id: record.id, members, summary, load, can_receive });
+        }
+        let mean_load = nodes.iter().map(|node| node.load).sum::<f64>() / nodes.len().max(1) as f64;
+        let min_excess = MIN_EXCESS_FRACTION * f64::from(map.settings.split_limits.write_rate);
+        let hot_load = mean_load + min_excess.max(HOT_FRACTION * mean_load);
+        Self { nodes, groups, mean_load, min_excess, hot_load, commands: Vec::new(), moved_nodes: Vec::new() }
+    }
+
+    /// Returns the change of each node's load for one unit of load that moves between the groups.
+    fn compute_changes(&self, source: usize, destination: usize) -> Vec<(usize, f64)> {
+        let summary = self.groups[source].summary;
+        let follower_cost = FOLLOWER_WRITE_COST * summary.write_rate / summary.get_load().max(f64::MIN_POSITIVE);
+        let mut changes: Vec<(usize, f64)> = Vec::new();
+        for (group, sign) in [(source, -1.0), (destination, 1.0)] {
+            for (position, &node) in self.groups[group].members.iter().enumerate() {
+                let change = sign * if position == 0 { 1.0 } else { follower_cost };
+                match changes.iter_mut().find(|entry| entry.0 == node) {
+                    Some(entry) => entry.1 += change,
+                    None => changes.push((node, change)),
+                }
+            }
+        }
+        changes
+    }
+
+    fn record_move(&mut self, source: usize, destination: usize, load: f64, command: GroupCommand) {
+        for (node, change) in self.compute_changes(source, destination) {
+            self.nodes[node].load += change * load;
+        }
+        for (group, change) in [(source, -load), (destination, load)] {
+            let leader = self.groups[group].members[0];
+            self.groups[group].load += change;
+            self.nodes[leader].is_available = false;
+            self.moved_nodes.push(leader);
+        }
+        self.commands.push((self.groups[source].id, command));
+    }
+
+    /// Returns the load to move between two groups and the resulting decrease of the sum of squares, if it is worth it.
+    fn evaluate_move(&self, source: usize, destination: usize, share: f64) -> Option<(f64, f64)> {
+        let changes = self.compute_changes(source, destination);
+        let slope: f64 = changes.iter().map(|&(node, change)| -self.nodes[node].load * change).sum();
+        let curvature: f64 = changes.iter().map(|&(_, change)| change * change).sum();
+        let best_load = slope / curvature;
+
+        let group = &self.groups[source];
+        let leader_relief = -changes[0].1;
+        let excess = self.nodes[group.members[0]].load - self.mean_load;
+        let deficit = self.mean_load - self.nodes[self.groups[destination].members[0]].load;
+        let mut load = best_load.min(excess.min(deficit.max(share)) / leader_relief);
+
+        // A leaf moves whole. It lowers the sum of squares if it is below twice the best load.
+        let max_leaf_load = group.summary.max_leaf_load.min(group.load);
+        let other_load = group.load - max_leaf_load;
+        let mean_leaf_load = other_load / f64::from(group.summary.leaf_count.max(2) - 1);
+        if other_load < load / 2.0 && max_leaf_load <= 1.5 * best_load {
+            load = load.max(max_leaf_load).min(group.load);
+        } else if mean_leaf_load <= 1.5 * best_load {
+            load = load.max(mean_leaf_load).min(other_load);
+        } else {
+            return None;
+        }
+        (load >= self.min_excess / 4.0).then_some((load, load * (2.0 * slope - load * curvature)))
+    }
+
+    /// `cool_nodes` ends with the coolest.
+    fn relieve_node(&mut self, node: usize, cool_nodes: &mut Vec<usize>) {
+        let share = self.nodes[node].load / (MAX_DESTINATION_COUNT + 1) as f64;
+        for _ in 0..MAX_DESTINATION_COUNT {
+            let mut best_move: Option<(f64, f64, usize, usize, usize)> = None;
+            let mut sources = self.nodes[node].led_groups.clone();
+            sources.sort_by(|&left, &right| self.groups[right].load.total_cmp(&self.groups[left].load));
+            for &source in sources.iter().take(2) {
+                for (position, &candidate) in cool_nodes.iter().enumerate().rev().take(CANDIDATE_COUNT) {
+                    // The coolest group of a node keeps its groups even, which a later leader change relies on.
+                    let groups = self.nodes[candidate].led_groups.iter().copied();
+                    let groups = groups.filter(|&group| self.groups[group].can_receive);
+                    let destination = groups.min_by(|&a, &b| self.groups[a].load.total_cmp(&self.groups[b].load));
+                    if let Some(destination) = destination
+                        && let Some((load, gain)) = self.evaluate_move(source, destination, share)
+                        && gain > best_move.map_or(0.0, |best_move| best_move.0)
+                    {
+                        best_move = Some((gain, load, source, destination, position));
+                    }
+                }
+            }
+            let Some((_, load, source, destination, position)) = best_move else { return };
+            cool_nodes.remove(position);
+            let command = GroupCommand::MoveLoad { destination: self.groups[destination].id, load };
+            self.record_move(source, destination, load, command);
+            if self.nodes[node].load <= (self.mean_load + self.hot_load) / 2.0 {
+                return;
+            }
+        }
+    }
+
+    fn balance_bytes(&mut self, map: &ClusterMap, observations: &Observations) {
+        let get_size = |round: &Self, group: usize| round.groups[group].summary.size_bytes;
+        let list_disks = |round: &Self, group: usize| -> Vec<_> {
+            round.groups[group].members.iter().map(|&node| observations.get_disk(round.nodes[node].id)).collect()
+        };
+        let is_idle = |round: &Self, group: usize| {
+            let group = &round.groups[group];
+            group.summary.migration_count == 0 && round.nodes[group.members[0]].is_available
+        };
+        let mut order: Vec<usize> = (0..self.groups.len()).collect();
+        order.sort_by_key(|&group| Reverse(get_size(self, group)));
+        let mean_bytes = order.iter().map(|&group| get_size(self, group)).sum::<u64>() / order.len().max(1) as u64;
+        let move_bytes = map.settings.split_limits.size_bytes.saturating_mul(LEAVES_PER_BYTE_MOVE);
+        let large_bytes = (mean_bytes + mean_bytes / 4).saturating_add(move_bytes);
+        let has_space = |group| list_disks(self, group).iter().all(|disk| disk.has_space_for(move_bytes));
+        let mut destinations = order.clone();
+        destinations.retain(|&group| self.groups[group].can_receive && has_space(group));
+
+        for source in order {
+            let source_bytes = get_size(self, source);
+            let must_shed = list_disks(self, source).iter().any(|disk| disk.is_nearly_full());
+            let is_large = source_bytes > large_bytes && self.groups[source].summary.leaf_count > 1;
+            if !(is_large || (must_shed && source_bytes > 0)) || !is_idle(self, source) {
+                continue;
+            }
+            while destinations.last().is_some_and(|&group| !is_idle(self, group)) {
+                destinations.pop();
+            }
+            let choice = destinations.iter().rev().take(CANDIDATE_COUNT).find_map(|&destination| {
+                let gap_bytes = source_bytes.saturating_sub(get_size(self, destination));
+                let size_bytes = move_bytes.min(if must_shed { source_bytes } else { gap_bytes / 2 });
+                let load = self.groups[source].load * size_bytes as f64 / source_bytes as f64;
+                let changes = self.compute_changes(source, destination);
+                let stays_cool = |&(node, change): &(usize, f64)| {
+                    change <= 0.0 || self.nodes[node].load + change * load <= self.hot_load
+                };
+                // Between the same nodes a move only keeps groups small enough to repair quickly.
+                let is_useful = get_size(self, destination) < mean_bytes
+                    && (changes.len() > self.groups[source].members.len()
+                        || source_bytes > map.settings.group_size_bytes / 4);
+                let is_allowed = must_shed || (is_useful && changes.iter().all(stays_cool));
+                (is_allowed && is_idle(self, destination)).then_some((destination, size_bytes, load))
+            });
+            if let Some((destination, size_bytes, load)) = choice {
+                let command = GroupCommand::MoveBytes { destination: self.groups[destination].id, size_bytes };
+                self.record_move(source, destination, load, command);
+            }
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! Decides where groups, replicas, leaders and leaves should be. It only reads the map and the observations.
+//!
+//! Invariant: every optional move lowers a cost that no other move raises, so nothing moves back and forth.
+
+mod layout;
+mod leaders;
+mod load;
+mod placement;
+
+pub use load::LoadBalancer;
+pub use placement::{PlacementMove, plan_placement};
+
+use crate::DiskSpace;
+use coppicedb_protocol::{GroupId, GroupLoad, MonotonicTime, NodeId};
+use rustc_hash::FxHashMap;
+
+/// What the controller has heard lately. It is not replicated.
+#[derive(Clone, Debug, Default)]
+pub struct Observations {
+    /// One entry for each node of the map.
+    pub nodes: FxHashMap<NodeId, NodeObservation>,
+    /// The groups whose leaders report.
+    pub groups: FxHashMap<GroupId, GroupObservation>,
+}
+
+/// The latest report of a node.
+#[derive(Clone, Debug, Default)]
+pub struct NodeObservation {
+    /// The time of the report, or the start of the controller's leadership.
+    pub reported_at: MonotonicTime,
+    /// Its data disk.
+    pub disk: DiskSpace,
+    /// It has been down for the replacement timeout, or another node has its address.
+    pub is_lost: bool,
+}
+
+/// The latest report of a group's leader.
+#[derive(Clone, Debug, Default)]
+pub struct GroupObservation {
+    /// Its traffic and size.
+    pub load: GroupLoad,
+    /// Every voter is healthy.
+    pub is_healthy: bool,
+}
+
+impl Observations {
+    fn get_disk(&self, node_id: NodeId) -> DiskSpace {
+        self.nodes.get(&node_id).map(|node| node.disk).unwrap_or_default()
+    }
+}
+
+impl DiskSpace {
+    fn get_reserve_bytes(self) -> u64 {
+        (self.capacity_bytes / 10).min(2 << 30)
+    }
+
+    fn is_nearly_full(self) -> bool {
+        self.free_bytes < self.get_reserve_bytes()
+    }
+
+    /// The factor of 2 is the hysteresis between shedding and receiving.
+    fn has_space_for(self, size_bytes: u64) -> bool {
+        self.capacity_bytes == 0 || self.free_bytes >= size_bytes.saturating_add(2 * self.get_reserve_bytes())
+    }
+}

@@ -1,0 +1,228 @@
+//! Plans groups, replicas and leaders.
+//!
+//! Repairs come first, then new groups. An optional move touches only a settled, healthy group, and lowers the first
+//! of these that it changes: shared zones, shared machines, nearly full disks, the spread of replica counts, and peers.
+
+use super::Observations;
+use super::layout::{Cost, Layout, MAX_MOVE_COUNT, MAX_PEER_COUNT, NodeIndex};
+use super::leaders::balance_leaders;
+use crate::topology::{get_expected_replica_count, has_same_nodes};
+use coppicedb_protocol::{ClusterMap, GroupId, GroupRecord, NodeId, NodeState};
+use std::{cmp::Reverse, collections::BinaryHeap};
+
+/// Above this many nodes, each leads fewer groups, which keeps its peers few and its batches large.
+const SMALL_CLUSTER_NODE_COUNT: usize = 16;
+
+/// A change to the map. Members are listed with the preferred leader first.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum PlacementMove {
+    CreateGroup { target_members: Vec<NodeId> },
+    SetTarget { group_id: GroupId, target_members: Vec<NodeId> },
+}
+
+/// A group whose leader reports. Any other could not act on a new target.
+struct GroupPlan<'a> {
+    record: &'a GroupRecord,
+    target: Vec<NodeIndex>,
+    leader: NodeIndex,
+    size_bytes: u64,
+    /// Its members are its target, and all of them are up and healthy.
+    is_settled: bool,
+}
+
+impl GroupPlan<'_> {
+    fn remove_member(&mut self, layout: &mut Layout, node: NodeIndex) {
+        self.target.retain(|&member| member != node);
+        if self.record.id != GroupId::CONTROLLER {
+            layout.set_membership(node, &self.target, false);
+        }
+    }
+
+    fn insert_member(&mut self, layout: &mut Layout, position: usize, node: NodeIndex) {
+        if self.record.id != GroupId::CONTROLLER {
+            layout.set_membership(node, &self.target, true);
+        }
+        self.target.insert(position, node);
+    }
+
+    /// Puts the cheapest accepted node in the place of `old_node`, or adds it, if the move limits allow.
+    fn replace_member(
+        &mut self,
+        layout: &mut Layout,
+        old_node: Option<NodeIndex>,
+        accept: impl Fn(&Cost, Option<&Cost>) -> bool,
+    ) -> bool {
+        if layout.nodes[self.leader].outgoing_count >= MAX_MOVE_COUNT {
+            return false;
+        }
+        let old_position = self.target.iter().position(|&member| Some(member) == old_node);
+        old_node.into_iter().for_each(|node| self.remove_member(layout, node));
+        let old_cost = old_node.map(|node| layout.compute_cost(node, &self.target, 0));
+        let is_accepted = |cost: &Cost| Some(cost.node) != old_node && accept(cost, old_cost.as_ref());
+        let Some(cost) = layout.choose_node(&self.target, self.size_bytes, is_accepted).filter(|c| !c.is_at_move_limit)
+        else {
+            if let Some((position, node)) = old_position.zip(old_node) {
+                self.insert_member(layout, position, node);
+            }
+            return false;
+        };
+        self.insert_member(layout, self.target.len(), cost.node);
+        layout.update_node(cost.node, |slot| slot.incoming_count += 1);
+        layout.nodes[self.leader].outgoing_count += 1;
+        self.is_settled = false;
+        true
+    }
+
+    fn repair_members(&mut self, layout: &mut Layout, replica_count: usize) {
+        for node in self.target.clone() {
+            let slot = &layout.nodes[node];
+            if slot.is_leaving && self.target.len() > replica_count {
+                self.remove_member(layout, node);
+            } else if slot.must_evacuate {
+                self.replace_member(layout, Some(node), |_, _| true);
+            }
+        }
+        while self.target.len() < replica_count && self.replace_member(layout, None, |_, _| true) {}
+
+        // The present leader is preferred where the preferred one cannot lead, and always in the controller group.
+        let first = self.target[0];
+        let is_preferred_leader_kept = self.record.target_members.first() == Some(&layout.nodes[first].id);
+        if self.record.id == GroupId::CONTROLLER || !layout.nodes[first].is_up || !is_preferred_leader_kept {
+            self.target.sort_by_key(|&member| (!layout.nodes[member].is_up, member != self.leader));
+        }
+    }
+
+    fn improve_members(&mut self, layout: &mut Layout, min_replica_count: u32) {
+        let is_data_group = self.record.id != GroupId::CONTROLLER;
+        let has_many_peers = self.target.iter().any(|&node| layout.nodes[node].get_peer_count() > MAX_PEER_COUNT);
+        let mut members = self.target.clone();
+        members.sort_by_key(|&node| (Reverse(layout.nodes[node].replica_count), node == self.leader));
+        for node in members {
+            let slot = &layout.nodes[node];
+            let (zone_conflicts, machine_conflicts) = layout.count_conflicts(node, &self.target);
+            let has_conflict = (zone_conflicts > 0 && layout.domain_counts.0 > self.target.len() - zone_conflicts)
+                || (machine_conflicts > 0 && layout.domain_counts.1 > self.target.len() - machine_conflicts);
+            let must_shed = slot.disk.is_nearly_full() && self.size_bytes > 0;
+            let is_uneven = is_data_group && (slot.replica_count >= min_replica_count + 2 || has_many_peers);
+            let is_improvement = |new: &Cost, old: Option<&Cost>| {
+                old.is_some_and(|old| {
+                    let is_lighter = new.replica_count + if new.exceeds_peer_limit { 2 } else { 0 } < old.replica_count;
+                    let has_fewer_peers =
+                        has_many_peers && new.replica_count <= old.replica_count && new.peer_excess < old.peer_excess;
+                    let is_better = must_shed || (is_data_group && (is_lighter || has_fewer_peers));
+                    !new.lacks_space && (new.conflicts < old.conflicts || (new.conflicts == old.conflicts && is_better))
+                })
+            };
+
+            if (has_conflict || must_shed || is_uneven) && self.replace_member(layout, Some(node), is_improvement) {
+                if must_shed {
+                    layout.nodes[node].disk.free_bytes += self.size_bytes;
+                }
+                return;
+            }
+        }
+    }
+}
+
+/// Returns the changes that bring the placement closer to its goal, within the limits on parallel moves.
+pub fn plan_placement(map: &ClusterMap, observations: &Observations) -> Vec<PlacementMove> {
+    let mut layout = Layout::new(map, observations);
+    let replica_count = get_expected_replica_count(map);
+    let mut leader_counts = vec![0; layout.nodes.len()];
+    let mut plans = Vec::new();
+    for record in map.groups.values() {
+        let target = layout.find_indexes(&record.target_members);
+        let leader = record.members.first().and_then(|&node_id| layout.find_index(node_id));
+        let (Some(observation), Some(leader), false) = (observations.groups.get(&record.id), leader, target.is_empty())
+        else {
+            target.first().inspect(|&&node| leader_counts[node] += u32::from(record.id != GroupId::CONTROLLER));
+            continue;
+        };
+        let is_settled = observation.is_healthy
+            && target.len() >= replica_count
+            && has_same_nodes(&record.members, &record.target_members)
+            && target.iter().all(|&node| layout.nodes[node].is_up);
+        let size_bytes = observation.load.size_bytes;
+        // A replica that is already leaving will free its space.
+        for node in layout.find_indexes(&record.members).into_iter().filter(|node| !target.contains(node)) {
+            layout.nodes[node].disk.free_bytes += size_bytes;
+        }
+        plans.push(GroupPlan { record, target, leader, size_bytes, is_settled });
+    }
+
+    plans.iter_mut().for_each(|plan| plan.repair_members(&mut layout, replica_count));
+    let data_plans = plans.iter().filter(|plan| plan.record.id != GroupId::CONTROLLER);
+    data_plans.for_each(|plan| leader_counts[plan.target[0]] += 1);
+
+    let missing_count = count_missing_groups(map, observations);
+    let mut moves = create_groups(&mut layout, &leader_counts, missing_count, replica_count);
+    if moves.is_empty() {
+        let up_nodes = layout.nodes.iter().filter(|node| node.is_up);
+        let min_replica_count = up_nodes.map(|node| node.replica_count).min().unwrap_or(0);
+        for plan in plans.iter_mut().filter(|plan| plan.is_settled) {
+            let previous_leader = plan.target[0];
+            plan.improve_members(&mut layout, min_replica_count);
+            if plan.record.id != GroupId::CONTROLLER {
+                leader_counts[previous_leader] -= 1;
+                leader_counts[plan.target[0]] += 1;
+            }
+        }
+        let movable_plans = plans.iter_mut().filter(|plan| plan.is_settled && plan.record.id != GroupId::CONTROLLER);
+        balance_leaders(&mut movable_plans.map(|plan| &mut plan.target).collect::<Vec<_>>(), &mut leader_counts);
+    }
+
+    for plan in plans {
+        let target_members = layout.get_ids(&plan.target);
+        if target_members != plan.record.target_members {
+            moves.push(PlacementMove::SetTarget { group_id: plan.record.id, target_members });
+        }
+    }
+    moves
+}
+
+fn count_missing_groups(map: &ClusterMap, observations: &Observations) -> usize {
+    let up_nodes = map.nodes.values().filter(|node| node.state == NodeState::Up);
+    let max_leader_count = if map.nodes.len() <= SMALL_CLUSTER_NODE_COUNT { 4 } else { 2 };
+    let groups_per_thread = map.settings.groups_per_thread.max(1);
+    let max_leader_count = groups_per_thread.max(max_leader_count);
+    let count_for_threads: u64 = up_nodes
+        .map(|node| u64::from(node.thread_count.max(1).saturating_mul(groups_per_thread).min(max_leader_count)))
+        .sum();
+    let total_bytes: u64 = observations.groups.values().map(|group| group.load.size_bytes).sum();
+    let count_for_bytes = total_bytes.div_ceil(map.settings.group_size_bytes.max(1));
+    let data_group_count = map.groups.keys().filter(|&&group_id| group_id != GroupId::CONTROLLER).count();
+    (count_for_threads.max(count_for_bytes) as usize).saturating_sub(data_group_count).min(4 * map.nodes.len())
+}
+
+fn create_groups(
+    layout: &mut Layout,
+    leader_counts: &[u32],
+    group_count: usize,
+    replica_count: usize,
+) -> Vec<PlacementMove> {
+    let up_nodes = layout.nodes.iter().enumerate().filter(|(_, slot)| slot.is_up);
+    let mut leaders: BinaryHeap<_> =
+        up_nodes.map(|(node, slot)| Reverse((slot.disk.is_nearly_full(), leader_counts[node], node))).collect();
+    if leaders.len() < replica_count {
+        return Vec::new();
+    }
+    // All leaders are counted first, so that followers fill what they leave uneven.
+    let mut targets = Vec::new();
+    while targets.len() < group_count
+        && let Some(Reverse((is_nearly_full, leader_count, node))) = leaders.pop()
+    {
+        leaders.push(Reverse((is_nearly_full, leader_count + 1, node)));
+        layout.set_membership(node, &[], true);
+        targets.push(vec![node]);
+    }
+    for target in &mut targets {
+        while target.len() < replica_count
+            && let Some(cost) = layout.choose_node(target, 0, |_| true)
+        {
+            layout.set_membership(cost.node, target, true);
+            target.push(cost.node);
+        }
+    }
+    targets.iter().map(|target| PlacementMove::CreateGroup { target_members: layout.get_ids(target) }).collect()
+}

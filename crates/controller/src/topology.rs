@@ -1,0 +1,58 @@
+//! Facts that the controller, the planner and the agents all derive from the map.
+
+use coppicedb_protocol::{ClusterMap, GroupId, GroupRecord, NodeId, NodeState};
+use rustc_hash::FxHashSet;
+use std::{collections::BTreeSet, time::Duration};
+
+/// The replicas of a group in a cluster that has at least this many nodes.
+pub(crate) const REPLICA_COUNT: usize = 3;
+
+/// The report interval on a small cluster, and of a node whose load is being moved.
+pub(crate) const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Returns the interval of routine reports. It keeps their total below 334 a second at any cluster size.
+pub(crate) fn get_report_interval(map: &ClusterMap) -> Duration {
+    MIN_REPORT_INTERVAL.max(Duration::from_millis(3 * map.nodes.len() as u64))
+}
+
+/// Returns the silence after which a node is down.
+pub(crate) fn get_down_timeout(map: &ClusterMap) -> Duration {
+    3 * get_report_interval(map) + Duration::from_secs(2)
+}
+
+/// Returns the least time between two versions of the map, and between two reports of a node.
+pub(crate) fn get_batch_interval(map: &ClusterMap) -> Duration {
+    Duration::from_millis(5).max(Duration::from_micros(300 * map.nodes.len() as u64))
+}
+
+/// Returns the nodes that are down and whose peer address belongs to a node that is up.
+pub(crate) fn find_superseded_nodes(map: &ClusterMap) -> BTreeSet<NodeId> {
+    let filter_nodes = |state| map.nodes.values().filter(move |node| node.state == state);
+    if filter_nodes(NodeState::Down).next().is_none() {
+        return BTreeSet::new();
+    }
+    let used_addresses: FxHashSet<&str> = filter_nodes(NodeState::Up).map(|node| &*node.peer_address).collect();
+    let superseded = filter_nodes(NodeState::Down).filter(|node| used_addresses.contains(&*node.peer_address));
+    superseded.map(|node| node.id).collect()
+}
+
+/// Returns the number of replicas that each group should have. A node that is merely down still counts.
+pub(crate) fn get_expected_replica_count(map: &ClusterMap) -> usize {
+    let member_count = map.nodes.values().filter(|node| matches!(node.state, NodeState::Up | NodeState::Down)).count();
+    (member_count - find_superseded_nodes(map).len()).clamp(1, REPLICA_COUNT)
+}
+
+/// Returns whether two lists without duplicates hold the same nodes.
+pub(crate) fn has_same_nodes(left: &[NodeId], right: &[NodeId]) -> bool {
+    left.len() == right.len() && left.iter().all(|node_id| right.contains(node_id))
+}
+
+/// Returns the groups that can hold leaves.
+pub(crate) fn list_active_data_groups(map: &ClusterMap) -> impl Iterator<Item = &GroupRecord> {
+    map.groups.values().filter(|group| group.is_active && group.id != GroupId::CONTROLLER)
+}
+
+/// Returns the present and the target members of a group. A node can occur twice.
+pub(crate) fn list_named_nodes(group: &GroupRecord) -> impl Iterator<Item = NodeId> + '_ {
+    group.members.iter().chain(&group.target_members).copied()
+}

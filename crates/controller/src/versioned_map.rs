@@ -1,0 +1,215 @@
+//! The cluster map as records that each carry the version of their last change.
+//!
+//! Invariant: applying [`VersionedMap::build_delta`] of a newer copy makes an older copy equal to it. A removed record
+//! leaves a tombstone, and a copy that is older than the oldest dropped tombstone gets the whole map.
+
+use coppicedb_model::TableId;
+use coppicedb_protocol::*;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// The version of the map that a founding node writes by itself. It never leaves that node.
+pub(crate) const FOUNDING_VERSION: u64 = 1;
+
+const MAX_TOMBSTONE_COUNT: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum RecordKey {
+    Node(NodeId),
+    Group(GroupId),
+    Table(TableId),
+}
+
+/// A record, or its tombstone if the value is `None`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Record {
+    Node(NodeId, Option<NodeRecord>),
+    Group(GroupId, Option<GroupRecord>),
+    Table(TableId, Option<Arc<TableRecord>>),
+}
+
+impl Record {
+    pub fn from_map(map: &ClusterMap, key: RecordKey) -> Self {
+        match key {
+            RecordKey::Node(id) => Self::Node(id, map.nodes.get(&id).cloned()),
+            RecordKey::Group(id) => Self::Group(id, map.groups.get(&id).cloned()),
+            RecordKey::Table(id) => Self::Table(id, map.tables.get(&id).cloned()),
+        }
+    }
+
+    pub fn get_key(&self) -> RecordKey {
+        match self {
+            Self::Node(id, _) => RecordKey::Node(*id),
+            Self::Group(id, _) => RecordKey::Group(*id),
+            Self::Table(id, _) => RecordKey::Table(*id),
+        }
+    }
+
+    /// Returns whether the record is a tombstone.
+    pub fn write_to(self, map: &mut ClusterMap) -> bool {
+        fn write_entry<K: Ord, V>(entries: &mut BTreeMap<K, V>, key: K, value: Option<V>) -> bool {
+            let is_tombstone = value.is_none();
+            match value {
+                Some(value) => entries.insert(key, value),
+                None => entries.remove(&key),
+            };
+            is_tombstone
+        }
+        match self {
+            Self::Node(id, node) => write_entry(&mut map.nodes, id, node),
+            Self::Group(id, group) => write_entry(&mut map.groups, id, group),
+            Self::Table(id, table) => write_entry(&mut map.tables, id, table),
+        }
+    }
+}
+
+pub(crate) fn list_record_keys(map: &ClusterMap) -> impl Iterator<Item = RecordKey> + '_ {
+    let nodes = map.nodes.keys().copied().map(RecordKey::Node);
+    let groups = map.groups.keys().copied().map(RecordKey::Group);
+    nodes.chain(groups).chain(map.tables.keys().copied().map(RecordKey::Table))
+}
+
+/// The fields of the map that are not records. Every delta has them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct MapHeader {
+    pub cluster_id: u64,
+    pub version: u64,
+    pub drop_version: u64,
+    pub next_table_id: TableId,
+    pub settings: ClusterSettings,
+    /// Tombstones up to this version may have been dropped.
+    pub tombstone_floor: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct MapDelta {
+    /// The delta holds every change after this version. At 0 it replaces the whole map.
+    pub base_version: u64,
+    pub header: MapHeader,
+    pub records: Vec<(u64, Record)>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct VersionedMap {
+    map: Arc<ClusterMap>,
+    versions: BTreeMap<RecordKey, u64>,
+    changes: BTreeSet<(u64, RecordKey)>,
+    tombstones: BTreeSet<(u64, RecordKey)>,
+    tombstone_floor: u64,
+}
+
+impl VersionedMap {
+    pub fn get_map(&self) -> &Arc<ClusterMap> {
+        &self.map
+    }
+
+    pub fn get_record_version(&self, key: RecordKey) -> u64 {
+        self.versions.get(&key).copied().unwrap_or(0)
+    }
+
+    pub fn build_header(&self) -> MapHeader {
+        self.build_header_of(&self.map)
+    }
+
+    fn build_header_of(&self, map: &ClusterMap) -> MapHeader {
+        MapHeader {
+            cluster_id: map.cluster_id,
+            version: map.version,
+            drop_version: map.drop_version,
+            next_table_id: map.next_table_id,
+            settings: map.settings.clone(),
+            tombstone_floor: self.tombstone_floor,
+        }
+    }
+
+    /// Returns the delta from this map to the later `map`, in which only the records of `keys` differ.
+    pub fn build_change(&self, map: &ClusterMap, keys: impl Iterator<Item = RecordKey>) -> MapDelta {
+        let records = keys.map(|key| (map.version, Record::from_map(map, key))).collect();
+        MapDelta { base_version: self.map.version, header: self.build_header_of(map), records }
+    }
+
+    /// Returns what a copy at `known_version` lacks.
+    pub fn build_delta(&self, known_version: u64) -> MapDelta {
+        let is_complete = known_version < self.tombstone_floor || known_version <= FOUNDING_VERSION;
+        let base_version = if is_complete { 0 } else { known_version };
+        let changes = self.changes.range((base_version.saturating_add(1), RecordKey::Node(NodeId(0)))..);
+        let records = changes.map(|&(version, key)| (version, Record::from_map(&self.map, key))).collect();
+        MapDelta { base_version, header: self.build_header(), records }
+    }
+
+    /// Returns whether `delta` belongs to this cluster, is newer than this map and leaves no gap.
+    pub fn can_apply(&self, delta: &MapDelta) -> bool {
+        (self.map.cluster_id == 0 || self.map.cluster_id == delta.header.cluster_id)
+            && delta.base_version <= self.map.version
+            && delta.header.version > self.map.version
+    }
+
+    /// Applies a delta that [`Self::can_apply`] accepts, and returns the keys whose tombstones were dropped.
+    pub fn apply_delta(&mut self, delta: MapDelta) -> Vec<RecordKey> {
+        if delta.base_version == 0 {
+            *self = Self { tombstone_floor: delta.header.tombstone_floor, ..Self::default() };
+        }
+        let map = Arc::make_mut(&mut self.map);
+        for (version, record) in delta.records {
+            let key = record.get_key();
+            if let Some(previous_version) = self.versions.insert(key, version) {
+                self.changes.remove(&(previous_version, key));
+                self.tombstones.remove(&(previous_version, key));
+            }
+            self.changes.insert((version, key));
+            if record.write_to(map) {
+                self.tombstones.insert((version, key));
+            }
+        }
+        let MapHeader { cluster_id, version, drop_version, next_table_id, settings, tombstone_floor } = delta.header;
+        (map.cluster_id, map.version, map.drop_version) = (cluster_id, version, drop_version);
+        (map.next_table_id, map.settings) = (next_table_id, settings);
+        self.tombstone_floor = self.tombstone_floor.max(tombstone_floor);
+
+        let mut dropped_keys = Vec::new();
+        while self.tombstones.len() > MAX_TOMBSTONE_COUNT
+            && let Some((version, key)) = self.tombstones.pop_first()
+        {
+            self.changes.remove(&(version, key));
+            self.versions.remove(&key);
+            self.tombstone_floor = self.tombstone_floor.max(version);
+            dropped_keys.push(key);
+        }
+        dropped_keys
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_copies_converge_through_each_other_despite_dropped_tombstones() {
+        for seed in 0..4 {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let mut expected = ClusterMap { cluster_id: 7, ..ClusterMap::default() };
+            let mut copies = vec![VersionedMap::default(); 5];
+            for step in 0..6_000 {
+                let id = GroupId(step / 2 + rng.u32(..20));
+                let members = vec![NodeId(rng.u64(1..9))];
+                let group = GroupRecord { id, target_members: members.clone(), members, is_active: true };
+                Record::Group(id, (rng.u8(..8) == 0).then_some(group)).write_to(&mut expected);
+                expected.version += 1;
+                let change = copies[0].build_change(&expected, [RecordKey::Group(id)].into_iter());
+                copies[0].apply_delta(change);
+
+                // The last copy falls behind the tombstone floor.
+                let receiver = if step % 5_000 == 10 { 4 } else { rng.usize(1..4) };
+                let sender = if receiver == 4 { 0 } else { rng.usize(..4) };
+                let delta = copies[sender].build_delta(copies[receiver].map.version);
+                if copies[receiver].can_apply(&delta) {
+                    copies[receiver].apply_delta(delta);
+                    assert_eq!(copies[receiver].map, copies[sender].map, "seed={seed}, step={step}");
+                }
+            }
+            assert_eq!(*copies[0].map, expected, "seed={seed}");
+            assert_eq!(copies[0].tombstones.len(), MAX_TOMBSTONE_COUNT, "seed={seed}");
+        }
+    }
+}
