@@ -4,8 +4,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::error::{Result, ValidationError};
-use crate::expression::{Condition, get_attribute_name};
+use crate::error::{Result, ValidationError, format_excerpt};
+use crate::expression::{Condition, get_attribute_name, get_operator_name, normalize_comparison};
 use crate::item::Item;
 use crate::key::{Key, KeyRange, TableId, build_key, get_next_key, split_key};
 use crate::node::{Node, TYPE_NAMES, tag};
@@ -156,7 +156,7 @@ impl KeySchema {
                 Some(0) => &mut hash_term,
                 Some(_) => &mut sort_term,
                 None => {
-                    let (hash_name, name) = (&self.hash_key.name, crate::error::format_excerpt(term.name));
+                    let (hash_name, name) = (&self.hash_key.name, format_excerpt(term.name));
                     let missed_name =
                         self.sort_key.as_ref().filter(|_| hash_term.is_some()).map_or(hash_name, |key| &key.name);
                     return Err(ValidationError::new(format!(
@@ -203,9 +203,9 @@ struct KeyTerm<'a> {
 
 impl<'a> KeyTerm<'a> {
     fn from_node(node: Node<'a>) -> Result<Self> {
-        let (operator, [path, value, upper_value]) = crate::expression::normalize_comparison(node);
+        let (operator, [path, value, upper_value]) = normalize_comparison(node);
         if !matches!(operator, tag::EQUAL | tag::LESS..=tag::BETWEEN | tag::BEGINS_WITH) {
-            let operator = crate::expression::get_operator_name(operator);
+            let operator = get_operator_name(operator);
             return Err(ValidationError::new(format!("Invalid operator used in KeyConditionExpression: {operator}")));
         }
         match get_attribute_name(path) {

@@ -13,9 +13,9 @@ use super::parser::{Grammar, parse_template};
 use super::path::{collect_targets, write_sorted_targets};
 use super::{Condition, Projection, Update};
 use crate::error::{Result, ValidationError, format_excerpt};
-use crate::item::Item;
+use crate::item::{Item, MAX_NAME_BYTES};
 use crate::json::{Document, parse_json};
-use crate::node::{Node, begin_node, compare_names, end_chunk, find_entry, iterate_nodes, tag};
+use crate::node::{Node, begin_node, compare_names, end_chunk, find_entry, iterate_entries, iterate_nodes, tag};
 use crate::value::Value;
 
 const MAX_PLACEHOLDER_BYTES: usize = 255;
@@ -82,7 +82,7 @@ struct Substitutions<'a> {
 impl<'a> Substitutions<'a> {
     fn new(map: Option<&'a Item>) -> Self {
         let mut entries = SmallVec::new();
-        for (placeholder, value) in crate::node::iterate_entries(map.map_or(&[], Item::get_entries)) {
+        for (placeholder, value) in iterate_entries(map.map_or(&[], Item::get_entries)) {
             entries.push(Substitution { placeholder, value, is_used: false });
         }
         Self { is_present: map.is_some(), entries }
@@ -239,7 +239,7 @@ impl<'a> ExpressionBinder<'a> {
 
     fn resolve_name(&mut self, placeholder: &[u8]) -> Result<&'a [u8]> {
         let problem = match self.names.use_placeholder(placeholder) {
-            Some(name) if (1..=crate::item::MAX_NAME_BYTES).contains(&name.payload.len()) => return Ok(name.payload),
+            Some(name) if (1..=MAX_NAME_BYTES).contains(&name.payload.len()) => return Ok(name.payload),
             Some(_) => "is empty or too long",
             None => "is not defined",
         };

@@ -10,11 +10,12 @@ use bytes::Bytes;
 use serde::de::{self, Visitor};
 
 use super::reader::Reader;
+use super::scan::append_prefix;
 use crate::error::{Result, ValidationError, format_excerpt};
 use crate::item::{self, HEADER_BYTES, MAX_ITEM_BYTES, MAX_NAME_BYTES, MAX_NESTING_LEVELS};
 use crate::node::{TYPE_NAMES, begin_chunk, begin_node, end_chunk, read_chunk, tag, write_chunk, write_length};
-use crate::number::{encode_number_text, get_number_size};
-use crate::value::{CONTAINER_OVERHEAD_BYTES, ELEMENT_OVERHEAD_BYTES};
+use crate::number::{encode_number_text, get_number_size, short};
+use crate::value::{CONTAINER_OVERHEAD_BYTES, ELEMENT_OVERHEAD_BYTES, format_scalar};
 
 const MAX_SUBSTITUTION_BYTES: usize = 2 * 1024 * 1024;
 /// Bounds the memory that a thread keeps after a large document.
@@ -177,28 +178,30 @@ impl Encoder {
         if level > MAX_NESTING_LEVELS {
             return Err(item::create_nesting_error());
         }
-        // Every SDK writes the type descriptor without whitespace or escapes, and most values are of these types.
-        if reader.consume_literal(br#"{"S":"#) {
-            if reader.peek_byte() == Some(b'"') {
-                self.encode_scalar_node(tag::STRING, reader)?;
-                return if reader.consume_byte(b'}') { Ok(()) } else { self.encode_members(reader, level, None, true) };
-            }
-            return self.encode_members(reader, level, Some(tag::STRING), false);
-        }
-        if reader.consume_literal(br#"{"N":"#) {
-            if reader.peek_byte() == Some(b'"') {
-                self.encode_scalar_node(tag::NUMBER, reader)?;
-                return if reader.consume_byte(b'}') { Ok(()) } else { self.encode_members(reader, level, None, true) };
-            }
-            return self.encode_members(reader, level, Some(tag::NUMBER), false);
-        }
+        // SDKs write one descriptor, with no whitespace before its colon. Anything else takes the general path.
         reader.expect_byte(b'{')?;
-        self.encode_members(reader, level, None, false)
+        let value_tag = match reader.get_remaining().first_chunk() {
+            Some(br#""S":"#) => tag::STRING,
+            Some(br#""N":"#) => tag::NUMBER,
+            Some(br#""M":"#) => tag::MAP,
+            Some(br#""L":"#) => tag::LIST,
+            _ => return self.encode_descriptors(reader, level, None, false),
+        };
+        reader.skip_ascii(4);
+        match value_tag {
+            _ if reader.peek_byte() == Some(b'n') => {
+                return self.encode_descriptors(reader, level, Some(value_tag), false);
+            }
+            tag::STRING => self.encode_scalar_node(tag::STRING, reader)?,
+            tag::NUMBER => self.encode_scalar_node(tag::NUMBER, reader)?,
+            _ => self.encode_node(value_tag, reader, level)?,
+        }
+        if reader.consume_byte(b'}') { Ok(()) } else { self.encode_descriptors(reader, level, None, true) }
     }
 
     /// Encodes the rest of a value object, in which exactly one type descriptor must have a value other than `null`.
     /// `pending_tag` is a descriptor whose name was just consumed.
-    fn encode_members(
+    fn encode_descriptors(
         &mut self,
         reader: &mut Reader<'_>,
         level: usize,
@@ -285,7 +288,7 @@ impl Encoder {
             )));
         }
         self.sort_spans(first_span).map_err(|member| {
-            let member = crate::value::format_scalar(set_tag - tag::STRING_SET, &member);
+            let member = format_scalar(set_tag - tag::STRING_SET, &member);
             let member = format_excerpt(member.as_bytes());
             ValidationError::from_invalid_parameter(format_args!(
                 "Input collection {type_name} contains duplicates: {member}"
@@ -302,6 +305,30 @@ impl Encoder {
     /// Encodes a JSON string as a string, number or binary chunk. Returns its size.
     #[inline(always)]
     fn encode_scalar(&mut self, scalar_tag: u8, reader: &mut Reader<'_>) -> Result<usize> {
+        if scalar_tag == tag::STRING
+            && let Some((window, length)) = reader.peek_short_string()
+        {
+            reader.skip_short_string(length);
+            self.output.push(length as u8);
+            append_prefix(window, length, &mut self.output);
+            self.size_bytes += length;
+            return Ok(length);
+        }
+        if scalar_tag == tag::NUMBER
+            && let Some((window, text_length)) = reader.peek_short_string()
+            && let Some((encoded, length)) = short::encode_text(window, text_length)
+        {
+            reader.skip_short_string(text_length);
+            self.output.push(length as u8);
+            append_prefix(&encoded, length, &mut self.output);
+            self.size_bytes += get_number_size(length);
+            return Ok(get_number_size(length));
+        }
+        self.encode_general_scalar(scalar_tag, reader)
+    }
+
+    #[inline(never)]
+    fn encode_general_scalar(&mut self, scalar_tag: u8, reader: &mut Reader<'_>) -> Result<usize> {
         let text = reader.read_string()?;
         let size_bytes = match scalar_tag {
             tag::STRING => {
@@ -314,7 +341,9 @@ impl Encoder {
                 end_chunk(start, &mut self.output);
                 get_number_size(self.output.len() - start)
             }
-            _ => self.encode_base64(text.as_bytes()).map_err(|_| reader.create_error("padded base64 text ending"))?,
+            _ => self
+                .encode_base64(text.as_bytes())
+                .map_err(|_| reader.create_error("padded base64 in the string that ends"))?,
         };
         self.size_bytes += size_bytes;
         Ok(size_bytes)

@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use super::scan::find_special_byte;
+use super::scan::{Window, find_in_window, find_special_byte};
 use crate::error::{Result, ValidationError};
 
 pub(super) struct Reader<'a> {
@@ -94,6 +94,27 @@ impl<'a> Reader<'a> {
     pub fn read_number_text(&mut self) -> &'a str {
         let is_number_byte = |byte: &&u8| matches!(byte, b'0'..=b'9' | b'-' | b'+' | b'.' | b'e' | b'E');
         self.take_text(self.get_remaining().iter().take_while(is_number_byte).count())
+    }
+
+    /// Returns the content and length of the next token if it is a short string without escape sequences.
+    #[inline(always)]
+    pub fn peek_short_string(&mut self) -> Option<(&'a Window, usize)> {
+        self.peek_byte().filter(|&byte| byte == b'"')?;
+        let window = self.get_remaining()[1..].first_chunk()?;
+        let length = find_in_window(window);
+        (window.get(length) == Some(&b'"')).then_some((window, length))
+    }
+
+    /// Consumes `length` bytes that the caller has matched with ASCII text.
+    #[inline(always)]
+    pub fn skip_ascii(&mut self, length: usize) {
+        self.position += length;
+    }
+
+    /// Consumes the string that `peek_short_string` returned.
+    #[inline(always)]
+    pub fn skip_short_string(&mut self, length: usize) {
+        self.position += length + 2;
     }
 
     /// Reads a string. It is borrowed unless it contains an escape sequence.

@@ -172,6 +172,24 @@ fn test_withdrawals_stop_at_the_balance() {
 }
 
 #[test]
+fn test_sums_stay_within_precision_and_item_size() {
+    // Each addition succeeds alone. The sums need 39 digits, or one byte more than the item limit.
+    let padding_length = MAX_ITEM_BYTES - create_item("5", 0).get_size_bytes();
+    let cases = [
+        (create_item("1e-12", 0), vec!["9e24"; 12]),
+        (create_item("-1e-12", 0), vec!["-9e24"; 12]),
+        (create_item("5", padding_length), vec!["5", "95"]),
+    ];
+    for (item, amounts) in cases {
+        let actions = Vec::from_iter(amounts.iter().map(|amount| create_action("ADD n :v", "", [amount, "0"])));
+        assert!(actions.iter().all(|action| action.evaluate(Some(&item)).is_ok()));
+        assert!(verify_all_orders(&Vec::from_iter(&actions), &Some(item.clone())).is_err());
+        let mut escrow = Escrow::default();
+        assert!(!(0..).zip(&actions).all(|(id, action)| escrow.try_admit(id, action, Some(&item))), "{amounts:?}");
+    }
+}
+
+#[test]
 fn test_unrelated_attributes_share() {
     let (mut escrow, item) = (Escrow::default(), create_item("5", 0));
     for kind in [WriteKind::Put(item.clone()), WriteKind::Delete] {

@@ -1,6 +1,6 @@
 //! Decimals, checked against arbitrary-precision integers.
 
-use coppicedb_model::Decimal;
+use coppicedb_model::{Decimal, Item, OwnedValue};
 use num_bigint::BigInt;
 use proptest::prelude::*;
 
@@ -64,6 +64,21 @@ proptest! {
         prop_assert_eq!(parse_exact(&plain_text), parse_exact(&text));
         prop_assert!(!(plain_text.contains('.') && plain_text.ends_with(['0', '.'])));
         prop_assert_eq!(plain_text.parse(), Ok(number));
+    }
+
+    /// The padding lets the item take the word-parallel path, which `Decimal` never takes.
+    #[test]
+    fn test_short_numbers_match_general_conversion(
+        text in "[0-9]{0,17}|[0-9]{0,9}\\.[0-9]{0,9}|[01]{0,15}\\.[01]{0,15}|[-+0-9./:eé]{0,5}",
+    ) {
+        let format_item = |text: &str| format!(r#"{{"n":{{"N":"{text}"}},"padding":{{"S":"{:40}"}}}}"#, "");
+        let item = Item::from_json(&format_item(&text));
+        let expected = text.parse::<Decimal>();
+        prop_assert_eq!(item.clone().map(|item| item.to_json()), expected.map(|number| format_item(&number.to_string())));
+        if let Ok(item) = item {
+            let general_value = OwnedValue::from_json(&format!(r#"{{"N":"{text}"}}"#)).unwrap();
+            prop_assert_eq!(item.get_attribute("n"), Some(general_value.as_value()));
+        }
     }
 
     #[test]

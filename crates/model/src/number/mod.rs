@@ -4,6 +4,8 @@
 //! digit and each pair is one byte from 0 to 99, without trailing zero pairs. A negative number inverts the exponent
 //! and the pairs and ends with a terminator. Encoded numbers therefore compare as byte strings.
 
+pub(crate) mod short;
+
 use crate::error::{Result, ValidationError, format_excerpt};
 
 pub(crate) const MAX_DIGITS: usize = 38;
@@ -94,16 +96,7 @@ pub(crate) fn encode_digits(is_negative: bool, mut digits: &[u8], exponent: i64,
 }
 
 /// Validates the decimal `text` and appends its encoding.
-#[inline]
 pub(crate) fn encode_number_text(text: &[u8], output: &mut Vec<u8>) -> Result<()> {
-    if matches!(text, [b'1'..=b'9', ..] | b"0") && text.len() <= MAX_DIGITS && text.iter().all(u8::is_ascii_digit) {
-        encode_digits(false, text, text.len() as i64 - 1, output);
-        return Ok(());
-    }
-    encode_general_text(text, output)
-}
-
-fn encode_general_text(text: &[u8], output: &mut Vec<u8>) -> Result<()> {
     let create_syntax_error = || {
         let excerpt = format_excerpt(text);
         ValidationError::new(format!("The parameter cannot be converted to a numeric value: {excerpt}"))
@@ -159,7 +152,6 @@ fn parse_exponent(text: &[u8]) -> Option<i64> {
 }
 
 /// Appends an encoded number as plain decimal text, without an exponent.
-#[inline]
 pub(crate) fn write_number_text(encoded: &[u8], output: &mut Vec<u8>) {
     let Some(parts) = NumberParts::from_encoded(encoded) else { return output.push(b'0') };
     let mut digits = [b'0'; MAX_DIGITS];
