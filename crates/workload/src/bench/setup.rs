@@ -1,0 +1,123 @@
+//! The create and fill phases.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+
+use super::{Bench, Progress};
+use crate::arguments::{BenchArguments, Phase, Workload};
+use crate::client::Client;
+use crate::game::manifest::{Manifest, create_manifest, read_manifest, record_start, write_checkpoint};
+use crate::game::{GameTraffic, Inventory, MEAN_ITEM_BYTES, Population, SLOTS_PER_PLAYER, Shard, create_accounts};
+use crate::schedule::get_unix_time;
+use crate::threads::{run_on_threads, run_task};
+
+const DEFAULT_PLAYER_COUNT: u32 = 2000;
+const MIN_SLOTS_PER_SHARD: u64 = 64;
+/// Batches in flight in one process.
+const FILL_CONCURRENCY: u32 = 16;
+
+fn get_requested_player_count(arguments: &BenchArguments) -> Option<u32> {
+    let count_players =
+        |size: u64| size.div_ceil(MEAN_ITEM_BYTES * u64::from(SLOTS_PER_PLAYER)).clamp(2, 1_000_000_000);
+    arguments.players.or(arguments.size.map(|size| count_players(size) as u32))
+}
+
+/// Checks that the stored population suits the flags.
+fn check_population(arguments: &BenchArguments, population: &Population) -> Result<()> {
+    let Population { tables, player_count, .. } = population;
+    let expected_tables = arguments.get_table_names();
+    let expected_count = get_requested_player_count(arguments).unwrap_or(*player_count);
+    ensure!(
+        (tables, *player_count) == (&expected_tables, expected_count),
+        "the existing population has tables={tables:?} and players={player_count}, not tables={expected_tables:?} and \
+         players={expected_count}; name a new table with --tables"
+    );
+    let (slot_count, shard_count) = (population.get_slot_count(), arguments.get_shard_count());
+    ensure!(
+        arguments.workload == Workload::HotItem || slot_count >= MIN_SLOTS_PER_SHARD * u64::from(shard_count),
+        "players={player_count} have slot_count={slot_count}, but each of the {shard_count} generator threads needs \
+         {MIN_SLOTS_PER_SHARD}; use more --players or fewer --threads"
+    );
+    Ok(())
+}
+
+impl Bench<'_> {
+    pub(super) fn create_tables(&self) -> Result<()> {
+        let context = &self.context;
+        let arguments = &context.arguments;
+        run_task(async || {
+            let client = Client::new(context);
+            if let Some(table) = arguments.get_history_table() {
+                client.create_table(&table).await?;
+            }
+            if arguments.workload == Workload::History {
+                return Ok(());
+            }
+            let population = Population {
+                tables: arguments.get_table_names(),
+                player_count: get_requested_player_count(arguments).unwrap_or(DEFAULT_PLAYER_COUNT),
+                slots_per_player: if arguments.workload == Workload::HotItem { 0 } else { SLOTS_PER_PLAYER },
+            };
+            check_population(arguments, &population)?;
+            for table in &population.tables {
+                client.create_table(table).await?;
+            }
+            create_manifest(&client, &population).await
+        })
+    }
+
+    pub(super) fn load_manifest(&self) -> Result<Manifest> {
+        let context = &self.context;
+        let table = &context.arguments.get_table_names()[0];
+        let manifest = run_task(async || read_manifest(&Client::new(context), table).await)?;
+        check_population(&context.arguments, &manifest.population)?;
+        Ok(manifest)
+    }
+
+    /// Writes this process's accounts and slots. For `load` it writes only the accounts: the slots are its run phase.
+    /// `is_unwritten` says that no fill has started before, so that those slots are known to be empty.
+    pub(super) fn fill_population(&mut self, population: &Arc<Population>, is_unwritten: bool) -> Result<()> {
+        let context = &self.context.clone();
+        let arguments = &context.arguments;
+        let table = &population.tables[0];
+        run_task(async || record_start(&Client::new(context), table, arguments.get_shard_count(), false).await)?;
+        let shards: Vec<Shard> = self.take_shards().into_iter().map(|(shard, _)| shard).collect();
+        let total_item_count =
+            shards.iter().map(|shard| shard.count_slots_before(population.get_slot_count()) as u64).sum();
+        let item_count = AtomicU64::new(0);
+        let fill_shard = async |shard| {
+            let client = Client::new(context);
+            create_accounts(&client, population, shard).await?;
+            let inventory = Inventory::new(population, shard);
+            if arguments.workload == Workload::Load {
+                return Ok(is_unwritten.then_some(inventory));
+            }
+            write_checkpoint(&client, &inventory, true).await?;
+            let traffic = GameTraffic::new(context, Workload::Load, inventory);
+            let concurrency = FILL_CONCURRENCY.div_ceil(arguments.get_thread_count());
+            traffic.fill_slots(concurrency, |count| _ = item_count.fetch_add(count, Ordering::Relaxed)).await?;
+            let inventory = traffic.finish_traffic().await?.inventory;
+            write_checkpoint(&client, &inventory, false).await?;
+            Ok(Some(inventory))
+        };
+        let (start, mut reported_seconds) = (Instant::now(), 0);
+        let poll_progress = || {
+            if start.elapsed().as_secs() > reported_seconds {
+                reported_seconds = start.elapsed().as_secs();
+                (self.report_progress)(Progress::Fill {
+                    item_count: item_count.load(Ordering::Relaxed),
+                    total_item_count,
+                });
+            }
+        };
+        self.inventories = run_on_threads(shards, fill_shard, poll_progress)?.into_iter().flatten().collect();
+        if let Some(start_at) = arguments.start_at.filter(|_| arguments.phases.contains(&Phase::Run)) {
+            let now = get_unix_time().as_secs();
+            ensure!(now < u64::from(start_at), "the fill ended at unix_time={now}, after --start-at={start_at}");
+        }
+        Ok(())
+    }
+}

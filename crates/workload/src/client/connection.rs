@@ -1,0 +1,111 @@
+//! HTTP/1.1 keep-alive connections to one endpoint.
+//!
+//! Invariant: a connection carries one request at a time, and returns to the pool only after a complete response.
+
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::time::Instant;
+
+use anyhow::{Context as _, Result, ensure};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+const INITIAL_READ_BYTES: usize = 16 << 10;
+/// Twice DynamoDB's largest response.
+const MAX_RESPONSE_BYTES: usize = 32 << 20;
+
+pub(crate) struct Endpoint {
+    /// The value of the `host` header.
+    pub authority: String,
+    addresses: Vec<SocketAddr>,
+}
+
+impl Endpoint {
+    pub fn resolve_url(url: &str) -> Result<Self> {
+        let uri: http::Uri =
+            url.trim().parse().with_context(|| format!("--endpoints contains the invalid URL {url:?}"))?;
+        let authority = uri.authority().filter(|_| uri.scheme_str() == Some("http") && uri.path() == "/");
+        let authority =
+            authority.with_context(|| format!("--endpoints contains {url:?}; expected http://HOST:PORT"))?;
+        let address = format!("{}:{}", authority.host(), authority.port_u16().unwrap_or(80));
+        let addresses = address.to_socket_addrs().with_context(|| format!("cannot resolve the endpoint {url:?}"))?;
+        Ok(Self { authority: authority.to_string(), addresses: addresses.collect() })
+    }
+}
+
+/// One thread's connections to one endpoint.
+#[derive(Default)]
+pub(super) struct ConnectionPool {
+    pub idle_streams: RefCell<Vec<TcpStream>>,
+    /// Set after a connection error: other endpoints are preferred until then.
+    pub avoid_until: Cell<Option<Instant>>,
+}
+
+impl ConnectionPool {
+    /// Returns the most recently used connection, or a new one.
+    pub async fn take_stream(&self, endpoint: &Endpoint) -> io::Result<TcpStream> {
+        if let Some(stream) = self.pop_open_stream() {
+            return Ok(stream);
+        }
+        let stream = TcpStream::connect(endpoint.addresses.as_slice()).await?;
+        stream.set_nodelay(true)?;
+        Ok(stream)
+    }
+
+    /// Skips connections that the server closed while they were idle. An open one costs no system call here.
+    fn pop_open_stream(&self) -> Option<TcpStream> {
+        let mut streams = self.idle_streams.borrow_mut();
+        std::iter::from_fn(|| streams.pop())
+            .find(|stream| stream.try_read(&mut [0]).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock))
+    }
+}
+
+pub(super) struct ResponseHead {
+    pub status: u16,
+    pub body_offset: usize,
+    pub is_keep_alive: bool,
+    total_length: usize,
+}
+
+/// Sends `request` and reads the whole response into `response`.
+pub(super) async fn exchange_messages(
+    stream: &mut TcpStream,
+    request: &[u8],
+    response: &mut Vec<u8>,
+) -> Result<ResponseHead> {
+    stream.write_all(request).await?;
+    response.clear();
+    response.reserve(INITIAL_READ_BYTES);
+    let head = loop {
+        ensure!(stream.read_buf(response).await? > 0, "the connection closed before the response");
+        if let Some(head) = parse_response_head(response)? {
+            break head;
+        }
+    };
+    // One spare byte makes the last read a short one, which tells the runtime that the socket is drained.
+    response.reserve((head.total_length + 1).saturating_sub(response.len()));
+    while response.len() < head.total_length {
+        ensure!(stream.read_buf(response).await? > 0, "the connection closed inside the response");
+    }
+    Ok(head)
+}
+
+fn parse_response_head(bytes: &[u8]) -> Result<Option<ResponseHead>> {
+    let mut headers = [httparse::EMPTY_HEADER; 24];
+    let mut response = httparse::Response::new(&mut headers);
+    let httparse::Status::Complete(body_offset) = response.parse(bytes)? else {
+        ensure!(bytes.len() < INITIAL_READ_BYTES, "the response head exceeds limit_bytes={INITIAL_READ_BYTES}");
+        return Ok(None);
+    };
+    let find_header = |name| response.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name));
+    let length_header = find_header("content-length").context("the response has no content-length header")?;
+    let body_length: usize = str::from_utf8(length_header.value)?.parse()?;
+    ensure!(body_length <= MAX_RESPONSE_BYTES, "content-length={body_length} exceeds limit_bytes={MAX_RESPONSE_BYTES}");
+    Ok(Some(ResponseHead {
+        status: response.code.unwrap_or_default(),
+        body_offset,
+        is_keep_alive: !find_header("connection").is_some_and(|header| header.value.eq_ignore_ascii_case(b"close")),
+        total_length: body_offset + body_length,
+    }))
+}

@@ -1,0 +1,220 @@
+//! A DynamoDB client for one thread that signs and retries as the AWS SDKs do.
+//!
+//! Invariant: all tries of a call carry the same body and `amz-sdk-invocation-id`, and a call is reported as not applied
+//! only if none of its tries can have applied.
+
+mod connection;
+mod error;
+mod signing;
+
+use std::cell::{Cell, RefCell};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context as _, Result, ensure};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+pub(crate) use connection::Endpoint;
+use connection::{ConnectionPool, exchange_messages};
+pub(crate) use error::CallError;
+use error::{Certainty, TryError};
+use signing::RequestSigner;
+pub(crate) use signing::SigningConfig;
+
+use crate::context::{Context, lock_mutex};
+
+/// The bases of the exponential backoff with full jitter.
+const ERROR_BACKOFF: Duration = Duration::from_millis(25);
+const THROTTLING_BACKOFF: Duration = Duration::from_millis(500);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+const ENDPOINT_AVOIDANCE: Duration = Duration::from_secs(1);
+const SETUP_MAX_ATTEMPTS: u32 = 1000;
+const TABLE_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The reusable buffers of one call.
+#[derive(Default)]
+pub(crate) struct Exchange {
+    body: String,
+    request: String,
+    response: Vec<u8>,
+    response_body_offset: usize,
+}
+
+impl Exchange {
+    /// Clears the request body and returns it for writing.
+    pub fn start_body(&mut self) -> &mut String {
+        self.body.clear();
+        &mut self.body
+    }
+
+    pub fn from_json(body: &Value) -> Self {
+        Self { body: body.to_string(), ..Self::default() }
+    }
+
+    /// Parses the body of a successful response. Strings may borrow from it.
+    pub fn parse_response<'a, T: Deserialize<'a>>(&'a self) -> Result<T> {
+        let text = str::from_utf8(&self.response[self.response_body_offset..])?;
+        serde_json::from_str(text).with_context(|| format!("malformed response {text:.300}"))
+    }
+}
+
+/// Returns a random UUID for an invocation id or a `ClientRequestToken`, without a system call.
+pub(crate) fn generate_uuid() -> uuid::Uuid {
+    uuid::Builder::from_random_bytes(fastrand::u128(..).to_le_bytes()).into_uuid()
+}
+
+pub(crate) struct Client {
+    pub context: Arc<Context>,
+    pools: Vec<ConnectionPool>,
+    max_idle_streams: usize,
+    endpoint_index: Cell<usize>,
+    signer: RefCell<RequestSigner>,
+}
+
+impl Client {
+    pub fn new(context: &Arc<Context>) -> Self {
+        let thread_concurrency = context.arguments.get_concurrency() / context.arguments.get_thread_count();
+        Self {
+            context: context.clone(),
+            pools: context.endpoints.iter().map(|_| ConnectionPool::default()).collect(),
+            max_idle_streams: (2 * thread_concurrency as usize / context.endpoints.len()).max(64),
+            endpoint_index: Cell::new(fastrand::usize(..context.endpoints.len())),
+            signer: RefCell::new(RequestSigner::new(&context.signing)),
+        }
+    }
+
+    /// Makes a measured call, with the configured number of tries. A rejection is a violation: every request is valid.
+    pub async fn call_operation(&self, operation: &str, exchange: &mut Exchange) -> Result<(), CallError> {
+        let result = self.call_with_retries(operation, exchange, None).await;
+        if let Err(error @ CallError::Rejected { .. }) = &result {
+            self.context.report_violation(format!("a valid {operation} request was rejected: {error}"));
+        }
+        result
+    }
+
+    /// Makes a set-up or verification call, which is retried until `--setup-timeout` and not counted.
+    pub async fn call_until_timeout(&self, operation: &str, exchange: &mut Exchange) -> Result<()> {
+        let deadline = Instant::now() + self.context.arguments.setup_timeout;
+        self.call_with_retries(operation, exchange, Some(deadline)).await.with_context(|| format!("{operation} failed"))
+    }
+
+    /// Like [`Self::call_until_timeout`], with JSON trees.
+    pub async fn call_with_json(&self, operation: &str, body: &Value) -> Result<Value> {
+        let mut exchange = Exchange::from_json(body);
+        self.call_until_timeout(operation, &mut exchange).await?;
+        exchange.parse_response()
+    }
+
+    /// Creates a table with the string keys `pk` and `sk` unless it exists, and waits until it is active.
+    pub async fn create_table(&self, table: &str) -> Result<()> {
+        let request = json!({
+            "TableName": table,
+            "AttributeDefinitions": (["pk", "sk"].map(|name| json!({"AttributeName": name, "AttributeType": "S"}))),
+            "KeySchema": [{"AttributeName": "pk", "KeyType": "HASH"}, {"AttributeName": "sk", "KeyType": "RANGE"}],
+            "BillingMode": "PAY_PER_REQUEST",
+        });
+        if let Err(error) = self.call_with_json("CreateTable", &request).await
+            && !matches!(error.downcast_ref(), Some(CallError::Rejected { name, .. }) if name == "ResourceInUseException")
+        {
+            return Err(error.context(format!("cannot create table={table}")));
+        }
+        let deadline = Instant::now() + self.context.arguments.setup_timeout;
+        loop {
+            let description = self.call_with_json("DescribeTable", &json!({"TableName": table})).await?;
+            let status = &description["Table"]["TableStatus"];
+            if status == "ACTIVE" {
+                return Ok(());
+            }
+            ensure!(Instant::now() < deadline, "table={table} still has status={status} after --setup-timeout");
+            tokio::time::sleep(TABLE_POLL_INTERVAL).await;
+        }
+    }
+
+    async fn call_with_retries(
+        &self,
+        operation: &str,
+        exchange: &mut Exchange,
+        setup_deadline: Option<Instant>,
+    ) -> Result<(), CallError> {
+        let max_attempts = setup_deadline.map_or(self.context.arguments.max_attempts, |_| SETUP_MAX_ATTEMPTS);
+        let invocation_id = generate_uuid();
+        let mut certainty = Certainty::NotApplied;
+        let mut endpoint_index = self.select_endpoint(self.endpoint_index.get());
+        self.endpoint_index.set(endpoint_index);
+        let mut attempt = 1;
+        loop {
+            let Exchange { body, request, .. } = &mut *exchange;
+            request.clear();
+            request.push_str("POST / HTTP/1.1\r\n");
+            let host = &self.context.endpoints[endpoint_index].authority;
+            self.signer.borrow_mut().append_signed_headers(request, host, operation, body);
+            append!(
+                request,
+                "amz-sdk-invocation-id: {invocation_id}\r\namz-sdk-request: attempt={attempt}; max={max_attempts}\r\n\
+                 content-length: {}\r\n\r\n{body}",
+                body.len()
+            );
+            let Err(error) = self.send_request(endpoint_index, exchange).await else { return Ok(()) };
+            certainty = certainty.max(error.certainty);
+            let has_time = setup_deadline.is_none_or(|deadline| Instant::now() < deadline);
+            let will_retry = error.is_retryable() && attempt < max_attempts && has_time;
+            if setup_deadline.is_none() && !error.is_failed_condition() {
+                lock_mutex(&self.context.error_counts).count_error(&error.name, error.status, will_retry);
+            }
+            if !will_retry {
+                // Set-up calls are idempotent, so only their last answer matters.
+                return Err(error.into_call_error(setup_deadline.map_or(certainty, |_| Certainty::NotApplied)));
+            }
+            let base = if error.is_throttling() { THROTTLING_BACKOFF } else { ERROR_BACKOFF };
+            tokio::time::sleep((base * (1 << (attempt - 1).min(10))).min(MAX_BACKOFF).mul_f64(fastrand::f64())).await;
+            endpoint_index = self.select_endpoint(endpoint_index);
+            attempt += 1;
+        }
+    }
+
+    /// Returns the next endpoint after `previous_index` that is not avoided. One try at a time probes an avoided one.
+    fn select_endpoint(&self, previous_index: usize) -> usize {
+        let mut indexes = (1..=self.pools.len()).map(|offset| (previous_index + offset) % self.pools.len());
+        let usable_index = indexes.find(|&index| {
+            let avoid_until = &self.pools[index].avoid_until;
+            let Some(deadline) = avoid_until.get() else { return true };
+            let now = Instant::now();
+            if deadline <= now {
+                avoid_until.set(Some(now + self.context.arguments.request_timeout));
+            }
+            deadline <= now
+        });
+        usable_index.unwrap_or((previous_index + 1) % self.pools.len())
+    }
+
+    async fn send_request(&self, endpoint_index: usize, exchange: &mut Exchange) -> Result<(), TryError> {
+        let (endpoint, pool) = (&self.context.endpoints[endpoint_index], &self.pools[endpoint_index]);
+        let timeout = self.context.arguments.request_timeout;
+        let mut was_sent = false;
+        let transfer = tokio::time::timeout(timeout, async {
+            let mut stream = pool.take_stream(endpoint).await?;
+            was_sent = true;
+            let head = exchange_messages(&mut stream, exchange.request.as_bytes(), &mut exchange.response).await?;
+            anyhow::Ok((stream, head))
+        });
+        let (name, cause) = match transfer.await {
+            Ok(Ok((stream, head))) => {
+                pool.avoid_until.set(None);
+                let mut idle_streams = pool.idle_streams.borrow_mut();
+                if head.is_keep_alive && idle_streams.len() < self.max_idle_streams {
+                    idle_streams.push(stream);
+                }
+                exchange.response_body_offset = head.body_offset;
+                return match head.status {
+                    200 => Ok(()),
+                    status => Err(TryError::from_response(status, &exchange.response[head.body_offset..])),
+                };
+            }
+            Ok(Err(error)) => ("ConnectionError", error.to_string()),
+            Err(_) => ("ClientTimeout", format!("no response within timeout={timeout:?}")),
+        };
+        pool.avoid_until.set(Some(Instant::now() + ENDPOINT_AVOIDANCE));
+        Err(TryError::from_connection_error(name, format!("endpoint={}: {cause}", endpoint.authority), was_sent))
+    }
+}

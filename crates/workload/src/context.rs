@@ -1,0 +1,43 @@
+//! What all threads of one benchmark process share.
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use anyhow::Result;
+
+use crate::arguments::BenchArguments;
+use crate::client::{Endpoint, SigningConfig};
+use crate::report::{ErrorCounts, Violations};
+
+pub(crate) struct Context {
+    pub arguments: BenchArguments,
+    pub endpoints: Vec<Endpoint>,
+    pub signing: SigningConfig,
+    pub violations: Mutex<Violations>,
+    pub error_counts: Mutex<ErrorCounts>,
+}
+
+impl Context {
+    pub fn new(arguments: BenchArguments) -> Result<Self> {
+        Ok(Self {
+            endpoints: arguments.endpoints.iter().map(|url| Endpoint::resolve_url(url)).collect::<Result<_>>()?,
+            signing: SigningConfig::load_config(arguments.credentials_file.as_deref())?,
+            arguments,
+            violations: Mutex::default(),
+            error_counts: Mutex::default(),
+        })
+    }
+
+    pub fn report_violation(&self, message: String) {
+        lock_mutex(&self.violations).add_message(message);
+    }
+
+    /// Reports the error of a check as a violation.
+    pub fn report_error<T>(&self, result: Result<T>) -> Option<T> {
+        result.map_err(|error| self.report_violation(format!("{error:#}"))).ok()
+    }
+}
+
+/// Ignores poisoning: a panic in a worker thread is propagated when the thread is joined.
+pub(crate) fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,133 @@
+//! Unmeasured batch reads and writes, for set-up and verification.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context as _, Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use rustc_hash::FxHashMap;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+
+use super::inventory::Inventory;
+use super::key::{Holder, Key};
+use super::population::{Population, Shard};
+use super::record::{Record, append_new_account, decode_slot};
+use super::request::{append_batch, append_batch_put};
+use super::writes::is_batch_complete;
+use crate::client::{Client, Exchange};
+
+const KEYS_PER_READ: usize = 100;
+const ITEMS_PER_WRITE: usize = 25;
+const CONCURRENT_BATCH_COUNT: usize = 4;
+const UNPROCESSED_BACKOFF: Duration = Duration::from_millis(50);
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct BatchGetResponse<'a> {
+    #[serde(borrow)]
+    responses: BTreeMap<String, Vec<Record<'a>>>,
+    #[serde(default)]
+    unprocessed_keys: BTreeMap<String, IgnoredAny>,
+}
+
+/// Reads up to 100 `keys` and calls `check_record` once for each, with its index. An error of `check_record` is a
+/// violation; an error of this function means that the keys could not be read.
+pub(super) async fn read_records(
+    client: &Client,
+    population: &Population,
+    keys: &[Key],
+    mut check_record: impl FnMut(usize, Option<&Record>) -> Result<()>,
+) -> Result<()> {
+    let mut unread_indexes: FxHashMap<Key, usize> = keys.iter().copied().zip(0..).collect();
+    let mut exchange = Exchange::default();
+    let deadline = Instant::now() + client.context.arguments.setup_timeout;
+    while !unread_indexes.is_empty() {
+        let unread_keys = unread_indexes.keys().map(|key| (key.holder, key));
+        let delimiters = [r#"{"ConsistentRead":true,"Keys":["#, "]}"];
+        append_batch(exchange.start_body(), population, unread_keys, delimiters, |body, key| {
+            append!(body, "{{{key}}}")
+        });
+        client.call_until_timeout("BatchGetItem", &mut exchange).await?;
+        let response: BatchGetResponse = exchange.parse_response()?;
+        for record in response.responses.values().flatten() {
+            let key = record.parse_key()?;
+            let index =
+                unread_indexes.remove(&key).with_context(|| format!("BatchGetItem returned an extra {key:?}"))?;
+            client.context.report_error(check_record(index, Some(record)));
+        }
+        if response.unprocessed_keys.is_empty() {
+            break;
+        }
+        ensure!(Instant::now() < deadline, "BatchGetItem still leaves keys unprocessed after --setup-timeout");
+        tokio::time::sleep(UNPROCESSED_BACKOFF).await;
+    }
+    for index in unread_indexes.into_values() {
+        client.context.report_error(check_record(index, None));
+    }
+    Ok(())
+}
+
+/// Like [`read_records`], for the keys at `0..key_count`.
+pub(super) async fn read_all_records(
+    client: &Client,
+    population: &Population,
+    key_count: usize,
+    get_key: impl Fn(usize) -> Key,
+    check_record: impl Fn(usize, Key, Option<&Record>) -> Result<()>,
+) -> Result<()> {
+    let read_batch = async |first_index: usize| {
+        let keys: Vec<Key> = (first_index..key_count).take(KEYS_PER_READ).map(&get_key).collect();
+        read_records(client, population, &keys, |index, record| check_record(first_index + index, keys[index], record))
+            .await
+    };
+    let batches = stream::iter((0..key_count).step_by(KEYS_PER_READ));
+    batches.map(read_batch).buffer_unordered(CONCURRENT_BATCH_COUNT).try_collect().await
+}
+
+/// Replaces the state of every slot of `inventory` with the stored one. Reports damaged and duplicated items.
+pub(crate) async fn read_inventory(client: &Client, inventory: Inventory) -> Result<Inventory> {
+    let (population, slot_count) = (inventory.population.clone(), inventory.get_slot_count());
+    let inventory = RefCell::new(inventory);
+    let get_key = |slot_index| inventory.borrow().get_key(slot_index);
+    read_all_records(client, &population, slot_count, get_key, |slot_index, key, record| {
+        inventory.borrow_mut().set_state(slot_index, decode_slot(key, record)?);
+        Ok(())
+    })
+    .await?;
+    let inventory = inventory.into_inner();
+    let mut items: Vec<(u64, usize)> =
+        (0..slot_count).map(|index| (inventory.get_state(index).item_id, index)).collect();
+    items.sort_unstable();
+    for &[(item_id, slot_index), (next_item_id, next_slot_index)] in items.array_windows() {
+        if item_id == next_item_id && item_id != 0 {
+            let keys = [slot_index, next_slot_index].map(|index| inventory.get_key(index));
+            client
+                .context
+                .report_violation(format!("duplicated item: item_id={item_id} has two owners, keys={keys:?}"));
+        }
+    }
+    Ok(inventory)
+}
+
+/// Writes the accounts of `shard` with their initial balances.
+pub(crate) async fn create_accounts(client: &Client, population: &Population, shard: Shard) -> Result<()> {
+    let write_batch = async |holders: &[Holder]| {
+        let mut exchange = Exchange::default();
+        let elements = holders.iter().map(|&holder| (holder, holder));
+        append_batch_put(exchange.start_body(), population, elements, append_new_account);
+        let deadline = Instant::now() + client.context.arguments.setup_timeout;
+        loop {
+            client.call_until_timeout("BatchWriteItem", &mut exchange).await?;
+            if is_batch_complete(&exchange) {
+                return Ok(());
+            }
+            ensure!(Instant::now() < deadline, "BatchWriteItem still leaves items unprocessed after --setup-timeout");
+            tokio::time::sleep(UNPROCESSED_BACKOFF).await;
+        }
+    };
+    let holders: Vec<Holder> = population.list_accounts(shard).collect();
+    let batches = stream::iter(holders.chunks(ITEMS_PER_WRITE));
+    batches.map(write_batch).buffer_unordered(CONCURRENT_BATCH_COUNT).try_collect().await
+}

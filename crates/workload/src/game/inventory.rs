@@ -1,0 +1,225 @@
+//! What one shard knows about its inventory slots.
+//!
+//! Invariant: a slot has at most one write in flight or in doubt, and only this shard writes it. The stored content is
+//! therefore the known state or that write's result, a condition on it is never stale, and every read can be judged.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
+
+use super::key::{Holder, Key};
+use super::population::{Population, Shard};
+use super::record::SlotState;
+
+/// How the slots of a viral guild bank are named.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ViralKeys {
+    pub run_id: u64,
+    pub is_ascending: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Slot {
+    item_id: u64,
+    version: u32,
+    /// The item that the pending write stores as the next version.
+    pending_item_id: u64,
+    is_pending: bool,
+    /// The highest version that was acknowledged or read.
+    visible_version: u32,
+    /// The highest acknowledged version at which the slot was empty.
+    last_empty_version: Option<u32>,
+}
+
+/// What a read knew about a slot when it started.
+#[derive(Clone, Copy)]
+pub(crate) struct ReadStart {
+    slot_index: usize,
+    state: SlotState,
+    visible_version: u32,
+}
+
+/// The players' slots, followed by those of the viral guild bank.
+pub(crate) struct Inventory {
+    pub population: Arc<Population>,
+    pub shard: Shard,
+    pub viral_keys: ViralKeys,
+    pub player_slot_count: usize,
+    slots: Vec<Slot>,
+}
+
+impl Inventory {
+    /// Creates an inventory whose slots are all empty.
+    pub fn new(population: &Arc<Population>, shard: Shard) -> Self {
+        let player_slot_count = shard.count_slots_before(population.get_slot_count());
+        let slots = vec![Slot { last_empty_version: Some(0), ..Slot::default() }; player_slot_count];
+        Self { population: population.clone(), shard, viral_keys: ViralKeys::default(), player_slot_count, slots }
+    }
+
+    pub fn get_slot_count(&self) -> usize {
+        self.slots.len()
+    }
+
+    /// Adds an empty slot to the viral guild bank and returns its index.
+    pub fn add_viral_slot(&mut self) -> usize {
+        self.slots.push(Slot { last_empty_version: Some(0), ..Slot::default() });
+        self.slots.len() - 1
+    }
+
+    pub fn get_key(&self, slot_index: usize) -> Key {
+        let Some(viral_index) = slot_index.checked_sub(self.player_slot_count) else {
+            return self.population.get_slot_key(self.shard.get_position(slot_index));
+        };
+        let position = self.shard.get_position(viral_index);
+        // Reversing the bits spreads consecutive positions evenly over the sort keys.
+        let number = if self.viral_keys.is_ascending { position } else { position.reverse_bits() };
+        Key { holder: Holder::ViralGuild(self.viral_keys.run_id), slot_number: Some(number) }
+    }
+
+    pub fn get_player_slots(&self, player: u32) -> Range<usize> {
+        let positions = self.population.get_player_positions(player);
+        self.shard.count_slots_before(positions.start)..self.shard.count_slots_before(positions.end)
+    }
+
+    pub fn get_state(&self, slot_index: usize) -> SlotState {
+        let Slot { item_id, version, .. } = self.slots[slot_index];
+        SlotState { item_id, version }
+    }
+
+    /// Adopts the content that a read returned, while nothing writes the slot.
+    pub fn set_state(&mut self, slot_index: usize, state: SlotState) {
+        let (SlotState { item_id, version }, last_empty_version) = (state, state.is_empty().then_some(state.version));
+        self.slots[slot_index] =
+            Slot { item_id, version, visible_version: version, last_empty_version, ..Slot::default() };
+    }
+
+    /// Returns whether the slot has an item and no pending write.
+    pub fn has_available_item(&self, slot_index: usize) -> bool {
+        self.slots[slot_index].item_id != 0 && !self.slots[slot_index].is_pending
+    }
+
+    /// Starts a write that stores `item_id`, or empties the slot if that is zero. Returns the resulting state.
+    pub fn begin_write(&mut self, slot_index: usize, item_id: u64) -> SlotState {
+        let slot = &mut self.slots[slot_index];
+        assert!(!slot.is_pending, "slot_index={slot_index} already has a pending write");
+        (slot.pending_item_id, slot.is_pending) = (item_id, true);
+        SlotState { item_id, version: slot.version + 1 }
+    }
+
+    /// Ends the pending write.
+    pub fn end_write(&mut self, slot_index: usize, is_applied: bool) -> Result<()> {
+        let slot = &mut self.slots[slot_index];
+        slot.is_pending = false;
+        if is_applied {
+            (slot.item_id, slot.version) = (slot.pending_item_id, slot.version + 1);
+            slot.last_empty_version = (slot.item_id == 0).then_some(slot.version).or(slot.last_empty_version);
+        }
+        let is_consistent = std::mem::replace(&mut slot.visible_version, slot.version) <= slot.version;
+        ensure!(is_consistent, "dirty read: a write to {:?} was read but not applied", self.get_key(slot_index));
+        Ok(())
+    }
+
+    pub fn begin_read(&self, slot_index: usize) -> ReadStart {
+        ReadStart {
+            slot_index,
+            state: self.get_state(slot_index),
+            visible_version: self.slots[slot_index].visible_version,
+        }
+    }
+
+    /// Checks that the slot held `observed` at some time since `start`.
+    pub fn check_read(&mut self, start: ReadStart, observed: SlotState) -> Result<()> {
+        let slot = self.slots[start.slot_index];
+        let pending = slot.is_pending.then_some(SlotState { item_id: slot.pending_item_id, version: slot.version + 1 });
+        let current = self.get_state(start.slot_index);
+        let version = if observed.is_empty() {
+            let acknowledged_version = slot.last_empty_version.filter(|&version| version >= start.visible_version);
+            let pending_version = pending.filter(|state| state.is_empty()).map(|state| state.version);
+            acknowledged_version.or(pending_version)
+        } else {
+            // The items of versions between the start and now are not remembered; their content was checked.
+            let is_intermediate = start.state.version < observed.version && observed.version < current.version;
+            let is_known = observed == start.state || observed == current || Some(observed) == pending;
+            Some(observed.version).filter(|&version| (is_known || is_intermediate) && version >= start.visible_version)
+        };
+        ensure!(
+            version.is_some(),
+            "stale read or lost write: {:?} returned {observed:?}; expected at least version={}, current={current:?}",
+            self.get_key(start.slot_index),
+            start.visible_version
+        );
+        self.slots[start.slot_index].visible_version = slot.visible_version.max(version.unwrap_or_default());
+        Ok(())
+    }
+
+    /// Returns a hash of all items and their slots, or `None` if some write is still pending.
+    pub fn compute_digest(&self) -> Option<u64> {
+        let mut hasher = Xxh3::new();
+        for slot in &self.slots {
+            let version = if slot.item_id == 0 { 0 } else { slot.version };
+            hasher.update(&slot.item_id.to_le_bytes());
+            hasher.update(&version.to_le_bytes());
+        }
+        self.slots.iter().all(|slot| !slot.is_pending).then(|| hasher.digest())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EMPTY: SlotState = SlotState { item_id: 0, version: 0 };
+    const ORIGINAL: SlotState = SlotState { item_id: 5, version: 1 };
+
+    fn create_inventory(shard: Shard) -> Inventory {
+        Inventory::new(&Arc::new(Population { tables: Vec::new(), player_count: 9, slots_per_player: 75 }), shard)
+    }
+
+    fn create_occupied_slot() -> Inventory {
+        let mut inventory = create_inventory(Shard { index: 0, count: 1 });
+        inventory.set_state(0, ORIGINAL);
+        inventory
+    }
+
+    #[test]
+    fn test_shards_partition_the_slots() {
+        let mut keys = rustc_hash::FxHashSet::default();
+        for inventory in (0..100).map(|index| create_inventory(Shard { index, count: 100 })) {
+            for player in 0..9 {
+                for key in inventory.get_player_slots(player).map(|slot_index| inventory.get_key(slot_index)) {
+                    assert!(key.holder == Holder::Player(player) && keys.insert(key), "key={key:?}");
+                }
+            }
+        }
+        assert_eq!(keys.len(), 9 * 75);
+    }
+
+    #[test]
+    fn test_concurrent_read_may_return_either_state_but_later_read_may_not() {
+        for new_item_id in [0, 6] {
+            let mut inventory = create_occupied_slot();
+            let early_start = inventory.begin_read(0);
+            let written = inventory.begin_write(0, new_item_id);
+            let observed = if written.is_empty() { EMPTY } else { written };
+            assert!(inventory.check_read(early_start, observed).is_ok());
+            assert!(inventory.check_read(inventory.begin_read(0), ORIGINAL).is_err());
+            inventory.end_write(0, true).unwrap();
+            assert!(inventory.check_read(early_start, ORIGINAL).is_ok());
+            assert!(inventory.check_read(inventory.begin_read(0), observed).is_ok());
+        }
+    }
+
+    #[test]
+    fn test_unwritten_and_refused_states_are_violations() {
+        let mut inventory = create_occupied_slot();
+        for observed in [EMPTY, SlotState { item_id: 6, version: 1 }, SlotState { item_id: 5, version: 2 }] {
+            assert!(inventory.check_read(inventory.begin_read(0), observed).is_err(), "observed={observed:?}");
+        }
+        let written = inventory.begin_write(0, 6);
+        inventory.check_read(inventory.begin_read(0), written).unwrap();
+        assert!(inventory.end_write(0, false).is_err());
+    }
+}

@@ -1,0 +1,330 @@
+//! Turns an action into the slots and accounts that it writes.
+//!
+//! Invariant: a plan conserves currency and never copies an item: it moves it, or replaces it with a new one. Emptied
+//! slots are refilled first, so inventories keep their size and new items follow the players' popularity.
+
+use std::collections::VecDeque;
+
+use anyhow::Result;
+use fastrand::Rng;
+use smallvec::SmallVec;
+
+use super::inventory::Inventory;
+use super::key::{Holder, Key};
+use super::mix::Action;
+use super::record::SlotState;
+use super::zipf::Popularity;
+use crate::report::RequestClass;
+
+/// With this many empty slots, a craft replaces its ingredient instead of deleting it.
+const MAX_EMPTY_SLOT_COUNT: usize = 16;
+const MAX_SAMPLE_COUNT: usize = 200;
+const MAX_PRICE: i64 = 100;
+/// Withdrawals are a ninth as frequent as deposits and six times as large, so the market's balance grows slowly.
+const MAX_WITHDRAWAL: i64 = 600;
+const VIRAL_UPDATE_PERCENT: u32 = 30;
+
+/// A write to one slot, on the condition that it is in `old_state`.
+pub(crate) struct SlotWrite {
+    pub slot_index: usize,
+    pub key: Key,
+    pub old_state: SlotState,
+    pub new_state: SlotState,
+}
+
+/// Adds `amount` to an account; a debit has the condition that the balance suffices.
+pub(crate) struct AccountWrite {
+    pub holder: Holder,
+    pub amount: i64,
+}
+
+/// One write request. Its actions are the slot writes followed by the account writes.
+pub(crate) struct WritePlan {
+    pub class: RequestClass,
+    /// Whether the slot writes are unconditional puts of the bulk fill.
+    pub is_fill: bool,
+    pub slots: SmallVec<[SlotWrite; 6]>,
+    pub accounts: SmallVec<[AccountWrite; 2]>,
+}
+
+impl WritePlan {
+    fn add_transfer(&mut self, payer: Holder, payee: Holder, amount: i64) {
+        self.accounts.extend([AccountWrite { holder: payer, amount: -amount }, AccountWrite { holder: payee, amount }]);
+    }
+}
+
+pub(crate) struct Planner {
+    pub inventory: Inventory,
+    pub popularity: Popularity,
+    pub rng: Rng,
+    /// The players' slots that are empty and have no pending write, oldest first. A fill lists only its failed writes.
+    empty_slots: VecDeque<usize>,
+    /// The slots that the bulk fill has yet to write.
+    unfilled_slots: std::ops::Range<usize>,
+    batch_size: usize,
+}
+
+impl Planner {
+    /// Creates a planner; with `batch_size`, one that first overwrites every slot in batches of that size.
+    pub fn new(inventory: Inventory, popularity: Popularity, batch_size: Option<u8>) -> Self {
+        let all_slots = 0..inventory.player_slot_count;
+        let (empty_slots, unfilled_slots) = match batch_size {
+            Some(_) => (VecDeque::new(), all_slots),
+            None => (all_slots.filter(|&index| inventory.get_state(index).is_empty()).collect(), 0..0),
+        };
+        let batch_size = batch_size.map_or(0, usize::from);
+        Self { inventory, popularity, rng: Rng::new(), empty_slots, unfilled_slots, batch_size }
+    }
+
+    /// Returns the number of slots for which the bulk fill has no write applied or pending.
+    pub fn count_unfilled_slots(&self) -> usize {
+        self.unfilled_slots.len() + self.empty_slots.len()
+    }
+
+    pub fn sample_player(&mut self) -> u32 {
+        self.popularity.sample_player(&mut self.rng)
+    }
+
+    /// Samples a slot of any shard by popularity, and returns the corresponding slot of this shard.
+    pub fn sample_slot(&mut self) -> usize {
+        let player = self.sample_player();
+        let position = self.rng.u64(self.inventory.population.get_player_positions(player));
+        ((position / u64::from(self.inventory.shard.count)) as usize).min(self.inventory.player_slot_count - 1)
+    }
+
+    /// Plans `action` and marks its slots as pending. Returns `None` if too few slots are available.
+    pub fn plan_write(&mut self, action: Action) -> Option<WritePlan> {
+        let (slots, accounts) = (SmallVec::new(), SmallVec::new());
+        let mut plan = WritePlan { class: RequestClass::TransactWrite, is_fill: false, slots, accounts };
+        if self.add_action(&mut plan, action).is_some() {
+            return Some(plan);
+        }
+        for write in &plan.slots {
+            self.end_write(write, false).expect("no read can have seen a write that was never sent");
+        }
+        None
+    }
+
+    /// Ends a planned write.
+    pub fn end_write(&mut self, write: &SlotWrite, is_applied: bool) -> Result<()> {
+        let state = if is_applied { write.new_state } else { write.old_state };
+        if state.is_empty() && write.slot_index < self.inventory.player_slot_count {
+            self.empty_slots.push_back(write.slot_index);
+        }
+        self.inventory.end_write(write.slot_index, is_applied)
+    }
+
+    fn add_action(&mut self, plan: &mut WritePlan, action: Action) -> Option<()> {
+        let price = self.rng.i64(1..=MAX_PRICE);
+        match action {
+            Action::UpdateItem => {
+                plan.class = RequestClass::UpdateItem;
+                let slot_index = self.find_item(None)?;
+                self.add_update(plan, slot_index);
+            }
+            Action::PutItem => {
+                plan.class = RequestClass::PutItem;
+                let slot_index = self.take_destination()?;
+                self.add_new_item(plan, slot_index);
+            }
+            Action::DeleteItem => {
+                plan.class = RequestClass::DeleteItem;
+                let slot_index = self.find_item(None)?;
+                self.add_slot_write(plan, slot_index, 0);
+            }
+            Action::Deposit => {
+                let player = self.sample_player();
+                plan.add_transfer(Holder::Player(player), self.inventory.population.get_guild(player), price);
+            }
+            Action::Gift => _ = self.add_exchange(plan, true)?,
+            Action::Craft => _ = self.add_craft(plan)?,
+            Action::GuildCraft => {
+                let player = self.add_craft(plan)?;
+                plan.add_transfer(Holder::Player(player), self.inventory.population.get_guild(player), price);
+            }
+            Action::Sale | Action::Barter => {
+                let (seller, mut buyer) = self.add_exchange(plan, true)?;
+                if buyer == seller {
+                    buyer = (seller + 1) % self.inventory.population.player_count;
+                }
+                plan.add_transfer(Holder::Player(buyer), Holder::Player(seller), price);
+                if action == Action::Barter {
+                    self.add_exchange(plan, false)?;
+                    self.add_exchange(plan, false)?;
+                }
+            }
+            Action::MarketDeposit => plan.add_transfer(Holder::Player(self.sample_player()), Holder::Market, price),
+            Action::MarketWithdrawal => {
+                plan.add_transfer(
+                    Holder::Market,
+                    Holder::Player(self.sample_player()),
+                    self.rng.i64(1..=MAX_WITHDRAWAL),
+                );
+            }
+            Action::MarketIncrement => {
+                plan.class = RequestClass::UpdateItem;
+                plan.accounts.push(AccountWrite { holder: Holder::Market, amount: 0 });
+            }
+            Action::ViralWrite => self.add_viral_write(plan),
+            Action::Fill => self.add_fill_batch(plan)?,
+            Action::GetItem | Action::QueryInventory | Action::ViewTrade | Action::MarketRead => {
+                unreachable!("action={action:?} is a read")
+            }
+        }
+        Some(())
+    }
+
+    /// Swaps the contents of two slots, which is a move if the second is empty. Returns their players.
+    fn add_exchange(&mut self, plan: &mut WritePlan, prefers_move: bool) -> Option<(u32, u32)> {
+        let source = self.find_item(None)?;
+        let empty_slot = self.empty_slots.pop_front_if(|_| prefers_move);
+        let destination = empty_slot.or_else(|| self.find_item(Some(source)))?;
+        let [source_id, destination_id] = [source, destination].map(|index| self.inventory.get_state(index).item_id);
+        let source_player = self.add_slot_write(plan, source, destination_id).get_player()?;
+        Some((source_player, self.add_slot_write(plan, destination, source_id).get_player()?))
+    }
+
+    /// Returns the player who crafts.
+    fn add_craft(&mut self, plan: &mut WritePlan) -> Option<u32> {
+        let product = self.find_item(None)?;
+        let player = self.add_new_item(plan, product).get_player()?;
+        let tool = self.find_player_item(player)?;
+        self.add_update(plan, tool);
+        let ingredient = self.find_player_item(player)?;
+        if self.empty_slots.len() < MAX_EMPTY_SLOT_COUNT {
+            self.add_slot_write(plan, ingredient, 0);
+        } else {
+            self.add_new_item(plan, ingredient);
+        }
+        Some(player)
+    }
+
+    fn add_viral_write(&mut self, plan: &mut WritePlan) {
+        plan.class = RequestClass::ViralWrite;
+        let is_update = !self.inventory.viral_keys.is_ascending && self.rng.u32(..100) < VIRAL_UPDATE_PERCENT;
+        let existing_slot = self.rng.choice(self.inventory.player_slot_count..self.inventory.get_slot_count());
+        match existing_slot.filter(|&index| is_update && self.inventory.has_available_item(index)) {
+            Some(slot_index) => self.add_update(plan, slot_index),
+            None => {
+                let slot_index = self.inventory.add_viral_slot();
+                self.add_new_item(plan, slot_index);
+            }
+        }
+    }
+
+    fn add_fill_batch(&mut self, plan: &mut WritePlan) -> Option<()> {
+        plan.class = if self.batch_size == 1 { RequestClass::PutItem } else { RequestClass::BatchWrite };
+        plan.is_fill = true;
+        while plan.slots.len() < self.batch_size
+            && let Some(slot_index) = self.empty_slots.pop_front().or_else(|| self.unfilled_slots.next())
+        {
+            self.add_new_item(plan, slot_index);
+        }
+        (!plan.slots.is_empty()).then_some(())
+    }
+
+    /// Returns an empty slot, or else one whose item is to be replaced.
+    fn take_destination(&mut self) -> Option<usize> {
+        self.empty_slots.pop_front().or_else(|| self.find_item(None))
+    }
+
+    fn find_item(&mut self, excluded_slot: Option<usize>) -> Option<usize> {
+        (0..MAX_SAMPLE_COUNT).find_map(|_| {
+            Some(self.sample_slot())
+                .filter(|&index| Some(index) != excluded_slot && self.inventory.has_available_item(index))
+        })
+    }
+
+    /// Falls back to another player if this shard has no available item of `player`.
+    fn find_player_item(&mut self, player: u32) -> Option<usize> {
+        let slot_index = self.rng.choice(self.inventory.get_player_slots(player));
+        slot_index.filter(|&index| self.inventory.has_available_item(index)).or_else(|| self.find_item(None))
+    }
+
+    fn add_update(&mut self, plan: &mut WritePlan, slot_index: usize) {
+        self.add_slot_write(plan, slot_index, self.inventory.get_state(slot_index).item_id);
+    }
+
+    fn add_new_item(&mut self, plan: &mut WritePlan, slot_index: usize) -> Holder {
+        let item_id = self.rng.u64(1..);
+        self.add_slot_write(plan, slot_index, item_id)
+    }
+
+    fn add_slot_write(&mut self, plan: &mut WritePlan, slot_index: usize, item_id: u64) -> Holder {
+        let (key, old_state) = (self.inventory.get_key(slot_index), self.inventory.get_state(slot_index));
+        let new_state = self.inventory.begin_write(slot_index, item_id);
+        plan.slots.push(SlotWrite { slot_index, key, old_state, new_state });
+        key.holder
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use clap::Parser;
+
+    use super::super::mix::Mix;
+    use super::super::population::{Population, Shard};
+    use super::*;
+    use crate::arguments::{BenchArguments, Workload};
+
+    const PLAYER_COUNT: u32 = 20_000;
+
+    /// Plans and applies `request_count` requests, and returns the plans of the writes.
+    fn plan_requests(workload: Workload, shard: Shard, request_count: usize) -> (Planner, Vec<WritePlan>) {
+        let population = Population { tables: Vec::new(), player_count: PLAYER_COUNT, slots_per_player: 75 };
+        let mut inventory = Inventory::new(&Arc::new(population), shard);
+        for index in 0..inventory.player_slot_count {
+            inventory.set_state(index, SlotState { item_id: index as u64 + 1, version: 1 });
+        }
+        let mut planner = Planner::new(inventory, Popularity::new(PLAYER_COUNT, 250_000.0), None);
+        planner.rng.seed(u64::from(shard.index));
+        let mut mix = Mix::new(workload, &BenchArguments::parse_from(["bench", "purlane"]));
+        let mut plans = Vec::new();
+        for _ in 0..request_count {
+            let action = mix.draw_action(&mut planner.rng, 0.5);
+            if !matches!(action, Action::GetItem | Action::QueryInventory | Action::ViewTrade) {
+                let plan = planner.plan_write(action).unwrap();
+                plan.slots.iter().for_each(|write| planner.end_write(write, true).unwrap());
+                plans.push(plan);
+            }
+        }
+        (planner, plans)
+    }
+
+    fn count_writes<'a>(plans: impl IntoIterator<Item = &'a WritePlan>) -> usize {
+        plans.into_iter().map(|plan| plan.slots.len() + plan.accounts.len()).sum()
+    }
+
+    #[test]
+    fn test_purlane_mix_is_exact_and_inventories_keep_their_size() {
+        use RequestClass::{DeleteItem, PutItem, TransactWrite, UpdateItem};
+        let (planner, plans) = plan_requests(Workload::Purlane, Shard { index: 1, count: 4 }, 100_000);
+        let count_plans = |class| plans.iter().filter(|plan| plan.class == class).count();
+        assert_eq!([UpdateItem, PutItem, DeleteItem, TransactWrite].map(count_plans), [12_000, 7000, 5000, 6000]);
+        assert_eq!(count_writes(&plans), 48_000);
+        assert!(planner.empty_slots.len() < 2 * MAX_EMPTY_SLOT_COUNT, "empty_slots={:?}", planner.empty_slots);
+    }
+
+    #[test]
+    fn test_viral_hash_key_peaks_at_half_of_the_writes() {
+        let (_, plans) = plan_requests(Workload::Viral, Shard { index: 0, count: 1 }, 100_000);
+        let viral_count = count_writes(plans.iter().filter(|plan| plan.class == RequestClass::ViralWrite));
+        assert!((2 * viral_count).abs_diff(count_writes(&plans)) < 100, "viral_count={viral_count}");
+    }
+
+    #[test]
+    fn test_skew_survives_a_thousand_shards() {
+        let mut write_counts = vec![0.0; PLAYER_COUNT as usize];
+        for index in 0..1000 {
+            for plan in plan_requests(Workload::Purlane, Shard { index, count: 1000 }, 1000).1 {
+                let holders = plan.slots.iter().map(|write| write.key.holder);
+                let holders = holders.chain(plan.accounts.iter().map(|write| write.holder));
+                holders.filter_map(Holder::get_player).for_each(|player| write_counts[player as usize] += 1.0);
+            }
+        }
+        let top_rate = write_counts[..20].iter().sum::<f64>() / 20.0 / 480_000.0 * 250_000.0;
+        assert!((400.0..500.0).contains(&top_rate), "top_rate={top_rate}");
+    }
+}

@@ -1,0 +1,93 @@
+//! The players, their tables, and the division of their inventory slots among the generator threads.
+//!
+//! Invariant: each slot belongs to exactly one shard, and only that shard's thread writes it. Slots are dealt round-robin
+//! in order of popularity, so every shard sees the same skew and every popular player is served by many shards.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::key::{Holder, Key};
+
+pub(crate) const SLOTS_PER_PLAYER: u32 = 75;
+const PLAYERS_PER_GUILD: u32 = 50;
+/// Large enough that no player's debit fails its condition.
+const INITIAL_GOLD: u64 = 1_000_000_000_000;
+/// Small enough that early withdrawals depend on their condition.
+const INITIAL_MARKET_GOLD: u64 = 1_000;
+
+/// The share of one generator thread among those of all processes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Shard {
+    pub index: u32,
+    pub count: u32,
+}
+
+impl Shard {
+    /// Returns this shard's members of `0..total_count`.
+    pub fn list_members(self, total_count: u32) -> impl Iterator<Item = u32> {
+        (self.index..total_count).step_by(self.count as usize)
+    }
+
+    /// Returns the position, among the slots of all shards, of this shard's slot at `slot_index`.
+    pub fn get_position(self, slot_index: usize) -> u64 {
+        slot_index as u64 * u64::from(self.count) + u64::from(self.index)
+    }
+
+    /// Returns how many of this shard's slots lie before `position`.
+    pub fn count_slots_before(self, position: u64) -> usize {
+        position.saturating_sub(u64::from(self.index)).div_ceil(u64::from(self.count)) as usize
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Population {
+    pub tables: Vec<String>,
+    pub player_count: u32,
+    /// Zero for a population with wallets only.
+    pub slots_per_player: u32,
+}
+
+impl Population {
+    /// Holders alternate between the tables, so that the tables get about equal traffic.
+    pub fn get_table(&self, holder: Holder) -> &str {
+        match holder {
+            Holder::Player(number) | Holder::Guild(number) => &self.tables[number as usize % self.tables.len()],
+            Holder::Market | Holder::ViralGuild(_) => &self.tables[0],
+        }
+    }
+
+    pub fn get_slot_count(&self) -> u64 {
+        u64::from(self.player_count) * u64::from(self.slots_per_player)
+    }
+
+    pub fn get_slot_key(&self, position: u64) -> Key {
+        let slots_per_player = u64::from(self.slots_per_player);
+        let holder = Holder::Player((position / slots_per_player) as u32);
+        Key { holder, slot_number: Some(position % slots_per_player) }
+    }
+
+    pub fn get_player_positions(&self, player: u32) -> Range<u64> {
+        let slots_per_player = u64::from(self.slots_per_player);
+        u64::from(player) * slots_per_player..(u64::from(player) + 1) * slots_per_player
+    }
+
+    pub fn get_guild(&self, player: u32) -> Holder {
+        Holder::Guild(player % self.get_guild_count())
+    }
+
+    /// Returns the accounts that `shard` creates and verifies. Every shard updates every account.
+    pub fn list_accounts(&self, shard: Shard) -> impl Iterator<Item = Holder> {
+        let players = shard.list_members(self.player_count).map(Holder::Player);
+        let guilds = shard.list_members(self.get_guild_count()).map(Holder::Guild);
+        players.chain(guilds).chain(shard.list_members(1).map(|_| Holder::Market))
+    }
+
+    fn get_guild_count(&self) -> u32 {
+        self.player_count.div_ceil(PLAYERS_PER_GUILD)
+    }
+}
+
+pub(crate) fn get_initial_gold(holder: Holder) -> u64 {
+    if holder == Holder::Market { INITIAL_MARKET_GOLD } else { INITIAL_GOLD }
+}

@@ -1,0 +1,68 @@
+//! The verify phase of one thread: reads its share of the slots and accounts back.
+//!
+//! Invariant: items move only between the slots of one shard, so one shard's slots prove that each of its items has
+//! exactly one owner. Currency moves between all accounts, so only the sum over all threads proves its conservation.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use anyhow::Result;
+
+use super::bulk::{read_all_records, read_inventory};
+use super::inventory::Inventory;
+use super::key::{Holder, Key};
+use super::manifest::read_checkpoint;
+use super::population::{Population, Shard, get_initial_gold};
+use super::record::decode_account;
+use crate::client::Client;
+use crate::report::Verification;
+
+/// Verifies the accounts of `verifier`, and its share of the `shard_count` shards that last wrote the slots.
+/// `known_inventory` is this thread's knowledge from an earlier phase, which lets a violation name its slot.
+pub(crate) async fn verify_share(
+    client: &Client,
+    population: &Arc<Population>,
+    verifier: Shard,
+    shard_count: u32,
+    mut known_inventory: Option<Inventory>,
+) -> Result<Verification> {
+    let mut totals = sum_accounts(client, population, verifier).await?;
+    for shard in verifier.list_members(shard_count).map(|index| Shard { index, count: shard_count }) {
+        let checkpoint = read_checkpoint(client, &population.tables[0], shard.index).await?;
+        let checkpoint = checkpoint.filter(|checkpoint| checkpoint.shard_count == shard_count).unwrap_or_default();
+        let mut stored = Inventory::new(population, shard);
+        stored.viral_keys = checkpoint.viral_keys;
+        (0..checkpoint.viral_slot_count).for_each(|_| _ = stored.add_viral_slot());
+        let stored = read_inventory(client, stored).await?;
+        let states = (0..stored.get_slot_count()).map(|slot_index| stored.get_state(slot_index));
+        totals.item_count += states.clone().filter(|state| !state.is_empty()).count() as u64;
+        totals.unproven_shard_count += u64::from(checkpoint.digest.is_none());
+        if let Some(mut known) = known_inventory.take_if(|inventory| inventory.shard == shard) {
+            for (slot_index, state) in (0..known.get_slot_count()).zip(states) {
+                client.context.report_error(known.check_read(known.begin_read(slot_index), state));
+            }
+        }
+        if checkpoint.digest.is_some() && checkpoint.digest != stored.compute_digest() {
+            let message = format!("lost or duplicated write: the items of {shard:?} differ from its checkpoint");
+            client.context.report_violation(message);
+        }
+    }
+    Ok(totals)
+}
+
+async fn sum_accounts(client: &Client, population: &Population, verifier: Shard) -> Result<Verification> {
+    let holders: Vec<Holder> = population.list_accounts(verifier).collect();
+    let totals = RefCell::new(Verification::default());
+    let get_key = |index: usize| Key::for_account(holders[index]);
+    read_all_records(client, population, holders.len(), get_key, |_, key, record| {
+        let mut totals = totals.borrow_mut();
+        totals.initial_gold += u128::from(get_initial_gold(key.holder));
+        let account = decode_account(key.holder, record)?;
+        totals.account_count += 1;
+        totals.gold += u128::from(account.gold);
+        totals.update_count = totals.update_count.saturating_add(account.update_count);
+        Ok(())
+    })
+    .await?;
+    Ok(totals.into_inner())
+}

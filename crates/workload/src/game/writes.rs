@@ -1,0 +1,128 @@
+//! Sends the game's writes, and resolves those whose outcome is unknown.
+//!
+//! Invariant: a slot stays pending until its write's outcome is known, from the answer or from a later read. Only an
+//! acknowledged write counts as throughput.
+
+use std::rc::Rc;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use serde_json::Value;
+
+use super::bulk::read_records;
+use super::key::Holder;
+use super::planner::WritePlan;
+use super::record::decode_slot;
+use super::request::append_write_request;
+use super::traffic::GameTraffic;
+use crate::arguments::Variant;
+use crate::client::{CallError, Exchange};
+use crate::report::{Completion, RequestClass, RequestResult};
+
+/// Returns whether a BatchWriteItem response reports that every item was written.
+pub(super) fn is_batch_complete(exchange: &Exchange) -> bool {
+    let response = exchange.parse_response::<Value>();
+    response.is_ok_and(|response| response["UnprocessedItems"].as_object().is_none_or(|tables| tables.is_empty()))
+}
+
+impl GameTraffic {
+    pub(super) async fn execute_write(self: &Rc<Self>, plan: WritePlan, exchange: &mut Exchange) -> Completion {
+        let context = &self.client.context;
+        let is_non_commuting = context.arguments.variant == Some(Variant::NonCommuting);
+        let operation = append_write_request(exchange.start_body(), &self.population, &plan, is_non_commuting);
+        let slot_holders = plan.slots.iter().map(|write| write.key.holder);
+        let holders = slot_holders.chain(plan.accounts.iter().map(|write| write.holder));
+        let mut completion = Completion {
+            class: plan.class,
+            result: RequestResult::Failed,
+            item_write_count: plan.slots.len() + plan.accounts.len(),
+            written_players: holders.filter_map(Holder::get_player).collect(),
+        };
+        let previous_market_count = self.market_update_count.get();
+        match self.client.call_operation(operation, exchange).await {
+            Ok(()) if plan.class == RequestClass::BatchWrite && !is_batch_complete(exchange) => {
+                self.resolve_later(plan);
+            }
+            Ok(()) => {
+                completion.result = RequestResult::Succeeded;
+                self.last_write_time.set(Instant::now());
+                self.acknowledged_update_count.update(|count| count + plan.accounts.len() as u64);
+                if plan.accounts.iter().any(|write| write.holder == Holder::Market) {
+                    self.market_update_count.update(|count| count.max(previous_market_count + 1));
+                }
+                self.end_writes(&plan, std::iter::repeat(true));
+            }
+            Err(CallError::TimedOut(_) | CallError::Unanswered(_)) => {
+                self.unknown_update_count.update(|count| count + plan.accounts.len() as u64);
+                self.resolve_later(plan);
+            }
+            Err(error) => {
+                if let CallError::ConditionFailed(action_index) = error {
+                    completion.result = RequestResult::ConditionFailed;
+                    context.report_error(check_failed_condition(&plan, action_index));
+                }
+                self.end_writes(&plan, std::iter::repeat(false));
+            }
+        }
+        completion
+    }
+
+    fn end_writes(&self, plan: &WritePlan, applied_flags: impl Iterator<Item = bool>) {
+        let mut planner = self.planner.borrow_mut();
+        for (write, is_applied) in plan.slots.iter().zip(applied_flags) {
+            self.client.context.report_error(planner.end_write(write, is_applied));
+        }
+    }
+
+    /// Reads the slots of `plan` after `--in-doubt-delay`, by which time the write has applied or never will.
+    fn resolve_later(self: &Rc<Self>, plan: WritePlan) {
+        let delay = self.client.context.arguments.in_doubt_delay;
+        self.last_in_doubt_deadline.set(Instant::now() + delay);
+        if plan.slots.is_empty() {
+            return;
+        }
+        self.in_doubt_count.update(|count| count + 1);
+        let traffic = self.clone();
+        tokio::task::spawn_local(async move {
+            tokio::time::sleep(delay).await;
+            traffic.resolve_write(&plan).await;
+            traffic.in_doubt_count.update(|count| count - 1);
+        });
+    }
+
+    /// If the slots cannot be read, they stay pending, and the verification accepts either state.
+    async fn resolve_write(&self, plan: &WritePlan) {
+        let context = &self.client.context;
+        let _permit = self.resolver_permits.acquire().await;
+        if self.resolution_deadline.get().is_some_and(|deadline| Instant::now() > deadline) {
+            return;
+        }
+        let keys: Vec<_> = plan.slots.iter().map(|write| write.key).collect();
+        let begin_read = |slot_index| self.planner.borrow().inventory.begin_read(slot_index);
+        let starts: Vec<_> = plan.slots.iter().map(|write| begin_read(write.slot_index)).collect();
+        let mut applied_flags = vec![false; keys.len()];
+        let result = read_records(&self.client, &self.population, &keys, |index, record| {
+            let (observed, new_state) = (decode_slot(keys[index], record)?, plan.slots[index].new_state);
+            applied_flags[index] = observed == new_state || observed.is_empty() && new_state.is_empty();
+            // A fill may overwrite unknown content.
+            if plan.is_fill { Ok(()) } else { self.planner.borrow_mut().inventory.check_read(starts[index], observed) }
+        });
+        if result.await.is_ok() {
+            if !plan.is_fill && applied_flags.contains(&true) && applied_flags.contains(&false) {
+                context.report_violation(format!("partial transaction: keys={keys:?}, applied={applied_flags:?}"));
+            }
+            self.end_writes(plan, applied_flags.into_iter());
+        }
+    }
+}
+
+/// Only the market's balance can fail a condition. Any other failure means that the stored data is wrong.
+fn check_failed_condition(plan: &WritePlan, action_index: usize) -> Result<()> {
+    if let Some(write) = plan.slots.get(action_index) {
+        anyhow::bail!("stale read or lost write: a condition found {:?} not in state {:?}", write.key, write.old_state);
+    }
+    let account = plan.accounts.get(action_index - plan.slots.len());
+    let is_withdrawal = account.is_some_and(|write| write.holder == Holder::Market && write.amount < 0);
+    ensure!(is_withdrawal, "a true condition failed on the account of {:?}", account.map(|write| write.holder));
+    Ok(())
+}
