@@ -84,7 +84,7 @@ pub(crate) fn is_client_request(request: &GroupRequest) -> bool {
 }
 
 /// Splits `request` into one part for each distinct value of `targets`.
-pub(crate) fn split_request(request: GroupRequest, targets: &[Target]) -> Vec<(Target, GroupRequest)> {
+pub(crate) fn split_request<T: Copy + Eq>(request: GroupRequest, targets: &[T]) -> Vec<(T, GroupRequest)> {
     let split_keys = |keys: Keys, create_part: &dyn Fn(Keys) -> GroupRequest| {
         group_by_target(keys, targets).into_iter().map(|(target, keys)| (target, create_part(keys))).collect()
     };
@@ -100,7 +100,7 @@ pub(crate) fn split_request(request: GroupRequest, targets: &[Target]) -> Vec<(T
         GroupRequest::Probe { attempt, keys } => split_keys(keys, &|keys| GroupRequest::Probe { attempt, keys }),
         GroupRequest::Prepare(Prepare { attempt, priority, ledger_key, mut ledger_write, writes }) => {
             let ledger_target = targets.get(writes.len()).copied();
-            let mut parts: Vec<(Target, Vec<ItemWrite>)> = group_by_target(writes, targets);
+            let mut parts: Vec<(T, Vec<ItemWrite>)> = group_by_target(writes, targets);
             if let Some(target) = ledger_target.filter(|&target| parts.iter().all(|part| part.0 != target)) {
                 parts.push((target, Vec::new()));
             }
@@ -115,11 +115,11 @@ pub(crate) fn split_request(request: GroupRequest, targets: &[Target]) -> Vec<(T
     }
 }
 
-fn group_by_target<T, C>(items: C, targets: &[Target]) -> Vec<(Target, C)>
+fn group_by_target<T: Copy + Eq, I, C>(items: C, targets: &[T]) -> Vec<(T, C)>
 where
-    C: IntoIterator<Item = T> + FromIterator<T> + Extend<T>,
+    C: IntoIterator<Item = I> + FromIterator<I> + Extend<I>,
 {
-    let mut parts: Vec<(Target, C)> = Vec::with_capacity(targets.len().min(8));
+    let mut parts: Vec<(T, C)> = Vec::with_capacity(targets.len().min(8));
     for (item, &target) in items.into_iter().zip(targets) {
         match parts.iter_mut().find(|part| part.0 == target) {
             Some((_, part)) => part.extend([item]),

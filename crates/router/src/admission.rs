@@ -63,6 +63,11 @@ impl Admission {
             })
     }
 
+    /// Returns whether so little capacity is free that requests for most groups are refused.
+    pub fn is_nearly_full(&self) -> bool {
+        self.size_bytes >= self.max_size_bytes - self.max_size_bytes / 16
+    }
+
     pub fn create_charge(&mut self, request: &GroupRequest) -> Charge {
         let encoded_size_bytes = match request.is_client_write() {
             true => postcard::serialize_with_flavor(request, postcard::ser_flavors::Size::default()).unwrap_or(0),

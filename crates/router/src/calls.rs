@@ -10,8 +10,10 @@ use crate::addressing::{Resolver, Target, is_client_request, split_request};
 use crate::admission::{Admission, Charge};
 use crate::leaders::Leaders;
 use crate::{Delivery, RouteCache, RouterConfig, RouterContext, TryId};
+use coppicedb_model::TableId;
 use coppicedb_protocol::*;
 use slab::Slab;
+use smallvec::SmallVec;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
@@ -173,10 +175,7 @@ impl Calls {
         if targets.iter().all(|&target| target == first_target) {
             return self.send_try(context, index, first_target);
         }
-        let call = self.calls.remove(index);
-        self.admission.release_charge(call.charge);
-        for (target, request) in split_request(call.request, &targets) {
-            let index = self.insert_call(request, call.progress.clone());
+        for (target, index) in self.split_call(index, &targets) {
             self.send_try(context, index, target);
         }
     }
@@ -342,13 +341,35 @@ impl Calls {
                 }
                 _ => self.retry_call(context, index, error, true),
             },
-            // Any other request may also name keys of live tables. It is split once the table has left the local map.
-            GroupError::TableDropped if may_fail_early || progress.fixed_group_id.is_some() => {
-                self.complete_call(index, Err(error));
+            GroupError::TableDropped if may_fail_early || !request.is_client_write() => {
+                self.handle_dropped_table(index)
             }
             GroupError::TableDropped | GroupError::Redirect(_) => self.retry_call(context, index, error, false),
             GroupError::Expired | GroupError::Unknown => self.retry_call(context, index, error, true),
         }
+    }
+
+    /// Ends a call, unless it resolves a transaction on several tables: the keys of the live ones are sent again.
+    fn handle_dropped_table(&mut self, index: usize) {
+        let table_ids: Vec<TableId> = match &self.calls[index].request {
+            GroupRequest::Commit { keys, .. }
+            | GroupRequest::Release { keys, .. }
+            | GroupRequest::Probe { keys, .. } => keys.iter().map(|key| TableId::from_key(key)).collect(),
+            _ => Vec::new(),
+        };
+        if table_ids.iter().all(|&table_id| table_id == table_ids[0]) {
+            return self.complete_call(index, Err(GroupError::TableDropped));
+        }
+        let parts = self.split_call(index, &table_ids);
+        self.ready_indices.extend(parts.into_iter().map(|(_, index)| index));
+    }
+
+    /// Replaces a call by one for each distinct value of `targets`, and returns their indices.
+    fn split_call<T: Copy + Eq>(&mut self, index: usize, targets: &[T]) -> SmallVec<[(T, usize); 8]> {
+        let Call { request, progress, charge, .. } = self.calls.remove(index);
+        self.admission.release_charge(charge);
+        let parts = split_request(request, targets).into_iter();
+        parts.map(|(target, request)| (target, self.insert_call(request, progress.clone()))).collect()
     }
 
     fn retry_call(&mut self, context: &RouterContext<'_>, index: usize, error: GroupError, is_immediate: bool) {

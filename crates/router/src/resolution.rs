@@ -62,7 +62,7 @@ impl Resolution {
                     self.ask_ledger(step, Some(Verdict::Commit(self.highest_vote)));
                 }
             }
-            // A table leaves the map only when no group has an intent or an outcome marker on it.
+            // A group drops a table only when it has no intent on it.
             (GroupRequest::Probe { .. }, Ok(GroupResponse::Probed(None)) | Err(GroupError::TableDropped)) => {
                 self.ask_ledger(step, Some(Verdict::Abort));
             }

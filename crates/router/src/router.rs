@@ -242,6 +242,11 @@ impl Router {
         self.calls.get_call_count()
     }
 
+    /// Returns whether a new request would probably be refused whatever its keys are.
+    pub fn is_overloaded(&self) -> bool {
+        self.calls.admission.is_nearly_full()
+    }
+
     /// Returns the counters.
     pub fn get_counters(&self) -> RouterCounters {
         RouterCounters { retry_count: self.calls.retry_count, ..self.counters.clone() }

@@ -1,0 +1,191 @@
+//! Redirects, leader changes, deadlines, admission and gossip.
+
+use crate::fixture::*;
+use coppicedb_model::{KeyRange, TableId};
+use coppicedb_protocol::*;
+use coppicedb_router::*;
+use std::time::Duration;
+
+const RECEIPT: WriteReceipt = WriteReceipt { timestamp: Timestamp(1), old_item: None, new_item: None, size_bytes: 0 };
+const WRITTEN: GroupResult = Ok(GroupResponse::Write(Ok(RECEIPT)));
+const NO_LEADER: GroupError = GroupError::NotLeader { leader: None };
+
+#[test]
+fn test_redirect_is_followed_and_cached() {
+    let mut fixture = Fixture::without_routes(&RouterConfig::default(), LOCAL_NODE_ID, create_map(3));
+    fixture.submit_write(3, 1);
+    fixture.answer_request(1, Err(GroupError::Redirect(vec![create_route(3, 3, 2), create_route(3, 2, 1)])));
+    fixture.answer_request(3, WRITTEN);
+    assert_eq!(fixture.take_response(), Some(Ok(ClientResponse::Write(Ok(RECEIPT)))));
+    fixture.submit_write(3, 1);
+    fixture.answer_request(3, WRITTEN);
+    assert_eq!(fixture.router.get_counters().redirect_histogram, [1, 1, 0, 0, 0, 0]);
+}
+
+#[test]
+fn test_redirect_without_news_backs_off() {
+    let mut fixture = Fixture::new();
+    fixture.submit_write(2, 1);
+    fixture.answer_request(2, Err(GroupError::Redirect(vec![create_route(2, 1, 0)])));
+    fixture.assert_no_request();
+    fixture.advance_time(2);
+    fixture.answer_request(2, WRITTEN);
+    assert!(matches!(fixture.take_response(), Some(Ok(_))));
+}
+
+#[test]
+fn test_request_to_dead_ancestor_follows_gossiped_route() {
+    let mut fixture = Fixture::new();
+    fixture.submit_write(1, 1);
+    fixture.take_request(1);
+    fixture.router.insert_route(create_route(1, 2, 5), &fixture.map);
+    fixture.advance_time(110);
+    fixture.answer_request(2, WRITTEN);
+    assert!(matches!(fixture.take_response(), Some(Ok(_))));
+}
+
+#[test]
+fn test_leader_crash_causes_no_error() {
+    let mut fixture = Fixture::new();
+    fixture.submit_write(1, 1);
+    let first_try = fixture.take_request(1);
+    fixture.run_router(|router, context| router.handle_disconnect(context, first_try.node_id));
+    fixture.answer_request(1, Err(GroupError::NotLeader { leader: Some(first_try.node_id) }));
+    fixture.advance_time(2);
+    let third_try = fixture.take_request(1);
+    assert_eq!((third_try.node_id, &third_try.request), (NodeId(3), &first_try.request));
+    fixture.deliver_reply(&third_try, Err(GroupError::NotLeader { leader: Some(NodeId(2)) }));
+    let last_try = fixture.take_request(1);
+    assert_eq!(last_try.node_id, NodeId(2));
+    fixture.deliver_reply(&first_try, Err(GroupError::TableDropped));
+    fixture.deliver_reply(&last_try, WRITTEN);
+    assert!(matches!(fixture.take_response(), Some(Ok(_))));
+}
+
+#[test]
+fn test_silent_leader_is_left_only_for_another_leader() {
+    let mut fixture = Fixture::new();
+    fixture.submit_write(1, 1);
+    fixture.take_request(1);
+    fixture.advance_time(400);
+    assert!(fixture.transport.messages.contains(&(NodeId(2), RouterMessage::GetLeader(GroupId(1)))));
+    for leader in [NodeId(1), NodeId(3)] {
+        fixture.assert_no_request();
+        let message = RouterMessage::Leader(GroupId(1), leader);
+        fixture.run_router(|router, context| router.handle_message(context, NodeId(2), message));
+        fixture.advance_time(1_000);
+    }
+    assert_eq!(fixture.take_request(1).node_id, NodeId(3));
+}
+
+#[test]
+fn test_write_is_refused_only_if_no_try_can_have_landed() {
+    for (try_number, first_error, is_refused) in
+        [(1, NO_LEADER, true), (2, NO_LEADER, false), (1, GroupError::Unknown, false)]
+    {
+        let mut fixture = Fixture::new();
+        fixture.submit_write(1, try_number);
+        fixture.answer_request(1, Err(first_error));
+        let (result, elapsed) = fixture.fail_until_response(&NO_LEADER);
+        assert_eq!(matches!(result, Err(ClientError::Refused(_))), is_refused, "result={result:?}");
+        assert_eq!(matches!(result, Err(ClientError::Unknown(_))), !is_refused, "result={result:?}");
+        assert!(elapsed >= TIMEOUT);
+    }
+}
+
+#[test]
+fn test_overload_fails_early_unless_outcome_is_unknown() {
+    let mut fixture = Fixture::new();
+    fixture.submit_write(1, 1);
+    let (result, elapsed) = fixture.fail_until_response(&GroupError::Overloaded);
+    assert!(matches!(result, Err(ClientError::Refused(_))) && elapsed < Duration::from_millis(500));
+    fixture.submit_write(1, 1);
+    fixture.answer_request(1, Err(GroupError::Unknown));
+    let (result, elapsed) = fixture.fail_until_response(&GroupError::Overloaded);
+    assert!(matches!(result, Err(ClientError::Unknown(_))) && elapsed >= TIMEOUT);
+}
+
+#[test]
+fn test_lost_try_without_deadline_is_not_unknown() {
+    let mut fixture = Fixture::new();
+    fixture.transport.lacks_clock_readings = true;
+    fixture.submit_write(1, 1);
+    fixture.advance_time(5_200);
+    assert!(matches!(fixture.take_response(), Some(Err(ClientError::Refused(_)))));
+}
+
+#[test]
+fn test_deleted_table_is_purged() {
+    let mut fixture = Fixture::new();
+    fixture.map.tables.remove(&TABLE_ID);
+    fixture.router.apply_map(&fixture.map, fixture.now);
+    fixture.router.insert_route(create_route(1, 2, 5), &fixture.map);
+    assert_eq!(fixture.router.get_routes().get_route_count(), 0);
+    fixture.submit_write(1, 1);
+    assert_eq!(fixture.take_response(), Some(Err(ClientError::TableDropped)));
+}
+
+#[test]
+fn test_dead_group_takes_at_most_half_of_the_capacity() {
+    let mut fixture = Fixture::with_config(&RouterConfig { max_in_flight_bytes: 8 << 20, ..Default::default() });
+    (0..2_000).for_each(|_| fixture.submit_write(1, 1));
+    assert!((450..=512).contains(&fixture.transport.requests.len()), "count={}", fixture.transport.requests.len());
+    assert!(matches!(fixture.take_response(), Some(Err(ClientError::Refused(_)))));
+    fixture.submit_write(1, 2);
+    assert!(matches!(fixture.take_response(), Some(Err(ClientError::Unknown(_)))));
+    fixture.submit_write(2, 1);
+    fixture.answer_request(2, WRITTEN);
+    assert!(matches!(fixture.take_response(), Some(Ok(_))));
+}
+
+#[test]
+fn test_goodput_holds_at_five_times_the_capacity() {
+    const CAPACITY_PER_MS: usize = 4;
+    const DURATION_MS: usize = 10_000;
+    let mut fixture = Fixture::new();
+    let (mut success_count, mut max_queue_length) = (0, 0);
+    for _ in 0..DURATION_MS {
+        (0..5 * CAPACITY_PER_MS).for_each(|_| fixture.submit_write(1, 1));
+        max_queue_length = max_queue_length.max(fixture.transport.requests.len());
+        for _ in 0..CAPACITY_PER_MS {
+            fixture.answer_request(1, WRITTEN);
+        }
+        for (_, result) in fixture.router.get_output_mut().responses.drain(..) {
+            assert!(!matches!(result, Err(ClientError::Unknown(_))));
+            success_count += usize::from(result.is_ok());
+        }
+        fixture.advance_time(1);
+    }
+    assert_eq!(success_count, CAPACITY_PER_MS * DURATION_MS, "max_queue_length={max_queue_length}");
+}
+
+#[test]
+fn test_gossip_reaches_every_node_in_pages() {
+    const NODE_COUNT: u64 = 60;
+    const ROUTE_COUNT: u16 = 1_500;
+    let create_node = |id| {
+        let config = RouterConfig { is_gossip_frozen: id == 1, ..Default::default() };
+        let mut node = Fixture::without_routes(&config, NodeId(id), create_map(NODE_COUNT));
+        node.router.apply_map(&node.map, node.now);
+        node
+    };
+    let mut nodes: Vec<Fixture> = (1..=NODE_COUNT).map(create_node).collect();
+    let origin = &mut nodes[30];
+    for index in 0..ROUTE_COUNT {
+        let range = KeyRange::from_prefix(&[&TableId(1).get_range().start[..], &index.to_be_bytes()].concat());
+        origin.router.insert_route(Route { range, group_id: GroupId(2), generation: 1 }, &origin.map);
+    }
+    for _ in 0..1_500 {
+        for index in 0..nodes.len() {
+            nodes[index].advance_time(10);
+            for (receiver, message) in std::mem::take(&mut nodes[index].transport.messages) {
+                let sender = NodeId(index as u64 + 1);
+                nodes[receiver.0 as usize - 1]
+                    .run_router(|router, context| router.handle_message(context, sender, message));
+            }
+        }
+    }
+    let route_counts: Vec<usize> = nodes.iter().map(|node| node.router.get_routes().get_route_count()).collect();
+    assert_eq!(route_counts[0], 0, "a frozen node fetches nothing");
+    assert!(route_counts[1..].iter().all(|&count| count == ROUTE_COUNT.into()), "route_counts={route_counts:?}");
+}

@@ -1,0 +1,69 @@
+//! Read transactions and scans.
+
+use crate::fixture::*;
+use coppicedb_model::{Direction, KeyRange};
+use coppicedb_protocol::*;
+
+fn create_items_reply(group: u32, numbers: &[u32]) -> GroupResult {
+    let version = ReadVersion { group_id: GroupId(group), term: 1, change_count: 1 };
+    Ok(GroupResponse::Items { items: numbers.iter().map(|&number| Some(create_item(number))).collect(), version })
+}
+
+fn create_items_response(numbers: &[u32]) -> Option<ClientResult> {
+    Some(Ok(ClientResponse::Items(numbers.iter().map(|&number| Some(create_item(number))).collect())))
+}
+
+#[test]
+fn test_read_of_one_group_takes_one_round() {
+    let mut fixture = Fixture::new();
+    fixture.submit_request(ClientRequest::Read(vec![create_key(2, 0), create_key(2, 1)].into()));
+    let request = fixture.answer_request(2, create_items_reply(2, &[1, 2]));
+    assert!(matches!(request, GroupRequest::Read { mode: ReadMode::Complete, .. }));
+    assert_eq!(fixture.take_response(), create_items_response(&[1, 2]));
+    fixture.assert_no_request();
+}
+
+#[test]
+fn test_read_of_two_groups_is_validated_and_retried_with_holds() {
+    let mut fixture = Fixture::new();
+    fixture.submit_request(ClientRequest::Read(vec![create_key(1, 0), create_key(2, 0), create_key(1, 1)].into()));
+    let request = fixture.answer_request(1, create_items_reply(1, &[1, 3]));
+    let GroupRequest::Read { mode: ReadMode::Tentative, priority: first_priority, .. } = request else { panic!() };
+    assert_eq!(fixture.transport.requests.len(), 1, "validation waits for every read");
+    fixture.answer_request(2, create_items_reply(2, &[2]));
+    fixture.answer_request(1, Ok(GroupResponse::Validated(true)));
+    fixture.answer_request(2, Err(GroupError::Redirect(vec![create_route(2, 3, 2)])));
+
+    let request = fixture.answer_request(1, create_items_reply(1, &[1, 3]));
+    assert!(
+        matches!(request, GroupRequest::Read { mode: ReadMode::Holding, priority, .. } if priority == first_priority)
+    );
+    fixture.answer_request(3, Err(GroupError::Contended));
+    let request = fixture.answer_request(1, Ok(GroupResponse::Validated(true)));
+    assert!(matches!(request, GroupRequest::Validate { .. }), "a failed attempt drops its holds");
+
+    fixture.answer_request(3, create_items_reply(3, &[5]));
+    fixture.answer_request(1, create_items_reply(1, &[4, 6]));
+    fixture.answer_request(1, Ok(GroupResponse::Validated(true)));
+    assert_eq!(fixture.take_response(), None);
+    fixture.answer_request(3, Ok(GroupResponse::Validated(true)));
+    assert_eq!(fixture.take_response(), create_items_response(&[4, 5, 6]));
+}
+
+#[test]
+fn test_scan_continues_in_next_group_with_remaining_limits() {
+    let create_range = |end_group| KeyRange { start: create_key(1, 0), end: create_route(end_group, 0, 0).range.end };
+    let create_page = |number, remainder| {
+        Ok(GroupResponse::Page { items: vec![create_item(number)], is_limit_reached: false, remainder })
+    };
+    let mut fixture = Fixture::new();
+    let scan =
+        ScanRequest { range: create_range(3), direction: Direction::Backward, max_item_count: 2, max_size_bytes: 100 };
+    fixture.submit_request(ClientRequest::Scan(scan.clone()));
+    fixture.answer_request(3, create_page(1, Some(create_range(2))));
+    let max_size_bytes = 100 - create_item(1).get_size_bytes() as u32;
+    let expected_scan = ScanRequest { range: create_range(2), max_item_count: 1, max_size_bytes, ..scan };
+    assert_eq!(fixture.answer_request(2, create_page(2, Some(create_range(1)))), GroupRequest::Scan(expected_scan));
+    let expected_page = Page { items: vec![create_item(1), create_item(2)], is_limit_reached: true };
+    assert_eq!(fixture.take_response(), Some(Ok(ClientResponse::Page(expected_page))));
+}

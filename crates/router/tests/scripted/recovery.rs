@@ -1,0 +1,91 @@
+//! Recovery of an attempt with one key in group 1 and one in group 2.
+
+use crate::fixture::*;
+use coppicedb_model::{Key, TableId, build_key};
+use coppicedb_protocol::*;
+
+const ATTEMPT: Stamp = Stamp { time: Timestamp(5), node_id: NodeId(2) };
+
+fn list_data_keys() -> Vec<Key> {
+    vec![create_key(1, 0), create_key(2, 0)]
+}
+
+fn recover_key(fixture: &mut Fixture, key: Key) {
+    fixture
+        .run_router(|router, context| router.recover_attempt(context, ATTEMPT, create_ledger_key(), vec![key].into()));
+}
+
+/// Answers the request to the ledger, which must carry `proposal`.
+#[track_caller]
+fn answer_decide(fixture: &mut Fixture, proposal: Option<Verdict>, status: AttemptStatus) {
+    let request = fixture.answer_request(LEDGER_GROUP, Ok(GroupResponse::Status(status)));
+    assert_eq!(request, GroupRequest::Decide { attempt: ATTEMPT, ledger_key: create_ledger_key(), proposal });
+}
+
+fn start_probing() -> Fixture {
+    let mut fixture = Fixture::new();
+    recover_key(&mut fixture, create_key(1, 0));
+    answer_decide(&mut fixture, None, AttemptStatus::Undecided { keys: list_data_keys() });
+    fixture.answer_request(1, Ok(GroupResponse::Probed(Some(Timestamp(40)))));
+    fixture
+}
+
+#[test]
+fn test_prepared_attempt_commits_at_highest_vote() {
+    let mut fixture = start_probing();
+    fixture.answer_request(2, Ok(GroupResponse::Probed(Some(Timestamp(30)))));
+    let status = AttemptStatus::Committing { timestamp: Timestamp(40), keys: list_data_keys() };
+    answer_decide(&mut fixture, Some(Verdict::Commit(Timestamp(40))), status);
+    fixture.assert_commit_sequence(ATTEMPT, Timestamp(40));
+}
+
+#[test]
+fn test_commit_proposal_obeys_earlier_abort() {
+    let mut fixture = start_probing();
+    fixture.answer_request(2, Ok(GroupResponse::Probed(Some(Timestamp(30)))));
+    answer_decide(&mut fixture, Some(Verdict::Commit(Timestamp(40))), AttemptStatus::Aborted);
+    assert_eq!(fixture.take_released_keys(), [create_ledger_key(), create_key(1, 0), create_key(2, 0)]);
+    fixture.assert_no_request();
+}
+
+#[test]
+fn test_abort_proposal_obeys_earlier_commit() {
+    let mut fixture = start_probing();
+    fixture.answer_request(2, Ok(GroupResponse::Probed(None)));
+    let status = AttemptStatus::Committing { timestamp: Timestamp(40), keys: list_data_keys() };
+    answer_decide(&mut fixture, Some(Verdict::Abort), status);
+    fixture.assert_commit_sequence(ATTEMPT, Timestamp(40));
+}
+
+#[test]
+fn test_failed_probe_decides_nothing() {
+    let mut fixture = start_probing();
+    fixture.advance_time(6_000);
+    assert!(fixture.transport.requests.iter().all(|sent| matches!(sent.request, GroupRequest::Probe { .. })));
+    recover_key(&mut fixture, create_key(1, 0));
+    assert_eq!(fixture.router.get_counters().recovery_count, 2);
+}
+
+#[test]
+fn test_concurrent_recoveries_share_one_query() {
+    let mut fixture = Fixture::new();
+    list_data_keys().into_iter().for_each(|key| recover_key(&mut fixture, key));
+    answer_decide(&mut fixture, None, AttemptStatus::Committed(Timestamp(40)));
+    assert_eq!(fixture.take_released_keys(), list_data_keys());
+    fixture.assert_no_request();
+}
+
+#[test]
+fn test_commit_skips_only_keys_of_dropped_table() {
+    let mut fixture = Fixture::new();
+    let (live_key, dropped_key) = (create_key(1, 0), build_key(TableId(2), b"1", b""));
+    let create_commit =
+        |key| GroupRequest::Commit { attempt: ATTEMPT, keys: vec![key].into(), timestamp: Timestamp(1) };
+    recover_key(&mut fixture, live_key.clone());
+    let keys = vec![dropped_key.clone(), live_key.clone()];
+    answer_decide(&mut fixture, None, AttemptStatus::Committing { timestamp: Timestamp(1), keys });
+    fixture.answer_request(1, Err(GroupError::TableDropped));
+    assert_eq!(fixture.answer_request(1, Err(GroupError::TableDropped)), create_commit(dropped_key));
+    assert_eq!(fixture.answer_request(1, Ok(GroupResponse::Done)), create_commit(live_key));
+    assert_eq!(fixture.take_request(LEDGER_GROUP).request, create_commit(create_ledger_key()));
+}

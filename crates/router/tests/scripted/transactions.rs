@@ -1,0 +1,186 @@
+//! The coordinator's rules. Each transaction writes one key in group 1 and one in group 2.
+
+use crate::fixture::*;
+use coppicedb_model::{Key, WriteFailure};
+use coppicedb_protocol::*;
+
+const REJECTION: Option<WriteRejection> = Some(WriteRejection { failure: WriteFailure::ConditionFailed, item: None });
+const YES: Result<Vote, GroupError> = Ok(Vote::Yes(Timestamp(10)));
+
+fn start_transaction(try_number: u32) -> Fixture {
+    let mut fixture = Fixture::new();
+    let writes = vec![create_write(create_key(1, 0)), create_write(create_key(2, 0))];
+    let call = CallIdentity { id: 1, try_number };
+    let transaction = WriteTransaction { ledger_key: create_ledger_key(), digest: 1, call, writes };
+    fixture.submit_request(ClientRequest::Transaction(transaction));
+    fixture
+}
+
+fn create_response(result: TransactionResult) -> Option<ClientResult> {
+    Some(Ok(ClientResponse::Transaction(result)))
+}
+
+fn list_all_keys() -> [Key; 3] {
+    [create_ledger_key(), create_key(1, 0), create_key(2, 0)]
+}
+
+/// Returns a transaction that has proposed an abort after losing the vote of group 2, and its attempt.
+fn lose_vote() -> (Fixture, Stamp) {
+    let mut fixture = start_transaction(1);
+    fixture.answer_prepare(1, YES);
+    fixture.answer_prepare(LEDGER_GROUP, YES);
+    let attempt = fixture.answer_prepare(2, Err(GroupError::Unknown)).attempt;
+    fixture.advance_time(50);
+    let requests: Vec<_> = fixture.transport.requests.iter().map(|sent| &sent.request).collect();
+    let proposal = Some(Verdict::Abort);
+    assert_eq!(requests, [&GroupRequest::Decide { attempt, ledger_key: create_ledger_key(), proposal }]);
+    (fixture, attempt)
+}
+
+#[test]
+fn test_commit_uses_highest_data_vote_and_commits_ledger_last() {
+    let mut fixture = start_transaction(1);
+    let ledger_prepare = fixture.answer_prepare(LEDGER_GROUP, Ok(Vote::Yes(Timestamp(99))));
+    assert_eq!(ledger_prepare.ledger_write.unwrap().keys, list_all_keys()[1..]);
+    assert_eq!(fixture.answer_prepare(2, Ok(Vote::Yes(Timestamp(20)))).ledger_write, None);
+    assert_eq!(fixture.take_response(), None);
+    fixture.answer_prepare(1, YES);
+    assert_eq!(fixture.take_response(), create_response(TransactionResult::Committed(Timestamp(20))));
+    fixture.assert_commit_sequence(ledger_prepare.attempt, Timestamp(20));
+}
+
+#[test]
+fn test_redirected_prepare_is_regrouped_within_its_attempt() {
+    let mut fixture = Fixture::new();
+    fixture.router.insert_route(create_route(1, LEDGER_GROUP, 2), &fixture.map);
+    let (writes, call) = (vec![create_write(create_key(1, 0))], CallIdentity { id: 1, try_number: 1 });
+    let transaction = WriteTransaction { ledger_key: create_ledger_key(), digest: 1, call, writes };
+    fixture.submit_request(ClientRequest::Transaction(transaction));
+    let prepare = fixture.answer_prepare(LEDGER_GROUP, Err(GroupError::Redirect(vec![create_route(1, 3, 3)])));
+    assert_eq!(fixture.answer_prepare(3, YES), Prepare { ledger_write: None, ..prepare.clone() });
+    assert_eq!(fixture.answer_prepare(LEDGER_GROUP, YES), Prepare { writes: Vec::new(), ..prepare });
+    assert_eq!(fixture.take_response(), create_response(TransactionResult::Committed(Timestamp(10))));
+}
+
+#[test]
+fn test_lost_vote_obeys_commit_verdict() {
+    let (mut fixture, attempt) = lose_vote();
+    let status = AttemptStatus::Committing { timestamp: Timestamp(30), keys: list_all_keys()[1..].to_vec() };
+    fixture.answer_request(LEDGER_GROUP, Ok(GroupResponse::Status(status)));
+    assert_eq!(fixture.take_response(), create_response(TransactionResult::Committed(Timestamp(30))));
+    fixture.assert_commit_sequence(attempt, Timestamp(30));
+}
+
+#[test]
+fn test_lost_vote_retries_after_abort_with_original_priority() {
+    let (mut fixture, attempt) = lose_vote();
+    fixture.answer_request(LEDGER_GROUP, Ok(GroupResponse::Status(AttemptStatus::Aborted)));
+    assert_eq!(fixture.take_released_keys(), list_all_keys());
+    let prepare = fixture.answer_prepare(1, YES);
+    assert!(prepare.attempt > attempt && prepare.priority == attempt, "prepare={prepare:?}");
+}
+
+#[test]
+fn test_lost_vote_without_verdict_is_unknown_and_releases_nothing() {
+    let (mut fixture, _) = lose_vote();
+    fixture.advance_time(4_900);
+    assert_eq!(fixture.take_response(), None);
+    fixture.advance_time(300);
+    assert!(matches!(fixture.take_response(), Some(Err(ClientError::Unknown(_)))));
+    assert!(fixture.take_released_keys().is_empty());
+}
+
+#[test]
+fn test_expired_attempt_is_unknown() {
+    let (mut fixture, _) = lose_vote();
+    fixture.answer_request(LEDGER_GROUP, Ok(GroupResponse::Status(AttemptStatus::Expired)));
+    assert!(matches!(fixture.take_response(), Some(Err(ClientError::Unknown(_)))));
+}
+
+#[test]
+fn test_conflict_cancels_prepare_that_waits_for_retry() {
+    let mut fixture = start_transaction(1);
+    let first_attempt = fixture.answer_prepare(1, Err(GroupError::NotLeader { leader: None })).attempt;
+    fixture.answer_prepare(LEDGER_GROUP, YES);
+    fixture.answer_prepare(2, Ok(Vote::Conflict));
+    assert_eq!(fixture.take_released_keys(), list_all_keys()[..2]);
+    fixture.advance_time(50);
+    assert_eq!(fixture.transport.requests.len(), 3);
+    for group in [1, 2, LEDGER_GROUP] {
+        assert!(fixture.answer_prepare(group, YES).attempt > first_attempt);
+    }
+    assert_eq!(fixture.take_response(), create_response(TransactionResult::Committed(Timestamp(10))));
+}
+
+#[test]
+fn test_no_vote_waits_for_ledger() {
+    let canceled = TransactionResult::Canceled(vec![None, REJECTION]);
+    for (ledger_vote, expected_result) in [
+        (Vote::Yes(Timestamp(1)), canceled),
+        (Vote::AlreadyCommitted(Timestamp(3)), TransactionResult::Committed(Timestamp(3))),
+        (Vote::TokenMismatch, TransactionResult::TokenMismatch),
+    ] {
+        let mut fixture = start_transaction(1);
+        fixture.answer_prepare(1, YES);
+        fixture.answer_prepare(2, Ok(Vote::No(vec![REJECTION])));
+        assert_eq!(fixture.take_released_keys(), [create_key(1, 0)]);
+        fixture.advance_time(500);
+        assert_eq!(fixture.take_response(), None);
+        fixture.answer_prepare(LEDGER_GROUP, Ok(ledger_vote));
+        assert_eq!(fixture.take_response(), create_response(expected_result));
+        assert_eq!(fixture.take_released_keys(), [create_ledger_key()]);
+    }
+}
+
+#[test]
+fn test_no_vote_with_lost_ledger_vote_starts_new_attempt() {
+    let mut fixture = start_transaction(1);
+    fixture.answer_prepare(1, Ok(Vote::No(vec![REJECTION])));
+    fixture.answer_prepare(2, YES);
+    let attempt = fixture.answer_prepare(LEDGER_GROUP, Err(GroupError::Unknown)).attempt;
+    assert_eq!(fixture.take_response(), None);
+    assert_eq!(fixture.take_released_keys(), [create_ledger_key(), create_key(2, 0)]);
+    assert!(fixture.answer_prepare(LEDGER_GROUP, YES).attempt > attempt);
+}
+
+#[test]
+fn test_cancellation_waits_briefly_for_other_reasons() {
+    for (delay_ms, expected_rejections) in [(10, vec![REJECTION, REJECTION]), (100, vec![REJECTION, None])] {
+        let mut fixture = start_transaction(1);
+        fixture.answer_prepare(LEDGER_GROUP, YES);
+        fixture.answer_prepare(1, Ok(Vote::No(vec![REJECTION])));
+        fixture.advance_time(delay_ms);
+        fixture.answer_prepare(2, Ok(Vote::No(vec![REJECTION])));
+        assert_eq!(fixture.take_response(), create_response(TransactionResult::Canceled(expected_rejections)));
+        assert_eq!(fixture.take_response(), None);
+    }
+}
+
+#[test]
+fn test_sdk_retry_is_refused_only_after_ledger_vote() {
+    for (try_number, has_ledger_voted, is_refused) in [(1, false, true), (2, false, false), (2, true, true)] {
+        let mut fixture = start_transaction(try_number);
+        if has_ledger_voted {
+            fixture.answer_prepare(LEDGER_GROUP, YES);
+        }
+        let (result, _) = fixture.fail_until_response(&GroupError::Overloaded);
+        assert_eq!(matches!(result, Err(ClientError::Refused(_))), is_refused, "result={result:?}");
+        assert_eq!(matches!(result, Err(ClientError::Unknown(_))), !is_refused, "result={result:?}");
+    }
+}
+
+#[test]
+fn test_superseded_try_is_unknown() {
+    let mut fixture = start_transaction(1);
+    fixture.answer_prepare(1, Ok(Vote::No(vec![REJECTION])));
+    fixture.answer_prepare(LEDGER_GROUP, Ok(Vote::Superseded));
+    assert!(matches!(fixture.take_response(), Some(Err(ClientError::Unknown(_)))));
+}
+
+#[test]
+fn test_dropped_table_releases_other_keys() {
+    let mut fixture = start_transaction(1);
+    fixture.answer_prepare(1, Err(GroupError::TableDropped));
+    assert_eq!(fixture.take_response(), Some(Err(ClientError::TableDropped)));
+    assert_eq!(fixture.take_released_keys(), [create_ledger_key(), create_key(2, 0)]);
+}
