@@ -91,12 +91,8 @@ fn measure_json(texts: &[String], items: &[Item]) {
         output.clear();
         items[index].write_json(&mut output);
     });
-    let parse_tree = |text: &String| serde_json::from_str::<serde_json::Value>(text).unwrap();
-    let trees: Vec<_> = texts.iter().map(parse_tree).collect();
-    measure_operation("serde_json: text to tree", |index| parse_tree(&texts[index]));
-    measure_operation("serde_json: tree to text", |index| {
-        output.clear();
-        serde_json::to_writer(&mut output, &trees[index]).unwrap();
+    measure_operation("JSON to serde_json tree", |index| {
+        serde_json::from_str::<serde_json::Value>(&texts[index]).unwrap()
     });
 }
 

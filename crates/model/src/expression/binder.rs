@@ -95,7 +95,9 @@ impl<'a> Substitutions<'a> {
     }
 
     fn validate_usage(&self, parameter: &str, sigil: u8, has_expression: bool) -> Result<()> {
-        let is_valid_key = |key: &[u8]| matches!(key, [first, name @ ..] if *first == sigil && !name.is_empty() && name.iter().copied().all(is_word_byte));
+        let is_valid_key = |key: &[u8]| {
+            key.strip_prefix(&[sigil]).is_some_and(|name| !name.is_empty() && name.iter().copied().all(is_word_byte))
+        };
         let is_too_long = |entry: &Substitution<'_>| entry.placeholder.len() > MAX_PLACEHOLDER_BYTES;
         let message = match self.entries.iter().find(|entry| !entry.is_used || is_too_long(entry)) {
             _ if self.is_present && !has_expression => {

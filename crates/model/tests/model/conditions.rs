@@ -17,7 +17,8 @@ fn create_item() -> Item {
 fn evaluate_condition(text: &str, item: Option<&Item>) -> bool {
     let values = json!({
         ":2": {"N": "2"}, ":3": {"N": "3"}, ":5": {"N": "5"}, ":10": {"N": "1e1"}, ":x": {"S": "x"}, ":h": {"S": "hé"},
-        ":ll": {"S": "ll"}, ":b": {"B": "AAE="}, ":t": {"BOOL": true}, ":ss": {"SS": ["he", "x"]}, ":type": {"S": "NULL"},
+        ":ll": {"S": "ll"}, ":b": {"B": "AAE="}, ":t": {"BOOL": true}, ":ss": {"SS": ["he", "x"]},
+        ":type": {"S": "NULL"},
     });
     Condition::parse(text, &values.to_string()).unwrap().evaluate(item)
 }

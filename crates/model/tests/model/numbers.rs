@@ -73,8 +73,8 @@ proptest! {
     ) {
         let format_item = |text: &str| format!(r#"{{"n":{{"N":"{text}"}},"padding":{{"S":"{:40}"}}}}"#, "");
         let item = Item::from_json(&format_item(&text));
-        let expected = text.parse::<Decimal>();
-        prop_assert_eq!(item.clone().map(|item| item.to_json()), expected.map(|number| format_item(&number.to_string())));
+        let expected = text.parse::<Decimal>().map(|number| format_item(&number.to_string()));
+        prop_assert_eq!(item.clone().map(|item| item.to_json()), expected);
         if let Ok(item) = item {
             let general_value = OwnedValue::from_json(&format!(r#"{{"N":"{text}"}}"#)).unwrap();
             prop_assert_eq!(item.get_attribute("n"), Some(general_value.as_value()));
