@@ -9,6 +9,7 @@ mod connection;
 mod credentials;
 mod error;
 mod expiry;
+mod hyper_connection;
 mod message;
 mod operations;
 mod server;
