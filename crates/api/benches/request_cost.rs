@@ -137,10 +137,6 @@ fn run_server(listener: TcpListener, config: ServerConfig) {
         loop {
             let (server, (stream, _)) = (server.clone(), listener.accept().await.unwrap());
             stream.set_nodelay(true).unwrap();
-            if std::env::var_os("USE_HYPER").is_some() {
-                tokio::task::spawn_local(async move { server.serve_connection_with_hyper(stream).await });
-                continue;
-            }
             tokio::task::spawn_local(async move { server.serve_connection(stream).await });
         }
     });

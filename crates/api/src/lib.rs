@@ -9,7 +9,6 @@ mod connection;
 mod credentials;
 mod error;
 mod expiry;
-mod hyper_connection;
 mod message;
 mod operations;
 mod server;

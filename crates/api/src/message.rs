@@ -128,10 +128,6 @@ impl ResponseBuffer {
         &self.message[RESERVED_HEAD_BYTES..]
     }
 
-    pub fn into_body(self) -> bytes::Bytes {
-        bytes::Bytes::from(self.message).slice(RESERVED_HEAD_BYTES..)
-    }
-
     /// Starts the head, after the body is complete.
     pub fn start_head(&mut self, status: u16, content_type: &str) {
         let status = http::StatusCode::from_u16(status).unwrap_or(http::StatusCode::INTERNAL_SERVER_ERROR);
