@@ -217,11 +217,11 @@ fn main() {
         [total, core, read_process_counter("io", "write_bytes:"), read_process_counter("io", "read_bytes:")]
     };
     let (start, totals_before) = (Instant::now(), read_totals());
-    let mut turn_times = Vec::new();
+    let (mut turn_times, mut max_turn_cpu_seconds) = (Vec::new(), 0f64);
     for write_index in (0..arguments.write_count).step_by(WRITES_PER_TURN as usize) {
         let due_time = Duration::from_secs_f64(write_index as f64 / arguments.writes_per_second as f64);
         thread::sleep(due_time.saturating_sub(start.elapsed()));
-        let turn_start = Instant::now();
+        let (turn_start, turn_start_cpu_seconds) = (Instant::now(), get_cpu_seconds(ClockId::ThreadCPUTime));
         node.read_items(arguments.skew, arguments.reads_per_write * WRITES_PER_TURN);
         for _ in 0..WRITES_PER_TURN {
             let key_index = node.choose_key(arguments.skew);
@@ -229,6 +229,8 @@ fn main() {
         }
         node.finish_turn();
         turn_times.push(turn_start.elapsed());
+        max_turn_cpu_seconds =
+            max_turn_cpu_seconds.max(get_cpu_seconds(ClockId::ThreadCPUTime) - turn_start_cpu_seconds);
         node.wait_for_backlog();
     }
     let rate = arguments.write_count as f64 / start.elapsed().as_secs_f64();
@@ -238,14 +240,15 @@ fn main() {
     let [cpu_us, core_us, written_bytes, read_bytes] =
         std::array::from_fn(|index| (totals[index] - totals_before[index]) / arguments.write_count as f64);
     let statistics = node.storage.get_statistics();
-    let divide_us = |time: Duration, count: u64| time.as_secs_f64() * 1e6 / count.max(1) as f64;
+    let divide_us = |time: Duration, count: u64| time.checked_div(count as u32).unwrap_or_default().as_secs_f64() * 1e6;
     turn_times.sort();
     println!(
         "writes_per_s={rate:.0} cpu_us={cpu_us:.1} core_us={core_us:.1} written_bytes={written_bytes:.0} \
-         read_bytes={read_bytes:.0} turn_p999={:.1?} turn_max={:.1?} get_us={:.1} scan_us={:.0} engine_reads={:.0}% \
-         disk_mib={} peak_rss_mib={:.0}",
+         read_bytes={read_bytes:.0} turn_p999={:.1?} turn_max={:.1?} turn_max_cpu={:.1?} get_us={:.1} \
+         scan_us={:.0} engine_reads={:.0}% disk_mib={} peak_rss_mib={:.0}",
         turn_times[turn_times.len() * 999 / 1000],
         turn_times[turn_times.len() - 1],
+        Duration::from_secs_f64(max_turn_cpu_seconds),
         divide_us(node.get_time, statistics.get_count),
         divide_us(node.scan_time, statistics.scan_count),
         statistics.engine_read_count as f64 * 100.0 / statistics.get_count.max(1) as f64,

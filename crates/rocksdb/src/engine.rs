@@ -148,7 +148,9 @@ impl RocksEngine {
         // The writer evicts its file from the page cache.
         if get_variant("COLD").is_empty() {
             for path in &paths {
-                let _ = fs::File::open(path).and_then(|mut file| std::io::copy(&mut file, &mut std::io::sink()));
+                let _ = fs::File::open(path).and_then(|mut file| {
+                    std::io::copy(&mut file, &mut fs::OpenOptions::new().write(true).open("/dev/null")?)
+                });
             }
         }
         let mut options = IngestExternalFileOptions::default();
@@ -223,7 +225,8 @@ impl Engine for RocksEngine {
             self.database.property_int_value(name).map(Option::unwrap_or_default).map_err(|e| self.classify_error(e))
         };
         Ok(EngineStatus {
-            used_bytes: read_property(properties::TOTAL_SST_FILES_SIZE)?,
+            used_bytes: read_property(properties::TOTAL_SST_FILES_SIZE)?
+                + self.database.property_int_value("rocksdb.total-blob-file-size").ok().flatten().unwrap_or(0),
             is_backlogged: read_property(&properties::num_files_at_level(0))?
                 >= get_variant("BACKLOG").parse().unwrap_or(BACKLOG_FILE_COUNT),
         })

@@ -4,7 +4,7 @@ use rocksdb::{BlockBasedOptions, Cache, DBCompressionType, LogLevel, Options};
 
 const MIB: u64 = 1 << 20;
 /// Level 0 files, one for each checkpoint, at which a compaction starts.
-const COMPACTION_FILE_COUNT: u64 = 4;
+const COMPACTION_FILE_COUNT: u64 = 8;
 /// Level 0 files at which the node sheds writes.
 pub(crate) const BACKLOG_FILE_COUNT: u64 = 24;
 
@@ -18,7 +18,11 @@ pub(crate) fn create_options(memory_budget_bytes: u64) -> Options {
     table_options.set_block_size(get_variant("BLOCK_BYTES").parse().unwrap_or(16 << 10));
     table_options.set_bloom_filter(10.0, false);
     let cache_bytes = get_variant("CACHE_MIB").parse().map_or(memory_budget_bytes / 16, |mib: u64| mib * MIB);
-    table_options.set_block_cache(&Cache::new_lru_cache(cache_bytes as usize));
+    if cache_bytes == 0 {
+        table_options.disable_cache();
+    } else {
+        table_options.set_block_cache(&Cache::new_lru_cache(cache_bytes as usize));
+    }
 
     let mut options = Options::default();
     options.create_if_missing(true);

@@ -9,20 +9,33 @@ use bytes::Bytes;
 use coppicedb_model::KeyRange;
 use hashbrown::HashTable;
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::SpaceId;
+use crate::write_buffer::InlineKey;
 
 /// Estimated memory that an entry occupies beside its key and value.
 const ENTRY_OVERHEAD_BYTES: usize = 160;
+/// The index is preallocated for entries of this size, because growing it stalls the core thread.
+const PREALLOCATED_ENTRY_BYTES: usize = 1024;
 /// Range deletions remembered for a space. Entries last read before the oldest of them are invalid.
 const MAX_DELETED_RANGES: usize = 32;
 
+/// Repeats the hash, so that a rehash does not read every slot.
+struct TableEntry {
+    hash: u32,
+    slot_index: u32,
+}
+
+/// Fills both the low bits and the high bits, which the hash table uses for different purposes.
+fn widen_hash(hash: u32) -> u64 {
+    u64::from(hash).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
 struct Slot {
-    hash: u64,
+    hash: u32,
     space: SpaceId,
-    key: SmallVec<[u8; 56]>,
+    key: InlineKey,
     value: Bytes,
     /// The cache's epoch when the value was last known to be current.
     epoch: u64,
@@ -44,8 +57,7 @@ struct SpaceState {
 }
 
 pub(crate) struct ItemCache {
-    /// Indexes into `slots`, by the hash of the space and key.
-    table: HashTable<u32>,
+    table: HashTable<TableEntry>,
     slots: Vec<Option<Slot>>,
     free_indexes: Vec<u32>,
     clock_index: usize,
@@ -60,9 +72,10 @@ pub(crate) struct ItemCache {
 impl ItemCache {
     /// `seed` must be unknown to clients, who choose the keys.
     pub fn new(capacity_bytes: usize, seed: u64) -> Self {
+        let entry_count = capacity_bytes / PREALLOCATED_ENTRY_BYTES;
         Self {
-            table: HashTable::new(),
-            slots: Vec::new(),
+            table: HashTable::with_capacity(entry_count),
+            slots: Vec::with_capacity(entry_count),
             free_indexes: Vec::new(),
             clock_index: 0,
             spaces: FxHashMap::default(),
@@ -94,32 +107,36 @@ impl ItemCache {
         Some(slot.value.clone())
     }
 
-    /// Adds `key` after [`Self::get`] missed it. `value` must not be a slice of a larger allocation.
+    /// Adds `key`, which must not be cached. `value` must not be a slice of a larger allocation.
     pub fn insert(&mut self, space: SpaceId, key: &[u8], value: Bytes) {
         let (hash, epoch) = (self.compute_hash(space, key), self.epoch);
         self.spaces.entry(space).or_insert_with(|| SpaceState { first_epoch: epoch, ..SpaceState::default() });
-        let slot = Slot { hash, space, key: SmallVec::from_slice(key), value, epoch, is_referenced: false };
+        let slot = Slot { hash, space, key: InlineKey::from_slice(key), value, epoch, is_referenced: false };
         self.size_bytes += slot.get_size_bytes();
         let index = self.free_indexes.pop().unwrap_or_else(|| {
             self.slots.push(None);
             (self.slots.len() - 1) as u32
         });
         self.slots[index as usize] = Some(slot);
-        self.table.insert_unique(hash, index, |index| self.slots[*index as usize].as_ref().map_or(0, |slot| slot.hash));
+        self.table
+            .insert_unique(widen_hash(hash), TableEntry { hash, slot_index: index }, |entry| widen_hash(entry.hash));
         self.evict_excess();
     }
 
-    /// Records a write. Only a key that is already cached keeps its value, so unread writes evict nothing.
-    pub fn update(&mut self, space: SpaceId, key: &[u8], value: Option<&[u8]>) {
-        let Some(index) = self.find_index(space, key) else { return };
-        match (&mut self.slots[index], value) {
-            (Some(slot), Some(value)) => {
-                self.size_bytes = self.size_bytes - slot.value.len() + value.len();
-                // A copy, because the caller's value is usually a slice of a large network buffer.
-                slot.value = Bytes::copy_from_slice(value);
-                self.evict_excess();
-            }
-            _ => self.remove_slot(index),
+    /// Records a put. An uncached key is added only while there is room, so a write that nobody reads evicts nothing.
+    pub fn update(&mut self, space: SpaceId, key: &[u8], value: &Bytes) {
+        if let Some(slot) = self.find_index(space, key).and_then(|index| self.slots[index].as_mut()) {
+            self.size_bytes = self.size_bytes - slot.value.len() + value.len();
+            slot.value = value.clone();
+            self.evict_excess();
+        } else if self.size_bytes + value.len() < self.capacity_bytes / 8 * 7 {
+            self.insert(space, key, value.clone());
+        }
+    }
+
+    pub fn delete(&mut self, space: SpaceId, key: &[u8]) {
+        if let Some(index) = self.find_index(space, key) {
+            self.remove_slot(index);
         }
     }
 
@@ -141,20 +158,22 @@ impl ItemCache {
         self.spaces.retain(|space, _| !spaces.contains(space));
     }
 
-    fn compute_hash(&self, space: SpaceId, key: &[u8]) -> u64 {
-        xxh3_64_with_seed(key, self.seed ^ space.0)
+    fn compute_hash(&self, space: SpaceId, key: &[u8]) -> u32 {
+        xxh3_64_with_seed(key, self.seed ^ space.0) as u32
     }
 
     fn find_index(&self, space: SpaceId, key: &[u8]) -> Option<usize> {
-        let is_match = |index: &u32| {
-            self.slots[*index as usize].as_ref().is_some_and(|slot| slot.space == space && *slot.key == *key)
+        let hash = self.compute_hash(space, key);
+        let is_match = |entry: &TableEntry| {
+            let slot = &self.slots[entry.slot_index as usize];
+            entry.hash == hash && slot.as_ref().is_some_and(|slot| slot.space == space && *slot.key == *key)
         };
-        self.table.find(self.compute_hash(space, key), is_match).map(|index| *index as usize)
+        self.table.find(widen_hash(hash), is_match).map(|entry| entry.slot_index as usize)
     }
 
     fn remove_slot(&mut self, index: usize) {
         let Some(slot) = self.slots[index].take() else { return };
-        if let Ok(entry) = self.table.find_entry(slot.hash, |other| *other as usize == index) {
+        if let Ok(entry) = self.table.find_entry(widen_hash(slot.hash), |entry| entry.slot_index as usize == index) {
             entry.remove();
         }
         self.size_bytes -= slot.get_size_bytes();

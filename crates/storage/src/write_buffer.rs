@@ -11,9 +11,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange};
+use smallvec::SmallVec;
 
 /// Estimated memory that an entry occupies beside its key and value.
-const ENTRY_OVERHEAD_BYTES: usize = 128;
+const ENTRY_OVERHEAD_BYTES: usize = 160;
 
 /// Names an independent ordered key space. `SpaceId(u64::MAX)` is reserved.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -27,6 +28,9 @@ impl SpaceId {
 /// Receives a key and its value, and returns whether the scan continues.
 pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> bool + 'a;
 
+/// A copy of a key. A typical one needs no allocation, and comparing it follows no pointer.
+pub(crate) type InlineKey = SmallVec<[u8; 56]>;
+
 #[derive(Clone, Debug)]
 struct Entry {
     /// `None` is a tombstone.
@@ -38,7 +42,7 @@ struct Entry {
 /// The buffered changes of one space.
 #[derive(Clone, Debug, Default)]
 pub struct SpaceBuffer {
-    entries: BTreeMap<Bytes, Entry>,
+    entries: BTreeMap<InlineKey, Entry>,
     /// Start to end of ranges that neither overlap nor touch.
     deleted_ranges: BTreeMap<Bytes, Bytes>,
     size_bytes: usize,
@@ -66,7 +70,7 @@ impl SpaceBuffer {
 
     fn write_entry(&mut self, key: Bytes, value: Option<Bytes>, is_new: bool) {
         self.size_bytes += get_entry_bytes(&key, value.as_ref());
-        match self.entries.entry(key) {
+        match self.entries.entry(InlineKey::from_slice(&key)) {
             btree_map::Entry::Vacant(slot) => {
                 slot.insert(Entry { value, is_new });
             }
@@ -83,10 +87,11 @@ impl SpaceBuffer {
     }
 
     fn delete_range(&mut self, range: &KeyRange) {
-        for (key, entry) in self.entries.extract_if(range.start.clone()..range.end.clone(), |_, _| true) {
+        let keys = InlineKey::from_slice(&range.start)..InlineKey::from_slice(&range.end);
+        for (key, entry) in self.entries.extract_if(keys, |_, _| true) {
             self.size_bytes -= get_entry_bytes(&key, entry.value.as_ref());
         }
-        let (mut start, mut end) = (range.start.clone(), range.end.clone());
+        let (mut start, mut end) = (Bytes::copy_from_slice(&range.start), Bytes::copy_from_slice(&range.end));
         while let Some((other_start, other_end)) = self.find_deleted_range(&end).filter(|other| *other.1 >= start) {
             let (other_start, other_end) = (other_start.clone(), other_end.clone());
             self.deleted_ranges.remove(&other_start);
@@ -104,10 +109,10 @@ impl SpaceBuffer {
     }
 
     /// Returns the parts of `range` that no range deletion covers, in ascending order.
-    fn subtract_deleted_ranges(&self, range: &KeyRange) -> smallvec::SmallVec<[KeyRange; 2]> {
+    fn subtract_deleted_ranges(&self, range: &KeyRange) -> SmallVec<[KeyRange; 2]> {
         let first = self.find_deleted_range(&range.start);
         let others = self.deleted_ranges.range::<[u8], _>((Excluded(&range.start[..]), Excluded(&range.end[..])));
-        let mut parts = smallvec::SmallVec::new();
+        let mut parts = SmallVec::new();
         let mut start = &range.start;
         for (deleted_start, deleted_end) in first.into_iter().chain(others) {
             if start < deleted_start {

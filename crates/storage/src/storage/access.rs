@@ -1,4 +1,7 @@
 //! Reads and writes of the key-value store. A write is durable once a checkpoint that began after it is.
+//!
+//! Writes copy their keys and values. A caller's `Bytes` is usually a slice of a large network buffer, and keeping it
+//! would pin memory that the budget does not count.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,11 +20,13 @@ impl Storage {
             self.counters.cache_hit_count += 1;
             return Some(value);
         }
-        if let Some(value) = self.layers.get_buffered(space, key) {
-            return value.cloned();
-        }
-        self.counters.engine_read_count += 1;
-        let value = self.layers.get_checkpointed(space, key)?;
+        let value = match self.layers.get_buffered(space, key) {
+            Some(value) => value?.clone(),
+            None => {
+                self.counters.engine_read_count += 1;
+                self.layers.get_checkpointed(space, key)?
+            }
+        };
         self.cache.insert(space, key, value.clone());
         Some(value)
     }
@@ -34,19 +39,20 @@ impl Storage {
 
     /// Sets `key`, which must be in [`KeyRange::ALL`], to `value`.
     pub fn put(&mut self, space: SpaceId, key: Bytes, value: Bytes) {
-        self.cache.update(space, &key, Some(&value));
+        let value = Bytes::copy_from_slice(&value);
+        self.cache.update(space, &key, &value);
         self.layers.active.put(space, key, value);
     }
 
     /// Sets `key`, which must be absent, to `value`. If it is deleted before the next checkpoint, the engine never
     /// sees it.
     pub fn insert_new(&mut self, space: SpaceId, key: Bytes, value: Bytes) {
-        self.layers.active.insert_new(space, key, value);
+        self.layers.active.insert_new(space, key, Bytes::copy_from_slice(&value));
     }
 
     /// Deletes `key`.
     pub fn delete(&mut self, space: SpaceId, key: Bytes) {
-        self.cache.update(space, &key, None);
+        self.cache.delete(space, &key);
         self.layers.active.delete(space, key);
     }
 
