@@ -22,7 +22,8 @@ const PAUSE_THRESHOLD: Duration = Duration::from_millis(250);
 pub struct ServerConfig {
     /// The accepted access keys. `None` accepts every request from the same machine, and is only for loopback.
     pub credentials: Option<Arc<CredentialStore>>,
-    /// The limit on the total size of large requests and responses in memory. It must exceed one request, 16 MB.
+    /// Above this total size of large requests and responses in memory, large requests and multi-item reads are refused;
+    /// above twice this size, all requests. It must exceed one request, 16 MB.
     pub max_buffered_bytes: usize,
     /// The time that a client has to send one request, or to receive one response.
     pub transfer_timeout: Duration,
@@ -131,7 +132,7 @@ impl<B: Backend> Server<B> {
             Ok(operation) => operation,
             Err(error) => return self.write_error(&error, response),
         };
-        let result = match self.admit_request(request) {
+        let result = match self.admit_request(operation, request) {
             Ok(()) => execute_operation(self, operation, request, now, response.start_body()).await,
             refusal => refusal,
         };
@@ -150,10 +151,11 @@ impl<B: Backend> Server<B> {
     }
 
     /// Decides whether a request is decoded. Load is shed before the signature is verified, which costs more.
-    fn admit_request(&self, request: &Request<'_>) -> ApiResult {
-        if self.backend.is_overloaded()
-            || self.config.buffered_bytes.load(Ordering::Relaxed) > self.config.max_buffered_bytes
-        {
+    fn admit_request(&self, operation: Operation, request: &Request<'_>) -> ApiResult {
+        // Operations on one item are refused later, so that unread large responses do not starve them.
+        let limit_bytes =
+            self.config.max_buffered_bytes.saturating_mul(if operation.is_multi_item_read() { 1 } else { 2 });
+        if self.backend.is_overloaded() || self.config.buffered_bytes.load(Ordering::Relaxed) > limit_bytes {
             return Err(ApiError::new(ErrorKind::NotSubmitted, "the node is overloaded"));
         }
         self.verify_signature(request)

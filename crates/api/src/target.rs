@@ -74,6 +74,10 @@ impl Operation {
         })
     }
 
+    pub(crate) fn is_multi_item_read(self) -> bool {
+        matches!(self, Self::Query | Self::Scan | Self::BatchGetItem | Self::TransactGetItems)
+    }
+
     /// Returns whether the operation can change items or tables.
     pub(crate) fn is_mutation(self) -> bool {
         use Operation::*;

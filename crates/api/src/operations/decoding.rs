@@ -1,6 +1,6 @@
 //! Parameter types that several operations share.
 //!
-//! Invariant: decoding needs memory in proportion to the body, because no collection keeps more elements than its limit.
+//! Invariant: decoding needs memory in proportion to the body: no collection keeps more elements than its limit.
 
 use crate::error::{ApiError, ApiResult};
 use coppicedb_model::{ExpressionBinder, ExpressionNames, Projection};

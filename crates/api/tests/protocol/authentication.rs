@@ -1,0 +1,145 @@
+//! Signatures, key rotation, and the protection of a server without credentials.
+
+use crate::client::{Fixture, run_test};
+use coppicedb_api::{AccessKey, CredentialStore, ServerConfig, Signer};
+use serde_json::json;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+use tempfile::NamedTempFile;
+
+const TARGET: (&str, &str) = ("x-amz-target", "DynamoDB_20120810.ListTables");
+const HOST: (&str, &str) = ("host", "database.test:8000");
+
+fn create_signer(id: &str, secret: &str) -> Signer {
+    Signer::new(AccessKey { id: id.into(), secret: secret.into() }, "eu-west-1")
+}
+
+fn write_credentials(file: &NamedTempFile, id: &str, secret: &str) {
+    std::fs::write(file, format!("[default]\naws_access_key_id={id}\naws_secret_access_key={secret}\n")).unwrap();
+}
+
+fn start_server() -> (Fixture, NamedTempFile, Arc<CredentialStore>) {
+    let file = NamedTempFile::new().unwrap();
+    write_credentials(&file, "KEY", "secret");
+    let store = Arc::new(CredentialStore::open(file.path()).unwrap());
+    (Fixture::new(ServerConfig::new(Some(store.clone()))), file, store)
+}
+
+fn encode_signed(mut signer: Signer, method: &str, path: &str, headers: &[(&str, &str)], time: SystemTime) -> String {
+    let signature = signer.sign_request(method, path, headers, b"{ }", time);
+    let lines: String = headers.iter().map(|(name, value)| format!("{}: {value}\r\n", name.to_uppercase())).collect();
+    let (timestamp, authorization) = (signature.timestamp, signature.authorization);
+    format!(
+        "{method} {path} HTTP/1.1\r\n{lines}X-Amz-Date: {timestamp}\r\nAuthorization: {authorization}\r\n\
+         Content-Length: 3\r\n\r\n{{ }}"
+    )
+}
+
+fn encode_list_tables(id: &str, secret: &str, time: SystemTime) -> String {
+    encode_signed(create_signer(id, secret), "POST", "/", &[TARGET, HOST], time)
+}
+
+/// The expected value was computed by botocore's `SigV4Auth`.
+#[test]
+fn test_signature_matches_botocore() {
+    let time = SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000);
+    let headers = [TARGET, HOST, ("x-custom", "  two   words ")];
+    let mut signer = create_signer("KEY", "secret");
+    let signature = signer.sign_request("POST", "/admin/a%20b?z=1&a=x%2Fy&flag", &headers, b"{}", time);
+    assert_eq!(signature.timestamp, "20270115T080000Z");
+    assert_eq!(
+        signature.authorization,
+        "AWS4-HMAC-SHA256 Credential=KEY/20270115/eu-west-1/dynamodb/aws4_request, \
+         SignedHeaders=host;x-amz-date;x-amz-target;x-custom, \
+         Signature=8c3630922411c6a602920afeebcae943cf23c4e39933f29cbc8da1bf81c9706e"
+    );
+    let next_day = signer.sign_request("POST", "/", &headers, b"{}", time + Duration::from_secs(86_400));
+    assert!(next_day.authorization.contains("KEY/20270116/"), "authorization={}", next_day.authorization);
+}
+
+#[test]
+fn test_invalid_signatures_are_refused_before_execution() {
+    run_test(async {
+        let ((fixture, ..), now) = (start_server(), SystemTime::now());
+        let request = encode_list_tables("KEY", "secret", now);
+        // The first request also fills the cache of signing keys.
+        assert_eq!(fixture.send_request(&request).await.body, json!({ "TableNames": [] }));
+        let skew = Duration::from_secs(16 * 60);
+        for (request, expected_name, expected_text) in [
+            (request.replace("Authorization", "Other"), "MissingAuthenticationTokenException", "Authorization"),
+            (request.replace("Credential=", ""), "IncompleteSignatureException", "Credential="),
+            (request.replace("X-Amz-Date: 2", "X-Amz-Date: x"), "IncompleteSignatureException", "X-Amz-Date"),
+            (request.replace(";x-amz-target", ""), "IncompleteSignatureException", "x-amz-target"),
+            (request.replace("=host;", "=host;host;"), "IncompleteSignatureException", "sorted"),
+            (request.replace("/dynamodb/", "/s3/"), "InvalidSignatureException", "scope"),
+            (request.replace("{ }", "{} "), "InvalidSignatureException", "does not match"),
+            (request.replace("ListTables", "DescribeLimits"), "InvalidSignatureException", "does not match"),
+            (
+                request.replace("X-Amz-Date", "x-amz-target: DynamoDB_20120810.Scan\r\nX-Amz-Date"),
+                "InvalidSignatureException",
+                "match",
+            ),
+            (encode_list_tables("KEY", "wrong", now), "InvalidSignatureException", "does not match"),
+            (encode_list_tables("OTHER", "secret", now), "UnrecognizedClientException", "OTHER"),
+            (encode_list_tables("KEY", "secret", now - skew), "InvalidSignatureException", "expired"),
+            (encode_list_tables("KEY", "secret", now + skew), "InvalidSignatureException", "expired"),
+        ] {
+            fixture.send_request(request).await.assert_error(expected_name, expected_text);
+        }
+        assert_eq!(fixture.requests.borrow().len(), 1);
+    });
+}
+
+#[test]
+fn test_reload_revokes_a_cached_key() {
+    run_test(async {
+        let ((fixture, file, store), now) = (start_server(), SystemTime::now());
+        assert_eq!(fixture.send_request(encode_list_tables("KEY", "secret", now)).await.status, 200);
+        std::fs::write(&file, "[default]\naws_access_key_id=NEW").unwrap();
+        assert!(store.reload_file().is_err());
+        assert_eq!(fixture.send_request(encode_list_tables("KEY", "secret", now)).await.status, 200);
+
+        write_credentials(&file, "NEW", "rotated");
+        assert_eq!((store.reload_file().unwrap(), store.reload_file().unwrap()), (true, false));
+        let response = fixture.send_request(encode_list_tables("KEY", "secret", now)).await;
+        response.assert_error("UnrecognizedClientException", "KEY");
+        assert_eq!(fixture.send_request(encode_list_tables("NEW", "rotated", now)).await.status, 200);
+    });
+}
+
+#[test]
+fn test_other_paths_learn_whether_the_request_is_signed() {
+    run_test(async {
+        let (fixture, ..) = start_server();
+        let request =
+            encode_signed(create_signer("KEY", "secret"), "GET", "/admin/tree?t=a", &[HOST], SystemTime::now());
+        assert_eq!(fixture.send_request(&request).await.body, json!(["GET", "/admin/tree", "t=a", true]));
+        let response = fixture.send_request(request.replace("t=a", "t=b")).await;
+        assert_eq!(response.body, json!(["GET", "/admin/tree", "t=b", false]));
+    });
+}
+
+#[test]
+fn test_server_without_credentials_refuses_other_origins() {
+    run_test(async {
+        let fixture = Fixture::new(ServerConfig::new(None));
+        for (headers, expected_status) in [
+            ("Host: 127.0.0.1:8000", 200),
+            ("Host: [::1]:8000", 200),
+            ("Host: LocalHost", 200),
+            ("Host: localhost:8000\r\nOrigin: http://localhost:8000", 200),
+            ("Host: localhost:8000\r\nOrigin: http://localhost:3000", 403),
+            ("Host: localhost:8000\r\nOrigin: null", 403),
+            ("Host: rebound.test:8000\r\nOrigin: http://rebound.test:8000", 403),
+            ("Host: 127.0.0.1.rebound.test", 403),
+            ("Accept: */*", 403),
+        ] {
+            for request_line in ["POST /", "POST /admin/split", "GET /console"] {
+                let (name, value) = TARGET;
+                let request =
+                    format!("{request_line} HTTP/1.1\r\n{headers}\r\n{name}: {value}\r\nContent-Length: 2\r\n\r\n{{}}");
+                assert_eq!(fixture.send_request(&request).await.status, expected_status, "request={request:?}");
+            }
+        }
+    });
+}

@@ -1,0 +1,212 @@
+//! A backend that keeps one node's data in memory, records its requests and fails the ones that a test selects.
+
+use coppicedb_api::{Backend, Operation, OtherRequest, OtherResponse, TableStatistics};
+use coppicedb_model::{Change, Direction, Item, Key, TableId};
+use coppicedb_protocol::*;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+
+/// Runs before each request. An error replaces the execution.
+pub type Interceptor = Box<dyn FnMut(&MemoryBackend, &ClientRequest) -> Option<ClientError>>;
+
+#[derive(Default)]
+pub struct MemoryBackend {
+    catalog: RefCell<ClusterMap>,
+    /// Replaces the catalog as the node's copy of the map.
+    stale_map: RefCell<Option<ClusterMap>>,
+    ledger: RefCell<BTreeMap<Key, u128>>,
+    pub items: RefCell<BTreeMap<Key, Item>>,
+    pub requests: RefCell<Vec<ClientRequest>>,
+    pub completions: RefCell<Vec<(Operation, Option<&'static str>)>>,
+    pub interceptor: RefCell<Option<Interceptor>>,
+    pub is_overloaded: Cell<bool>,
+    pub latency: Cell<Duration>,
+    pub expiry_range: RefCell<Option<RangeInclusive<u64>>>,
+}
+
+impl MemoryBackend {
+    /// Stops the node's map from following the catalog.
+    pub fn freeze_map(&self) {
+        self.stale_map.replace(Some(self.catalog.borrow().clone()));
+    }
+
+    pub fn set_interceptor(&self, interceptor: impl FnMut(&Self, &ClientRequest) -> Option<ClientError> + 'static) {
+        self.interceptor.replace(Some(Box::new(interceptor)));
+    }
+
+    fn check_table(&self, key: &[u8]) -> Result<(), ClientError> {
+        let is_present = self.catalog.borrow().tables.contains_key(&TableId::from_key(key));
+        if is_present { Ok(()) } else { Err(ClientError::TableDropped) }
+    }
+
+    fn evaluate_write(&self, write: &ItemWrite) -> Result<Change, WriteRejection> {
+        let current = self.items.borrow().get(&write.key).cloned();
+        let result = write.action.evaluate(current.as_ref());
+        result.map_err(|failure| WriteRejection {
+            failure,
+            item: current.filter(|_| write.returned_items.old_on_failure),
+        })
+    }
+
+    fn apply_change(&self, write: &ItemWrite, change: Change) -> WriteReceipt {
+        let mut items = self.items.borrow_mut();
+        let (old_item, new_item) = match change {
+            Change::Put(item) => (items.insert(write.key.clone(), item.clone()), Some(item)),
+            Change::Delete => (items.remove(&write.key), None),
+            Change::Keep => (None, None),
+        };
+        WriteReceipt {
+            timestamp: Timestamp(1),
+            size_bytes: old_item.iter().chain(&new_item).map(Item::get_size_bytes).max().unwrap_or(0) as u32,
+            old_item: old_item.filter(|_| write.returned_items.old),
+            new_item: new_item.filter(|_| write.returned_items.new),
+        }
+    }
+
+    fn scan_range(&self, request: ScanRequest) -> Page {
+        let items = self.items.borrow();
+        let mut items: Vec<_> = items.range(request.range.start..request.range.end).map(|(_, item)| item).collect();
+        if request.direction == Direction::Backward {
+            items.reverse();
+        }
+        let (mut page, mut size_bytes) = (Page::default(), 0);
+        for item in items {
+            size_bytes += item.get_size_bytes() as u32;
+            page.items.push(item.clone());
+            if page.items.len() as u32 == request.max_item_count || size_bytes >= request.max_size_bytes {
+                return Page { is_limit_reached: true, ..page };
+            }
+        }
+        page
+    }
+
+    fn execute_transaction(&self, transaction: WriteTransaction) -> TransactionResult {
+        if let Some(&digest) = self.ledger.borrow().get(&transaction.ledger_key) {
+            let is_repeat = digest == transaction.digest;
+            return if is_repeat {
+                TransactionResult::Committed(Timestamp(1))
+            } else {
+                TransactionResult::TokenMismatch
+            };
+        }
+        let results: Vec<_> = transaction.writes.iter().map(|write| self.evaluate_write(write)).collect();
+        if results.iter().any(Result::is_err) {
+            return TransactionResult::Canceled(results.into_iter().map(Result::err).collect());
+        }
+        for (write, change) in transaction.writes.iter().zip(results.into_iter().flatten()) {
+            self.apply_change(write, change);
+        }
+        self.ledger.borrow_mut().insert(transaction.ledger_key, transaction.digest);
+        TransactionResult::Committed(Timestamp(1))
+    }
+
+    fn execute_catalog_request(&self, request: CatalogRequest) -> CatalogResponse {
+        let mut catalog = self.catalog.borrow_mut();
+        let find_table = |name: &str| catalog.tables.values().find(|table| table.name == name).cloned();
+        let table = match request {
+            CatalogRequest::Create { name, .. } if find_table(&name).is_some() => return CatalogResponse::InUse,
+            CatalogRequest::Create { name, key_schema, settings, created_unix_ms, .. } => {
+                let (id, root_group_id) = (TableId(catalog.version as u32 + 1), GroupId(1));
+                Some(TableRecord { id, name, key_schema, root_group_id, created_unix_ms, is_deleting: false, settings })
+            }
+            CatalogRequest::Describe { name } => {
+                return find_table(&name).map_or(CatalogResponse::NotFound, CatalogResponse::Table);
+            }
+            CatalogRequest::List { after, limit } => {
+                let mut names: Vec<_> = catalog.tables.values().map(|table| table.name.clone()).collect();
+                names.sort();
+                let names = names.into_iter().filter(|name| Some(name) > after.as_ref());
+                return CatalogResponse::Names(names.take(limit as usize).collect());
+            }
+            CatalogRequest::Update { name, changes } => find_table(&name).map(|table| {
+                let settings = changes.into_iter().fold(table.settings.clone(), apply_table_change);
+                TableRecord { settings, ..(*table).clone() }
+            }),
+            CatalogRequest::Delete { name } => {
+                find_table(&name).map(|table| TableRecord { is_deleting: true, ..(*table).clone() })
+            }
+        };
+        let Some(table) = table.map(Arc::new) else { return CatalogResponse::NotFound };
+        catalog.version += 1;
+        catalog.tables.insert(table.id, table.clone());
+        catalog.tables.retain(|_, table| !table.is_deleting);
+        CatalogResponse::Table(table)
+    }
+}
+
+fn apply_table_change(mut settings: TableSettings, change: TableChange) -> TableSettings {
+    match change {
+        TableChange::SetDeletionProtection(is_protected) => settings.is_deletion_protected = is_protected,
+        TableChange::SetTimeToLive(attribute) => settings.time_to_live_attribute = attribute,
+        TableChange::AddTags(tags) => settings.tags.extend(tags),
+        TableChange::RemoveTags(keys) => settings.tags.retain(|key, _| !keys.contains(key)),
+        TableChange::SetProvisionedThroughput(throughput) => settings.provisioned_throughput = throughput,
+        TableChange::SetSplitLimits(limits) => settings.split_limits = limits,
+    }
+    settings
+}
+
+impl Backend for MemoryBackend {
+    fn get_map_version(&self) -> u64 {
+        self.get_cluster_map().version
+    }
+
+    fn get_cluster_map(&self) -> Arc<ClusterMap> {
+        Arc::new(self.stale_map.borrow().clone().unwrap_or_else(|| self.catalog.borrow().clone()))
+    }
+
+    async fn execute(&self, request: ClientRequest) -> ClientResult {
+        self.requests.borrow_mut().push(request.clone());
+        if !self.latency.get().is_zero() {
+            tokio::time::sleep(self.latency.get()).await;
+        }
+        if let Some(error) = self.interceptor.borrow_mut().as_mut().and_then(|intercept| intercept(self, &request)) {
+            return Err(error);
+        }
+        Ok(match request {
+            ClientRequest::Read(keys) => {
+                keys.iter().try_for_each(|key| self.check_table(key))?;
+                ClientResponse::Items(keys.iter().map(|key| self.items.borrow().get(key).cloned()).collect())
+            }
+            ClientRequest::Scan(request) => {
+                self.check_table(&request.range.start)?;
+                ClientResponse::Page(self.scan_range(request))
+            }
+            ClientRequest::Write(write, _) => {
+                self.check_table(&write.key)?;
+                ClientResponse::Write(self.evaluate_write(&write).map(|change| self.apply_change(&write, change)))
+            }
+            ClientRequest::Transaction(transaction) => {
+                transaction.writes.iter().try_for_each(|write| self.check_table(&write.key))?;
+                ClientResponse::Transaction(self.execute_transaction(transaction))
+            }
+            ClientRequest::Catalog(request) => ClientResponse::Catalog(self.execute_catalog_request(request)),
+        })
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.is_overloaded.get()
+    }
+
+    async fn get_table_statistics(&self, table_id: TableId) -> TableStatistics {
+        let (items, range) = (self.items.borrow(), table_id.get_range());
+        let sizes = items.range(range.start..range.end).map(|(_, item)| item.get_size_bytes() as u64);
+        TableStatistics { item_count: sizes.clone().count() as u64, size_bytes: sizes.sum() }
+    }
+
+    fn get_expiry_range(&self) -> Option<RangeInclusive<u64>> {
+        self.expiry_range.borrow().clone()
+    }
+
+    /// Echoes the request.
+    async fn serve_other(&self, request: OtherRequest<'_>) -> OtherResponse {
+        let OtherRequest { method, path, query, authentication, .. } = request;
+        let body = serde_json::json!([method, path, query, authentication.is_ok()]).to_string().into();
+        OtherResponse { status: 200, content_type: "application/json", headers: &[("cache-control", "no-store")], body }
+    }
+
+    fn record_request(&self, operation: Operation, error_name: Option<&'static str>, _: Duration) {
+        self.completions.borrow_mut().push((operation, error_name));
+    }
+}

@@ -1,0 +1,119 @@
+//! BatchGetItem and BatchWriteItem, above all when only a part of a batch succeeds.
+
+use crate::client::{Fixture, TABLE, build_key, build_table_definition, encode_request, format_sdk_headers, run_test};
+use coppicedb_protocol::{ClientError, ClientRequest};
+use serde_json::{Value, json};
+
+fn build_puts(count: usize) -> Vec<Value> {
+    (0..count).map(|index| json!({ "PutRequest": { "Item": build_key("a", index) } })).collect()
+}
+
+/// Gives the next requests these errors, and executes the later ones.
+fn inject_errors(fixture: &Fixture, errors: Vec<Option<ClientError>>) {
+    let mut errors = errors.into_iter();
+    fixture.set_interceptor(move |_, _| errors.next().flatten());
+}
+
+#[test]
+fn test_refused_writes_are_unprocessed() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let mut requests = build_puts(2);
+        requests.push(json!({ "DeleteRequest": { "Key": build_key("b", 0) } }));
+        let (input, refusal) = (json!({ "RequestItems": { TABLE: requests } }), Some(ClientError::Refused("overload")));
+        inject_errors(&fixture, vec![refusal.clone(); 3]);
+        fixture.call_operation("BatchWriteItem", input.clone()).await.assert_error("ThrottlingException", "overload");
+
+        inject_errors(&fixture, vec![refusal.clone(), None, refusal]);
+        let unprocessed = fixture.call_successfully("BatchWriteItem", input).await["UnprocessedItems"].take();
+        assert_eq!(unprocessed, json!({ TABLE: [requests[0], requests[2]] }));
+        let body = fixture.call_successfully("BatchWriteItem", json!({ "RequestItems": unprocessed })).await;
+        assert_eq!((body, fixture.items.borrow().len()), (json!({ "UnprocessedItems": {} }), 2));
+    });
+}
+
+#[test]
+fn test_unknown_outcome_fails_the_batch_and_its_retry_keeps_the_identities() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let body = json!({ "RequestItems": { TABLE: build_puts(3) } }).to_string();
+        inject_errors(
+            &fixture,
+            vec![Some(ClientError::Refused("overload")), None, Some(ClientError::Unknown("deadline"))],
+        );
+        for (attempt, expected_status) in [(1, 500), (2, 200)] {
+            let request = encode_request("BatchWriteItem", &format_sdk_headers("id", attempt), &body);
+            assert_eq!(fixture.send_request(request).await.status, expected_status);
+        }
+        let ids = fixture.requests.take().into_iter().filter_map(|request| match request {
+            ClientRequest::Write(_, identity) => Some(identity.id),
+            _ => None,
+        });
+        let ids: Vec<_> = ids.collect();
+        assert!(ids[..3] == ids[3..] && ids[0] != ids[1] && ids[1] != ids[2], "ids={ids:?}");
+    });
+}
+
+#[test]
+fn test_dropped_table_does_not_hide_applied_writes() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        fixture.call_successfully("CreateTable", build_table_definition("dropped")).await;
+        fixture.freeze_map();
+        fixture.call_successfully("DeleteTable", json!({ "TableName": "dropped" })).await;
+        let input = json!({ "RequestItems": { TABLE: build_puts(1), "dropped": build_puts(1) } });
+        let unprocessed = fixture.call_successfully("BatchWriteItem", input).await["UnprocessedItems"].take();
+        assert_eq!(unprocessed, json!({ "dropped": build_puts(1) }));
+        let response = fixture.call_operation("BatchWriteItem", json!({ "RequestItems": unprocessed })).await;
+        response.assert_error("ResourceNotFoundException", "dropped");
+    });
+}
+
+#[test]
+fn test_invalid_batch_applies_nothing() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let arn = format!("arn:aws:dynamodb:us-east-1:123456789012:table/{TABLE}");
+        for (request_items, expected_name, expected_text) in [
+            (json!({}), "ValidationException", "RequestItems=0"),
+            (json!({ TABLE: build_puts(26) }), "ValidationException", "=26"),
+            (json!({ &arn: build_puts(13), TABLE: build_puts(13) }), "ValidationException", "=26"),
+            (json!({ &arn: build_puts(1), TABLE: build_puts(1) }), "ValidationException", "duplicates"),
+            (json!({ TABLE: [build_puts(1)[0], {}] }), "ValidationException", "exactly one of"),
+            (json!({ TABLE: build_puts(1), "missing": build_puts(1) }), "ResourceNotFoundException", "missing"),
+        ] {
+            let response = fixture.call_operation("BatchWriteItem", json!({ "RequestItems": request_items })).await;
+            response.assert_error(expected_name, expected_text);
+        }
+        assert!(fixture.items.borrow().is_empty());
+    });
+}
+
+#[test]
+fn test_unprocessed_keys_repeat_the_parameters_of_their_table() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        fixture.call_successfully("BatchWriteItem", json!({ "RequestItems": { TABLE: build_puts(2) } })).await;
+        let build_request = |keys: &[Value]| json!({ TABLE: { "Keys": keys, "ProjectionExpression": "#s", "ExpressionAttributeNames": { "#s": "sk" } } });
+        let keys = [build_key("a", 0), build_key("a", 1), build_key("missing", 0)];
+        inject_errors(&fixture, vec![Some(ClientError::Unknown("deadline"))]);
+        let body = fixture.call_successfully("BatchGetItem", json!({ "RequestItems": build_request(&keys) })).await;
+        let expected_responses = json!({ TABLE: [{ "sk": { "N": "1" } }] });
+        assert_eq!(body, json!({ "Responses": expected_responses, "UnprocessedKeys": build_request(&keys[..1]) }));
+    });
+}
+
+#[test]
+fn test_batch_read_returns_at_most_16_megabytes() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let keys: Vec<_> = (0..45).map(|index| build_key("a", index)).collect();
+        for key in &keys {
+            fixture.put_item(key.clone(), json!({ "text": { "S": "x".repeat(400_000) } })).await;
+        }
+        let body =
+            fixture.call_successfully("BatchGetItem", json!({ "RequestItems": { TABLE: { "Keys": keys } } })).await;
+        assert_eq!(body["Responses"][TABLE].as_array().unwrap().len(), 41);
+        assert_eq!(body["UnprocessedKeys"], json!({ TABLE: { "Keys": keys[41..] } }));
+    });
+}

@@ -1,0 +1,177 @@
+//! HTTP framing, limits, timeouts and shutdown.
+
+use crate::backend::MemoryBackend;
+use crate::client::{Fixture, TABLE, build_key, build_table_definition, encode_request, run_test};
+use coppicedb_api::{Server, ServerConfig};
+use serde_json::json;
+use std::io::Write;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+fn encode_put(sort_key: usize) -> Vec<u8> {
+    encode_request("PutItem", "", json!({ "TableName": TABLE, "Item": build_key("a", sort_key) }).to_string())
+}
+
+fn encode_padded_request(body_bytes: usize) -> Vec<u8> {
+    encode_request("ListTables", "", format!("{{{}}}", " ".repeat(body_bytes - 2)))
+}
+
+#[test]
+fn test_requests_are_framed_for_every_chunk_size() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let requests = [encode_put(1), encode_padded_request(20_000), encode_put(2)].concat();
+        let mut connection = fixture.open_connection();
+        for chunk_bytes in [3, 7, 100, encode_put(1).len(), 16_384, requests.len()] {
+            for chunk in requests.chunks(chunk_bytes) {
+                connection.send_bytes(chunk).await;
+                tokio::task::yield_now().await;
+            }
+            for expected_body in [json!({}), json!({ "TableNames": [TABLE] }), json!({})] {
+                assert_eq!(connection.read_response().await.unwrap().body, expected_body, "chunk_bytes={chunk_bytes}");
+            }
+        }
+    });
+}
+
+#[test]
+fn test_invalid_http_is_refused_and_closes_the_connection() {
+    run_test(async {
+        let fixture = Fixture::new(ServerConfig::new(None));
+        for (headers, expected_status) in [
+            ("Content-Length: 16777217\r\n".into(), 413),
+            ("Content-Length: 1\r\nContent-Length: 1\r\n".into(), 400),
+            ("Content-Length: +1\r\n".into(), 400),
+            ("Content-Length: 99999999999999999999999\r\n".into(), 400),
+            ("Transfer-Encoding: chunked\r\n".into(), 411),
+            ("no colon\r\n".into(), 400),
+            ("a: b\r\n".repeat(65), 431),
+            (format!("a: {}\r\n", "b".repeat(100_000)), 431),
+        ] {
+            let mut connection = fixture.open_connection();
+            connection.send_bytes(format!("POST / HTTP/1.1\r\nHost: localhost\r\n{headers}\r\n")).await;
+            let response = connection.read_response().await.unwrap();
+            assert_eq!((response.status, &*response.headers["connection"]), (expected_status, "close"), "{response:?}");
+            assert!(connection.read_response().await.is_none());
+        }
+    });
+}
+
+#[test]
+fn test_continue_head_and_close_are_honoured() {
+    run_test(async {
+        let mut connection = Fixture::new(ServerConfig::new(None)).open_connection();
+        let request = encode_request("ListTables", "Expect: 100-continue\r\n", "{}");
+        connection.send_bytes(&request[..request.len() - 2]).await;
+        assert_eq!(connection.read_head().await.unwrap().0, 100);
+        connection.send_bytes("{}").await;
+        assert_eq!(connection.read_response().await.unwrap().status, 200);
+
+        connection.send_bytes("HEAD /health HTTP/1.1\r\nHost: localhost\r\nConnection: te, Close\r\n\r\n").await;
+        assert_eq!(connection.read_head().await.unwrap().1["cache-control"], "no-store");
+        assert_eq!(tokio::io::copy(&mut connection.0, &mut tokio::io::sink()).await.unwrap(), 0);
+    });
+}
+
+#[test]
+fn test_slow_and_idle_connections_time_out() {
+    run_test(async {
+        let config = ServerConfig::new(None);
+        let fixture = Fixture::new(config.clone());
+        let started_at = Instant::now();
+        assert!(fixture.open_connection().read_response().await.is_none());
+        assert_eq!(started_at.elapsed(), config.transfer_timeout);
+
+        let (mut idle_connection, mut slow_connection) = (fixture.open_connection(), fixture.open_connection());
+        for _ in 0..3 {
+            for connection in [&mut idle_connection, &mut slow_connection] {
+                connection.send_bytes(encode_padded_request(2)).await;
+                assert_eq!(connection.read_response().await.unwrap().status, 200);
+            }
+            sleep(config.idle_timeout / 2).await;
+        }
+        let started_at = Instant::now();
+        for byte in *b"POS" {
+            slow_connection.send_bytes([byte]).await;
+            sleep(config.transfer_timeout / 4).await;
+        }
+        slow_connection.read_response().await.unwrap().assert_error("RequestTimeoutException", "timeout=20s");
+        assert_eq!(started_at.elapsed(), config.transfer_timeout);
+        assert!(idle_connection.read_response().await.is_none());
+        assert_eq!(started_at.elapsed(), config.idle_timeout / 2);
+    });
+}
+
+#[test]
+fn test_buffered_bodies_share_a_memory_limit() {
+    run_test(async {
+        let mut config = ServerConfig::new(None);
+        config.max_buffered_bytes = 1_000_000;
+        let (fixture, other_thread) = (Fixture::new(config.clone()), Fixture::new(config));
+        let request = encode_padded_request(600_000);
+        let (mut declaring_connection, mut slow_connection) = (fixture.open_connection(), fixture.open_connection());
+        declaring_connection.send_bytes(&request[..1_000]).await;
+        slow_connection.send_bytes(&request[..request.len() - 1]).await;
+
+        other_thread.send_request(&request).await.assert_error("ThrottlingException", "limit_bytes=1000000");
+        assert_eq!(other_thread.send_request(encode_padded_request(2)).await.status, 200);
+        slow_connection.send_bytes("}").await;
+        assert_eq!(slow_connection.read_response().await.unwrap().status, 200);
+        assert_eq!(other_thread.send_request(&request).await.status, 200);
+    });
+}
+
+#[test]
+fn test_unread_responses_refuse_large_reads_before_small_ones() {
+    run_test(async {
+        let mut config = ServerConfig::new(None);
+        config.max_buffered_bytes = 500_000;
+        let fixture = Fixture::new(config.clone());
+        fixture.call_successfully("CreateTable", build_table_definition(TABLE)).await;
+        fixture.put_item(build_key("a", 1), json!({ "text": { "S": "x".repeat(300_000) } })).await;
+        let mut connections = [fixture.open_connection(), fixture.open_connection()];
+        for connection in &mut connections {
+            connection.send_bytes(encode_request("Scan", "", json!({ "TableName": TABLE }).to_string())).await;
+            assert_eq!(connection.read_head().await.unwrap().0, 200);
+        }
+        fixture.call_table("Scan", json!({})).await.assert_error("ThrottlingException", "overloaded");
+        assert_eq!(fixture.send_request(encode_put(2)).await.status, 200);
+        sleep(config.transfer_timeout * 2).await;
+        assert_eq!(fixture.call_table("Scan", json!({})).await.status, 200);
+    });
+}
+
+#[test]
+fn test_request_of_a_client_that_hung_up_is_not_submitted() {
+    run_test(async {
+        let server = Server::new(MemoryBackend::default(), ServerConfig::new(None));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        client.write_all(&encode_put(1)).unwrap();
+        drop(client);
+        let (stream, _) = listener.accept().await.unwrap();
+        while !stream.ready(tokio::io::Interest::READABLE).await.unwrap().is_read_closed() {
+            tokio::task::yield_now().await;
+        }
+        server.serve_connection(stream).await;
+        assert_eq!(*server.get_backend().requests.borrow(), []);
+    });
+}
+
+#[test]
+fn test_shutdown_answers_the_request_in_flight() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        fixture.latency.set(Duration::from_secs(2));
+        let (mut idle_connection, mut busy_connection) = (fixture.open_connection(), fixture.open_connection());
+        busy_connection.send_bytes(encode_put(1)).await;
+        sleep(Duration::from_secs(1)).await;
+        let started_at = Instant::now();
+        fixture.0.begin_shutdown();
+        assert!(idle_connection.read_response().await.is_none());
+        assert_eq!(started_at.elapsed(), Duration::ZERO);
+        let response = busy_connection.read_response().await.unwrap();
+        assert_eq!((response.status, &*response.headers["connection"]), (200, "close"));
+        assert!(busy_connection.read_response().await.is_none());
+    });
+}

@@ -1,0 +1,88 @@
+//! Time to live.
+
+use crate::client::{Fixture, build_key, merge_objects, run_test};
+use coppicedb_model::Item;
+use coppicedb_protocol::ClientRequest;
+use serde_json::{Value, json};
+use std::time::{Duration, SystemTime};
+use tokio::time::timeout;
+
+fn build_expiry(offset_seconds: i64) -> Value {
+    let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
+    json!({ "expires": { "N": format!("{}.5", unix_seconds + offset_seconds) } })
+}
+
+async fn set_time_to_live(fixture: &Fixture, is_enabled: bool) {
+    let input = json!({ "TimeToLiveSpecification": { "Enabled": is_enabled, "AttributeName": "expires" } });
+    assert_eq!(fixture.call_table("UpdateTimeToLive", input.clone()).await.body, input);
+}
+
+async fn start_with_expired_items(item_count: usize) -> Fixture {
+    let fixture = Fixture::start_with_table().await;
+    fixture.expiry_range.replace(Some(0..=u64::MAX));
+    set_time_to_live(&fixture, true).await;
+    for index in 0..item_count {
+        fixture.put_item(build_key(&format!("player{index}"), 0), build_expiry(-60)).await;
+    }
+    fixture
+}
+
+/// Returns the number of items that remain.
+async fn run_expiry(fixture: &Fixture, duration: Duration) -> usize {
+    timeout(duration, fixture.0.run_expiry()).await.expect_err("expiry runs until shutdown");
+    fixture.items.borrow().len()
+}
+
+#[test]
+fn test_only_expired_items_are_deleted() {
+    run_test(async {
+        let fixture = start_with_expired_items(250).await;
+        let kept_attributes =
+            [build_expiry(3_600), build_expiry(-200_000_000), json!({ "expires": { "S": "1" } }), json!({})];
+        for (index, attributes) in kept_attributes.into_iter().enumerate() {
+            fixture.put_item(build_key("kept", index), attributes).await;
+        }
+        assert_eq!(run_expiry(&fixture, Duration::from_secs(60)).await, 4);
+        assert!(fixture.items.borrow().values().all(|item| item.to_json().contains("kept")));
+        fixture.0.begin_shutdown();
+        fixture.0.run_expiry().await;
+    });
+}
+
+#[test]
+fn test_expiry_keeps_to_its_rate_and_hash_range() {
+    run_test(async {
+        let fixture = start_with_expired_items(2_000).await;
+        fixture.expiry_range.replace(Some(0..=u64::MAX / 2));
+        assert_eq!(run_expiry(&fixture, Duration::from_millis(999)).await, 1_500);
+        let remaining_count = run_expiry(&fixture, Duration::from_secs(60)).await;
+        assert!((900..1_100).contains(&remaining_count), "remaining_count={remaining_count}");
+        fixture.expiry_range.replace(Some(u64::MAX / 2 + 1..=u64::MAX));
+        assert_eq!(run_expiry(&fixture, Duration::from_secs(60)).await, 0);
+    });
+}
+
+#[test]
+fn test_update_after_the_scan_cancels_the_expiry() {
+    run_test(async {
+        let fixture = start_with_expired_items(1).await;
+        let renewed_item = merge_objects(build_key("player0", 0), build_expiry(3_600)).to_string();
+        fixture.set_interceptor(move |backend, request| {
+            if let ClientRequest::Write(write, _) = request {
+                backend.items.borrow_mut().insert(write.key.clone(), Item::from_json(&renewed_item).unwrap());
+            }
+            None
+        });
+        assert_eq!(run_expiry(&fixture, Duration::from_secs(60)).await, 1);
+    });
+}
+
+#[test]
+fn test_stale_map_deletes_nothing_after_expiry_is_disabled() {
+    run_test(async {
+        let fixture = start_with_expired_items(1).await;
+        fixture.freeze_map();
+        set_time_to_live(&fixture, false).await;
+        assert_eq!(run_expiry(&fixture, Duration::from_secs(60)).await, 1);
+    });
+}

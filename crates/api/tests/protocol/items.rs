@@ -1,0 +1,155 @@
+//! Operations on one item, call identities and the mapping of errors.
+
+use crate::client::{Fixture, TABLE, build_key, encode_request, format_sdk_headers, merge_objects, run_test};
+use coppicedb_api::Operation;
+use coppicedb_protocol::{ClientError, ClientRequest};
+use serde_json::{Value, json};
+
+#[test]
+fn test_writes_return_the_selected_values() {
+    run_test(async {
+        let (fixture, key) = (Fixture::start_with_table().await, build_key("a", 1));
+        let build_item =
+            |gold: &str| merge_objects(key.clone(), json!({ "gold": { "N": gold }, "name": { "S": "\"é\"" } }));
+        for (return_values, expected_attributes) in [
+            ("NONE", Value::Null),
+            ("ALL_OLD", build_item("5")),
+            ("ALL_NEW", build_item("7")),
+            ("UPDATED_OLD", json!({ "gold": { "N": "5" } })),
+            ("UPDATED_NEW", json!({ "gold": { "N": "7" } })),
+        ] {
+            fixture.put_item(build_item("5"), json!({})).await;
+            let input = json!({ "Key": key, "UpdateExpression": "ADD gold :n", "ReturnValues": return_values,
+                                "ExpressionAttributeValues": { ":n": { "N": "2" } } });
+            assert_eq!(fixture.call_table("UpdateItem", input).await.body["Attributes"], expected_attributes);
+        }
+        let projected = fixture.call_table("GetItem", json!({ "Key": key, "ProjectionExpression": "gold" })).await;
+        assert_eq!(projected.body, json!({ "Item": { "gold": { "N": "7" } } }));
+        for expected_body in [json!({ "Attributes": build_item("7") }), json!({})] {
+            let response = fixture.call_table("DeleteItem", json!({ "Key": key, "ReturnValues": "ALL_OLD" })).await;
+            assert_eq!(response.body, expected_body);
+        }
+        assert_eq!(fixture.call_table("GetItem", json!({ "Key": key })).await.body, json!({}));
+    });
+}
+
+#[test]
+fn test_failed_condition_can_return_the_item() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let item = fixture.put_item(build_key("a", 1), json!({ "gold": { "N": "5" } })).await;
+        for (mode, expected_item) in [("NONE", Value::Null), ("ALL_OLD", item)] {
+            let input = json!({ "Item": build_key("a", 1), "ConditionExpression": "attribute_not_exists(pk)",
+                                "ReturnValuesOnConditionCheckFailure": mode });
+            let response = fixture.call_table("PutItem", input).await;
+            response.assert_error("ConditionalCheckFailedException", "conditional request failed");
+            assert_eq!(response.body["Item"], expected_item);
+        }
+        let expected_completion = (Operation::PutItem, Some("ConditionalCheckFailedException"));
+        assert_eq!(fixture.completions.borrow().last(), Some(&expected_completion));
+    });
+}
+
+#[test]
+fn test_consumed_capacity_follows_the_item_size() {
+    run_test(async {
+        let (fixture, key) = (Fixture::start_with_table().await, build_key("a", 1));
+        let item = merge_objects(key.clone(), json!({ "text": { "S": "x".repeat(5_000) } }));
+        for (operation, input, expected_units) in [
+            ("GetItem", json!({ "Key": key }), 0.5),
+            ("PutItem", json!({ "Item": item }), 5.0),
+            ("GetItem", json!({ "Key": key, "ProjectionExpression": "pk" }), 1.0),
+            ("GetItem", json!({ "Key": key, "ConsistentRead": true }), 2.0),
+            ("Scan", json!({ "Select": "COUNT" }), 1.0),
+        ] {
+            let input = merge_objects(input, json!({ "ReturnConsumedCapacity": "TOTAL" }));
+            let expected_capacity = json!({ "TableName": TABLE, "CapacityUnits": expected_units });
+            assert_eq!(fixture.call_table(operation, input).await.body["ConsumedCapacity"], expected_capacity);
+        }
+    });
+}
+
+#[test]
+fn test_invalid_and_unsupported_parameters_apply_nothing() {
+    run_test(async {
+        let (fixture, key) = (Fixture::start_with_table().await, build_key("a", 1));
+        let oversized_item = merge_objects(key.clone(), json!({ "text": { "S": "x".repeat(409_600) } }));
+        for (operation, input, expected_text) in [
+            ("PutItem", json!({}), "Item is required"),
+            ("PutItem", json!({ "Item": { "pk": { "S": "a" } } }), "Missing the key sk"),
+            ("PutItem", json!({ "Item": oversized_item }), "maximum allowed size"),
+            ("PutItem", json!({ "Item": key, "ReturnValues": "ALL_NEW" }), "ALL_OLD or NONE"),
+            ("PutItem", json!({ "Item": key, "ReturnValues": "all_old" }), "enum value set"),
+            ("PutItem", json!({ "Item": key, "UpdateExpression": "REMOVE a" }), "UpdateExpression: CoppiceDB"),
+            ("PutItem", json!({ "Item": key, "Expected": {} }), "Expected: CoppiceDB does not support legacy"),
+            ("PutItem", json!({ "Item": key, "Misspelled": 1 }), "Misspelled: CoppiceDB"),
+            ("PutItem", json!({ "Item": key, "ExpressionAttributeNames": { "#a": "a" } }), "when using expressions"),
+            ("PutItem", json!({ "Item": key, "TableName": "a b" }), "TableName must be"),
+            ("UpdateItem", json!({ "Key": key, "UpdateExpression": "REMOVE pk" }), "part of the key"),
+            ("UpdateItem", json!({ "Key": key, "UpdateExpression": "SET a = b" }), ""),
+            ("GetItem", json!({ "Key": { "pk": { "N": "1" } } }), "does not match the schema"),
+            ("Query", json!({ "IndexName": "by_owner" }), "secondary indexes"),
+        ] {
+            fixture.call_table(operation, input).await.assert_error("ValidationException", expected_text);
+        }
+        fixture.call_table("GetItem", json!({ "Key": 1 })).await.assert_error("SerializationException", "");
+        for (operation, feature) in [("ExecuteStatement", "PartiQL"), ("CreateBackup", "backups"), ("", "operation")] {
+            fixture.call_table(operation, json!({})).await.assert_error("UnknownOperationException", feature);
+        }
+        assert!(fixture.items.borrow().is_empty());
+    });
+}
+
+#[test]
+fn test_only_tries_of_one_call_share_an_identity() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        for (operation, headers, sort_key) in [
+            ("DeleteItem", format_sdk_headers("first", 1), 1),
+            ("DeleteItem", format_sdk_headers("first", 3), 1),
+            ("DeleteItem", format_sdk_headers("first", 1), 2),
+            ("UpdateItem", format_sdk_headers("first", 1), 1),
+            ("DeleteItem", format_sdk_headers("second", 1), 1),
+            ("DeleteItem", String::new(), 1),
+            ("DeleteItem", String::new(), 1),
+        ] {
+            let body = json!({ "TableName": TABLE, "Key": build_key("a", sort_key) }).to_string();
+            fixture.send_request(encode_request(operation, &headers, body)).await;
+        }
+        let identities = fixture.requests.take().into_iter().map(|request| match request {
+            ClientRequest::Write(_, identity) => identity,
+            other => panic!("unexpected request={other:?}"),
+        });
+        let identities: Vec<_> = identities.collect();
+        assert_eq!(identities.iter().map(|identity| identity.try_number).collect::<Vec<_>>(), [1, 3, 1, 1, 1, 1, 1]);
+        assert_eq!(identities[0].id, identities[1].id);
+        assert_eq!(identities.iter().map(|identity| identity.id).collect::<std::collections::BTreeSet<_>>().len(), 6);
+    });
+}
+
+#[test]
+fn test_refusal_is_reported_only_if_no_try_was_applied() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let call_operation = async |operation, table_name, attempt| {
+            let body = json!({ "TableName": table_name, "Key": build_key("a", 1) }).to_string();
+            let response =
+                fixture.send_request(encode_request(operation, &format_sdk_headers("id", attempt), body)).await;
+            (response.status, response.get_error_name().to_owned())
+        };
+        let (refused, unknown) = ((400, "ThrottlingException".to_owned()), (500, "InternalServerError".to_owned()));
+        fixture.set_interceptor(|_, _| Some(ClientError::Unknown("deadline")));
+        assert_eq!(call_operation("DeleteItem", TABLE, 1).await, unknown);
+        fixture.set_interceptor(|_, _| Some(ClientError::Refused("no quorum")));
+        assert_eq!(call_operation("DeleteItem", TABLE, 2).await, refused);
+        assert_eq!(call_operation("DeleteItem", "uncached", 1).await, refused);
+        assert_eq!(call_operation("DeleteItem", "uncached", 2).await, unknown);
+
+        fixture.requests.take();
+        fixture.is_overloaded.set(true);
+        assert_eq!(call_operation("DeleteItem", TABLE, 1).await, refused);
+        assert_eq!(call_operation("DeleteItem", TABLE, 2).await, unknown);
+        assert_eq!(call_operation("GetItem", TABLE, 2).await, refused);
+        assert_eq!(fixture.requests.take(), []);
+    });
+}

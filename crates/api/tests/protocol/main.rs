@@ -1,0 +1,13 @@
+//! Tests of the wire protocol, through connections to a server with an in-memory backend.
+
+mod authentication;
+mod backend;
+mod batches;
+mod client;
+mod connection;
+mod expiry;
+mod fuzz;
+mod items;
+mod pages;
+mod tables;
+mod transactions;

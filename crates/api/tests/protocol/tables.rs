@@ -1,0 +1,119 @@
+//! Table operations, and requests through a node whose cluster map is stale.
+
+use crate::client::{Fixture, TABLE, build_key, build_table_definition, merge_objects, run_test};
+use coppicedb_protocol::{ClientError, ClientRequest};
+use serde_json::json;
+use std::time::Duration;
+
+#[test]
+fn test_description_shows_every_change() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        fixture.put_item(build_key("a", 1), json!({})).await;
+        let throughput = json!({ "ReadCapacityUnits": 3, "WriteCapacityUnits": 4 });
+        let changes = json!({ "ProvisionedThroughput": throughput, "DeletionProtectionEnabled": true });
+        assert_eq!(fixture.call_table("UpdateTable", changes).await.status, 200);
+        let table = fixture.call_table("DescribeTable", json!({})).await.body["Table"].take();
+        let expected_members = json!({
+            "TableStatus": "ACTIVE", "ItemCount": 1, "DeletionProtectionEnabled": true,
+            "KeySchema": build_table_definition(TABLE)["KeySchema"],
+            "AttributeDefinitions": build_table_definition(TABLE)["AttributeDefinitions"],
+            "BillingModeSummary": { "BillingMode": "PROVISIONED" },
+            "ProvisionedThroughput": merge_objects(throughput, json!({ "NumberOfDecreasesToday": 0 })),
+        });
+        assert_eq!(merge_objects(table.clone(), expected_members), table);
+
+        let (arn, tags) = (&table["TableArn"], json!([{ "Key": "a", "Value": "" }, { "Key": "b", "Value": "2" }]));
+        fixture.call_successfully("TagResource", json!({ "ResourceArn": arn, "Tags": tags })).await;
+        fixture.call_successfully("UntagResource", json!({ "ResourceArn": arn, "TagKeys": ["a"] })).await;
+        let body = fixture.call_successfully("ListTagsOfResource", json!({ "ResourceArn": arn })).await;
+        assert_eq!(body, json!({ "Tags": [tags[1]] }));
+    });
+}
+
+#[test]
+fn test_table_names_are_paged() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        fixture.call_successfully("CreateTable", build_table_definition("guilds")).await;
+        let body = fixture.call_successfully("ListTables", json!({ "Limit": 1 })).await;
+        assert_eq!(body, json!({ "TableNames": ["guilds"], "LastEvaluatedTableName": "guilds" }));
+        let body =
+            fixture.call_successfully("ListTables", json!({ "Limit": 1, "ExclusiveStartTableName": "guilds" })).await;
+        assert_eq!(body, json!({ "TableNames": [TABLE] }));
+    });
+}
+
+#[test]
+fn test_invalid_table_definitions_are_refused() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let build_element = |name, role| json!({ "AttributeName": name, "KeyType": role });
+        for (parameters, expected_text) in [
+            (json!({ "KeySchema": [] }), "length of KeySchema=0"),
+            (json!({ "KeySchema": [build_element("pk", "HASH")] }), "exactly the attributes"),
+            (json!({ "KeySchema": [build_element("sk", "RANGE"), build_element("pk", "HASH")] }), "one HASH key"),
+            (json!({ "KeySchema": [build_element("pk", "HASH"), build_element("pk", "RANGE")] }), "repeats"),
+            (json!({ "KeySchema": [build_element("pk", "HASH"), build_element("id", "RANGE")] }), "\"id\" is missing"),
+            (json!({ "BillingMode": "PROVISIONED" }), "ProvisionedThroughput is required"),
+            (json!({ "GlobalSecondaryIndexes": [{ "IndexName": "by_owner" }] }), "secondary indexes"),
+            (json!({ "StreamSpecification": { "StreamEnabled": true } }), "Streams"),
+            (json!({ "SSESpecification": { "SSEType": "KMS" } }), "encryption at rest"),
+            (json!({ "Tags": [{ "Key": "", "Value": "" }] }), "a tag key=0"),
+        ] {
+            let input = merge_objects(build_table_definition("guilds"), parameters);
+            fixture.call_operation("CreateTable", input).await.assert_error("ValidationException", expected_text);
+        }
+        let response = fixture.call_operation("CreateTable", build_table_definition(TABLE)).await;
+        response.assert_error("ResourceInUseException", TABLE);
+        let disabled_features = json!({ "StreamSpecification": { "StreamEnabled": false }, "TableClass": "STANDARD",
+                                        "SSESpecification": { "Enabled": false }, "LocalSecondaryIndexes": [] });
+        fixture
+            .call_successfully("CreateTable", merge_objects(build_table_definition("guilds"), disabled_features))
+            .await;
+    });
+}
+
+#[test]
+fn test_stale_map_follows_deletion_and_recreation() {
+    for is_schema_changed in [false, true] {
+        run_test(async {
+            let fixture = Fixture::start_with_table().await;
+            fixture.put_item(build_key("old", 1), json!({})).await;
+            fixture.freeze_map();
+            fixture.call_table("DeleteTable", json!({})).await;
+            let response = fixture.call_table("GetItem", json!({ "Key": build_key("old", 1) })).await;
+            response.assert_error("ResourceNotFoundException", TABLE);
+
+            let (mut definition, mut key) = (build_table_definition(TABLE), build_key("new", 1));
+            if is_schema_changed {
+                definition["AttributeDefinitions"][1]["AttributeType"] = json!("S");
+                key["sk"] = json!({ "S": "1" });
+            }
+            fixture.call_successfully("CreateTable", definition).await;
+            fixture.put_item(key.clone(), json!({})).await;
+            fixture.requests.take();
+            assert_eq!(fixture.call_table("Scan", json!({})).await.body["Items"], json!([key]));
+            assert_eq!(fixture.requests.take().len(), 1, "the new table must be cached");
+        });
+    }
+}
+
+#[test]
+fn test_catalog_is_needed_only_for_a_table_missing_from_the_map() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        fixture.freeze_map();
+        fixture.call_successfully("CreateTable", build_table_definition("guilds")).await;
+        let input = json!({ "TableName": "guilds", "Item": build_key("a", 1) });
+        fixture.latency.set(Duration::from_secs(6));
+        fixture.call_operation("PutItem", input.clone()).await.assert_error("ThrottlingException", "timeout=5s");
+        assert!(fixture.items.borrow().is_empty());
+
+        fixture.set_interceptor(|_, request| {
+            matches!(request, ClientRequest::Catalog(_)).then_some(ClientError::Refused("no quorum"))
+        });
+        fixture.call_successfully("PutItem", input).await;
+        fixture.put_item(build_key("a", 1), json!({})).await;
+    });
+}

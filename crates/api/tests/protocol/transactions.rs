@@ -1,0 +1,121 @@
+//! TransactWriteItems and TransactGetItems.
+
+use crate::client::{Fixture, TABLE, build_key, encode_request, format_sdk_headers, merge_objects, run_test};
+use serde_json::{Value, json};
+
+fn build_deposit(amount: &str) -> Value {
+    json!({ "Update": { "TableName": TABLE, "Key": build_key("bank", 0), "UpdateExpression": "ADD gold :n",
+                        "ExpressionAttributeValues": { ":n": { "N": amount } } } })
+}
+
+async fn get_balance(fixture: &Fixture) -> Value {
+    fixture.get_item(build_key("bank", 0)).await["gold"]["N"].take()
+}
+
+#[test]
+fn test_cancellation_reasons_are_in_request_order() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let item = fixture.put_item(build_key("a", 1), json!({})).await;
+        let actions = json!([
+            build_deposit("1"),
+            { "ConditionCheck": { "TableName": TABLE, "Key": item, "ConditionExpression": "attribute_exists(gold)",
+                                  "ReturnValuesOnConditionCheckFailure": "ALL_OLD" } },
+            { "Update": { "TableName": TABLE, "Key": build_key("a", 2), "UpdateExpression": "SET a = b" } },
+        ]);
+        let response = fixture.call_operation("TransactWriteItems", json!({ "TransactItems": actions })).await;
+        response.assert_error("TransactionCanceledException", "[None, ConditionalCheckFailed, ValidationError]");
+        let reasons = &response.body["CancellationReasons"];
+        assert_eq!((&reasons[0], &reasons[1]["Item"]), (&json!({ "Code": "None" }), &item));
+        assert_eq!(get_balance(&fixture).await, Value::Null);
+    });
+}
+
+#[test]
+fn test_token_ignores_the_spelling_of_a_request() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let build_input = |amount| json!({ "TransactItems": [build_deposit(amount)], "ClientRequestToken": "trade" });
+        fixture.call_successfully("TransactWriteItems", build_input("10")).await;
+        let respelled_body = r#"{ "TransactItems": [ { "Update": { "UpdateExpression": "ADD gold :n",
+            "Key": { "sk": { "N": "0" }, "pk": { "S": "b\u0061nk" } }, "TableName": "inventory",
+            "ExpressionAttributeValues": { ":n": { "N": "1e1" } } } } ], "ClientRequestToken": "trade" }"#;
+        assert_eq!(fixture.send_request(encode_request("TransactWriteItems", "", respelled_body)).await.status, 200);
+        let response = fixture.call_operation("TransactWriteItems", build_input("11")).await;
+        response.assert_error("IdempotentParameterMismatchException", "trade");
+        assert_eq!(get_balance(&fixture).await, "10");
+    });
+}
+
+#[test]
+fn test_generated_token_is_shared_by_retries_only() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let body = json!({ "TransactItems": [build_deposit("1")] }).to_string();
+        for (headers, expected_balance) in [
+            (format_sdk_headers("first", 1), "1"),
+            (format_sdk_headers("first", 2), "1"),
+            (format_sdk_headers("second", 1), "2"),
+            (String::new(), "3"),
+            (String::new(), "4"),
+        ] {
+            fixture.send_request(encode_request("TransactWriteItems", &headers, &body)).await;
+            assert_eq!(get_balance(&fixture).await, expected_balance, "headers={headers:?}");
+        }
+    });
+}
+
+#[test]
+fn test_invalid_transactions_are_not_submitted() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let build_puts = |count, size_bytes| {
+            let build_item =
+                |index| merge_objects(build_key("a", index), json!({ "t": { "S": "x".repeat(size_bytes) } }));
+            (0..count).map(|index| json!({ "Put": { "TableName": TABLE, "Item": build_item(index) } })).collect()
+        };
+        let target = json!({ "TableName": TABLE, "Key": build_key("a", 1) });
+        for (actions, expected_text) in [
+            (json!([]), "length of TransactItems=0"),
+            (build_puts(101, 1), "length of TransactItems=101"),
+            (build_puts(11, 400_000), "size_bytes of the transaction"),
+            (json!([build_deposit("1"), build_deposit("2")]), "multiple operations on one item"),
+            (json!([{}]), "exactly one of"),
+            (json!([{ "ConditionCheck": target }]), "ConditionExpression is required"),
+            (json!([{ "Update": target }]), "UpdateExpression is required"),
+            (
+                json!([{ "Delete": merge_objects(target.clone(), json!({ "ReturnValues": "ALL_OLD" })) }]),
+                "ReturnValues",
+            ),
+        ] {
+            let response = fixture.call_operation("TransactWriteItems", json!({ "TransactItems": actions })).await;
+            response.assert_error("ValidationException", expected_text);
+        }
+        let input = json!({ "TransactItems": [build_deposit("1")], "ClientRequestToken": "t".repeat(37) });
+        fixture.call_operation("TransactWriteItems", input).await.assert_error("ValidationException", "Token=37");
+        assert_eq!(fixture.requests.take(), []);
+        fixture.call_successfully("TransactWriteItems", json!({ "TransactItems": build_puts(100, 1) })).await;
+    });
+}
+
+#[test]
+fn test_read_transaction_is_one_read_in_request_order() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let item = fixture.put_item(build_key("a", 1), json!({})).await;
+        fixture.put_item(build_key("b", 1), json!({})).await;
+        fixture.requests.take();
+        let actions = json!([
+            { "Get": { "TableName": TABLE, "Key": build_key("b", 1), "ProjectionExpression": "pk" } },
+            { "Get": { "TableName": TABLE, "Key": build_key("missing", 1) } },
+            { "Get": { "TableName": TABLE, "Key": item } },
+        ]);
+        let input = json!({ "TransactItems": actions, "ReturnConsumedCapacity": "INDEXES" });
+        let expected_body = json!({
+            "Responses": [{ "Item": { "pk": { "S": "b" } } }, {}, { "Item": item }],
+            "ConsumedCapacity": [{ "TableName": TABLE, "CapacityUnits": 6.0, "Table": { "CapacityUnits": 6.0 } }],
+        });
+        assert_eq!(fixture.call_successfully("TransactGetItems", input).await, expected_body);
+        assert_eq!(fixture.requests.take().len(), 1);
+    });
+}
