@@ -20,7 +20,7 @@ const MAX_DESTINATION_COUNT: usize = 3;
 const CANDIDATE_COUNT: usize = 8;
 /// Reports are not simultaneous, so a change of the total load looks like an imbalance for a moment. A node must stay
 /// hot for the short time if it is above 1.5 times the mean, and for the long time otherwise.
-const CONFIRMATION_TIMES: (Duration, Duration) = (Duration::from_millis(300), Duration::from_millis(1_500));
+const CONFIRMATION_TIMES: (Duration, Duration) = (Duration::from_millis(600), Duration::from_millis(1_500));
 /// Rates cover about a second, so they show the result of a migration this long after it.
 const SETTLING_TIME: Duration = Duration::from_millis(1_200);
 /// A long migration delays the next move of a node by at most this much.

@@ -93,7 +93,8 @@ impl GroupPlan<'_> {
         }
     }
 
-    fn improve_members(&mut self, layout: &mut Layout, min_replica_count: u32) {
+    /// Evens out replica counts and peers too if `min_replica_count` is given.
+    fn improve_members(&mut self, layout: &mut Layout, min_replica_count: Option<u32>) {
         let is_data_group = self.record.id != GroupId::CONTROLLER;
         let has_many_peers = self.target.iter().any(|&node| layout.nodes[node].get_peer_count() > MAX_PEER_COUNT);
         let mut members = self.target.clone();
@@ -104,13 +105,14 @@ impl GroupPlan<'_> {
             let has_conflict = (zone_conflicts > 0 && layout.domain_counts.0 > self.target.len() - zone_conflicts)
                 || (machine_conflicts > 0 && layout.domain_counts.1 > self.target.len() - machine_conflicts);
             let must_shed = slot.disk.is_nearly_full() && self.size_bytes > 0;
-            let is_uneven = is_data_group && (slot.replica_count >= min_replica_count + 2 || has_many_peers);
+            let is_uneven =
+                is_data_group && min_replica_count.is_some_and(|min| slot.replica_count >= min + 2 || has_many_peers);
             let is_improvement = |new: &Cost, old: Option<&Cost>| {
                 old.is_some_and(|old| {
                     let is_lighter = new.replica_count + if new.exceeds_peer_limit { 2 } else { 0 } < old.replica_count;
                     let has_fewer_peers =
                         has_many_peers && new.replica_count <= old.replica_count && new.peer_excess < old.peer_excess;
-                    let is_better = must_shed || (is_data_group && (is_lighter || has_fewer_peers));
+                    let is_better = must_shed || (is_uneven && (is_lighter || has_fewer_peers));
                     !new.lacks_space && (new.conflicts < old.conflicts || (new.conflicts == old.conflicts && is_better))
                 })
             };
@@ -158,15 +160,12 @@ pub fn plan_placement(map: &ClusterMap, observations: &Observations) -> Vec<Plac
     let missing_count = count_missing_groups(map, observations);
     let mut moves = create_groups(&mut layout, &leader_counts, missing_count, replica_count);
     if moves.is_empty() {
-        let up_nodes = layout.nodes.iter().filter(|node| node.is_up);
-        let min_replica_count = up_nodes.map(|node| node.replica_count).min().unwrap_or(0);
-        for plan in plans.iter_mut().filter(|plan| plan.is_settled) {
-            let previous_leader = plan.target[0];
-            plan.improve_members(&mut layout, min_replica_count);
-            if plan.record.id != GroupId::CONTROLLER {
-                leader_counts[previous_leader] -= 1;
-                leader_counts[plan.target[0]] += 1;
-            }
+        improve_groups(&mut plans, &mut layout, &mut leader_counts, None);
+        // Counts are transient while many replicas move, and evening them out would only copy more.
+        let copy_count: u32 = layout.nodes.iter().map(|node| node.incoming_count).sum();
+        if copy_count as usize <= plans.len() / 50 {
+            let min_replica_count = layout.nodes.iter().filter(|node| node.is_up).map(|node| node.replica_count).min();
+            improve_groups(&mut plans, &mut layout, &mut leader_counts, min_replica_count);
         }
         let movable_plans = plans.iter_mut().filter(|plan| plan.is_settled && plan.record.id != GroupId::CONTROLLER);
         balance_leaders(&mut movable_plans.map(|plan| &mut plan.target).collect::<Vec<_>>(), &mut leader_counts);
@@ -179,6 +178,22 @@ pub fn plan_placement(map: &ClusterMap, observations: &Observations) -> Vec<Plac
         }
     }
     moves
+}
+
+fn improve_groups(
+    plans: &mut [GroupPlan<'_>],
+    layout: &mut Layout,
+    leader_counts: &mut [u32],
+    min_replica_count: Option<u32>,
+) {
+    for plan in plans.iter_mut().filter(|plan| plan.is_settled) {
+        let previous_leader = plan.target[0];
+        plan.improve_members(layout, min_replica_count);
+        if plan.record.id != GroupId::CONTROLLER {
+            leader_counts[previous_leader] -= 1;
+            leader_counts[plan.target[0]] += 1;
+        }
+    }
 }
 
 fn count_missing_groups(map: &ClusterMap, observations: &Observations) -> usize {

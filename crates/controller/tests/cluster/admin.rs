@@ -1,0 +1,182 @@
+//! Admin requests, through their JSON forms.
+
+use crate::*;
+use coppicedb_model::{KeyPosition, KeyRange, build_key};
+use serde_json::{Value, json};
+
+fn run_json(cluster: &mut Cluster, index: usize, request: Value) -> Result<Value, AdminError> {
+    let response = cluster.run_admin(index, serde_json::from_value(request).unwrap())?;
+    Ok(serde_json::to_value(response).unwrap())
+}
+
+fn build_leaf(id: u64, kind: PartitionKind, range: KeyRange, write_rate: f64) -> PartitionView {
+    PartitionView {
+        id: PartitionId(id),
+        parent_ids: vec![PartitionId(1)],
+        depth: 1,
+        kind,
+        range,
+        generation: 1,
+        size_bytes: 1_000,
+        item_count: 10,
+        write_rate,
+        read_rate: 0.0,
+        migrating_to: None,
+    }
+}
+
+/// Group 1 has the lower half of the hash space, and group 2 has a range leaf. Both see traffic for its hash key.
+fn create_inspected_cluster() -> Cluster {
+    let mut cluster = Cluster::found(1, 3);
+    let table_id = create_table(&mut cluster, "inventory").id;
+    let lower_half = KeyRange { end: KeyPosition { table_id, hash: 1 << 63 }.to_boundary(), ..table_id.get_range() };
+    let guild_key = build_key(table_id, b"guild", b"");
+    let hot_keys = vec![
+        HotKey { key: guild_key.clone(), is_hash_key: true, write_rate: 300.0, read_rate: 0.0 },
+        HotKey { key: build_key(table_id, b"guild", b"gold"), is_hash_key: false, write_rate: 5.0, read_rate: 1.0 },
+    ];
+    let range_leaf = build_leaf(3, PartitionKind::Range, KeyRange::from_prefix(&guild_key), 400.0);
+    let leaves = [
+        build_leaf(2, PartitionKind::Hash, lower_half, 100.0),
+        PartitionView { migrating_to: Some(GroupId(4)), ..range_leaf },
+    ];
+    for (index, leaf) in (1..).zip(leaves) {
+        cluster.groups.get_mut(&GroupId(index)).unwrap().inspection = Inspection {
+            partitions: vec![leaf],
+            hot_keys: hot_keys[..index as usize].to_vec(),
+            in_doubt_attempts: vec![(Stamp { time: Timestamp(77), node_id: NodeId(5) }, 1_000 * u64::from(index))],
+            intent_count: 2,
+        };
+    }
+    cluster
+}
+
+#[test]
+fn test_inspections_merge_all_groups() {
+    let cluster = &mut create_inspected_cluster();
+    let tree = run_json(cluster, 1, json!({"operation": "tree", "table": "inventory"})).unwrap();
+    let [hash_leaf, range_leaf] = &tree["partitions"].as_array().unwrap()[..] else { panic!("{tree}") };
+    assert_eq!((&hash_leaf["kind"], hash_leaf.get("hash_key")), (&json!("hash"), None));
+    assert_eq!((&range_leaf["hash_key"], &range_leaf["group_id"]), (&json!("guild"), &json!(2)));
+
+    let request = json!({"operation": "tree_summary", "table": "inventory", "bucket_count": 4});
+    let summary: TreeSummary = serde_json::from_value(run_json(cluster, 1, request).unwrap()).unwrap();
+    let range_bucket = (range_leaf["start_fraction"].as_f64().unwrap() * 4.0) as usize;
+    let mut expected_rates = [50.0, 50.0, 0.0, 0.0];
+    expected_rates[range_bucket] += 400.0;
+    assert_eq!(summary.buckets.iter().map(|bucket| bucket.write_rate).collect::<Vec<_>>(), expected_rates);
+    assert_eq!(summary.busiest_leaves[0].id, PartitionId(3));
+
+    let hot_keys = run_json(cluster, 1, json!({"operation": "hot_keys", "table": "inventory", "limit": 5})).unwrap();
+    assert_eq!(hot_keys["hash_keys"], json!([{"hash_key": "guild", "write_rate": 600.0, "read_rate": 0.0}]));
+    assert_eq!(hot_keys["items"][0]["sort_key"], "gold");
+
+    let activity = run_json(cluster, 1, json!({"operation": "activity"})).unwrap();
+    let expected = json!([{"attempt": "77", "coordinator": 5, "age_ms": 2_000, "group_ids": [1, 2]}]);
+    assert_eq!(activity["in_doubt_transactions"], expected);
+    assert_eq!(activity["migrations"][0]["destination"], 4);
+}
+
+#[test]
+fn test_inspection_is_partial_while_a_group_and_the_controller_are_down() {
+    let cluster = &mut create_inspected_cluster();
+    cluster.is_controller_stopped = true;
+    cluster.groups.get_mut(&GroupId(2)).unwrap().voters = vec![NodeId(1)];
+    let size = run_json(cluster, 2, json!({"operation": "table_size", "table": "inventory"})).unwrap();
+    assert_eq!(size, json!({"size_bytes": 1_000, "item_count": 10, "unavailable_groups": [2]}));
+    let result = run_json(cluster, 2, json!({"operation": "split", "table": "inventory", "partition_id": 3}));
+    assert!(matches!(result, Err(AdminError::Unavailable(_))), "{result:?}");
+}
+
+#[test]
+fn test_commands_reach_the_owner_and_bad_ones_are_refused() {
+    let cluster = &mut create_inspected_cluster();
+    run_json(cluster, 0, json!({"operation": "split", "table": "inventory", "partition_id": 2})).unwrap();
+    run_json(cluster, 0, json!({"operation": "migrate", "table": "inventory", "partition_id": 2})).unwrap();
+    let partition_id = PartitionId(2);
+    let expected =
+        [GroupCommand::Split { partition_id }, GroupCommand::Migrate { partition_id, destination: GroupId(2) }];
+    assert_eq!(cluster.groups[&GroupId(1)].commands, expected);
+
+    for (request, expected_text) in [
+        (json!({"operation": "tree", "table": "absent"}), "\"absent\" does not exist"),
+        (json!({"operation": "split", "table": "inventory", "partition_id": 9}), "partition_id=9"),
+        (json!({"operation": "migrate", "table": "inventory", "partition_id": 2, "destination": 0}), "group_id=0"),
+        (json!({"operation": "migrate", "table": "inventory", "partition_id": 2, "destination": 1}), "already in"),
+        (json!({"operation": "tree_summary", "table": "inventory", "bucket_count": 0}), "bucket_count=0"),
+        (json!({"operation": "set_limits", "table": "inventory", "write_rate": 0}), "write_rate=0"),
+        (json!({"operation": "drain_node", "node_id": cluster.get_id(1)}), "add a node first"),
+        (json!({"operation": "remove_node", "node_id": cluster.get_id(1)}), "is up"),
+        (json!({"operation": "remove_node", "node_id": 1}), "node_id=1 is not"),
+    ] {
+        let message = run_json(cluster, 0, request).unwrap_err().to_string();
+        assert!(message.contains(expected_text), "{message}");
+    }
+}
+
+#[test]
+fn test_set_limits_changes_only_the_given_limit() {
+    let mut cluster = Cluster::found(2, 3);
+    let table_id = create_table(&mut cluster, "inventory").id;
+    let defaults = ClusterSettings::default().split_limits;
+    for (request, expected) in [
+        (json!({"write_rate": 9}), SplitLimits { write_rate: 9, ..defaults }),
+        (json!({"size_bytes": 7}), SplitLimits { write_rate: 9, size_bytes: 7, ..defaults }),
+        (json!({}), defaults),
+    ] {
+        let mut request: Value = request;
+        (request["operation"], request["table"]) = (json!("set_limits"), json!("inventory"));
+        run_json(&mut cluster, 1, request).unwrap();
+        cluster.run_for(SECOND / 10);
+        assert_eq!(cluster.get_agent(2).get_map().get_split_limits(table_id), expected);
+    }
+}
+
+#[test]
+fn test_drained_and_removed_node_returns_as_a_new_one_when_wiped() {
+    let mut cluster = Cluster::found(3, 4);
+    let node_id = cluster.get_id(0);
+    cluster.run_admin(2, AdminRequest::DrainNode { node_id }).unwrap();
+    wait_until_replicated(&mut cluster, 3, 5 * SECOND);
+    assert_eq!(get_status(&mut cluster, 1).nodes[0].replica_count, 0);
+    cluster.stop_node(0);
+    cluster.run_admin(2, AdminRequest::RemoveNode { node_id }).unwrap();
+    assert_eq!(get_status(&mut cluster, 1).nodes.len(), 3);
+
+    cluster.start_node(0);
+    cluster.run_for(2 * SECOND);
+    assert!(!cluster.get_agent(0).get_health(cluster.now).is_ready);
+    cluster.wipe_node(0);
+    wait_until_replicated(&mut cluster, 4, 5 * SECOND);
+}
+
+#[test]
+fn test_removal_is_durable_without_a_quorum() {
+    let mut cluster = Cluster::found(4, 3);
+    let node_id = cluster.get_id(2);
+    cluster.stop_node(1);
+    cluster.stop_node(2);
+    let response = run_json(&mut cluster, 0, json!({"operation": "remove_node", "node_id": node_id})).unwrap();
+    assert!(response["message"].as_str().unwrap().ends_with("host1:7000"), "{response}");
+    cluster.stop_node(0);
+    cluster.start_node(0);
+    assert_eq!(cluster.get_agent(0).get_map().nodes[&node_id].state, NodeState::Removed);
+
+    cluster.start_node(1);
+    wait_until_replicated(&mut cluster, 2, 5 * SECOND);
+    assert!(cluster.groups.values().all(|group| group.voters.len() == 2));
+}
+
+#[test]
+fn test_check_replicas_names_mismatched_and_incomplete_groups() {
+    let mut cluster = Cluster::found(5, 3);
+    let request = json!({"operation": "check_replicas"});
+    assert_eq!(run_json(&mut cluster, 0, request.clone()).unwrap()["is_consistent"], true);
+    cluster.groups.get_mut(&GroupId(3)).unwrap().damaged_node = Some(cluster.get_id(1));
+    let check = run_json(&mut cluster, 0, request.clone()).unwrap();
+    assert_eq!((&check["mismatched_groups"], &check["incomplete_groups"]), (&json!([3]), &json!([])));
+    cluster.stop_node(1);
+    let check = run_json(&mut cluster, 0, request).unwrap();
+    assert_eq!(check["is_consistent"], false);
+    assert_eq!(check["incomplete_groups"].as_array().unwrap().len(), cluster.groups.len());
+}

@@ -1,0 +1,79 @@
+//! The table catalog.
+
+use crate::*;
+use coppicedb_model::TableId;
+
+fn list_names(cluster: &mut Cluster, after: Option<&str>, limit: u32) -> Vec<String> {
+    match cluster.run_catalog(1, CatalogRequest::List { after: after.map(Into::into), limit }) {
+        Some(CatalogResponse::Names(names)) => names,
+        response => panic!("unexpected response {response:?}"),
+    }
+}
+
+#[test]
+fn test_create_is_idempotent_per_call_and_list_hides_the_ledger() {
+    let mut cluster = Cluster::found(1, 3);
+    let first_response = cluster.run_catalog(0, build_create_request("bravo", 1));
+    cluster.stop_node(0);
+    assert_eq!(cluster.run_catalog(1, build_create_request("bravo", 1)), first_response);
+    assert_eq!(cluster.run_catalog(1, build_create_request("bravo", 2)), Some(CatalogResponse::InUse));
+    assert_eq!(cluster.run_catalog(2, CatalogRequest::Describe { name: "bravo".into() }), first_response);
+    cluster.run_catalog(1, build_create_request("alpha", 3));
+    cluster.run_catalog(1, build_create_request("charlie", 4));
+    assert_eq!(list_names(&mut cluster, None, 2), ["alpha", "bravo"]);
+    assert_eq!(list_names(&mut cluster, Some("bravo"), 5), ["charlie"]);
+    assert!(cluster.get_agent(1).get_map().tables.contains_key(&TableId::LEDGER));
+    let request = CatalogRequest::Delete { name: LEDGER_TABLE_NAME.into() };
+    assert_eq!(cluster.run_catalog(1, request), Some(CatalogResponse::NotFound));
+}
+
+#[test]
+fn test_delete_frees_the_name_before_it_returns_on_a_healthy_cluster() {
+    let mut cluster = Cluster::found(2, 5);
+    let old_table = create_table(&mut cluster, "inventory");
+    let response = cluster.run_catalog(3, CatalogRequest::Delete { name: "inventory".into() });
+    assert!(matches!(response, Some(CatalogResponse::Table(table)) if table.is_deleting));
+    assert!(list_names(&mut cluster, None, 5).is_empty());
+    assert!(create_table(&mut cluster, "inventory").id > old_table.id);
+    assert!((0..5).all(|index| cluster.get_agent(index).get_map().is_table_dropped(old_table.id)));
+}
+
+#[test]
+fn test_name_stays_in_use_while_a_group_has_no_quorum() {
+    let mut cluster = Cluster::found(3, 6);
+    create_table(&mut cluster, "inventory");
+    let is_outside = |group: &harness::Group, id: &NodeId| !group.voters.contains(id);
+    let controller = &cluster.groups[&GroupId::CONTROLLER];
+    let list_stoppable = |group: &harness::Group| -> Vec<usize> {
+        let indexes = (1..6).filter(|&index| !is_outside(group, &cluster.get_id(index)));
+        let mut indexes: Vec<_> = indexes.collect();
+        indexes.sort_by_key(|&index| !is_outside(controller, &cluster.get_id(index)));
+        indexes.truncate(2);
+        indexes
+    };
+    let mut choices = cluster.groups.values().map(list_stoppable);
+    let stopped = choices.find(|indexes| is_outside(controller, &cluster.get_id(indexes[0]))).unwrap();
+    stopped.iter().for_each(|&index| cluster.stop_node(index));
+
+    cluster.run_catalog(0, CatalogRequest::Delete { name: "inventory".into() }).unwrap();
+    cluster.run_for(60 * SECOND);
+    assert_eq!(cluster.run_catalog(0, build_create_request("inventory", 9)), Some(CatalogResponse::InUse));
+    stopped.iter().for_each(|&index| cluster.start_node(index));
+    cluster.run_for(2 * SECOND);
+    assert!(list_names(&mut cluster, None, 5).is_empty());
+}
+
+#[test]
+fn test_update_applies_all_changes_or_none() {
+    let mut cluster = Cluster::found(4, 3);
+    create_table(&mut cluster, "inventory");
+    let build_update = |is_protected, tag_count| {
+        let tags = (0..tag_count).map(|index: u32| (index.to_string(), String::new())).collect();
+        let changes = vec![TableChange::SetDeletionProtection(is_protected), TableChange::AddTags(tags)];
+        CatalogRequest::Update { name: "inventory".into(), changes }
+    };
+    assert!(matches!(cluster.run_catalog(0, build_update(true, 50)), Some(CatalogResponse::Table(_))));
+    assert!(matches!(cluster.run_catalog(0, build_update(false, 51)), Some(CatalogResponse::Invalid(_))));
+    let response = cluster.run_catalog(0, CatalogRequest::Delete { name: "inventory".into() });
+    assert!(matches!(response, Some(CatalogResponse::Invalid(_))), "{response:?}");
+}

@@ -1,0 +1,231 @@
+//! Runs the planner against seeded models of 3 to 1,000 nodes. `--nocapture` prints the figures.
+
+mod model;
+
+use coppicedb_controller::DiskSpace;
+use coppicedb_protocol::*;
+use model::{Leaf, Model, STEP};
+use std::{collections::BTreeSet, time::Duration};
+
+const LEAF_BYTES: u64 = 48 << 20;
+
+/// Calls `check` with a converged model of each size and seed.
+fn check_models(node_counts: &[usize], zone_count: usize, check: impl Fn(&mut Model, &str)) {
+    for &node_count in node_counts {
+        for seed in 0..if node_count > 100 { 1 } else { 5 } {
+            let mut model = Model::new(seed, node_count, zone_count);
+            model.converge_placement();
+            model.copied_replica_count = 0;
+            check(&mut model, &format!("node_count={node_count}, zone_count={zone_count}, seed={seed}"));
+        }
+    }
+}
+
+fn assert_spread(model: &Model, expected_zone_count: usize, case: &str) {
+    for group in model.map.groups.values() {
+        let nodes = group.members.iter().map(|node_id| &model.map.nodes[node_id]);
+        assert!(nodes.clone().all(|node| node.state == NodeState::Up), "{case}: {group:?}");
+        assert_eq!(nodes.clone().map(|node| &node.machine).collect::<BTreeSet<_>>().len(), 3, "{case}: {group:?}");
+        assert_eq!(nodes.map(|node| &node.zone).collect::<BTreeSet<_>>().len(), expected_zone_count, "{case}");
+    }
+}
+
+fn assert_balance(model: &Model, case: &str) {
+    let leaders = model.find_count_range(|group| &group.members[..1]);
+    let replicas = model.find_count_range(|group| &group.members);
+    let (peer_count, copy_count) = (model.find_max_peer_count(), model.copied_replica_count);
+    println!("{case}: leaders={leaders:?}, replicas={replicas:?}, max_peer_count={peer_count}, copies={copy_count}");
+    assert!(leaders.1 - leaders.0 <= 2, "{case}: leaders={leaders:?}");
+    assert!(replicas.1 - replicas.0 <= 3, "{case}: replicas={replicas:?}");
+    assert!(peer_count <= 14, "{case}: max_peer_count={peer_count}");
+    assert!(model.max_parallel_copy_count <= 3, "{case}: {}", model.max_parallel_copy_count);
+}
+
+#[test]
+fn test_new_cluster_is_spread_and_balanced() {
+    for zone_count in [1, 3, 1_000] {
+        check_models(&[3, 6, 15, 99, 999], zone_count, |model, case| {
+            let leader_count = if model.map.nodes.len() > 16 { 2 } else { 4 };
+            assert_eq!(model.find_count_range(|group| &group.members[..1]), (leader_count, leader_count), "{case}");
+            assert_spread(model, zone_count.min(3), case);
+            assert_balance(model, case);
+        });
+    }
+}
+
+#[test]
+fn test_replicas_avoid_shared_machines() {
+    let mut model = Model::new(1, 100, 1);
+    for (index, node) in model.map.nodes.values_mut().enumerate() {
+        node.machine = format!("host{}", index / 25);
+    }
+    model.converge_placement();
+    assert_spread(&model, 1, "25 nodes a machine");
+    assert_balance(&model, "25 nodes a machine");
+}
+
+#[test]
+fn test_cluster_grows_from_one_node() {
+    check_models(&[1], 1, |model, case| {
+        model.add_nodes(1, 1);
+        model.converge_placement();
+        assert!(model.map.groups.values().all(|group| group.members.len() == 2), "{case}");
+        for _ in 0..18 {
+            model.add_nodes(1, 1);
+            model.converge_placement();
+            assert_spread(model, 1, case);
+        }
+        assert_balance(model, case);
+    });
+}
+
+#[test]
+fn test_doubled_cluster_is_balanced_and_drains_again() {
+    check_models(&[3, 5, 100, 500], 1, |model, case| {
+        let added_nodes = model.add_nodes(model.map.nodes.len(), 1);
+        model.converge_placement();
+        assert_balance(model, &format!("doubled, {case}"));
+        added_nodes.iter().for_each(|&node_id| model.set_state(node_id, NodeState::Draining, false));
+        model.converge_placement();
+        assert_spread(model, 1, case);
+        assert_balance(model, &format!("drained, {case}"));
+    });
+}
+
+#[test]
+fn test_node_is_replaced_only_once_it_is_lost() {
+    check_models(&[5, 100, 1_000], 1, |model, case| {
+        let node_ids: Vec<_> = model.map.nodes.keys().step_by(100).copied().collect();
+        let replicas = model.map.groups.values().flat_map(|group| &group.members);
+        let lost_replica_count = replicas.filter(|node_id| node_ids.contains(node_id)).count();
+        node_ids.iter().for_each(|&node_id| model.set_state(node_id, NodeState::Down, false));
+        model.converge_placement();
+        assert_eq!(model.copied_replica_count, 0, "{case}");
+
+        node_ids.iter().for_each(|&node_id| model.set_state(node_id, NodeState::Down, true));
+        model.converge_placement();
+        assert_spread(model, 1, case);
+        assert_balance(model, &format!("{lost_replica_count} replicas lost, {case}"));
+        assert!(model.copied_replica_count <= 2 * lost_replica_count, "{case}: {}", model.copied_replica_count);
+    });
+}
+
+#[test]
+fn test_zone_spread_returns_after_zone_loss() {
+    check_models(&[6, 99, 999], 3, |model, case| {
+        let zone_nodes: Vec<_> = model.map.nodes.values().filter(|node| node.zone == "zone1").map(|n| n.id).collect();
+        zone_nodes.iter().for_each(|&node_id| model.set_state(node_id, NodeState::Down, true));
+        model.converge_placement();
+        assert_spread(model, 2, case);
+        assert_balance(model, &format!("zone lost, {case}"));
+        zone_nodes.iter().for_each(|&node_id| model.set_state(node_id, NodeState::Up, false));
+        model.converge_placement();
+        assert_spread(model, 3, case);
+        assert_balance(model, &format!("zone back, {case}"));
+    });
+}
+
+/// Runs until no node is above `max_imbalance` times the mean load, and returns the time that it took.
+fn run_until_balanced(model: &mut Model, max_imbalance: f64, timeout: Duration, case: &str) -> Duration {
+    let started_at = model.now;
+    while model.compute_imbalance() > max_imbalance {
+        assert!(model.now - started_at < timeout, "{case}: imbalance={}", model.compute_imbalance());
+        model.run_for(STEP);
+    }
+    model.now - started_at
+}
+
+#[test]
+fn test_new_table_spreads_and_then_stays() {
+    check_models(&[3, 5, 100, 1_000], 1, |model, case| {
+        let write_rate = 2_500.0 * model.map.nodes.len() as f64;
+        model.rate_noise = 0.05;
+        model.leaves.insert(GroupId(1), vec![Leaf::new(write_rate, 0)]);
+        let duration = run_until_balanced(model, 1.25, Duration::from_secs(30), case);
+        model.run_for(Duration::from_secs(30));
+        let (leaf_count, move_count) = (model.leaves.values().flatten().count(), model.migrated_leaf_count);
+        model.run_for(Duration::from_secs(60));
+        let late_move_count = model.migrated_leaf_count - move_count;
+        let imbalance = model.compute_imbalance();
+        println!("{case}: {duration:?}, {leaf_count} leaves, {move_count} + {late_move_count} moves, {imbalance:.2}");
+        assert!(late_move_count <= leaf_count / 100, "{case}: late_move_count={late_move_count}");
+    });
+}
+
+#[test]
+fn test_light_table_reaches_most_of_1000_nodes() {
+    check_models(&[1_000], 3, |model, case| {
+        model.leaves.insert(GroupId(1), vec![Leaf::new(250_000.0, 0)]);
+        let duration = run_until_balanced(model, 2.5, Duration::from_secs(30), case);
+        model.run_for(Duration::from_secs(30) - duration);
+        let group_count = model.leaves.values().filter(|leaves| !leaves.is_empty()).count();
+        println!("{case}: {duration:?}, {group_count} groups, imbalance={:.2}", model.compute_imbalance());
+        assert!(group_count >= 800, "{case}: group_count={group_count}");
+    });
+}
+
+fn fill_groups(model: &mut Model, leaf: Leaf, leaf_count: usize) {
+    model.leaves = model.list_data_groups().map(|group| (group.id, vec![leaf; leaf_count])).collect();
+    for group_id in model.leaves.keys() {
+        model.observations.groups.get_mut(group_id).unwrap().load.size_bytes = leaf.size_bytes * leaf_count as u64;
+    }
+}
+
+#[test]
+fn test_viral_range_spreads_within_ten_seconds() {
+    check_models(&[3, 5, 100], 1, |model, case| {
+        fill_groups(model, Leaf::new(50.0, LEAF_BYTES), 10);
+        model.run_for(Duration::from_secs(5));
+        assert_eq!(model.migrated_leaf_count, 0, "{case}");
+        let write_rate = (2_000.0 * model.leaves.len() as f64).min(30_000.0);
+        model.leaves.get_mut(&GroupId(2)).unwrap().push(Leaf::new(write_rate, LEAF_BYTES));
+        let max_imbalance = if model.map.nodes.len() > 5 { 1.5 } else { 1.2 };
+        let duration = run_until_balanced(model, max_imbalance, Duration::from_secs(10), case);
+        println!("{case}: {duration:?}");
+    });
+}
+
+#[test]
+fn test_trivial_or_indivisible_load_does_not_move() {
+    check_models(&[3, 5, 100], 1, |model, case| {
+        model.leaves.insert(GroupId(1), vec![Leaf::new(10.0, 1 << 20); 15]);
+        model.run_for(Duration::from_secs(20));
+        assert_eq!(model.migrated_leaf_count, 0, "{case}");
+        model.leaves.insert(GroupId(1), vec![Leaf::new(490.0, 1 << 20)]);
+        model.run_for(Duration::from_secs(20));
+        assert_eq!(model.migrated_leaf_count, 0, "{case}");
+    });
+}
+
+#[test]
+fn test_bytes_spread_to_new_groups_and_then_stay() {
+    check_models(&[5], 1, |model, case| {
+        fill_groups(model, Leaf::new(2.0, LEAF_BYTES), 120);
+        model.run_for(Duration::from_secs(1));
+        model.converge_placement();
+        assert_eq!(model.list_data_groups().count(), 29, "{case}: 112.5 GiB need 29 groups of 4 GiB");
+        model.run_for(Duration::from_secs(300));
+        let move_count = model.migrated_leaf_count;
+        model.run_for(Duration::from_secs(60));
+        assert_eq!(model.migrated_leaf_count, move_count, "{case}");
+        assert!(model.leaves.values().all(|leaves| leaves.len() <= 110), "{case}");
+    });
+}
+
+#[test]
+fn test_nearly_full_disk_sheds_and_receives_nothing() {
+    check_models(&[5, 100], 1, |model, case| {
+        fill_groups(model, Leaf::new(0.0, LEAF_BYTES), 20);
+        model.run_for(Duration::from_secs(1));
+        let full_node = model.map.groups[&GroupId(1)].members[1];
+        model.observations.nodes.get_mut(&full_node).unwrap().disk =
+            DiskSpace { capacity_bytes: 20 << 30, free_bytes: 1 << 20 };
+        model.run_for(Duration::from_secs(2));
+        for group in model.list_data_groups().filter(|group| group.members.contains(&full_node)) {
+            assert!(model.leaves[&group.id].len() <= 20, "{case}: {group:?}");
+        }
+        assert!(model.migrated_leaf_count > 0, "{case}");
+        model.converge_placement();
+        assert!(model.list_data_groups().all(|group| !group.members.contains(&full_node)), "{case}");
+    });
+}
