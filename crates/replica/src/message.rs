@@ -47,7 +47,7 @@ pub(crate) enum Body {
         term: Term,
         round: u64,
     },
-    /// Asks for a [`Report`]. Addressed to a node, it asks about any replica of the group there.
+    /// Asks for the [`Report`] of the addressed replica, or else of any replica of the group on its node.
     Query {
         nonce: u64,
     },

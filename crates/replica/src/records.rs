@@ -117,9 +117,8 @@ impl NodeState {
         tombstones.push(tombstone);
     }
 
-    /// Returns the tombstone of `id`, or the group's newest one if `id` addresses the node.
     pub fn find_tombstone(&self, group_id: GroupId, id: ReplicaId) -> Option<&Report> {
-        self.tombstones.get(&group_id)?.iter().rfind(|tombstone| id.is_node_address() || tombstone.id == id)
+        self.tombstones.get(&group_id)?.iter().find(|tombstone| tombstone.id == id)
     }
 }
 

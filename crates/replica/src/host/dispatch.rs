@@ -20,9 +20,9 @@ impl ReplicaHost {
         }
         let ReplicaMessage { group_id, sender_nonce, receiver_nonce, sender_incarnation, receiver_incarnation, body } =
             message;
-        if self.context.peer_incarnations.insert(from, sender_incarnation).is_some_and(|old| old != sender_incarnation)
-        {
+        if *self.context.peer_incarnations.entry(from).or_insert(sender_incarnation) != sender_incarnation {
             self.replicas.touch_all(|replica| replica.handle_peer_lost(&mut self.context, from, true));
+            self.context.peer_incarnations.insert(from, sender_incarnation);
         }
         let local = ReplicaId::new(self.context.node_id, receiver_nonce);
         let address = Address { group_id, local, remote: ReplicaId::new(from, sender_nonce) };
@@ -52,12 +52,13 @@ impl ReplicaHost {
         self.replicas.touch_all(|replica| replica.handle_peer_lost(&mut self.context, node_id, false));
     }
 
+    /// If the addressed replica is unknown, another one's report can still show the asker a newer configuration.
     fn answer_query(&mut self, address: Address, nonce: u64) {
         let Address { group_id, local, .. } = address;
-        let replica = self.replicas.touch_replica(group_id);
-        let report = match replica.filter(|replica| local.is_node_address() || replica.core.id == local) {
-            Some(replica) => Some(replica.prepare_report(&mut self.context)),
-            None => self.node_state.find_tombstone(group_id, local).cloned(),
+        let report = match (self.node_state.find_tombstone(group_id, local), self.replicas.touch_replica(group_id)) {
+            (Some(tombstone), _) => Some(tombstone.clone()),
+            (None, Some(replica)) => Some(replica.prepare_report(&mut self.context)),
+            (None, None) => self.node_state.tombstones.get(&group_id).and_then(|reports| reports.last()).cloned(),
         };
         self.context.send_durably(address, Body::QueryResponse { nonce, report: report.map(Box::new) });
     }

@@ -20,7 +20,7 @@ pub(super) fn is_placement_covered(configuration: &Configuration, placement: &[N
 impl Leadership {
     pub(super) fn reconcile_members(&mut self, core: &mut Core, context: &mut Context) {
         self.update_snapshots(core, context);
-        if !self.can_propose(core) || self.begin_transfer(core, context) {
+        if self.begin_transfer(core, context) || !self.can_propose(core) {
             return;
         }
         if let Some(configuration) = self.plan_configuration(core, context) {

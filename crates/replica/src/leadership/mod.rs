@@ -157,11 +157,13 @@ impl Leadership {
         }
     }
 
-    pub fn handle_peer_lost(&mut self, core: &mut Core, node_id: NodeId, has_restarted: bool) {
+    pub fn handle_peer_lost(&mut self, core: &mut Core, context: &mut Context, node_id: NodeId, has_restarted: bool) {
         let Some(member) = self.members.iter_mut().find(|member| member.id.get_node_id() == node_id) else { return };
         member.mark_unreachable();
         if has_restarted {
-            // Its log can be shorter than the one that it acknowledged.
+            // Its log can be shorter than the one that it acknowledged. A last heartbeat for its previous incarnation
+            // tells it so, in case its restart marker was rolled back together with its disk.
+            send_heartbeat(core, context, member.id, 0);
             reset_progress(core, member.id, core.raft.raft_log.last_index());
         } else if let Some(progress) = core.raft.mut_prs().get_mut(member.id.0)
             && progress.state == ProgressState::Replicate
@@ -172,8 +174,7 @@ impl Leadership {
 
     /// Sends heartbeats, and returns the index up to which no member needs log entries.
     pub fn handle_tick(&mut self, core: &Core, context: &mut Context) -> LogIndex {
-        let commit_index = core.raft.raft_log.committed;
-        self.commit_samples = [self.commit_samples[1], commit_index];
+        self.commit_samples = [self.commit_samples[1], core.raft.raft_log.committed];
         let compactable_index = self.get_compactable_index(core);
         for member in &mut self.members {
             member.silent_ticks = member.silent_ticks.saturating_add(1);
@@ -181,9 +182,7 @@ impl Leadership {
             if member.silent_ticks > context.election_ticks / 2 {
                 member.mark_unreachable();
             }
-            let matched_index = get_matched_index(core, member.id);
-            let body = RaftBody::Heartbeat { commit_index, matched_index, compactable_index };
-            context.send_message(core.get_address(member.id), Body::Raft { term: self.term, body }, core.term_sequence);
+            send_heartbeat(core, context, member.id, compactable_index);
         }
         self.is_round_needed |= self.get_confirmed_round(core) < self.round;
         self.needs_reconciliation = true;
@@ -204,11 +203,9 @@ impl Leadership {
 
     /// Returns the deadline of the open batch.
     pub fn finish_turn(&mut self, core: &mut Core, context: &mut Context) -> Option<MonotonicTime> {
-        if !self.is_serving {
-            if !core.raft.apply_to_current_term() {
-                return None;
-            }
-            self.is_serving = true;
+        // A leader that does not serve yet still runs the rest: its first commit can need a snapshot or another leader.
+        if !self.is_serving && core.raft.apply_to_current_term() {
+            (self.is_serving, self.needs_reconciliation) = (true, true);
             tracing::info!(group_id = %core.group_id, term = self.term, "leadership gained");
             context.events.push_back(ReplicaEvent::LeadershipGained(core.group_id));
         }
@@ -278,6 +275,12 @@ fn append_entry(core: &mut Core, context: &mut Context, entry: raft::eraftpb::En
     assert!(is_appended, "Raft has no limit on uncommitted bytes");
     core.raft.bcast_append();
     context.statistics.proposed_entry_count += 1;
+}
+
+fn send_heartbeat(core: &Core, context: &mut Context, id: ReplicaId, compactable_index: LogIndex) {
+    let (commit_index, matched_index) = (core.raft.raft_log.committed, get_matched_index(core, id));
+    let body = RaftBody::Heartbeat { commit_index, matched_index, compactable_index };
+    context.send_message(core.get_address(id), Body::Raft { term: core.raft.term, body }, core.term_sequence);
 }
 
 fn get_matched_index(core: &Core, id: ReplicaId) -> LogIndex {

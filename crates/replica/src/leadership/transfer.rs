@@ -36,6 +36,9 @@ impl Leadership {
 
     /// Starts a transfer if this node should not lead, or if the preferred leader is ready. Returns whether it did.
     pub(super) fn begin_transfer(&mut self, core: &mut Core, context: &mut Context) -> bool {
+        if self.transfer.is_some() || (context.can_lead() && !self.can_propose(core)) {
+            return false;
+        }
         let placement = context.get_placement(core.group_id);
         let get_rank = |id: ReplicaId| placement.iter().position(|&node_id| node_id == id.get_node_id());
         let successors = self.iterate_successors(core).filter(|member| self.is_caught_up(core, member.id));

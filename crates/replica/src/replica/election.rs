@@ -11,9 +11,8 @@ use raft::{INVALID_ID, StateRole};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Replica;
-use crate::context::{Context, NO_RECORD};
+use crate::context::Context;
 use crate::identity::ReplicaId;
-use crate::message::Body;
 
 #[derive(Clone, Copy, Default)]
 enum CampaignTimer {
@@ -69,17 +68,14 @@ impl Replica {
         }
         self.election.leaderless_ticks += 1;
         if self.election.leaderless_ticks.is_multiple_of(context.election_ticks) {
-            // The reports show whether this replica was removed, or has missed the commit of its promotion.
-            for id in self.core.get_configuration().iterate_members().filter(|&id| id != self.core.id) {
-                context.send_message(self.core.get_address(id), Body::Query { nonce: 0 }, NO_RECORD);
-            }
+            self.probe_members(context);
         }
     }
 
     /// Handles a closed connection to `node_id`, or its restart.
     pub fn handle_peer_lost(&mut self, context: &mut Context, node_id: NodeId, has_restarted: bool) {
         if let Some(leadership) = &mut self.leadership {
-            leadership.handle_peer_lost(&mut self.core, node_id, has_restarted);
+            leadership.handle_peer_lost(&mut self.core, context, node_id, has_restarted);
         } else if self.get_leader_node() == Some(node_id) {
             self.suspect_leader(context);
         }

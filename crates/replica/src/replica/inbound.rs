@@ -57,6 +57,8 @@ impl Replica {
         let is_malformed = term == 0 || term == Term::MAX || from == self.core.id;
         let is_unsolicited = body.is_response() && !(is_current && self.core.get_configuration().contains(from));
         if self.is_rejoining() || is_malformed || is_unsolicited {
+            // The sender can be the only member that a rejoining replica with an old configuration hears of.
+            self.query_member(context, from);
             return None;
         }
         let last = self.core.get_last_position();

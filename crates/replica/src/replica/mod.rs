@@ -85,6 +85,8 @@ pub(crate) struct Replica {
     election: Election,
     rejoin: Option<Rejoin>,
     vote_floors: VoteFloors,
+    /// Identifies the answers to queries that were sent after the vote floors were set.
+    probe_nonce: u64,
     logged_state: HardState,
     reported_leader_id: u64,
     /// The index up to which no member needs log entries, as the leader last announced it.
@@ -126,6 +128,7 @@ impl Replica {
             election: Election::default(),
             rejoin: is_rejoining.then(|| Rejoin::new(context)),
             vote_floors,
+            probe_nonce: context.rng.u64(..),
             logged_state: hard_state,
             reported_leader_id: INVALID_ID,
             compactable_index: 0,
@@ -354,7 +357,7 @@ impl Replica {
             learners: configuration.learners.iter().map(|id| id.get_node_id()).collect(),
             commit_index: raft.raft_log.committed,
             applied_index: raft.raft_log.applied,
-            awaited_nodes: self.list_awaited_members(context).into_iter().map(ReplicaId::get_node_id).collect(),
+            awaited_nodes: self.list_awaited_nodes(context),
         }
     }
 }

@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
+use coppicedb_protocol::NodeId;
 use raft::INVALID_ID;
 
 use super::{Replica, Verdict};
@@ -101,21 +102,65 @@ impl Replica {
                 }
             }
         }
-        let rejoin = self.rejoin.as_mut().filter(|rejoin| rejoin.nonce == nonce)?;
-        // A member's node that has no report has lost the member's state, which excuses nothing.
-        if from.is_node_address() || report.is_some() {
-            rejoin.answered.insert(from);
+        if let Some(report) = report.as_ref().filter(|_| nonce == self.probe_nonce) {
+            // No election could ever reach a floor that its own reporter has since lost. A new rejoin would drop it too.
+            for (_, floor) in self.vote_floors.iter_mut().filter(|(node_id, _)| *node_id == from.get_node_id()) {
+                *floor = report.last.min(*floor);
+            }
         }
-        rejoin.reports.extend(report.map(|report| (report.id, *report)));
+        let rejoin = self.rejoin.as_mut().filter(|rejoin| rejoin.nonce == nonce)?;
+        // A node that has lost a member's state answers for itself only, which does not excuse the member.
+        rejoin.answered.insert(ReplicaId::from_node(from.get_node_id()));
+        if let Some(report) = report {
+            rejoin.answered.insert(report.id);
+            rejoin.reports.insert(report.id, *report);
+        }
         None
+    }
+
+    /// Asks for reports on behalf of a replica without a leader. They show whether it was removed, has missed the commit
+    /// of its promotion, or has an obsolete vote floor.
+    pub(super) fn probe_members(&self, context: &mut Context) {
+        let nodes: BTreeSet<_> = (self.core.get_configuration().iterate_members().map(ReplicaId::get_node_id))
+            .chain(self.vote_floors.iter().map(|&(node_id, _)| node_id))
+            .chain(context.get_placement(self.core.group_id).iter().copied())
+            .filter(|&node_id| node_id != context.node_id && !context.removed_nodes.contains(&node_id))
+            .collect();
+        for id in nodes.into_iter().map(ReplicaId::from_node) {
+            context.send_message(self.core.get_address(id), Body::Query { nonce: self.probe_nonce }, NO_RECORD);
+        }
+    }
+
+    /// Asks `id` for its report if this replica is rejoining and lacks it, at most once per tick.
+    pub(super) fn query_member(&mut self, context: &mut Context, id: ReplicaId) {
+        if let Some(rejoin) = &mut self.rejoin
+            && !rejoin.answered.contains(&id)
+            && rejoin.queried.insert(id)
+        {
+            context.send_message(self.core.get_address(id), Body::Query { nonce: rejoin.nonce }, NO_RECORD);
+        }
+    }
+
+    fn iterate_unmet_floors(&self, context: &Context, last: LogPosition) -> impl Iterator<Item = NodeId> {
+        let nodes = self.vote_floors.iter().filter(move |(_, floor)| last < *floor).map(|&(node_id, _)| node_id);
+        nodes.filter(|node_id| !context.removed_nodes.contains(node_id))
+    }
+
+    pub(super) fn list_awaited_nodes(&self, context: &Context) -> Vec<NodeId> {
+        let mut nodes: BTreeSet<_> =
+            self.list_awaited_members(context).into_iter().map(ReplicaId::get_node_id).collect();
+        if !self.is_rejoining() && self.core.raft.leader_id == INVALID_ID {
+            nodes.extend(self.iterate_unmet_floors(context, self.core.get_last_position()));
+        }
+        nodes.into_iter().collect()
     }
 
     /// Returns whether this replica may vote for a log that ends at `last`, its own included.
     pub(super) fn is_log_electable(&self, context: &Context, last: LogPosition) -> bool {
-        self.vote_floors.iter().all(|(node_id, floor)| last >= *floor || context.removed_nodes.contains(node_id))
+        self.iterate_unmet_floors(context, last).next().is_none()
     }
 
-    pub(super) fn list_awaited_members(&self, context: &Context) -> BTreeSet<ReplicaId> {
+    fn list_awaited_members(&self, context: &Context) -> BTreeSet<ReplicaId> {
         let Some(rejoin) = &self.rejoin else { return BTreeSet::new() };
         let own_report = self.create_report();
         let configuration = rejoin.get_newest_configuration(&own_report);
@@ -137,14 +182,16 @@ impl Replica {
 
     pub(super) fn advance_rejoin(&mut self, context: &mut Context) {
         let awaited = self.list_awaited_members(context);
-        let Some(rejoin) = &mut self.rejoin else { return };
+        let Some(rejoin) = &self.rejoin else { return };
         let timeout_ticks = context.config.rejoin_timeout.map(|timeout| context.config.convert_to_ticks(timeout));
         if awaited.is_empty() || timeout_ticks.is_some_and(|ticks| rejoin.elapsed_ticks > ticks) {
             return self.finish_rejoin(context);
         }
-        for id in awaited.into_iter().filter(|&id| rejoin.queried.insert(id)) {
-            context.send_message(self.core.get_address(id), Body::Query { nonce: rejoin.nonce }, NO_RECORD);
-        }
+        // The placement's nodes are not awaited, but they can show that the awaited members were replaced long ago.
+        let placement = context.get_placement(self.core.group_id).iter().filter(|&&node_id| node_id != context.node_id);
+        let other_nodes: Vec<_> =
+            placement.copied().map(ReplicaId::from_node).filter(|_| rejoin.elapsed_ticks > 1).collect();
+        awaited.into_iter().chain(other_nodes).for_each(|id| self.query_member(context, id));
     }
 
     fn finish_rejoin(&mut self, context: &mut Context) {
@@ -164,6 +211,7 @@ impl Replica {
         let record = Record::FinishRejoin { group_id, hard_state, vote_floors: self.vote_floors.clone() };
         self.core.term_sequence = context.append_record(&record);
         self.logged_state = hard_state;
+        self.probe_nonce = context.rng.u64(..);
         self.reset_election();
         context.statistics.finished_rejoin_count += 1;
         tracing::info!(%group_id, term, "rejoin finished");

@@ -1,0 +1,6 @@
+//! Tests of several hosts on a simulated network and simulated disks.
+
+mod harness;
+mod random_faults;
+mod rejoin;
+mod replication;

@@ -1,0 +1,177 @@
+//! Restarts on disks that are current, old or empty.
+
+use coppicedb_replica::{ReplicaConfig, Role};
+use coppicedb_storage::memory::DiskImage;
+use coppicedb_storage::{Storage, StorageConfig};
+
+use crate::harness::{Cluster, GROUP, SECOND};
+
+fn create_cluster() -> Cluster {
+    Cluster::with_group(3, ReplicaConfig::default())
+}
+
+#[track_caller]
+fn assert_stays_leaderless(cluster: &mut Cluster) {
+    assert_eq!(cluster.run_until(10 * SECOND, |cluster| cluster.find_leader(GROUP).is_some()), None);
+}
+
+/// Acknowledges a write on machines 0 and 1 only, and returns a backup of machine 1 from before it.
+fn write_without_third_replica(cluster: &mut Cluster) -> DiskImage {
+    let backup = cluster.machines[1].disk.create_image();
+    cluster.network.cut_links.insert((0, 2));
+    cluster.write_durably(GROUP);
+    backup
+}
+
+#[test]
+fn test_process_restart_does_not_wait_for_dead_peer() {
+    let mut cluster = create_cluster();
+    cluster.kill_process(0);
+    cluster.kill_process(1);
+    cluster.start_machine(1);
+    assert!(cluster.write_durably(GROUP) < cluster.config.election_timeout);
+}
+
+#[test]
+fn test_power_loss_on_all_machines_loses_nothing() {
+    let mut cluster = create_cluster();
+    cluster.write_durably(GROUP);
+    (0..3).for_each(|index| cluster.cut_power(index));
+    (0..3).for_each(|index| cluster.start_machine(index));
+    assert!(cluster.write_durably(GROUP) < cluster.config.election_timeout);
+    cluster.verify_groups();
+}
+
+#[test]
+fn test_old_disk_waits_for_every_member_across_restarts() {
+    let mut cluster = create_cluster();
+    let backup = write_without_third_replica(&mut cluster);
+    cluster.kill_process(0);
+    cluster.restore_disk(1, &backup);
+    assert_stays_leaderless(&mut cluster);
+    cluster.kill_process(1);
+    cluster.start_machine(1);
+    assert_stays_leaderless(&mut cluster);
+    let status = cluster.get_status(1, GROUP).unwrap();
+    assert_eq!((status.role, status.awaited_nodes), (Role::Rejoining, vec![cluster.machines[0].node_id]));
+    assert_eq!(cluster.get_host(1).get_witness(GROUP), None);
+
+    cluster.network.cut_links.clear();
+    cluster.start_machine(0);
+    cluster.verify_groups();
+}
+
+#[test]
+fn test_vote_floor_blocks_shorter_logs_across_restarts() {
+    let mut cluster = create_cluster();
+    let backup = write_without_third_replica(&mut cluster);
+    cluster.restore_disk(1, &backup);
+    cluster.wait_until(|cluster| cluster.get_status(1, GROUP).unwrap().role != Role::Rejoining);
+    cluster.isolate_machine(0);
+    cluster.kill_process(0);
+    assert_stays_leaderless(&mut cluster);
+    cluster.kill_process(1);
+    cluster.start_machine(1);
+    assert_stays_leaderless(&mut cluster);
+    assert_eq!(cluster.get_status(1, GROUP).unwrap().awaited_nodes, [cluster.machines[0].node_id]);
+
+    cluster.network.cut_links.clear();
+    cluster.start_machine(0);
+    cluster.verify_groups();
+}
+
+#[test]
+fn test_leader_repairs_follower_whose_log_shrank() {
+    let mut cluster = create_cluster();
+    let term = cluster.get_status(0, GROUP).unwrap().term;
+    let backup = cluster.machines[1].disk.create_image();
+    cluster.write_durably(GROUP);
+    cluster.run_for(SECOND);
+    cluster.restore_disk(1, &backup);
+    cluster.verify_groups();
+    assert_eq!(cluster.get_status(0, GROUP).unwrap().term, term);
+}
+
+#[test]
+fn test_removed_node_is_excused() {
+    let mut cluster = Cluster::with_group(4, ReplicaConfig::default());
+    cluster.cut_power(0);
+    cluster.cut_power(1);
+    cluster.start_machine(1);
+    assert_stays_leaderless(&mut cluster);
+    cluster.remove_node(cluster.machines[0].node_id);
+    cluster.set_placement(GROUP, vec![1, 2, 3]);
+    cluster.verify_groups();
+}
+
+#[test]
+fn test_rejoin_timeout_trusts_the_disk() {
+    let config = ReplicaConfig { rejoin_timeout: Some(5 * SECOND), ..ReplicaConfig::default() };
+    let mut cluster = Cluster::with_group(3, config);
+    cluster.cut_power(0);
+    cluster.cut_power(1);
+    cluster.start_machine(1);
+    assert!(cluster.write_durably(GROUP) >= 5 * SECOND);
+}
+
+#[test]
+fn test_empty_disk_joins_as_new_node() {
+    let mut cluster = create_cluster();
+    let old_node_id = cluster.machines[0].node_id;
+    cluster.restore_disk(0, &DiskImage::default());
+    assert_ne!(cluster.machines[0].node_id, old_node_id);
+    cluster.verify_groups();
+}
+
+#[test]
+fn test_disk_from_before_the_replica_gets_new_identity_and_excuses_nobody() {
+    let mut cluster = Cluster::new(1, 3, ReplicaConfig::default());
+    let backup = cluster.machines[1].disk.create_image();
+    cluster.create_group(GROUP, vec![0, 1, 2]);
+    cluster.verify_groups();
+    let old_id = cluster.get_host(1).get_witness(GROUP).unwrap().replica_id;
+    cluster.restore_disk(1, &backup);
+    cluster.wait_until(|cluster| cluster.get_host(1).get_witness(GROUP).is_some());
+    cluster.verify_groups();
+    assert_ne!(cluster.get_host(1).get_witness(GROUP).unwrap().replica_id, old_id);
+
+    cluster.cut_power(0);
+    cluster.restore_disk(1, &backup);
+    cluster.start_machine(0);
+    assert_stays_leaderless(&mut cluster);
+    assert_eq!(cluster.get_status(0, GROUP).unwrap().awaited_nodes, [cluster.machines[1].node_id]);
+}
+
+#[test]
+fn test_disk_from_before_the_second_voter_does_not_lead_alone() {
+    let mut cluster = Cluster::new(1, 3, ReplicaConfig::default());
+    cluster.create_group(GROUP, vec![0]);
+    cluster.write_durably(GROUP);
+    let backup = cluster.machines[0].disk.create_image();
+    cluster.set_placement(GROUP, vec![0, 1, 2]);
+    cluster.verify_groups();
+    cluster.isolate_machine(0);
+    cluster.restore_disk(0, &backup);
+    assert_eq!(cluster.run_until(10 * SECOND, |cluster| cluster.get_host(0).is_leader(GROUP)), None);
+    cluster.network.cut_links.clear();
+    cluster.verify_groups();
+}
+
+#[test]
+fn test_leader_contradicts_marker_that_was_restored_with_the_disk() {
+    let mut cluster = create_cluster();
+    let backup = cluster.machines[1].disk.create_image();
+    cluster.write_durably(GROUP);
+    cluster.run_for(SECOND);
+    cluster.kill_process(1);
+    cluster.machines[1].disk.restore_image(&backup);
+    let mut opened =
+        Storage::open(cluster.machines[1].disk.create_disk(), StorageConfig::from_memory_budget(0)).unwrap();
+    opened.storage.enable_marker();
+    opened.run_jobs();
+    drop(opened);
+    cluster.start_machine(1);
+    assert_ne!(cluster.get_status(1, GROUP).unwrap().role, Role::Rejoining);
+    cluster.wait_until(|cluster| cluster.get_host(1).get_statistics().finished_rejoin_count == 1);
+    cluster.verify_groups();
+}

@@ -1,0 +1,199 @@
+//! Elections, barriers, snapshots and membership, one scenario each. All times are virtual.
+
+use bytes::Bytes;
+use coppicedb_protocol::GroupId;
+use coppicedb_replica::{ReplicaConfig, Role};
+
+use crate::harness::{Cluster, GROUP, MILLISECOND, Operation, SECOND};
+
+fn create_cluster() -> Cluster {
+    Cluster::with_group(3, ReplicaConfig::default())
+}
+
+fn write_many(cluster: &mut Cluster, write_count: usize) {
+    for _ in 0..write_count {
+        cluster.write_durably(GROUP);
+    }
+}
+
+#[test]
+fn test_founding_waits_for_no_tick() {
+    let mut cluster = Cluster::new(1, 3, ReplicaConfig { heartbeat_interval: 60 * SECOND, ..Default::default() });
+    cluster.create_group(GROUP, vec![0, 1, 2]);
+    assert!(cluster.wait_for_convergence() < SECOND);
+}
+
+#[test]
+fn test_closed_connection_starts_election_without_timeout() {
+    let mut cluster = create_cluster();
+    let term = cluster.get_status(0, GROUP).unwrap().term;
+    cluster.kill_process(0);
+    assert!(cluster.write_durably(GROUP) < cluster.config.heartbeat_interval);
+    assert_eq!(cluster.get_status(1, GROUP).unwrap().term, term + 1);
+}
+
+#[test]
+fn test_silent_leader_is_replaced_and_confirms_no_read() {
+    let mut cluster = create_cluster();
+    cluster.isolate_machine(0);
+    let read_id = cluster.submit_operation(0, GROUP, Operation::Read(None)).unwrap();
+    let (elapsed, timeout) = (cluster.write_durably(GROUP), cluster.config.election_timeout);
+    assert!(timeout.mul_f64(0.9) < elapsed && elapsed < timeout.mul_f64(1.3), "elapsed={elapsed:?}");
+    cluster.wait_until(|cluster| !cluster.get_host(0).is_leader(GROUP));
+    assert!(!cluster.oracle.is_acknowledged(read_id));
+}
+
+#[test]
+fn test_paused_or_isolated_follower_does_not_depose_leader() {
+    let mut cluster = create_cluster();
+    let term = cluster.get_status(0, GROUP).unwrap().term;
+    cluster.machines[1].paused_until = cluster.now + 5 * SECOND;
+    cluster.run_for(6 * SECOND);
+    cluster.isolate_machine(2);
+    cluster.run_for(5 * SECOND);
+    cluster.network.cut_links.clear();
+    cluster.verify_groups();
+    assert_eq!(cluster.get_status(0, GROUP).unwrap().term, term);
+}
+
+#[test]
+fn test_reads_share_one_round_and_need_no_disk() {
+    let mut cluster = create_cluster();
+    let stalled_until = cluster.now + 60 * SECOND;
+    cluster.machines.iter_mut().for_each(|machine| machine.stalled_until = stalled_until);
+    let ids: Vec<_> = (0..10).map(|_| cluster.submit_operation(0, GROUP, Operation::Read(None)).unwrap()).collect();
+    cluster.run_for(5 * MILLISECOND);
+    assert!(ids.iter().all(|&id| cluster.oracle.is_acknowledged(id)));
+    assert_eq!(cluster.get_host(0).get_statistics().confirmation_round_count, 1);
+}
+
+#[test]
+fn test_witness_confirms_only_as_other_voter_in_same_term() {
+    let mut cluster = create_cluster();
+    let own_witness = cluster.get_host(0).get_witness(GROUP).unwrap();
+    let follower_witness = cluster.get_host(1).get_witness(GROUP).unwrap();
+    assert!(!cluster.get_host(0).is_confirmed_by(GROUP, own_witness));
+    assert!(cluster.get_host(0).is_confirmed_by(GROUP, follower_witness));
+
+    cluster.machines[0].paused_until = cluster.now + 60 * SECOND;
+    cluster.write_durably(GROUP);
+    let later_witness = cluster.get_host(1).get_witness(GROUP).unwrap();
+    assert!(cluster.get_host(0).is_leader(GROUP));
+    assert!(!cluster.get_host(0).is_confirmed_by(GROUP, later_witness));
+}
+
+#[test]
+fn test_lazy_writes_share_an_entry() {
+    let mut cluster = create_cluster();
+    let entry_count = cluster.get_host(0).get_statistics().proposed_entry_count;
+    let mut last_id = 0;
+    for _ in 0..5 {
+        last_id = cluster.submit_operation(0, GROUP, Operation::LazyWrite).unwrap();
+        cluster.run_step();
+    }
+    assert!(
+        cluster.wait_until(|cluster| cluster.oracle.is_acknowledged(last_id)) < 2 * cluster.config.lazy_batch_delay
+    );
+    assert_eq!(cluster.get_host(0).get_statistics().proposed_entry_count, entry_count + 1);
+}
+
+#[test]
+fn test_uncommitted_bytes_report_a_backlog() {
+    let mut cluster = Cluster::with_group(3, ReplicaConfig { max_uncommitted_bytes: 4096, ..Default::default() });
+    cluster.isolate_machine(0);
+    for _ in 0..100 {
+        cluster.submit_operation(0, GROUP, Operation::Write);
+        cluster.run_step();
+    }
+    assert!(cluster.get_host(0).is_backlogged(GROUP));
+    cluster.network.cut_links.clear();
+    cluster.verify_groups();
+    assert!(!cluster.get_host(0).is_backlogged(GROUP));
+}
+
+#[test]
+fn test_lagging_follower_needs_snapshot_only_beyond_log_memory() {
+    for (log_memory_bytes, expected_snapshot_count) in [(1 << 20, 0), (4 << 10, 1)] {
+        let config = ReplicaConfig { log_memory_bytes, snapshot_chunk_bytes: 256, ..Default::default() };
+        let mut cluster = Cluster::with_group(3, config);
+        let replica_id = cluster.get_host(2).get_witness(GROUP).unwrap().replica_id;
+        cluster.kill_process(2);
+        write_many(&mut cluster, 200);
+        cluster.run_for(SECOND);
+        assert!(cluster.get_host(0).get_statistics().log_bytes <= log_memory_bytes as u64);
+        cluster.start_machine(2);
+        cluster.wait_for_convergence();
+        assert_eq!(cluster.get_host(2).get_statistics().installed_snapshot_count, expected_snapshot_count);
+        assert_eq!(cluster.get_host(2).get_witness(GROUP).unwrap().replica_id, replica_id);
+        cluster.verify_groups();
+    }
+}
+
+#[test]
+fn test_group_moves_to_other_nodes_and_leaves_no_data() {
+    let mut cluster = Cluster::with_group(6, ReplicaConfig { snapshot_chunk_bytes: 256, ..Default::default() });
+    write_many(&mut cluster, 50);
+    cluster.set_placement(GROUP, vec![4, 3, 5]);
+    cluster.verify_groups();
+    cluster.wait_until(|cluster| (0..3).all(|index| !cluster.get_host(index).has_replica(GROUP)));
+    assert!((0..3).all(|index| cluster.get_host(index).get_storage().list_spaces().is_empty()));
+}
+
+#[test]
+fn test_shutdown_hands_off_leadership_for_good() {
+    let mut cluster = create_cluster();
+    cluster.create_group(GroupId(1), vec![0]);
+    let write_id = cluster.submit_operation(0, GROUP, Operation::Write).unwrap();
+    cluster.write_durably(GroupId(1));
+    cluster.get_host(0).begin_shutdown();
+    assert!(!cluster.get_host(0).is_shutdown_finished());
+    assert!(
+        cluster.wait_until(|cluster| cluster.get_host(0).is_shutdown_finished()) < cluster.config.heartbeat_interval
+    );
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.oracle.is_acknowledged(write_id));
+    assert_eq!(cluster.find_leader(GROUP), Some(1));
+}
+
+#[test]
+fn test_leader_with_stalled_log_hands_off() {
+    let mut cluster = create_cluster();
+    cluster.machines[0].stalled_until = cluster.now + 10 * SECOND;
+    cluster.write_durably(GROUP);
+    assert!(cluster.wait_until(|cluster| cluster.find_leader(GROUP) == Some(1)) < 2 * cluster.config.election_timeout);
+    cluster.verify_groups();
+}
+
+#[test]
+fn test_full_disk_hands_off_but_reads_survive_three() {
+    let mut cluster = create_cluster();
+    for index in 0..3 {
+        let disk = &cluster.machines[index].disk;
+        disk.set_capacity(disk.get_used_bytes());
+        cluster.run_for(3 * SECOND);
+        assert_eq!(cluster.find_leader(GROUP), Some(2.min(index + 1)));
+    }
+    let read_id = cluster.submit_operation(2, GROUP, Operation::Read(None)).unwrap();
+    cluster.wait_until(|cluster| cluster.oracle.is_acknowledged(read_id));
+    assert_eq!(cluster.get_status(0, GROUP).unwrap().role, Role::Follower);
+}
+
+#[test]
+fn test_node_records_survive_log_replay_and_checkpoint() {
+    let mut cluster = create_cluster();
+    let node_id = cluster.machines[0].node_id;
+    cluster.get_host(0).set_node_record("checkpointed", Some(Bytes::from("a")));
+    cluster.get_host(0).set_node_record("deleted", Some(Bytes::from("b")));
+    cluster.get_host(0).begin_checkpoint().unwrap();
+    cluster.get_host(0).set_node_record("deleted", None);
+    let sequence = cluster.get_host(0).set_node_record("logged", Some(Bytes::from("c")));
+    assert!(!cluster.get_host(0).is_synced(sequence));
+    cluster.run_for(SECOND);
+    assert!(cluster.get_host(0).is_synced(sequence));
+    cluster.cut_power(0);
+    cluster.start_machine(0);
+    let host = cluster.get_host(0);
+    let records: Vec<_> = host.iterate_node_records().collect();
+    assert_eq!(records, [("checkpointed", &Bytes::from("a")), ("logged", &Bytes::from("c"))]);
+    assert_eq!(host.get_node_id(), node_id);
+}
