@@ -31,7 +31,7 @@ fn create_inspected_cluster() -> Cluster {
     let table_id = create_table(&mut cluster, "inventory").id;
     let lower_half = KeyRange { end: KeyPosition { table_id, hash: 1 << 63 }.to_boundary(), ..table_id.get_range() };
     let guild_key = build_key(table_id, b"guild", b"");
-    let hot_keys = vec![
+    let hot_keys = [
         HotKey { key: guild_key.clone(), is_hash_key: true, write_rate: 300.0, read_rate: 0.0 },
         HotKey { key: build_key(table_id, b"guild", b"gold"), is_hash_key: false, write_rate: 5.0, read_rate: 1.0 },
     ];
