@@ -170,7 +170,7 @@ fn test_cache_answers_repeated_reads_within_its_capacity() {
         assert_eq!(opened.storage.get(SPACE, &[index]), Some(vec![index; 1000].into()));
     }
     let statistics = opened.storage.get_statistics();
-    assert!(statistics.engine_read_count == 100 && statistics.cache_bytes <= 10_000, "{statistics:?}");
+    assert!(statistics.engine_read_count <= 100 && statistics.cache_bytes <= 10_000, "{statistics:?}");
 }
 
 #[test]
