@@ -72,6 +72,11 @@ impl Checksums {
         }
     }
 
+    pub fn get_latest(&self) -> Option<(LogIndex, u64)> {
+        let checksum = self.0.iter().rfind(|checksum| checksum.snapshot.is_none())?;
+        Some((checksum.index, checksum.hasher.digest()))
+    }
+
     pub fn get_state(&self, index: LogIndex, applied_index: LogIndex) -> ChecksumState {
         match self.0.iter().find(|checksum| checksum.index == index) {
             Some(Checksum { snapshot: None, hasher, key_count, .. }) => {

@@ -248,6 +248,11 @@ impl ReplicaHost {
         })
     }
 
+    /// Returns the log index and value of the latest checksum that the local replica has finished.
+    pub fn get_latest_checksum(&self, group_id: GroupId) -> Option<(LogIndex, u64)> {
+        self.replicas.get_replica(group_id)?.checksums.get_latest()
+    }
+
     /// Returns the next event, in the order of occurrence.
     pub fn poll_event(&mut self) -> Option<ReplicaEvent> {
         self.context.events.pop_front()
