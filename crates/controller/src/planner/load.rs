@@ -15,7 +15,7 @@ const FOLLOWER_WRITE_COST: f64 = 0.4;
 const HOT_FRACTION: f64 = 0.1;
 const MIN_EXCESS_FRACTION: f64 = 0.4;
 /// A very hot node keeps one share of its load and gives one to each of this many destinations.
-const MAX_DESTINATION_COUNT: usize = 3;
+const MAX_DESTINATION_COUNT: usize = 7;
 /// The coolest nodes that are compared for one move.
 const CANDIDATE_COUNT: usize = 8;
 /// Reports are not simultaneous, so a change of the total load looks like an imbalance for a moment. A node must stay
