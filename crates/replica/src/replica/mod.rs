@@ -307,6 +307,10 @@ impl Replica {
     }
 
     fn apply_configuration(&mut self, context: &mut Context, configuration: Configuration) {
+        if self.leadership.is_some() && !configuration.is_voter(self.core.id) {
+            // It inherited the entry from an earlier leader. Raft 0.7 would go on leading, and then panic.
+            self.step_down(context);
+        }
         let previous = self.core.get_configuration();
         let get_membership = |configuration: &Configuration, id| match configuration.contains(id) {
             true if configuration.is_voter(id) => ConfChangeType::AddNode,
