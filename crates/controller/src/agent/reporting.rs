@@ -79,9 +79,10 @@ impl Agent {
 
         let mut groups = node.list_led_groups();
         groups.sort_by_key(|group| group.id);
-        for group in &mut groups {
-            group.voters.sort();
-            group.healthy_voters.sort();
+        // A node has two voters while its damaged replica is being replaced.
+        for node_ids in groups.iter_mut().flat_map(|group| [&mut group.voters, &mut group.healthy_voters]) {
+            node_ids.sort();
+            node_ids.dedup();
         }
         self.send_placements(&groups);
         if now < self.reporting.retry_at {
