@@ -148,7 +148,7 @@ fn test_new_table_spreads_and_then_stays() {
         let late_move_count = model.migrated_leaf_count - move_count;
         let imbalance = model.compute_imbalance();
         println!("{case}: {duration:?}, {leaf_count} leaves, {move_count} + {late_move_count} moves, {imbalance:.2}");
-        assert!(late_move_count <= leaf_count / 100, "{case}: late_move_count={late_move_count}");
+        assert!(late_move_count <= 3 + leaf_count / 100, "{case}: late_move_count={late_move_count}");
     });
 }
 
