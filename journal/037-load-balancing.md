@@ -12,7 +12,7 @@ migration takes 0.6 s whatever else its source does. That last assumption favour
 
 | Destinations of a very hot node | 250,000 writes/s on 1,000 nodes, to 2.5 x mean | 2,500 writes/s a node on 100 nodes, to 1.25 x mean (5 seeds) | Viral range on 100 nodes, to 1.5 x mean (5 seeds) |
 | --- | --- | --- | --- |
-| 1 (doubling) | 20.6 s | over 30 s | 9.4 s, then a seed over 10 s |
+| 1 (doubling) | 20.6 s | 17.6-25.6 s, 3,650-4,000 migrations | 9.4 s for one seed, over 10 s for the next |
 | 3 | 10.8 s | 14.8-15.4 s, 2,800-3,100 migrations | 5.2-7.3 s |
 | **7** | 7.2 s | 10.5-11.6 s, 2,150-2,350 migrations | 3.5-5.3 s |
 
