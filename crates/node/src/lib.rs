@@ -1,1 +1,18 @@
-//! One node as a state machine without I/O.
+//! One node as a state machine without I/O: replicas, group leaders, the router and the control plane agent.
+//!
+//! A runtime drives a [`Node`] in turns. It passes in every input that is ready, reads its monotonic clock, calls
+//! [`Node::finish_turn`], dispatches the [`Output`], and waits for an input or for [`Node::get_next_deadline`].
+//!
+//! The transport must deliver the frames of one connection in order and at most once. It may lose frames, and then
+//! reports a disconnect.
+
+mod barriers;
+mod control;
+mod frame;
+mod groups;
+mod interface;
+mod node;
+mod peers;
+
+pub use interface::*;
+pub use node::Node;

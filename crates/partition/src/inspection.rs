@@ -30,11 +30,11 @@ fn build_forwarder_view(record: LeafRecord) -> PartitionView {
 
 impl PartitionLeader {
     /// Returns the summary that the node reports to the controller.
-    pub fn get_load(&self, context: &LeaderContext<'_>) -> GroupLoad {
+    pub fn get_load(&self, now: MonotonicTime) -> GroupLoad {
         let mut load = GroupLoad {
             leaf_count: self.tree.leaves.len() as u32,
             migration_count: self.migrations.list_ranges().count() as u32,
-            in_doubt_transaction_count: self.find_in_doubt_attempts(context.now).len() as u32,
+            in_doubt_transaction_count: self.find_in_doubt_attempts(now).len() as u32,
             drop_version: self.drop_progress.finished_version,
             ..GroupLoad::default()
         };

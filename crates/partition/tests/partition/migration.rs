@@ -105,6 +105,6 @@ fn test_move_load_migrates_requested_share() {
     (0..3).for_each(|_| write_for_one_second(&mut cluster));
     cluster.send_command(ROOT, GroupCommand::MoveLoad { destination: OTHER, load: 2_000.0 });
     (0..3).for_each(|_| write_for_one_second(&mut cluster));
-    let moved_load = cluster.call_leader(OTHER, |leader, context| leader.get_load(context).get_load());
+    let moved_load = cluster.call_leader(OTHER, |leader, context| leader.get_load(context.now).get_load());
     assert!((1_600.0..2_400.0).contains(&moved_load), "moved_load={moved_load}");
 }

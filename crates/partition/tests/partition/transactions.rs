@@ -213,7 +213,7 @@ fn test_deletion_waits_for_intents_and_then_frees_items() {
     (cluster.map.version, cluster.map.drop_version) = (2, 2);
     let get_drop_version = |cluster: &mut Cluster| {
         cluster.advance_time(Duration::from_millis(300));
-        cluster.call_leader(ROOT, |leader, context| leader.get_load(context).drop_version)
+        cluster.call_leader(ROOT, |leader, context| leader.get_load(context.now).drop_version)
     };
     assert_eq!(get_drop_version(&mut cluster), 0);
     let write = cluster.submit_write(create_put(&key, 2));

@@ -1,0 +1,111 @@
+//! Connects the control plane's agent to the replicas and the router, and forwards catalog requests.
+
+use crate::groups::{LedGroups, apply_placement};
+use crate::node::{CallOrigin, Node};
+use coppicedb_controller::*;
+use coppicedb_protocol::*;
+use coppicedb_replica::ReplicaHost;
+use std::sync::Arc;
+
+/// The node record under which the agent's state is stored.
+pub(crate) const AGENT_RECORD_KEY: &str = "agent";
+const MAX_CATALOG_REQUEST_COUNT: usize = 4_096;
+
+struct LocalView<'a> {
+    host: &'a ReplicaHost,
+    groups: &'a LedGroups,
+    now: MonotonicTime,
+}
+
+impl LocalNode for LocalView<'_> {
+    fn list_led_groups(&self) -> Vec<LedGroup> {
+        let describe_group = |(id, load)| {
+            let status = self.host.get_status(id).filter(|_| self.host.is_leader(id))?;
+            Some(LedGroup { id, term: status.term, voters: status.voters, healthy_voters: status.live_voters, load })
+        };
+        let mut groups: Vec<_> = self.groups.iterate_loads(self.now).filter_map(describe_group).collect();
+        groups.sort_unstable_by_key(|group| group.id);
+        groups
+    }
+
+    fn list_replicas(&self) -> Vec<HostedReplica> {
+        let describe_replica = |group_id| {
+            let awaited_nodes = self.host.get_status(group_id)?.awaited_nodes;
+            Some(HostedReplica { group_id, awaited_nodes, checksum: self.host.get_latest_checksum(group_id) })
+        };
+        self.host.list_groups().into_iter().filter_map(describe_replica).collect()
+    }
+
+    fn get_disk_space(&self) -> DiskSpace {
+        let statistics = self.host.get_storage().get_statistics();
+        DiskSpace { capacity_bytes: statistics.total_disk_bytes, free_bytes: statistics.free_disk_bytes }
+    }
+}
+
+impl Node {
+    /// Calls the agent and executes what it asks for.
+    pub(crate) fn run_agent(&mut self, action: impl FnOnce(&mut Agent, MonotonicTime, &dyn LocalNode)) {
+        action(&mut self.agent, self.now, &LocalView { host: &self.host, groups: &self.groups, now: self.now });
+        for output in self.agent.take_outputs() {
+            match output {
+                AgentOutput::Send { address, message } => self.peers.send_agent_message(address, message),
+                AgentOutput::Call { call_id, group_id, request } => {
+                    self.start_call(CallOrigin::Agent { call_id }, group_id, request, None);
+                }
+                AgentOutput::PublishMap(map) => self.apply_map(map),
+                AgentOutput::Persist(record) => {
+                    self.unsynced_agent_record = Some(self.host.set_node_record(AGENT_RECORD_KEY, Some(record)));
+                }
+                AgentOutput::CreateGroup(group_id) => self.host.create_group(group_id),
+                AgentOutput::SetPlacement { group_id, target_members } => {
+                    self.host.set_placement(group_id, &target_members);
+                }
+                AgentOutput::StartChecksum(group_id) => drop(self.host.begin_checksum(group_id)),
+                AgentOutput::AdminResponse { request_id, result } => self.admin_responses.push((request_id, result)),
+            }
+        }
+    }
+
+    pub(crate) fn tick_agent(&mut self) {
+        if self.unsynced_agent_record.take_if(|sequence| self.host.is_synced(*sequence)).is_some() {
+            self.run_agent(|agent, now, _| agent.handle_persisted(now));
+        }
+        if self.now >= self.agent.get_next_tick() {
+            self.run_agent(|agent, now, node| agent.handle_tick(now, node));
+        }
+    }
+
+    pub(crate) fn apply_map(&mut self, map: Arc<ClusterMap>) {
+        self.router.apply_map(&map, self.now);
+        let removed_nodes = map.nodes.values().filter(|node| node.state == NodeState::Removed);
+        self.host.set_removed_nodes(removed_nodes.map(|node| node.id));
+        for group_id in self.host.list_groups() {
+            apply_placement(&mut self.host, &map, group_id);
+        }
+        self.map = map;
+    }
+
+    pub(crate) fn start_catalog_request(&mut self, token: u64, request: CatalogRequest, deadline: MonotonicTime) {
+        if self.call_origins.len() >= MAX_CATALOG_REQUEST_COUNT {
+            return self.respond(token, Err(ClientError::Refused("too many table operations are in flight")));
+        }
+        let is_read = matches!(request, CatalogRequest::Describe { .. } | CatalogRequest::List { .. });
+        let origin = CallOrigin::Catalog { token, is_read };
+        self.start_call(origin, GroupId::CONTROLLER, encode_catalog_request(request), Some(deadline));
+    }
+
+    pub(crate) fn finish_catalog_request(&mut self, token: u64, is_read: bool, result: GroupResult) {
+        const REASON: &str = "the controller did not answer before the deadline";
+        let is_maybe_applied = !is_read && matches!(result, Ok(_) | Err(GroupError::Unknown));
+        let mut response = None;
+        self.run_agent(|agent, now, _| {
+            response = result.ok().and_then(|response| agent.handle_catalog_response(now, response));
+        });
+        let error = if is_maybe_applied { ClientError::Unknown(REASON) } else { ClientError::Refused(REASON) };
+        self.respond(token, response.map(ClientResponse::Catalog).ok_or(error));
+    }
+
+    fn respond(&mut self, token: u64, result: ClientResult) {
+        self.router.get_output_mut().responses.push((token, result));
+    }
+}

@@ -1,0 +1,372 @@
+//! Runs the logic of the groups that this node leads, and releases its outputs when their barriers pass.
+//!
+//! Invariant: every request gets exactly one reply. When a leadership ends, a request that was never executed gets
+//! `NotLeader`, and any other whose barrier has not passed gets `Unknown`.
+
+use crate::barriers::{BarrierQueues, WaitKind};
+use crate::frame::Message;
+use crate::peers::{Peers, is_read};
+use coppicedb_controller::Controller;
+use coppicedb_partition::{PartitionConfig, PartitionLeader};
+use coppicedb_protocol::*;
+use coppicedb_replica::{ReplicaEvent, ReplicaHost, Witness};
+use coppicedb_router::{RouteCache, TryId};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// How long requests wait for a leader that is elected and not ready, or that is handing off.
+const HOLD_TIMEOUT: Duration = Duration::from_millis(500);
+/// The most cached routes that are added to a redirect.
+const MAX_ADDED_ROUTE_COUNT: usize = 512;
+const NEVER: MonotonicTime = MonotonicTime(u64::MAX);
+
+/// Where the reply to a request goes.
+#[derive(Clone, Copy)]
+pub(crate) struct Requester {
+    pub node_id: NodeId,
+    pub try_id: TryId,
+}
+
+pub(crate) struct IncomingRequest {
+    pub requester: Requester,
+    pub request: GroupRequest,
+    pub deadline: MonotonicTime,
+    pub witness: Option<Witness>,
+}
+
+/// One term of office of this node in one group.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct LeadershipId {
+    group_id: GroupId,
+    term: Term,
+}
+
+/// The parts of the node that leaders use.
+pub(crate) struct GroupContext<'a> {
+    pub host: &'a mut ReplicaHost,
+    pub peers: &'a mut Peers,
+    pub clock: &'a mut HybridClock,
+    pub map: &'a ClusterMap,
+    pub routes: &'a RouteCache,
+    pub now: MonotonicTime,
+}
+
+impl GroupContext<'_> {
+    pub fn send_reply(&mut self, requester: Requester, mut result: GroupResult) {
+        if let Err(GroupError::Redirect(routes)) = &mut result {
+            self.routes.add_newer_routes(routes, MAX_ADDED_ROUTE_COUNT);
+        }
+        self.peers.send_message(self.map, requester.node_id, Message::Reply { try_id: requester.try_id, result });
+    }
+
+    fn create_not_leader_error(&self, group_id: GroupId) -> GroupError {
+        let leader = self.host.get_leader_node(group_id).filter(|&leader| leader != self.peers.node_id);
+        GroupError::NotLeader { leader }
+    }
+}
+
+enum Logic {
+    Controller(Box<Controller>),
+    Partition(Box<PartitionLeader>),
+}
+
+impl Logic {
+    fn get_leader(&mut self) -> &mut dyn GroupLeader {
+        match self {
+            Self::Controller(controller) => controller.as_mut(),
+            Self::Partition(partition) => partition.as_mut(),
+        }
+    }
+}
+
+struct OpenTicket {
+    requester: Requester,
+    is_read: bool,
+    /// A witness has confirmed the leadership for this read.
+    is_confirmed: bool,
+}
+
+/// What a leadership has outstanding.
+struct Pending {
+    id: LeadershipId,
+    /// The requests whose reply has not left.
+    tickets: Slab<OpenTicket>,
+    barriers: BarrierQueues<LeaderOutput>,
+}
+
+impl Pending {
+    fn execute_output(&mut self, context: &mut GroupContext<'_>, tasks: &mut Tasks, output: LeaderOutput) {
+        match output {
+            LeaderOutput::Reply { ticket, result } => self.answer_ticket(context, ticket, result),
+            output => tasks.push_back((self.id, output)),
+        }
+    }
+
+    fn answer_ticket(&mut self, context: &mut GroupContext<'_>, ticket: Ticket, result: GroupResult) {
+        context.send_reply(self.tickets.remove(ticket.0 as usize).requester, result);
+    }
+}
+
+struct Leadership {
+    logic: Logic,
+    pending: Pending,
+    next_tick: MonotonicTime,
+}
+
+/// Outputs for the router whose barriers have passed.
+type Tasks = VecDeque<(LeadershipId, LeaderOutput)>;
+
+/// The state that the leaders share.
+struct Shared {
+    rng: fastrand::Rng,
+    counters: PartitionCounters,
+    outputs: Vec<(Barrier, LeaderOutput)>,
+    tasks: Tasks,
+}
+
+impl Shared {
+    /// Runs `action` on the group's store, and registers its outputs. Returns `None` if the leadership has ended.
+    fn run_logic<T>(
+        &mut self,
+        context: &mut GroupContext<'_>,
+        pending: &mut Pending,
+        action: impl FnOnce(&mut LeaderContext<'_>) -> T,
+    ) -> Option<T> {
+        let LeadershipId { group_id, term } = pending.id;
+        let health = context.host.get_storage().get_health();
+        let mut store = context.host.get_leader_store(group_id).filter(|store| store.get_term() == term)?;
+        let value = action(&mut LeaderContext {
+            store: &mut store,
+            clock: context.clock,
+            now: context.now,
+            map: context.map,
+            routes: context.routes,
+            rng: &mut self.rng,
+            counters: &mut self.counters,
+            is_storage_saturated: health.is_full || health.is_backlogged,
+            outputs: &mut self.outputs,
+        });
+        let commit_index = store.get_commit_index();
+        for (mut barrier, output) in self.outputs.drain(..) {
+            let mut kind = WaitKind::Commit;
+            if let LeaderOutput::Reply { ticket, .. } = &output
+                && let OpenTicket { is_read: true, is_confirmed, .. } = pending.tickets[ticket.0 as usize]
+            {
+                barrier.needs_confirmation &= !is_confirmed;
+                kind = WaitKind::ReadDependency;
+            }
+            if barrier.index <= commit_index {
+                kind = WaitKind::Confirmation;
+            }
+            let token = (barrier.index > commit_index || barrier.needs_confirmation)
+                .then(|| context.host.register_barrier(group_id, barrier))
+                .filter(|&token| !context.host.is_barrier_passed(group_id, token));
+            match token {
+                Some(token) => pending.barriers.push_output(kind, barrier.index, token, output),
+                None => pending.execute_output(context, &mut self.tasks, output),
+            }
+        }
+        Some(value)
+    }
+}
+
+pub(crate) struct LedGroups {
+    config: PartitionConfig,
+    leaderships: FxHashMap<GroupId, Leadership>,
+    /// Requests that wait for a group, with the end of their wait.
+    held_requests: BTreeMap<GroupId, (MonotonicTime, Vec<IncomingRequest>)>,
+    /// No later than the next tick of any leadership.
+    next_tick: MonotonicTime,
+    shared: Shared,
+}
+
+impl LedGroups {
+    pub fn new(config: PartitionConfig, rng: fastrand::Rng) -> Self {
+        let shared = Shared { rng, counters: PartitionCounters::default(), outputs: Vec::new(), tasks: Tasks::new() };
+        Self { config, leaderships: FxHashMap::default(), held_requests: BTreeMap::new(), next_tick: NEVER, shared }
+    }
+
+    pub fn get_counters(&self) -> &PartitionCounters {
+        &self.shared.counters
+    }
+
+    pub fn get_group_count(&self) -> usize {
+        self.leaderships.len()
+    }
+
+    pub fn iterate_loads(&self, now: MonotonicTime) -> impl Iterator<Item = (GroupId, GroupLoad)> {
+        self.leaderships.iter().map(move |(&group_id, leadership)| match &leadership.logic {
+            Logic::Controller(_) => (group_id, GroupLoad::default()),
+            Logic::Partition(partition) => (group_id, partition.get_load(now)),
+        })
+    }
+
+    pub fn pop_task(&mut self) -> Option<(LeadershipId, LeaderOutput)> {
+        self.shared.tasks.pop_front()
+    }
+
+    pub fn get_next_deadline(&self) -> MonotonicTime {
+        self.held_requests.values().map(|(expires_at, _)| *expires_at).fold(self.next_tick, MonotonicTime::min)
+    }
+
+    pub fn handle_request(&mut self, context: &mut GroupContext<'_>, group_id: GroupId, incoming: IncomingRequest) {
+        self.handle_events(context);
+        if let Some((_, requests)) = self.held_requests.get_mut(&group_id) {
+            requests.push(incoming);
+        } else if self.is_ready(context, group_id) {
+            self.execute_request(context, group_id, incoming);
+        } else if context.host.get_leader_node(group_id) == Some(context.peers.node_id) {
+            self.held_requests.insert(group_id, (context.now + HOLD_TIMEOUT, vec![incoming]));
+        } else {
+            context.send_reply(incoming.requester, Err(context.create_not_leader_error(group_id)));
+        }
+    }
+
+    pub fn handle_call_result(
+        &mut self,
+        context: &mut GroupContext<'_>,
+        id: LeadershipId,
+        call_id: u64,
+        result: GroupResult,
+    ) {
+        if self.leaderships.get(&id.group_id).is_some_and(|leadership| leadership.pending.id == id) {
+            self.run_leader(context, id.group_id, |leader, context| {
+                leader.handle_call_result(context, call_id, result)
+            });
+        }
+    }
+
+    pub fn handle_tick(&mut self, context: &mut GroupContext<'_>) {
+        if context.now < self.next_tick {
+            return;
+        }
+        let due_groups = self.leaderships.iter().filter(|(_, leadership)| leadership.next_tick <= context.now);
+        for group_id in due_groups.map(|(&group_id, _)| group_id).collect::<Vec<_>>() {
+            self.run_leader(context, group_id, |leader, context| leader.handle_tick(context));
+        }
+        self.next_tick = self.leaderships.values().map(|leadership| leadership.next_tick).min().unwrap_or(NEVER);
+    }
+
+    pub fn handle_events(&mut self, context: &mut GroupContext<'_>) {
+        while let Some(event) = context.host.poll_event() {
+            match event {
+                ReplicaEvent::LeadershipGained(group_id) => self.begin_leadership(context, group_id),
+                ReplicaEvent::LeadershipLost(group_id) => self.end_leadership(context, group_id),
+                ReplicaEvent::BarriersPassed(group_id) => self.release_outputs(context, group_id),
+                ReplicaEvent::LeaderChanged { group_id, .. } => apply_placement(context.host, context.map, group_id),
+            }
+        }
+    }
+
+    /// Executes or refuses the held requests of groups whose leader has become ready or has changed.
+    pub fn resume_held_requests(&mut self, context: &mut GroupContext<'_>) {
+        while let Some((&group_id, _)) = self.held_requests.iter().find(|&(&group_id, &(expires_at, _))| {
+            context.now >= expires_at
+                || self.is_ready(context, group_id)
+                || context.host.get_leader_node(group_id) != Some(context.peers.node_id)
+        }) {
+            for incoming in self.held_requests.remove(&group_id).into_iter().flat_map(|(_, requests)| requests) {
+                if self.is_ready(context, group_id) {
+                    self.execute_request(context, group_id, incoming);
+                } else {
+                    context.send_reply(incoming.requester, Err(context.create_not_leader_error(group_id)));
+                }
+            }
+        }
+    }
+
+    fn is_ready(&self, context: &GroupContext<'_>, group_id: GroupId) -> bool {
+        self.leaderships.contains_key(&group_id) && context.host.get_transfer_target(group_id).is_none()
+    }
+
+    fn execute_request(&mut self, context: &mut GroupContext<'_>, group_id: GroupId, incoming: IncomingRequest) {
+        let IncomingRequest { requester, request, deadline, witness } = incoming;
+        if let Some(error) = find_refusal(context, group_id, &request, deadline) {
+            return context.send_reply(requester, Err(error));
+        }
+        let is_confirmed = witness.is_some_and(|witness| context.host.is_confirmed_by(group_id, witness));
+        let open_ticket = OpenTicket { requester, is_read: is_read(&request), is_confirmed };
+        let tickets = &mut self.leaderships.get_mut(&group_id).expect("the group is ready").pending.tickets;
+        let ticket = Ticket(tickets.insert(open_ticket) as u64);
+        self.run_leader(context, group_id, |leader, context| leader.handle_request(context, ticket, request, deadline));
+    }
+
+    /// Does nothing if the leadership has ended. Its event is then pending, and answers the open tickets.
+    fn run_leader(
+        &mut self,
+        context: &mut GroupContext<'_>,
+        group_id: GroupId,
+        action: impl FnOnce(&mut dyn GroupLeader, &mut LeaderContext<'_>),
+    ) {
+        let Some(Leadership { logic, pending, next_tick }) = self.leaderships.get_mut(&group_id) else { return };
+        let leader = logic.get_leader();
+        self.shared.run_logic(context, pending, |context| action(leader, context));
+        *next_tick = leader.get_next_tick();
+        self.next_tick = self.next_tick.min(*next_tick);
+    }
+
+    fn begin_leadership(&mut self, context: &mut GroupContext<'_>, group_id: GroupId) {
+        let Some(term) = context.host.get_leader_store(group_id).map(|store| store.get_term()) else { return };
+        let id = LeadershipId { group_id, term };
+        let mut pending = Pending { id, tickets: Slab::new(), barriers: BarrierQueues::new() };
+        let logic = self.shared.run_logic(context, &mut pending, |context| match group_id {
+            GroupId::CONTROLLER => Logic::Controller(Box::new(Controller::load(context))),
+            _ => Logic::Partition(Box::new(PartitionLeader::load(context, group_id, self.config.clone()))),
+        });
+        if let Some(mut logic) = logic {
+            let next_tick = logic.get_leader().get_next_tick();
+            self.next_tick = self.next_tick.min(next_tick);
+            self.leaderships.insert(group_id, Leadership { logic, pending, next_tick });
+        }
+    }
+
+    fn end_leadership(&mut self, context: &mut GroupContext<'_>, group_id: GroupId) {
+        let Some(Leadership { mut logic, mut pending, .. }) = self.leaderships.remove(&group_id) else { return };
+        for (token, output) in std::mem::replace(&mut pending.barriers, BarrierQueues::new()).into_outputs() {
+            if context.host.is_barrier_passed(group_id, token) {
+                pending.execute_output(context, &mut self.shared.tasks, output);
+            }
+        }
+        for ticket in logic.get_leader().take_queued_tickets() {
+            pending.answer_ticket(context, ticket, Err(context.create_not_leader_error(group_id)));
+        }
+        for ticket in pending.tickets.drain() {
+            context.send_reply(ticket.requester, Err(GroupError::Unknown));
+        }
+    }
+
+    fn release_outputs(&mut self, context: &mut GroupContext<'_>, group_id: GroupId) {
+        let Some(Leadership { pending, .. }) = self.leaderships.get_mut(&group_id) else { return };
+        while let Some(output) =
+            pending.barriers.pop_passed_output(|token| context.host.is_barrier_passed(group_id, token))
+        {
+            pending.execute_output(context, &mut self.shared.tasks, output);
+        }
+    }
+}
+
+/// Only client writes are shed. Commits, releases and recovery free resources, so they always proceed.
+fn find_refusal(
+    context: &GroupContext<'_>,
+    group_id: GroupId,
+    request: &GroupRequest,
+    deadline: MonotonicTime,
+) -> Option<GroupError> {
+    if context.now >= deadline {
+        return Some(GroupError::Expired);
+    }
+    let health = request.is_client_write().then(|| context.host.get_storage().get_health())?;
+    if health.is_full {
+        return Some(GroupError::DiskFull);
+    }
+    (health.is_backlogged || context.host.is_backlogged(group_id)).then_some(GroupError::Overloaded)
+}
+
+/// Gives a replica the placement in the map. Followers need it too, to order their campaigns and to rejoin.
+pub(crate) fn apply_placement(host: &mut ReplicaHost, map: &ClusterMap, group_id: GroupId) {
+    if let Some(group) = map.groups.get(&group_id) {
+        host.set_placement(group_id, &group.target_members);
+    }
+}

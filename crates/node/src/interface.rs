@@ -1,0 +1,121 @@
+//! The configuration, output, errors and metrics of a [`crate::Node`].
+
+use coppicedb_controller::AdminResult;
+use coppicedb_partition::PartitionConfig;
+use coppicedb_protocol::*;
+use coppicedb_replica::{ReplicaConfig, ReplicaStatistics};
+use coppicedb_router::{RouterConfig, RouterCounters};
+use coppicedb_storage::{CheckpointJob, LogJob, StorageError, StorageStatistics};
+use std::time::Duration;
+
+/// The time from the arrival of a client's request to its deadline.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The identity and settings of a node. Any of them can change between restarts.
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    /// The address at which peers reach this node.
+    pub peer_address: PeerAddress,
+    /// The URL at which clients reach this node.
+    pub api_url: String,
+    /// Peer addresses of other nodes. The list may contain this node's own address.
+    pub join_addresses: Vec<PeerAddress>,
+    /// Replicas of one group avoid nodes with the same machine.
+    pub machine: String,
+    /// Replicas of one group avoid nodes with the same zone.
+    pub zone: String,
+    /// The node's share of groups is proportional to this.
+    pub thread_count: u32,
+    /// The node's memory budget. The Raft logs and the requests in flight each get at most an eighth, whatever
+    /// `replica` and `router` allow.
+    pub memory_bytes: u64,
+    /// The settings of the cluster if this node founds it.
+    pub settings: ClusterSettings,
+    /// Settings of data group leaders.
+    pub partition: PartitionConfig,
+    /// Timeouts and limits of replication.
+    pub replica: ReplicaConfig,
+    /// Timeouts and limits of routing.
+    pub router: RouterConfig,
+}
+
+impl NodeConfig {
+    /// Returns the defaults for a node with one thread on a machine of its own.
+    pub fn new(peer_address: PeerAddress) -> Self {
+        Self {
+            api_url: String::new(),
+            join_addresses: Vec::new(),
+            machine: peer_address.to_string(),
+            zone: String::new(),
+            thread_count: 1,
+            memory_bytes: 2 << 30,
+            settings: ClusterSettings::default(),
+            partition: PartitionConfig::default(),
+            replica: ReplicaConfig { log_memory_bytes: usize::MAX, ..ReplicaConfig::default() },
+            router: RouterConfig::default(),
+            peer_address,
+        }
+    }
+}
+
+/// What the runtime must do after a turn. [`crate::Node::finish_turn`] appends, and the runtime drains.
+#[derive(Default)]
+pub struct Output {
+    /// Frames for peers, to be sent in order.
+    pub frames: Vec<(PeerAddress, Vec<u8>)>,
+    /// The results of [`crate::Node::submit_request`], by token.
+    pub responses: Vec<(u64, ClientResult)>,
+    /// The results of [`crate::Node::submit_admin_request`], by token.
+    pub admin_responses: Vec<(u64, AdminResult)>,
+    /// Jobs for the log worker, whose events go to [`crate::Node::handle_storage_event`].
+    pub log_jobs: Vec<LogJob>,
+    /// Jobs for the checkpoint worker, whose events go to [`crate::Node::handle_storage_event`].
+    pub checkpoint_jobs: Vec<CheckpointJob>,
+}
+
+/// A failure after which the node must stop without sending anything.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NodeError {
+    /// The disk or the engine failed. After [`StorageError::Damaged`], the replicas must be rebuilt from peers.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    /// The stored copy of the cluster map has a valid checksum and an unknown format.
+    #[error("cannot decode the stored cluster map: {0}")]
+    StoredMap(#[from] DecodeError),
+}
+
+/// Counts of the traffic with peers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PeerCounters {
+    /// Frames that were sent.
+    pub sent_frame_count: u64,
+    /// Messages in those frames.
+    pub sent_message_count: u64,
+    /// Frames that were received and decoded.
+    pub received_frame_count: u64,
+    /// Messages in those frames.
+    pub received_message_count: u64,
+    /// Frames that were malformed or had another format version.
+    pub malformed_frame_count: u64,
+}
+
+/// Counters since the node was opened, and current sizes.
+#[derive(Clone, Debug, Default)]
+pub struct NodeMetrics {
+    /// Events in the groups that the node has led.
+    pub partition: PartitionCounters,
+    /// Redirects, retries and recoveries.
+    pub router: RouterCounters,
+    /// Raft activity.
+    pub replica: ReplicaStatistics,
+    /// Syncs, reads and sizes.
+    pub storage: StorageStatistics,
+    /// Frames and messages.
+    pub peers: PeerCounters,
+    /// Ranges in the route cache.
+    pub route_count: usize,
+    /// Requests to groups that await a reply or a retry.
+    pub call_count: usize,
+    /// Groups that the node leads.
+    pub led_group_count: usize,
+}
