@@ -11,5 +11,5 @@ mod tls;
 mod transport;
 
 pub use frame::MAX_FRAME_SIZE_BYTES;
-pub use tls::{ClusterKey, ClusterKeyError};
+pub use tls::{ClusterKey, ClusterKeyError, create_crypto_provider};
 pub use transport::{Event, Transport, TransportCounters};

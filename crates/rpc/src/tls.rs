@@ -50,6 +50,12 @@ impl ClusterKey {
     }
 }
 
+/// Returns the TLS algorithms, which the API port uses too.
+#[allow(deprecated, reason = "the provider is deprecated only because it has no post-quantum key exchange")]
+pub fn create_crypto_provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
 /// Both roles of a node in TLS handshakes.
 #[derive(Clone)]
 pub(crate) struct TlsEndpoints {
@@ -59,8 +65,7 @@ pub(crate) struct TlsEndpoints {
 
 impl TlsEndpoints {
     pub(crate) fn new(cluster_key: &ClusterKey) -> Self {
-        #[allow(deprecated, reason = "the provider is deprecated only because it has no post-quantum key exchange")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = create_crypto_provider();
         let private_key = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &cluster_key.0].concat());
         let signing_key =
             provider.key_provider.load_private_key(private_key.into()).expect("any 32 bytes are an Ed25519 seed");
