@@ -1,6 +1,33 @@
-.PHONY: test
+# `make demo`, `make test` and `make dist` each install what they lack, and say so first.
+TARGET_DIRECTORY := $(or $(CARGO_TARGET_DIR),target)
+COPPICE := $(TARGET_DIRECTORY)/release/coppice
+SHELL_SCRIPTS = $(shell grep -rlIE '^.!/(usr/)?bin/(env )?(ba)?sh' .ci scripts packaging tests \
+	--exclude-dir=.venv --exclude-dir=node_modules)
 
+.PHONY: build demo test lint dist clean
+
+build:
+	@scripts/install-dependencies build
+	cargo build --release --locked
+
+demo: build
+	$(COPPICE) demo
+
+# RocksDB takes 35 CPU-minutes to compile for each profile, so clippy and the tests link the release build's archive.
 test:
+	@scripts/install-dependencies test
+	$(MAKE) --no-print-directory build lint
+	scripts/with-rocksdb cargo test --workspace --locked --no-fail-fast
+	tests/clients/run $(abspath $(COPPICE))
+
+lint:
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets -- -D warnings
-	cargo test --workspace
+	shellcheck $(SHELL_SCRIPTS)
+	scripts/with-rocksdb cargo clippy --workspace --all-targets --locked -- -D warnings
+
+dist: build
+	packaging/build-archive $(COPPICE) dist
+
+clean:
+	cargo clean
+	rm -rf dist

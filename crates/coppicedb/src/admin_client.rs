@@ -1,0 +1,134 @@
+//! A blocking client of a node's `/admin` and `/health` routes.
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use clap::Args;
+use coppicedb_api::{AccessKey, Credentials, Signer};
+use coppicedb_controller::{AdminRequest, Confirmation, Health};
+use serde::de::DeserializeOwned;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+use ureq::http::{Response, Uri};
+use ureq::tls::{PemItem, RootCerts, TlsConfig};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// `check-replicas` reads all data before it answers.
+const ADMIN_TIMEOUT: Duration = Duration::from_secs(3600);
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(5);
+const SIGNING_REGION: &str = "us-east-1";
+
+#[derive(Args, Clone, Debug)]
+pub struct ClientOptions {
+    /// API address of any node
+    #[arg(long, global = true, env = "COPPICE_ENDPOINT", value_name = "URL", default_value = "http://127.0.0.1:8000")]
+    pub endpoint: String,
+    /// Sign with the default key of this file [default: AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, if set]
+    #[arg(long, global = true, env = "COPPICE_CREDENTIALS_FILE", value_name = "FILE")]
+    pub credentials_file: Option<PathBuf>,
+    /// Certificates in PEM format to trust for an https endpoint [default: the public authorities]
+    #[arg(long, global = true, env = "COPPICE_CA_FILE", value_name = "FILE")]
+    pub ca_file: Option<PathBuf>,
+    /// Print JSON
+    #[arg(long, global = true, env = "COPPICE_JSON", value_parser = clap::builder::BoolishValueParser::new())]
+    pub json: bool,
+}
+
+#[derive(Clone)]
+pub struct AdminClient {
+    agent: ureq::Agent,
+    base_url: String,
+    host: String,
+    access_key: Option<AccessKey>,
+}
+
+impl AdminClient {
+    pub fn new(endpoint: &str, credentials_file: Option<&Path>, ca_file: Option<&Path>) -> Result<Self> {
+        let describe_endpoint = || format!("--endpoint {endpoint} must be a URL such as http://127.0.0.1:8000");
+        let uri: Uri = endpoint.parse().with_context(describe_endpoint)?;
+        let host = uri.authority().with_context(describe_endpoint)?.to_string();
+        let mut tls_config = TlsConfig::builder();
+        if let Some(path) = ca_file {
+            let roots = load_certificates(path).with_context(|| format!("cannot use --ca-file {}", path.display()))?;
+            tls_config = tls_config.root_certs(roots);
+        }
+        let config = ureq::Agent::config_builder()
+            .proxy(None)
+            .max_redirects(0)
+            .max_idle_connections(0)
+            .http_status_as_error(false)
+            .timeout_connect(Some(CONNECT_TIMEOUT))
+            .timeout_global(Some(ADMIN_TIMEOUT))
+            .tls_config(tls_config.build());
+        let access_key = match credentials_file {
+            Some(path) => {
+                Some(Credentials::load(path).context("cannot use --credentials-file")?.get_default_key().clone())
+            }
+            None => read_environment_key(),
+        };
+        let base_url = format!("{}://{host}", uri.scheme_str().unwrap_or("http"));
+        Ok(Self { agent: config.build().into(), base_url, host, access_key })
+    }
+
+    /// Returns the node's health, whether or not it is ready.
+    pub fn fetch_health(&self) -> Result<Health> {
+        let request = self.agent.get(format!("{}/health", self.base_url));
+        let (status, body) =
+            self.read_response(request.config().timeout_global(Some(HEALTH_TIMEOUT)).build().call())?;
+        serde_json::from_str(&body).map_err(|_| self.describe_failure(status, &body))
+    }
+
+    pub fn fetch_response<T: DeserializeOwned>(&self, request: &AdminRequest) -> Result<T> {
+        Ok(serde_json::from_str(&self.fetch_json(request)?)?)
+    }
+
+    /// Returns the body of a successful response.
+    pub fn fetch_json(&self, request: &AdminRequest) -> Result<String> {
+        let mut fields: serde_json::Map<_, _> = serde_json::from_value(serde_json::to_value(request)?)?;
+        let operation: String = serde_json::from_value(fields.remove("operation").unwrap_or_default())?;
+        let (path, body) = (format!("/admin/{operation}"), serde_json::to_vec(&fields)?);
+        let mut post = self.agent.post(format!("{}{path}", self.base_url)).header("host", &self.host);
+        if let Some(access_key) = &self.access_key {
+            let mut signer = Signer::new(access_key.clone(), SIGNING_REGION);
+            let headers = signer.sign_request("POST", &path, &[("host", &self.host)], &body, SystemTime::now());
+            post = post.header("x-amz-date", headers.timestamp).header("authorization", headers.authorization);
+        }
+        match self.read_response(post.content_type("application/json").send(&body))? {
+            (200, body) => Ok(body),
+            (403, body) if self.access_key.is_none() => {
+                bail!("{}; pass --credentials-file", self.describe_failure(403, &body))
+            }
+            (status, body) => Err(self.describe_failure(status, &body)),
+        }
+    }
+
+    fn read_response(&self, result: Result<Response<ureq::Body>, ureq::Error>) -> Result<(u16, String)> {
+        let describe_error = || format!("cannot reach {}; start a node, or name one with --endpoint", self.base_url);
+        let mut response = result.with_context(describe_error)?;
+        let body = response.body_mut().with_config().read_to_string().with_context(describe_error)?;
+        Ok((response.status().as_u16(), body))
+    }
+
+    fn describe_failure(&self, status: u16, body: &str) -> anyhow::Error {
+        match serde_json::from_str::<Confirmation>(body) {
+            Ok(Confirmation { message }) => anyhow!(message),
+            Err(_) => anyhow!("{} answered with status={status}; is it the API port of a node?", self.base_url),
+        }
+    }
+}
+
+fn read_environment_key() -> Option<AccessKey> {
+    Some(AccessKey {
+        id: std::env::var("AWS_ACCESS_KEY_ID").ok()?,
+        secret: std::env::var("AWS_SECRET_ACCESS_KEY").ok()?,
+    })
+}
+
+fn load_certificates(path: &Path) -> Result<RootCerts> {
+    let mut certificates = Vec::new();
+    for item in ureq::tls::parse_pem(&std::fs::read(path)?) {
+        if let PemItem::Certificate(certificate) = item? {
+            certificates.push(certificate);
+        }
+    }
+    ensure!(!certificates.is_empty(), "the file has no certificate");
+    Ok(certificates.into())
+}

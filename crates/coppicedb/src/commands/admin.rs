@@ -1,0 +1,128 @@
+//! The commands that send one admin request and print its response.
+
+use crate::admin_client::{AdminClient, ClientOptions};
+use crate::local_cluster::POLL_INTERVAL;
+use crate::options::parse_size;
+use crate::report;
+use anyhow::{Result, ensure};
+use clap::value_parser;
+use coppicedb_controller::{AdminRequest, Confirmation};
+use coppicedb_protocol::{GroupId, NodeId, PartitionId};
+use serde::de::DeserializeOwned;
+use std::io::{Write, stdout};
+use std::time::{Duration, Instant};
+
+/// `coppice init` often runs right after the node was started.
+const NODE_START_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(clap::Subcommand)]
+pub enum AdminCommand {
+    /// Split a leaf in two
+    #[command(after_help = "Example:\n  coppice admin split inventory 4294967297")]
+    Split {
+        /// Name of the table
+        table: String,
+        /// Id of the leaf, from `coppice tree`
+        partition_id: u64,
+    },
+    /// Start to move a leaf to another replica group
+    #[command(after_help = "Example:\n  coppice admin migrate inventory 4294967297 --group 3")]
+    Migrate {
+        /// Name of the table
+        table: String,
+        /// Id of the leaf, from `coppice tree`
+        partition_id: u64,
+        /// Id of the destination [default: the next group]
+        #[arg(long, env = "COPPICE_GROUP", value_name = "ID")]
+        group: Option<u32>,
+    },
+    /// Set the split thresholds of one table; with no flag, restore the cluster's defaults
+    #[command(after_help = "Example:\n  coppice admin set-limits inventory --split-size 16MB --split-write-rate 200")]
+    SetLimits {
+        /// Name of the table
+        table: String,
+        /// Size at which a leaf splits
+        #[arg(long, env = "COPPICE_SPLIT_SIZE", value_name = "SIZE", value_parser = parse_size)]
+        split_size: Option<u64>,
+        /// Writes per second at which a leaf splits
+        #[arg(long, env = "COPPICE_SPLIT_WRITE_RATE", value_name = "N", value_parser = value_parser!(u32).range(1..))]
+        split_write_rate: Option<u32>,
+        /// Reads per second at which a leaf splits
+        #[arg(long, env = "COPPICE_SPLIT_READ_RATE", value_name = "N", value_parser = value_parser!(u32).range(1..))]
+        split_read_rate: Option<u32>,
+    },
+    /// Start to move every replica off a node; it can be stopped when `coppice status` shows none left
+    #[command(after_help = "Example:\n  coppice admin drain-node 812736451029")]
+    DrainNode {
+        /// Id of the node, from `coppice status`
+        node_id: u64,
+        /// Let the node host replicas again
+        #[arg(long, env = "COPPICE_CANCEL")]
+        cancel: bool,
+    },
+    /// Declare a node that is down lost for good, so that restarted replicas stop waiting for it
+    #[command(after_help = "Example:\n  coppice admin remove-node 812736451029")]
+    RemoveNode {
+        /// Id of the node, from `coppice status`
+        node_id: u64,
+    },
+    /// Compare the checksums of each group's replicas; exits with 1 unless all are equal
+    #[command(after_help = "Example:\n  coppice admin check-replicas --json")]
+    CheckReplicas,
+}
+
+pub fn run_admin_command(command: AdminCommand, options: &ClientOptions) -> Result<()> {
+    let request = match command {
+        AdminCommand::Split { table, partition_id } => {
+            AdminRequest::Split { table, partition_id: PartitionId(partition_id) }
+        }
+        AdminCommand::Migrate { table, partition_id, group } => {
+            AdminRequest::Migrate { table, partition_id: PartitionId(partition_id), destination: group.map(GroupId) }
+        }
+        AdminCommand::SetLimits { table, split_size, split_write_rate, split_read_rate } => AdminRequest::SetLimits {
+            table,
+            size_bytes: split_size,
+            write_rate: split_write_rate,
+            read_rate: split_read_rate,
+        },
+        AdminCommand::DrainNode { node_id, cancel: false } => AdminRequest::DrainNode { node_id: NodeId(node_id) },
+        AdminCommand::DrainNode { node_id, cancel: true } => AdminRequest::CancelDrain { node_id: NodeId(node_id) },
+        AdminCommand::RemoveNode { node_id } => AdminRequest::RemoveNode { node_id: NodeId(node_id) },
+        AdminCommand::CheckReplicas => {
+            let check = print_response(options, &AdminRequest::CheckReplicas, report::format_replica_check)?;
+            ensure!(check.is_consistent, "not every group was found consistent");
+            return Ok(());
+        }
+    };
+    print_confirmation(options, &request)
+}
+
+pub fn found_cluster(options: &ClientOptions) -> Result<()> {
+    let client = create_client(options)?;
+    let deadline = Instant::now() + NODE_START_TIMEOUT;
+    while client.fetch_health().is_err() && Instant::now() < deadline {
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    print_confirmation(options, &AdminRequest::Init)
+}
+
+/// Sends `request`, prints the response as JSON or through `format_response`, and returns it.
+pub fn print_response<T: DeserializeOwned>(
+    options: &ClientOptions,
+    request: &AdminRequest,
+    format_response: impl FnOnce(&T) -> String,
+) -> Result<T> {
+    let json = create_client(options)?.fetch_json(request)?;
+    let response = serde_json::from_str(&json)?;
+    let text = if options.json { json } else { format_response(&response) };
+    writeln!(stdout(), "{}", text.trim_end())?;
+    Ok(response)
+}
+
+fn print_confirmation(options: &ClientOptions, request: &AdminRequest) -> Result<()> {
+    print_response(options, request, |confirmation: &Confirmation| confirmation.message.clone()).map(drop)
+}
+
+fn create_client(options: &ClientOptions) -> Result<AdminClient> {
+    AdminClient::new(&options.endpoint, options.credentials_file.as_deref(), options.ca_file.as_deref())
+}

@@ -1,0 +1,225 @@
+//! `coppice demo`: the `viral` workload on a temporary cluster, with a node killed and restarted on the way.
+
+use crate::local_cluster::{LocalCluster, POLL_INTERVAL};
+use crate::options::{SharedOptions, derive_peer_port};
+use crate::process::register_stop_flag;
+use crate::report;
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Parser, value_parser};
+use coppicedb_controller::{AdminRequest, ClusterStatus, ReplicaCheck, Tree};
+use coppicedb_workload::{BenchArguments, Phase, Progress, Summary, TimelineEntry, run_bench_with_progress};
+use std::io::{IsTerminal, Write, stdout};
+use std::net::{Ipv4Addr, TcpListener};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::{fmt::Display, thread};
+
+const NODE_COUNT: u16 = 3;
+const KILLED_NODE_INDEX: usize = 2;
+const TABLE_NAME: &str = "inventory";
+const PLAYER_COUNT: u32 = 300;
+/// Far below the defaults, so that a load that two cores can carry grows a tree within a minute.
+const SPLIT_SIZE_BYTES: u64 = 8 << 20;
+const SPLIT_WRITE_RATE: u32 = 100;
+const TREE_ROW_COUNT: usize = 16;
+const PROGRESS_INTERVAL_SECONDS: u64 = 2;
+
+#[derive(clap::Args)]
+pub struct DemoOptions {
+    /// Seconds of traffic
+    #[arg(long, env = "COPPICE_DURATION", value_name = "SECONDS", default_value_t = 40)]
+    #[arg(value_parser = value_parser!(u64).range(10..=3600))]
+    duration: u64,
+    /// Requests per second
+    #[arg(long, env = "COPPICE_RATE", value_name = "N", default_value_t = 1500, value_parser = value_parser!(u32).range(1..))]
+    rate: u32,
+}
+
+#[derive(Clone, Copy)]
+enum Step {
+    AnnounceViralKey,
+    ShowTree,
+    KillNode,
+    RestartNode,
+}
+
+/// The steps, by percentage of the duration. The workload's viral key ramps up from 10% to 30% and cools from 70%.
+const SCRIPT: [(u64, Step); 5] = [
+    (10, Step::AnnounceViralKey),
+    (45, Step::ShowTree),
+    (45, Step::KillNode),
+    (70, Step::ShowTree),
+    (70, Step::RestartNode),
+];
+
+enum BenchEvent {
+    Phase(Phase),
+    Second(TimelineEntry),
+    Finished(Box<Result<Summary>>),
+}
+
+pub fn run_demo(options: &DemoOptions) -> Result<()> {
+    let should_stop = register_stop_flag()?;
+    let directory = tempfile::Builder::new().prefix("coppice-demo-").tempdir()?;
+    print_heading("Starting three nodes")?;
+    let shared_options = SharedOptions {
+        threads: Some(1),
+        memory: Some(256 << 20),
+        split_size: Some(SPLIT_SIZE_BYTES),
+        split_write_rate: Some(SPLIT_WRITE_RATE),
+        ..SharedOptions::default()
+    };
+    let (first_port, _reservation) = reserve_ports()?;
+    let cluster = LocalCluster::start_nodes(directory.path(), NODE_COUNT.into(), first_port, &shared_options, &[])?;
+    let mut demo = Demo { cluster, should_stop: &should_stop, duration_seconds: options.duration };
+    demo.wait_for_replication()?;
+    for node in &demo.cluster.nodes {
+        print_text(format_args!("{}  pid {}", node.api_url, node.pid))?;
+    }
+    let split_size = report::format_size(SPLIT_SIZE_BYTES);
+    print_text(format_args!(
+        "Every item has three replicas. A leaf splits at {split_size} or {SPLIT_WRITE_RATE} writes/s."
+    ))?;
+
+    let summary = demo.play_workload(options)?;
+    print_text(&summary)?;
+    ensure!(summary.is_clean() && summary.headline.verified, "the check of the items failed");
+    demo.check_replicas()?;
+    drop(demo);
+    directory.close()?;
+    print_heading("Passed: no item was lost or duplicated")?;
+    print_text("The cluster is stopped and its data is deleted. Start your own with: coppice cluster --data-dir data")
+}
+
+/// Returns the first of free API and peer ports, and a listener that keeps another demo from choosing the same ones.
+fn reserve_ports() -> Result<(u16, TcpListener)> {
+    let bind_port = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
+    let try_reserve = |first_port: u16| {
+        let reservation = bind_port(first_port + NODE_COUNT)?;
+        let mut ports = (first_port..first_port + NODE_COUNT).flat_map(|port| [port, derive_peer_port(port)]);
+        ports.all(|port| bind_port(port).is_some()).then_some((first_port, reservation))
+    };
+    (9_420..10_000).step_by(10).find_map(try_reserve).context("no loopback ports are free between 9420 and 10000")
+}
+
+fn print_heading(text: &str) -> Result<()> {
+    let is_styled = stdout().is_terminal() && std::env::var_os("NO_COLOR").is_none();
+    let (start, end) = if is_styled { ("\x1b[1;32m", "\x1b[0m") } else { ("", "") };
+    Ok(writeln!(stdout(), "\n{start}==> {text}{end}")?)
+}
+
+fn print_text(text: impl Display) -> Result<()> {
+    Ok(text.to_string().lines().try_for_each(|line| writeln!(stdout(), "{}", format!("    {line}").trim_end()))?)
+}
+
+struct Demo<'a> {
+    cluster: LocalCluster,
+    should_stop: &'a AtomicBool,
+    duration_seconds: u64,
+}
+
+impl Demo<'_> {
+    fn wait_for_replication(&mut self) -> Result<()> {
+        ensure!(self.cluster.wait_until_ready(self.should_stop)?, "the demo was interrupted");
+        Ok(())
+    }
+
+    fn play_workload(&mut self, options: &DemoOptions) -> Result<Summary> {
+        let endpoints = self.cluster.nodes.iter().map(|node| node.api_url.as_str()).collect::<Vec<_>>().join(",");
+        let DemoOptions { duration, rate } = options;
+        let command = format!(
+            "bench viral --endpoints {endpoints} --tables {TABLE_NAME} --players {PLAYER_COUNT} --rate {rate} \
+             --duration {duration} --threads 1"
+        );
+        let arguments = BenchArguments::try_parse_from(command.split_whitespace())?;
+        let (sender, receiver) = mpsc::channel();
+        thread::spawn(move || {
+            let result = run_bench_with_progress(arguments, &mut |progress| {
+                let event = match progress {
+                    Progress::Phase(phase) => BenchEvent::Phase(phase),
+                    Progress::Second(entry) => BenchEvent::Second(entry.clone()),
+                    Progress::Fill { .. } => return,
+                };
+                sender.send(event).ok();
+            });
+            sender.send(BenchEvent::Finished(Box::new(result))).ok();
+        });
+        loop {
+            let event = receiver.recv_timeout(POLL_INTERVAL);
+            ensure!(!self.should_stop.load(Ordering::Relaxed), "the demo was interrupted");
+            self.cluster.nodes.iter_mut().try_for_each(|node| node.check_process())?;
+            match event {
+                Ok(BenchEvent::Phase(phase)) => self.announce_phase(phase, *rate)?,
+                Ok(BenchEvent::Second(entry)) => self.handle_second(&entry)?,
+                Ok(BenchEvent::Finished(result)) => return *result,
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => bail!("the workload ended without a result"),
+            }
+        }
+    }
+
+    fn announce_phase(&mut self, phase: Phase, rate: u32) -> Result<()> {
+        match phase {
+            Phase::Create => Ok(()),
+            Phase::Fill => print_heading(&format!("Filling the inventories of {PLAYER_COUNT} players")),
+            Phase::Run => {
+                self.print_tree()?;
+                print_heading(&format!("Playing Purlane: {rate} reads, conditional writes and trades a second"))
+            }
+            Phase::Verify => print_heading("Reading every item back"),
+        }
+    }
+
+    fn handle_second(&mut self, entry: &TimelineEntry) -> Result<()> {
+        let second = entry.second + 1;
+        if second.is_multiple_of(PROGRESS_INTERVAL_SECONDS) || entry.failed_count > 0 {
+            print_text(format_args!(
+                "{second:>3} s {:>6} requests/s {:>5} writes/s {:>3}% to the bank   p99 {:>6.1} ms   {} failed",
+                entry.answered_count,
+                entry.item_write_count,
+                100 * entry.viral_write_count / entry.item_write_count.max(1),
+                entry.p99_ms,
+                entry.failed_count,
+            ))?;
+        }
+        for (percentage, step) in SCRIPT {
+            if self.duration_seconds * percentage / 100 == second {
+                self.run_step(step)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn run_step(&mut self, step: Step) -> Result<()> {
+        let node = &mut self.cluster.nodes[KILLED_NODE_INDEX];
+        match step {
+            Step::AnnounceViralKey => print_heading("A guild bank goes viral: one hash key gets half of all writes"),
+            Step::ShowTree => self.print_tree(),
+            Step::KillNode => {
+                node.kill_process();
+                print_heading(&format!("Killed the node at {} with SIGKILL; the game goes on", node.api_url))
+            }
+            Step::RestartNode => {
+                node.start_process()?;
+                print_heading("Restarted that node; it catches up while the bank cools")
+            }
+        }
+    }
+
+    fn print_tree(&self) -> Result<()> {
+        let request = AdminRequest::Tree { table: TABLE_NAME.into() };
+        let tree: Tree = self.cluster.nodes[0].client.fetch_response(&request)?;
+        print_text(format_args!("\n{}", report::format_tree(&tree, TREE_ROW_COUNT)))
+    }
+
+    fn check_replicas(&mut self) -> Result<()> {
+        print_heading("Comparing the replicas")?;
+        self.wait_for_replication()?;
+        let client = &self.cluster.nodes[0].client;
+        let status: ClusterStatus = client.fetch_response(&AdminRequest::Status)?;
+        let check: ReplicaCheck = client.fetch_response(&AdminRequest::CheckReplicas)?;
+        print_text(report::format_status(&status) + &report::format_replica_check(&check))?;
+        ensure!(check.is_consistent, "the check of the replicas failed");
+        Ok(())
+    }
+}

@@ -1,0 +1,43 @@
+//! `coppice keygen`.
+
+use anyhow::{Context, Result, ensure};
+use coppicedb_rpc::ClusterKey;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::{fs, io::Write};
+
+#[derive(clap::Args)]
+pub struct KeygenOptions {
+    /// Path of the new credentials file
+    #[arg(long, env = "COPPICE_CREDENTIALS_FILE", value_name = "FILE", default_value = "credentials")]
+    credentials_file: PathBuf,
+    /// Path of the new cluster key file
+    #[arg(long, env = "COPPICE_CLUSTER_KEY_FILE", value_name = "FILE", default_value = "cluster.key")]
+    cluster_key_file: PathBuf,
+}
+
+pub fn write_key_files(options: &KeygenOptions) -> Result<()> {
+    let KeygenOptions { credentials_file, cluster_key_file } = options;
+    for path in [credentials_file, cluster_key_file] {
+        ensure!(!path.exists(), "{} exists, and a key is never overwritten; choose another path", path.display());
+    }
+    let mut random_bytes = [0; 28];
+    getrandom::fill(&mut random_bytes)?;
+    let (key_id, secret) = (hex::encode_upper(&random_bytes[..8]), hex::encode(&random_bytes[8..]));
+    let credentials = format!("[default]\naws_access_key_id = COPP{key_id}\naws_secret_access_key = {secret}\n");
+    write_private_file(credentials_file, &credentials)?;
+    write_private_file(cluster_key_file, &ClusterKey::generate_key().format_text())?;
+    println!("Wrote {}: the access key for clients and nodes (--credentials-file)", credentials_file.display());
+    println!("Wrote {}: the secret for nodes only (--cluster-key-file)", cluster_key_file.display());
+    Ok(())
+}
+
+fn write_private_file(path: &Path, text: &str) -> Result<()> {
+    let write = || {
+        path.parent().map(fs::create_dir_all).transpose()?;
+        let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,138 @@
+//! The subcommands.
+
+mod admin;
+mod cluster;
+mod demo;
+mod keygen;
+
+use crate::admin_client::ClientOptions;
+use crate::options::NodeOptions;
+use crate::{process, report, runtime};
+use anyhow::{Result, ensure};
+use coppicedb_controller::AdminRequest;
+use coppicedb_workload::BenchArguments;
+
+/// A self-splitting, replicated key-value database that speaks the DynamoDB protocol.
+#[derive(clap::Parser)]
+#[command(name = "coppice", version, max_term_width = 120)]
+#[command(after_help = "Examples:
+  coppice demo
+  coppice cluster --data-dir data
+  coppice status")]
+pub enum Command {
+    /// Watch a temporary cluster split under load and survive the loss of a node
+    #[command(after_help = "Example:\n  coppice demo")]
+    Demo(demo::DemoOptions),
+    /// Run several nodes on this machine, in the foreground
+    #[command(after_help = "Examples:
+  coppice cluster --data-dir data
+  coppice cluster --data-dir data --nodes 5 --port 9000 --split-size 4MB")]
+    Cluster(cluster::ClusterOptions),
+    /// Run one node
+    #[command(after_help = "Examples:
+  coppice node --data-dir data
+  coppice node --data-dir /var/lib/coppice --listen 0.0.0.0:8000 --advertise db1:13050 \\
+      --join db1:13050,db2:13050,db3:13050 --credentials-file credentials --cluster-key-file cluster.key")]
+    Node(Box<NodeOptions>),
+    /// Found a cluster, once, from a waiting node and the nodes that it can reach
+    #[command(after_help = "Example:\n  coppice init --endpoint http://db1:8000 --credentials-file credentials")]
+    Init(ClientOptions),
+    /// Write the credentials file and the cluster key that nodes need beyond loopback
+    #[command(after_help = "Examples:
+  coppice keygen
+  coppice keygen --credentials-file /etc/coppice/credentials --cluster-key-file /etc/coppice/cluster.key")]
+    Keygen(keygen::KeygenOptions),
+    /// Show the nodes and the health of replication
+    #[command(after_help = "Example:\n  coppice status --endpoint http://db1:8000 --json")]
+    Status(ClientOptions),
+    /// Show the partitions of a table
+    #[command(after_help = "Example:\n  coppice tree inventory")]
+    Tree {
+        /// Name of the table
+        table: String,
+        /// Most partitions to draw, the busiest first; --json lists all
+        #[arg(long, env = "COPPICE_LIMIT", value_name = "N", default_value_t = 200)]
+        limit: usize,
+        #[command(flatten)]
+        client: ClientOptions,
+    },
+    /// Show the busiest hash keys and items of a table
+    #[command(after_help = "Example:\n  coppice hot-keys inventory --limit 5")]
+    HotKeys {
+        /// Name of the table
+        table: String,
+        /// Most hash keys, and most items, to list
+        #[arg(long, env = "COPPICE_LIMIT", value_name = "N", default_value_t = 10)]
+        limit: u32,
+        #[command(flatten)]
+        client: ClientOptions,
+    },
+    /// Split, migrate, drain, remove and check
+    #[command(after_help = "Examples:
+  coppice admin set-limits inventory --split-size 16MB
+  coppice admin drain-node 812736451029")]
+    Admin {
+        #[command(subcommand)]
+        command: admin::AdminCommand,
+        #[command(flatten)]
+        client: ClientOptions,
+    },
+    /// Run a workload against any DynamoDB endpoint, and verify the answers
+    Bench(Box<BenchArguments>),
+}
+
+pub fn run_command(command: Command) -> Result<()> {
+    match command {
+        Command::Demo(options) => demo::run_demo(&options),
+        Command::Cluster(options) => cluster::run_cluster(&options),
+        Command::Node(options) => run_node_process(&options),
+        Command::Init(client) => admin::found_cluster(&client),
+        Command::Keygen(options) => keygen::write_key_files(&options),
+        Command::Status(client) => {
+            admin::print_response(&client, &AdminRequest::Status, report::format_status).map(drop)
+        }
+        Command::Tree { table, limit, client } => {
+            admin::print_response(&client, &AdminRequest::Tree { table }, |tree| report::format_tree(tree, limit))
+                .map(drop)
+        }
+        Command::HotKeys { table, limit, client } => {
+            admin::print_response(&client, &AdminRequest::HotKeys { table, limit }, report::format_hot_keys).map(drop)
+        }
+        Command::Admin { command, client } => admin::run_admin_command(command, &client),
+        Command::Bench(arguments) => {
+            ensure!(coppicedb_workload::run_bench(*arguments)?.is_clean(), "the check of the answers failed");
+            Ok(())
+        }
+    }
+}
+
+fn run_node_process(options: &NodeOptions) -> ! {
+    process::initialize_logging(&options.log);
+    let result = runtime::run_node(options);
+    match &result {
+        Ok(()) => tracing::info!("node stopped"),
+        Err(error) => tracing::error!("{error:#}"),
+    }
+    process::exit_immediately(i32::from(result.is_err()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use clap::CommandFactory;
+
+    fn assert_flags_have_variables(command: &clap::Command) {
+        for argument in command.get_arguments() {
+            let Some(flag) = argument.get_long() else { continue };
+            let variable = argument.get_env().unwrap_or_default().to_string_lossy();
+            assert!(variable.starts_with("COPPICE_"), "command={}, flag={flag}", command.get_name());
+        }
+        command.get_subcommands().for_each(assert_flags_have_variables);
+    }
+
+    #[test]
+    fn test_every_flag_has_environment_variable() {
+        Command::command().debug_assert();
+        assert_flags_have_variables(&Command::command());
+    }
+}

@@ -1,0 +1,249 @@
+//! A cluster of child processes on loopback, for `coppice cluster` and `coppice demo`.
+//!
+//! Invariant: a directory's cluster is founded at most once. After `founded.json` exists, emptied nodes wait to be
+//! rebuilt from their peers and never serve a new, empty database.
+
+use crate::admin_client::AdminClient;
+use crate::options::{SharedOptions, derive_peer_port, format_absolute_path};
+use anyhow::{Context, Result, bail, ensure};
+use coppicedb_controller::{AdminRequest, ClusterStatus};
+use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use serde::{Deserialize, Serialize};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+use std::{fs, io::Write, thread};
+
+pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const WAIT_REPORT_INTERVAL: Duration = Duration::from_secs(15);
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+/// Every node is told of this many nodes, so that it can join while some of them are down or emptied.
+const JOIN_ADDRESS_COUNT: usize = 5;
+const MANIFEST_FILE_NAME: &str = "cluster.json";
+const FOUNDED_FILE_NAME: &str = "founded.json";
+
+/// What must stay the same when a directory is reopened.
+#[derive(Deserialize, Serialize)]
+struct FoundedCluster {
+    first_peer_port: u16,
+}
+
+/// One node. It serializes as its entry in `cluster.json`.
+#[derive(Serialize)]
+pub struct LocalNode {
+    pub pid: u32,
+    pub api_url: String,
+    data_dir: String,
+    command: Vec<String>,
+    pub log_file: String,
+    #[serde(skip)]
+    pub client: AdminClient,
+    /// `None` once the process has ended.
+    #[serde(skip)]
+    child: Option<Child>,
+}
+
+impl LocalNode {
+    /// Starts the process. It receives SIGINT when the calling thread ends, so no node outlives a killed parent.
+    pub fn start_process(&mut self) -> Result<()> {
+        let log = fs::File::options().create(true).append(true).open(&self.log_file)?;
+        let mut command = Command::new(&self.command[0]);
+        command.args(&self.command[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        // `command` holds every option, and a variable such as COPPICE_ADVERTISE cannot apply to all nodes.
+        for (name, _) in std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"COPPICE_")) {
+            command.env_remove(name);
+        }
+        // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
+        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::INT))?)) };
+        let child = command.spawn().with_context(|| format!("cannot start {}", self.command[0]))?;
+        self.pid = child.id();
+        self.child = Some(child);
+        Ok(())
+    }
+
+    pub fn kill_process(&mut self) {
+        if let Some(mut child) = self.child.take() {
+            child.kill().and_then(|()| child.wait()).ok();
+        }
+    }
+
+    /// Returns the exit status once, after the process has ended.
+    pub fn take_exit_status(&mut self) -> Option<ExitStatus> {
+        let status = self.child.as_mut()?.try_wait().ok()??;
+        self.child = None;
+        Some(status)
+    }
+
+    /// Fails with the end of the node's log if its process has ended.
+    pub fn check_process(&mut self) -> Result<()> {
+        let Some(status) = self.take_exit_status() else { return Ok(()) };
+        let log = fs::read_to_string(&self.log_file).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        let last_lines = lines[lines.len().saturating_sub(5)..].join("\n  ");
+        bail!("the node at {} ended ({status}). The end of {}:\n  {last_lines}", self.api_url, self.log_file)
+    }
+}
+
+/// Running nodes. Dropping it stops them.
+pub struct LocalCluster {
+    pub nodes: Vec<LocalNode>,
+    directory: PathBuf,
+    first_peer_port: u16,
+    /// Keeps a second supervisor out of the directory.
+    _lock: fs::File,
+}
+
+impl LocalCluster {
+    /// Starts `node_count` nodes, or as many as `directory` has if that is more. Node `i` serves `first_port + i`.
+    pub fn start_nodes(
+        directory: &Path,
+        node_count: usize,
+        first_port: u16,
+        options: &SharedOptions,
+        extra_arguments: &[String],
+    ) -> Result<Self> {
+        let directory = PathBuf::from(format_absolute_path(directory)?);
+        let lock = fs::create_dir_all(&directory)
+            .and_then(|()| fs::File::create(directory.join("cluster.lock")))
+            .with_context(|| format!("cannot write to --data-dir {}", directory.display()))?;
+        lock.try_lock().with_context(|| {
+            format!("another `coppice cluster` uses {}; stop it, or choose another --data-dir", directory.display())
+        })?;
+        let founded_path = directory.join(FOUNDED_FILE_NAME);
+        let first_peer_port = if founded_path.exists() {
+            let founded: Result<FoundedCluster> = (|| Ok(serde_json::from_slice(&fs::read(&founded_path)?)?))();
+            founded.with_context(|| format!("cannot read {}", founded_path.display()))?.first_peer_port
+        } else {
+            derive_peer_port(first_port)
+        };
+        let node_count = node_count.max(count_existing_nodes(&directory)?);
+        ensure!(
+            usize::from(first_port.max(first_peer_port)) + node_count <= 1 << 16,
+            "--port {first_port} leaves no room for {node_count} API ports, and for peer ports from {first_peer_port}"
+        );
+        let mut cluster = Self { nodes: Vec::new(), directory, first_peer_port, _lock: lock };
+        cluster.remove_manifest();
+
+        let program = format_absolute_path(&std::env::current_exe()?)?;
+        let format_address = |first_port: u16, index: usize| format!("127.0.0.1:{}", usize::from(first_port) + index);
+        let join_addresses =
+            (0..node_count.min(JOIN_ADDRESS_COUNT)).map(|index| format_address(first_peer_port, index));
+        let join_addresses = join_addresses.collect::<Vec<_>>().join(",");
+        let shared_arguments = [&options.build_arguments(node_count)?, extra_arguments].concat();
+        for index in 0..node_count {
+            let data_dir = format_absolute_path(&cluster.directory.join(format!("node-{index}")))?;
+            let (listen, peer_listen) = (format_address(first_port, index), format_address(first_peer_port, index));
+            let arguments = ["node", "--data-dir", &data_dir, "--listen", &listen, "--peer-listen", &peer_listen];
+            let command = [program.as_str()].into_iter().chain(arguments).chain(["--join", &join_addresses]);
+            let api_url = format!("http://{listen}");
+            let mut node = LocalNode {
+                pid: 0,
+                client: AdminClient::new(&api_url, options.credentials_file.as_deref(), None)?,
+                api_url,
+                command: command.map(String::from).chain(shared_arguments.iter().cloned()).collect(),
+                log_file: format!("{data_dir}.log"),
+                data_dir,
+                child: None,
+            };
+            node.start_process()?;
+            cluster.nodes.push(node);
+        }
+        Ok(cluster)
+    }
+
+    /// Founds the cluster if it is new, and waits until it serves requests with its full replication. Returns `false`
+    /// if `should_stop` was set first.
+    pub fn wait_until_ready(&mut self, should_stop: &AtomicBool) -> Result<bool> {
+        let mut report_at = Instant::now() + WAIT_REPORT_INTERVAL;
+        loop {
+            let result = self.advance_startup();
+            thread::sleep(POLL_INTERVAL);
+            if should_stop.load(Ordering::Relaxed) {
+                return Ok(false);
+            }
+            self.nodes.iter_mut().try_for_each(LocalNode::check_process)?;
+            let Err(error) = result else { return Ok(true) };
+            if Instant::now() >= report_at {
+                eprintln!("Still waiting for the cluster: {error:#}");
+                report_at += WAIT_REPORT_INTERVAL;
+            }
+        }
+    }
+
+    /// Succeeds if the cluster is ready, and otherwise says what it lacks.
+    fn advance_startup(&self) -> Result<()> {
+        let healths = self.nodes.iter().map(|node| node.client.fetch_health()).collect::<Result<Vec<_>>>()?;
+        let client = &self.nodes[0].client;
+        if !self.directory.join(FOUNDED_FILE_NAME).exists() {
+            // A port conflict must not make this supervisor found a cluster from another directory's nodes.
+            let has_started = |node: &LocalNode| Path::new(&node.data_dir).is_dir();
+            ensure!(self.nodes.iter().all(has_started), "a node has not created its directory");
+            if !healths.iter().any(|health| health.is_in_cluster) {
+                client.fetch_json(&AdminRequest::Init)?;
+            }
+            self.write_json_file(FOUNDED_FILE_NAME, &FoundedCluster { first_peer_port: self.first_peer_port })?;
+        }
+        for (node, health) in self.nodes.iter().zip(&healths) {
+            ensure!(health.is_ready, "{} has not joined; see {}", node.api_url, node.log_file);
+        }
+        let status: ClusterStatus = client.fetch_response(&AdminRequest::Status)?;
+        let is_up = |node_id| status.nodes.iter().any(|node| node.id == node_id && node.up);
+        ensure!(healths.iter().all(|health| is_up(health.node_id)), "a node is not up; see `coppice status`");
+        ensure!(
+            status.under_replicated_group_count == 0 && healths[0].is_fully_replicated,
+            "some groups lack replicas; see `coppice status`"
+        );
+        Ok(())
+    }
+
+    /// Writes `cluster.json` and returns its path.
+    pub fn write_manifest(&self) -> Result<PathBuf> {
+        self.write_json_file(MANIFEST_FILE_NAME, &serde_json::json!({ "nodes": self.nodes }))
+    }
+
+    fn remove_manifest(&self) {
+        fs::remove_file(self.directory.join(MANIFEST_FILE_NAME)).ok();
+    }
+
+    fn write_json_file(&self, name: &str, value: &impl Serialize) -> Result<PathBuf> {
+        let (path, temporary_path) = (self.directory.join(name), self.directory.join(format!("{name}.tmp")));
+        let write = || {
+            let mut file = fs::File::create(&temporary_path)?;
+            file.write_all((serde_json::to_string_pretty(value)? + "\n").as_bytes())?;
+            file.sync_all()?;
+            fs::rename(&temporary_path, &path)?;
+            fs::File::open(&self.directory)?.sync_all()
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(path)
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        // SIGINT skips the leadership handoff, for which no peer would remain.
+        for child in self.nodes.iter().filter_map(|node| node.child.as_ref()) {
+            kill_process(Pid::from_child(child), Signal::INT).ok();
+        }
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        for node in &mut self.nodes {
+            while node.child.is_some() && node.take_exit_status().is_none() && Instant::now() < deadline {
+                thread::sleep(POLL_INTERVAL);
+            }
+            node.kill_process();
+        }
+    }
+}
+
+/// Returns one more than the highest index of a node directory in `directory`.
+fn count_existing_nodes(directory: &Path) -> Result<usize> {
+    let mut node_count = 0;
+    for entry in fs::read_dir(directory)? {
+        let name = entry?.file_name();
+        let index = name.to_str().and_then(|name| name.strip_prefix("node-")?.parse::<u16>().ok());
+        node_count = node_count.max(index.map_or(0, |index| usize::from(index) + 1));
+    }
+    Ok(node_count)
+}

@@ -1,0 +1,28 @@
+//! The `coppice` program: a CoppiceDB node, and the commands that start, inspect and operate a cluster.
+
+mod admin_client;
+mod commands;
+mod local_cluster;
+mod options;
+mod process;
+mod report;
+mod runtime;
+
+use clap::Parser;
+use std::process::ExitCode;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> ExitCode {
+    process::install_panic_hook();
+    process::raise_open_file_limit();
+    match commands::run_command(commands::Command::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) if process::is_broken_pipe(&error) => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,293 @@
+//! Command-line options of a node, and the rules that derive their defaults.
+
+use crate::process::{count_cores, get_memory_limit_bytes};
+use anyhow::{Result, ensure};
+use clap::{Args, ValueEnum, builder::BoolishValueParser, value_parser};
+use coppicedb_protocol::{ClusterSettings, PeerAddress};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+
+/// The distance from an API port to its peer port. It is not a multiple of 100, so clusters that are started at round
+/// port numbers do not collide.
+const PEER_PORT_OFFSET: u16 = 5050;
+const MIN_MEMORY_BYTES: u64 = 64 << 20;
+const MAX_DEFAULT_MEMORY_BYTES: u64 = 4 << 30;
+/// One thread runs a node's replicas, so further threads help less than further nodes.
+const MAX_DEFAULT_THREAD_COUNT: usize = 4;
+
+/// Parses a size such as `64MB`, in which every unit is a power of 1,024.
+pub fn parse_size(text: &str) -> Result<u64, String> {
+    let size_bytes = parse_size::Config::new().with_binary().parse_size(text).ok().filter(|&size| size > 0);
+    size_bytes.ok_or_else(|| "expected a positive size such as 512KB, 64MB or 2GB".into())
+}
+
+fn parse_memory_size(text: &str) -> Result<u64, String> {
+    let size_bytes = parse_size(text)?;
+    if size_bytes >= MIN_MEMORY_BYTES { Ok(size_bytes) } else { Err("a node needs at least 64MB".into()) }
+}
+
+fn parse_socket_address(text: &str) -> Result<SocketAddr, String> {
+    let addresses = text.to_socket_addrs().map_err(|error| format!("expected IP:PORT or HOST:PORT: {error}"))?;
+    addresses.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| "the host has no address".into())
+}
+
+fn parse_peer_address(text: &str) -> Result<PeerAddress, String> {
+    match text.trim().rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok() => {
+            Ok(text.trim().into())
+        }
+        _ => Err("expected HOST:PORT, with the port on which that node accepts peers".into()),
+    }
+}
+
+/// Returns the default peer port of a node that serves the API on `api_port`.
+pub fn derive_peer_port(api_port: u16) -> u16 {
+    api_port.checked_add(PEER_PORT_OFFSET).unwrap_or_else(|| api_port - PEER_PORT_OFFSET)
+}
+
+pub fn is_loopback(address: SocketAddr) -> bool {
+    address.ip().to_canonical().is_loopback()
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+#[derive(Args, Clone, Debug)]
+pub struct LogOptions {
+    /// Least severe log level: error, warn, info, debug or trace
+    #[arg(long, env = "COPPICE_LOG_LEVEL", value_name = "LEVEL", default_value = "info")]
+    pub log_level: tracing::Level,
+    /// Format of log lines
+    #[arg(long, env = "COPPICE_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    pub log_format: LogFormat,
+}
+
+/// The options that `node` and `cluster` both take.
+#[derive(Args, Clone, Debug, Default)]
+pub struct SharedOptions {
+    /// Request threads of a node [default: its share of the cores, up to 4]
+    #[arg(long, env = "COPPICE_THREADS", value_name = "N", value_parser = value_parser!(u32).range(1..=256))]
+    pub threads: Option<u32>,
+    /// Memory budget of a node [default: a quarter of the machine, or half of it among a cluster's nodes; up to 4GB]
+    #[arg(long, env = "COPPICE_MEMORY", value_name = "SIZE", value_parser = parse_memory_size)]
+    pub memory: Option<u64>,
+    /// Size at which a leaf splits; read when the cluster is founded [default: 64MB]
+    #[arg(long, env = "COPPICE_SPLIT_SIZE", value_name = "SIZE", value_parser = parse_size)]
+    pub split_size: Option<u64>,
+    /// Writes per second at which a leaf splits; read when the cluster is founded [default: 500]
+    #[arg(long, env = "COPPICE_SPLIT_WRITE_RATE", value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    pub split_write_rate: Option<u32>,
+    /// Reads per second at which a leaf splits; read when the cluster is founded [default: 1500]
+    #[arg(long, env = "COPPICE_SPLIT_READ_RATE", value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    pub split_read_rate: Option<u32>,
+    /// Bytes per second that each migration copies; read when the cluster is founded [default: 32MB]
+    #[arg(long, env = "COPPICE_MIGRATION_RATE", value_name = "SIZE", value_parser = parse_size)]
+    pub migration_rate: Option<u64>,
+    /// Directory on tmpfs for the restart marker [default: a private directory in /dev/shm]
+    #[arg(long, env = "COPPICE_RUNTIME_DIR", value_name = "DIR")]
+    pub runtime_dir: Option<PathBuf>,
+    /// Access keys in AWS credentials file format; changes apply without a restart
+    #[arg(long, env = "COPPICE_CREDENTIALS_FILE", value_name = "FILE")]
+    pub credentials_file: Option<PathBuf>,
+    /// Secret that authenticates and encrypts the traffic between nodes
+    #[arg(long, env = "COPPICE_CLUSTER_KEY_FILE", value_name = "FILE")]
+    pub cluster_key_file: Option<PathBuf>,
+    /// Trust a rebooted node's disk after waiting this long for peers that are down. It restores service without an
+    /// operator, but a disk restored from a backup can then lose acknowledged writes; see
+    /// journal/026-replica-identity-and-rejoin.md [default: wait]
+    #[arg(long, env = "COPPICE_REJOIN_TIMEOUT", value_name = "SECONDS", help_heading = "Switches")]
+    pub rejoin_timeout: Option<u64>,
+    /// Refuse and retry a transaction that meets another, as DynamoDB's paper does. It holds no item while it waits, but
+    /// makes a hot item far slower, so use it only for comparison; see journal/004-hot-items.md
+    #[arg(long, env = "COPPICE_FAIL_FAST_CONFLICTS", help_heading = "Switches", value_parser = BoolishValueParser::new())]
+    pub fail_fast_conflicts: bool,
+    /// Learn routes only from redirects. It lets a stale route cache be measured, but such a cache needs the groups that
+    /// a key has left to be available, so use it only for that; see journal entry 030
+    #[arg(long, env = "COPPICE_FREEZE_ROUTES", help_heading = "Switches", value_parser = BoolishValueParser::new())]
+    pub freeze_routes: bool,
+}
+
+impl SharedOptions {
+    /// Returns the threads of each of `node_count` nodes on this machine.
+    pub fn get_thread_count(&self, node_count: usize) -> u32 {
+        self.threads.unwrap_or_else(|| (count_cores() / node_count).clamp(1, MAX_DEFAULT_THREAD_COUNT) as u32)
+    }
+
+    /// Returns the memory budget of each of `node_count` nodes on this machine.
+    pub fn get_memory_bytes(&self, node_count: usize) -> u64 {
+        let share_bytes = || get_memory_limit_bytes() / 2 / node_count.max(2) as u64;
+        self.memory.unwrap_or_else(|| share_bytes().clamp(MIN_MEMORY_BYTES, MAX_DEFAULT_MEMORY_BYTES))
+    }
+
+    pub fn build_cluster_settings(&self) -> ClusterSettings {
+        let mut settings = ClusterSettings::default();
+        let limits = &mut settings.split_limits;
+        limits.size_bytes = self.split_size.unwrap_or(limits.size_bytes);
+        limits.write_rate = self.split_write_rate.unwrap_or(limits.write_rate);
+        limits.read_rate = self.split_read_rate.unwrap_or(limits.read_rate);
+        settings.migration_rate = self.migration_rate.unwrap_or(settings.migration_rate);
+        settings
+    }
+
+    /// Returns the arguments that give these options to each of `node_count` nodes, from any working directory.
+    pub fn build_arguments(&self, node_count: usize) -> Result<Vec<String>> {
+        let mut arguments = Vec::new();
+        let numbers = [
+            ("--threads", Some(self.get_thread_count(node_count).into())),
+            ("--memory", Some(self.get_memory_bytes(node_count))),
+            ("--split-size", self.split_size),
+            ("--split-write-rate", self.split_write_rate.map(u64::from)),
+            ("--split-read-rate", self.split_read_rate.map(u64::from)),
+            ("--migration-rate", self.migration_rate),
+            ("--rejoin-timeout", self.rejoin_timeout),
+        ];
+        for (flag, number) in numbers {
+            arguments.extend(number.into_iter().flat_map(|number| [flag.into(), number.to_string()]));
+        }
+        let paths = [
+            ("--runtime-dir", &self.runtime_dir),
+            ("--credentials-file", &self.credentials_file),
+            ("--cluster-key-file", &self.cluster_key_file),
+        ];
+        for (flag, path) in paths {
+            if let Some(path) = path {
+                arguments.extend([flag.into(), format_absolute_path(path)?]);
+            }
+        }
+        arguments.extend(self.fail_fast_conflicts.then(|| "--fail-fast-conflicts".into()));
+        arguments.extend(self.freeze_routes.then(|| "--freeze-routes".into()));
+        Ok(arguments)
+    }
+}
+
+/// Returns the absolute form of `path` as text, which JSON can hold.
+pub fn format_absolute_path(path: &std::path::Path) -> Result<String> {
+    let text = std::path::absolute(path)?.into_os_string().into_string();
+    text.map_err(|path| anyhow::anyhow!("path={path:?} is not valid UTF-8"))
+}
+
+#[derive(Args, Clone, Debug)]
+pub struct NodeOptions {
+    /// Directory of this node's data; created if absent
+    #[arg(long, env = "COPPICE_DATA_DIR", value_name = "DIR")]
+    pub data_dir: PathBuf,
+    /// Address of the API
+    #[arg(long, env = "COPPICE_LISTEN", value_name = "ADDR", default_value = "127.0.0.1:8000")]
+    #[arg(value_parser = parse_socket_address)]
+    pub listen: SocketAddr,
+    /// Address that accepts other nodes [default: the host of --listen, and the port of --advertise or else the API
+    /// port plus 5050]
+    #[arg(long, env = "COPPICE_PEER_LISTEN", value_name = "ADDR", value_parser = parse_socket_address)]
+    pub peer_listen: Option<SocketAddr>,
+    /// Address at which other nodes reach this one [default: --peer-listen]
+    #[arg(long, env = "COPPICE_ADVERTISE", value_name = "HOST:PORT", value_parser = parse_peer_address)]
+    pub advertise: Option<PeerAddress>,
+    /// Peer addresses of some nodes of the cluster; may include this node
+    #[arg(long, env = "COPPICE_JOIN", value_name = "HOST:PORT,...", value_delimiter = ',')]
+    #[arg(value_parser = parse_peer_address)]
+    pub join: Vec<PeerAddress>,
+    /// Name of the machine; replicas avoid sharing one [default: the advertised host]
+    #[arg(long, env = "COPPICE_MACHINE", value_name = "NAME")]
+    pub machine: Option<String>,
+    /// Name of the zone; replicas avoid sharing one
+    #[arg(long, env = "COPPICE_ZONE", value_name = "NAME", default_value = "default")]
+    pub zone: String,
+    /// Certificate chain in PEM format, which turns on TLS on the API port
+    #[arg(long, env = "COPPICE_TLS_CERT_FILE", value_name = "FILE", requires = "tls_key_file")]
+    pub tls_cert_file: Option<PathBuf>,
+    /// Private key of --tls-cert-file in PEM format
+    #[arg(long, env = "COPPICE_TLS_KEY_FILE", value_name = "FILE", requires = "tls_cert_file")]
+    pub tls_key_file: Option<PathBuf>,
+    #[command(flatten)]
+    pub shared: SharedOptions,
+    #[command(flatten)]
+    pub log: LogOptions,
+}
+
+/// The addresses of a node, with every default applied.
+#[derive(Debug, PartialEq)]
+pub struct NodeAddresses {
+    pub peer_listen: SocketAddr,
+    pub advertise: PeerAddress,
+    pub machine: String,
+    pub api_url: String,
+}
+
+impl NodeOptions {
+    /// Applies the defaults, and refuses a node that other machines could reach without authentication.
+    pub fn resolve_addresses(&self) -> Result<NodeAddresses> {
+        let advertised_port = self.advertise.as_ref().and_then(|address| address.rsplit_once(':')?.1.parse().ok());
+        let peer_port = advertised_port.unwrap_or(derive_peer_port(self.listen.port()));
+        let peer_listen = self.peer_listen.unwrap_or(SocketAddr::new(self.listen.ip(), peer_port));
+        let has_keys = self.shared.credentials_file.is_some() && self.shared.cluster_key_file.is_some();
+        for (flag, address) in [("--listen", self.listen), ("--peer-listen", peer_listen)] {
+            ensure!(address.port() != 0, "{flag} {address} needs a fixed port, because other nodes store it");
+            ensure!(
+                has_keys || is_loopback(address),
+                "{flag} {address} is not a loopback address, so --credentials-file and --cluster-key-file are both \
+                 required; `coppice keygen` writes them"
+            );
+        }
+        ensure!(
+            self.advertise.is_some() || !peer_listen.ip().is_unspecified(),
+            "other nodes cannot connect to {peer_listen}; give this machine's address with --advertise HOST:{}",
+            peer_listen.port()
+        );
+        let advertise = self.advertise.clone().unwrap_or_else(|| peer_listen.to_string().into());
+        let host = advertise.rsplit_once(':').map_or(&*advertise, |(host, _)| host);
+        let scheme = if self.tls_cert_file.is_some() { "https" } else { "http" };
+        let api_url = if self.listen.ip().is_unspecified() {
+            format!("{scheme}://{host}:{}", self.listen.port())
+        } else {
+            format!("{scheme}://{}", self.listen)
+        };
+        let machine = self.machine.clone().unwrap_or_else(|| host.into());
+        Ok(NodeAddresses { peer_listen, advertise, machine, api_url })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::commands::Command;
+    use clap::Parser;
+
+    fn resolve_addresses(arguments: &str) -> Result<NodeAddresses> {
+        let command = Command::try_parse_from(format!("coppice node --data-dir data {arguments}").split_whitespace())?;
+        let Command::Node(options) = command else { unreachable!("the arguments select `node`") };
+        options.resolve_addresses()
+    }
+
+    #[test]
+    fn test_addresses_derive_from_listen_and_advertise() {
+        assert_eq!(&*resolve_addresses("").unwrap().advertise, "127.0.0.1:13050");
+        let arguments = "--listen 0.0.0.0:8000 --credentials-file a --cluster-key-file b";
+        assert!(resolve_addresses(arguments).unwrap_err().to_string().contains("--advertise"));
+        let expected_addresses = NodeAddresses {
+            peer_listen: "0.0.0.0:7000".parse().unwrap(),
+            advertise: "db1:7000".into(),
+            machine: "db1".into(),
+            api_url: "http://db1:8000".into(),
+        };
+        assert_eq!(resolve_addresses(&format!("{arguments} --advertise db1:7000")).unwrap(), expected_addresses);
+    }
+
+    #[test]
+    fn test_listening_beyond_loopback_requires_both_key_files() {
+        for flag in ["--listen", "--peer-listen"] {
+            for key_file in ["", "--credentials-file a", "--cluster-key-file b"] {
+                let error = resolve_addresses(&format!("{flag} 0.0.0.0:8000 --advertise db1:7000 {key_file}"));
+                assert!(error.unwrap_err().to_string().contains("coppice keygen"), "{flag} {key_file}");
+            }
+        }
+    }
+
+    #[test]
+    fn test_sizes_use_powers_of_1024() {
+        assert_eq!(["64MB", "64mib", "67108864"].map(|text| parse_size(text).unwrap()), [64 << 20; 3]);
+        assert!(["0", "-1MB", "large", ""].iter().all(|text| parse_size(text).is_err()));
+    }
+}

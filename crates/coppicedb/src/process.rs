@@ -1,0 +1,87 @@
+//! Settings and resources of the operating system process.
+
+use crate::options::{LogFormat, LogOptions};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use std::sync::{Arc, atomic::AtomicBool};
+use std::{fs, io, io::IsTerminal, num::NonZeroUsize};
+
+/// Background work gets about a quarter of a core that it has to share with request handling.
+const BACKGROUND_NICE_VALUE: i32 = 5;
+
+/// Makes a panic on any thread end the process, so that no node lives on without one of its threads.
+pub fn install_panic_hook() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |information| {
+        print_panic(information);
+        exit_immediately(101);
+    }));
+}
+
+/// Ends the process. Unlike `std::process::exit`, it does not run RocksDB's static destructors under running threads.
+pub fn exit_immediately(status: i32) -> ! {
+    signal_hook::low_level::exit(status)
+}
+
+/// Raises the soft limit on open files to the hard limit.
+pub fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // A refusal leaves the old limit, from which the connection limit is then derived.
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
+}
+
+pub fn get_open_file_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// Lowers the CPU priority of the calling thread.
+pub fn lower_thread_priority() {
+    if let Err(error) = rustix::process::nice(BACKGROUND_NICE_VALUE) {
+        tracing::warn!(%error, "cannot lower the priority of a background thread");
+    }
+}
+
+pub fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
+
+/// Returns the machine's memory, or the lowest limit of this process's cgroup and its ancestors.
+pub fn get_memory_limit_bytes() -> u64 {
+    let system = rustix::system::sysinfo();
+    let machine_bytes = system.totalram as u64 * u64::from(system.mem_unit);
+    let membership = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let cgroup = membership.lines().find_map(|line| line.strip_prefix("0::")).unwrap_or("/");
+    let paths = std::path::Path::new(cgroup).ancestors().map(|path| format!("{}/memory.max", path.display()));
+    paths
+        .chain(["/memory/memory.limit_in_bytes".into()])
+        .filter_map(|path| fs::read_to_string(format!("/sys/fs/cgroup{path}")).ok()?.trim().parse().ok())
+        .fold(machine_bytes, u64::min)
+}
+
+/// Returns a flag that SIGINT and SIGTERM set.
+pub fn register_stop_flag() -> io::Result<Arc<AtomicBool>> {
+    let flag = Arc::default();
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, Arc::clone(&flag))?;
+    }
+    Ok(flag)
+}
+
+/// Returns whether the reader of standard output has gone, as in `coppice tree TABLE | head`.
+pub fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    error.chain().count() == 1
+        && error.downcast_ref::<io::Error>().is_some_and(|e| e.kind() == io::ErrorKind::BrokenPipe)
+}
+
+/// Sends log events to standard error.
+pub fn initialize_logging(options: &LogOptions) {
+    let subscriber = tracing_subscriber::fmt()
+        .with_writer(io::stderr)
+        .with_max_level(options.log_level)
+        .log_internal_errors(false)
+        .with_target(false);
+    match options.log_format {
+        LogFormat::Text => subscriber.with_ansi(io::stderr().is_terminal()).init(),
+        LogFormat::Json => subscriber.json().flatten_event(true).init(),
+    }
+}

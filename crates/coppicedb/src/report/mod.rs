@@ -1,0 +1,151 @@
+//! Admin responses as text for people. Keys that users wrote are escaped, so they cannot control a terminal.
+
+mod tree;
+
+use comfy_table::{Table, presets};
+use coppicedb_controller::{ClusterStatus, GroupHealth, HotKeys, KeyRate, NodeStatus, ReplicaCheck};
+use coppicedb_protocol::{GroupId, NodeState};
+use std::fmt::Display;
+pub use tree::format_tree;
+
+/// Formats a size in the units that `--split-size` takes.
+pub fn format_size(size_bytes: u64) -> String {
+    let unit_index = (size_bytes.max(1).ilog2() / 10).min(4) as usize;
+    let value = size_bytes as f64 / (1u64 << (10 * unit_index)) as f64;
+    format!("{value:.*} {}", usize::from(unit_index > 0), ["B", "KB", "MB", "GB", "TB"][unit_index])
+}
+
+fn format_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let mut table = Table::new();
+    table.load_preset(presets::NOTHING).set_header(header).add_rows(rows);
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt() + "\n"
+}
+
+fn join_values(values: &[impl Display]) -> String {
+    values.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
+}
+
+fn format_unavailable_groups(group_ids: &[GroupId]) -> String {
+    if group_ids.is_empty() {
+        return String::new();
+    }
+    format!("Incomplete: these groups did not answer: {}\n", join_values(group_ids))
+}
+
+fn describe_node_state(node: &NodeStatus) -> &'static str {
+    match (node.state, node.up) {
+        (NodeState::Removed, _) => "removed",
+        (NodeState::Draining, _) if node.replica_count == 0 => "drained",
+        (_, false) => "DOWN",
+        (NodeState::Draining, true) => "draining",
+        (_, true) => "up",
+    }
+}
+
+pub fn format_status(status: &ClusterStatus) -> String {
+    let mut text = format!(
+        "Cluster {}: {} of {} nodes up, {} groups, {} tables, {} leaves, {}\n\
+         {:.0} writes/s, {:.0} reads/s, {} migrations, {} in-doubt transactions, {} under-replicated groups\n\n",
+        status.cluster_id,
+        status.nodes.iter().filter(|node| node.up).count(),
+        status.nodes.len(),
+        status.groups.len(),
+        status.tables.len(),
+        status.leaf_count,
+        format_size(status.size_bytes),
+        status.write_rate,
+        status.read_rate,
+        status.migration_count,
+        status.in_doubt_transaction_count,
+        status.under_replicated_group_count,
+    );
+    let header =
+        ["NODE", "API", "ZONE", "STATE", "LEADS", "REPLICAS", "LEAVES", "SIZE", "WRITES/S", "READS/S", "DISK FREE"];
+    let rows = status.nodes.iter().map(|node| {
+        [
+            node.id.to_string(),
+            node.api_url.clone(),
+            node.zone.clone(),
+            describe_node_state(node).into(),
+            node.leader_count.to_string(),
+            node.replica_count.to_string(),
+            node.leaf_count.to_string(),
+            format_size(node.size_bytes),
+            format!("{:.0}", node.write_rate),
+            format!("{:.0}", node.read_rate),
+            format_size(node.disk_free_bytes),
+        ]
+    });
+    text += &format_table(header, rows);
+    text += "\n";
+    for group in &status.groups {
+        let condition = match group.health {
+            GroupHealth::Healthy => continue,
+            GroupHealth::Moving => "is moving a replica",
+            GroupHealth::UnderReplicated => "is under-replicated",
+            GroupHealth::Unavailable => "has no leader",
+        };
+        let role = if group.id == GroupId::CONTROLLER { " (the controller)" } else { "" };
+        text += &format!("Group {}{role} {condition}", group.id);
+        if !group.waiting_for.is_empty() {
+            text += &format!(", and waits for node {}", join_values(&group.waiting_for));
+        }
+        text += "\n";
+    }
+    if status.groups.iter().any(|group| !group.waiting_for.is_empty()) {
+        text += "Start the awaited nodes, or declare one lost for good with `coppice admin remove-node ID`.\n";
+    }
+    text
+}
+
+pub fn format_hot_keys(hot_keys: &HotKeys) -> String {
+    let format_row = |rate: &KeyRate| {
+        let sort_key = rate.sort_key.as_ref().map(|key| format!(" {key:?}")).unwrap_or_default();
+        [format!("{:?}{sort_key}", rate.hash_key), format!("{:.0}", rate.write_rate), format!("{:.0}", rate.read_rate)]
+    };
+    let text = if hot_keys.hash_keys.is_empty() && hot_keys.items.is_empty() {
+        format!("No key of {} is busy now.\n", hot_keys.table)
+    } else {
+        format_table(["HASH KEY", "WRITES/S", "READS/S"], hot_keys.hash_keys.iter().map(format_row))
+            + "\n"
+            + &format_table(["ITEM", "WRITES/S", "READS/S"], hot_keys.items.iter().map(format_row))
+    };
+    text + &format_unavailable_groups(&hot_keys.unavailable_groups)
+}
+
+pub fn format_replica_check(check: &ReplicaCheck) -> String {
+    if check.is_consistent {
+        return format!("Each of the {} replicas equals the others of its group.", check.replicas.len());
+    }
+    let replicas = check.replicas.iter().filter(|replica| check.mismatched_groups.contains(&replica.group_id));
+    let rows = replicas.map(|replica| {
+        let (group_id, node_id) = (replica.group_id.to_string(), replica.node_id.to_string());
+        [group_id, node_id, replica.log_index.to_string(), replica.checksum.clone()]
+    });
+    let mut text = String::new();
+    if !check.mismatched_groups.is_empty() {
+        text += "These replicas differ:\n";
+        text += &format_table(["GROUP", "NODE", "LOG INDEX", "CHECKSUM"], rows);
+    }
+    text + &format_unavailable_groups(&check.incomplete_groups)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_size_uses_largest_unit() {
+        assert_eq!([0, 1023, 1536, 64 << 20].map(format_size), ["0 B", "1023 B", "1.5 KB", "64.0 MB"]);
+    }
+
+    #[test]
+    fn test_hot_keys_escape_control_characters() {
+        let rate =
+            KeyRate { hash_key: "\x1b[2J".into(), sort_key: Some("a\nb".into()), write_rate: 1.0, read_rate: 0.0 };
+        let hot_keys =
+            HotKeys { table: "items".into(), hash_keys: vec![], items: vec![rate], unavailable_groups: vec![] };
+        assert!(format_hot_keys(&hot_keys).contains(r#""\u{1b}[2J" "a\nb""#));
+    }
+}

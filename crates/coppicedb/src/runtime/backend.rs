@@ -1,0 +1,159 @@
+//! The node as one API thread sees it: requests go to the core thread in batches, and responses return in batches.
+
+use super::routes;
+use super::shared::{ApiThreadState, CoreInput, RequestToken, SharedState};
+use coppicedb_api::{Backend, Operation, OtherRequest, OtherResponse, TableStatistics};
+use coppicedb_controller::{AdminRequest, AdminResponse};
+use coppicedb_model::TableId;
+use coppicedb_node::REQUEST_TIMEOUT;
+use coppicedb_protocol::{ClientError, ClientRequest, ClientResult, ClusterMap, NodeId, NodeState};
+use slab::Slab;
+use std::cell::{Cell, RefCell};
+use std::sync::{Arc, atomic::Ordering};
+use std::task::{Poll, Waker};
+use std::{future::poll_fn, ops::RangeInclusive, time::Duration};
+use tokio::sync::oneshot;
+
+/// A batch is sent when it has this many requests, or else when the thread has no other connection to serve.
+const MAX_BATCH_REQUEST_COUNT: usize = 32;
+/// A thread refuses new HTTP requests while it has this many item operations outstanding.
+const MAX_OUTSTANDING_REQUEST_COUNT: usize = 16_384;
+/// `DescribeTable` asks every group for its share of a table, so on a larger cluster it reports zeros.
+const MAX_STATISTICS_GROUP_COUNT: usize = 128;
+const STATISTICS_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub struct NodeBackend {
+    shared: Arc<SharedState>,
+    thread_index: usize,
+    unsent_requests: RefCell<Vec<CoreInput>>,
+    /// Wakes [`Self::exchange_batches`].
+    exchange_waker: Cell<Option<Waker>>,
+    replies: RefCell<Slab<oneshot::Sender<ClientResult>>>,
+}
+
+impl NodeBackend {
+    pub fn new(shared: Arc<SharedState>, thread_index: usize) -> Self {
+        Self {
+            shared,
+            thread_index,
+            unsent_requests: RefCell::default(),
+            exchange_waker: Cell::new(None),
+            replies: RefCell::default(),
+        }
+    }
+
+    pub fn get_thread_state(&self) -> &ApiThreadState {
+        &self.shared.api_threads[self.thread_index]
+    }
+
+    /// Sends requests and delivers responses for ever. As a task of its own, it is queued behind the connections that
+    /// are ready, which is what forms a batch.
+    pub async fn exchange_batches(&self) {
+        let mut responses = Vec::new();
+        poll_fn(|context| {
+            self.shared.core_inputs.send_batch(&mut self.unsent_requests.borrow_mut());
+            self.exchange_waker.set(Some(context.waker().clone()));
+            self.get_thread_state().responses.receive_batch(&mut responses, Some(context.waker()));
+            if !responses.is_empty() {
+                let mut replies = self.replies.borrow_mut();
+                for (token, result) in responses.drain(..) {
+                    replies.remove(token.get_slot_index()).send(result).ok();
+                }
+                context.waker().wake_by_ref();
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
+    fn submit_request(&self, request: ClientRequest) -> oneshot::Receiver<ClientResult> {
+        let (sender, receiver) = oneshot::channel();
+        let token = RequestToken::new(self.thread_index, self.replies.borrow_mut().insert(sender));
+        let mut requests = self.unsent_requests.borrow_mut();
+        requests.push(CoreInput::Request { token, request, deadline: self.shared.read_clock() + REQUEST_TIMEOUT });
+        // On the core thread, the core loop is itself queued behind the connections that are ready.
+        if self.thread_index == 0 || requests.len() >= MAX_BATCH_REQUEST_COUNT {
+            self.shared.core_inputs.send_batch(&mut requests);
+        } else if let Some(waker) = self.exchange_waker.take() {
+            waker.wake();
+        }
+        receiver
+    }
+}
+
+impl Backend for NodeBackend {
+    fn get_map_version(&self) -> u64 {
+        self.shared.get_map_version()
+    }
+
+    fn get_cluster_map(&self) -> Arc<ClusterMap> {
+        self.shared.get_map()
+    }
+
+    fn execute(&self, request: ClientRequest) -> impl Future<Output = ClientResult> {
+        let receiver = self.submit_request(request);
+        async { receiver.await.unwrap_or(Err(ClientError::Unknown("the node is stopping"))) }
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.shared.is_overloaded.load(Ordering::Relaxed)
+            || self.replies.borrow().len() >= MAX_OUTSTANDING_REQUEST_COUNT
+    }
+
+    async fn get_table_statistics(&self, table_id: TableId) -> TableStatistics {
+        let map = self.shared.get_map();
+        let Some(table) = map.tables.get(&table_id).filter(|_| map.groups.len() <= MAX_STATISTICS_GROUP_COUNT) else {
+            return TableStatistics::default();
+        };
+        let request = AdminRequest::TableSize { table: table.name.clone() };
+        let call = self.shared.call_core(|reply| CoreInput::Admin(request, reply));
+        match tokio::time::timeout(STATISTICS_TIMEOUT, call).await {
+            Ok(Some(Ok(AdminResponse::TableSize(size)))) => {
+                TableStatistics { item_count: size.item_count, size_bytes: size.size_bytes }
+            }
+            _ => TableStatistics::default(),
+        }
+    }
+
+    fn get_expiry_range(&self) -> Option<RangeInclusive<u64>> {
+        let map = self.shared.get_map();
+        let node_ids = map.nodes.values().filter(|node| node.state == NodeState::Up).map(|node| node.id);
+        compute_hash_share(&node_ids.collect::<Vec<_>>(), self.shared.node_id)
+    }
+
+    async fn serve_other(&self, request: OtherRequest<'_>) -> OtherResponse {
+        routes::serve_request(&self.shared, request).await
+    }
+
+    fn record_request(&self, operation: Operation, error_name: Option<&'static str>, duration: Duration) {
+        let mut metrics = self.get_thread_state().metrics.lock().expect("a panic ends the process");
+        metrics.record_request(operation, error_name, duration);
+    }
+}
+
+/// Divides the hash space equally among `node_ids` and returns the share of `node_id`.
+fn compute_hash_share(node_ids: &[NodeId], node_id: NodeId) -> Option<RangeInclusive<u64>> {
+    let index = node_ids.iter().position(|&id| id == node_id)?;
+    let compute_start = |index: usize| ((index as u128) << 64) / node_ids.len() as u128;
+    Some(compute_start(index) as u64..=(compute_start(index + 1) - 1) as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_hash_shares_cover_every_value_once() {
+        for node_count in 1..20 {
+            let node_ids: Vec<_> = (1..=node_count).map(NodeId).collect();
+            let mut next_value = 0;
+            for &node_id in &node_ids {
+                let share = compute_hash_share(&node_ids, node_id).unwrap();
+                assert_eq!(u128::from(*share.start()), next_value);
+                next_value = u128::from(*share.end()) + 1;
+            }
+            assert_eq!(next_value, 1 << 64);
+            assert_eq!(compute_hash_share(&node_ids, NodeId(99)), None);
+        }
+    }
+}

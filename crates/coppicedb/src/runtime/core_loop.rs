@@ -1,0 +1,187 @@
+//! The loop that owns the [`Node`]: it collects every input that is ready, runs one turn and dispatches its output.
+//!
+//! No turn waits for more input. Batches grow by themselves, because inputs accumulate while a turn runs.
+
+use super::metrics::{CoreMetrics, DurationHistogram};
+use super::shared::{CoreInput, RequestToken, SharedState};
+use crate::process::lower_thread_priority;
+use coppicedb_controller::AdminResult;
+use coppicedb_node::{Node, NodeError, Output};
+use coppicedb_protocol::{ClientResult, MonotonicTime};
+use coppicedb_rpc::{Event, Transport};
+use coppicedb_storage::{CheckpointJob, CheckpointWorker, LogJob, LogWorker, StorageEvent};
+use slab::Slab;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::{Arc, atomic::Ordering, mpsc};
+use std::task::{Context, Poll};
+use std::{io, thread, time::Duration};
+use tokio::sync::oneshot;
+use tokio::time::Sleep;
+
+/// The queues of the threads that write to the disk. The storage has at most one job in each.
+pub struct StorageThreads {
+    log_jobs: mpsc::Sender<LogJob>,
+    checkpoint_jobs: mpsc::Sender<CheckpointJob>,
+}
+
+impl StorageThreads {
+    pub fn spawn_threads(
+        shared: &Arc<SharedState>,
+        mut log_worker: LogWorker,
+        mut checkpoint_worker: CheckpointWorker,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            log_jobs: spawn_worker("log", shared, || {}, move |job| log_worker.run(job))?,
+            checkpoint_jobs: spawn_worker("checkpoint", shared, lower_thread_priority, move |job| {
+                checkpoint_worker.run(job)
+            })?,
+        })
+    }
+}
+
+fn spawn_worker<Job: Send + 'static>(
+    name: &str,
+    shared: &Arc<SharedState>,
+    prepare_thread: fn(),
+    mut run_job: impl FnMut(Job) -> StorageEvent + Send + 'static,
+) -> io::Result<mpsc::Sender<Job>> {
+    let (sender, receiver) = mpsc::channel();
+    let shared = Arc::clone(shared);
+    thread::Builder::new().name(name.into()).spawn(move || {
+        prepare_thread();
+        for job in receiver {
+            shared.core_inputs.send_item(CoreInput::Storage(run_job(job)));
+        }
+    })?;
+    Ok(sender)
+}
+
+pub struct CoreLoop {
+    node: Node,
+    transport: Transport,
+    storage_threads: StorageThreads,
+    shared: Arc<SharedState>,
+    timer: Pin<Box<Sleep>>,
+    inputs: Vec<CoreInput>,
+    output: Output,
+    /// For each API thread.
+    responses: Vec<Vec<(RequestToken, ClientResult)>>,
+    admin_replies: Slab<oneshot::Sender<AdminResult>>,
+    turn_durations: DurationHistogram,
+    is_shutting_down: bool,
+}
+
+impl CoreLoop {
+    pub fn new(node: Node, transport: Transport, storage_threads: StorageThreads, shared: Arc<SharedState>) -> Self {
+        Self {
+            node,
+            transport,
+            storage_threads,
+            timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
+            inputs: Vec::new(),
+            output: Output::default(),
+            responses: shared.api_threads.iter().map(|_| Vec::new()).collect(),
+            admin_replies: Slab::new(),
+            turn_durations: DurationHistogram::default(),
+            is_shutting_down: false,
+            shared,
+        }
+    }
+
+    /// Runs until a shutdown completes or the node fails.
+    pub async fn run_turns(&mut self) -> Result<(), NodeError> {
+        while !(self.is_shutting_down && self.node.is_shutdown_complete()) {
+            poll_fn(|context| self.poll_inputs(context)).await;
+            self.run_turn()?;
+            // The runtime polls the sockets and runs this thread's HTTP connections before it resumes a yielded task.
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// Passes the available inputs to the node. Is ready if there were any, or if the node's deadline has passed.
+    fn poll_inputs(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let mut has_input = false;
+        self.transport.poll_events(context, |event| {
+            has_input = true;
+            match event {
+                Event::Frame(address, payload) => self.node.handle_frame(address, payload),
+                Event::Disconnected(address) => self.node.handle_disconnect(address),
+            }
+        });
+        let mut inputs = std::mem::take(&mut self.inputs);
+        self.shared.core_inputs.receive_batch(&mut inputs, (!has_input).then_some(context.waker()));
+        has_input |= !inputs.is_empty();
+        inputs.drain(..).for_each(|input| self.handle_input(input));
+        self.inputs = inputs;
+        if has_input { Poll::Ready(()) } else { self.poll_deadline(context) }
+    }
+
+    /// The timer is moved only when it has fired or is too late, so most turns do not touch the timer wheel.
+    fn poll_deadline(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let deadline = self.node.get_next_deadline();
+        if deadline <= self.shared.read_clock() {
+            return Poll::Ready(());
+        }
+        let deadline = (self.shared.started_at + (deadline - MonotonicTime::default())).into();
+        if self.timer.is_elapsed() || deadline < self.timer.deadline() {
+            self.timer.as_mut().reset(deadline);
+        }
+        self.timer.as_mut().poll(context)
+    }
+
+    fn handle_input(&mut self, input: CoreInput) {
+        match input {
+            CoreInput::Request { token, request, deadline } => self.node.submit_request(token.0, request, deadline),
+            CoreInput::Admin(request, reply) => {
+                self.node.submit_admin_request(self.admin_replies.insert(reply) as u64, request);
+            }
+            CoreInput::Metrics(reply) => drop(reply.send(CoreMetrics {
+                node: self.node.get_metrics(),
+                transport: self.transport.get_counters(),
+                peer_connection_count: self.transport.count_connections(),
+                turn_durations: self.turn_durations.clone(),
+            })),
+            CoreInput::Storage(event) => self.node.handle_storage_event(event),
+            CoreInput::Shutdown => {
+                self.is_shutting_down = true;
+                self.node.begin_shutdown();
+            }
+        }
+    }
+
+    fn run_turn(&mut self) -> Result<(), NodeError> {
+        let now = self.shared.read_clock();
+        self.node.finish_turn(now, &mut self.output)?;
+
+        // The disk write starts first, so that it overlaps with the socket writes.
+        for job in self.output.log_jobs.drain(..) {
+            self.storage_threads.log_jobs.send(job).expect("the log thread outlives the core loop");
+        }
+        for job in self.output.checkpoint_jobs.drain(..) {
+            self.storage_threads.checkpoint_jobs.send(job).expect("the checkpoint thread outlives the core loop");
+        }
+        // A client that is told of a new table must find it in the map on its next request.
+        self.shared.publish_map(self.node.get_map());
+        let is_overloaded = self.node.is_overloaded();
+        if self.shared.is_overloaded.load(Ordering::Relaxed) != is_overloaded {
+            self.shared.is_overloaded.store(is_overloaded, Ordering::Relaxed);
+        }
+        for (token, result) in self.output.responses.drain(..) {
+            self.responses[RequestToken(token).get_thread_index()].push((RequestToken(token), result));
+        }
+        for (api_thread, responses) in self.shared.api_threads.iter().zip(&mut self.responses) {
+            api_thread.responses.send_batch(responses);
+        }
+        for (address, payload) in self.output.frames.drain(..) {
+            self.transport.send_frame(&address, &payload);
+        }
+        self.transport.flush_frames();
+        for (token, result) in self.output.admin_responses.drain(..) {
+            self.admin_replies.remove(token as usize).send(result).ok();
+        }
+        self.turn_durations.record_duration(self.shared.read_clock() - now);
+        Ok(())
+    }
+}

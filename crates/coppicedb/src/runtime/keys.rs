@@ -1,0 +1,47 @@
+//! Loading a node's key files.
+
+use anyhow::{Context, Result};
+use coppicedb_api::CredentialStore;
+use coppicedb_rpc::{ClusterKey, create_crypto_provider};
+use std::{path::Path, sync::Arc, time::Duration};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+
+pub fn load_cluster_key(path: &Path) -> Result<ClusterKey> {
+    let load = || anyhow::Ok(ClusterKey::parse_text(&std::fs::read_to_string(path)?)?);
+    load().with_context(|| format!("cannot use --cluster-key-file {}", path.display()))
+}
+
+pub fn load_credentials(path: &Path) -> Result<Arc<CredentialStore>> {
+    Ok(Arc::new(CredentialStore::open(path).context("cannot use --credentials-file")?))
+}
+
+pub fn load_tls_acceptor(certificate_path: &Path, key_path: &Path) -> Result<TlsAcceptor> {
+    let certificates = CertificateDer::pem_file_iter(certificate_path)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot use --tls-cert-file {}", certificate_path.display()))?;
+    let key = PrivateKeyDer::from_pem_file(key_path)
+        .with_context(|| format!("cannot use --tls-key-file {}", key_path.display()))?;
+    let builder =
+        ServerConfig::builder_with_provider(create_crypto_provider()).with_safe_default_protocol_versions()?;
+    let config = builder.with_no_client_auth().with_single_cert(certificates, key);
+    Ok(Arc::new(config.context("--tls-cert-file and --tls-key-file are not a certificate and its key")?).into())
+}
+
+/// Rereads the credentials file for ever. While it is unusable, the previous keys stay valid.
+pub async fn reload_credentials(store: Arc<CredentialStore>) {
+    let mut has_failed = false;
+    loop {
+        tokio::time::sleep(RELOAD_INTERVAL).await;
+        let result = store.reload_file();
+        match &result {
+            Ok(true) => tracing::info!("reloaded --credentials-file"),
+            Err(error) if !has_failed => tracing::warn!(%error, "kept the previous access keys"),
+            _ => {}
+        }
+        has_failed = result.is_err();
+    }
+}

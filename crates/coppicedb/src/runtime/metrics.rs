@@ -1,0 +1,218 @@
+//! The metrics of a node, in the Prometheus text format.
+//!
+//! Each thread counts in plain integers of its own, which are combined only when `/metrics` is read. Labels are
+//! constants of the program and never text of a user.
+
+use super::shared::SharedState;
+use coppicedb_api::Operation;
+use coppicedb_node::NodeMetrics;
+use coppicedb_router::REDIRECT_BUCKETS;
+use coppicedb_rpc::TransportCounters;
+use std::collections::BTreeMap;
+use std::{fmt::Display, sync::atomic::Ordering, time::Duration};
+
+/// The inclusive upper bounds of a [`DurationHistogram`].
+const BOUNDS_MICROSECONDS: [u64; 14] =
+    [100, 250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000, 500_000, 1_000_000, 5_000_000];
+
+#[derive(Clone, Default)]
+pub struct DurationHistogram {
+    /// Not cumulative. The last one counts what exceeds every bound.
+    counts: [u64; BOUNDS_MICROSECONDS.len() + 1],
+    sum: Duration,
+}
+
+impl DurationHistogram {
+    pub fn record_duration(&mut self, duration: Duration) {
+        let index = BOUNDS_MICROSECONDS.partition_point(|&bound| Duration::from_micros(bound) < duration);
+        self.counts[index] += 1;
+        self.sum += duration;
+    }
+
+    fn merge_from(&mut self, other: &Self) {
+        self.counts.iter_mut().zip(other.counts).for_each(|(count, other_count)| *count += other_count);
+        self.sum += other.sum;
+    }
+}
+
+/// The DynamoDB requests of one API thread.
+#[derive(Default)]
+pub struct RequestMetrics {
+    durations: [DurationHistogram; Operation::ALL.len()],
+    error_counts: BTreeMap<&'static str, u64>,
+}
+
+impl RequestMetrics {
+    pub fn record_request(&mut self, operation: Operation, error_name: Option<&'static str>, duration: Duration) {
+        self.durations[operation as usize].record_duration(duration);
+        if let Some(name) = error_name {
+            *self.error_counts.entry(name).or_default() += 1;
+        }
+    }
+
+    fn merge_from(&mut self, other: &Self) {
+        self.durations.iter_mut().zip(&other.durations).for_each(|(total, durations)| total.merge_from(durations));
+        other.error_counts.iter().for_each(|(name, count)| *self.error_counts.entry(name).or_default() += count);
+    }
+}
+
+/// What the core thread knows.
+pub struct CoreMetrics {
+    pub node: NodeMetrics,
+    pub transport: TransportCounters,
+    pub peer_connection_count: usize,
+    pub turn_durations: DurationHistogram,
+}
+
+/// Appends metric families. Every name gets the prefix `coppice_`.
+#[derive(Default)]
+struct MetricsWriter {
+    text: String,
+    family_name: &'static str,
+}
+
+impl MetricsWriter {
+    fn start_family(&mut self, name: &'static str, kind: &str, help: &str) {
+        self.text += &format!("# HELP coppice_{name} {help}\n# TYPE coppice_{name} {kind}\n");
+        self.family_name = name;
+    }
+
+    fn write_sample(&mut self, suffix: &str, labels: &[(&str, &str)], value: impl Display) {
+        let labels: Vec<_> = labels.iter().map(|(name, value)| format!("{name}=\"{value}\"")).collect();
+        let labels = if labels.is_empty() { String::new() } else { format!("{{{}}}", labels.join(",")) };
+        self.text += &format!("coppice_{}{suffix}{labels} {value}\n", self.family_name);
+    }
+
+    /// Writes one family for each name, value and help text. A name that ends in `_total` is a counter.
+    fn write_values(&mut self, values: &[(&'static str, u64, &str)]) {
+        for &(name, value, help) in values {
+            self.start_family(name, if name.ends_with("_total") { "counter" } else { "gauge" }, help);
+            self.write_sample("", &[], value);
+        }
+    }
+
+    /// `counts` is not cumulative, and has one more entry than `bounds`.
+    fn write_histogram(&mut self, labels: &[(&str, &str)], bounds: &[f64], counts: &[u64], sum: f64) {
+        let mut total_count = 0;
+        for (bound, count) in bounds.iter().map(f64::to_string).chain(["+Inf".into()]).zip(counts) {
+            total_count += count;
+            self.write_sample("_bucket", &[labels, &[("le", &bound)]].concat(), total_count);
+        }
+        self.write_sample("_sum", labels, sum);
+        self.write_sample("_count", labels, total_count);
+    }
+
+    fn write_durations(&mut self, labels: &[(&str, &str)], histogram: &DurationHistogram) {
+        let bounds = BOUNDS_MICROSECONDS.map(|bound| bound as f64 / 1e6);
+        self.write_histogram(labels, &bounds, &histogram.counts, histogram.sum.as_secs_f64());
+    }
+}
+
+pub fn format_metrics(shared: &SharedState, core: &CoreMetrics) -> String {
+    let mut writer = MetricsWriter::default();
+    write_request_metrics(&mut writer, shared);
+    write_node_metrics(&mut writer, &core.node);
+    let transport = &core.transport;
+    writer.write_values(&[
+        ("peer_connections", core.peer_connection_count as u64, "Open connections to other nodes."),
+        ("peer_disconnects_total", transport.disconnect_count, "Closed peer connections and failed dials."),
+        ("peer_sent_frames_total", transport.sent_frame_count, "Frames queued for other nodes."),
+        ("peer_sent_bytes_total", transport.sent_bytes, "Bytes queued for other nodes."),
+        ("peer_received_frames_total", transport.received_frame_count, "Frames received from other nodes."),
+        ("peer_received_bytes_total", transport.received_bytes, "Bytes received from other nodes."),
+        ("map_version", shared.get_map_version(), "Version of this node's cluster map."),
+        ("uptime_seconds", shared.started_at.elapsed().as_secs(), "Time since the node started."),
+    ]);
+    writer.start_family("turn_duration_seconds", "histogram", "Time that the core thread spends on one batch.");
+    writer.write_durations(&[], &core.turn_durations);
+    writer.text
+}
+
+fn write_request_metrics(writer: &mut MetricsWriter, shared: &SharedState) {
+    let (mut total, mut connection_count) = (RequestMetrics::default(), 0);
+    for thread in &shared.api_threads {
+        total.merge_from(&thread.metrics.lock().expect("a panic ends the process"));
+        connection_count += thread.connection_count.load(Ordering::Relaxed) as u64;
+    }
+    writer.start_family("request_duration_seconds", "histogram", "Time from a request's arrival to its response.");
+    for (operation, durations) in Operation::ALL.iter().zip(&total.durations) {
+        if durations.counts.iter().any(|&count| count > 0) {
+            writer.write_durations(&[("operation", operation.get_name())], durations);
+        }
+    }
+    writer.start_family("request_errors_total", "counter", "Error responses by type.");
+    total.error_counts.iter().for_each(|(name, count)| writer.write_sample("", &[("type", name)], count));
+    writer.write_values(&[
+        ("api_connections", connection_count, "Open client connections."),
+        ("overloaded", shared.is_overloaded.load(Ordering::Relaxed).into(), "1 while new requests are refused."),
+    ]);
+}
+
+fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
+    let NodeMetrics { partition, router, replica, storage, peers, .. } = metrics;
+    writer.start_family("request_redirects", "histogram", "Redirects that a request followed.");
+    let redirect_bounds = REDIRECT_BUCKETS.map(f64::from);
+    writer.write_histogram(&[], &redirect_bounds, &router.redirect_histogram, router.redirect_count as f64);
+    writer.write_values(&[
+        ("led_groups", metrics.led_group_count as u64, "Groups that this node leads."),
+        ("cached_routes", metrics.route_count as u64, "Ranges in the route cache."),
+        ("calls_in_flight", metrics.call_count as u64, "Requests to groups that await a reply or a retry."),
+        ("peer_sent_messages_total", peers.sent_message_count, "Messages in the frames for other nodes."),
+        ("peer_malformed_frames_total", peers.malformed_frame_count, "Frames that could not be decoded."),
+        ("splits_total", partition.split_count, "Splits in groups that this node led, promotions included."),
+        ("promotions_total", partition.promotion_count, "Hash keys that got a range leaf."),
+        ("merges_total", partition.merge_count, "Merges of cold leaves."),
+        ("migrations_total", partition.migration_count, "Outgoing migrations that finished."),
+        ("aborted_migrations_total", partition.aborted_migration_count, "Outgoing migrations that were aborted."),
+        ("queued_requests_total", partition.queued_request_count, "Requests that waited in an item's queue."),
+        ("give_ways_total", partition.give_way_count, "Prepares and reads that gave way to another transaction."),
+        ("shared_writes_total", partition.shared_write_count, "Commuting writes that shared an item."),
+        ("repeated_writes_total", partition.repeated_write_count, "Retries answered from a retry record."),
+        ("fences_total", partition.fence_count, "Transaction attempts that were fenced."),
+        ("internal_retries_total", router.retry_count, "Requests to a group that were sent again."),
+        ("transaction_retries_total", router.transaction_retry_count, "Transaction attempts after the first."),
+        ("transaction_recoveries_total", router.recovery_count, "Recoveries of in-doubt transactions."),
+        ("shed_requests_total", router.shed_request_count, "Requests that admission control refused."),
+        ("proposed_entries_total", replica.proposed_entry_count, "Raft entries that this node proposed."),
+        ("confirmation_rounds_total", replica.confirmation_round_count, "Rounds of leadership confirmation."),
+        ("elections_won_total", replica.won_election_count, "Elections that this node won."),
+        ("leader_transfers_total", replica.transfer_count, "Leader transfers that this node started."),
+        ("snapshot_sent_bytes_total", replica.sent_snapshot_bytes, "Bytes of snapshots sent to other replicas."),
+        ("snapshots_installed_total", replica.installed_snapshot_count, "Snapshots that this node installed."),
+        ("rejoins_total", replica.finished_rejoin_count, "Rejoins that this node's replicas finished."),
+        ("raft_log_bytes", replica.log_bytes, "Memory of Raft entries."),
+        ("log_syncs_total", storage.sync_count, "Syncs of the write-ahead log."),
+        ("log_written_bytes_total", storage.log_written_bytes, "Bytes written to the write-ahead log."),
+        ("checkpoints_total", storage.checkpoint_count, "Checkpoints of the store."),
+        ("store_gets_total", storage.get_count, "Point reads of the store."),
+        ("store_cache_hits_total", storage.cache_hit_count, "Point reads that the item cache answered."),
+        ("store_engine_reads_total", storage.engine_read_count, "Point reads that reached RocksDB."),
+        ("store_scans_total", storage.scan_count, "Range reads of the store."),
+        ("cache_bytes", storage.cache_bytes, "Memory of the item cache."),
+        ("write_buffer_bytes", storage.write_buffer_bytes, "Memory of the write buffers."),
+        ("disk_used_bytes", storage.used_disk_bytes, "Disk space of the log and the store."),
+        ("disk_free_bytes", storage.free_disk_bytes, "Free space of the data volume."),
+    ]);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_histogram_buckets_are_cumulative_and_inclusive() {
+        let mut histogram = DurationHistogram::default();
+        [100, 101, 6_000_000].map(Duration::from_micros).into_iter().for_each(|value| histogram.record_duration(value));
+        let mut writer = MetricsWriter::default();
+        writer.start_family("example", "histogram", "An example.");
+        writer.write_durations(&[("operation", "Scan")], &histogram);
+        for expected_line in [
+            r#"coppice_example_bucket{operation="Scan",le="0.0001"} 1"#,
+            r#"coppice_example_bucket{operation="Scan",le="5"} 2"#,
+            r#"coppice_example_bucket{operation="Scan",le="+Inf"} 3"#,
+            r#"coppice_example_count{operation="Scan"} 3"#,
+        ] {
+            assert!(writer.text.lines().any(|line| line == expected_line), "{}", writer.text);
+        }
+    }
+}

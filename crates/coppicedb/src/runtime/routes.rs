@@ -1,0 +1,72 @@
+//! The HTTP routes outside the DynamoDB protocol.
+//!
+//! `/health` and `/metrics` need no signature, since probes and Prometheus cannot sign, so they must reveal no table
+//! name, key or item. Every other route is authenticated.
+
+use super::metrics;
+use super::shared::{CoreInput, SharedState};
+use coppicedb_api::{OtherRequest, OtherResponse};
+use coppicedb_controller::{AdminError, AdminRequest, AdminResponse, AdminResult};
+use serde::Serialize;
+use serde_json::{Map, Value, json};
+
+const MAX_ADMIN_BODY_BYTES: usize = 64 << 10;
+const STOPPING_MESSAGE: &str = "the node is stopping";
+
+pub async fn serve_request(shared: &SharedState, request: OtherRequest<'_>) -> OtherResponse {
+    match (request.method, request.path) {
+        ("GET", "/health") => match call_admin(shared, AdminRequest::Health).await {
+            Ok(AdminResponse::Health(health)) if !health.is_ready => create_json_response(503, &health),
+            result => create_admin_response(result),
+        },
+        ("GET", "/metrics") => match shared.call_core(CoreInput::Metrics).await {
+            Some(core_metrics) => OtherResponse {
+                status: 200,
+                content_type: "text/plain; version=0.0.4; charset=utf-8",
+                headers: &[],
+                body: metrics::format_metrics(shared, &core_metrics).into(),
+            },
+            None => create_error_response(503, STOPPING_MESSAGE),
+        },
+        (method, path) => match (path.strip_prefix("/admin/"), request.authentication) {
+            (None, _) => create_error_response(404, "the routes are POST /, /health, /metrics and /admin/OPERATION"),
+            (Some(_), Err(message)) => create_error_response(403, &message),
+            (Some(_), Ok(())) if method != "POST" => create_error_response(405, "an admin request must use POST"),
+            (Some(operation), Ok(())) => match parse_admin_request(operation, request.body) {
+                Ok(admin_request) => create_admin_response(call_admin(shared, admin_request).await),
+                Err(error) => create_error_response(400, &format!("the admin request is invalid: {error}")),
+            },
+        },
+    }
+}
+
+/// Combines the operation in the path with the parameters in `body`, which is a JSON object or empty.
+fn parse_admin_request(operation: &str, body: &[u8]) -> anyhow::Result<AdminRequest> {
+    anyhow::ensure!(body.len() <= MAX_ADMIN_BODY_BYTES, "the body exceeds limit_bytes={MAX_ADMIN_BODY_BYTES}");
+    let mut fields: Map<String, Value> = if body.is_empty() { Map::new() } else { serde_json::from_slice(body)? };
+    fields.insert("operation".into(), operation.replace('-', "_").into());
+    Ok(serde_json::from_value(fields.into())?)
+}
+
+async fn call_admin(shared: &SharedState, request: AdminRequest) -> AdminResult {
+    let result = shared.call_core(|reply| CoreInput::Admin(request, reply)).await;
+    result.unwrap_or_else(|| Err(AdminError::Unavailable(STOPPING_MESSAGE.into())))
+}
+
+fn create_admin_response(result: AdminResult) -> OtherResponse {
+    match result {
+        Ok(response) => create_json_response(200, &response),
+        Err(AdminError::NotFound(message)) => create_error_response(404, &message),
+        Err(AdminError::Refused(message)) => create_error_response(400, &message),
+        Err(AdminError::Unavailable(message)) => create_error_response(503, &message),
+    }
+}
+
+fn create_error_response(status: u16, message: &str) -> OtherResponse {
+    create_json_response(status, &json!({ "message": message }))
+}
+
+fn create_json_response(status: u16, value: &impl Serialize) -> OtherResponse {
+    let body = serde_json::to_vec(value).expect("responses have only string keys").into();
+    OtherResponse { status, content_type: "application/json", headers: &[("cache-control", "no-store")], body }
+}

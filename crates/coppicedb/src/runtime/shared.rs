@@ -1,0 +1,106 @@
+//! What the threads of a node share. Everything here is either a mailbox or changes rarely.
+
+use super::mailbox::Mailbox;
+use super::metrics::{CoreMetrics, RequestMetrics};
+use coppicedb_controller::{AdminRequest, AdminResult};
+use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, MonotonicTime, NodeId};
+use coppicedb_storage::StorageEvent;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
+use tokio::sync::oneshot;
+
+/// Names the API thread, and the slot in it, that waits for a response.
+#[derive(Clone, Copy)]
+pub struct RequestToken(pub u64);
+
+impl RequestToken {
+    pub fn new(thread_index: usize, slot_index: usize) -> Self {
+        Self((thread_index as u64) << 32 | slot_index as u64)
+    }
+
+    pub fn get_thread_index(self) -> usize {
+        (self.0 >> 32) as usize
+    }
+
+    pub fn get_slot_index(self) -> usize {
+        self.0 as u32 as usize
+    }
+}
+
+/// A message to the core thread.
+pub enum CoreInput {
+    Request {
+        token: RequestToken,
+        request: ClientRequest,
+        deadline: MonotonicTime,
+    },
+    Admin(AdminRequest, oneshot::Sender<AdminResult>),
+    Metrics(oneshot::Sender<CoreMetrics>),
+    Storage(StorageEvent),
+    /// Hands off leadership, and then ends the core loop.
+    Shutdown,
+}
+
+/// The state of one thread that serves HTTP. The alignment keeps it off its neighbours' cache lines.
+#[derive(Default)]
+#[repr(align(128))]
+pub struct ApiThreadState {
+    pub responses: Mailbox<(RequestToken, ClientResult)>,
+    pub connection_count: AtomicUsize,
+    /// Locked by another thread only to read it for `/metrics`.
+    pub metrics: Mutex<RequestMetrics>,
+}
+
+pub struct SharedState {
+    pub node_id: NodeId,
+    /// Boxed, so that its lock does not share a cache line with the fields that every request reads.
+    pub core_inputs: Box<Mailbox<CoreInput>>,
+    /// The first one is the core thread.
+    pub api_threads: Vec<ApiThreadState>,
+    pub is_overloaded: AtomicBool,
+    pub started_at: Instant,
+    map: Mutex<Arc<ClusterMap>>,
+    map_version: AtomicU64,
+}
+
+impl SharedState {
+    pub fn new(node_id: NodeId, map: Arc<ClusterMap>, api_thread_count: usize, started_at: Instant) -> Self {
+        Self {
+            node_id,
+            core_inputs: Box::default(),
+            api_threads: (0..api_thread_count).map(|_| ApiThreadState::default()).collect(),
+            is_overloaded: AtomicBool::new(false),
+            started_at,
+            map_version: AtomicU64::new(map.version),
+            map: Mutex::new(map),
+        }
+    }
+
+    pub fn read_clock(&self) -> MonotonicTime {
+        MonotonicTime::default() + self.started_at.elapsed()
+    }
+
+    pub fn get_map_version(&self) -> u64 {
+        self.map_version.load(Ordering::Acquire)
+    }
+
+    pub fn get_map(&self) -> Arc<ClusterMap> {
+        self.map.lock().expect("a panic ends the process").clone()
+    }
+
+    /// Makes `map` visible to the API threads, if it is new.
+    pub fn publish_map(&self, map: &Arc<ClusterMap>) {
+        if map.version != self.get_map_version() {
+            *self.map.lock().expect("a panic ends the process") = Arc::clone(map);
+            self.map_version.store(map.version, Ordering::Release);
+        }
+    }
+
+    /// Sends a message that carries a reply channel to the core thread. Returns `None` if the core loop has ended.
+    pub async fn call_core<T>(&self, create_input: impl FnOnce(oneshot::Sender<T>) -> CoreInput) -> Option<T> {
+        let (sender, receiver) = oneshot::channel();
+        self.core_inputs.send_item(create_input(sender));
+        receiver.await.ok()
+    }
+}

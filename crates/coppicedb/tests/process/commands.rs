@@ -1,0 +1,117 @@
+//! The commands as an operator uses them.
+
+use crate::bank::{Bank, TABLE_NAME};
+use crate::client::{Client, send_get};
+use crate::harness::{Cluster, PEER_PORT_OFFSET, Sandbox, wait_until};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+fn list_leaves(cluster: &Cluster) -> Vec<Value> {
+    let tree = cluster.query_json(0, &format!("tree {TABLE_NAME}"));
+    tree["partitions"].as_array().into_iter().flatten().filter(|row| row["kind"] != "forwarder").cloned().collect()
+}
+
+#[test]
+fn test_demo_passes_and_cleans_up() {
+    let sandbox = Sandbox::new();
+    let output = sandbox.expect_success("demo --duration 10 --rate 500");
+    assert!(output.contains("SIGKILL") && output.contains("Passed"), "{output}");
+    assert_eq!(std::fs::read_dir(sandbox.get_path("")).unwrap().count(), 0);
+}
+
+#[test]
+fn test_nodes_serve_only_after_init() {
+    let sandbox = Sandbox::new();
+    let join = format!("--join localhost:{}", sandbox.first_port + PEER_PORT_OFFSET);
+    let _nodes = [0, 1, 2].map(|index| sandbox.spawn_node(index, &join));
+    let urls = [0, 1, 2].map(|index| sandbox.get_url(index));
+    for url in &urls {
+        wait_until("the node is waiting", || matches!(send_get(url, "/health"), Some((503, _))));
+    }
+    let mut client = Client::new(urls.to_vec());
+    assert_ne!(client.send_try("ListTables", &json!({}), 1, 1).unwrap().0, 200);
+
+    sandbox.expect_success(&format!("init --endpoint {}", urls[1]));
+    client.create_table("items");
+    for url in &urls {
+        wait_until("the node has joined", || matches!(send_get(url, "/health"), Some((200, _))));
+    }
+}
+
+#[test]
+fn test_startup_errors_say_what_to_do() {
+    let sandbox = Sandbox::new();
+    let port = sandbox.first_port;
+    sandbox.expect_failure(&format!("status --endpoint {}", sandbox.get_url(0)), "start a node");
+    let mut node = sandbox.spawn_node(0, "");
+    wait_until("the node listens", || send_get(&sandbox.get_url(0), "/health").is_some());
+    let port_advice = "choose another address with --listen";
+    sandbox.expect_failure(&format!("node --data-dir other --listen 127.0.0.1:{port}"), port_advice);
+    sandbox.expect_failure(&format!("cluster --data-dir cluster --port {port}"), port_advice);
+    sandbox.expect_failure(&format!("node --data-dir node-0 --listen 127.0.0.1:{}", port + 1), "no other node");
+    assert_eq!(send_get(&sandbox.get_url(0), "/health").unwrap().0, 503);
+    assert!(node.signal_and_wait(Signal::TERM).success());
+}
+
+#[test]
+fn test_admin_commands_split_and_migrate_leaf() {
+    let cluster = Cluster::start_in(Sandbox::new(), "--split-write-rate 1000000");
+    let endpoint = format!("--endpoint {}", cluster.nodes[1].api_url);
+    let run_command = |arguments: &str| cluster.sandbox.expect_success(&format!("{arguments} {endpoint}"));
+    let mut bank = Bank::start_load(|| cluster.create_client());
+    let sum_metric = |name| (0..3).map(|index| cluster.fetch_metric(index, name)).sum::<f64>();
+
+    // The controller may migrate a leaf at any time, which changes its id.
+    let run_on_leaf = |operation: &str| {
+        wait_until("the command is accepted", || {
+            let leaf_id = list_leaves(&cluster).first().map(|leaf| leaf["id"].clone()).unwrap_or_default();
+            cluster.query_json(1, &format!("admin {operation} {TABLE_NAME} {leaf_id}"))["message"].is_string()
+        });
+    };
+    run_on_leaf("split");
+    wait_until("the table has two leaves", || list_leaves(&cluster).len() >= 2);
+    run_on_leaf("migrate");
+    wait_until("a migration has finished", || sum_metric("coppice_migrations_total") >= 1.0);
+    run_command(&format!("admin set-limits {TABLE_NAME} --split-write-rate 10"));
+    wait_until("the lower limit causes splits", || list_leaves(&cluster).len() >= 4);
+
+    assert!(sum_metric("coppice_splits_total") >= 2.0 && sum_metric("coppice_request_redirects_count") >= 1.0);
+    assert!(run_command(&format!("tree {TABLE_NAME}")).contains("└─"));
+    assert!(run_command("status").contains("3 of 3 nodes up"));
+    assert_eq!(cluster.query_json(2, &format!("hot-keys {TABLE_NAME}"))["table"], TABLE_NAME);
+    cluster.sandbox.expect_failure(&format!("tree missing {endpoint}"), "missing");
+    bank.assert_balances(cluster.create_client());
+}
+
+#[test]
+fn test_drained_node_can_be_removed() {
+    let mut cluster = Cluster::start_default();
+    cluster.stop_supervisor();
+    cluster.start_supervisor(4);
+    let mut bank = Bank::start_load(|| cluster.create_client());
+    let find_node = |cluster: &Cluster| {
+        let status = cluster.query_json(0, "status");
+        let mut nodes = status["nodes"].as_array().into_iter().flatten();
+        nodes.find(|node| node["api_url"] == cluster.nodes[2].api_url).cloned().unwrap_or_default()
+    };
+    let node_id = find_node(&cluster)["id"].clone();
+    assert!(cluster.query_json(0, &format!("admin drain-node {node_id}"))["message"].is_string());
+    wait_until("the node has no replica", || find_node(&cluster)["replica_count"] == 0);
+    cluster.stop_node(2, Signal::TERM);
+    wait_until("the removal is accepted", || {
+        cluster.query_json(0, &format!("admin remove-node {node_id}"))["message"].is_string()
+    });
+    cluster.nodes.remove(2);
+    bank.assert_balances(cluster.create_client());
+    cluster.assert_replicas_equal();
+}
+
+#[test]
+fn test_bench_verifies_and_prints_json_summary() {
+    let cluster = Cluster::start_default();
+    let endpoints = cluster.nodes.iter().map(|node| node.api_url.as_str()).collect::<Vec<_>>().join(",");
+    let arguments = format!("bench purlane --endpoints {endpoints} --players 50 --rate 500 --duration 3");
+    let summary: Value =
+        serde_json::from_str(cluster.sandbox.expect_success(&arguments).lines().last().unwrap()).unwrap();
+    assert_eq!((&summary["verified"], &summary["violation_count"]), (&json!(true), &json!(0)));
+}

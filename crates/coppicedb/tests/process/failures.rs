@@ -1,0 +1,120 @@
+//! Crashes, restarts and lost disks under load.
+
+use crate::bank::Bank;
+use crate::client::{Client, send_get};
+use crate::harness::{Cluster, wait_until};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use std::fs;
+
+/// Returns the index of the node that leads the most leaves.
+fn find_busiest_leader(cluster: &Cluster) -> usize {
+    let status = cluster.query_json(0, "status");
+    let leader = status["nodes"].as_array().unwrap().iter().max_by_key(|node| node["leaf_count"].as_u64()).unwrap();
+    cluster.nodes.iter().position(|node| leader["api_url"] == node.api_url).unwrap()
+}
+
+fn fetch_node_id(cluster: &Cluster, index: usize) -> Value {
+    let (_, health) = send_get(&cluster.nodes[index].api_url, "/health").unwrap();
+    serde_json::from_str::<Value>(&health).unwrap()["node_id"].take()
+}
+
+#[test]
+fn test_leader_killed_under_load() {
+    let mut cluster = Cluster::start_default();
+    let mut bank = Bank::start_load(|| cluster.create_client());
+    for _ in 0..3 {
+        let leader_index = find_busiest_leader(&cluster);
+        cluster.stop_node(leader_index, Signal::KILL);
+        bank.wait_for_progress();
+        cluster.restart_node(leader_index);
+        cluster.wait_until_healthy();
+    }
+    bank.assert_balances(cluster.create_client());
+    cluster.assert_replicas_equal();
+}
+
+#[test]
+fn test_whole_cluster_killed_and_reopened_with_more_nodes() {
+    let mut cluster = Cluster::start_default();
+    let mut bank = Bank::start_load(|| cluster.create_client());
+    (0..3).for_each(|index| cluster.stop_node(index, Signal::KILL));
+    assert!(cluster.stop_supervisor().unwrap().success());
+    cluster.start_supervisor(3);
+    bank.wait_for_progress();
+
+    assert!(cluster.stop_supervisor().unwrap().success());
+    cluster.start_supervisor(4);
+    bank.wait_for_progress();
+    bank.assert_balances(Client::new(vec![cluster.nodes[3].api_url.clone()]));
+    cluster.assert_replicas_equal();
+}
+
+#[test]
+fn test_coordinator_killed_between_prepare_and_commit() {
+    let mut cluster = Cluster::start_default();
+    // Every transaction has node 0 as its coordinator, and no client retries through another node.
+    let mut bank = Bank::start_load(|| Client::new(vec![cluster.nodes[0].api_url.clone()]));
+    wait_until("a kill leaves intents that the other nodes resolve", || {
+        let count_recoveries = |cluster: &Cluster| -> f64 {
+            (1..3).map(|index| cluster.fetch_metric(index, "coppice_transaction_recoveries_total")).sum()
+        };
+        let previous_count = count_recoveries(&cluster);
+        cluster.stop_node(0, Signal::KILL);
+        // A scan waits for every intent, so it ends only if the survivors resolve them all.
+        let request = json!({"TableName": crate::bank::TABLE_NAME});
+        cluster.create_client().call_operation("Scan", &request).unwrap();
+        let has_recovered = count_recoveries(&cluster) > previous_count;
+        cluster.restart_node(0);
+        bank.wait_for_progress();
+        cluster.wait_until_healthy();
+        has_recovered
+    });
+    bank.assert_balances(cluster.create_client());
+    cluster.assert_replicas_equal();
+}
+
+#[test]
+fn test_wiped_node_is_rebuilt_as_new_node() {
+    let mut cluster = Cluster::start_default();
+    let mut bank = Bank::start_load(|| cluster.create_client());
+    let previous_id = fetch_node_id(&cluster, 0);
+    cluster.stop_node(0, Signal::KILL);
+    fs::remove_dir_all(&cluster.nodes[0].data_dir).unwrap();
+    cluster.restart_node(0);
+    assert_ne!(fetch_node_id(&cluster, 0), previous_id);
+    cluster.assert_replicas_equal();
+
+    // Without node 1, every quorum includes the rebuilt node.
+    cluster.stop_node(1, Signal::KILL);
+    bank.wait_for_progress();
+    bank.assert_balances(cluster.create_client());
+}
+
+#[test]
+fn test_damaged_directory_is_set_aside_and_rebuilt() {
+    let mut cluster = Cluster::start_default();
+    let mut bank = Bank::start_load(|| cluster.create_client());
+    cluster.stop_node(2, Signal::KILL);
+    let data_directory = cluster.nodes[2].data_dir.clone();
+    fs::remove_dir_all(data_directory.join("store")).unwrap();
+    cluster.restart_node(2);
+    let mut names = fs::read_dir(data_directory).unwrap().map(|entry| entry.unwrap().file_name());
+    assert!(names.any(|name| name.to_string_lossy().starts_with("damaged-")));
+    bank.assert_balances(cluster.create_client());
+    cluster.assert_replicas_equal();
+}
+
+#[test]
+fn test_rolling_restart_causes_no_client_error() {
+    let mut cluster = Cluster::start_default();
+    let mut bank = Bank::start_load(|| cluster.create_client());
+    for index in 0..3 {
+        cluster.stop_node(index, Signal::TERM);
+        bank.wait_for_progress();
+        cluster.restart_node(index);
+        cluster.wait_until_healthy();
+    }
+    assert_eq!(bank.stop_load(), Vec::<Value>::new());
+    bank.assert_balances(cluster.create_client());
+}

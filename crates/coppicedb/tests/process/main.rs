@@ -1,0 +1,8 @@
+//! Tests that run real `coppice` processes on loopback. They are one binary, so that it is linked once.
+
+mod bank;
+mod client;
+mod commands;
+mod failures;
+mod harness;
+mod security;

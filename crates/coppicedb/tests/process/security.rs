@@ -1,0 +1,91 @@
+//! Access keys, the cluster key and TLS.
+
+use crate::client::{Client, send_get};
+use crate::harness::{Cluster, PEER_PORT_OFFSET, Sandbox, wait_until};
+use coppicedb_api::{AccessKey, Credentials};
+use serde_json::json;
+use std::{fs, os::unix::fs::PermissionsExt};
+
+const KEY_ARGUMENTS: &str = "--credentials-file credentials --cluster-key-file cluster.key";
+
+fn list_tables(cluster: &Cluster, access_key: Option<AccessKey>) -> Result<(), String> {
+    let mut client = Client::new(vec![cluster.nodes[0].api_url.clone()]);
+    client.access_key = access_key;
+    client.call_operation("ListTables", &json!({})).map(drop)
+}
+
+#[test]
+fn test_keygen_writes_private_files_once() {
+    let sandbox = Sandbox::new();
+    sandbox.expect_success("keygen");
+    for name in ["credentials", "cluster.key"] {
+        assert_eq!(fs::metadata(sandbox.get_path(name)).unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    sandbox.expect_failure("keygen", "never overwritten");
+}
+
+#[test]
+fn test_node_refuses_public_address_without_both_keys() {
+    let sandbox = Sandbox::new();
+    sandbox.expect_success("keygen");
+    let port = sandbox.first_port;
+    for arguments in ["", "--credentials-file credentials", "--cluster-key-file cluster.key"] {
+        let command =
+            format!("node --data-dir data --listen 0.0.0.0:{port} --advertise 127.0.0.1:{} {arguments}", port + 1);
+        sandbox.expect_failure(&command, "coppice keygen");
+    }
+    assert!(!sandbox.get_path("data").exists());
+}
+
+#[test]
+fn test_requests_need_current_access_key() {
+    let sandbox = Sandbox::new();
+    sandbox.expect_success("keygen");
+    let credentials_path = sandbox.get_path("credentials");
+    let key = Credentials::load(&credentials_path).unwrap().get_default_key().clone();
+    let cluster = Cluster::start_in(sandbox, KEY_ARGUMENTS);
+    let url = &cluster.nodes[0].api_url;
+
+    assert_eq!(list_tables(&cluster, Some(key.clone())), Ok(()));
+    assert!(list_tables(&cluster, None).unwrap_err().starts_with("MissingAuthenticationToken"));
+    let wrong_key = AccessKey { id: key.id.clone(), secret: "wrong".into() };
+    assert_eq!(list_tables(&cluster, Some(wrong_key)), Err("InvalidSignatureException".into()));
+    cluster.sandbox.expect_failure(&format!("status --endpoint {url}"), "--credentials-file");
+    cluster.sandbox.expect_success(&format!("status --endpoint {url} --credentials-file credentials"));
+    assert_eq!(["/health", "/metrics", "/admin/status"].map(|path| send_get(url, path).unwrap().0), [200, 200, 403]);
+
+    fs::write(credentials_path, "[default]\r\naws_access_key_id = next\r\naws_secret_access_key = secret\r\n").unwrap();
+    let next_key = AccessKey { id: "next".into(), secret: "secret".into() };
+    wait_until("the new key is accepted", || list_tables(&cluster, Some(next_key.clone())).is_ok());
+    assert_eq!(list_tables(&cluster, Some(key)), Err("UnrecognizedClientException".into()));
+}
+
+#[test]
+fn test_node_with_other_cluster_key_cannot_join() {
+    let sandbox = Sandbox::new();
+    sandbox.expect_success("keygen");
+    sandbox.expect_success("keygen --credentials-file other-credentials --cluster-key-file other.key");
+    let cluster = Cluster::start_in(sandbox, "--cluster-key-file cluster.key");
+    let sandbox = &cluster.sandbox;
+    let join = format!("--join 127.0.0.1:{}", sandbox.first_port + PEER_PORT_OFFSET);
+    let _refused_node = sandbox.spawn_node(3, &format!("{join} --cluster-key-file other.key"));
+    wait_until("the refusal is logged", || {
+        fs::read_to_string(sandbox.get_path("commands.log")).unwrap().contains("different --cluster-key-file")
+    });
+    let _accepted_node = sandbox.spawn_node(4, &format!("{join} --cluster-key-file cluster.key"));
+    wait_until("the node with the key joins", || matches!(send_get(&sandbox.get_url(4), "/health"), Some((200, _))));
+    assert_eq!(send_get(&sandbox.get_url(3), "/health").unwrap().0, 503);
+}
+
+#[test]
+fn test_api_port_serves_tls() {
+    let sandbox = Sandbox::new();
+    let certified_key = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    fs::write(sandbox.get_path("certificate.pem"), certified_key.cert.pem()).unwrap();
+    fs::write(sandbox.get_path("key.pem"), certified_key.signing_key.serialize_pem()).unwrap();
+    let _node = sandbox.spawn_node(0, "--tls-cert-file certificate.pem --tls-key-file key.pem");
+    let endpoint = format!("--endpoint https://localhost:{}", sandbox.first_port);
+    sandbox.expect_success(&format!("init {endpoint} --ca-file certificate.pem"));
+    sandbox.expect_failure(&format!("status {endpoint}"), "certificate");
+    assert_eq!(send_get(&sandbox.get_url(0), "/health"), None);
+}
