@@ -20,7 +20,7 @@ fn create_hmac(key: &[u8]) -> HmacSha256 {
 
 fn encode_hex(digest: &[u8]) -> [u8; 64] {
     let mut digits = [0; 64];
-    hex::encode_to_slice(digest, &mut digits).expect("a SHA-256 digest has 32 bytes");
+    let _ = hex_simd::encode(digest, hex_simd::Out::from_slice(&mut digits), hex_simd::AsciiCase::Lower);
     digits
 }
 
