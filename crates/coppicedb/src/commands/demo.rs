@@ -21,7 +21,7 @@ const PLAYER_COUNT: u32 = 300;
 /// Far below the defaults, so that a load that two cores can carry grows a tree within a minute.
 const SPLIT_SIZE_BYTES: u64 = 8 << 20;
 const SPLIT_WRITE_RATE: u32 = 100;
-const TREE_ROW_COUNT: usize = 16;
+const TREE_ROW_COUNT: usize = 24;
 const PROGRESS_INTERVAL_SECONDS: u64 = 2;
 
 #[derive(clap::Args)]
@@ -66,7 +66,8 @@ pub fn run_demo(options: &DemoOptions) -> Result<()> {
         threads: Some(1),
         memory: Some(256 << 20),
         split_size: Some(SPLIT_SIZE_BYTES),
-        split_write_rate: Some(SPLIT_WRITE_RATE),
+        // The fill is a burst that would split the table by heat before the game begins.
+        split_write_rate: Some(u32::MAX),
         ..SharedOptions::default()
     };
     let (first_port, _reservation) = reserve_ports()?;
@@ -77,12 +78,10 @@ pub fn run_demo(options: &DemoOptions) -> Result<()> {
         print_text(format_args!("{}  pid {}", node.api_url, node.pid))?;
     }
     let split_size = report::format_size(SPLIT_SIZE_BYTES);
-    print_text(format_args!(
-        "Every item has three replicas. A leaf splits at {split_size} or {SPLIT_WRITE_RATE} writes/s."
-    ))?;
+    print_text(format_args!("Every item has three replicas. A leaf splits at {split_size}."))?;
 
     let summary = demo.play_workload(options)?;
-    print_text(&summary)?;
+    print_summary(&summary)?;
     ensure!(summary.is_clean() && summary.headline.verified, "the check of the items failed");
     demo.check_replicas()?;
     drop(demo);
@@ -110,6 +109,17 @@ fn print_heading(text: &str) -> Result<()> {
 
 fn print_text(text: impl Display) -> Result<()> {
     Ok(text.to_string().lines().try_for_each(|line| writeln!(stdout(), "{}", format!("    {line}").trim_end()))?)
+}
+
+fn print_summary(summary: &Summary) -> Result<()> {
+    if !summary.is_clean() {
+        return print_text(summary);
+    }
+    summary.verification.iter().try_for_each(print_text)?;
+    let failed_count: u64 = summary.timeline.iter().map(|entry| entry.failed_count).sum();
+    let gap_ms = summary.headline.longest_write_gap_ms;
+    print_text("Every item has exactly one owner, and currency is conserved.")?;
+    print_text(format_args!("{failed_count} requests failed. The longest gap between two writes was {gap_ms:.0} ms."))
 }
 
 struct Demo<'a> {
@@ -164,7 +174,11 @@ impl Demo<'_> {
             Phase::Fill => print_heading(&format!("Filling the inventories of {PLAYER_COUNT} players")),
             Phase::Run => {
                 self.print_tree()?;
-                print_heading(&format!("Playing Purlane: {rate} reads, conditional writes and trades a second"))
+                let (table, write_rate) = (TABLE_NAME.into(), Some(SPLIT_WRITE_RATE));
+                let request = AdminRequest::SetLimits { table, size_bytes: None, write_rate, read_rate: None };
+                self.cluster.nodes[0].client.fetch_json(&request)?;
+                print_heading(&format!("Playing Purlane: {rate} reads, conditional writes and trades a second"))?;
+                print_text(format_args!("A leaf now also splits at {SPLIT_WRITE_RATE} writes/s."))
             }
             Phase::Verify => print_heading("Reading every item back"),
         }
