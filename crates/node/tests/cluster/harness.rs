@@ -1,0 +1,346 @@
+//! Real nodes on in-memory disks, connected by a network with a fixed delay, in virtual time.
+
+use coppicedb_controller::*;
+use coppicedb_model::*;
+use coppicedb_node::*;
+use coppicedb_protocol::*;
+use coppicedb_storage::memory::MemoryDisk;
+use coppicedb_storage::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+const NETWORK_DELAY: Duration = Duration::from_micros(250);
+const DISK_DELAY: Duration = Duration::from_micros(300);
+const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
+pub const TABLE_NAME: &str = "items";
+
+enum Event {
+    Frame { sender: usize, frame: Vec<u8> },
+    Disconnect { peer: usize },
+    Log(LogJob),
+    Checkpoint(CheckpointJob),
+}
+
+struct Process {
+    node: Node,
+    log_worker: LogWorker,
+    checkpoint_worker: CheckpointWorker,
+    started_at: MonotonicTime,
+}
+
+pub struct Cluster {
+    pub now: MonotonicTime,
+    pub disks: Vec<MemoryDisk>,
+    /// Frames on these links, from sender to receiver, collect in `held_frames`.
+    pub blocked_links: BTreeSet<(usize, usize)>,
+    pub held_frames: Vec<(usize, usize, Vec<u8>)>,
+    pub failures: Vec<(usize, NodeError)>,
+    configs: Vec<NodeConfig>,
+    processes: Vec<Option<Process>>,
+    events: BTreeMap<(MonotonicTime, u64), (usize, Event)>,
+    responses: BTreeMap<u64, ClientResult>,
+    admin_responses: BTreeMap<u64, AdminResult>,
+    last_id: u64,
+}
+
+pub fn create_address(index: usize) -> PeerAddress {
+    index.to_string().into()
+}
+
+impl Cluster {
+    /// Founds a cluster and waits until it is fully replicated and its leaders are placed.
+    pub fn found_cluster(node_count: usize, seed: u64, configure: impl Fn(usize, &mut NodeConfig)) -> Self {
+        let create_config = |index| {
+            let mut config = NodeConfig::new(create_address(index));
+            config.join_addresses = (0..node_count.min(3)).map(create_address).collect();
+            configure(index, &mut config);
+            config
+        };
+        let mut cluster = Self {
+            now: MonotonicTime(0),
+            disks: (0..node_count as u64).map(|index| MemoryDisk::new(seed << 16 | index)).collect(),
+            blocked_links: BTreeSet::new(),
+            held_frames: Vec::new(),
+            failures: Vec::new(),
+            configs: (0..node_count).map(create_config).collect(),
+            processes: (0..node_count).map(|_| None).collect(),
+            events: BTreeMap::new(),
+            responses: BTreeMap::new(),
+            admin_responses: BTreeMap::new(),
+            last_id: seed << 32,
+        };
+        (0..node_count).for_each(|index| cluster.start_node(index));
+        cluster.execute_admin_request(0, AdminRequest::Init).unwrap();
+        cluster.wait_for_replication();
+        cluster.advance_time(Duration::from_secs(3));
+        cluster
+    }
+
+    pub fn start_node(&mut self, index: usize) {
+        let storage_config = StorageConfig { segment_bytes: 256 << 10, ..StorageConfig::from_memory_budget(32 << 20) };
+        let Opened { storage, log_worker, checkpoint_worker, recovery } =
+            Storage::open(self.disks[index].create_disk(), storage_config).unwrap();
+        let (config, unix_time) = (self.configs[index].clone(), Duration::from_secs(1_000 * index as u64));
+        let node = Node::open(config, storage, recovery, MonotonicTime(0), unix_time, self.allocate_id()).unwrap();
+        self.processes[index] = Some(Process { node, log_worker, checkpoint_worker, started_at: self.now });
+    }
+
+    pub fn crash_node(&mut self, index: usize) {
+        self.processes[index] = None;
+        self.events.retain(|_, (receiver, _)| *receiver != index);
+        for receiver in 0..self.processes.len() {
+            self.schedule_event(NETWORK_DELAY, receiver, Event::Disconnect { peer: index });
+        }
+    }
+
+    pub fn isolate_node(&mut self, index: usize) {
+        self.blocked_links.extend((0..self.processes.len()).flat_map(|other| [(index, other), (other, index)]));
+    }
+
+    pub fn heal_network(&mut self) {
+        self.blocked_links.clear();
+        for (sender, receiver, frame) in std::mem::take(&mut self.held_frames) {
+            self.schedule_event(NETWORK_DELAY, receiver, Event::Frame { sender, frame });
+        }
+    }
+
+    pub fn get_node(&mut self, index: usize) -> &mut Node {
+        &mut self.processes[index].as_mut().expect("the node is running").node
+    }
+
+    pub fn iterate_nodes(&self) -> impl Iterator<Item = (usize, &Node)> {
+        self.processes.iter().enumerate().filter_map(|(index, process)| Some((index, &process.as_ref()?.node)))
+    }
+
+    pub fn find_leader(&self, group_id: GroupId) -> usize {
+        self.iterate_nodes().find(|(_, node)| node.get_replica_host().is_leader(group_id)).expect("a leader exists").0
+    }
+
+    pub fn allocate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    pub fn submit_request(&mut self, index: usize, request: ClientRequest) -> u64 {
+        let token = self.allocate_id();
+        let process = self.processes[index].as_mut().expect("the node is running");
+        process.node.submit_request(token, request, MonotonicTime(self.now.0 - process.started_at.0) + REQUEST_TIMEOUT);
+        token
+    }
+
+    pub fn wait_for_response(&mut self, token: u64) -> ClientResult {
+        self.wait_until(|cluster| cluster.responses.contains_key(&token));
+        self.responses.remove(&token).unwrap()
+    }
+
+    pub fn execute_request(&mut self, index: usize, request: ClientRequest) -> ClientResult {
+        let token = self.submit_request(index, request);
+        self.wait_for_response(token)
+    }
+
+    pub fn execute_admin_request(&mut self, index: usize, request: AdminRequest) -> AdminResult {
+        let token = self.allocate_id();
+        self.get_node(index).submit_admin_request(token, request);
+        self.wait_until(|cluster| cluster.admin_responses.contains_key(&token));
+        self.admin_responses.remove(&token).unwrap()
+    }
+
+    /// Waits until every running node hosts a replica, and reports that the cluster is fully replicated.
+    pub fn wait_for_replication(&mut self) {
+        let indices: Vec<usize> = self.iterate_nodes().map(|(index, _)| index).collect();
+        self.poll_until(|cluster| {
+            indices.iter().all(|&index| {
+                let health = cluster.execute_admin_request(index, AdminRequest::Health);
+                matches!(health, Ok(AdminResponse::Health(Health { is_fully_replicated: true, .. })))
+                    && !cluster.get_node(index).get_replica_host().list_groups().is_empty()
+            })
+        });
+    }
+
+    /// Evaluates `condition`, which may execute requests, every 50 ms until it holds.
+    #[track_caller]
+    pub fn poll_until(&mut self, mut condition: impl FnMut(&mut Self) -> bool) {
+        let deadline = self.now + WAIT_TIMEOUT;
+        while !condition(self) {
+            assert!(self.now < deadline, "the condition is false after timeout={WAIT_TIMEOUT:?}");
+            self.advance_time(Duration::from_millis(50));
+        }
+    }
+
+    pub fn advance_time(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.run_next_turn(end) {}
+        self.now = end;
+    }
+
+    #[track_caller]
+    pub fn wait_until(&mut self, condition: impl Fn(&Self) -> bool) {
+        let deadline = self.now + WAIT_TIMEOUT;
+        while !condition(self) {
+            assert!(self.run_next_turn(deadline), "the condition is false after timeout={WAIT_TIMEOUT:?}");
+        }
+    }
+
+    fn schedule_event(&mut self, delay: Duration, receiver: usize, event: Event) {
+        let id = self.allocate_id();
+        self.events.insert((self.now + delay, id), (receiver, event));
+    }
+
+    /// Returns false if nothing is due until `end`.
+    fn run_next_turn(&mut self, end: MonotonicTime) -> bool {
+        let timers = self.processes.iter().enumerate().filter_map(|(index, process)| {
+            let process = process.as_ref()?;
+            Some((process.started_at + (process.node.get_next_deadline() - MonotonicTime(0)), index))
+        });
+        let next_event = self.events.first_key_value().map(|(&(time, _), &(index, _))| (time, index));
+        let Some((time, index)) = timers.chain(next_event).min().filter(|&(time, _)| time <= end) else { return false };
+        // Every turn takes time, so a node that never becomes idle cannot stop the clock.
+        self.now = time.max(self.now + Duration::from_nanos(100));
+        while let Some(entry) =
+            self.events.first_entry().filter(|entry| entry.key().0 <= time && entry.get().0 == index)
+        {
+            let (_, event) = entry.remove();
+            self.deliver_event(index, event);
+        }
+        self.finish_turn(index);
+        true
+    }
+
+    fn deliver_event(&mut self, index: usize, event: Event) {
+        match (&mut self.processes[index], event) {
+            (Some(process), Event::Frame { sender, frame }) => {
+                process.node.handle_frame(&create_address(sender), &frame)
+            }
+            (Some(process), Event::Disconnect { peer }) => process.node.handle_disconnect(&create_address(peer)),
+            (Some(process), Event::Log(job)) => process.node.handle_storage_event(process.log_worker.run(job)),
+            (Some(process), Event::Checkpoint(job)) => {
+                process.node.handle_storage_event(process.checkpoint_worker.run(job));
+            }
+            (None, Event::Frame { sender, .. }) => {
+                self.schedule_event(NETWORK_DELAY, sender, Event::Disconnect { peer: index });
+            }
+            (None, _) => {}
+        }
+    }
+
+    fn finish_turn(&mut self, index: usize) {
+        let Some(process) = &mut self.processes[index] else { return };
+        let mut output = Output::default();
+        if let Err(error) = process.node.finish_turn(MonotonicTime(self.now.0 - process.started_at.0), &mut output) {
+            assert!(output.frames.is_empty() && output.responses.is_empty(), "error={error}");
+            self.failures.push((index, error));
+            return self.crash_node(index);
+        }
+        for (address, frame) in output.frames {
+            let receiver = address.parse().unwrap();
+            if self.blocked_links.contains(&(index, receiver)) {
+                self.held_frames.push((index, receiver, frame));
+            } else {
+                self.schedule_event(NETWORK_DELAY, receiver, Event::Frame { sender: index, frame });
+            }
+        }
+        let jobs = output.log_jobs.into_iter().map(Event::Log);
+        for event in jobs.chain(output.checkpoint_jobs.into_iter().map(Event::Checkpoint)) {
+            self.schedule_event(DISK_DELAY, index, event);
+        }
+        self.responses.extend(output.responses);
+        self.admin_responses.extend(output.admin_responses);
+    }
+}
+
+/// Creates and reads items of the form `{id: N, value: N}`.
+pub struct Table(pub Arc<TableRecord>);
+
+pub fn create_item(id: u32, value: u32) -> Item {
+    Item::from_json(&format!(r#"{{"id":{{"N":"{id}"}},"value":{{"N":"{value}"}}}}"#)).unwrap()
+}
+
+impl Table {
+    pub fn create_table(cluster: &mut Cluster) -> Self {
+        let request = CatalogRequest::Create {
+            name: TABLE_NAME.into(),
+            key_schema: KeySchema {
+                hash_key: KeyAttribute { name: "id".into(), key_type: KeyType::Number },
+                sort_key: None,
+            },
+            settings: TableSettings::default(),
+            created_unix_ms: 0,
+            call_id: cluster.allocate_id().into(),
+        };
+        match cluster.execute_request(0, ClientRequest::Catalog(request)) {
+            Ok(ClientResponse::Catalog(CatalogResponse::Table(table))) => Self(table),
+            result => panic!("result={result:?}"),
+        }
+    }
+
+    pub fn build_key(&self, id: u32) -> Key {
+        self.0.key_schema.build_item_key(self.0.id, &create_item(id, 0)).unwrap()
+    }
+
+    pub fn create_write(&self, id: u32, value: u32) -> ItemWrite {
+        let action = WriteAction { kind: WriteKind::Put(create_item(id, value)), condition: None };
+        ItemWrite { key: self.build_key(id), action, returned_items: ReturnedItems::default() }
+    }
+
+    pub fn submit_put(&self, cluster: &mut Cluster, gateway: usize, id: u32, value: u32) -> u64 {
+        let call = CallIdentity { id: cluster.allocate_id().into(), try_number: 1 };
+        cluster.submit_request(gateway, ClientRequest::Write(self.create_write(id, value), call))
+    }
+
+    #[track_caller]
+    pub fn put_items(&self, cluster: &mut Cluster, gateway: usize, ids: std::ops::Range<u32>, value: u32) {
+        for token in ids.map(|id| self.submit_put(cluster, gateway, id, value)).collect::<Vec<_>>() {
+            let result = cluster.wait_for_response(token);
+            assert!(matches!(result, Ok(ClientResponse::Write(Ok(_)))), "result={result:?}");
+        }
+    }
+
+    pub fn create_transaction(&self, token: u64, writes: Vec<ItemWrite>) -> ClientRequest {
+        let ledger_key = build_key(TableId::LEDGER, &token.to_le_bytes(), b"");
+        let call = CallIdentity { id: token.into(), try_number: 1 };
+        ClientRequest::Transaction(WriteTransaction { ledger_key, digest: writes.len() as u128, call, writes })
+    }
+
+    pub fn read_items(&self, cluster: &mut Cluster, gateway: usize, ids: std::ops::Range<u32>) -> Vec<Option<Item>> {
+        match cluster.execute_request(gateway, ClientRequest::Read(ids.map(|id| self.build_key(id)).collect())) {
+            Ok(ClientResponse::Items(items)) => items.into_vec(),
+            result => panic!("result={result:?}"),
+        }
+    }
+
+    #[track_caller]
+    pub fn assert_values(&self, cluster: &mut Cluster, gateway: usize, ids: std::ops::Range<u32>, value: u32) {
+        let expected_items: Vec<_> = ids.clone().map(|id| Some(create_item(id, value))).collect();
+        assert_eq!(self.read_items(cluster, gateway, ids), expected_items);
+    }
+
+    pub fn list_leaves(&self, cluster: &mut Cluster, gateway: usize) -> Vec<TreePartition> {
+        match cluster.execute_admin_request(gateway, AdminRequest::Tree { table: TABLE_NAME.into() }) {
+            Ok(AdminResponse::Tree(tree)) => {
+                tree.partitions.into_iter().filter(|partition| partition.kind != PartitionKind::Forwarder).collect()
+            }
+            result => panic!("result={result:?}"),
+        }
+    }
+
+    /// Splits the leaf that holds the highest keys, and migrates its upper half to the next data group.
+    pub fn split_and_migrate(&self, cluster: &mut Cluster, gateway: usize) {
+        let find_last_leaf = |cluster: &mut Cluster| {
+            let leaves = self.list_leaves(cluster, gateway).into_iter();
+            leaves.max_by(|left, right| left.start_fraction.total_cmp(&right.start_fraction))
+        };
+        let parent = find_last_leaf(cluster).unwrap();
+        let request = AdminRequest::Split { table: TABLE_NAME.into(), partition_id: parent.id };
+        cluster.execute_admin_request(gateway, request).unwrap();
+        cluster.poll_until(|cluster| find_last_leaf(cluster).is_some_and(|leaf| leaf.id != parent.id));
+
+        let groups = &cluster.get_node(gateway).get_map().groups;
+        let mut later_groups = groups.keys().filter(|&&id| id > parent.group_id).chain(groups.keys().skip(1));
+        let destination = later_groups.next().copied();
+        let partition_id = find_last_leaf(cluster).unwrap().id;
+        let request = AdminRequest::Migrate { table: TABLE_NAME.into(), partition_id, destination };
+        cluster.execute_admin_request(gateway, request).unwrap();
+        cluster.poll_until(|cluster| find_last_leaf(cluster).map(|leaf| leaf.group_id) == destination);
+    }
+}
