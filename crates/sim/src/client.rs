@@ -1,0 +1,240 @@
+//! Sends requests as an SDK does: every try of a call has the same call id and token, and goes to any gateway.
+//!
+//! Invariant: all tries of a call end within the lifetime of its retry records, which is the condition of the promise
+//! that a retry never applies twice. An abandoned try stays in flight, and can arrive after its successor.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use coppicedb_model::{Direction, Item, Key, KeyRange, TableId, build_key};
+use coppicedb_node::REQUEST_TIMEOUT;
+use coppicedb_protocol::{
+    CallIdentity, ClientError, ClientRequest, ClientResponse, ClientResult, ItemWrite, Page, ScanRequest, Timestamp,
+    TransactionResult, WriteRejection, WriteTransaction,
+};
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::join_all;
+
+use crate::profile::choose_duration;
+use crate::simulation::Simulation;
+use crate::world::Input;
+
+const MAX_TRY_COUNT: u32 = 4;
+/// Covers the rounding of a record's remaining lifetime in migrations.
+const LIFETIME_MARGIN: Duration = Duration::from_millis(20);
+
+/// What the client knows about a plain write or a transaction.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum WriteOutcome {
+    Applied {
+        timestamp: Timestamp,
+        old_item: Option<Item>,
+        new_item: Option<Item>,
+    },
+    /// There is one entry for each write.
+    Rejected(Vec<Option<WriteRejection>>),
+    /// It was not applied and never will be.
+    Refused,
+    /// It may have been applied, but it is not applied after a later read.
+    TimedOut,
+    /// It can be applied at any time.
+    Unknown,
+}
+
+fn convert_result(result: Option<ClientResult>, try_number: u32) -> Result<WriteOutcome> {
+    Ok(match result {
+        Some(Ok(ClientResponse::Write(Ok(receipt)))) => {
+            let (old_item, new_item) = (receipt.old_item, receipt.new_item);
+            WriteOutcome::Applied { timestamp: receipt.timestamp, old_item, new_item }
+        }
+        Some(Ok(ClientResponse::Write(Err(rejection)))) => WriteOutcome::Rejected(vec![Some(rejection)]),
+        Some(Ok(ClientResponse::Transaction(TransactionResult::Committed(timestamp)))) => {
+            WriteOutcome::Applied { timestamp, old_item: None, new_item: None }
+        }
+        Some(Ok(ClientResponse::Transaction(TransactionResult::Canceled(rejections)))) => {
+            ensure!(rejections.iter().any(Option::is_some), "a transaction was canceled without a reason");
+            WriteOutcome::Rejected(rejections)
+        }
+        Some(Ok(response)) => bail!("a write got response={response:?}"),
+        Some(Err(ClientError::Refused(_))) => WriteOutcome::Refused,
+        // A missing table says nothing about a try that ran before its deletion.
+        Some(Err(ClientError::TableDropped)) if try_number == 1 => WriteOutcome::Refused,
+        Some(Err(ClientError::TableDropped | ClientError::Unknown(_))) | None => WriteOutcome::TimedOut,
+    })
+}
+
+fn set_try_number(request: &mut ClientRequest, try_number: u32) {
+    if let ClientRequest::Write(_, call) | ClientRequest::Transaction(WriteTransaction { call, .. }) = request {
+        call.try_number = try_number;
+    }
+}
+
+impl Simulation {
+    /// Sends `request` to a random gateway. Returns `None` if the connection closed without a response.
+    pub async fn send_request(&self, request: ClientRequest, deadline: Duration) -> Option<ClientResult> {
+        let is_delayed = self.is_fault_phase() && self.fork_rng().u8(..20) == 0;
+        self.sleep_randomly(if is_delayed { 1.0..500.0 } else { 0.05..1.0 }).await;
+        let (sender, receiver) = oneshot::channel();
+        let (machine, id) = (self.choose_gateway(), self.get_world().allocate_id());
+        tracing::trace!(id, machine, ?deadline, ?request);
+        self.get_world().push_input(machine, Input::Request { request, deadline, sender });
+        let result = receiver.await.ok();
+        tracing::trace!(id, ?result);
+        result
+    }
+
+    /// Prefers a machine whose process is running, as a load balancer does.
+    pub fn choose_gateway(&self) -> usize {
+        let mut world = self.get_world();
+        let first_choice = world.choose_machine();
+        if world.machines[first_choice].process.is_some() { first_choice } else { world.choose_machine() }
+    }
+
+    fn choose_deadline(&self) -> Duration {
+        let mut rng = self.fork_rng();
+        let is_short = self.is_fault_phase() && rng.bool();
+        self.get_time() + if is_short { choose_duration(&mut rng, 30.0..3e3) } else { REQUEST_TIMEOUT }
+    }
+
+    pub async fn read_items(&self, keys: impl IntoIterator<Item = Key>) -> Option<Vec<Option<Item>>> {
+        match self.send_request(ClientRequest::Read(keys.into_iter().collect()), self.choose_deadline()).await? {
+            Ok(ClientResponse::Items(items)) => Some(items.into_vec()),
+            _ => None,
+        }
+    }
+
+    /// Reads `range` in pages of a random size and direction, and returns its items in ascending order.
+    pub async fn scan_items(&self, mut range: KeyRange) -> Result<Option<Vec<Item>>> {
+        let mut rng = self.fork_rng();
+        let direction = if rng.bool() { Direction::Forward } else { Direction::Backward };
+        let table_id = TableId::from_key(&range.start);
+        let mut items = Vec::new();
+        loop {
+            let (max_item_count, max_size_bytes) = (1 << rng.u32(..8), 200 << rng.u32(..8));
+            let request = ScanRequest { range: range.clone(), direction, max_item_count, max_size_bytes };
+            let result = self.send_request(ClientRequest::Scan(request), self.choose_deadline()).await;
+            let Some(Ok(ClientResponse::Page(Page { items: page, is_limit_reached }))) = result else {
+                return Ok(None);
+            };
+            ensure!(page.len() <= max_item_count as usize, "item_count={} exceeds {max_item_count}", page.len());
+            ensure!(!is_limit_reached || !page.is_empty(), "an empty page of range={range:?} reached a limit");
+            for item in page {
+                let key = crate::workloads::build_schema().build_item_key(table_id, &item)?;
+                ensure!(range.contains(&key), "item={item:?} is out of order in a scan of range={range:?}");
+                match direction {
+                    Direction::Forward => range.start = coppicedb_model::get_next_key(&key),
+                    Direction::Backward => range.end = key,
+                }
+                items.push(item);
+            }
+            if !is_limit_reached {
+                if direction == Direction::Backward {
+                    items.reverse();
+                }
+                return Ok(Some(items));
+            }
+        }
+    }
+
+    pub async fn write_item(&self, write: ItemWrite) -> Result<WriteOutcome> {
+        let call = CallIdentity { id: self.fork_rng().u128(..), try_number: 1 };
+        self.execute_call(ClientRequest::Write(write, call)).await
+    }
+
+    pub async fn write_transaction(&self, writes: Vec<ItemWrite>) -> Result<WriteOutcome> {
+        let mut rng = self.fork_rng();
+        let ledger_key = build_key(TableId::LEDGER, rng.u64(..).to_string().as_bytes(), &[]);
+        let call = CallIdentity { id: rng.u128(..), try_number: 1 };
+        let transaction = WriteTransaction { ledger_key, digest: rng.u128(..), call, writes };
+        let expires_at = self.get_time() + self.profile.partition.ledger_lifetime - LIFETIME_MARGIN;
+        let outcome = self.execute_call(ClientRequest::Transaction(transaction.clone())).await?;
+        if let WriteOutcome::Applied { timestamp, .. } = outcome
+            && rng.u8(..8) == 0
+        {
+            self.spawn_check(self.clone().reuse_token(transaction, timestamp, expires_at));
+        }
+        Ok(outcome)
+    }
+
+    /// Sends a committed transaction's token in a new call, with the same or another digest.
+    async fn reuse_token(self, mut original: WriteTransaction, timestamp: Timestamp, expiry: Duration) -> Result<()> {
+        self.sleep_randomly(0.1..3e3).await;
+        let mut rng = self.fork_rng();
+        let expected =
+            if rng.bool() { TransactionResult::Committed(timestamp) } else { TransactionResult::TokenMismatch };
+        original.digest ^= u128::from(expected == TransactionResult::TokenMismatch);
+        original.call.id = rng.u128(..);
+        let deadline = self.choose_deadline().min(expiry);
+        if let Some(Ok(response)) = self.send_request(ClientRequest::Transaction(original), deadline).await {
+            self.count_branch("token reused");
+            ensure!(
+                response == ClientResponse::Transaction(expected.clone()),
+                "a reused token got response={response:?}, expected={expected:?}"
+            );
+        }
+        Ok(())
+    }
+
+    async fn execute_call(&self, mut request: ClientRequest) -> Result<WriteOutcome> {
+        let mut rng = self.fork_rng();
+        let is_transaction = matches!(request, ClientRequest::Transaction(_));
+        let records_expire_at = self.get_time() + self.profile.partition.retry_record_lifetime - LIFETIME_MARGIN;
+        let mut tries = Vec::new();
+        for try_number in 1..=MAX_TRY_COUNT {
+            // Without a retry by the client, a transaction depends on no record's lifetime.
+            let is_only_try = is_transaction && try_number == 1 && rng.u8(..3) == 0;
+            let deadline = self.choose_deadline().min(if is_only_try { Duration::MAX } else { records_expire_at });
+            set_try_number(&mut request, try_number);
+            let (simulation, request) = (self.clone(), request.clone());
+            let result = self.spawn_task(async move { simulation.send_request(request, deadline).await }).shared();
+            tries.push((result.clone(), deadline));
+            let is_disturbed = self.is_fault_phase() && rng.u8(..100) < self.profile.retry_percent;
+            let is_abandoned = is_disturbed && rng.bool();
+            let timeout = if is_abandoned { choose_duration(&mut rng, 0.1..300.0) } else { 2 * REQUEST_TIMEOUT };
+            let received = self.await_until(self.get_time() + timeout, result).await.flatten();
+            if is_only_try || (!is_disturbed && matches!(received, Some(Ok(_) | Err(ClientError::TableDropped)))) {
+                break;
+            }
+            self.sleep_randomly(0.1..100.0).await;
+            if self.get_time() + LIFETIME_MARGIN >= records_expire_at {
+                break;
+            }
+        }
+        let try_count = tries.len() as u32;
+        let outcome = convert_result(tries[tries.len() - 1].0.clone().await, try_count)?;
+        self.count_branch(match outcome {
+            WriteOutcome::Applied { .. } if try_count > 1 => "write acknowledged to a retry",
+            WriteOutcome::Applied { .. } => "write acknowledged",
+            WriteOutcome::Rejected(_) => "write rejected",
+            WriteOutcome::Refused if try_count > 1 => "retry refused",
+            WriteOutcome::Refused => "write refused",
+            WriteOutcome::TimedOut | WriteOutcome::Unknown => "write timed out",
+        });
+        if outcome == WriteOutcome::TimedOut {
+            // The server's timeout speaks for one try. A try whose gateway is gone ends at its deadline.
+            for (result, deadline) in tries {
+                if result.await.is_none() {
+                    self.sleep_until(deadline).await;
+                }
+            }
+            return Ok(if self.get_world().has_frozen_clock { WriteOutcome::Unknown } else { outcome });
+        }
+        let final_outcome = outcome.clone();
+        self.spawn_check(async move {
+            for (result, try_number) in join_all(tries.into_iter().map(|(result, _)| result)).await.into_iter().zip(1..)
+            {
+                let earlier = convert_result(result, try_number)?;
+                // A canceled transaction leaves no record, so its retry is evaluated again.
+                let is_recorded = matches!(earlier, WriteOutcome::Applied { .. })
+                    || (matches!(earlier, WriteOutcome::Rejected(_)) && !is_transaction);
+                ensure!(
+                    !is_recorded || earlier == final_outcome,
+                    "try_number={try_number} got outcome={earlier:?}, but the last try got outcome={final_outcome:?}"
+                );
+            }
+            Ok(())
+        });
+        Ok(outcome)
+    }
+}

@@ -1,0 +1,308 @@
+//! Injects faults. Each one is a task that undoes its fault before it ends, and any number of them overlap.
+//!
+//! Invariant: at most one machine has lost data at a time. The next such fault waits until every group is fully
+//! replicated again.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::Result;
+use coppicedb_controller::{AdminRequest, AdminResponse};
+use coppicedb_protocol::GroupId;
+use fastrand::Rng;
+
+use crate::profile::{MAX_MACHINE_COUNT, choose_duration};
+use crate::simulation::Simulation;
+use crate::world::{Input, MachineIndex, Termination};
+
+const MIN_MACHINE_COUNT: usize = 3;
+const DISK_CAPACITY_BYTES: u64 = 1 << 40;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Fault {
+    ResetConnections,
+    DelayLinks,
+    StallLinks,
+    BlockLinks,
+    CrashProcess,
+    RestartProcess,
+    CutPower,
+    CutAllPower,
+    PauseProcess,
+    FreezeMachine,
+    DelayDisk,
+    StallDisk,
+    FillDisk,
+    FailDisk,
+    StopController,
+    EraseDisk,
+    RestoreOldDisk,
+    CorruptDisk,
+    DestroyMachine,
+    AddMachine,
+    DrainMachine,
+}
+
+impl Fault {
+    pub const ALL: [Self; 21] = [
+        Self::ResetConnections,
+        Self::DelayLinks,
+        Self::StallLinks,
+        Self::BlockLinks,
+        Self::CrashProcess,
+        Self::RestartProcess,
+        Self::CutPower,
+        Self::CutAllPower,
+        Self::PauseProcess,
+        Self::FreezeMachine,
+        Self::DelayDisk,
+        Self::StallDisk,
+        Self::FillDisk,
+        Self::FailDisk,
+        Self::StopController,
+        Self::EraseDisk,
+        Self::RestoreOldDisk,
+        Self::CorruptDisk,
+        Self::DestroyMachine,
+        Self::AddMachine,
+        Self::DrainMachine,
+    ];
+
+    /// Faults that leave the cluster available are more frequent, so that most of a run carries traffic.
+    fn get_weight(self) -> usize {
+        match self {
+            Self::CutAllPower | Self::StopController | Self::AddMachine => 1,
+            Self::ResetConnections | Self::DelayLinks | Self::StallLinks | Self::BlockLinks => 6,
+            _ => 3,
+        }
+    }
+
+    fn is_data_lost(self) -> bool {
+        use Fault::{CorruptDisk, DestroyMachine, DrainMachine, EraseDisk, RestoreOldDisk};
+        matches!(self, EraseDisk | RestoreOldDisk | CorruptDisk | DestroyMachine | DrainMachine)
+    }
+}
+
+/// Returns when the fault phase has ended and every fault is undone.
+pub(crate) async fn inject_faults(simulation: Simulation) -> Result<()> {
+    let mut rng = simulation.fork_rng();
+    let faults = simulation.profile.faults.iter().flat_map(|&fault| std::iter::repeat_n(fault, fault.get_weight()));
+    let faults: Vec<_> = faults.collect();
+    let is_repair_pending = Rc::new(Cell::new(false));
+    let mut tasks = Vec::new();
+    while simulation.is_fault_phase() {
+        let machine = simulation.get_world().choose_machine();
+        if !is_repair_pending.get() {
+            let machine = &mut simulation.get_world().machines[machine];
+            machine.backup = Some(machine.disk.create_image());
+        }
+        if let Some(&fault) =
+            rng.choice(&faults).filter(|fault| !fault.is_data_lost() || !is_repair_pending.replace(true))
+        {
+            let machine = simulation.get_world().choose_machine();
+            let duration = choose_duration(&mut rng, 20.0..5e3);
+            let injection = Injection { simulation: simulation.clone(), rng: rng.fork(), machine, duration };
+            let is_repair_pending = Rc::clone(&is_repair_pending);
+            tasks.push(simulation.spawn_task(async move {
+                injection.inject_fault(fault).await?;
+                is_repair_pending.set(is_repair_pending.get() && !fault.is_data_lost());
+                Ok::<_, anyhow::Error>(())
+            }));
+        }
+        let interval_ms = 2.0 * rng.f64() * simulation.profile.fault_interval_ms;
+        simulation.sleep_for(Duration::from_secs_f64(interval_ms / 1e3)).await;
+    }
+    futures::future::try_join_all(tasks).await.map(drop)
+}
+
+struct Injection {
+    simulation: Simulation,
+    rng: Rng,
+    machine: MachineIndex,
+    duration: Duration,
+}
+
+impl Injection {
+    async fn inject_fault(mut self, fault: Fault) -> Result<()> {
+        tracing::info!(?fault, machine = self.machine, duration = ?self.duration, "injecting a fault");
+        let (simulation, machine) = (self.simulation.clone(), self.machine);
+        let end = simulation.get_time() + self.duration;
+        let machines = simulation.get_world().list_machines();
+        match fault {
+            Fault::ResetConnections | Fault::DelayLinks | Fault::StallLinks | Fault::BlockLinks => {
+                self.disturb_links(fault, &machines, end);
+                simulation.sleep_until(end).await;
+            }
+            Fault::CrashProcess => self.stop_machines(&[machine], Termination::Crash).await,
+            Fault::RestartProcess => {
+                simulation.get_world().push_input(machine, Input::Shutdown);
+                simulation.sleep_randomly(10.0..1e3).await;
+                self.stop_machines(&[machine], Termination::Crash).await;
+            }
+            Fault::CutPower => self.stop_machines(&[machine], Termination::PowerLoss).await,
+            Fault::CutAllPower => self.stop_machines(&machines, Termination::PowerLoss).await,
+            Fault::PauseProcess | Fault::FreezeMachine => {
+                self.pause_process(end, fault == Fault::FreezeMachine);
+                simulation.sleep_until(end).await;
+            }
+            Fault::DelayDisk | Fault::StallDisk | Fault::FillDisk | Fault::FailDisk => {
+                self.disturb_disk(fault, end).await;
+            }
+            Fault::StopController => self.stop_machines(&self.list_controller_quorum(), Termination::Crash).await,
+            Fault::AddMachine if simulation.get_world().machines.len() < MAX_MACHINE_COUNT => {
+                simulation.count_branch("machine added");
+                simulation.get_world().add_machine();
+            }
+            Fault::EraseDisk | Fault::RestoreOldDisk | Fault::CorruptDisk => self.damage_disk(fault).await?,
+            Fault::DestroyMachine if machines.len() > MIN_MACHINE_COUNT => {
+                simulation.count_branch("machine destroyed");
+                self.retire_machine().await;
+            }
+            Fault::DrainMachine if machines.len() > MIN_MACHINE_COUNT => self.drain_machine().await,
+            Fault::AddMachine | Fault::DestroyMachine | Fault::DrainMachine => {}
+        }
+        Ok(())
+    }
+
+    /// Selects the links between one or several machines and the others, in one direction or in both.
+    fn disturb_links(&mut self, fault: Fault, machines: &[MachineIndex], end: Duration) {
+        let side_size = if self.rng.bool() { 1 } else { self.rng.usize(1..machines.len()) };
+        let side = self.rng.choose_multiple(machines.iter().copied(), side_size);
+        let (direction, is_partial, factor) = (self.rng.u8(..4), self.rng.u8(..3) == 0, self.rng.u32(5..100));
+        let mut world = self.simulation.get_world();
+        for (&inner, &outer) in side.iter().flat_map(|inner| machines.iter().map(move |outer| (inner, outer))) {
+            if side.contains(&outer) || (is_partial && self.rng.bool()) {
+                continue;
+            }
+            let pairs = [(direction != 0).then_some((inner, outer)), (direction != 1).then_some((outer, inner))];
+            for (sender, receiver) in pairs.into_iter().flatten() {
+                tracing::debug!(sender, receiver, "link disturbed");
+                let link = &mut world.network.links[sender][receiver];
+                match fault {
+                    Fault::DelayLinks => link.slowdown = (factor, end),
+                    Fault::StallLinks => link.stalled_until = link.stalled_until.max(end),
+                    Fault::BlockLinks => link.blocked_until = link.blocked_until.max(end),
+                    _ => {
+                        link.stalled_until = Duration::ZERO;
+                        world.fail_link(sender, receiver, self.rng.u8(..4) > 0);
+                    }
+                }
+            }
+        }
+    }
+
+    fn pause_process(&self, end: Duration, is_clock_frozen: bool) {
+        let mut world = self.simulation.get_world();
+        let now = world.now;
+        world.has_frozen_clock |= is_clock_frozen;
+        if let Some(process) = &mut world.machines[self.machine].process {
+            process.pause_until(now, end, is_clock_frozen);
+        }
+    }
+
+    async fn disturb_disk(&mut self, fault: Fault, end: Duration) {
+        {
+            let machine = &mut self.simulation.get_world().machines[self.machine];
+            match fault {
+                Fault::DelayDisk => machine.disk_slowdown = (self.rng.u32(5..50), end),
+                Fault::StallDisk => machine.disk_stalled_until = machine.disk_stalled_until.max(end),
+                Fault::FillDisk => {
+                    machine.disk_full_until = machine.disk_full_until.max(end);
+                    machine
+                        .disk
+                        .set_capacity(machine.disk.get_used_bytes() + self.rng.u64(..2) * self.rng.u64(..100_000));
+                }
+                _ => {
+                    machine.has_failing_disk = true;
+                    machine.disk.fail_after(self.rng.u64(..8));
+                }
+            }
+        }
+        self.simulation.sleep_until(end).await;
+        if fault == Fault::FillDisk {
+            self.simulation.get_world().machines[self.machine].disk.set_capacity(DISK_CAPACITY_BYTES);
+        }
+    }
+
+    async fn stop_machines(&self, machines: &[MachineIndex], termination: Termination) {
+        for &machine in machines {
+            self.simulation.get_world().stop_process(machine, termination);
+        }
+        self.simulation.sleep_for(self.duration).await;
+        for &machine in machines {
+            self.simulation.get_world().start_process(machine);
+            self.simulation.sleep_randomly(0.1..500.0).await;
+        }
+    }
+
+    fn list_controller_quorum(&self) -> Vec<MachineIndex> {
+        let world = self.simulation.get_world();
+        let map = world.machines[self.machine].process.as_ref().map(|process| process.node.get_map());
+        let members = map.and_then(|map| map.groups.get(&GroupId::CONTROLLER)).map(|group| &group.members);
+        members.into_iter().flatten().filter_map(|&node_id| world.find_machine(node_id)).take(2).collect()
+    }
+
+    async fn damage_disk(&mut self, fault: Fault) -> Result<()> {
+        let (simulation, index) = (self.simulation.clone(), self.machine);
+        let termination = if self.rng.bool() { Termination::Crash } else { Termination::PowerLoss };
+        let is_engine_damaged = fault == Fault::CorruptDisk && self.rng.bool();
+        {
+            let mut world = simulation.get_world();
+            if !is_engine_damaged {
+                world.stop_process(index, termination);
+            }
+            let machine = &mut world.machines[index];
+            machine.may_be_damaged = fault == Fault::CorruptDisk;
+            match (fault, machine.backup.take()) {
+                (Fault::CorruptDisk, _) if is_engine_damaged => machine.disk.damage_engine_value(),
+                (Fault::CorruptDisk, _) => (0..self.rng.u8(1..20)).for_each(|_| machine.disk.flip_log_bit()),
+                (Fault::RestoreOldDisk, Some(backup)) => {
+                    machine.disk.restore_image(&backup);
+                    world.add_count("old disk restored", 1);
+                }
+                _ => world.erase_disk(index),
+            }
+        }
+        simulation.sleep_for(self.duration).await;
+        simulation.get_world().start_process(index);
+        if is_engine_damaged {
+            // The checksums read every value, so no damage stays hidden.
+            simulation.check_replicas().await?;
+        }
+        simulation.wait_until_replicated((fault == Fault::RestoreOldDisk).then_some(index)).await;
+        simulation.get_world().machines[index].may_be_damaged = false;
+        Ok(())
+    }
+
+    async fn retire_machine(&mut self) {
+        let node_id = {
+            let mut world = self.simulation.get_world();
+            let node_id = world.machines[self.machine].node_id;
+            world.stop_process(self.machine, Termination::PowerLoss);
+            world.erase_disk(self.machine);
+            world.machines[self.machine].is_retired = true;
+            node_id
+        };
+        if let Some(node_id) = node_id.filter(|_| self.rng.bool()) {
+            self.simulation.remove_node(node_id).await;
+        }
+        self.simulation.wait_until_replicated(None).await;
+    }
+
+    async fn drain_machine(&mut self) {
+        let Some(node_id) = self.simulation.get_world().machines[self.machine].node_id else { return };
+        let response = self.simulation.send_admin_request(AdminRequest::DrainNode { node_id }).await;
+        // The drain may have started without a response. Retiring the machine is safe in either case.
+        while response.is_some() && self.simulation.is_fault_phase() {
+            self.simulation.sleep_for(Duration::from_millis(300)).await;
+            if let Some(AdminResponse::Status(status)) = self.simulation.send_admin_request(AdminRequest::Status).await
+                && status.nodes.iter().any(|node| node.id == node_id && node.replica_count == 0)
+            {
+                self.simulation.count_branch("machine drained");
+                break;
+            }
+        }
+        self.retire_machine().await;
+    }
+}

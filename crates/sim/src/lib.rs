@@ -1,0 +1,17 @@
+//! Runs a cluster of real nodes in virtual time, under faults, and checks every promise.
+//!
+//! Invariant: a run is a function of its seed. The nodes, disks and network are state machines in one event queue
+//! (`world`). Clients, faults and checks are tasks on a single-threaded executor, woken only by that queue.
+
+mod campaign;
+mod client;
+mod faults;
+mod operator;
+mod profile;
+mod scenario;
+mod simulation;
+mod workloads;
+mod world;
+
+pub use campaign::{CampaignReport, run_campaign};
+pub use simulation::{Counters, SeedReport, run_seed};

@@ -1,0 +1,149 @@
+//! Acts as the cluster's operator, through admin and catalog requests only.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use coppicedb_controller::{AdminRequest, AdminResponse, ClusterStatus, GroupHealth, LEDGER_TABLE_NAME};
+use coppicedb_model::TableId;
+use coppicedb_protocol::{
+    CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, NodeId, PartitionKind, TableSettings,
+};
+use futures::channel::oneshot;
+
+use crate::profile::choose_magnitude;
+use crate::simulation::Simulation;
+use crate::workloads::build_schema;
+use crate::world::{Input, MachineIndex, Termination};
+use coppicedb_node::REQUEST_TIMEOUT;
+
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(300);
+const REPLICA_COUNT: usize = 3;
+/// A status can be stale for an election timeout, so full replication must last for this many polls.
+const STABLE_POLL_COUNT: u32 = 5;
+/// A node with an old disk is declared lost once it has been awaited, while it answers, in this many polls.
+const AWAITED_POLL_COUNT: u32 = 20;
+
+impl Simulation {
+    /// Sends `request` to a random node. Returns `None` after any error.
+    pub async fn send_admin_request(&self, request: AdminRequest) -> Option<AdminResponse> {
+        let (sender, receiver) = oneshot::channel();
+        let machine = self.choose_gateway();
+        self.get_world().push_input(machine, Input::Admin(request.clone(), sender));
+        let result = receiver.await.ok()?;
+        tracing::debug!(machine, ?request, ?result);
+        result.ok()
+    }
+
+    pub async fn send_catalog_request(&self, request: CatalogRequest) -> Option<CatalogResponse> {
+        match self.send_request(ClientRequest::Catalog(request), self.get_time() + REQUEST_TIMEOUT).await? {
+            Ok(ClientResponse::Catalog(response)) => Some(response),
+            _ => None,
+        }
+    }
+
+    /// Retries until the table exists, which includes waiting for the deletion of its predecessor.
+    pub async fn create_table(&self, name: &str) -> Result<TableId> {
+        let (name, key_schema, settings) = (name.to_owned(), build_schema(), TableSettings::default());
+        let call_id = self.fork_rng().u128(..);
+        let request = CatalogRequest::Create { name, key_schema, settings, created_unix_ms: 0, call_id };
+        loop {
+            match self.send_catalog_request(request.clone()).await {
+                Some(CatalogResponse::Table(table)) => return Ok(table.id),
+                Some(CatalogResponse::InUse) | None => self.sleep_for(POLL_INTERVAL).await,
+                Some(response) => bail!("request={request:?} got response={response:?}"),
+            }
+        }
+    }
+
+    /// Splits and migrates random leaves until the fault phase ends.
+    pub async fn reshape_trees(self) -> Result<()> {
+        let mut rng = self.fork_rng();
+        let max_interval_ms = choose_magnitude(&mut rng, 50.0..3e3);
+        while self.is_fault_phase() {
+            self.sleep_randomly(max_interval_ms / 4.0..max_interval_ms).await;
+            let machine = self.choose_gateway();
+            let map = self.get_world().machines[machine].process.as_ref().map(|process| process.node.get_map().clone());
+            let Some(map) = map else { continue };
+            let table = rng.choice(map.tables.values()).map_or(LEDGER_TABLE_NAME, |table| &table.name).to_owned();
+            let response = self.send_admin_request(AdminRequest::Tree { table: table.clone() }).await;
+            let Some(AdminResponse::Tree(mut tree)) = response else { continue };
+            tree.partitions.retain(|partition| partition.kind != PartitionKind::Forwarder);
+            let Some(partition_id) = rng.choice(&tree.partitions).map(|leaf| leaf.id) else { continue };
+            let destination = rng.choice(map.groups.keys()).copied();
+            let request = match rng.u8(..4) {
+                0 => AdminRequest::Split { table, partition_id },
+                _ => AdminRequest::Migrate { table, partition_id, destination },
+            };
+            self.send_admin_request(request).await;
+        }
+        Ok(())
+    }
+
+    pub async fn remove_node(&self, node_id: NodeId) {
+        if self.send_admin_request(AdminRequest::RemoveNode { node_id }).await.is_some() {
+            self.count_branch("node removed");
+        }
+    }
+
+    pub async fn get_status(&self) -> Option<ClusterStatus> {
+        match self.send_admin_request(AdminRequest::Status).await? {
+            AdminResponse::Status(status) => Some(status),
+            _ => None,
+        }
+    }
+
+    fn is_fully_replicated(&self, status: &ClusterStatus) -> bool {
+        let world = self.get_world();
+        status.groups.iter().all(|group| {
+            group.health == GroupHealth::Healthy
+                && group.waiting_for.is_empty()
+                && group.healthy_members.len() == REPLICA_COUNT
+                && group.members.iter().all(|&node_id| world.find_machine(node_id).is_some())
+        })
+    }
+
+    /// Waits until every group has three healthy replicas. It removes a node only if the status names it as awaited
+    /// and its data is gone: its directory was erased, or `restored_machine`'s old disk lacks a replica.
+    pub async fn wait_until_replicated(&self, restored_machine: Option<MachineIndex>) {
+        let (mut stable_count, mut awaited_count) = (0, 0);
+        while stable_count < STABLE_POLL_COUNT {
+            self.sleep_for(POLL_INTERVAL).await;
+            let Some(status) = self.get_status().await else {
+                stable_count = 0;
+                continue;
+            };
+            stable_count = if self.is_fully_replicated(&status) { stable_count + 1 } else { 0 };
+            let is_awaited = |node_id: NodeId| status.groups.iter().any(|group| group.waiting_for.contains(&node_id));
+            if let Some(machine) = restored_machine {
+                let node_id = self.get_world().machines[machine].node_id;
+                let is_answering = status.nodes.iter().any(|node| Some(node.id) == node_id && node.up);
+                awaited_count = if is_answering && node_id.is_some_and(is_awaited) { awaited_count + 1 } else { 0 };
+                if awaited_count == AWAITED_POLL_COUNT {
+                    let mut world = self.get_world();
+                    world.stop_process(machine, Termination::Crash);
+                    world.erase_disk(machine);
+                    world.start_process(machine);
+                }
+            }
+            let lost_node_ids = self.get_world().lost_node_ids.clone();
+            for node_id in lost_node_ids.into_iter().filter(|&node_id| is_awaited(node_id)) {
+                self.count_branch("rejoin waited for a lost node");
+                self.remove_node(node_id).await;
+            }
+        }
+    }
+
+    /// Repeats `check-replicas` until every replica has answered.
+    pub async fn check_replicas(&self) -> Result<()> {
+        loop {
+            if let Some(AdminResponse::ReplicaCheck(check)) = self.send_admin_request(AdminRequest::CheckReplicas).await
+            {
+                ensure!(check.mismatched_groups.is_empty(), "replicas differ: {check:?}");
+                if check.is_consistent {
+                    return Ok(());
+                }
+            }
+            self.wait_until_replicated(None).await;
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! The settings of one run. Thresholds are tiny and random, so that rare paths run constantly.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use coppicedb_partition::{ConflictRule, PartitionConfig};
+use coppicedb_protocol::{ClusterSettings, SplitLimits};
+use coppicedb_replica::ReplicaConfig;
+use coppicedb_router::RouterConfig;
+use coppicedb_storage::StorageConfig;
+use fastrand::Rng;
+
+use crate::faults::Fault;
+
+pub(crate) const MAX_MACHINE_COUNT: usize = 7;
+
+/// Returns a value whose logarithm is uniform, so that every order of magnitude is equally likely.
+pub(crate) fn choose_magnitude(rng: &mut Rng, range: Range<f64>) -> f64 {
+    range.start * (range.end / range.start).powf(rng.f64())
+}
+
+/// Returns a duration whose logarithm is uniform.
+pub(crate) fn choose_duration(rng: &mut Rng, milliseconds: Range<f64>) -> Duration {
+    Duration::from_secs_f64(choose_magnitude(rng, milliseconds) / 1e3)
+}
+
+#[derive(Debug)]
+pub(crate) struct Profile {
+    pub machine_count: usize,
+    pub zone_count: usize,
+    pub fault_phase_duration: Duration,
+    /// The kinds of fault that this run injects. A subset reaches states that the full set would cut short.
+    pub faults: Vec<Fault>,
+    pub fault_interval_ms: f64,
+    pub network_latency: Duration,
+    pub disk_latency: Duration,
+    /// The most time that a node collects inputs before a turn.
+    pub turn_delay: Duration,
+    pub has_clock_skew: bool,
+    /// The percentage of tries that the client abandons, or whose response it loses.
+    pub retry_percent: u8,
+    pub settings: ClusterSettings,
+    pub partition: PartitionConfig,
+    pub replica: ReplicaConfig,
+    pub router: RouterConfig,
+    pub storage: StorageConfig,
+}
+
+impl Profile {
+    pub fn generate(rng: &mut Rng) -> Self {
+        let fault_percent = rng.u8(20..=80);
+        let faults: Vec<_> = Fault::ALL.into_iter().filter(|_| rng.u8(..100) < fault_percent).collect();
+        Self {
+            machine_count: [3, 3, 3, 4, 4, 5, 5, 6, MAX_MACHINE_COUNT][rng.usize(..9)],
+            zone_count: rng.usize(1..=4),
+            fault_phase_duration: choose_duration(rng, 8e3..25e3),
+            fault_interval_ms: choose_magnitude(rng, 150.0..2e3),
+            network_latency: choose_duration(rng, 0.05..4.0),
+            disk_latency: choose_duration(rng, 0.1..8.0),
+            turn_delay: choose_duration(rng, 0.01..1.0),
+            has_clock_skew: rng.bool(),
+            retry_percent: rng.u8(..30),
+            settings: generate_settings(rng),
+            partition: generate_partition_config(rng, faults.contains(&Fault::FreezeMachine)),
+            replica: generate_replica_config(rng),
+            router: RouterConfig {
+                max_in_flight_bytes: if rng.u8(..8) == 0 { 512 << 10 } else { 256 << 20 },
+                gossip_interval: choose_duration(rng, 50.0..5e3),
+                is_gossip_frozen: rng.u8(..8) == 0,
+                ..RouterConfig::default()
+            },
+            storage: StorageConfig {
+                segment_bytes: choose_magnitude(rng, 16e3..500e3) as u64,
+                write_buffer_bytes: choose_magnitude(rng, 20e3..1e6) as u64,
+                checkpoint_log_bytes: choose_magnitude(rng, 200e3..8e6) as u64,
+                max_unsynced_bytes: choose_magnitude(rng, 30e3..8e6) as u64,
+                cache_bytes: choose_magnitude(rng, 1e3..1e6) as u64,
+                reserved_disk_bytes: 1 << 20,
+            },
+            faults,
+        }
+    }
+}
+
+fn generate_settings(rng: &mut Rng) -> ClusterSettings {
+    ClusterSettings {
+        split_limits: SplitLimits {
+            size_bytes: choose_magnitude(rng, 300.0..20e3) as u64,
+            write_rate: choose_magnitude(rng, 5.0..300.0) as u32,
+            read_rate: choose_magnitude(rng, 10.0..500.0) as u32,
+        },
+        migration_rate: choose_magnitude(rng, 3e3..3e6) as u64,
+        groups_per_thread: if rng.u8(..4) == 0 { 2 } else { 1 },
+        replacement_timeout: choose_duration(rng, 2e3..15e3),
+        ..ClusterSettings::default()
+    }
+}
+
+fn generate_partition_config(rng: &mut Rng, has_frozen_clocks: bool) -> PartitionConfig {
+    let defaults = PartitionConfig::default();
+    // A frozen clock extends a request's deadline, which must stay within the lifetime of its records.
+    let lifetime = if has_frozen_clocks { defaults.retry_record_lifetime } else { choose_duration(rng, 150.0..20e3) };
+    let conflict_rule = match rng.u8(..8) {
+        0 => ConflictRule::FAIL_FAST,
+        1 => ConflictRule { shares_commuting_updates: false, ..ConflictRule::DEFAULT },
+        _ => ConflictRule::DEFAULT,
+    };
+    PartitionConfig {
+        conflict_rule,
+        retry_record_lifetime: lifetime,
+        ledger_lifetime: 2 * lifetime,
+        recovery_delay: choose_duration(rng, 20.0..1.5e3),
+        read_hold_timeout: choose_duration(rng, 5.0..100.0),
+        traffic_window: choose_duration(rng, 100.0..600.0),
+        merge_delay: choose_duration(rng, 200.0..4e3),
+        max_queue_length: if rng.u8(..8) == 0 { 4 } else { defaults.max_queue_length },
+        chunk_size_bytes: choose_magnitude(rng, 200.0..30e3) as usize,
+    }
+}
+
+fn generate_replica_config(rng: &mut Rng) -> ReplicaConfig {
+    let heartbeat_interval = choose_duration(rng, 50.0..100.0);
+    ReplicaConfig {
+        heartbeat_interval,
+        election_timeout: heartbeat_interval * rng.u32(6..=10),
+        lazy_batch_delay: choose_duration(rng, 1.0..50.0),
+        max_batch_bytes: choose_magnitude(rng, 300.0..1e6) as usize,
+        max_uncommitted_entries: rng.u64(1..=8),
+        max_uncommitted_bytes: choose_magnitude(rng, 10e3..16e6) as usize,
+        log_memory_bytes: choose_magnitude(rng, 20e3..4e6) as usize,
+        snapshot_chunk_bytes: choose_magnitude(rng, 2e3..200e3) as usize,
+        snapshot_bytes_per_second: choose_magnitude(rng, 500e3..50e6) as u64,
+        ..ReplicaConfig::default()
+    }
+}

@@ -1,0 +1,154 @@
+//! Commuting updates on a few hot accounts: transfers, conditional withdrawals, balance checks and plain deposits.
+//!
+//! Every write also adds 1 to an attribute named after it, so an item shows exactly which writes it contains. The
+//! accounts form branches, and a branch is retired after a fixed number of writes, which keeps the items small.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use anyhow::{Context, Result, ensure};
+use coppicedb_model::{Item, TableId, WriteFailure, WriteKind};
+use coppicedb_protocol::{ItemWrite, ReturnedItems};
+
+use super::replay::{AccountState, Branch, Entry, Observation, Posting, Status};
+use super::{ItemAddress, format_numbers, get_number, parse_condition, require_success};
+use crate::client::WriteOutcome;
+use crate::profile::choose_magnitude;
+use crate::simulation::Simulation;
+
+const WRITES_PER_BRANCH: usize = 60;
+const ENTRY_PREFIX: &str = "entry";
+
+pub(super) struct Bank {
+    simulation: Simulation,
+    table_id: TableId,
+    account_count: usize,
+    branches: RefCell<Vec<Branch>>,
+}
+
+fn read_state(item: Option<&Item>) -> Result<AccountState> {
+    let mut entry_indexes = BTreeSet::new();
+    for (name, value) in item.into_iter().flat_map(Item::iterate_attributes) {
+        if let Some(index) = name.strip_prefix(ENTRY_PREFIX) {
+            ensure!(value.as_i64() == Some(1), "bank: a write was applied twice to item={item:?}");
+            entry_indexes.insert(index.parse()?);
+        }
+    }
+    Ok(AccountState { balance: item.and_then(|item| get_number(item, "balance")).unwrap_or(0), entry_indexes })
+}
+
+impl Bank {
+    pub fn new(simulation: Simulation, table_id: TableId) -> Self {
+        let account_count = simulation.fork_rng().usize(2..=4);
+        Self { simulation, table_id, account_count, branches: RefCell::default() }
+    }
+
+    fn build_address(&self, branch: usize, account: usize) -> ItemAddress {
+        ItemAddress::new(self.table_id, (branch * self.account_count + account) as u64, 0)
+    }
+
+    pub async fn run_traffic(self: &Rc<Self>) -> Result<()> {
+        let interval_ms = choose_magnitude(&mut self.simulation.fork_rng(), 10.0..80.0);
+        self.simulation.generate_load(interval_ms, || Rc::clone(self).execute_operation()).await;
+        Ok(())
+    }
+
+    async fn execute_operation(self: Rc<Self>) -> Result<()> {
+        if self.branches.borrow().last().is_none_or(|branch| branch.entries.len() >= WRITES_PER_BRANCH) {
+            self.branches.borrow_mut().push(Branch::default());
+        }
+        let branch = self.branches.borrow().len() - 1;
+        let mut rng = self.simulation.fork_rng();
+        let mut accounts: Vec<_> = (0..self.account_count).collect();
+        rng.shuffle(&mut accounts);
+        let amount = rng.i64(1..=30);
+        let withdrawal = Posting { account: accounts[0], change: -amount, min_balance: Some(amount) };
+        let deposit = Posting { account: accounts[1], change: amount, min_balance: None };
+        let check = accounts.get(2).map(|&account| Posting { account, change: 0, min_balance: Some(rng.i64(1..=20)) });
+        let postings = match rng.u8(..100) {
+            0..12 => return self.read_accounts(branch, &accounts[..1]).await.map(drop),
+            12..25 => return self.read_accounts(branch, &accounts).await.map(drop),
+            25..42 => vec![deposit],
+            42..52 => vec![withdrawal],
+            52..62 => [withdrawal, deposit].into_iter().chain(check).collect(),
+            _ => vec![withdrawal, deposit],
+        };
+        self.post_entry(branch, postings, rng.u8(..4) == 0).await
+    }
+
+    async fn read_accounts(&self, branch: usize, accounts: &[usize]) -> Result<Option<()>> {
+        let invoked_at = self.simulation.get_time();
+        let keys = accounts.iter().map(|&account| self.build_address(branch, account).build_key());
+        let Some(items) = self.simulation.read_items(keys).await else { return Ok(None) };
+        let states = accounts.iter().zip(&items).map(|(&account, item)| Ok((account, read_state(item.as_ref())?)));
+        let observation = Observation { invoked_at, states: states.collect::<Result<_>>()? };
+        self.branches.borrow_mut()[branch].observations.push(observation);
+        Ok(Some(()))
+    }
+
+    fn build_write(&self, branch: usize, entry_index: usize, posting: &Posting) -> ItemWrite {
+        let address = self.build_address(branch, posting.account);
+        let condition = posting.min_balance.map(|min| parse_condition("balance >= :min", &[(":min", min)]));
+        let values = format_numbers(&[(":amount", posting.change.abs()), (":one", 1)]);
+        let marker = format!("{ENTRY_PREFIX}{entry_index} :one");
+        let write = match posting.change {
+            0 => address.build_write(WriteKind::Check, condition),
+            1.. => address.build_update(&format!("ADD balance :amount, {marker}"), &values, condition),
+            _ => address.build_update(&format!("SET balance = balance - :amount ADD {marker}"), &values, condition),
+        };
+        ItemWrite { returned_items: ReturnedItems { old_on_failure: true, ..ReturnedItems::default() }, ..write }
+    }
+
+    async fn post_entry(&self, branch: usize, postings: Vec<Posting>, returns_item: bool) -> Result<()> {
+        let invoked_at = self.simulation.get_time();
+        let index = self.branches.borrow()[branch].entries.len();
+        self.branches.borrow_mut()[branch].entries.push(Entry { postings: postings.clone(), status: Status::Unknown });
+        let mut writes: Vec<_> = postings.iter().map(|posting| self.build_write(branch, index, posting)).collect();
+        let outcome = if writes.len() == 1 {
+            writes[0].returned_items.new = returns_item;
+            self.simulation.write_item(writes.swap_remove(0)).await?
+        } else {
+            self.simulation.write_transaction(writes).await?
+        };
+        tracing::trace!(branch, index, ?postings, ?outcome, "bank entry");
+        let branch = &mut self.branches.borrow_mut()[branch];
+        let mut add_observation = |account, state| {
+            branch.observations.push(Observation { invoked_at, states: vec![(account, state)] });
+        };
+        let status = match outcome {
+            WriteOutcome::Applied { timestamp, new_item, .. } => {
+                if new_item.is_some() {
+                    add_observation(postings[0].account, read_state(new_item.as_ref())?);
+                }
+                Status::Applied { timestamp, acknowledged_at: self.simulation.get_time() }
+            }
+            WriteOutcome::Rejected(rejections) => {
+                for (posting, rejection) in postings.iter().zip(rejections) {
+                    let Some(rejection) = rejection else { continue };
+                    let state = read_state(rejection.item.as_ref())?;
+                    ensure!(
+                        rejection.failure == WriteFailure::ConditionFailed && Some(state.balance) < posting.min_balance,
+                        "bank: posting={posting:?} got rejection={rejection:?}"
+                    );
+                    add_observation(posting.account, state);
+                }
+                Status::NotApplied
+            }
+            WriteOutcome::Refused => Status::NotApplied,
+            WriteOutcome::TimedOut | WriteOutcome::Unknown => Status::Unknown,
+        };
+        branch.entries[index].status = status;
+        Ok(())
+    }
+
+    pub async fn verify_accounts(&self) -> Result<()> {
+        let accounts: Vec<_> = (0..self.account_count).collect();
+        let branch_count = self.branches.borrow().len();
+        for branch in 0..branch_count {
+            require_success("the final read of the bank", async || self.read_accounts(branch, &accounts).await).await?;
+            self.branches.borrow()[branch].check_replay().with_context(|| format!("bank branch={branch}"))?;
+        }
+        Ok(())
+    }
+}

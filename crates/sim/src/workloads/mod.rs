@@ -1,0 +1,134 @@
+//! The clients' traffic and the checks of its results. All workloads run at once, each on a table of its own.
+
+mod bank;
+
+mod queues;
+mod registers;
+mod replay;
+mod trades;
+
+use std::rc::Rc;
+
+use anyhow::{Result, bail};
+use coppicedb_model::{
+    Condition, Item, Key, KeyAttribute, KeyRange, KeySchema, KeyType, TableId, Update, WriteAction, WriteKind,
+    build_key,
+};
+use coppicedb_protocol::{ItemWrite, ReturnedItems};
+use futures::future::try_join4;
+
+use self::bank::Bank;
+use self::queues::Queues;
+use self::registers::Registers;
+use self::trades::Trades;
+use crate::simulation::Simulation;
+
+/// Without faults, a request succeeds within this many calls.
+const MAX_QUIET_CALL_COUNT: u32 = 3;
+
+/// Returns the schema of every table: the strings `pk` and `sk`.
+pub(crate) fn build_schema() -> KeySchema {
+    let build_attribute = |name: &str| KeyAttribute { name: name.into(), key_type: KeyType::String };
+    KeySchema { hash_key: build_attribute("pk"), sort_key: Some(build_attribute("sk")) }
+}
+
+/// An item's table and key attributes, from which its writes are built. Values are integers, written as `:name`.
+#[derive(Clone, Debug)]
+struct ItemAddress {
+    table_id: TableId,
+    hash_key: String,
+    sort_key: String,
+}
+
+fn format_numbers(numbers: &[(&str, i64)]) -> String {
+    numbers.iter().map(|(name, value)| format!(r#""{name}":{{"N":"{value}"}}"#)).collect::<Vec<_>>().join(",")
+}
+
+fn parse_condition(text: &str, values: &[(&str, i64)]) -> Condition {
+    Condition::parse(text, &format!("{{{}}}", format_numbers(values))).expect("a workload's condition is valid")
+}
+
+fn get_number(item: &Item, name: &str) -> Option<i64> {
+    item.get_attribute(name)?.as_i64()
+}
+
+fn get_sort_number(item: &Item) -> Option<u64> {
+    item.get_attribute("sk")?.as_str()?.parse().ok()
+}
+
+impl ItemAddress {
+    fn new(table_id: TableId, hash_key: u64, sort_key: u64) -> Self {
+        Self { table_id, hash_key: hash_key.to_string(), sort_key: format!("{sort_key:05}") }
+    }
+
+    fn build_key(&self) -> Key {
+        build_key(self.table_id, self.hash_key.as_bytes(), self.sort_key.as_bytes())
+    }
+
+    /// Returns the range of all items with this hash key.
+    fn build_range(&self) -> KeyRange {
+        KeyRange::from_prefix(&build_key(self.table_id, self.hash_key.as_bytes(), &[]))
+    }
+
+    fn format_key(&self) -> String {
+        format!(r#""pk":{{"S":"{}"}},"sk":{{"S":"{}"}}"#, self.hash_key, self.sort_key)
+    }
+
+    fn build_write(&self, kind: WriteKind, condition: Option<Condition>) -> ItemWrite {
+        let (action, returned_items) = (WriteAction { kind, condition }, ReturnedItems::default());
+        ItemWrite { key: self.build_key(), action, returned_items }
+    }
+
+    /// Puts an item with the number `revision` and `padding_bytes` of other data.
+    fn build_put(&self, revision: i64, padding_bytes: usize, condition: Option<Condition>) -> ItemWrite {
+        let (revision, padding) = (format_numbers(&[("revision", revision)]), "x".repeat(padding_bytes));
+        let item = Item::from_json(&format!(r#"{{{},{revision},"pad":{{"S":"{padding}"}}}}"#, self.format_key()));
+        self.build_write(WriteKind::Put(item.expect("a workload's item is valid")), condition)
+    }
+
+    /// `values` is the members of a JSON object.
+    fn build_update(&self, text: &str, values: &str, condition: Option<Condition>) -> ItemWrite {
+        let update = Update::parse(text, &format!("{{{}}}", self.format_key()), &format!("{{{values}}}"));
+        self.build_write(WriteKind::Update(update.expect("a workload's update is valid")), condition)
+    }
+}
+
+/// Repeats `call` until it returns a value, which shows progress once the faults have ended.
+async fn require_success<T>(description: &str, mut call: impl AsyncFnMut() -> Result<Option<T>>) -> Result<T> {
+    for _ in 0..MAX_QUIET_CALL_COUNT {
+        if let Some(value) = call().await? {
+            return Ok(value);
+        }
+    }
+    bail!("no progress: {description} failed in call_count={MAX_QUIET_CALL_COUNT} calls without any fault")
+}
+
+pub(crate) struct Workloads {
+    registers: Rc<Registers>,
+    bank: Rc<Bank>,
+    trades: Trades,
+    queues: Queues,
+}
+
+impl Workloads {
+    pub async fn create_tables(simulation: &Simulation) -> Result<Self> {
+        Ok(Self {
+            registers: Rc::new(Registers::new(simulation.clone(), simulation.create_table("registers").await?)),
+            bank: Rc::new(Bank::new(simulation.clone(), simulation.create_table("bank").await?)),
+            trades: Trades::new(simulation.clone(), simulation.create_table("trades").await?),
+            queues: Queues::new(simulation.clone(), simulation.create_table("queues").await?),
+        })
+    }
+
+    /// Returns when the fault phase has ended and every call has an outcome.
+    pub async fn run_traffic(&self) -> Result<()> {
+        let (registers, bank) = (self.registers.run_traffic(), self.bank.run_traffic());
+        try_join4(registers, bank, self.trades.run_traffic(), self.queues.run_traffic()).await.map(drop)
+    }
+
+    /// Reads everything, checks it against the recorded calls, and requires that new writes succeed.
+    pub async fn verify_results(&self) -> Result<()> {
+        let (registers, bank) = (self.registers.verify_history(), self.bank.verify_accounts());
+        try_join4(registers, bank, self.trades.verify_owners(), self.queues.verify_entries()).await.map(drop)
+    }
+}

@@ -1,0 +1,196 @@
+//! A machine's disk and the life cycle of its process.
+//!
+//! Invariant: a node stops by itself, or finds its disk damaged, only after a fault that explains it.
+
+use std::time::Duration;
+
+use coppicedb_node::{Node, NodeConfig};
+use coppicedb_protocol::{MonotonicTime, NodeId, PeerAddress};
+use coppicedb_storage::memory::{DiskImage, MemoryDisk};
+use coppicedb_storage::{OpenError, Opened, Storage};
+
+use super::process::Process;
+use super::{Event, ProcessId, World};
+use crate::profile::choose_duration;
+
+pub(crate) type MachineIndex = usize;
+
+const ADDRESS_PREFIX: &str = "machine:";
+const START_UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
+const RESTART_DELAY: Duration = Duration::from_millis(300);
+
+pub(super) fn build_address(index: MachineIndex) -> PeerAddress {
+    format!("{ADDRESS_PREFIX}{index}").into()
+}
+
+pub(super) fn parse_address(address: &str) -> MachineIndex {
+    address[ADDRESS_PREFIX.len()..].parse().expect("nodes know only the addresses of machines")
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Termination {
+    /// The process ends. Its writes stay in the page cache.
+    Crash,
+    /// Unsynced writes are kept, lost or torn, and peers get no reset.
+    PowerLoss,
+}
+
+pub(crate) struct Machine {
+    pub address: PeerAddress,
+    pub disk: MemoryDisk,
+    pub process: Option<Process>,
+    /// The id in the data directory, as of the last start.
+    pub node_id: Option<NodeId>,
+    /// An earlier state of the data directory.
+    pub backup: Option<DiskImage>,
+    /// It has left the cluster, and its process never starts again.
+    pub is_retired: bool,
+    /// A fault has corrupted the data directory.
+    pub may_be_damaged: bool,
+    /// A fault makes the disk's operations fail until the next start.
+    pub has_failing_disk: bool,
+    pub disk_full_until: Duration,
+    pub disk_stalled_until: Duration,
+    /// Disk jobs take this many times longer until the given time.
+    pub disk_slowdown: (u32, Duration),
+}
+
+impl Machine {
+    pub(super) fn get_process_id(&self) -> Option<ProcessId> {
+        self.process.as_ref().map(|process| process.id)
+    }
+}
+
+impl World {
+    /// Adds a machine with an empty disk, and starts its process.
+    pub fn add_machine(&mut self) {
+        let index = self.machines.len();
+        self.machines.push(Machine {
+            address: build_address(index),
+            disk: MemoryDisk::new(self.rng.u64(..)),
+            process: None,
+            node_id: None,
+            backup: None,
+            is_retired: false,
+            may_be_damaged: false,
+            has_failing_disk: false,
+            disk_full_until: Duration::ZERO,
+            disk_stalled_until: Duration::ZERO,
+            disk_slowdown: (1, Duration::ZERO),
+        });
+        self.start_process(index);
+    }
+
+    /// Returns the machines that are not retired.
+    pub fn list_machines(&self) -> Vec<MachineIndex> {
+        (0..self.machines.len()).filter(|&index| !self.machines[index].is_retired).collect()
+    }
+
+    pub fn choose_machine(&mut self) -> MachineIndex {
+        let indexes = self.list_machines();
+        indexes[self.rng.usize(..indexes.len())]
+    }
+
+    pub fn find_machine(&self, node_id: NodeId) -> Option<MachineIndex> {
+        self.machines.iter().position(|machine| machine.node_id == Some(node_id))
+    }
+
+    /// Empties the data directory of a machine whose process has stopped.
+    pub fn erase_disk(&mut self, index: MachineIndex) {
+        let machine = &mut self.machines[index];
+        tracing::info!(machine = index, node_id = ?machine.node_id, "disk erased");
+        machine.disk.restore_image(&DiskImage::default());
+        self.lost_node_ids.extend(machine.node_id.take());
+        (machine.backup, machine.may_be_damaged) = (None, false);
+    }
+
+    fn choose_unix_time(&mut self) -> Duration {
+        let unix_time = START_UNIX_TIME + self.now;
+        let skew = choose_duration(&mut self.rng, 1.0..1e9);
+        match self.rng.u8(..40) {
+            _ if !self.profile.has_clock_skew => unix_time,
+            0 => Duration::ZERO,
+            1 => Duration::MAX,
+            2..20 => unix_time - skew,
+            _ => unix_time + skew,
+        }
+    }
+
+    fn build_node_config(&self, index: MachineIndex) -> NodeConfig {
+        NodeConfig {
+            join_addresses: (0..self.machines.len().max(self.profile.machine_count)).map(build_address).collect(),
+            machine: format!("machine-{index}"),
+            zone: format!("zone-{}", index % self.profile.zone_count),
+            thread_count: 1,
+            settings: self.profile.settings.clone(),
+            partition: self.profile.partition.clone(),
+            replica: self.profile.replica.clone(),
+            router: self.profile.router.clone(),
+            ..NodeConfig::new(build_address(index))
+        }
+    }
+
+    /// Does nothing if the process is running.
+    pub fn start_process(&mut self, index: MachineIndex) {
+        let machine = &mut self.machines[index];
+        if machine.process.is_some() || machine.is_retired {
+            return;
+        }
+        let _span = tracing::info_span!("node", machine = index, now = ?self.now).entered();
+        machine.has_failing_disk = false;
+        let Opened { storage, log_worker, checkpoint_worker, recovery } =
+            match Storage::open(machine.disk.create_disk(), self.profile.storage.clone()) {
+                Ok(opened) => opened,
+                Err(OpenError::Io(_)) if self.now <= machine.disk_full_until => {
+                    return self.schedule_event(self.now + RESTART_DELAY, Event::StartProcess(index));
+                }
+                Err(error) => return self.handle_fatal_error(index, &error),
+            };
+        let is_current = recovery.is_current;
+        self.add_count(if is_current { "start with a current marker" } else { "start without a marker" }, 1);
+        let (config, unix_time, seed) = (self.build_node_config(index), self.choose_unix_time(), self.rng.u64(..));
+        let node = match Node::open(config, storage, recovery, MonotonicTime(0), unix_time, seed) {
+            Ok(node) => node,
+            Err(error) => return self.handle_fatal_error(index, &error),
+        };
+        let node_id = node.get_node_id();
+        tracing::info!(%node_id, is_current, "process started");
+        let process = Process::new(self.allocate_id(), node, log_worker, checkpoint_worker, self.now);
+        let machine = &mut self.machines[index];
+        self.lost_node_ids.extend(machine.node_id.replace(node_id).filter(|&previous| previous != node_id));
+        machine.process = Some(process);
+        self.schedule_turn(index, self.now);
+    }
+
+    /// Acts as the process supervisor: sets a damaged directory aside, and starts the process again.
+    pub(super) fn handle_fatal_error(&mut self, index: MachineIndex, error: &dyn std::error::Error) {
+        tracing::info!(%error, "process failed");
+        let Machine { may_be_damaged, has_failing_disk, .. } = self.machines[index];
+        self.stop_process(index, Termination::Crash);
+        if has_failing_disk {
+            self.add_count("stop after an I/O error", 1);
+        } else if may_be_damaged {
+            self.add_count("damage detected", 1);
+            self.erase_disk(index);
+        } else {
+            self.report_failure(format!("machine={index} stopped without a disk fault: {error}"));
+        }
+        self.schedule_event(self.now + RESTART_DELAY, Event::StartProcess(index));
+    }
+
+    pub fn stop_process(&mut self, index: MachineIndex, termination: Termination) {
+        if let Some(mut process) = self.machines[index].process.take() {
+            tracing::info!(machine = index, ?termination, "process stopped");
+            self.machines[index].disk.fail_after(self.rng.u64(..4));
+            process.run_pending_jobs();
+            for (name, count) in process.list_counters() {
+                self.add_count(name, count);
+            }
+            self.close_connections(index, termination == Termination::Crash);
+            self.has_wakeup = true;
+        }
+        if termination == Termination::PowerLoss {
+            self.machines[index].disk.lose_power();
+        }
+    }
+}

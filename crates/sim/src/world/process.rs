@@ -1,0 +1,237 @@
+//! Drives one node as the production runtime does: inputs, a turn, then frames, responses and disk jobs.
+
+use std::time::Duration;
+
+use coppicedb_controller::{AdminRequest, AdminResult};
+use coppicedb_node::{Node, Output};
+use coppicedb_protocol::{ClientRequest, ClientResult, MonotonicTime, PeerAddress};
+use coppicedb_storage::{CheckpointJob, CheckpointWorker, LogJob, LogWorker, StorageEvent};
+use futures::channel::oneshot;
+use rustc_hash::FxHashMap;
+
+use super::machine::parse_address;
+use super::{Event, MachineIndex, ProcessId, World};
+
+/// The duration of a turn, which keeps time advancing when a node asks for another one at once.
+const TURN_DURATION: Duration = Duration::from_micros(5);
+/// A checkpoint job takes this many times longer than a log job.
+const CHECKPOINT_LATENCY_FACTOR: u32 = 5;
+
+pub(crate) enum Input {
+    Frame(PeerAddress, Vec<u8>),
+    Disconnect(PeerAddress),
+    /// The sender is dropped if the process stops, or if it does not read the request before `deadline`.
+    Request {
+        request: ClientRequest,
+        deadline: Duration,
+        sender: oneshot::Sender<ClientResult>,
+    },
+    Admin(AdminRequest, oneshot::Sender<AdminResult>),
+    Storage(StorageEvent),
+    Shutdown,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Worker {
+    Log,
+    Checkpoint,
+}
+
+pub(crate) struct Process {
+    pub node: Node,
+    pub(super) id: ProcessId,
+    log_worker: LogWorker,
+    checkpoint_worker: CheckpointWorker,
+    log_job: Option<LogJob>,
+    checkpoint_job: Option<CheckpointJob>,
+    /// The world's time at which the process's monotonic clock read zero.
+    clock_origin: Duration,
+    paused_until: Duration,
+    next_turn_at: Duration,
+    inputs: Vec<Input>,
+    last_token: u64,
+    clients: FxHashMap<u64, oneshot::Sender<ClientResult>>,
+    operators: FxHashMap<u64, oneshot::Sender<AdminResult>>,
+}
+
+impl Process {
+    pub(super) fn new(
+        id: ProcessId,
+        node: Node,
+        log_worker: LogWorker,
+        checkpoint_worker: CheckpointWorker,
+        now: Duration,
+    ) -> Self {
+        Self {
+            node,
+            id,
+            log_worker,
+            checkpoint_worker,
+            log_job: None,
+            checkpoint_job: None,
+            clock_origin: now,
+            paused_until: now,
+            next_turn_at: Duration::MAX,
+            inputs: Vec::new(),
+            last_token: 0,
+            clients: FxHashMap::default(),
+            operators: FxHashMap::default(),
+        }
+    }
+
+    /// Runs no turn until `end`. If `is_clock_frozen` is set, the monotonic clock omits that time.
+    pub fn pause_until(&mut self, now: Duration, end: Duration, is_clock_frozen: bool) {
+        if is_clock_frozen {
+            self.clock_origin += end.saturating_sub(self.paused_until.max(now));
+        }
+        self.paused_until = self.paused_until.max(end);
+    }
+
+    fn convert_time(&self, time: Duration) -> MonotonicTime {
+        MonotonicTime((time - self.clock_origin).as_nanos() as u64)
+    }
+
+    fn submit_inputs(&mut self, now: Duration) {
+        for input in std::mem::take(&mut self.inputs) {
+            self.last_token += 1;
+            match input {
+                Input::Frame(address, bytes) => self.node.handle_frame(&address, &bytes),
+                Input::Disconnect(address) => self.node.handle_disconnect(&address),
+                Input::Request { deadline, .. } if now >= deadline => {}
+                Input::Request { request, deadline, sender } => {
+                    self.clients.insert(self.last_token, sender);
+                    self.node.submit_request(self.last_token, request, self.convert_time(deadline));
+                }
+                Input::Admin(request, sender) => {
+                    self.operators.insert(self.last_token, sender);
+                    self.node.submit_admin_request(self.last_token, request);
+                }
+                Input::Storage(event) => self.node.handle_storage_event(event),
+                Input::Shutdown => self.node.begin_shutdown(),
+            }
+        }
+    }
+
+    fn run_job(&mut self, worker: Worker) -> Option<StorageEvent> {
+        match worker {
+            Worker::Log => self.log_job.take().map(|job| self.log_worker.run(job)),
+            Worker::Checkpoint => self.checkpoint_job.take().map(|job| self.checkpoint_worker.run(job)),
+        }
+    }
+
+    /// Runs the jobs that were in progress when the process stopped, as far as the disk allows.
+    pub(super) fn run_pending_jobs(&mut self) {
+        self.run_job(Worker::Log);
+        self.run_job(Worker::Checkpoint);
+    }
+
+    pub(super) fn list_counters(&self) -> Vec<(&'static str, u64)> {
+        let metrics = self.node.get_metrics();
+        let (partition, replica, router) = (&metrics.partition, &metrics.replica, &metrics.router);
+        vec![
+            ("split", partition.split_count),
+            ("promotion", partition.promotion_count),
+            ("merge", partition.merge_count),
+            ("migration finished", partition.migration_count),
+            ("migration aborted", partition.aborted_migration_count),
+            ("request queued", partition.queued_request_count),
+            ("request gave way", partition.give_way_count),
+            ("item shared in escrow", partition.shared_write_count),
+            ("write answered from its retry record", partition.repeated_write_count),
+            ("attempt fenced", partition.fence_count),
+            ("election won", replica.won_election_count),
+            ("leader transfer", replica.transfer_count),
+            ("snapshot installed", replica.installed_snapshot_count),
+            ("rejoin finished", replica.finished_rejoin_count),
+            ("redirect", router.redirect_count),
+            ("transaction retried", router.transaction_retry_count),
+            ("transaction recovered", router.recovery_count),
+            ("request shed", router.shed_request_count),
+            ("checkpoint", metrics.storage.checkpoint_count),
+        ]
+    }
+}
+
+impl World {
+    /// Drops `input` if the machine has no process.
+    pub fn push_input(&mut self, index: MachineIndex, input: Input) {
+        if let Some(process) = &mut self.machines[index].process {
+            process.inputs.push(input);
+            let delay = self.profile.turn_delay.mul_f64(self.rng.f64());
+            self.schedule_turn(index, self.now + delay);
+        }
+    }
+
+    pub(super) fn schedule_turn(&mut self, index: MachineIndex, time: Duration) {
+        let Some(process) = &mut self.machines[index].process else { return };
+        let (time, process_id) = (time.max(process.paused_until), process.id);
+        if time < process.next_turn_at {
+            process.next_turn_at = time;
+            self.schedule_event(time, Event::RunTurn(index, process_id));
+        }
+    }
+
+    pub(super) fn run_turn(&mut self, index: MachineIndex, process_id: ProcessId) {
+        let (now, machine) = (self.now, &mut self.machines[index]);
+        let Some(process) = machine.process.as_mut().filter(|process| process.id == process_id) else { return };
+        if process.next_turn_at != now {
+            return;
+        }
+        process.next_turn_at = Duration::MAX;
+        if now < process.paused_until {
+            return self.schedule_turn(index, now);
+        }
+        let _span = tracing::info_span!("node", machine = index, ?now).entered();
+        self.has_wakeup |= process.inputs.iter().any(|input| matches!(input, Input::Request { .. }));
+        process.submit_inputs(now);
+        let mut output = Output::default();
+        if let Err(error) = process.node.finish_turn(process.convert_time(now), &mut output) {
+            return self.handle_fatal_error(index, &error);
+        }
+        self.has_wakeup |= !output.responses.is_empty() || !output.admin_responses.is_empty();
+        // A send fails only if its task has stopped waiting.
+        for (token, result) in output.responses {
+            let _ = process.clients.remove(&token).expect("a request gets one response").send(result);
+        }
+        for (token, result) in output.admin_responses {
+            let _ = process.operators.remove(&token).expect("an admin request gets one response").send(result);
+        }
+        let mut workers = Vec::new();
+        for job in output.log_jobs {
+            assert!(process.log_job.replace(job).is_none(), "the log worker already has a job");
+            workers.push(Worker::Log);
+        }
+        for job in output.checkpoint_jobs {
+            assert!(process.checkpoint_job.replace(job).is_none(), "the checkpoint worker already has a job");
+            workers.push(Worker::Checkpoint);
+        }
+        let deadline = process.clock_origin + Duration::from_nanos(process.node.get_next_deadline().0);
+        self.schedule_turn(index, deadline.max(now + TURN_DURATION));
+        for worker in workers {
+            self.schedule_job(index, process_id, worker);
+        }
+        for (address, bytes) in output.frames {
+            self.send_frame(index, parse_address(&address), bytes);
+        }
+    }
+
+    fn schedule_job(&mut self, index: MachineIndex, process_id: ProcessId, worker: Worker) {
+        let mut latency = self.choose_latency(self.profile.disk_latency);
+        if matches!(worker, Worker::Checkpoint) {
+            latency *= CHECKPOINT_LATENCY_FACTOR;
+        }
+        let machine = &self.machines[index];
+        if self.now < machine.disk_slowdown.1 {
+            latency *= machine.disk_slowdown.0;
+        }
+        let time = (self.now + latency).max(machine.disk_stalled_until);
+        self.schedule_event(time, Event::RunJob(index, process_id, worker));
+    }
+
+    pub(super) fn run_job(&mut self, index: MachineIndex, process_id: ProcessId, worker: Worker) {
+        let process = self.machines[index].process.as_mut().filter(|process| process.id == process_id);
+        if let Some(event) = process.and_then(|process| process.run_job(worker)) {
+            self.push_input(index, Input::Storage(event));
+        }
+    }
+}
