@@ -1,7 +1,6 @@
 //! Random faults under load. `REPLICA_SEEDS=START..END` selects the seeds.
 
 use std::panic;
-use std::time::Duration;
 
 use coppicedb_protocol::{GroupId, NodeId};
 use coppicedb_replica::ReplicaConfig;
@@ -39,7 +38,7 @@ impl Run {
             let placement = run.generate_placement();
             run.cluster.create_group(group_id, placement);
         }
-        run.run_load(30 * MILLISECOND);
+        (0..rng.u32(..50)).for_each(|_| run.run_load_step());
         run
     }
 
@@ -51,40 +50,60 @@ impl Run {
     }
 
     /// Every machine that believes itself a leader gets operations, deposed ones included.
-    fn run_load(&mut self, duration: Duration) {
+    fn run_load_step(&mut self) {
         let cluster = &mut self.cluster;
-        for _ in 0..duration.as_millis() {
-            let (index, group_id) = (cluster.rng.usize(..MACHINE_COUNT), GroupId(cluster.rng.u32(..GROUP_COUNT)));
-            let gateway = cluster.machines[cluster.rng.usize(..MACHINE_COUNT)].inspect_host();
-            let operation = match cluster.rng.u8(..8) {
-                0..4 => Operation::Write,
-                4 => Operation::LazyWrite,
-                _ => Operation::Read(gateway.and_then(|host| host.get_witness(group_id))),
-            };
-            cluster.submit_operation(index, group_id, operation);
-            cluster.run_step();
+        let group_id = GroupId(cluster.rng.u32(..GROUP_COUNT));
+        let gateway = cluster.machines[cluster.rng.usize(..MACHINE_COUNT)].inspect_host();
+        let operation = match cluster.rng.u8(..16) {
+            0..4 => Some(Operation::Write),
+            4 => Some(Operation::LazyWrite),
+            5..12 => Some(Operation::Read(gateway.and_then(|host| host.get_witness(group_id)))),
+            _ => None,
+        };
+        for index in 0..MACHINE_COUNT {
+            operation.and_then(|operation| cluster.submit_operation(index, group_id, operation));
+        }
+        cluster.run_step();
+    }
+
+    /// Runs the load for a random time. Half of the runs end soon after a change of role, term or members, since the
+    /// next fault is most dangerous then.
+    fn run_load(&mut self) {
+        let rng = &mut self.cluster.rng;
+        let (mut step_count, awaits_change) = ((2000.0 * rng.f64().powi(3)) as u32, rng.bool());
+        let group_id = GroupId(rng.u32(..GROUP_COUNT));
+        let describe_group = |cluster: &Cluster| -> Vec<_> {
+            let statuses = (0..MACHINE_COUNT).filter_map(|index| cluster.get_status(index, group_id));
+            statuses.map(|status| (status.role, status.term, status.voters, status.learners)).collect()
+        };
+        let mut previous = awaits_change.then(|| describe_group(&self.cluster));
+        while step_count > 0 {
+            self.run_load_step();
+            step_count -= 1;
+            if previous.take_if(|previous| *previous != describe_group(&self.cluster)).is_some() {
+                step_count = self.cluster.rng.u32(..12);
+            }
         }
     }
 
     fn inject_fault(&mut self) {
         let cluster = &mut self.cluster;
-        let index = cluster.rng.usize(..MACHINE_COUNT);
+        let group_id = GroupId(cluster.rng.u32(..GROUP_COUNT));
+        let leader = cluster.find_leader(group_id).filter(|_| cluster.rng.u8(..3) == 0);
+        let index = leader.unwrap_or_else(|| cluster.rng.usize(..MACHINE_COUNT));
         let until = cluster.now + (3 * SECOND).mul_f64(cluster.rng.f64());
-        match cluster.rng.u8(..25) {
+        match cluster.rng.u8(..26) {
             0 | 1 => cluster.kill_process(index),
             2 => cluster.cut_power(index),
-            3 => {
-                (0..MACHINE_COUNT).for_each(|index| cluster.cut_power(index));
-                (0..MACHINE_COUNT).for_each(|index| cluster.start_machine(index));
-            }
+            3 => cluster.cycle_power(),
             4 => {
                 cluster.kill_process(index);
                 cluster.start_machine(index);
             }
             5 => cluster.isolate_machine(index),
             6 => cluster.network.cut_links.extend([(index, cluster.rng.usize(..MACHINE_COUNT))]),
-            7 => cluster.machines[index].paused_until = until,
-            8 => cluster.machines[index].stalled_until = until,
+            7 | 8 => cluster.machines[index].paused_until = until,
+            21 => cluster.machines[index].stalled_until = until,
             9 => cluster.machines[index].max_sync_latency = MILLISECOND * cluster.rng.u32(1..100),
             10 => {
                 let network = &mut cluster.network;
@@ -94,7 +113,6 @@ impl Run {
                 network.jitter = MILLISECOND * cluster.rng.u32(..30);
             }
             11..14 => {
-                let group_id = GroupId(cluster.rng.u32(..GROUP_COUNT));
                 let placement = self.generate_placement();
                 self.cluster.set_placement(group_id, placement);
             }
@@ -173,9 +191,8 @@ fn run_seed(seed: u64) -> Cluster {
     let mut run = Run::new(seed);
     for fault_number in 1..=FAULT_COUNT {
         run.inject_fault();
-        let duration = (2 * SECOND).mul_f64(run.cluster.rng.f64().powi(4));
-        run.run_load(duration);
-        if fault_number % 15 == 0 {
+        run.run_load();
+        if fault_number % 10 == 0 {
             run.recover_cluster();
         }
     }

@@ -36,8 +36,7 @@ fn test_process_restart_does_not_wait_for_dead_peer() {
 fn test_power_loss_on_all_machines_loses_nothing() {
     let mut cluster = create_cluster();
     cluster.write_durably(GROUP);
-    (0..3).for_each(|index| cluster.cut_power(index));
-    (0..3).for_each(|index| cluster.start_machine(index));
+    cluster.cycle_power();
     assert!(cluster.write_durably(GROUP) < cluster.config.election_timeout);
     cluster.verify_groups();
 }
@@ -77,6 +76,55 @@ fn test_vote_floor_blocks_shorter_logs_across_restarts() {
 
     cluster.network.cut_links.clear();
     cluster.start_machine(0);
+    cluster.verify_groups();
+}
+
+#[test]
+fn test_old_disk_does_not_vote_twice_in_a_term() {
+    let mut cluster = create_cluster();
+    let backup = cluster.machines[1].disk.create_image();
+    cluster.network.cut_links.extend([(0, 2), (2, 0)]);
+    cluster.network.hold_filter = Some(|sender, receiver, text| {
+        (sender == 0 && text.contains("kind: Election")) || (receiver == 2 && text.contains("is_pre_vote: false"))
+    });
+    cluster.get_host(1).begin_shutdown();
+    cluster.kill_process(0);
+    cluster.start_machine(0);
+    cluster.wait_until(|cluster| cluster.network.held_messages.len() == 2);
+    assert_eq!(cluster.get_status(0, GROUP).unwrap().term, cluster.get_status(2, GROUP).unwrap().term);
+
+    cluster.restore_disk(1, &backup);
+    cluster.wait_until(|cluster| cluster.get_status(1, GROUP).unwrap().role != Role::Rejoining);
+    cluster.release_messages();
+    cluster.wait_until(|cluster| cluster.find_leader(GROUP).is_some());
+    assert_eq!([0, 2].map(|index| cluster.get_status(index, GROUP).unwrap().role), [Role::Candidate, Role::Leader]);
+}
+
+#[test]
+fn test_entries_that_only_a_learner_has_block_no_election() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::with_group(4, ReplicaConfig::default());
+        cluster.rng.seed(seed);
+        cluster.set_placement(GROUP, vec![0, 1, 3]);
+        cluster.wait_until(|cluster| !cluster.get_status(0, GROUP).unwrap().learners.is_empty());
+        cluster.network.cut_links.extend([(0, 1), (0, 2)]);
+        cluster.machines[0].stalled_until = cluster.now + SECOND;
+        cluster.run_for(SECOND / 2);
+        cluster.cycle_power();
+        cluster.verify_groups();
+    }
+}
+
+#[test]
+fn test_destroyed_replica_still_answers_rejoin() {
+    let mut cluster = Cluster::with_group(4, ReplicaConfig::default());
+    cluster.set_placement(GROUP, vec![0, 1, 3]);
+    cluster.wait_until(|cluster| cluster.get_host(3).has_replica(GROUP));
+    // Only the leader's log gets the entry that adds the new replica.
+    cluster.network.cut_links.extend([(0, 1), (0, 2), (0, 3), (1, 2), (2, 1)]);
+    cluster.wait_until(|cluster| !cluster.get_host(3).has_replica(GROUP));
+    cluster.run_for(SECOND);
+    cluster.cycle_power();
     cluster.verify_groups();
 }
 

@@ -57,6 +57,30 @@ fn test_paused_or_isolated_follower_does_not_depose_leader() {
 }
 
 #[test]
+fn test_write_waits_for_a_quorum_of_syncs() {
+    for stalled_indexes in [[0, 1], [1, 2]] {
+        let mut cluster = create_cluster();
+        stalled_indexes.into_iter().for_each(|index| cluster.machines[index].stalled_until = cluster.now + SECOND / 2);
+        assert!(cluster.write_durably(GROUP) >= SECOND / 2, "stalled_indexes={stalled_indexes:?}");
+    }
+}
+
+#[test]
+fn test_leader_steps_down_when_inherited_entry_removes_it() {
+    let mut cluster = Cluster::with_group(4, ReplicaConfig::default());
+    cluster.set_placement(GROUP, vec![0, 1, 2, 3]);
+    cluster.verify_groups();
+    // Machine 3 alone receives the entry that removes it, and its longer log wins the next election.
+    cluster.network.cut_links.extend([(0, 1), (0, 2)]);
+    cluster.set_placement(GROUP, vec![0, 1, 2]);
+    cluster.run_for(10 * MILLISECOND);
+    cluster.kill_process(0);
+    cluster.wait_until(|cluster| cluster.get_host(3).get_statistics().won_election_count == 1);
+    cluster.write_durably(GROUP);
+    cluster.wait_until(|cluster| !cluster.get_host(3).has_replica(GROUP));
+}
+
+#[test]
 fn test_reads_share_one_round_and_need_no_disk() {
     let mut cluster = create_cluster();
     let stalled_until = cluster.now + 60 * SECOND;

@@ -28,6 +28,9 @@ pub struct Network {
     pub jitter: Duration,
     /// Pairs of sender and receiver indexes.
     pub cut_links: BTreeSet<(usize, usize)>,
+    /// Selects messages by sender index, receiver index and debug text, and keeps them until they are released.
+    pub hold_filter: Option<fn(usize, usize, &str) -> bool>,
+    pub held_messages: Vec<(usize, NodeId, ReplicaMessage)>,
     packets: BTreeMap<(MonotonicTime, u64), (NodeId, NodeId, Bytes)>,
     pub message_count: u64,
     /// A hash of every message and its time.
@@ -157,12 +160,31 @@ impl Cluster {
         {
             return;
         }
+        if let Some((filter, receiver)) = network.hold_filter.zip(receiver)
+            && filter(sender, receiver, &format!("{message:?}"))
+        {
+            return network.held_messages.push((sender, to, message.clone()));
+        }
         for _ in 0..1 + usize::from(self.rng.f64() < network.duplicate_probability) {
             let max_delay = if self.rng.f64() < network.straggler_probability { 3 * SECOND } else { network.jitter };
             network.message_count += 1;
             let key = (self.now + max_delay.mul_f64(self.rng.f64()), network.message_count);
             network.packets.insert(key, (self.machines[sender].node_id, to, bytes.clone()));
         }
+    }
+
+    pub fn release_messages(&mut self) {
+        self.network.hold_filter = None;
+        for (sender, to, message) in std::mem::take(&mut self.network.held_messages) {
+            self.send_message(sender, to, &message);
+        }
+    }
+
+    /// Cuts the power of every machine at once, and starts them again with all links working.
+    pub fn cycle_power(&mut self) {
+        self.network.cut_links.clear();
+        (0..self.machines.len()).for_each(|index| self.cut_power(index));
+        (0..self.machines.len()).for_each(|index| self.start_machine(index));
     }
 
     pub fn run_for(&mut self, duration: Duration) {
