@@ -154,13 +154,16 @@ impl Context {
             && !self.removed_nodes.contains(&self.node_id)
     }
 
+    pub fn is_log_stalled(&self) -> bool {
+        self.stalled_ticks >= self.election_ticks || self.storage.get_health().is_log_blocked
+    }
+
     /// Returns whether the storage can take `size_bytes` of replicated data now. The leader resends what is dropped.
     pub fn admit_bytes(&mut self, size_bytes: usize) -> bool {
-        let health = self.storage.get_health();
-        if size_bytes > 0 && (health.is_log_blocked || self.stalled_ticks >= self.election_ticks) {
+        if size_bytes > 0 && self.is_log_stalled() {
             return false;
         }
-        if size_bytes == 0 || !health.is_backlogged {
+        if size_bytes == 0 || !self.storage.get_health().is_backlogged {
             return true;
         }
         let is_admitted = self.backlog_budget_bytes > 0;

@@ -172,7 +172,8 @@ impl ReplicaHost {
     }
 
     /// Creates a group whose only voter is on this node. In a cluster's lifetime, this is called once per `group_id`.
-    /// A repetition on a node that has or had a replica of the group is ignored.
+    /// It is durable with the next sync. A repetition on a node that has or had a replica of the group is
+    /// ignored.
     pub fn create_group(&mut self, group_id: GroupId) {
         if self.has_replica(group_id) || self.node_state.tombstones.contains_key(&group_id) {
             return;
@@ -212,11 +213,12 @@ impl ReplicaHost {
 
     /// Returns whether every leadership that has a possible successor is handed off. The caller bounds its wait.
     pub fn is_shutdown_finished(&self) -> bool {
-        let can_hand_off =
-            |replica: &Replica| replica.leadership.as_ref().is_some_and(|state| state.has_successor(&replica.core));
-        self.context.is_shutting_down
-            && self.context.held_messages.is_empty()
-            && !self.replicas.by_group.values().any(|replica| can_hand_off(replica))
+        let is_handed_off = |replica: &Replica| match &replica.leadership {
+            Some(leadership) => !leadership.has_successor(&replica.core),
+            // The successor may need this replica's vote.
+            None => self.is_synced(replica.core.term_sequence),
+        };
+        self.context.is_shutting_down && self.replicas.by_group.values().all(|replica| is_handed_off(replica))
     }
 
     /// Returns whether this node has a replica of the group.
@@ -327,7 +329,7 @@ impl ReplicaHost {
         self.replicas.touch_all(|replica| {
             replica.handle_tick(context);
             log_bytes += replica.core.get_log().get_size_bytes();
-            large_snapshot_count += count_large_snapshots(replica);
+            large_snapshot_count += replica.leadership.as_ref().map_or(0, |state| state.count_large_snapshots());
         });
         context.large_snapshot_count = large_snapshot_count;
         context.statistics.log_bytes = log_bytes as u64;
@@ -338,16 +340,20 @@ impl ReplicaHost {
         self.expire_staged_snapshots();
     }
 
-    /// Shrinks the largest logs first, since a follower that loses any entry it needs has no use for the others. Logs
-    /// that a running snapshot needs come last.
+    /// Shrinks the largest logs first, since a follower that loses any entry it needs has no use for the others.
+    /// Entries that a live follower or a running snapshot needs go last.
     fn shrink_logs(&mut self, mut excess_bytes: usize) {
         let get_log_bytes = |replica: &Replica| replica.core.get_log().get_size_bytes();
         let mut replicas: Vec<_> = self.replicas.by_group.values_mut().collect();
-        replicas.sort_by_key(|replica| (count_large_snapshots(replica) > 0, Reverse(get_log_bytes(replica))));
-        for replica in replicas {
-            let size_bytes = get_log_bytes(replica);
-            replica.compact_log(LogIndex::MAX, size_bytes.saturating_sub(excess_bytes));
-            excess_bytes = excess_bytes.saturating_sub(size_bytes - get_log_bytes(replica));
+        replicas.sort_by_key(|replica| Reverse(get_log_bytes(replica)));
+        for spares_live_members in [true, false] {
+            for replica in &mut replicas {
+                let leadership = replica.leadership.as_ref().filter(|_| spares_live_members);
+                let index = leadership.map_or(LogIndex::MAX, |state| state.get_compactable_index(&replica.core, true));
+                let size_bytes = get_log_bytes(replica);
+                replica.compact_log(index, size_bytes.saturating_sub(excess_bytes));
+                excess_bytes = excess_bytes.saturating_sub(size_bytes - get_log_bytes(replica));
+            }
         }
     }
 
@@ -365,8 +371,4 @@ fn request_reconciliation(replica: &mut Replica) {
     if let Some(leadership) = &mut replica.leadership {
         leadership.needs_reconciliation = true;
     }
-}
-
-fn count_large_snapshots(replica: &Replica) -> usize {
-    replica.leadership.as_ref().map_or(0, |leadership| leadership.count_large_snapshots())
 }

@@ -150,6 +150,7 @@ impl Leadership {
                     self.needs_reconciliation = true;
                 }
             }
+            Body::QueryResponse { .. } => self.handle_probe_response(core, context, from),
             Body::SnapshotResponse { transfer_id, outcome } => {
                 self.handle_snapshot_response(core, context, from, transfer_id, outcome);
             }
@@ -175,7 +176,7 @@ impl Leadership {
     /// Sends heartbeats, and returns the index up to which no member needs log entries.
     pub fn handle_tick(&mut self, core: &Core, context: &mut Context) -> LogIndex {
         self.commit_samples = [self.commit_samples[1], core.raft.raft_log.committed];
-        let compactable_index = self.get_compactable_index(core);
+        let compactable_index = self.get_compactable_index(core, false);
         for member in &mut self.members {
             member.silent_ticks = member.silent_ticks.saturating_add(1);
             member.eligible_ticks = member.eligible_ticks.map(|ticks| ticks.saturating_add(1));
@@ -191,12 +192,14 @@ impl Leadership {
         compactable_index
     }
 
-    fn get_compactable_index(&self, core: &Core) -> LogIndex {
+    /// Returns the index up to which no snapshot and no member needs entries that the log still has.
+    pub fn get_compactable_index(&self, core: &Core, ignores_dead_members: bool) -> LogIndex {
         let base_index = core.get_log().get_base_index();
-        let member_indexes = self.members.iter().filter_map(|member| {
-            let progress = core.raft.prs().get(member.id.0)?;
-            (progress.next_idx > base_index).then_some(progress.matched)
-        });
+        let member_indexes =
+            self.members.iter().filter(|member| member.is_live || !ignores_dead_members).filter_map(|member| {
+                let progress = core.raft.prs().get(member.id.0)?;
+                (progress.next_idx > base_index).then_some(progress.matched)
+            });
         let snapshot_indexes = self.snapshots.iter().filter_map(SnapshotSender::get_pinned_index);
         member_indexes.chain(snapshot_indexes).fold(core.raft.raft_log.applied, LogIndex::min)
     }

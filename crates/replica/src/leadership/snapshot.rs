@@ -27,6 +27,8 @@ pub(super) struct SnapshotSender {
 }
 
 enum Phase {
+    /// Waits for the node to answer a query, since a store snapshot makes the leader's next writes copy their buffer.
+    Probing,
     Streaming(Box<Stream>),
     /// The new replica waits to be added as a learner.
     Installed {
@@ -77,7 +79,7 @@ impl Stream {
         Some(chunk)
     }
 
-    /// The first chunk travels alone, since the receiver may be down or may refuse.
+    /// The first chunk travels alone, since the receiver may refuse.
     fn is_window_open(&self) -> bool {
         let is_accepted = self.unacknowledged.front().is_none_or(|chunk| chunk.sequence > 0);
         is_accepted && !self.is_exhausted && self.unacknowledged.len() < WINDOW_CHUNKS
@@ -93,6 +95,10 @@ fn send_chunk(core: &Core, context: &mut Context, target: ReplicaId, chunk: Snap
     context.snapshot_budget_bytes -= size_bytes as i64;
     context.statistics.sent_snapshot_bytes += size_bytes as u64;
     context.send_message(core.get_address(target), Body::SnapshotChunk(Box::new(chunk)), NO_RECORD);
+}
+
+fn send_probe(core: &Core, context: &mut Context, target: ReplicaId) {
+    context.send_message(core.get_address(target), Body::Query { nonce: 0 }, NO_RECORD);
 }
 
 impl SnapshotSender {
@@ -115,7 +121,7 @@ impl SnapshotSender {
         match &self.phase {
             Phase::Streaming(stream) => Some(stream.state.position.index),
             Phase::Installed { index, .. } => Some(*index),
-            Phase::Backoff(_) => None,
+            Phase::Probing | Phase::Backoff(_) => None,
         }
     }
 }
@@ -153,8 +159,16 @@ impl Leadership {
         for target in targets {
             let is_reachable = target.is_node_address() || self.is_live(core, target);
             if is_reachable && self.snapshots.iter().all(|sender| sender.target != target) {
-                self.snapshots.push(SnapshotSender::start(core, context, target));
+                send_probe(core, context, target);
+                self.snapshots.push(SnapshotSender { target, phase: Phase::Probing });
             }
+        }
+    }
+
+    pub(super) fn handle_probe_response(&mut self, core: &Core, context: &mut Context, from: ReplicaId) {
+        let is_probed = |sender: &&mut SnapshotSender| sender.target == from && matches!(sender.phase, Phase::Probing);
+        if let Some(sender) = self.snapshots.iter_mut().find(is_probed) {
+            *sender = SnapshotSender::start(core, context, from);
         }
     }
 
@@ -206,7 +220,7 @@ impl Leadership {
                 self.needs_reconciliation = true;
             }
             SnapshotOutcome::Installed | SnapshotOutcome::Refused => {
-                sender.phase = Phase::Backoff(context.election_ticks / 2);
+                sender.phase = Phase::Backoff(2 * context.election_ticks);
             }
         }
     }
@@ -228,6 +242,7 @@ impl Leadership {
                         }
                     }
                 }
+                Phase::Probing => send_probe(core, context, sender.target),
                 Phase::Backoff(ticks) => *ticks = ticks.saturating_sub(1),
                 Phase::Streaming(_) | Phase::Installed { .. } => {}
             }

@@ -39,6 +39,12 @@ impl Leadership {
         if self.transfer.is_some() || (context.can_lead() && !self.can_propose(core)) {
             return false;
         }
+        // A vote cannot be logged during a stall, and reads go on only while there is a leader.
+        if context.is_log_stalled()
+            && !core.get_configuration().has_quorum(|id| id != core.id && self.is_live(core, id))
+        {
+            return false;
+        }
         let placement = context.get_placement(core.group_id);
         let get_rank = |id: ReplicaId| placement.iter().position(|&node_id| node_id == id.get_node_id());
         let successors = self.iterate_successors(core).filter(|member| self.is_caught_up(core, member.id));

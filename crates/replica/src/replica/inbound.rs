@@ -30,7 +30,9 @@ impl Replica {
     ) -> Option<Verdict> {
         match body {
             Body::Raft { term, body } => return self.handle_raft_message(context, from, is_current, term, body),
-            Body::QueryResponse { nonce, report } => return self.handle_report(context, from, nonce, report),
+            Body::QueryResponse { nonce, report } if self.leadership.is_none() => {
+                return self.handle_report(context, from, nonce, report);
+            }
             // This replica has voted in no later term, which is all that the leader needs to know.
             Body::Confirm { term, round } if !self.is_rejoining() && self.core.raft.term <= term => {
                 context.send_message(self.core.get_address(from), Body::ConfirmResponse { term, round }, NO_RECORD);
@@ -80,7 +82,7 @@ impl Replica {
                 true
             }
             RaftBody::Vote { last, .. } => self.is_log_electable(context, *last),
-            RaftBody::TimeoutNow => self.can_campaign(context),
+            RaftBody::TimeoutNow => context.can_lead() && self.can_campaign(context),
             RaftBody::HeartbeatResponse { .. } | RaftBody::VoteResponse { .. } => true,
         };
         if is_admitted {

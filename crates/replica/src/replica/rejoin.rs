@@ -85,7 +85,7 @@ impl Replica {
         nonce: u64,
         report: Option<Box<Report>>,
     ) -> Option<Verdict> {
-        if let Some(report) = report.as_ref().filter(|_| self.leadership.is_none()) {
+        if let Some(report) = &report {
             let position = report.committed.position;
             let is_being_added = report.additions.iter().any(|&(_, id)| id == self.core.id);
             // A rejoining replica's log may end before the entry that added it, so it waits for all reports.

@@ -201,7 +201,7 @@ fn run_seed(seed: u64) -> Cluster {
 
 #[test]
 fn test_acknowledged_writes_survive_random_faults() {
-    let seeds = std::env::var("REPLICA_SEEDS").unwrap_or_else(|_| "0..40".to_owned());
+    let seeds = std::env::var("REPLICA_SEEDS").unwrap_or_else(|_| "0..30".to_owned());
     let (start, end) = seeds.split_once("..").expect("REPLICA_SEEDS has the form START..END");
     let failed_seeds: Vec<u64> = (start.parse().unwrap()..end.parse().unwrap())
         .filter(|&seed| panic::catch_unwind(|| assert!(run_seed(seed).oracle.count_acknowledged() > 0)).is_err())

@@ -189,6 +189,30 @@ fn test_leader_with_stalled_log_hands_off() {
 }
 
 #[test]
+fn test_stalled_leader_stays_if_the_election_needs_its_vote() {
+    let mut cluster = create_cluster();
+    cluster.kill_process(2);
+    cluster.machines[0].stalled_until = cluster.now + 60 * SECOND;
+    cluster.get_host(0).set_node_record("key", None);
+    cluster.run_for(5 * SECOND);
+    let read_id = cluster.submit_operation(0, GROUP, Operation::Read(None)).unwrap();
+    cluster.wait_until(|cluster| cluster.oracle.is_acknowledged(read_id));
+}
+
+#[test]
+fn test_dead_node_is_sent_no_snapshot() {
+    let mut cluster = Cluster::with_group(4, ReplicaConfig::default());
+    let sent_bytes = cluster.get_host(0).get_statistics().sent_snapshot_bytes;
+    cluster.kill_process(3);
+    cluster.set_placement(GROUP, vec![0, 1, 3]);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_host(0).get_statistics().sent_snapshot_bytes, sent_bytes);
+    assert_eq!(cluster.get_status(0, GROUP).unwrap().live_voters.len(), 3);
+    cluster.start_machine(3);
+    cluster.verify_groups();
+}
+
+#[test]
 fn test_full_disk_hands_off_but_reads_survive_three() {
     let mut cluster = create_cluster();
     for index in 0..3 {

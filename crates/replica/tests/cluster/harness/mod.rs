@@ -80,6 +80,7 @@ impl Cluster {
     pub fn create_group(&mut self, group_id: GroupId, placement: Vec<usize>) {
         self.get_host(placement[0]).create_group(group_id);
         self.set_placement(group_id, placement);
+        self.wait_until(|cluster| cluster.find_leader(group_id).is_some());
     }
 
     pub fn set_placement(&mut self, group_id: GroupId, placement: Vec<usize>) {
