@@ -19,6 +19,7 @@ use crate::timer::ArrivalTimer;
 
 /// Arrivals closer together than this share one wake-up, which costs more than a request.
 const MIN_WAKE_INTERVAL: Duration = Duration::from_micros(200);
+const INITIAL_TASK_LIMIT: u32 = 32;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// One thread's source of requests.
@@ -86,12 +87,21 @@ pub(crate) async fn drive_traffic<T: Traffic>(
 }
 
 impl<T: Traffic> Driver<T> {
+    /// Also tells the traffic the rate that is really sent, which under overload is below the offered one.
     async fn flush_every_second(self: Rc<Self>) {
+        let mut peak_rate: f64 = 0.0;
         for second in self.schedule.start.elapsed().as_secs() + 1.. {
             sleep_until((self.schedule.start + Duration::from_secs(second)).into()).await;
-            let request_count = self.recorder.borrow_mut().flush_second(second);
-            if self.schedule.rates == [None] && request_count > 0 {
-                self.traffic.set_total_rate(request_count as f64 * f64::from(self.share.thread_count));
+            let answered_count = self.recorder.borrow_mut().flush_second(second);
+            let measured_rate = answered_count as f64 * f64::from(self.share.thread_count);
+            peak_rate = peak_rate.max(measured_rate);
+            let sent_rate = match self.schedule.rates[self.schedule.get_step_index(Instant::now()).unwrap_or(0)] {
+                None => measured_rate,
+                Some(offered_rate) if self.backlog.borrow().is_empty() => offered_rate,
+                Some(offered_rate) => offered_rate.min(peak_rate),
+            };
+            if answered_count > 0 {
+                self.traffic.set_total_rate(sent_rate);
             }
         }
     }
@@ -115,6 +125,7 @@ impl<T: Traffic> Driver<T> {
         let timer = ArrivalTimer::new()?;
         let mut rng = fastrand::Rng::new();
         let mut step_start = Instant::now();
+        let mut task_limit = INITIAL_TASK_LIMIT.min(self.share.concurrency);
         for (index, &total_rate) in self.schedule.rates.iter().flatten().enumerate() {
             self.traffic.set_total_rate(total_rate);
             let mean_gap_seconds = f64::from(self.share.thread_count) / total_rate;
@@ -129,22 +140,29 @@ impl<T: Traffic> Driver<T> {
                 }
                 now = Instant::now();
                 while arrival <= now && arrival < step_end {
-                    self.admit_arrival(arrival, now);
+                    self.backlog.borrow_mut().push_back(arrival);
                     arrival += draw_gap();
                 }
+                self.start_tasks(&mut task_limit);
+                self.drop_expired_arrivals(now);
             }
             step_start = step_start.max(step_end);
         }
         Ok(())
     }
 
-    fn admit_arrival(self: &Rc<Self>, arrival: Instant, now: Instant) {
-        if self.task_count.get() < self.share.concurrency {
+    /// Starts tasks for the backlog, and raises the task limit by one if it is in the way.
+    ///
+    /// A task above the previous maximum opens a connection, which costs as much CPU as many requests. Opening one for
+    /// each request after a short stall would prolong the stall, so the limit grows only once per wake-up.
+    fn start_tasks(self: &Rc<Self>, task_limit: &mut u32) {
+        let mut backlog = self.backlog.borrow_mut();
+        if self.task_count.get() as usize + backlog.len() > *task_limit as usize {
+            *task_limit = (*task_limit + 1).min(self.share.concurrency);
+        }
+        while let Some(arrival) = backlog.pop_front_if(|_| self.task_count.get() < *task_limit) {
             self.task_count.set(self.task_count.get() + 1);
             spawn_local(self.clone().serve_arrivals(arrival));
-        } else {
-            self.backlog.borrow_mut().push_back(arrival);
-            self.drop_expired_arrivals(now);
         }
     }
 

@@ -77,7 +77,7 @@ pub fn run_bench_with_progress(
     if let Some(path) = &arguments.history {
         std::fs::File::create(path).with_context(|| format!("cannot write --history={}", path.display()))?;
     }
-    raise_open_file_limit();
+    reserve_descriptors(arguments.get_concurrency());
     let summary =
         Summary { workload: arguments.workload, round_trip_ms: arguments.round_trip_ms, ..Summary::default() };
     let context = Arc::new(Context::new(arguments)?);
@@ -88,10 +88,15 @@ pub fn run_bench_with_progress(
     Ok(bench.summary)
 }
 
-/// Each request in flight needs a socket. If this fails, connection errors in the summary show it.
-fn raise_open_file_limit() {
+/// Makes room for the sockets of `concurrency` requests. If that fails, the summary shows connection errors.
+fn reserve_descriptors(concurrency: u32) {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(10_240)), maximum });
+    // Linux blocks a multi-threaded process for an RCU grace period each time its descriptor table doubles. One high
+    // descriptor grows the table now, instead of during the measurement.
+    let highest_descriptor =
+        (3 * u64::from(concurrency) + 1024).min(getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) - 1);
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest_descriptor as i32);
 }
 
 struct Bench<'a> {

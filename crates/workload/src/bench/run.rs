@@ -77,11 +77,15 @@ impl Bench<'_> {
         let run = Run { context: context.clone(), schedule, measurements, has_game_ended: Arc::default() };
         *lock_mutex(&context.error_counts) = ErrorCounts::default();
 
+        let second_count = (run.schedule.get_end() - run.schedule.start).as_secs();
         let mut next_second = 0;
         let mut report_seconds = |end_second: u64| {
             for entry in run.measurements.get_timeline(next_second..end_second.max(next_second)) {
                 next_second = entry.second + 1;
-                (self.report_progress)(Progress::Second(&entry));
+                // Answers to the last requests arrive after the end, and form no full second.
+                if entry.second < second_count || entry.failed_count > 0 {
+                    (self.report_progress)(Progress::Second(&entry));
+                }
             }
         };
         let poll_progress = || report_seconds((run.schedule.start + THREAD_DELAY).elapsed().as_secs());
