@@ -8,7 +8,7 @@ SHELL_SCRIPTS = $(shell grep -rlIE '^.!/(usr/)?bin/(env )?(ba)?sh' .ci scripts p
 
 build:
 	@scripts/install-dependencies build
-	cargo build --release --locked
+	cargo build --release
 
 demo: build
 	$(COPPICE) demo
@@ -16,14 +16,15 @@ demo: build
 # RocksDB takes 35 CPU-minutes to compile for each profile, so clippy and the tests link the release build's archive.
 test:
 	@scripts/install-dependencies test
+	cargo fetch --locked
 	$(MAKE) --no-print-directory build lint
-	scripts/with-rocksdb cargo test --workspace --locked --no-fail-fast
+	scripts/with-rocksdb cargo test --workspace --no-fail-fast
 	tests/clients/run $(abspath $(COPPICE))
 
 lint:
 	cargo fmt --all --check
 	shellcheck $(SHELL_SCRIPTS)
-	scripts/with-rocksdb cargo clippy --workspace --all-targets --locked -- -D warnings
+	scripts/with-rocksdb cargo clippy --workspace --all-targets -- -D warnings
 
 dist: build
 	packaging/build-archive $(COPPICE) dist

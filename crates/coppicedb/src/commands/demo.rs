@@ -15,7 +15,6 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::{fmt::Display, thread};
 
 const NODE_COUNT: u16 = 3;
-const KILLED_NODE_INDEX: usize = 2;
 const TABLE_NAME: &str = "inventory";
 const PLAYER_COUNT: u32 = 300;
 /// Far below the defaults, so that a load that two cores can carry grows a tree within a minute.
@@ -37,18 +36,20 @@ pub struct DemoOptions {
 
 #[derive(Clone, Copy)]
 enum Step {
+    LowerWriteLimit,
     AnnounceViralKey,
     ShowTree,
-    KillNode,
+    KillLeader,
     RestartNode,
 }
 
 /// The steps, by percentage of the duration. The workload's viral key ramps up from 10% to 30% and cools from 70%.
-const SCRIPT: [(u64, Step); 5] = [
+const SCRIPT: [(u64, Step); 6] = [
+    (10, Step::LowerWriteLimit),
     (10, Step::AnnounceViralKey),
-    (45, Step::ShowTree),
-    (45, Step::KillNode),
-    (70, Step::ShowTree),
+    (20, Step::ShowTree),
+    (50, Step::ShowTree),
+    (50, Step::KillLeader),
     (70, Step::RestartNode),
 ];
 
@@ -72,7 +73,8 @@ pub fn run_demo(options: &DemoOptions) -> Result<()> {
     };
     let (first_port, _reservation) = reserve_ports()?;
     let cluster = LocalCluster::start_nodes(directory.path(), NODE_COUNT.into(), first_port, &shared_options, &[])?;
-    let mut demo = Demo { cluster, should_stop: &should_stop, duration_seconds: options.duration };
+    let mut demo =
+        Demo { cluster, should_stop: &should_stop, duration_seconds: options.duration, killed_node_index: 0 };
     demo.wait_for_replication()?;
     for node in &demo.cluster.nodes {
         print_text(format_args!("{}  pid {}", node.api_url, node.pid))?;
@@ -126,6 +128,7 @@ struct Demo<'a> {
     cluster: LocalCluster,
     should_stop: &'a AtomicBool,
     duration_seconds: u64,
+    killed_node_index: usize,
 }
 
 impl Demo<'_> {
@@ -174,11 +177,7 @@ impl Demo<'_> {
             Phase::Fill => print_heading(&format!("Filling the inventories of {PLAYER_COUNT} players")),
             Phase::Run => {
                 self.print_tree()?;
-                let (table, write_rate) = (TABLE_NAME.into(), Some(SPLIT_WRITE_RATE));
-                let request = AdminRequest::SetLimits { table, size_bytes: None, write_rate, read_rate: None };
-                self.cluster.nodes[0].client.fetch_json(&request)?;
-                print_heading(&format!("Playing Purlane: {rate} reads, conditional writes and trades a second"))?;
-                print_text(format_args!("A leaf now also splits at {SPLIT_WRITE_RATE} writes/s."))
+                print_heading(&format!("Playing Purlane: {rate} reads, conditional writes and trades a second"))
             }
             Phase::Verify => print_heading("Reading every item back"),
         }
@@ -205,19 +204,33 @@ impl Demo<'_> {
     }
 
     fn run_step(&mut self, step: Step) -> Result<()> {
-        let node = &mut self.cluster.nodes[KILLED_NODE_INDEX];
         match step {
-            Step::AnnounceViralKey => print_heading("A guild bank goes viral: one hash key gets half of all writes"),
-            Step::ShowTree => self.print_tree(),
-            Step::KillNode => {
-                node.kill_process();
-                print_heading(&format!("Killed the node at {} with SIGKILL; the game goes on", node.api_url))
+            Step::LowerWriteLimit => {
+                let (table, write_rate) = (TABLE_NAME.into(), Some(SPLIT_WRITE_RATE));
+                let request = AdminRequest::SetLimits { table, size_bytes: None, write_rate, read_rate: None };
+                self.cluster.nodes[0].client.fetch_json(&request).map(drop)
             }
+            Step::AnnounceViralKey => {
+                print_heading("A guild bank goes viral: one hash key gets half of all writes")?;
+                print_text(format_args!("A leaf now also splits at {SPLIT_WRITE_RATE} writes/s."))
+            }
+            Step::ShowTree => self.print_tree(),
+            Step::KillLeader => self.kill_busiest_leader(),
             Step::RestartNode => {
-                node.start_process()?;
+                self.cluster.nodes[self.killed_node_index].start_process()?;
                 print_heading("Restarted that node; it catches up while the bank cools")
             }
         }
+    }
+
+    fn kill_busiest_leader(&mut self) -> Result<()> {
+        let status: ClusterStatus = self.cluster.nodes[0].client.fetch_response(&AdminRequest::Status)?;
+        let leader = status.nodes.iter().max_by(|left, right| left.write_rate.total_cmp(&right.write_rate));
+        let leader = leader.context("the status lists no node")?;
+        let index = self.cluster.nodes.iter().position(|node| node.api_url == leader.api_url);
+        self.killed_node_index = index.context("the status lists an unknown node")?;
+        self.cluster.nodes[self.killed_node_index].kill_process();
+        print_heading(&format!("Killed the busiest leader, {}, with SIGKILL; the game goes on", leader.api_url))
     }
 
     fn print_tree(&self) -> Result<()> {
