@@ -18,8 +18,8 @@ use std::time::Duration;
 
 /// How long requests wait for a leader that is elected and not ready, or that is handing off.
 const HOLD_TIMEOUT: Duration = Duration::from_millis(500);
-/// The most cached routes that are added to a redirect.
-const MAX_ADDED_ROUTE_COUNT: usize = 512;
+/// The most cached routes that are added to a redirect, beside those of the request's own keys.
+const MAX_ADDED_ROUTE_COUNT: usize = 128;
 const NEVER: MonotonicTime = MonotonicTime(u64::MAX);
 
 /// Where the reply to a request goes.

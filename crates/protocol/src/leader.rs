@@ -29,6 +29,11 @@ pub enum LeaderOutput {
 pub trait RouteSource {
     /// Returns the group that is believed to own `key`.
     fn find_group(&self, key: &[u8]) -> Option<GroupId>;
+
+    /// Returns the cached route of `key`, with which a redirect can skip the groups that the key has left since.
+    fn find_route(&self, _key: &[u8]) -> Option<Route> {
+        None
+    }
 }
 
 /// What a leader can use during one call.

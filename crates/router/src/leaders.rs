@@ -12,6 +12,8 @@ const NAMED_EXCLUSION: Duration = Duration::from_millis(200);
 const ROTATION_EXCLUSION: Duration = Duration::from_secs(2);
 /// The other members of a group are asked for its leader once it has been silent for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
+/// The controller holds some requests for half a second by design.
+const CONTROLLER_SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -38,8 +40,10 @@ impl Leaders {
         if hint.is_some_and(|hint| hint.is_leader) && candidate.is_some_and(|node_id| is_usable(&node_id)) {
             return candidate;
         }
-        let known_node = context.transport.get_local_leader(group_id).filter(is_usable);
-        known_node.or(candidate.filter(is_usable)).or_else(|| self.rotate_candidate(context, group_id, candidate))
+        let usable_candidate = candidate.filter(is_usable);
+        let local_leader = context.transport.get_local_leader(group_id);
+        let known_node = local_leader.filter(|&leader| self.observe_leader(group_id, leader, context.now));
+        known_node.or(usable_candidate).or_else(|| self.rotate_candidate(context, group_id, candidate))
     }
 
     /// Returns whether another node than `node_id` is believed to lead the group.
@@ -91,7 +95,8 @@ impl Leaders {
         sent_at: MonotonicTime,
     ) {
         let hint = self.hints.entry(group_id).or_default();
-        if context.now - hint.replied_at.max(sent_at) >= SILENCE_TIMEOUT && context.now >= hint.next_probe_at {
+        let timeout = if group_id == GroupId::CONTROLLER { CONTROLLER_SILENCE_TIMEOUT } else { SILENCE_TIMEOUT };
+        if context.now - hint.replied_at.max(sent_at) >= timeout && context.now >= hint.next_probe_at {
             hint.next_probe_at = context.now + PROBE_INTERVAL;
             for member in list_members(context.map, group_id).into_iter().filter(|&member| member != node_id) {
                 context.transport.send_message(member, RouterMessage::GetLeader(group_id));

@@ -36,11 +36,6 @@ impl RouteCache {
         self.entries.len()
     }
 
-    /// Returns the cached route of `key`.
-    pub fn get_route(&self, key: &[u8]) -> Option<Route> {
-        self.entries.get(key).map(|(range, entry)| entry.to_route(range))
-    }
-
     /// Returns the cached owner of the keys just below `boundary`.
     pub(crate) fn find_group_before(&self, boundary: &[u8]) -> Option<GroupId> {
         self.entries.get_before(boundary).map(|(_, entry)| entry.group_id)
@@ -104,7 +99,7 @@ impl RouteCache {
         let mut last_sequence = sequence;
         let page = changes.by_ref().take(max_count).filter_map(|(&sequence, start)| {
             last_sequence = sequence;
-            self.get_route(start)
+            self.find_route(start)
         });
         let routes = page.collect();
         (routes, last_sequence, changes.next().is_some())
@@ -131,6 +126,10 @@ impl RouteCache {
 impl RouteSource for RouteCache {
     fn find_group(&self, key: &[u8]) -> Option<GroupId> {
         self.entries.get(key).map(|(_, entry)| entry.group_id)
+    }
+
+    fn find_route(&self, key: &[u8]) -> Option<Route> {
+        self.entries.get(key).map(|(range, entry)| entry.to_route(range))
     }
 }
 

@@ -125,6 +125,7 @@ impl PartitionLeader {
                 let is_final = |route: &Route| !self.migrations.is_sealed(&route.range.start);
                 routes.extend(self.tree.list_departures_near(key).filter(is_final));
             }
+            routes.extend(context.routes.find_route(key));
         }
         routes.map_or(Ok(()), |routes| Err(Obstacle::Refusal(GroupError::Redirect(routes))))
     }
