@@ -31,3 +31,9 @@ Five leaves moved in a model with perfectly even load. I blamed reports that arr
 doubled the time for which a node must stay hot to 0.6 s. The cause was the model, which reported size 0 before a group's
 first report. The 0.6 s stayed, because it exceeds the report interval and cost nothing measurable (viral range on 100
 nodes: 6.7-8.3 s at 0.3 s, 5.2-7.3 s at 0.6 s).
+
+## What real processes showed
+
+On five nodes, the first move of a bulk fill sent half of the load to one node. Its deficit included the follower load that
+it would get from the other moves anyway. A receiver now leads at most the mean. In the model, five nodes then need 33-37
+migrations instead of 46-54, and 1,000 nodes at 2,500 writes/s each reach 1.25 x mean in 13.1 s instead of 15.6 s.

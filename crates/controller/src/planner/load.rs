@@ -59,6 +59,8 @@ struct Round<'a> {
     nodes: Vec<Node>,
     groups: Vec<Group<'a>>,
     mean_load: f64,
+    /// The mean without the cost on followers.
+    mean_led_load: f64,
     min_excess: f64,
     hot_load: f64,
     commands: Vec<(GroupId, GroupCommand)>,
@@ -144,9 +146,19 @@ impl<'a> Round<'a> {
             groups.push(Group { id: record.id, members, summary, load, can_receive });
         }
         let mean_load = nodes.iter().map(|node| node.load).sum::<f64>() / nodes.len().max(1) as f64;
+        let mean_led_load = groups.iter().map(|group| group.load).sum::<f64>() / nodes.len().max(1) as f64;
         let min_excess = MIN_EXCESS_FRACTION * f64::from(map.settings.split_limits.write_rate);
         let hot_load = mean_load + min_excess.max(HOT_FRACTION * mean_load);
-        Self { nodes, groups, mean_load, min_excess, hot_load, commands: Vec::new(), moved_nodes: Vec::new() }
+        Self {
+            nodes,
+            groups,
+            mean_load,
+            mean_led_load,
+            min_excess,
+            hot_load,
+            commands: Vec::new(),
+            moved_nodes: Vec::new(),
+        }
     }
 
     /// Returns the change of each node's load for one unit of load that moves between the groups.
@@ -187,10 +199,14 @@ impl<'a> Round<'a> {
         let best_load = slope / curvature;
 
         let group = &self.groups[source];
-        let leader_relief = -changes[0].1;
+        let receiver = self.groups[destination].members[0];
+        let get_change = |node: usize| changes.iter().find(|entry| entry.0 == node).map_or(1.0, |entry| entry.1.abs());
         let excess = self.nodes[group.members[0]].load - self.mean_load;
-        let deficit = self.mean_load - self.nodes[self.groups[destination].members[0]].load;
-        let mut load = best_load.min(excess.min(deficit.max(share)) / leader_relief);
+        // The receiver will also follow what others receive, so it should lead no more than the mean.
+        let led_load: f64 = self.nodes[receiver].led_groups.iter().map(|&group| self.groups[group].load).sum();
+        let deficit =
+            ((self.mean_load - self.nodes[receiver].load) / get_change(receiver)).min(self.mean_led_load - led_load);
+        let mut load = best_load.min(excess / get_change(group.members[0])).min(deficit.max(share));
 
         // A leaf moves whole. It lowers the sum of squares if it is below twice the best load.
         let max_leaf_load = group.summary.max_leaf_load.min(group.load);
