@@ -73,16 +73,14 @@ pub enum AgentOutput {
     /// Sends an idempotent request to the leader of `group_id`. The node retries it for a few seconds, and passes the
     /// result to [`crate::Agent::handle_call_result`] exactly once.
     Call { call_id: u64, group_id: GroupId, request: GroupRequest },
-    /// Replaces the node's copy of the map. Its `cluster_id` and `version` go into every frame, and its nodes with
-    /// [`NodeState::Removed`] are those that restarted replicas do not wait for.
+    /// Replaces the node's copy of the map. Its `cluster_id` and `version` go into every frame. Groups move towards
+    /// their `target_members`, and restarted replicas do not wait for nodes with [`NodeState::Removed`].
     PublishMap(Arc<ClusterMap>),
     /// Replaces the durable record that the next start passes to [`crate::Agent::new`]. The node calls
     /// [`crate::Agent::handle_persisted`] once it is durable. At most one is in progress.
     Persist(Bytes),
     /// Creates the group with this node as its only voter, unless the node already has a replica of it.
     CreateGroup(GroupId),
-    /// Sets the placement of a group that the node leads, with the preferred leader first.
-    SetPlacement { group_id: GroupId, target_members: Vec<NodeId> },
     /// Makes every replica of a group that the node leads compute its checksum at one log index.
     StartChecksum(GroupId),
     /// Answers [`crate::Agent::handle_admin_request`].

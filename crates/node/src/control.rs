@@ -57,9 +57,6 @@ impl Node {
                     self.unsynced_agent_record = Some(self.host.set_node_record(AGENT_RECORD_KEY, Some(record)));
                 }
                 AgentOutput::CreateGroup(group_id) => self.host.create_group(group_id),
-                AgentOutput::SetPlacement { group_id, target_members } => {
-                    self.host.set_placement(group_id, &target_members);
-                }
                 AgentOutput::StartChecksum(group_id) => drop(self.host.begin_checksum(group_id)),
                 AgentOutput::AdminResponse { request_id, result } => self.admin_responses.push((request_id, result)),
             }

@@ -1,4 +1,4 @@
-//! Reports to the controller, and passes its placement to the groups that this node leads.
+//! Reports to the controller and receives its updates.
 //!
 //! A node reports at the interval that the controller gives it, and early when one of its groups changes or its load
 //! rises. A watch is a long poll for the next version of the map. Every node of a small cluster keeps one; on a large
@@ -9,7 +9,7 @@ use crate::messages::{ControllerRequest, ControllerResponse, Report, Watch};
 use crate::topology::{MIN_REPORT_INTERVAL, get_batch_interval, get_down_timeout};
 use crate::{AgentOutput, LedGroup, LocalNode};
 use coppicedb_protocol::*;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -36,8 +36,6 @@ pub(super) struct Reporting {
     report_interval: Duration,
     /// The time of the controller's last update, and whether it found the cluster fully replicated.
     last_update: Option<(MonotonicTime, bool)>,
-    /// The term and the target that each led group was last given.
-    placements: BTreeMap<GroupId, (Term, Vec<NodeId>)>,
 }
 
 impl Reporting {
@@ -84,7 +82,6 @@ impl Agent {
             node_ids.sort();
             node_ids.dedup();
         }
-        self.send_placements(&groups);
         if now < self.reporting.retry_at {
             return;
         }
@@ -103,20 +100,6 @@ impl Agent {
             self.reporting.report_call = Some(self.request_update(&ControllerRequest::Report(report)));
             self.reporting.reported_at = now;
             self.reporting.reported_groups = Some(groups);
-        }
-    }
-
-    fn send_placements(&mut self, groups: &[LedGroup]) {
-        let placements = &mut self.reporting.placements;
-        placements.retain(|&group_id, _| groups.iter().any(|group| group.id == group_id));
-        for group in groups {
-            let Some(record) = self.copy.published.groups.get(&group.id) else { continue };
-            let target_members = &record.target_members;
-            if placements.get(&group.id).is_none_or(|(term, target)| *term != group.term || target != target_members) {
-                placements.insert(group.id, (group.term, target_members.clone()));
-                self.outputs
-                    .push(AgentOutput::SetPlacement { group_id: group.id, target_members: target_members.clone() });
-            }
         }
     }
 

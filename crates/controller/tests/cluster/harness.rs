@@ -328,6 +328,9 @@ impl Cluster {
                 (group.term, group.target) = (group.term + 1, Vec::new());
             }
             let Some(leader) = leader else { continue };
+            if let Some(record) = get_map(&leader).unwrap().groups.get(&group_id) {
+                group.target.clone_from(&record.target_members);
+            }
             self.led_groups.entry(leader).or_default().push(group_id);
             group.load.drop_version = group.load.drop_version.max(get_map(&leader).unwrap().drop_version);
             match group.target.iter().find(|id| !group.voters.contains(id)) {
@@ -446,9 +449,6 @@ impl Cluster {
                 AgentOutput::CreateGroup(group_id) => {
                     let group = Group { voters: vec![node_id], ..Group::default() };
                     assert!(self.groups.insert(group_id, group).is_none(), "group_id={group_id} was created twice");
-                }
-                AgentOutput::SetPlacement { group_id, target_members } => {
-                    self.groups.get_mut(&group_id).unwrap().target = target_members;
                 }
                 AgentOutput::StartChecksum(group_id) => self.groups.get_mut(&group_id).unwrap().checksum_index += 1,
                 AgentOutput::AdminResponse { request_id, result } => {
