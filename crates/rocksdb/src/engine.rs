@@ -1,32 +1,46 @@
 //! RocksDB as the [`Engine`]. A key is the big-endian space id followed by the space's key.
 //!
-//! Invariant: a checkpoint is one ingestion of table files that hold its changes and its metadata. RocksDB syncs the
-//! files and their directory, and then adds them in one synced manifest record, so power loss keeps all of it or none.
+//! Invariant: a checkpoint is the ingestion of one table file that holds its changes and its metadata. RocksDB syncs
+//! the file and its directory, and then adds it in one synced manifest record, so power loss keeps all of it or none.
 
-use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{fs, io};
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange};
-use coppicedb_storage::{Engine, EngineReader, EngineStatus, OpenError, SpaceId, StorageError, Visitor, WriteBuffer};
-use rocksdb::{
-    DB, ErrorKind, IngestExternalFileOptions, Options, ReadOptions, Snapshot, SstFileWriter, WriteBatch, WriteOptions,
-    properties,
+use coppicedb_storage::{
+    Engine, EngineReader, EngineStatus, OpenError, SpaceId, StorageConfig, StorageError, Visitor, WriteBuffer,
 };
+use rocksdb::{DB, ErrorKind, IngestExternalFileOptions, Options, ReadOptions, Snapshot, SstFileWriter, properties};
 use smallvec::SmallVec;
 
-use crate::options::{BACKLOG_FILE_COUNT, create_options, get_variant};
+use crate::file_system::{ignore_not_found, read_volume_usage};
+use crate::options::{BACKLOG_FACTOR, MAX_COMPACTION_TRIGGER, compute_compaction_trigger, create_options};
 
 /// The prefix of the reserved space, which sorts after every other key.
 const METADATA_KEY: [u8; 8] = u64::MAX.to_be_bytes();
 /// Records damage that was found while the node ran, so that the next start reports it instead of meeting it again.
 const DAMAGE_FILE_NAME: &str = "DAMAGED";
+/// The table file of the checkpoint that is being written.
+const PARTIAL_FILE_NAME: &str = "checkpoint.partial";
 
-fn encode_key(space: SpaceId, key: &[u8]) -> SmallVec<[u8; 128]> {
+type EncodedKey = SmallVec<[u8; 128]>;
+
+fn encode_key(space: SpaceId, key: &[u8]) -> EncodedKey {
     let mut encoded = SmallVec::from_slice(&space.0.to_be_bytes());
     encoded.extend_from_slice(key);
     encoded
+}
+
+/// Returns the start and end of every dropped range of spaces and every deleted range of keys.
+fn encode_deleted_ranges(changes: &WriteBuffer) -> impl Iterator<Item = (EncodedKey, EncodedKey)> {
+    let dropped_spaces = changes.get_dropped_spaces().iter();
+    let deleted_ranges = changes.iterate_spaces().flat_map(|(space, buffer)| {
+        buffer.iterate_deleted_ranges().map(move |(start, end)| (encode_key(space, start), encode_key(space, end)))
+    });
+    dropped_spaces.map(|spaces| (encode_key(spaces.start, &[]), encode_key(spaces.end, &[]))).chain(deleted_ranges)
 }
 
 pub(crate) struct RocksEngine {
@@ -34,15 +48,18 @@ pub(crate) struct RocksEngine {
     options: Options,
     get_options: ReadOptions,
     directory: PathBuf,
-    _lock: Arc<fs::File>,
+    config: StorageConfig,
+    compaction_trigger: AtomicU64,
+    /// The data directory's lock file. Dropped after `database`.
+    lock: Arc<fs::File>,
 }
 
 impl RocksEngine {
-    pub fn open(directory: PathBuf, memory_budget_bytes: u64, lock: Arc<fs::File>) -> Result<Self, OpenError> {
+    pub fn open(directory: PathBuf, config: StorageConfig, lock: Arc<fs::File>) -> Result<Self, OpenError> {
         if let Ok(message) = fs::read_to_string(directory.join(DAMAGE_FILE_NAME)) {
             return Err(OpenError::Damaged(message));
         }
-        let options = create_options(memory_budget_bytes);
+        let options = create_options(config.write_buffer_bytes);
         let database = DB::open(&options, &directory).map_err(|error| {
             let message = format!("cannot open store_directory={}: {error}", directory.display());
             let is_file_missing = error.as_ref().contains("No such file or directory");
@@ -52,9 +69,8 @@ impl RocksEngine {
                 OpenError::Io(message)
             }
         })?;
-        let mut get_options = ReadOptions::default();
-        get_options.fill_cache(!get_variant("FILL_CACHE").is_empty());
-        Ok(Self { database, options, get_options, directory, _lock: lock })
+        let (get_options, compaction_trigger) = (ReadOptions::default(), AtomicU64::new(MAX_COMPACTION_TRIGGER));
+        Ok(Self { database, options, get_options, directory, config, compaction_trigger, lock })
     }
 
     /// RocksDB's C interface reports a status only as text.
@@ -88,9 +104,6 @@ impl RocksEngine {
         options.set_iterate_lower_bound(&start[..]);
         options.set_iterate_upper_bound(&encode_key(space, &range.end)[..]);
         options.set_background_purge_on_iterator_cleanup(true);
-        if !get_variant("NO_SCAN_CACHE").is_empty() {
-            options.fill_cache(false);
-        }
         let mut iterator = self.database.raw_iterator_opt(options);
         match direction {
             Direction::Forward => iterator.seek(&start),
@@ -113,77 +126,61 @@ impl RocksEngine {
         Ok(iterator.key().and_then(<[u8]>::first_chunk).map(|prefix| SpaceId(u64::from_be_bytes(*prefix))))
     }
 
-    fn ingest_changes(&self, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), rocksdb::Error> {
-        let has_file_per_space = get_variant("WRITE") == "file-per-space";
-        let mut paths = Vec::new();
-        let mut open_writer = || {
-            paths.push(self.directory.join(format!("checkpoint-{}.partial", paths.len())));
-            // A crash can leave this name as a hard link to an ingested file, which opening it would truncate.
-            let _ = fs::remove_file(&paths[paths.len() - 1]);
-            let writer = SstFileWriter::create(&self.options);
-            writer.open(&paths[paths.len() - 1]).map(|()| writer)
-        };
-        let mut writer = open_writer()?;
+    fn write_table(&self, path: &Path, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), rocksdb::Error> {
+        let mut writer = SstFileWriter::create(&self.options);
+        writer.open(path)?;
         // A range deletion does not affect the keys of its own file.
-        for spaces in changes.get_dropped_spaces() {
-            writer.delete_range(spaces.start.0.to_be_bytes(), spaces.end.0.to_be_bytes())?;
-        }
+        encode_deleted_ranges(changes).try_for_each(|(start, end)| writer.delete_range(start, end))?;
         for (space, buffer) in changes.iterate_spaces() {
-            for (start, end) in buffer.iterate_deleted_ranges() {
-                writer.delete_range(encode_key(space, start), encode_key(space, end))?;
-            }
             for (key, value) in buffer.iterate_entries() {
                 match value {
                     Some(value) => writer.put(encode_key(space, key), value)?,
                     None => writer.delete(encode_key(space, key))?,
                 }
             }
-            if has_file_per_space && buffer.get_size_bytes() > 0 {
-                writer.finish()?;
-                writer = open_writer()?;
-            }
         }
         writer.put(METADATA_KEY, metadata)?;
-        writer.finish()?;
-        // The writer evicts its file from the page cache.
-        if get_variant("COLD").is_empty() {
-            for path in &paths {
-                let _ = fs::File::open(path).and_then(|mut file| {
-                    std::io::copy(&mut file, &mut fs::OpenOptions::new().write(true).open("/dev/null")?)
-                });
-            }
+        writer.finish()
+    }
+
+    fn ingest_table(&self, path: &Path) -> Result<(), rocksdb::Error> {
+        // The writer evicted the file from the page cache, and every scan will read it on the core thread.
+        if let Err(error) = load_page_cache(path) {
+            tracing::warn!("cannot prefetch path={}: {error}", path.display());
         }
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
-        self.database.ingest_external_file_opts(&options, paths)
+        self.database.ingest_external_file_opts(&options, vec![path])
     }
 
-    fn flush_changes(&self, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), rocksdb::Error> {
-        let mut options = WriteOptions::default();
-        options.disable_wal(true);
-        options.set_memtable_insert_hint_per_batch(true);
-        let mut batch = WriteBatch::default();
-        for spaces in changes.get_dropped_spaces() {
-            batch.delete_range(spaces.start.0.to_be_bytes(), spaces.end.0.to_be_bytes());
+    /// Fits the size of compactions to the free space.
+    fn adjust_compaction(&self, free_bytes: u64) -> Result<(), StorageError> {
+        let trigger = compute_compaction_trigger(self.config.write_buffer_bytes, free_bytes);
+        if trigger != self.compaction_trigger.load(Ordering::Relaxed) {
+            let [file_count, base_bytes] =
+                [trigger, trigger * self.config.write_buffer_bytes].map(|value| value.to_string());
+            let options =
+                [("level0_file_num_compaction_trigger", &*file_count), ("max_bytes_for_level_base", &base_bytes)];
+            self.database.set_options(&options).map_err(|error| self.classify_error(error))?;
+            self.compaction_trigger.store(trigger, Ordering::Relaxed);
         }
-        for (space, buffer) in changes.iterate_spaces() {
-            for (start, end) in buffer.iterate_deleted_ranges() {
-                batch.delete_range(encode_key(space, start), encode_key(space, end));
-            }
-            for (key, value) in buffer.iterate_entries() {
-                match value {
-                    Some(value) => batch.put(encode_key(space, key), value),
-                    None => batch.delete(encode_key(space, key)),
-                }
-                if batch.size_in_bytes() > 256 << 10 {
-                    self.database.write_opt(std::mem::take(&mut batch), &options)?;
-                }
-            }
-        }
-        batch.put(METADATA_KEY, metadata);
-        self.database.write_opt(batch, &options)?;
-        self.database.flush()
+        Ok(())
     }
+
+    /// Compacts the large ranges that `changes` deleted. Otherwise only further writes would push the deletions down.
+    fn reclaim_deleted_ranges(&self, changes: &WriteBuffer) {
+        for (start, end) in encode_deleted_ranges(changes) {
+            let sizes = self.database.get_approximate_sizes(&[rocksdb::Range::new(&start, &end)]);
+            if sizes.iter().sum::<u64>() >= self.config.write_buffer_bytes / 16 {
+                self.database.compact_range(Some(start), Some(end));
+            }
+        }
+    }
+}
+
+/// Reads `path` without copying it to user space.
+fn load_page_cache(path: &Path) -> io::Result<u64> {
+    io::copy(&mut fs::File::open(path)?, &mut fs::OpenOptions::new().write(true).open("/dev/null")?)
 }
 
 impl EngineReader for RocksEngine {
@@ -212,8 +209,22 @@ impl Engine for RocksEngine {
     }
 
     fn write_checkpoint(&self, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), StorageError> {
-        let write = if get_variant("WRITE") == "batch" { Self::flush_changes } else { Self::ingest_changes };
-        write(self, changes, metadata).map_err(|error| self.classify_error(error))
+        let path = self.directory.join(PARTIAL_FILE_NAME);
+        let remove_partial_file = || {
+            let operation = format!("cannot remove path={}", path.display());
+            ignore_not_found(fs::remove_file(&path)).map_err(|error| StorageError::from_io(&operation, &error))
+        };
+        // A crash can leave this name as a hard link to an ingested file, which the writer would truncate.
+        remove_partial_file()?;
+        let usage = read_volume_usage(&self.lock).map_err(|error| StorageError::from_io("statvfs", &error))?;
+        self.adjust_compaction(usage.free_bytes)?;
+        let result = self.write_table(&path, changes, metadata).and_then(|()| self.ingest_table(&path));
+        remove_partial_file()?;
+        result.map_err(|error| self.classify_error(error))?;
+        if usage.free_bytes < 2 * self.config.reserved_disk_bytes {
+            self.reclaim_deleted_ranges(changes);
+        }
+        Ok(())
     }
 
     fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader> {
@@ -225,10 +236,9 @@ impl Engine for RocksEngine {
             self.database.property_int_value(name).map(Option::unwrap_or_default).map_err(|e| self.classify_error(e))
         };
         Ok(EngineStatus {
-            used_bytes: read_property(properties::TOTAL_SST_FILES_SIZE)?
-                + self.database.property_int_value("rocksdb.total-blob-file-size").ok().flatten().unwrap_or(0),
+            used_bytes: read_property(properties::TOTAL_SST_FILES_SIZE)?,
             is_backlogged: read_property(&properties::num_files_at_level(0))?
-                >= get_variant("BACKLOG").parse().unwrap_or(BACKLOG_FILE_COUNT),
+                >= BACKLOG_FACTOR * self.compaction_trigger.load(Ordering::Relaxed),
         })
     }
 }
@@ -245,7 +255,6 @@ impl RocksSnapshot {
     fn create_read_options(&self) -> ReadOptions {
         let mut options = ReadOptions::default();
         options.set_snapshot(self.borrow_dependent());
-        options.fill_cache(false);
         options
     }
 }

@@ -61,14 +61,19 @@ impl FileSystem for LogDirectory {
     }
 
     fn get_usage(&self) -> io::Result<DiskUsage> {
-        let volume = rustix::fs::fstatvfs(&self.directory)?;
-        Ok(DiskUsage { free_bytes: volume.f_bavail * volume.f_frsize, total_bytes: volume.f_blocks * volume.f_frsize })
+        read_volume_usage(&self.directory)
     }
 
     fn generate_nonce(&self) -> u64 {
         // Each `RandomState` has a distinct key that derives from the operating system's generator.
         RandomState::new().hash_one(std::time::SystemTime::now())
     }
+}
+
+/// Returns the capacity of the volume that holds `file`.
+pub(crate) fn read_volume_usage(file: &fs::File) -> io::Result<DiskUsage> {
+    let volume = rustix::fs::fstatvfs(file)?;
+    Ok(DiskUsage { free_bytes: volume.f_bavail * volume.f_frsize, total_bytes: volume.f_blocks * volume.f_frsize })
 }
 
 pub(crate) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {

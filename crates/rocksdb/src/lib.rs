@@ -11,18 +11,18 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use coppicedb_storage::{Disk, OpenError};
+use coppicedb_storage::{Disk, OpenError, StorageConfig};
 pub use marker::get_default_runtime_directory;
 
 use crate::engine::RocksEngine;
-use crate::file_system::LogDirectory;
+use crate::file_system::{LogDirectory, read_volume_usage};
 use crate::marker::MarkerDirectory;
 
 /// Opens or creates `data_directory`, and locks it until every part of the result has been dropped.
 ///
 /// `runtime_directory` holds the restart marker. If it is not a private directory on tmpfs, a warning is logged and
-/// every restart is treated like a reboot. The engine's cache takes a small part of `memory_budget_bytes`, which is the
-/// number also given to [`coppicedb_storage::StorageConfig::from_memory_budget`].
+/// every restart is treated like a reboot. `memory_budget_bytes` is the number also given to
+/// [`StorageConfig::from_memory_budget`], and sizes the engine's levels.
 pub fn open_disk(data_directory: &Path, runtime_directory: &Path, memory_budget_bytes: u64) -> Result<Disk, OpenError> {
     let describe_error =
         |error| OpenError::Io(format!("cannot use data_directory={}: {error}", data_directory.display()));
@@ -31,9 +31,11 @@ pub fn open_disk(data_directory: &Path, runtime_directory: &Path, memory_budget_
     create_durable_directory(&log_directory).map_err(describe_error)?;
     create_durable_directory(&store_directory).map_err(describe_error)?;
     let lock = Arc::new(lock_directory(&data_directory).map_err(describe_error)?);
+    let usage = read_volume_usage(&lock).map_err(describe_error)?;
+    let config = StorageConfig::from_memory_budget(memory_budget_bytes).limit_to_volume(usage.total_bytes);
     Ok(Disk {
         file_system: Box::new(LogDirectory::open(log_directory, Arc::clone(&lock)).map_err(describe_error)?),
-        engine: Arc::new(RocksEngine::open(store_directory, memory_budget_bytes, lock)?),
+        engine: Arc::new(RocksEngine::open(store_directory, config, lock)?),
         marker: Box::new(MarkerDirectory::open(runtime_directory)),
     })
 }

@@ -1,46 +1,52 @@
-//! RocksDB's settings.
+//! RocksDB's settings. `journal/017-engine-settings.md` has the measurements behind them.
 
-use rocksdb::{BlockBasedOptions, Cache, DBCompressionType, LogLevel, Options};
+use rocksdb::{BlockBasedOptions, DBCompressionType, LogLevel, Options};
 
 const MIB: u64 = 1 << 20;
-/// Level 0 files, one for each checkpoint, at which a compaction starts.
-const COMPACTION_FILE_COUNT: u64 = 8;
-/// Level 0 files at which the node sheds writes.
-pub(crate) const BACKLOG_FILE_COUNT: u64 = 24;
+/// Level 0 files, one for each checkpoint, at which a compaction starts on a volume with ample free space.
+pub(crate) const MAX_COMPACTION_TRIGGER: u64 = 8;
+/// Multiple of the compaction trigger at which the node sheds writes.
+pub(crate) const BACKLOG_FACTOR: u64 = 3;
 
-/// Returns the value of the environment variable `COPPICE_ENGINE_<name>`, with which the benchmark selects a variant.
-pub(crate) fn get_variant(name: &str) -> String {
-    std::env::var(format!("COPPICE_ENGINE_{name}")).unwrap_or_default()
-}
-
-pub(crate) fn create_options(memory_budget_bytes: u64) -> Options {
+/// `checkpoint_bytes` is the usual size of a checkpoint.
+pub(crate) fn create_options(checkpoint_bytes: u64) -> Options {
     let mut table_options = BlockBasedOptions::default();
-    table_options.set_block_size(get_variant("BLOCK_BYTES").parse().unwrap_or(16 << 10));
+    table_options.set_block_size(16 << 10);
     table_options.set_bloom_filter(10.0, false);
-    let cache_bytes = get_variant("CACHE_MIB").parse().map_or(memory_budget_bytes / 16, |mib: u64| mib * MIB);
-    if cache_bytes == 0 {
-        table_options.disable_cache();
-    } else {
-        table_options.set_block_cache(&Cache::new_lru_cache(cache_bytes as usize));
-    }
+    // The item cache is in front and the page cache is behind. Indexes and filters stay in memory.
+    table_options.disable_cache();
 
     let mut options = Options::default();
     options.create_if_missing(true);
     options.set_block_based_table_factory(&table_options);
     options.set_compression_type(DBCompressionType::None);
-    options.set_level_zero_file_num_compaction_trigger(COMPACTION_FILE_COUNT as i32);
+    // A compaction below level 0 must fit in the disk reserve: after ENOSPC, RocksDB needs twice its size free.
+    options.set_target_file_size_base((checkpoint_bytes / 4).max(2 * MIB));
+    options.set_max_compaction_bytes((2 * checkpoint_bytes).max(8 * MIB));
+    options.set_level_zero_file_num_compaction_trigger(MAX_COMPACTION_TRIGGER as i32);
+    options.set_max_bytes_for_level_base(MAX_COMPACTION_TRIGGER * checkpoint_bytes);
+    // The node sheds load itself. RocksDB would block the checkpoint thread, which also prewrites the log.
     options.set_level_zero_slowdown_writes_trigger(1 << 20);
     options.set_level_zero_stop_writes_trigger(1 << 20);
-    options.set_max_bytes_for_level_base(COMPACTION_FILE_COUNT * memory_budget_bytes / 6);
-    options.set_write_buffer_size(1 << 30);
-    options.set_max_background_jobs(2);
+    // No write uses the memtable, but RocksDB waits for this much free space before it resumes after ENOSPC.
+    options.set_write_buffer_size(MIB as usize);
+    options.set_max_background_jobs(3);
     options.set_max_file_opening_threads(2);
     options.set_avoid_unnecessary_blocking_io(true);
+    // Spreads a compaction's writeback, so that a log sync does not queue behind a whole file.
     options.set_bytes_per_sync(MIB);
+    options.set_manifest_preallocation_size(64 << 10);
     options.set_log_level(LogLevel::Warn);
     options.set_keep_log_file_num(2);
     options.set_max_log_file_size(4 * MIB as usize);
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);
-    options.get_options_from_string(get_variant("OPTIONS")).expect("COPPICE_ENGINE_OPTIONS is valid")
+    options
+}
+
+/// Returns how many checkpoints accumulate in level 0 before a compaction, and fit in the level below.
+///
+/// That compaction needs free space for both levels, so they shrink as the volume fills.
+pub(crate) fn compute_compaction_trigger(checkpoint_bytes: u64, free_bytes: u64) -> u64 {
+    (free_bytes / ((BACKLOG_FACTOR + 1) * checkpoint_bytes)).clamp(1, MAX_COMPACTION_TRIGGER)
 }

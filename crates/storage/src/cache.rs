@@ -12,10 +12,8 @@ use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::SpaceId;
-use crate::write_buffer::InlineKey;
+use crate::write_buffer::{InlineKey, get_entry_bytes};
 
-/// Estimated memory that an entry occupies beside its key and value.
-const ENTRY_OVERHEAD_BYTES: usize = 160;
 /// The index is preallocated for entries of this size, because growing it stalls the core thread.
 const PREALLOCATED_ENTRY_BYTES: usize = 1024;
 /// Range deletions remembered for a space. Entries last read before the oldest of them are invalid.
@@ -44,7 +42,7 @@ struct Slot {
 
 impl Slot {
     fn get_size_bytes(&self) -> usize {
-        ENTRY_OVERHEAD_BYTES + self.key.len() + self.value.len()
+        get_entry_bytes(&self.key, Some(&self.value))
     }
 }
 
@@ -126,8 +124,9 @@ impl ItemCache {
     /// Records a put. An uncached key is added only while there is room, so a write that nobody reads evicts nothing.
     pub fn update(&mut self, space: SpaceId, key: &[u8], value: &Bytes) {
         if let Some(slot) = self.find_index(space, key).and_then(|index| self.slots[index].as_mut()) {
-            self.size_bytes = self.size_bytes - slot.value.len() + value.len();
+            self.size_bytes -= slot.get_size_bytes();
             slot.value = value.clone();
+            self.size_bytes += slot.get_size_bytes();
             self.evict_excess();
         } else if self.size_bytes + value.len() < self.capacity_bytes / 8 * 7 {
             self.insert(space, key, value.clone());

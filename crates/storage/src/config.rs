@@ -20,7 +20,8 @@ pub struct StorageConfig {
 }
 
 impl StorageConfig {
-    /// Divides `budget_bytes` between the write buffers and the item cache, and leaves an eighth for the engine.
+    /// Divides `budget_bytes` between the write buffers and the item cache, and leaves a quarter for the log's
+    /// buffers, the engine's indexes and the allocator.
     pub fn from_memory_budget(budget_bytes: u64) -> Self {
         let write_buffer_bytes = (budget_bytes / 6).clamp(MIB, 256 * MIB);
         Self {
@@ -28,8 +29,17 @@ impl StorageConfig {
             write_buffer_bytes,
             checkpoint_log_bytes: (2 * write_buffer_bytes).max(16 * MIB),
             max_unsynced_bytes: (write_buffer_bytes / 4).max(8 * MIB),
-            cache_bytes: (budget_bytes - budget_bytes / 8).saturating_sub(write_buffer_bytes * 5 / 2),
+            cache_bytes: (budget_bytes - budget_bytes / 4).saturating_sub(write_buffer_bytes * 5 / 2),
             reserved_disk_bytes: 256 * MIB + 3 * write_buffer_bytes,
+        }
+    }
+
+    /// Lowers the thresholds so that the log and one checkpoint fit in the reserve of a volume of `total_bytes`.
+    pub fn limit_to_volume(self, total_bytes: u64) -> Self {
+        Self {
+            write_buffer_bytes: self.write_buffer_bytes.min((total_bytes / 32).max(MIB)),
+            checkpoint_log_bytes: self.checkpoint_log_bytes.min((total_bytes / 16).max(MIB)),
+            ..self
         }
     }
 }

@@ -48,8 +48,9 @@ pub struct SpaceBuffer {
     size_bytes: usize,
 }
 
-fn get_entry_bytes(key: &[u8], value: Option<&Bytes>) -> usize {
-    ENTRY_OVERHEAD_BYTES + key.len() + value.map_or(0, Bytes::len)
+/// Returns the estimated memory of an entry of a write buffer or the item cache. Allocators round sizes up.
+pub(crate) fn get_entry_bytes(key: &[u8], value: Option<&Bytes>) -> usize {
+    ENTRY_OVERHEAD_BYTES + key.len() + value.map_or(0, Bytes::len) * 9 / 8
 }
 
 impl SpaceBuffer {
@@ -223,6 +224,11 @@ impl WriteBuffer {
     /// Returns the estimated memory use.
     pub fn get_size_bytes(&self) -> usize {
         self.size_bytes
+    }
+
+    /// Returns whether the buffer changes nothing.
+    pub fn is_empty(&self) -> bool {
+        self.size_bytes == 0 && self.dropped_spaces.is_empty()
     }
 
     /// Returns the dropped spaces as disjoint ascending ranges. They apply before [`Self::iterate_spaces`].

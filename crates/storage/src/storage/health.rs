@@ -48,7 +48,7 @@ impl Storage {
         let reserved_bytes = self.config.reserved_disk_bytes.min(self.disk_usage.total_bytes / 8);
         let unsynced_bytes = (self.next_batch.data.len() + self.in_flight_bytes) as u64;
         let is_checkpoint_behind = self.pending_checkpoint.is_some()
-            && (self.layers.active.get_size_bytes() as u64 > self.config.write_buffer_bytes.saturating_mul(3) / 2
+            && (self.layers.active.get_size_bytes() as u64 > self.config.write_buffer_bytes.saturating_mul(5) / 4
                 || self.uncheckpointed_log_bytes > self.config.checkpoint_log_bytes.saturating_mul(2));
         StorageHealth {
             is_full: self.disk_usage.free_bytes < reserved_bytes

@@ -26,6 +26,8 @@ use crate::{
 
 /// A batch buffer with a larger capacity is freed instead of reused.
 const MAX_REUSED_BUFFER_BYTES: usize = 4 << 20;
+/// Ticks between checkpoints while the disk is full.
+const FULL_DISK_CHECKPOINT_TICKS: u64 = 30;
 
 /// The outcome of a job, for [`Storage::handle_event`].
 pub struct StorageEvent(pub(crate) EventKind);
@@ -72,6 +74,8 @@ pub struct Storage {
     durable_checkpoint: CheckpointId,
     /// Log growth since the last checkpoint began.
     uncheckpointed_log_bytes: u64,
+    /// Ticks since the last checkpoint began.
+    uncheckpointed_tick_count: u64,
     /// A checkpointed buffer that the checkpoint worker has yet to free.
     released_buffer: Option<WriteBuffer>,
     checkpoint_worker: WorkerState,
@@ -119,10 +123,14 @@ impl Storage {
     }
 
     /// Returns whether the write buffer or the log is large enough for a checkpoint, and none is running.
+    /// On a full disk any change is enough, since a deletion frees no space before it reaches the engine.
     pub fn needs_checkpoint(&self) -> bool {
         self.pending_checkpoint.is_none()
             && (self.layers.active.get_size_bytes() as u64 >= self.config.write_buffer_bytes
-                || self.uncheckpointed_log_bytes >= self.config.checkpoint_log_bytes)
+                || self.uncheckpointed_log_bytes >= self.config.checkpoint_log_bytes
+                || (self.uncheckpointed_tick_count >= FULL_DISK_CHECKPOINT_TICKS
+                    && !self.layers.active.is_empty()
+                    && self.get_health().is_full))
     }
 
     /// Starts a checkpoint of the store as it is now, together with `state`. Returns `None` while one is running.
@@ -143,6 +151,7 @@ impl Storage {
         });
         self.layers.frozen = mem::take(&mut self.layers.active);
         self.uncheckpointed_log_bytes = 0;
+        self.uncheckpointed_tick_count = 0;
         Some(id)
     }
 
@@ -201,6 +210,7 @@ impl Storage {
 
     /// Refreshes the free disk space and the engine's status, and permits one retry of a job that found no space.
     pub fn handle_tick(&mut self) {
+        self.uncheckpointed_tick_count += 1;
         self.log_worker.is_paused = false;
         self.checkpoint_worker.is_paused = false;
         self.refresh_status();

@@ -63,6 +63,8 @@ impl Storage {
             }
         };
         let disk_identity = checkpoint.disk_identity;
+        let usage = file_system.get_usage().map_err(|error| StorageError::from_io("statvfs", &error))?;
+        let config = config.limit_to_volume(usage.total_bytes);
         let pool = Arc::new(SegmentPool::new(file_system, &config));
         let log = recover_log(&pool, files, &checkpoint)?;
         let mut marker = RestartMarker { store: marker, disk_identity };
@@ -99,6 +101,7 @@ impl Storage {
             pending_checkpoint: None,
             durable_checkpoint: checkpoint.id,
             uncheckpointed_log_bytes: log.size_bytes,
+            uncheckpointed_tick_count: 0,
             released_buffer: None,
             checkpoint_worker: WorkerState::default(),
             disk_usage: Default::default(),

@@ -115,6 +115,20 @@ fn test_full_disk_is_reported_early_and_cured_by_free_space() {
 }
 
 #[test]
+fn test_deletion_on_a_full_disk_is_checkpointed_and_frees_space() {
+    let disk = MemoryDisk::new(1);
+    let mut opened = open_storage(&disk);
+    opened.storage.put(SPACE, "key".into(), vec![3; 1 << 20].into());
+    complete_checkpoint(&mut opened, "state");
+    disk.set_capacity(disk.get_used_bytes() + (64 << 10));
+    opened.storage.drop_spaces(SpaceId::ALL);
+    (0..30).for_each(|_| opened.storage.handle_tick());
+    assert!(opened.storage.get_health().is_full && opened.storage.needs_checkpoint());
+    complete_checkpoint(&mut opened, "state");
+    assert!(!opened.storage.get_health().is_full);
+}
+
+#[test]
 fn test_slow_checkpoint_is_reported_as_backlog() {
     let mut opened = open_storage(&MemoryDisk::new(1));
     let value = Bytes::from(vec![0; 2 * create_config().write_buffer_bytes as usize]);
