@@ -203,6 +203,7 @@ impl LocalCluster {
         self.write_json_file(MANIFEST_FILE_NAME, &serde_json::json!({ "nodes": self.nodes }))
     }
 
+    /// A script that waits for the file must not find the process ids of an earlier run.
     fn remove_manifest(&self) {
         fs::remove_file(self.directory.join(MANIFEST_FILE_NAME)).ok();
     }
@@ -223,6 +224,7 @@ impl LocalCluster {
 
 impl Drop for LocalCluster {
     fn drop(&mut self) {
+        self.remove_manifest();
         // SIGINT skips the leadership handoff, for which no peer would remain.
         for child in self.nodes.iter().filter_map(|node| node.child.as_ref()) {
             kill_process(Pid::from_child(child), Signal::INT).ok();

@@ -105,7 +105,7 @@ pub struct SharedOptions {
     #[arg(long, env = "COPPICE_FAIL_FAST_CONFLICTS", help_heading = "Switches", value_parser = BoolishValueParser::new())]
     pub fail_fast_conflicts: bool,
     /// Learn routes only from redirects. It lets a stale route cache be measured, but such a cache needs the groups that
-    /// a key has left to be available, so use it only for that; see journal entry 030
+    /// a key has left to be available, so use it only for that; see journal/030-routing-and-deadlines.md
     #[arg(long, env = "COPPICE_FREEZE_ROUTES", help_heading = "Switches", value_parser = BoolishValueParser::new())]
     pub freeze_routes: bool,
 }

@@ -3,6 +3,7 @@
 use crate::local_cluster::{LocalCluster, POLL_INTERVAL};
 use crate::options::{LogOptions, SharedOptions};
 use crate::process::register_stop_flag;
+use crate::report::format_count;
 use anyhow::Result;
 use clap::value_parser;
 use std::io::{Write, stdout};
@@ -40,7 +41,11 @@ pub fn run_cluster(options: &ClusterOptions) -> Result<()> {
     let node_count = options.nodes.into();
     let mut cluster =
         LocalCluster::start_nodes(&options.data_dir, node_count, options.port, &options.shared, &log_arguments)?;
-    print_line(&format!("Starting {} nodes in {}", cluster.nodes.len(), options.data_dir.display()));
+    print_line(&format!(
+        "Starting {} in {}",
+        format_count(cluster.nodes.len(), "node", "nodes"),
+        options.data_dir.display()
+    ));
     if !cluster.wait_until_ready(&should_stop)? {
         return Ok(());
     }

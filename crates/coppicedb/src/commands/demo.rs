@@ -62,6 +62,7 @@ enum BenchEvent {
 pub fn run_demo(options: &DemoOptions) -> Result<()> {
     let should_stop = register_stop_flag()?;
     let directory = tempfile::Builder::new().prefix("coppice-demo-").tempdir()?;
+    let runtime_directory = tempfile::Builder::new().prefix("coppice-demo-").tempdir_in("/dev/shm").ok();
     print_heading("Starting three nodes")?;
     let shared_options = SharedOptions {
         threads: Some(1),
@@ -69,6 +70,7 @@ pub fn run_demo(options: &DemoOptions) -> Result<()> {
         split_size: Some(SPLIT_SIZE_BYTES),
         // The fill is a burst that would split the table by heat before the game begins.
         split_write_rate: Some(u32::MAX),
+        runtime_dir: runtime_directory.as_ref().map(|directory| directory.path().join("markers")),
         ..SharedOptions::default()
     };
     let (first_port, _reservation) = reserve_ports()?;

@@ -78,6 +78,9 @@ pub enum Command {
         client: ClientOptions,
     },
     /// Run a workload against any DynamoDB endpoint, and verify the answers
+    #[command(after_help = "Examples:
+  coppice bench purlane --rate 2000
+  coppice bench viral --endpoints http://127.0.0.1:8000,http://127.0.0.1:8001 --duration 30")]
     Bench(Box<BenchArguments>),
 }
 

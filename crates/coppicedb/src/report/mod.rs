@@ -15,6 +15,10 @@ pub fn format_size(size_bytes: u64) -> String {
     format!("{value:.*} {}", usize::from(unit_index > 0), ["B", "KB", "MB", "GB", "TB"][unit_index])
 }
 
+pub fn format_count<T: Display + PartialEq + From<u8>>(count: T, singular: &str, plural: &str) -> String {
+    format!("{count} {}", if count == 1.into() { singular } else { plural })
+}
+
 fn format_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
     let mut table = Table::new();
     table.load_preset(presets::NOTHING).set_header(header).add_rows(rows);
@@ -45,20 +49,20 @@ fn describe_node_state(node: &NodeStatus) -> &'static str {
 
 pub fn format_status(status: &ClusterStatus) -> String {
     let mut text = format!(
-        "Cluster {}: {} of {} nodes up, {} groups, {} tables, {} leaves, {}\n\
-         {:.0} writes/s, {:.0} reads/s, {} migrations, {} in-doubt transactions, {} under-replicated groups\n\n",
+        "Cluster {}: {} of {} nodes up, {}, {}, {}, {}\n\
+         {:.0} writes/s, {:.0} reads/s, {}, {}, {}\n\n",
         status.cluster_id,
         status.nodes.iter().filter(|node| node.up).count(),
         status.nodes.len(),
-        status.groups.len(),
-        status.tables.len(),
-        status.leaf_count,
+        format_count(status.groups.len(), "group", "groups"),
+        format_count(status.tables.len(), "table", "tables"),
+        format_count(status.leaf_count, "leaf", "leaves"),
         format_size(status.size_bytes),
         status.write_rate,
         status.read_rate,
-        status.migration_count,
-        status.in_doubt_transaction_count,
-        status.under_replicated_group_count,
+        format_count(status.migration_count, "migration", "migrations"),
+        format_count(status.in_doubt_transaction_count, "in-doubt transaction", "in-doubt transactions"),
+        format_count(status.under_replicated_group_count, "under-replicated group", "under-replicated groups"),
     );
     let header =
         ["NODE", "API", "ZONE", "STATE", "LEADS", "REPLICAS", "LEAVES", "SIZE", "WRITES/S", "READS/S", "DISK FREE"];

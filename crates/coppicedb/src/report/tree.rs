@@ -3,7 +3,7 @@
 //! A large tree is pruned to the paths that lead to its busiest leaves. A forwarder with one child, which a migration
 //! leaves behind, is skipped. A merged leaf has several parents and is drawn under the first.
 
-use super::{format_size, format_table, format_unavailable_groups};
+use super::{format_count, format_size, format_table, format_unavailable_groups};
 use coppicedb_controller::{Tree, TreePartition};
 use coppicedb_protocol::{PartitionKind, compute_load};
 use rustc_hash::FxHashMap;
@@ -136,10 +136,10 @@ fn build_rows(partitions: &[TreePartition], vertices: &[Vertex]) -> Vec<[String;
 pub fn format_tree(tree: &Tree, max_row_count: usize) -> String {
     let leaves = || tree.partitions.iter().filter(|partition| is_leaf(partition));
     let summary = format!(
-        "Table {}: {} leaves in {} groups, depth {}, {}, {:.0} writes/s\n",
+        "Table {}: {} in {}, depth {}, {}, {:.0} writes/s\n",
         tree.table,
-        leaves().count(),
-        leaves().map(|leaf| leaf.group_id).collect::<BTreeSet<_>>().len(),
+        format_count(leaves().count(), "leaf", "leaves"),
+        format_count(leaves().map(|leaf| leaf.group_id).collect::<BTreeSet<_>>().len(), "group", "groups"),
         leaves().map(|leaf| leaf.depth).max().unwrap_or(0),
         format_size(leaves().map(|leaf| leaf.size_bytes).sum()),
         leaves().fold(0.0, |sum, leaf| sum + leaf.write_rate),

@@ -24,13 +24,6 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     }
 }
 
-/// Returns a command for the binary under test, in an environment without settings or keys.
-pub fn create_command(directory: &Path, arguments: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_coppice"));
-    command.args(arguments.split_whitespace()).current_dir(directory).env_clear().env("TMPDIR", directory);
-    command
-}
-
 /// A child process that is killed when dropped.
 pub struct Process(Child);
 
@@ -51,6 +44,8 @@ impl Drop for Process {
 pub struct Sandbox {
     pub first_port: u16,
     directory: TempDir,
+    /// Holds the restart markers, which must be on tmpfs.
+    runtime_directory: TempDir,
     /// Keeps other tests from choosing the same ports.
     _reservation: TcpListener,
 }
@@ -66,7 +61,12 @@ impl Sandbox {
             ports.all(|port| bind_port(port).is_some()).then_some((first_port, reservation))
         });
         let (first_port, _reservation) = reserved.expect("no free ports");
-        Self { first_port, directory: TempDir::new().unwrap(), _reservation }
+        Self {
+            first_port,
+            directory: TempDir::new().unwrap(),
+            runtime_directory: TempDir::new_in("/dev/shm").unwrap(),
+            _reservation,
+        }
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
@@ -77,8 +77,18 @@ impl Sandbox {
         format!("http://127.0.0.1:{}", self.first_port + node_index as u16)
     }
 
+    /// Returns a command for the binary under test, in an environment without the user's settings or keys.
+    fn create_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_coppice"));
+        command.args(arguments.split_whitespace()).current_dir(&self.directory).env_clear();
+        command
+            .env("TMPDIR", self.directory.path())
+            .env("COPPICE_RUNTIME_DIR", self.runtime_directory.path().join("markers"));
+        command
+    }
+
     pub fn run_command(&self, arguments: &str) -> Output {
-        create_command(self.directory.path(), arguments).output().unwrap()
+        self.create_command(arguments).output().unwrap()
     }
 
     /// Returns the standard output of a command that must succeed.
@@ -98,7 +108,7 @@ impl Sandbox {
 
     /// Starts a command whose output goes to a log that is printed if the test fails.
     pub fn spawn_command(&self, arguments: &str) -> Process {
-        self.spawn_logged(create_command(self.directory.path(), arguments), &self.get_path("commands.log"))
+        self.spawn_logged(self.create_command(arguments), &self.get_path("commands.log"))
     }
 
     /// Starts `coppice node` on the ports of `node_index`.
