@@ -37,3 +37,8 @@ nodes: 6.7-8.3 s at 0.3 s, 5.2-7.3 s at 0.6 s).
 On five nodes, the first move of a bulk fill sent half of the load to one node. Its deficit included the follower load that
 it would get from the other moves anyway. A receiver now leads at most the mean. In the model, five nodes then need 33-37
 migrations instead of 46-54, and 1,000 nodes at 2,500 writes/s each reach 1.25 x mean in 13.1 s instead of 15.6 s.
+
+On 24 processes of one saturated machine (one run, development build), a new table's fill reached 8 nodes after about 2 s, and
+`purlane` at 7,700 item writes/s was led by all 24 after about 7 s. The busiest node then led about 550 writes/s, ledger
+included, against a mean of about 370; the absolute margin of 200 leaves that alone. Sources refused 9 of the 46 commands
+because no leaf could move, probably because their leaves had only just arrived.
