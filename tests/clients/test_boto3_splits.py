@@ -7,7 +7,8 @@ import pytest
 from cluster import wait_until
 from tables import build_item, put_items
 
-PADDING = "x" * 2_000
+# Each round more than doubles the size of the table, which no leaf survives without a split.
+PADDING_BY_ROUND = ["x" * 500, "x" * 1_500, "x" * 4_500]
 
 
 def force_splits(client, cluster, table, items):
@@ -42,9 +43,10 @@ def test_inventory_is_paged_exactly_while_it_splits(clients, cluster, table, is_
         if "LastEvaluatedKey" not in page:
             break
         parameters["ExclusiveStartKey"] = page["LastEvaluatedKey"]
-        if page_index < 4:
+        if page_index < len(PADDING_BY_ROUND):
             new_keys = [sort_key + page_index + 1 for sort_key in initial_keys]
-            force_splits(client, cluster, table, [build_item("guild", key, padding=PADDING) for key in new_keys])
+            new_items = [build_item("guild", key, padding=PADDING_BY_ROUND[page_index]) for key in new_keys]
+            force_splits(client, cluster, table, new_items)
             stored_keys.update(new_keys)
     assert sort_keys == expected_keys
 
@@ -61,9 +63,9 @@ def test_parallel_scan_returns_each_item_once_across_splits(clients, cluster, ta
     sort_keys = []
     for round_index, pages in enumerate(itertools.zip_longest(*segments, fillvalue={"Items": []})):
         sort_keys += itertools.chain.from_iterable(map(get_sort_keys, pages))
-        if round_index < 3:
+        if round_index < len(PADDING_BY_ROUND):
             new_keys = range((round_index + 1) * item_count, (round_index + 2) * item_count)
-            new_items = [build_item(f"player{key}", key, padding=PADDING) for key in new_keys]
+            new_items = [build_item(f"player{key}", key, padding=PADDING_BY_ROUND[round_index]) for key in new_keys]
             force_splits(clients[0], cluster, table, new_items)
     assert len(sort_keys) == len(set(sort_keys))
     assert set(sort_keys) >= set(range(item_count))
