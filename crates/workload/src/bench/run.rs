@@ -157,6 +157,10 @@ impl Run {
         let result = drive_traffic(&traffic, &self.schedule, share, Recorder::new(&self.measurements)).await;
         self.has_game_ended.store(true, Ordering::Relaxed);
         result?;
+        if arguments.workload == Workload::Load && arguments.duration.is_none() {
+            // Repeats the writes that failed while the last batches were in flight.
+            self.context.report_error(traffic.fill_slots(concurrency, |_| ()).await);
+        }
         let result = traffic.finish_traffic().await?;
         let checkpoint_result = write_checkpoint(&Client::new(&self.context), &result.inventory, false).await;
         self.context.report_error(checkpoint_result.context("cannot write a checkpoint"));

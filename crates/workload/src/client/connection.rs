@@ -38,6 +38,7 @@ impl Endpoint {
 #[derive(Default)]
 pub(super) struct ConnectionPool {
     pub idle_streams: RefCell<Vec<TcpStream>>,
+    pub in_flight_count: Cell<u32>,
     /// Set after a connection error: other endpoints are preferred until then.
     pub avoid_until: Cell<Option<Instant>>,
 }

@@ -29,6 +29,8 @@ const ERROR_BACKOFF: Duration = Duration::from_millis(25);
 const THROTTLING_BACKOFF: Duration = Duration::from_millis(500);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 const ENDPOINT_AVOIDANCE: Duration = Duration::from_secs(1);
+const COMPARED_ENDPOINT_COUNT: usize = 3;
+const MAX_EXCESS_IN_FLIGHT: u32 = 4;
 const SETUP_MAX_ATTEMPTS: u32 = 1000;
 const TABLE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -173,19 +175,27 @@ impl Client {
         }
     }
 
-    /// Returns the next endpoint after `previous_index` that is not avoided. One try at a time probes an avoided one.
+    /// Returns the next endpoint after `previous_index` that is neither avoided nor much busier than the least busy one.
+    ///
+    /// A silent endpoint would otherwise collect every request in flight long before its first timeout. One try at a
+    /// time probes an avoided endpoint.
     fn select_endpoint(&self, previous_index: usize) -> usize {
-        let mut indexes = (1..=self.pools.len()).map(|offset| (previous_index + offset) % self.pools.len());
-        let usable_index = indexes.find(|&index| {
-            let avoid_until = &self.pools[index].avoid_until;
-            let Some(deadline) = avoid_until.get() else { return true };
+        let indexes = (1..=self.pools.len()).map(|offset| (previous_index + offset) % self.pools.len());
+        let usable_pools =
+            indexes.clone().map(|index| &self.pools[index]).filter(|pool| pool.avoid_until.get().is_none());
+        let min_count = usable_pools.take(COMPARED_ENDPOINT_COUNT).map(|pool| pool.in_flight_count.get()).min();
+        let is_selectable = |&index: &usize| {
+            let pool = &self.pools[index];
+            let Some(deadline) = pool.avoid_until.get() else {
+                return pool.in_flight_count.get() <= min_count.unwrap_or_default() + MAX_EXCESS_IN_FLIGHT;
+            };
             let now = Instant::now();
             if deadline <= now {
-                avoid_until.set(Some(now + self.context.arguments.request_timeout));
+                pool.avoid_until.set(Some(now + self.context.arguments.request_timeout));
             }
             deadline <= now
-        });
-        usable_index.unwrap_or((previous_index + 1) % self.pools.len())
+        };
+        indexes.clone().find(is_selectable).unwrap_or((previous_index + 1) % self.pools.len())
     }
 
     async fn send_request(&self, endpoint_index: usize, exchange: &mut Exchange) -> Result<(), TryError> {
@@ -198,7 +208,10 @@ impl Client {
             let head = exchange_messages(&mut stream, exchange.request.as_bytes(), &mut exchange.response).await?;
             anyhow::Ok((stream, head))
         });
-        let (name, cause) = match transfer.await {
+        pool.in_flight_count.update(|count| count + 1);
+        let result = transfer.await;
+        pool.in_flight_count.update(|count| count - 1);
+        let (name, cause) = match result {
             Ok(Ok((stream, head))) => {
                 pool.avoid_until.set(None);
                 let mut idle_streams = pool.idle_streams.borrow_mut();

@@ -80,6 +80,14 @@ fn test_load_fills_requested_size_and_serves_purlane() {
 }
 
 #[test]
+fn test_load_repeats_failed_writes() {
+    let server = MockServer::start_server(Fault::Unreliable);
+    let summary = try_command(&server, "load --players 20 --threads 1 --max-attempts 1 --in-doubt-delay 0.2").unwrap();
+    assert_verified(&summary);
+    assert_eq!(summary.verification.unwrap().item_count, 20 * 75);
+}
+
+#[test]
 fn test_lost_write_is_reported() {
     let server = MockServer::start_server(Fault::LoseWrite);
     assert_violation(&run_small_bench(&server, "purlane --writes-only"), "lost write");
@@ -172,6 +180,19 @@ fn test_calls_move_away_from_dead_endpoint() {
     let summary = run_small_bench(&MockServer::start_server(Fault::None), &command);
     assert_verified(&summary);
     assert!(summary.errors.connection_error_count > 0 && summary.headline.failed_call_count == 0, "{summary}");
+}
+
+#[test]
+fn test_silent_endpoint_does_not_collect_all_requests() {
+    let server = MockServer::start_server(Fault::None);
+    run_small_bench(&server, "hot-item --phases create,fill");
+    // The kernel accepts connections for this listener, and nothing answers them.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let flags = "--phases run --threads 1 --concurrency 64 --duration 1 --request-timeout 2 --in-doubt-delay 0.1";
+    let summary =
+        try_command(&server, &format!("hot-item {flags} --endpoints http://{}", listener.local_addr().unwrap()));
+    let timeout_count = summary.unwrap().errors.by_type["ClientTimeout"];
+    assert!(timeout_count < 40, "timeout_count={timeout_count}");
 }
 
 #[test]
