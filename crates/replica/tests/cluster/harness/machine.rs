@@ -16,7 +16,7 @@ struct Process {
     checkpoint_worker: CheckpointWorker,
     log_job: Option<(MonotonicTime, LogJob)>,
     checkpoint_job: Option<(MonotonicTime, CheckpointJob)>,
-    inbox: Vec<(NodeId, ReplicaMessage)>,
+    inbox: Vec<(NodeId, Option<ReplicaMessage>)>,
     operations: Vec<PendingOperation>,
 }
 
@@ -81,7 +81,8 @@ impl Machine {
         }
     }
 
-    pub fn receive_message(&mut self, from: NodeId, message: ReplicaMessage) {
+    /// `None` closes the connection.
+    pub fn receive_message(&mut self, from: NodeId, message: Option<ReplicaMessage>) {
         if let Some(process) = &mut self.process {
             process.inbox.push((from, message));
         }
@@ -111,7 +112,10 @@ impl Machine {
             host.get_storage_mut().handle_event(process.checkpoint_worker.run(job));
             has_input = true;
         }
-        process.inbox.drain(..).for_each(|(from, message)| host.handle_message(from, message));
+        process.inbox.drain(..).for_each(|(from, message)| match message {
+            Some(message) => host.handle_message(from, message),
+            None => host.handle_peer_lost(from),
+        });
         if !has_input && now < host.get_next_deadline() {
             return;
         }

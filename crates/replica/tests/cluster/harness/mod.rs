@@ -31,7 +31,8 @@ pub struct Network {
     /// Selects messages by sender index, receiver index and debug text, and keeps them until they are released.
     pub hold_filter: Option<fn(usize, usize, &str) -> bool>,
     pub held_messages: Vec<(usize, NodeId, ReplicaMessage)>,
-    packets: BTreeMap<(MonotonicTime, u64), (NodeId, NodeId, Bytes)>,
+    /// Sender, receiver and message. `None` closes the connection.
+    packets: BTreeMap<(MonotonicTime, u64), (NodeId, NodeId, Option<Bytes>)>,
     pub message_count: u64,
     /// A hash of every message and its time.
     pub trace_hash: u64,
@@ -115,8 +116,13 @@ impl Cluster {
     /// Ends the process and closes its connections.
     pub fn kill_process(&mut self, index: usize) {
         self.machines[index].stop_process(&mut self.rng);
-        let node_id = self.machines[index].node_id;
-        self.machines.iter_mut().filter_map(Machine::get_host).for_each(|host| host.handle_peer_lost(node_id));
+        let (network, node_id) = (&mut self.network, self.machines[index].node_id);
+        for machine in self.machines.iter().filter(|machine| machine.node_id != node_id) {
+            network.message_count += 1;
+            network
+                .packets
+                .insert((self.now + network.jitter, network.message_count), (node_id, machine.node_id, None));
+        }
     }
 
     /// Ends the process without closing its connections, and loses unsynced data and the restart marker.
@@ -142,7 +148,7 @@ impl Cluster {
         while let Some(packet) = self.network.packets.first_entry().filter(|packet| packet.key().0 <= self.now) {
             let (from, to, bytes) = packet.remove();
             if let Some(machine) = self.machines.iter_mut().find(|machine| machine.node_id == to) {
-                machine.receive_message(from, decode(&bytes).unwrap());
+                machine.receive_message(from, bytes.map(|bytes| decode(&bytes).unwrap()));
             }
         }
         let mut messages = Vec::new();
@@ -170,7 +176,7 @@ impl Cluster {
             let max_delay = if self.rng.f64() < network.straggler_probability { 3 * SECOND } else { network.jitter };
             network.message_count += 1;
             let key = (self.now + max_delay.mul_f64(self.rng.f64()), network.message_count);
-            network.packets.insert(key, (self.machines[sender].node_id, to, bytes.clone()));
+            network.packets.insert(key, (self.machines[sender].node_id, to, Some(bytes.clone())));
         }
     }
 
