@@ -24,6 +24,16 @@ in the backlog for a connection that exists, and that wait counts as latency.
 The cost: above 5,000 stalled requests per second and thread, new requests queue behind the stalled ones until the limit
 has grown.
 
+## A paused node stopped the whole generator
+
+On a three-node cluster at 2,000 requests/s, one node was stopped for 12 s (one run each, load average about 60). With
+endpoints used strictly in turn, the paused one collected all 2,048 requests in flight long before their timeout.
+
+| Endpoint choice | Longest write gap | Dropped requests | Tries that timed out |
+| --- | --- | --- | --- |
+| In turn | 6,923 ms | 11,893 | 1,724 |
+| In turn, skipping one with over four more in flight than its neighbours | 699 ms | 0 | 420 |
+
 ## CPU per request
 
 | `purlane` | Requests/s | User, µs | System, µs |
