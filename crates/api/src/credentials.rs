@@ -93,7 +93,7 @@ impl Credentials {
 fn parse_sections(text: &str) -> Result<Vec<Section<'_>>, String> {
     let mut sections = Vec::new();
     let mut section = Section { name: "default", ..Section::default() };
-    for (line, line_number) in text.lines().zip(1..) {
+    for (line, line_number) in text.lines().flat_map(|line| line.split('\r')).zip(1..) {
         let line = strip_comment(line).trim();
         if let Some(header) = line.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')) {
             let name = header.trim().trim_start_matches("profile ").trim();
@@ -179,8 +179,9 @@ mod tests {
     #[test]
     fn test_file_variants_give_the_same_key() {
         let utf16_file = format!("\u{feff}{CLEAN_FILE}").encode_utf16().flat_map(u16::to_le_bytes).collect();
-        let variants: [Vec<u8>; 6] = [
+        let variants: [Vec<u8>; 7] = [
             CLEAN_FILE.into(),
+            CLEAN_FILE.replace('\n', "\r").into(),
             utf16_file,
             format!("\u{feff}{}", CLEAN_FILE.replace('\n', " \r\n\r\n")).into(),
             b"# caf\xe9\n[ Default ] ; main\n\tAWS_ACCESS_KEY_ID=AKID # old\nAws_Secret_Access_Key: \"a/b+c#=\"".into(),

@@ -143,19 +143,29 @@ fn test_unread_responses_refuse_large_reads_before_small_ones() {
 
 #[test]
 fn test_request_of_a_client_that_hung_up_is_not_submitted() {
-    run_test(async {
-        let server = Server::new(MemoryBackend::default(), ServerConfig::new(None));
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        client.write_all(&encode_put(1)).unwrap();
-        drop(client);
-        let (stream, _) = listener.accept().await.unwrap();
-        while !stream.ready(tokio::io::Interest::READABLE).await.unwrap().is_read_closed() {
-            tokio::task::yield_now().await;
-        }
-        server.serve_connection(stream).await;
-        assert_eq!(*server.get_backend().requests.borrow(), []);
-    });
+    for is_paused in [false, true] {
+        run_test(async {
+            let server = Server::new(MemoryBackend::default(), ServerConfig::new(None));
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            client.write_all(&encode_put(1)).unwrap();
+            let (stream, _) = listener.accept().await.unwrap();
+            stream.readable().await.unwrap();
+            sleep(Duration::from_secs(60)).await;
+            drop(client);
+            // A paused process has not polled the socket since the close. One that has just started has.
+            let server = if is_paused {
+                server
+            } else {
+                while !stream.ready(tokio::io::Interest::READABLE).await.unwrap().is_read_closed() {
+                    tokio::task::yield_now().await;
+                }
+                Server::new(MemoryBackend::default(), ServerConfig::new(None))
+            };
+            server.serve_connection(stream).await;
+            assert_eq!(*server.get_backend().requests.borrow(), [], "is_paused={is_paused}");
+        });
+    }
 }
 
 #[test]
