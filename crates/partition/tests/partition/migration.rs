@@ -108,3 +108,21 @@ fn test_move_load_migrates_requested_share() {
     let moved_load = cluster.call_leader(OTHER, |leader, context| leader.get_load(context.now).get_load());
     assert!((1_600.0..2_400.0).contains(&moved_load), "moved_load={moved_load}");
 }
+
+#[test]
+fn test_migrated_intent_on_deleted_table_is_reachable_after_restart() {
+    let (mut cluster, key) = (create_filled_cluster(1), create_key("player", 0));
+    let attempt = cluster.prepare_write(create_put(&key, 1));
+    cluster.start_migration(&key);
+    cluster.advance_time(Duration::from_millis(1));
+    cluster.deliver_call();
+    cluster.advance_time(Duration::from_millis(1));
+    std::sync::Arc::make_mut(cluster.map.tables.get_mut(&TABLE).unwrap()).is_deleting = true;
+    cluster.deliver_call();
+    cluster.clear_routes();
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!((cluster.find_owner(&key), cluster.counters.migration_count), (OTHER, 0));
+    cluster.release_key(attempt, &key);
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.counters.migration_count, 1);
+}
