@@ -203,6 +203,13 @@ impl LedGroups {
         })
     }
 
+    pub fn iterate_partition_leaders(&self) -> impl Iterator<Item = (GroupId, Term, &PartitionLeader)> {
+        self.leaderships.iter().filter_map(|(&group_id, leadership)| match &leadership.logic {
+            Logic::Controller(_) => None,
+            Logic::Partition(partition) => Some((group_id, leadership.pending.id.term, partition.as_ref())),
+        })
+    }
+
     pub fn pop_task(&mut self) -> Option<(LeadershipId, LeaderOutput)> {
         self.shared.tasks.pop_front()
     }

@@ -10,6 +10,7 @@ use crate::groups::{GroupContext, IncomingRequest, LeadershipId, LedGroups, Requ
 use crate::peers::{Peers, RouterTransport};
 use crate::{NodeConfig, NodeError, NodeMetrics, Output};
 use coppicedb_controller::{AdminRequest, AdminResult, Agent, AgentConfig};
+use coppicedb_partition::PartitionLeader;
 use coppicedb_protocol::*;
 use coppicedb_replica::{ReplicaHost, ReplicaMessage};
 use coppicedb_router::{Router, RouterContext};
@@ -225,6 +226,11 @@ impl Node {
     /// Returns the replicas, for inspection.
     pub fn get_replica_host(&self) -> &ReplicaHost {
         &self.host
+    }
+
+    /// Returns the data groups that the node leads, with their terms, for inspection.
+    pub fn iterate_partition_leaders(&self) -> impl Iterator<Item = (GroupId, Term, &PartitionLeader)> {
+        self.groups.iterate_partition_leaders()
     }
 
     /// Returns whether a new client request would probably be refused, whatever it is.

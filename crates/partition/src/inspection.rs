@@ -3,7 +3,7 @@
 use crate::layout::RecordKind;
 use crate::leader::PartitionLeader;
 use crate::tree::LeafRecord;
-use coppicedb_model::TableId;
+use coppicedb_model::{KeyRange, TableId};
 use coppicedb_protocol::*;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -45,6 +45,11 @@ impl PartitionLeader {
             load.size_bytes += leaf.get_size_bytes();
         }
         load
+    }
+
+    /// Returns the ranges of the group's leaves in key order, as of the leader's latest write.
+    pub fn list_owned_ranges(&self) -> Vec<KeyRange> {
+        self.tree.leaves.iter().map(|(range, _)| range.clone()).collect()
     }
 
     /// Returns the age in milliseconds of each attempt that is in doubt.

@@ -142,15 +142,19 @@ impl Simulation {
         self.execute_call(ClientRequest::Write(write, call)).await
     }
 
-    pub async fn write_transaction(&self, writes: Vec<ItemWrite>) -> Result<WriteOutcome> {
+    pub fn build_transaction(&self, writes: Vec<ItemWrite>) -> WriteTransaction {
         let mut rng = self.fork_rng();
         let ledger_key = build_key(TableId::LEDGER, rng.u64(..).to_string().as_bytes(), &[]);
         let call = CallIdentity { id: rng.u128(..), try_number: 1 };
-        let transaction = WriteTransaction { ledger_key, digest: rng.u128(..), call, writes };
+        WriteTransaction { ledger_key, digest: rng.u128(..), call, writes }
+    }
+
+    pub async fn write_transaction(&self, writes: Vec<ItemWrite>) -> Result<WriteOutcome> {
+        let transaction = self.build_transaction(writes);
         let expires_at = self.get_time() + self.profile.partition.ledger_lifetime - LIFETIME_MARGIN;
         let outcome = self.execute_call(ClientRequest::Transaction(transaction.clone())).await?;
         if let WriteOutcome::Applied { timestamp, .. } = outcome
-            && rng.u8(..8) == 0
+            && self.fork_rng().u8(..8) == 0
         {
             self.spawn_check(self.clone().reuse_token(transaction, timestamp, expires_at));
         }

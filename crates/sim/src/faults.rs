@@ -237,9 +237,8 @@ impl Injection {
     }
 
     fn list_controller_quorum(&self) -> Vec<MachineIndex> {
-        let world = self.simulation.get_world();
-        let map = world.machines[self.machine].process.as_ref().map(|process| process.node.get_map());
-        let members = map.and_then(|map| map.groups.get(&GroupId::CONTROLLER)).map(|group| &group.members);
+        let (map, world) = (self.simulation.get_map(), self.simulation.get_world());
+        let members = map.as_ref().and_then(|map| map.groups.get(&GroupId::CONTROLLER)).map(|group| &group.members);
         members.into_iter().flatten().filter_map(|&node_id| world.find_machine(node_id)).take(2).collect()
     }
 

@@ -1,12 +1,13 @@
 //! Acts as the cluster's operator, through admin and catalog requests only.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use coppicedb_controller::{AdminRequest, AdminResponse, ClusterStatus, GroupHealth, LEDGER_TABLE_NAME};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
-    CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, NodeId, PartitionKind, TableSettings,
+    CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, ClusterMap, NodeId, PartitionKind, TableSettings,
 };
 use futures::channel::oneshot;
 
@@ -55,15 +56,19 @@ impl Simulation {
         }
     }
 
+    /// Returns the cluster map of a random node, unless its process is down.
+    pub fn get_map(&self) -> Option<Arc<ClusterMap>> {
+        let machine = self.choose_gateway();
+        self.get_world().machines[machine].process.as_ref().map(|process| Arc::clone(process.node.get_map()))
+    }
+
     /// Splits and migrates random leaves until the fault phase ends.
-    pub async fn reshape_trees(self) -> Result<()> {
+    pub async fn reshape_trees(&self) -> Result<()> {
         let mut rng = self.fork_rng();
-        let max_interval_ms = choose_magnitude(&mut rng, 50.0..3e3);
+        let max_interval_ms = choose_magnitude(&mut rng, 30.0..3e3);
         while self.is_fault_phase() {
             self.sleep_randomly(max_interval_ms / 4.0..max_interval_ms).await;
-            let machine = self.choose_gateway();
-            let map = self.get_world().machines[machine].process.as_ref().map(|process| process.node.get_map().clone());
-            let Some(map) = map else { continue };
+            let Some(map) = self.get_map() else { continue };
             let table = rng.choice(map.tables.values()).map_or(LEDGER_TABLE_NAME, |table| &table.name).to_owned();
             let response = self.send_admin_request(AdminRequest::Tree { table: table.clone() }).await;
             let Some(AdminResponse::Tree(mut tree)) = response else { continue };

@@ -37,8 +37,12 @@ pub(crate) struct Profile {
     /// The most time that a node collects inputs before a turn.
     pub turn_delay: Duration,
     pub has_clock_skew: bool,
+    /// The number of tasks that split and migrate random leaves.
+    pub operator_count: usize,
     /// The percentage of tries that the client abandons, or whose response it loses.
     pub retry_percent: u8,
+    /// Item queues and the requests in flight have limits that ordinary traffic reaches.
+    pub has_small_queues: bool,
     pub settings: ClusterSettings,
     pub partition: PartitionConfig,
     pub replica: ReplicaConfig,
@@ -50,7 +54,9 @@ impl Profile {
     pub fn generate(rng: &mut Rng) -> Self {
         let fault_percent = rng.u8(20..=80);
         let faults: Vec<_> = Fault::ALL.into_iter().filter(|_| rng.u8(..100) < fault_percent).collect();
+        let has_small_queues = rng.u8(..5) == 0;
         Self {
+            has_small_queues,
             machine_count: [3, 3, 3, 4, 4, 5, 5, 6, MAX_MACHINE_COUNT][rng.usize(..9)],
             zone_count: rng.usize(1..=4),
             fault_phase_duration: choose_duration(rng, 8e3..25e3),
@@ -59,12 +65,13 @@ impl Profile {
             disk_latency: choose_duration(rng, 0.1..8.0),
             turn_delay: choose_duration(rng, 0.01..1.0),
             has_clock_skew: rng.bool(),
+            operator_count: 1 << rng.u32(..4),
             retry_percent: rng.u8(..30),
             settings: generate_settings(rng),
-            partition: generate_partition_config(rng, faults.contains(&Fault::FreezeMachine)),
+            partition: generate_partition_config(rng, faults.contains(&Fault::FreezeMachine), has_small_queues),
             replica: generate_replica_config(rng),
             router: RouterConfig {
-                max_in_flight_bytes: if rng.u8(..8) == 0 { 512 << 10 } else { 256 << 20 },
+                max_in_flight_bytes: if has_small_queues && rng.bool() { 512 << 10 } else { 256 << 20 },
                 gossip_interval: choose_duration(rng, 50.0..5e3),
                 is_gossip_frozen: rng.u8(..8) == 0,
                 ..RouterConfig::default()
@@ -96,7 +103,7 @@ fn generate_settings(rng: &mut Rng) -> ClusterSettings {
     }
 }
 
-fn generate_partition_config(rng: &mut Rng, has_frozen_clocks: bool) -> PartitionConfig {
+fn generate_partition_config(rng: &mut Rng, has_frozen_clocks: bool, has_small_queues: bool) -> PartitionConfig {
     let defaults = PartitionConfig::default();
     // A frozen clock extends a request's deadline, which must stay within the lifetime of its records.
     let lifetime = if has_frozen_clocks { defaults.retry_record_lifetime } else { choose_duration(rng, 150.0..20e3) };
@@ -113,7 +120,7 @@ fn generate_partition_config(rng: &mut Rng, has_frozen_clocks: bool) -> Partitio
         read_hold_timeout: choose_duration(rng, 5.0..100.0),
         traffic_window: choose_duration(rng, 100.0..600.0),
         merge_delay: choose_duration(rng, 200.0..4e3),
-        max_queue_length: if rng.u8(..8) == 0 { 4 } else { defaults.max_queue_length },
+        max_queue_length: if has_small_queues && rng.bool() { 4 } else { defaults.max_queue_length },
         chunk_size_bytes: choose_magnitude(rng, 200.0..30e3) as usize,
     }
 }

@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use coppicedb_controller::{AdminRequest, AdminResponse, LEDGER_TABLE_NAME, Tree};
-use coppicedb_protocol::PartitionKind;
-use futures::future::{try_join, try_join3};
+use coppicedb_controller::{AdminRequest, AdminResponse, GroupHealth};
+use futures::future::{try_join, try_join_all, try_join4};
 
 use crate::faults::inject_faults;
 use crate::operator::POLL_INTERVAL;
@@ -16,6 +15,7 @@ use crate::workloads::Workloads;
 const PHASE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The promised bound on the resolution of in-doubt transactions.
 const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(30);
+const OWNERSHIP_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) async fn run_scenario(simulation: Simulation) -> Result<()> {
     let workloads = simulation.run_phase("founding", PHASE_TIMEOUT, simulation.found_cluster()).await?;
@@ -26,7 +26,8 @@ pub(crate) async fn run_scenario(simulation: Simulation) -> Result<()> {
         simulation.wait_until_replicated(None).await;
         Ok(())
     };
-    let traffic = try_join3(recovery, workloads.run_traffic(), simulation.clone().reshape_trees());
+    let operators = try_join_all((0..simulation.profile.operator_count).map(|_| simulation.reshape_trees()));
+    let traffic = try_join4(recovery, workloads.run_traffic(), operators, simulation.monitor_ownership());
     simulation.run_phase("recovery", duration + PHASE_TIMEOUT, traffic).await?;
     simulation.run_phase("resolution", RESOLUTION_TIMEOUT, simulation.wait_until_resolved()).await?;
     simulation.run_phase("verification", PHASE_TIMEOUT, workloads.verify_results()).await?;
@@ -41,12 +42,6 @@ pub(crate) async fn run_scenario(simulation: Simulation) -> Result<()> {
     simulation.run_phase("last responses", PHASE_TIMEOUT, remaining_tasks).await
 }
 
-/// Returns whether the leaves of `tree` cover every key exactly once.
-fn has_one_owner_per_key(tree: &Tree) -> bool {
-    let leaves = tree.partitions.iter().filter(|partition| partition.kind != PartitionKind::Forwarder);
-    leaves.fold(Some(0.0), |end, leaf| (end == Some(leaf.start_fraction)).then_some(leaf.end_fraction)) == Some(1.0)
-}
-
 impl Simulation {
     async fn run_phase<T>(&self, name: &str, timeout: Duration, phase: impl Future<Output = Result<T>>) -> Result<T> {
         tracing::info!(name, "phase started");
@@ -57,11 +52,9 @@ impl Simulation {
         let status = status.context(format!("no progress: phase={name} did not end, and no node gives a status"))?;
         let (migration_count, mut groups) = (status.migration_count, status.groups);
         groups.retain(|group| {
-            group.health != coppicedb_controller::GroupHealth::Healthy || !group.waiting_for.is_empty()
+            group.health != GroupHealth::Healthy || !group.waiting_for.is_empty()
         });
-        bail!(
-            "no progress: phase={name} exceeded timeout={timeout:?}: migration_count={migration_count}, groups={groups:?}"
-        )
+        bail!("no progress: phase={name} exceeded {timeout:?}: migration_count={migration_count}, groups={groups:?}")
     }
 
     async fn found_cluster(&self) -> Result<Workloads> {
@@ -84,32 +77,23 @@ impl Simulation {
         }
     }
 
-    /// Waits until no migration is left, and checks the ownership of every table.
-    async fn check_trees(&self) -> Result<()> {
-        self.wait_until_resolved().await?;
-        let status = loop {
-            match self.get_status().await {
-                Some(status) if status.migration_count == 0 && status.unavailable_group_count == 0 => break status,
-                _ => self.sleep_for(POLL_INTERVAL).await,
-            }
-        };
-        for table in status.tables.into_iter().chain([LEDGER_TABLE_NAME.into()]) {
-            // A tree is not a snapshot, so only two equal answers without a migration are evidence.
-            let mut previous_ids = None;
-            loop {
-                let response = self.send_admin_request(AdminRequest::Tree { table: table.clone() }).await;
-                let Some(AdminResponse::Tree(tree)) = response else { bail!("table={table} has no tree") };
-                if has_one_owner_per_key(&tree) {
-                    break;
-                }
-                let is_quiet = self.get_status().await.is_some_and(|status| status.migration_count == 0);
-                let ids: Vec<_> = tree.partitions.iter().map(|partition| partition.id).collect();
-                let ids = (is_quiet && tree.unavailable_groups.is_empty()).then_some(ids);
-                ensure!(ids.is_none() || ids != previous_ids, "a key has no owner or several: tree={tree:?}");
-                previous_ids = ids;
-                self.sleep_for(POLL_INTERVAL).await;
-            }
+    async fn monitor_ownership(&self) -> Result<()> {
+        while self.is_fault_phase() {
+            self.get_world().check_ownership()?;
+            self.sleep_for(OWNERSHIP_CHECK_INTERVAL).await;
         }
         Ok(())
+    }
+
+    /// Waits until no intent and no migration is left, and checks that the existing tables, and no others, are owned.
+    async fn check_trees(&self) -> Result<()> {
+        self.wait_until_resolved().await?;
+        loop {
+            let (map, ownership) = (self.get_map().context("a node is down")?, self.get_world().check_ownership()?);
+            if ownership.migration_count == 0 && ownership.leader_count + 1 == map.groups.len() {
+                return ownership.check_coverage(map.tables.keys().copied());
+            }
+            self.sleep_for(POLL_INTERVAL).await;
+        }
     }
 }

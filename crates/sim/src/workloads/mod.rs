@@ -1,6 +1,7 @@
 //! The clients' traffic and the checks of its results. All workloads run at once, each on a table of its own.
 
 mod bank;
+mod contention;
 
 mod queues;
 mod registers;
@@ -104,6 +105,8 @@ async fn require_success<T>(description: &str, mut call: impl AsyncFnMut() -> Re
 }
 
 pub(crate) struct Workloads {
+    simulation: Simulation,
+    table_ids: [TableId; 4],
     registers: Rc<Registers>,
     bank: Rc<Bank>,
     trades: Trades,
@@ -112,11 +115,16 @@ pub(crate) struct Workloads {
 
 impl Workloads {
     pub async fn create_tables(simulation: &Simulation) -> Result<Self> {
+        let create_table = |name| simulation.create_table(name);
+        let [registers, bank, trades, queues] = ["registers", "bank", "trades", "queues"].map(create_table);
+        let table_ids: [TableId; 4] = try_join4(registers, bank, trades, queues).await?.into();
         Ok(Self {
-            registers: Rc::new(Registers::new(simulation.clone(), simulation.create_table("registers").await?)),
-            bank: Rc::new(Bank::new(simulation.clone(), simulation.create_table("bank").await?)),
-            trades: Trades::new(simulation.clone(), simulation.create_table("trades").await?),
-            queues: Queues::new(simulation.clone(), simulation.create_table("queues").await?),
+            simulation: simulation.clone(),
+            table_ids,
+            registers: Rc::new(Registers::new(simulation.clone(), table_ids[0])),
+            bank: Rc::new(Bank::new(simulation.clone(), table_ids[1])),
+            trades: Trades::new(simulation.clone(), table_ids[2]),
+            queues: Queues::new(simulation.clone(), table_ids[3]),
         })
     }
 
@@ -129,6 +137,7 @@ impl Workloads {
     /// Reads everything, checks it against the recorded calls, and requires that new writes succeed.
     pub async fn verify_results(&self) -> Result<()> {
         let (registers, bank) = (self.registers.verify_history(), self.bank.verify_accounts());
-        try_join4(registers, bank, self.trades.verify_owners(), self.queues.verify_entries()).await.map(drop)
+        try_join4(registers, bank, self.trades.verify_owners(), self.queues.verify_entries()).await?;
+        contention::check_contention(&self.simulation, &self.table_ids).await
     }
 }

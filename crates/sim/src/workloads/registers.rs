@@ -67,8 +67,6 @@ impl Registers {
         while self.simulation.is_fault_phase() {
             self.scratch_table_id.set(Some(self.simulation.create_table(SCRATCH_TABLE_NAME).await?));
             self.simulation.sleep_randomly(300.0..10e3).await;
-            // The table is deleted once it is seen in deletion or gone. A deletion in flight could hit its successor,
-            // which only shortens that table's life.
             let request = CatalogRequest::Delete { name: SCRATCH_TABLE_NAME.into() };
             while self.simulation.send_catalog_request(request.clone()).await.is_none() {}
             self.simulation.count_branch("table deleted");
@@ -96,9 +94,15 @@ impl Registers {
     }
 
     async fn execute_read(&self, operation: &mut Operation) -> Result<Outcome> {
-        let registers: Vec<_> = operation.accesses.iter().map(Access::get_register).collect();
+        let mut registers: Vec<_> = operation.accesses.iter().map(Access::get_register).collect();
         let items = if operation.kind == OperationKind::Query {
-            let items = self.simulation.scan_items(self.build_address(registers[0]).build_range()).await?;
+            let is_table_scan = self.simulation.is_fault_phase() && self.simulation.fork_rng().bool();
+            let range = self.build_address(registers[0]).build_range();
+            let items = self.simulation.scan_items(if is_table_scan { self.table_id.get_range() } else { range }).await?;
+            if is_table_scan {
+                let last_register = items.iter().flatten().filter_map(get_sort_number).max();
+                registers = (0..=last_register.unwrap_or(0)).collect();
+            }
             let find_item = |items: &[Item], id| items.iter().find(|item| get_sort_number(item) == Some(id)).cloned();
             items.map(|items| registers.iter().map(|&register| find_item(&items, register)).collect())
         } else {

@@ -179,6 +179,7 @@ impl World {
     }
 
     pub fn stop_process(&mut self, index: MachineIndex, termination: Termination) {
+        self.observe_terms();
         if let Some(mut process) = self.machines[index].process.take() {
             tracing::info!(machine = index, ?termination, "process stopped");
             self.machines[index].disk.fail_after(self.rng.u64(..4));

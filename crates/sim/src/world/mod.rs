@@ -4,13 +4,14 @@
 
 mod machine;
 mod network;
+mod ownership;
 mod process;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use coppicedb_protocol::NodeId;
+use coppicedb_protocol::{GroupId, NodeId, Term};
 use fastrand::Rng;
 use futures::channel::oneshot;
 use xxhash_rust::xxh3::Xxh3Default;
@@ -49,6 +50,7 @@ pub(crate) struct World {
     profile: Rc<Profile>,
     events: BTreeMap<(Duration, u64), Event>,
     last_id: u64,
+    highest_terms: BTreeMap<GroupId, Term>,
     /// An event has completed a future that a task may be waiting for.
     has_wakeup: bool,
     failure: Option<String>,
@@ -70,6 +72,7 @@ impl World {
             profile,
             events: BTreeMap::new(),
             last_id: 0,
+            highest_terms: BTreeMap::new(),
             has_wakeup: false,
             failure: None,
             digest: Xxh3Default::new(),

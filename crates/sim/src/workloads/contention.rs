@@ -1,0 +1,30 @@
+//! A burst of transactions that all conflict, on a cluster without faults. None may deadlock or starve.
+
+use anyhow::{Result, ensure};
+use coppicedb_model::TableId;
+use coppicedb_node::REQUEST_TIMEOUT;
+use coppicedb_protocol::{ClientRequest, ClientResponse, TransactionResult};
+use futures::future::join_all;
+
+use super::ItemAddress;
+use crate::simulation::Simulation;
+
+const TRANSACTION_COUNT: usize = 16;
+/// No other workload uses this hash key.
+const HASH_KEY: u64 = u64::MAX;
+
+/// Every transaction puts one item in each of `table_ids`, so it usually spans several groups.
+pub(super) async fn check_contention(simulation: &Simulation, table_ids: &[TableId]) -> Result<()> {
+    let profile = &simulation.profile;
+    if profile.has_small_queues || !profile.partition.conflict_rule.queues_prepares {
+        return Ok(());
+    }
+    let writes: Vec<_> = table_ids.iter().map(|&id| ItemAddress::new(id, HASH_KEY, 0).build_put(0, 0, None)).collect();
+    let deadline = simulation.get_time() + REQUEST_TIMEOUT;
+    let requests = (0..TRANSACTION_COUNT).map(|_| ClientRequest::Transaction(simulation.build_transaction(writes.clone())));
+    for result in join_all(requests.map(|request| simulation.send_request(request, deadline))).await {
+        let is_committed = matches!(result, Some(Ok(ClientResponse::Transaction(TransactionResult::Committed(_)))));
+        ensure!(is_committed, "no progress: a contended transaction got result={result:?} without any fault");
+    }
+    Ok(())
+}

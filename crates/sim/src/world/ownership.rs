@@ -1,0 +1,71 @@
+//! Checks that each key has one owner, from the memory of all leaders at one instant.
+//!
+//! Invariant: only a leader in its group's highest term is considered. A deposed one may still list a range that has
+//! moved, but it can confirm no answer.
+
+use anyhow::{Result, ensure};
+use coppicedb_model::{KeyRange, TableId};
+use coppicedb_protocol::{GroupId, MonotonicTime};
+
+use super::World;
+
+/// The state of all data groups whose leaders are running.
+pub(crate) struct Ownership {
+    /// In key order.
+    leaves: Vec<(KeyRange, GroupId)>,
+    pub leader_count: usize,
+    pub migration_count: u32,
+}
+
+impl World {
+    /// Runs before a process stops, so that its terms are not forgotten.
+    pub(super) fn observe_terms(&mut self) {
+        for process in self.machines.iter().filter_map(|machine| machine.process.as_ref()) {
+            let host = process.node.get_replica_host();
+            for (group_id, status) in host.list_groups().into_iter().filter_map(|id| Some((id, host.get_status(id)?))) {
+                let highest_term = self.highest_terms.entry(group_id).or_default();
+                *highest_term = status.term.max(*highest_term);
+            }
+        }
+    }
+
+    /// Fails if a key has two owners.
+    pub fn check_ownership(&mut self) -> Result<Ownership> {
+        self.observe_terms();
+        let mut ownership = Ownership { leaves: Vec::new(), leader_count: 0, migration_count: 0 };
+        let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        for (group_id, term, leader) in processes.flat_map(|process| process.node.iterate_partition_leaders()) {
+            if term == self.highest_terms[&group_id] {
+                ownership.leaves.extend(leader.list_owned_ranges().into_iter().map(|range| (range, group_id)));
+                ownership.leader_count += 1;
+                ownership.migration_count += leader.get_load(MonotonicTime(0)).migration_count;
+            }
+        }
+        ownership.leaves.sort_by(|(left, _), (right, _)| left.start.cmp(&right.start));
+        for pair in ownership.leaves.windows(2) {
+            ensure!(pair[0].0.end <= pair[1].0.start, "a key has two owners: leaves={pair:?}");
+        }
+        Ok(ownership)
+    }
+}
+
+impl Ownership {
+    /// Fails unless the leaves cover exactly the keys of `table_ids`, which are in ascending order.
+    pub fn check_coverage(&self, table_ids: impl Iterator<Item = TableId>) -> Result<()> {
+        let owned = join_ranges(self.leaves.iter().map(|(range, _)| range.clone()));
+        let expected = join_ranges(table_ids.map(TableId::get_range));
+        ensure!(owned == expected, "the groups own ranges={owned:?}, expected={expected:?}");
+        Ok(())
+    }
+}
+
+fn join_ranges(ranges: impl Iterator<Item = KeyRange>) -> Vec<KeyRange> {
+    let mut joined: Vec<KeyRange> = Vec::new();
+    for range in ranges {
+        match joined.last_mut().filter(|last| last.end == range.start) {
+            Some(last) => last.end = range.end,
+            None => joined.push(range),
+        }
+    }
+    joined
+}
