@@ -86,6 +86,8 @@ pub(crate) struct Intents {
     intents: FxHashMap<(Stamp, Key), Intent>,
     locks: BTreeMap<Key, ItemLock>,
     next_ordinal: u64,
+    /// Intents below this ordinal may have been prepared in another group, at any earlier time.
+    import_ordinal: u64,
 }
 
 impl Intents {
@@ -208,8 +210,14 @@ impl Intents {
         self.next_ordinal
     }
 
-    /// Returns the first key of the non-empty `range`, in scan order, that has an intent below `ordinal`.
+    /// Records that a migration has added intents. Their ordinals are new, but their transactions can be acknowledged.
+    pub(crate) fn mark_import(&mut self) {
+        self.import_ordinal = self.next_ordinal;
+    }
+
+    /// Returns the first key of the non-empty `range`, in scan order, whose intent can be older than `ordinal`.
     pub(crate) fn find_locked_key(&self, range: &KeyRange, direction: Direction, ordinal: u64) -> Option<Key> {
+        let ordinal = ordinal.max(self.import_ordinal);
         let locks = self.locks.range::<[u8], _>((Included(&*range.start), Excluded(&*range.end)));
         let mut keys = locks.filter(|(_, lock)| lock.holders[0].ordinal < ordinal).map(|(key, _)| key.clone());
         match direction {

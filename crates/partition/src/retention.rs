@@ -10,7 +10,7 @@ use crate::layout::RETENTION_INDEX;
 use bytes::Bytes;
 use coppicedb_model::{Direction, KeyPosition, KeyRange};
 use coppicedb_protocol::{Column, Effect, GroupStore, Stamp, Timestamp, WriteResult, decode_stored, encode};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -47,7 +47,7 @@ impl RecordId {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Retained {
     /// The result of a plain write.
     Write(WriteResult),
@@ -99,6 +99,20 @@ pub(crate) struct ExportCursor {
     next_sequence: u64,
     /// The attempt floor of the expired records that were left out.
     pub(crate) floor: Timestamp,
+    /// The fences and try numbers that were sent, by id, position and try number. One id can have several of them,
+    /// and the import recognizes only a copy of the latest.
+    sent_records: FxHashSet<(u128, KeyPosition, u32)>,
+}
+
+impl ExportCursor {
+    /// Returns false for a further copy of a record that was sent.
+    fn register_record(&mut self, header: &RecordHeader, content: &Retained) -> bool {
+        match *content {
+            Retained::Fence { .. } => self.sent_records.insert((header.id.0, header.position, 0)),
+            Retained::LatestTry { try_number } => self.sent_records.insert((header.id.0, header.position, try_number)),
+            Retained::Write(_) | Retained::Token { .. } => true,
+        }
+    }
 }
 
 pub(crate) struct RetentionLog {
@@ -206,10 +220,14 @@ impl RetentionLog {
     }
 
     pub(crate) fn find_record(&self, store: &mut dyn GroupStore, id: RecordId) -> Option<Retained> {
+        self.read_latest_record(store, id).map(|(_, content)| content)
+    }
+
+    fn read_latest_record(&self, store: &mut dyn GroupStore, id: RecordId) -> Option<Record> {
         let index_key = id.get_index_key();
         let sequence = self.shards[index_key as usize % SHARD_COUNT].get(&index_key)?;
         let (header, content): Record = decode_stored(&store.get(self.column, &sequence.to_be_bytes())?);
-        (header.id == id).then_some(content)
+        (header.id == id).then_some((header, content))
     }
 
     /// Drops expired records when a step is due. It then returns the attempt floor, which the caller logs together
@@ -266,6 +284,7 @@ impl RetentionLog {
             if (first..last).contains(&position) || (position == last && is_last_included) {
                 let (header, content): Record = decode_stored(value);
                 match expiry_ms.checked_sub(elapsed_ms) {
+                    Some(_) if !cursor.register_record(&header, &content) => {}
                     Some(expiry_ms) => records.push((RecordHeader { expiry_ms, ..header }, content)),
                     None => cursor.floor = cursor.floor.max(content.get_floor()),
                 }
@@ -277,8 +296,14 @@ impl RetentionLog {
         records
     }
 
+    /// Skips the records that the log still has from an earlier stay of their range. Otherwise their number would grow
+    /// exponentially while a range moves back and forth.
     pub(crate) fn import_records(&mut self, store: &mut dyn GroupStore, elapsed_ms: u64, records: Vec<Record>) {
         for (header, content) in records {
+            let latest = self.read_latest_record(store, header.id);
+            if latest.is_some_and(|latest| latest.0.position == header.position && latest.1 == content) {
+                continue;
+            }
             self.append_record(store, &(RecordHeader { expiry_ms: elapsed_ms + header.expiry_ms, ..header }, content));
         }
     }

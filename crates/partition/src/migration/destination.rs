@@ -122,23 +122,14 @@ impl PartitionLeader {
             for (record, staged_item) in handoff.intents {
                 self.intents.add_intent(context.store, context.now, record, staged_item);
             }
+            self.intents.mark_import();
             self.changes.record_change_of_all_keys();
             self.ownership_index = context.store.get_write_index();
             let route = Route { range, group_id: self.group_id, generation: generation + 1 };
             context.emit_durably(LeaderOutput::PublishRoute(route));
         }
         // While the source waits, it holds back the end of the deletion, for which these intents must be resolved.
-        if !self.has_intents_on_deleted_tables(context) {
-            return Reply::Accepted;
-        }
-        // The waiting source holds the requests that would resolve them, so those must come here directly. The route
-        // of the activation may have been lost in a restart.
-        let deleted_tables = context.map.tables.values().filter(|table| table.is_deleting);
-        for (range, leaf) in deleted_tables.flat_map(|table| self.tree.leaves.iter_overlapping(&table.id.get_range())) {
-            let route = Route { range: range.clone(), group_id: self.group_id, generation: leaf.record.generation };
-            context.emit_durably(LeaderOutput::PublishRoute(route));
-        }
-        Reply::Busy
+        if self.has_intents_on_deleted_tables(context) { Reply::Resolving } else { Reply::Accepted }
     }
 
     pub(super) fn discard_range(&mut self, context: &mut LeaderContext<'_>, id: MigrationId) -> Reply {

@@ -70,4 +70,6 @@ pub(super) enum Reply {
     /// Send the step again later.
     Busy,
     Refused,
+    /// The range is active, and the source must repeat the step until intents on deleted tables are resolved.
+    Resolving,
 }

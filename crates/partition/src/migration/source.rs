@@ -46,7 +46,13 @@ struct CopyProgress {
 
 enum Phase {
     Copying(Box<CopyProgress>),
-    Sealed { generation: u64 },
+    Sealed {
+        generation: u64,
+    },
+    /// The destination owns the range and has answered [`Reply::Resolving`], so requests are redirected.
+    Activated {
+        generation: u64,
+    },
 }
 
 pub(super) struct Outgoing {
@@ -245,7 +251,14 @@ impl PartitionLeader {
                 outgoing.pending_step = None;
                 outgoing.busy_count = 0;
             }
-            (&Phase::Sealed { generation }, Some(Reply::Accepted)) => {
+            (&Phase::Sealed { generation }, Some(Reply::Resolving)) => {
+                // The recovery of those intents can need this range, so its requests must not be held any longer.
+                (outgoing.phase, outgoing.next_step_at) =
+                    (Phase::Activated { generation }, Some(context.now + RETRY_DELAY));
+                let range = outgoing.range.clone();
+                self.retry_waiters_in(context, &range);
+            }
+            (&Phase::Sealed { generation } | &Phase::Activated { generation }, Some(Reply::Accepted)) => {
                 let range = outgoing.range.clone();
                 self.migrations.outgoing.remove(&id);
                 RecordKind::OutgoingMigration.delete_record(context.store, &encode(&id));

@@ -150,11 +150,6 @@ impl Cluster {
         self.calls.retain(|call| call.0 != group_id);
     }
 
-    /// Empties the route cache, as a restart does.
-    pub fn clear_routes(&mut self) {
-        self.routes = Routes(RangeMap::default());
-    }
-
     pub fn count_stored_items(&mut self, group_id: GroupId) -> usize {
         let mut item_count = 0;
         let store = &mut self.groups.get_mut(&group_id).unwrap().0;

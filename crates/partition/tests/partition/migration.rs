@@ -110,19 +110,63 @@ fn test_move_load_migrates_requested_share() {
 }
 
 #[test]
-fn test_migrated_intent_on_deleted_table_is_reachable_after_restart() {
-    let (mut cluster, key) = (create_filled_cluster(1), create_key("player", 0));
+fn test_records_do_not_multiply_when_range_moves_back_and_forth() {
+    let (mut cluster, key) = (create_filled_cluster(50), create_key("player", 0));
+    let mut measure_migration = || {
+        cluster.start_migration(&key);
+        let steps = cluster.run_for(Duration::from_secs(1));
+        steps.iter().map(|(_, request)| encode(request).len()).sum::<usize>()
+    };
+    let sizes_bytes: Vec<_> = (0..8).map(|_| measure_migration()).collect();
+    assert!(sizes_bytes[7] < sizes_bytes[0] * 11 / 10, "sizes_bytes={sizes_bytes:?}");
+}
+
+#[test]
+fn test_waiting_scan_does_not_pass_intent_that_migration_brings() {
+    let mut cluster = create_filled_cluster(50);
+    let [first_key, last_key] = [0, 49].map(|index| create_key("player", index));
+    // The first split promotes the hash key, and the second divides it.
+    for _ in 0..2 {
+        let leaves = cluster.list_leaves(ROOT, TABLE);
+        let partition_id = leaves.iter().find(|leaf| leaf.range.contains(&first_key)).unwrap().id;
+        cluster.send_command(ROOT, GroupCommand::Split { partition_id });
+        cluster.run_for(Duration::from_millis(100));
+    }
+    cluster.start_migration(&last_key);
+    cluster.run_for(Duration::from_millis(100));
+    let [first_attempt, last_attempt] = [&first_key, &last_key].map(|key| cluster.prepare_write(create_put(key, 7)));
+    let range = coppicedb_model::KeyRange { start: first_key.clone(), end: coppicedb_model::get_next_key(&last_key) };
+    let direction = coppicedb_model::Direction::Forward;
+    let request = ScanRequest { range, direction, max_item_count: 100, max_size_bytes: 1 << 20 };
+    let scan = cluster.submit_request(ROOT, GroupRequest::Scan(request));
+
+    cluster.start_migration(&last_key);
+    cluster.run_for(Duration::from_millis(100));
+    cluster.commit_key(first_attempt, &first_key);
+    assert_eq!(cluster.take_reply(scan), None);
+    cluster.commit_key(last_attempt, &last_key);
+    let Some(Ok(GroupResponse::Page { items, .. })) = cluster.take_reply(scan) else { panic!("the scan has no page") };
+    assert_eq!((items.len(), items.last()), (50, Some(&create_item(7))));
+}
+
+#[test]
+fn test_source_redirects_while_destination_resolves_intents_on_deleted_table() {
+    let (mut cluster, key) = (Cluster::new(), create_key("player", 0));
     let attempt = cluster.prepare_write(create_put(&key, 1));
     cluster.start_migration(&key);
     cluster.advance_time(Duration::from_millis(1));
     cluster.deliver_call();
     cluster.advance_time(Duration::from_millis(1));
     std::sync::Arc::make_mut(cluster.map.tables.get_mut(&TABLE).unwrap()).is_deleting = true;
-    cluster.deliver_call();
-    cluster.clear_routes();
-    cluster.run_for(Duration::from_secs(1));
-    assert_eq!((cluster.find_owner(&key), cluster.counters.migration_count), (OTHER, 0));
+    (cluster.map.version, cluster.map.drop_version) = (2, 2);
+    cluster.run_for(Duration::from_millis(500));
+
+    let reply = cluster.execute_request(ROOT, GroupRequest::Probe { attempt, keys: [key.clone()].into() });
+    assert!(matches!(reply, Err(GroupError::Redirect(_))), "reply={reply:?}");
+    let get_drop_version =
+        |cluster: &mut Cluster| cluster.call_leader(ROOT, |leader, context| leader.get_load(context.now).drop_version);
+    assert_eq!(get_drop_version(&mut cluster), 0);
     cluster.release_key(attempt, &key);
-    cluster.run_for(Duration::from_secs(1));
-    assert_eq!(cluster.counters.migration_count, 1);
+    cluster.run_for(Duration::from_millis(500));
+    assert_eq!(get_drop_version(&mut cluster), 2);
 }
