@@ -17,10 +17,12 @@ pub struct CampaignReport {
 }
 
 /// Runs `seeds` on `thread_count` threads, and starts no further seed after `max_failure_count` failures.
+/// `on_failure` gets each failure as it occurs.
 pub fn run_campaign(
     seeds: impl Iterator<Item = u64> + Send,
     thread_count: NonZeroUsize,
     max_failure_count: usize,
+    on_failure: impl Fn(u64, &str) + Sync,
 ) -> CampaignReport {
     const POISONED: &str = "run_seed catches every panic";
     let state = Mutex::new((seeds, CampaignReport::default()));
@@ -33,6 +35,7 @@ pub fn run_campaign(
             scope.spawn(|| {
                 while let Some(seed) = take_seed() {
                     let SeedReport { failure, counters, .. } = run_seed(seed);
+                    failure.iter().for_each(|message| on_failure(seed, message));
                     let (_, report) = &mut *state.lock().expect(POISONED);
                     report.seed_count += 1;
                     report.failures.extend(failure.map(|message| (seed, message)));

@@ -48,12 +48,11 @@ fn main() -> ExitCode {
     }
     let seeds = arguments.seed.map_or_else(|| arguments.seeds.start..=arguments.seeds.end - 1, |seed| seed..=seed);
     let thread_count = arguments.threads.or(std::thread::available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN);
-    let report = run_campaign(seeds, thread_count, arguments.max_failures.get());
+    let report = run_campaign(seeds, thread_count, arguments.max_failures.get(), |seed, message| {
+        println!("seed={seed} failed: {message}");
+    });
     for (name, count) in report.counters.iter().filter(|_| arguments.counters) {
         println!("{count:>12} {name}");
-    }
-    for (seed, message) in &report.failures {
-        println!("seed={seed} failed: {message}");
     }
     println!("seed_count={} failure_count={}", report.seed_count, report.failures.len());
     if report.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use coppicedb_controller::{AdminRequest, AdminResponse, GroupHealth};
 use futures::future::{try_join, try_join_all, try_join4};
 
@@ -51,9 +51,7 @@ impl Simulation {
         let status = self.await_until(self.get_time() + PHASE_TIMEOUT, self.get_status()).await.flatten();
         let status = status.context(format!("no progress: phase={name} did not end, and no node gives a status"))?;
         let (migration_count, mut groups) = (status.migration_count, status.groups);
-        groups.retain(|group| {
-            group.health != GroupHealth::Healthy || !group.waiting_for.is_empty()
-        });
+        groups.retain(|group| group.health != GroupHealth::Healthy || !group.waiting_for.is_empty());
         bail!("no progress: phase={name} exceeded {timeout:?}: migration_count={migration_count}, groups={groups:?}")
     }
 
@@ -90,7 +88,9 @@ impl Simulation {
         self.wait_until_resolved().await?;
         loop {
             let (map, ownership) = (self.get_map().context("a node is down")?, self.get_world().check_ownership()?);
-            if ownership.migration_count == 0 && ownership.leader_count + 1 == map.groups.len() {
+            // Groups free a table after it has left the map, so its leaves only have to vanish within the timeout.
+            let has_deleted_table = ownership.iterate_table_ids().any(|table_id| !map.tables.contains_key(&table_id));
+            if ownership.migration_count == 0 && ownership.leader_count + 1 == map.groups.len() && !has_deleted_table {
                 return ownership.check_coverage(map.tables.keys().copied());
             }
             self.sleep_for(POLL_INTERVAL).await;

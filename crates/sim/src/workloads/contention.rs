@@ -21,7 +21,8 @@ pub(super) async fn check_contention(simulation: &Simulation, table_ids: &[Table
     }
     let writes: Vec<_> = table_ids.iter().map(|&id| ItemAddress::new(id, HASH_KEY, 0).build_put(0, 0, None)).collect();
     let deadline = simulation.get_time() + REQUEST_TIMEOUT;
-    let requests = (0..TRANSACTION_COUNT).map(|_| ClientRequest::Transaction(simulation.build_transaction(writes.clone())));
+    let requests =
+        (0..TRANSACTION_COUNT).map(|_| ClientRequest::Transaction(simulation.build_transaction(writes.clone())));
     for result in join_all(requests.map(|request| simulation.send_request(request, deadline))).await {
         let is_committed = matches!(result, Some(Ok(ClientResponse::Transaction(TransactionResult::Committed(_)))));
         ensure!(is_committed, "no progress: a contended transaction got result={result:?} without any fault");

@@ -98,7 +98,8 @@ impl Registers {
         let items = if operation.kind == OperationKind::Query {
             let is_table_scan = self.simulation.is_fault_phase() && self.simulation.fork_rng().bool();
             let range = self.build_address(registers[0]).build_range();
-            let items = self.simulation.scan_items(if is_table_scan { self.table_id.get_range() } else { range }).await?;
+            let items =
+                self.simulation.scan_items(if is_table_scan { self.table_id.get_range() } else { range }).await?;
             if is_table_scan {
                 let last_register = items.iter().flatten().filter_map(get_sort_number).max();
                 registers = (0..=last_register.unwrap_or(0)).collect();

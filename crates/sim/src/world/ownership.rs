@@ -50,6 +50,10 @@ impl World {
 }
 
 impl Ownership {
+    pub fn iterate_table_ids(&self) -> impl Iterator<Item = TableId> {
+        self.leaves.iter().map(|(range, _)| TableId::from_key(&range.start))
+    }
+
     /// Fails unless the leaves cover exactly the keys of `table_ids`, which are in ascending order.
     pub fn check_coverage(&self, table_ids: impl Iterator<Item = TableId>) -> Result<()> {
         let owned = join_ranges(self.leaves.iter().map(|(range, _)| range.clone()));
