@@ -101,11 +101,19 @@ impl Replica {
         }
     }
 
-    /// Raft requires a synced log of a new leader, and a sole voter wins within the call that starts its campaign.
+    /// A replica that has refused a pre-candidate has the longer log, so it does not wait for its turn.
+    pub(super) fn expedite_campaign(&mut self) {
+        if self.core.raft.leader_id == INVALID_ID && self.election.campaign_count + self.election.term_change_count == 0
+        {
+            self.election.timer = CampaignTimer::After(Duration::ZERO);
+        }
+    }
+
+    /// Raft requires a synced log of a new leader. Vote requests wait for the sync, but a sole voter sends none.
     pub(super) fn can_campaign(&self, context: &Context) -> bool {
         let last = self.core.get_last_position();
         self.core.raft.promotable()
-            && self.core.raft.raft_log.persisted == last.index
+            && (self.core.get_configuration().voters.len() > 1 || self.core.raft.raft_log.persisted == last.index)
             && !context.is_shutting_down
             && self.is_log_electable(context, last)
     }

@@ -9,7 +9,7 @@ use raft::eraftpb::MessageType;
 use super::Replica;
 use crate::context::{Context, NO_RECORD};
 use crate::identity::{CommittedState, ReplicaId};
-use crate::message::{Body, RaftBody, VoteKind};
+use crate::message::{Body, RaftBody};
 
 /// A conclusion from a message on which the host must act.
 pub(crate) enum Verdict {
@@ -102,7 +102,7 @@ impl Replica {
         if let Some(leadership) = self.leadership.as_mut().filter(|leadership| leadership.term == term) {
             leadership.observe_message(&self.core, from, &body);
         }
-        let is_pre_vote = matches!(body, RaftBody::Vote { kind: VoteKind::PreVote, .. });
+
         let raft = &mut self.core.raft;
         // Only proposals can fail, and no message translates to one.
         let _ = raft.step(body.into_message(from, self.core.id, term));
@@ -112,11 +112,13 @@ impl Replica {
             // In raft 0.7, a reordered rejection can move the next index to or below the matched index.
             progress.next_idx = progress.next_idx.max(progress.matched + 1);
         }
-        let is_pre_vote_granted = is_pre_vote
-            && raft.msgs.iter().any(|reply| reply.msg_type == MessageType::MsgRequestPreVoteResponse && !reply.reject);
+        let pre_vote = raft.msgs.iter().find(|reply| reply.msg_type == MessageType::MsgRequestPreVoteResponse);
+        let is_pre_vote_granted = pre_vote.map(|reply| !reply.reject);
         self.flush_raft(context);
-        if is_pre_vote_granted {
-            self.yield_to_pre_candidate(context, from);
+        match is_pre_vote_granted {
+            Some(true) => self.yield_to_pre_candidate(context, from),
+            Some(false) => self.expedite_campaign(),
+            None => {}
         }
     }
 }

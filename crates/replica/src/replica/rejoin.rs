@@ -168,8 +168,8 @@ impl Replica {
         for report in rejoin.reports.values().chain([&own_report]) {
             members.extend(report.additions.iter().filter(|(index, _)| *index > configuration.index).map(|(_, id)| id));
         }
-        if own_report.committed.configuration.voters.len() == 1 {
-            // A sole voter commits alone, so its disk can predate every other member that the group has.
+        if configuration.has_quorum(|id| id == self.core.id || context.is_removed(id)) {
+            // This replica and the excused voters can have committed a later configuration that no report shows.
             let placement = context.get_placement(self.core.group_id);
             members.extend(placement.iter().copied().map(ReplicaId::from_node));
         }

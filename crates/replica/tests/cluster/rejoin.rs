@@ -206,6 +206,24 @@ fn test_disk_from_before_the_second_voter_does_not_lead_alone() {
 }
 
 #[test]
+fn test_disk_whose_other_members_were_all_removed_waits_for_the_placement() {
+    let mut cluster = create_cluster();
+    let backup = cluster.machines[0].disk.create_image();
+    for index in [1, 2] {
+        let node_id = cluster.machines[index].node_id;
+        cluster.restore_disk(index, &DiskImage::default());
+        cluster.remove_node(node_id);
+        cluster.verify_groups();
+    }
+    cluster.kill_process(1);
+    cluster.restore_disk(0, &backup);
+    assert_stays_leaderless(&mut cluster);
+    assert_eq!(cluster.get_status(0, GROUP).unwrap().awaited_nodes, [cluster.machines[1].node_id]);
+    cluster.start_machine(1);
+    cluster.verify_groups();
+}
+
+#[test]
 fn test_leader_contradicts_marker_that_was_restored_with_the_disk() {
     let mut cluster = create_cluster();
     let backup = cluster.machines[1].disk.create_image();
