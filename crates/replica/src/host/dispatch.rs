@@ -47,8 +47,8 @@ impl ReplicaHost {
         }
     }
 
-    /// Handles a closed connection to `node_id`. Its followers campaign at once. A later message from it cancels that, so
-    /// call this after the connection's last message.
+    /// Handles a closed connection to `node_id`. Its followers campaign at once. A later message from it cancels that,
+    /// so call this after the connection's last message.
     pub fn handle_peer_lost(&mut self, node_id: NodeId) {
         self.replicas.touch_all(|replica| replica.handle_peer_lost(&mut self.context, node_id, false));
     }

@@ -87,7 +87,7 @@ impl Replica {
         self.step_down(context);
     }
 
-    /// Of two concurrent pre-candidates, the one that has just granted the other's request withdraws if its id is lower.
+    /// Of two concurrent pre-candidates, the one with the lower id withdraws when it grants the other's request.
     pub(super) fn yield_to_pre_candidate(&mut self, context: &mut Context, candidate: ReplicaId) {
         let is_competing = self.core.raft.state == StateRole::PreCandidate;
         if is_competing && self.core.id > candidate {

@@ -103,7 +103,7 @@ impl Replica {
             }
         }
         if let Some(report) = report.as_ref().filter(|_| nonce == self.probe_nonce) {
-            // No election could ever reach a floor that its own reporter has since lost. A new rejoin would drop it too.
+            // No election can reach a floor that its reporter has since lost. A new rejoin would drop it too.
             for (_, floor) in self.vote_floors.iter_mut().filter(|(node_id, _)| *node_id == from.get_node_id()) {
                 *floor = report.last.min(*floor);
             }
@@ -118,8 +118,8 @@ impl Replica {
         None
     }
 
-    /// Asks for reports on behalf of a replica without a leader. They show whether it was removed, has missed the commit
-    /// of its promotion, or has an obsolete vote floor.
+    /// Asks for reports on behalf of a replica without a leader. They show whether it was removed, has missed the
+    /// commit of its promotion, or has an obsolete vote floor.
     pub(super) fn probe_members(&self, context: &mut Context) {
         let nodes: BTreeSet<_> = (self.core.get_configuration().iterate_members().map(ReplicaId::get_node_id))
             .chain(self.vote_floors.iter().map(|&(node_id, _)| node_id))
