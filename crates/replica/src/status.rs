@@ -51,6 +51,8 @@ pub struct ReplicaStatistics {
     pub proposed_entry_count: u64,
     /// Rounds of leadership confirmation that they started.
     pub confirmation_round_count: u64,
+    /// Entries and confirmation rounds that were sent to every follower because the first ones were late.
+    pub late_quorum_count: u64,
     /// Elections that they won.
     pub won_election_count: u64,
     /// Leader transfers that they started.

@@ -14,7 +14,7 @@ const MAX_RUN_BYTES: u64 = 64 << 20;
 /// A leaf is chosen if it exceeds the remaining amount by at most this factor.
 const OVERSHOOT_FACTOR: f64 = 1.3;
 /// A leaf stays this long after a migration, until its group's report shows it.
-const MIN_RESIDENCE: Duration = Duration::from_millis(1_500);
+const MIN_RESIDENCE: Duration = Duration::from_millis(600);
 /// The fixed cost of a migration, expressed as bytes to copy.
 const OVERHEAD_BYTES: f64 = (4 << 20) as f64;
 

@@ -4,6 +4,7 @@
 //! that entry's commit index, so whoever holds an entry also knows the configuration under which it commits.
 
 mod barrier;
+mod fanout;
 mod membership;
 mod overlay;
 mod snapshot;
@@ -15,7 +16,7 @@ use raft::ProgressState;
 pub(crate) use self::barrier::BarrierProgress;
 pub use self::barrier::{BarrierToken, Witness};
 pub use self::overlay::LeaderStore;
-use self::{overlay::Overlay, snapshot::SnapshotSender, transfer::Transfer};
+use self::{fanout::QuorumTimer, overlay::Overlay, snapshot::SnapshotSender, transfer::Transfer};
 use crate::ReplicaEvent;
 use crate::context::{Context, NO_RECORD};
 use crate::identity::ReplicaId;
@@ -57,6 +58,8 @@ pub(crate) struct Leadership {
     /// The last confirmation round that was sent.
     round: u64,
     is_round_needed: bool,
+    entry_timer: QuorumTimer,
+    round_timer: QuorumTimer,
 
     pub needs_reconciliation: bool,
     transfer: Option<Transfer>,
@@ -75,6 +78,8 @@ impl Leadership {
             batch_deadline: None,
             round: 0,
             is_round_needed: false,
+            entry_timer: QuorumTimer::default(),
+            round_timer: QuorumTimer::default(),
             needs_reconciliation: true,
             transfer: None,
             snapshots: Vec::new(),
@@ -174,7 +179,7 @@ impl Leadership {
     }
 
     /// Sends heartbeats, and returns the index up to which no member needs log entries.
-    pub fn handle_tick(&mut self, core: &Core, context: &mut Context) -> LogIndex {
+    pub fn handle_tick(&mut self, core: &mut Core, context: &mut Context) -> LogIndex {
         self.commit_samples = [self.commit_samples[1], core.raft.raft_log.committed];
         let compactable_index = self.get_compactable_index(core, false);
         for member in &mut self.members {
@@ -185,6 +190,7 @@ impl Leadership {
             }
             send_heartbeat(core, context, member.id, compactable_index);
         }
+        self.send_entries(core, true);
         self.is_round_needed |= self.get_confirmed_round(core) < self.round;
         self.needs_reconciliation = true;
         self.tick_transfer(context);
@@ -204,7 +210,7 @@ impl Leadership {
         member_indexes.chain(snapshot_indexes).fold(core.raft.raft_log.applied, LogIndex::min)
     }
 
-    /// Returns the deadline of the open batch.
+    /// Returns the time at which the open batch is due or a quorum is late.
     pub fn finish_turn(&mut self, core: &mut Core, context: &mut Context) -> Option<MonotonicTime> {
         // A leader that does not serve yet still runs the rest: its first commit can need a snapshot or another leader.
         if !self.is_serving && core.raft.apply_to_current_term() {
@@ -225,16 +231,9 @@ impl Leadership {
         }
         self.advance_transfer(core, context);
         self.send_snapshot_chunks(core, context);
-        if std::mem::take(&mut self.is_round_needed) {
-            self.round += 1;
-            context.statistics.confirmation_round_count += 1;
-            for &id in core.get_configuration().voters.iter().filter(|&&id| id != core.id) {
-                let body = Body::Confirm { term: self.term, round: self.round };
-                context.send_message(core.get_address(id), body, NO_RECORD);
-            }
-        }
+        let quorum_deadline = self.advance_fanout(core, context);
         // An overdue batch waits for a commit or for the end of a transfer, each of which starts a turn.
-        self.batch_deadline.filter(|&deadline| deadline > context.now)
+        self.batch_deadline.filter(|&deadline| deadline > context.now).into_iter().chain(quorum_deadline).min()
     }
 
     pub fn is_batch_full(&self, context: &Context) -> bool {
@@ -251,6 +250,7 @@ impl Leadership {
             let index = core.raft.raft_log.last_index() + 1;
             let entry = self.overlay.seal_batch(index);
             append_entry(core, context, entry);
+            self.send_entries(core, false);
             (self.is_batch_urgent, self.batch_deadline) = (false, None);
         }
     }
@@ -268,6 +268,7 @@ impl Leadership {
         self.propose_batch(core, context);
         let index = core.raft.raft_log.last_index() + 1;
         append_entry(core, context, create_payload(index).to_entry());
+        self.send_entries(core, true);
         Some(index)
     }
 }
@@ -276,7 +277,6 @@ impl Leadership {
 fn append_entry(core: &mut Core, context: &mut Context, entry: raft::eraftpb::Entry) {
     let is_appended = core.raft.append_entry(&mut [entry]);
     assert!(is_appended, "Raft has no limit on uncommitted bytes");
-    core.raft.bcast_append();
     context.statistics.proposed_entry_count += 1;
 }
 

@@ -63,6 +63,7 @@ impl Leadership {
             context.optional_transfer_budget -= 1;
         }
         self.propose_batch(core, context);
+        self.send_entries(core, true);
         tracing::info!(group_id = %core.group_id, target = %target.get_node_id(), "leader transfer started");
         context.statistics.transfer_count += 1;
         self.transfer = Some(Transfer { target, elapsed_ticks: 0, is_requested: false });

@@ -249,10 +249,11 @@ impl Replica {
         if let Some(rejoin) = &mut self.rejoin {
             rejoin.handle_tick();
         } else if let Some(leadership) = &mut self.leadership {
-            self.compactable_index = leadership.handle_tick(&self.core, context);
+            self.compactable_index = leadership.handle_tick(&mut self.core, context);
             if !leadership.has_recent_quorum(&self.core, context) {
                 self.step_down(context);
             }
+            self.flush_raft(context);
         } else {
             self.tick_follower(context);
         }
