@@ -18,7 +18,7 @@ pub use self::barrier::{BarrierToken, Witness};
 pub use self::overlay::LeaderStore;
 use self::{fanout::QuorumTimer, overlay::Overlay, snapshot::SnapshotSender, transfer::Transfer};
 use crate::ReplicaEvent;
-use crate::context::{Context, NO_RECORD};
+use crate::context::Context;
 use crate::identity::ReplicaId;
 use crate::log::Payload;
 use crate::message::{Body, RaftBody};
