@@ -16,7 +16,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::join_all;
 
-use crate::profile::choose_duration;
+use crate::profile::{MAX_CLOCK_DRIFT, choose_duration};
 use crate::simulation::Simulation;
 use crate::world::Input;
 
@@ -91,6 +91,11 @@ impl Simulation {
         if world.machines[first_choice].process.is_some() { first_choice } else { world.choose_machine() }
     }
 
+    /// Returns the time until which a record that is written from now on certainly exists.
+    fn compute_expiry(&self, lifetime: Duration) -> Duration {
+        self.get_time() + lifetime.mul_f64(1.0 - MAX_CLOCK_DRIFT) - LIFETIME_MARGIN
+    }
+
     fn choose_deadline(&self) -> Duration {
         let mut rng = self.fork_rng();
         let is_short = self.is_fault_phase() && rng.bool();
@@ -151,7 +156,7 @@ impl Simulation {
 
     pub async fn write_transaction(&self, writes: Vec<ItemWrite>) -> Result<WriteOutcome> {
         let transaction = self.build_transaction(writes);
-        let expires_at = self.get_time() + self.profile.partition.ledger_lifetime - LIFETIME_MARGIN;
+        let expires_at = self.compute_expiry(self.profile.partition.ledger_lifetime);
         let outcome = self.execute_call(ClientRequest::Transaction(transaction.clone())).await?;
         if let WriteOutcome::Applied { timestamp, .. } = outcome
             && self.fork_rng().u8(..8) == 0
@@ -183,7 +188,7 @@ impl Simulation {
     async fn execute_call(&self, mut request: ClientRequest) -> Result<WriteOutcome> {
         let mut rng = self.fork_rng();
         let is_transaction = matches!(request, ClientRequest::Transaction(_));
-        let records_expire_at = self.get_time() + self.profile.partition.retry_record_lifetime - LIFETIME_MARGIN;
+        let records_expire_at = self.compute_expiry(self.profile.partition.retry_record_lifetime);
         let mut tries = Vec::new();
         for try_number in 1..=MAX_TRY_COUNT {
             // Without a retry by the client, a transaction depends on no record's lifetime.

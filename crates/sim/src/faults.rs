@@ -42,10 +42,11 @@ pub(crate) enum Fault {
     DestroyMachine,
     AddMachine,
     DrainMachine,
+    ReviveRemovedNode,
 }
 
 impl Fault {
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 22] = [
         Self::ResetConnections,
         Self::DelayLinks,
         Self::StallLinks,
@@ -67,6 +68,7 @@ impl Fault {
         Self::DestroyMachine,
         Self::AddMachine,
         Self::DrainMachine,
+        Self::ReviveRemovedNode,
     ];
 
     /// Faults that leave the cluster available are more frequent, so that most of a run carries traffic.
@@ -79,17 +81,17 @@ impl Fault {
     }
 
     fn is_data_lost(self) -> bool {
-        use Fault::{CorruptDisk, DestroyMachine, DrainMachine, EraseDisk, RestoreOldDisk};
-        matches!(self, EraseDisk | RestoreOldDisk | CorruptDisk | DestroyMachine | DrainMachine)
+        use Fault::{CorruptDisk, DestroyMachine, DrainMachine, EraseDisk, RestoreOldDisk, ReviveRemovedNode};
+        matches!(self, EraseDisk | RestoreOldDisk | CorruptDisk | DestroyMachine | DrainMachine | ReviveRemovedNode)
     }
 }
 
-/// Returns when the fault phase has ended and every fault is undone.
-pub(crate) async fn inject_faults(simulation: Simulation) -> Result<()> {
+/// Returns when the fault phase has ended and every fault is undone. No data is lost unless `is_replicated` is set.
+pub(crate) async fn inject_faults(simulation: Simulation, is_replicated: bool) -> Result<()> {
     let mut rng = simulation.fork_rng();
     let faults = simulation.profile.faults.iter().flat_map(|&fault| std::iter::repeat_n(fault, fault.get_weight()));
     let faults: Vec<_> = faults.collect();
-    let is_repair_pending = Rc::new(Cell::new(false));
+    let is_repair_pending = Rc::new(Cell::new(!is_replicated));
     let mut tasks = Vec::new();
     while simulation.is_fault_phase() {
         let machine = simulation.get_world().choose_machine();
@@ -101,7 +103,7 @@ pub(crate) async fn inject_faults(simulation: Simulation) -> Result<()> {
             rng.choice(&faults).filter(|fault| !fault.is_data_lost() || !is_repair_pending.replace(true))
         {
             let machine = simulation.get_world().choose_machine();
-            let duration = choose_duration(&mut rng, 20.0..5e3);
+            let duration = choose_duration(&mut rng, 20.0..8e3);
             let injection = Injection { simulation: simulation.clone(), rng: rng.fork(), machine, duration };
             let is_repair_pending = Rc::clone(&is_repair_pending);
             tasks.push(simulation.spawn_task(async move {
@@ -141,7 +143,7 @@ impl Injection {
                 self.stop_machines(&[machine], Termination::Crash).await;
             }
             Fault::CutPower => self.stop_machines(&[machine], Termination::PowerLoss).await,
-            Fault::CutAllPower => self.stop_machines(&machines, Termination::PowerLoss).await,
+            Fault::CutAllPower => self.cut_all_power(&machines).await,
             Fault::PauseProcess | Fault::FreezeMachine => {
                 self.pause_process(end, fault == Fault::FreezeMachine);
                 simulation.sleep_until(end).await;
@@ -160,6 +162,7 @@ impl Injection {
                 self.retire_machine().await;
             }
             Fault::DrainMachine if machines.len() > MIN_MACHINE_COUNT => self.drain_machine().await,
+            Fault::ReviveRemovedNode => self.revive_removed_node().await,
             Fault::AddMachine | Fault::DestroyMachine | Fault::DrainMachine => {}
         }
         Ok(())
@@ -236,6 +239,31 @@ impl Injection {
         }
     }
 
+    /// The disks usually stall first, so that much is unsynced.
+    async fn cut_all_power(&mut self, machines: &[MachineIndex]) {
+        let end = self.simulation.get_time() + choose_duration(&mut self.rng, 1.0..500.0);
+        for &index in machines.iter().filter(|_| self.rng.u8(..8) > 0) {
+            let machine = &mut self.simulation.get_world().machines[index];
+            machine.disk_stalled_until = machine.disk_stalled_until.max(end + Duration::from_millis(1));
+        }
+        self.simulation.sleep_until(end).await;
+        self.stop_machines(machines, Termination::PowerLoss).await;
+    }
+
+    /// Cuts another machine than the fault's off from all others, and returns the end of that time.
+    fn isolate_other_machine(&mut self, duration: Duration) -> Duration {
+        let mut world = self.simulation.get_world();
+        let (machines, end) = (world.list_machines(), world.now + duration);
+        let others: Vec<_> = machines.iter().copied().filter(|&index| index != self.machine).collect();
+        let isolated = others[self.rng.usize(..others.len())];
+        tracing::info!(machine = isolated, ?duration, "machine isolated");
+        for (sender, receiver) in machines.into_iter().flat_map(|other| [(isolated, other), (other, isolated)]) {
+            let link = &mut world.network.links[sender][receiver];
+            link.blocked_until = link.blocked_until.max(end);
+        }
+        end
+    }
+
     fn list_controller_quorum(&self) -> Vec<MachineIndex> {
         let (map, world) = (self.simulation.get_map(), self.simulation.get_world());
         let members = map.as_ref().and_then(|map| map.groups.get(&GroupId::CONTROLLER)).map(|group| &group.members);
@@ -246,6 +274,13 @@ impl Injection {
         let (simulation, index) = (self.simulation.clone(), self.machine);
         let termination = if self.rng.bool() { Termination::Crash } else { Termination::PowerLoss };
         let is_engine_damaged = fault == Fault::CorruptDisk && self.rng.bool();
+        let mut isolation_end = Duration::ZERO;
+        if self.rng.bool() {
+            // The worst case: one replica lags, and the only other one that has the lost entries becomes unreachable.
+            let (lag, outage) = (choose_duration(&mut self.rng, 50.0..2e3), choose_duration(&mut self.rng, 1e3..4e3));
+            simulation.sleep_until(self.isolate_other_machine(lag)).await;
+            isolation_end = self.isolate_other_machine(self.duration + outage);
+        }
         {
             let mut world = simulation.get_world();
             if !is_engine_damaged {
@@ -265,6 +300,7 @@ impl Injection {
         }
         simulation.sleep_for(self.duration).await;
         simulation.get_world().start_process(index);
+        simulation.sleep_until(isolation_end).await;
         if is_engine_damaged {
             // The checksums read every value, so no damage stays hidden.
             simulation.check_replicas().await?;
@@ -272,6 +308,18 @@ impl Injection {
         simulation.wait_until_replicated((fault == Fault::RestoreOldDisk).then_some(index)).await;
         simulation.get_world().machines[index].may_be_damaged = false;
         Ok(())
+    }
+
+    /// Starts a node again with its data after the operator has declared it lost, and then empties its disk.
+    async fn revive_removed_node(&mut self) {
+        let (simulation, index) = (&self.simulation, self.machine);
+        let Some(node_id) = simulation.get_world().machines[index].node_id else { return };
+        simulation.get_world().stop_process(index, Termination::Crash);
+        simulation.remove_node(node_id).await;
+        simulation.get_world().start_process(index);
+        simulation.sleep_for(self.duration).await;
+        simulation.replace_disk(index);
+        simulation.wait_until_replicated(None).await;
     }
 
     async fn retire_machine(&mut self) {

@@ -27,8 +27,11 @@ const AWAITED_POLL_COUNT: u32 = 20;
 impl Simulation {
     /// Sends `request` to a random node. Returns `None` after any error.
     pub async fn send_admin_request(&self, request: AdminRequest) -> Option<AdminResponse> {
+        self.send_admin_request_to(self.choose_gateway(), request).await
+    }
+
+    pub async fn send_admin_request_to(&self, machine: MachineIndex, request: AdminRequest) -> Option<AdminResponse> {
         let (sender, receiver) = oneshot::channel();
-        let machine = self.choose_gateway();
         self.get_world().push_input(machine, Input::Admin(request.clone(), sender));
         let result = receiver.await.ok()?;
         tracing::debug!(machine, ?request, ?result);
@@ -90,6 +93,13 @@ impl Simulation {
         }
     }
 
+    pub fn replace_disk(&self, machine: MachineIndex) {
+        let mut world = self.get_world();
+        world.stop_process(machine, Termination::Crash);
+        world.erase_disk(machine);
+        world.start_process(machine);
+    }
+
     pub async fn get_status(&self) -> Option<ClusterStatus> {
         match self.send_admin_request(AdminRequest::Status).await? {
             AdminResponse::Status(status) => Some(status),
@@ -124,10 +134,7 @@ impl Simulation {
                 let is_answering = status.nodes.iter().any(|node| Some(node.id) == node_id && node.up);
                 awaited_count = if is_answering && node_id.is_some_and(is_awaited) { awaited_count + 1 } else { 0 };
                 if awaited_count == AWAITED_POLL_COUNT {
-                    let mut world = self.get_world();
-                    world.stop_process(machine, Termination::Crash);
-                    world.erase_disk(machine);
-                    world.start_process(machine);
+                    self.replace_disk(machine);
                 }
             }
             let lost_node_ids = self.get_world().lost_node_ids.clone();

@@ -13,6 +13,8 @@ use fastrand::Rng;
 use crate::faults::Fault;
 
 pub(crate) const MAX_MACHINE_COUNT: usize = 7;
+/// Two clocks then differ by less than the margin that nodes apply to deadlines.
+pub(crate) const MAX_CLOCK_DRIFT: f64 = 0.003;
 
 /// Returns a value whose logarithm is uniform, so that every order of magnitude is equally likely.
 pub(crate) fn choose_magnitude(rng: &mut Rng, range: Range<f64>) -> f64 {
@@ -28,6 +30,8 @@ pub(crate) fn choose_duration(rng: &mut Rng, milliseconds: Range<f64>) -> Durati
 pub(crate) struct Profile {
     pub machine_count: usize,
     pub zone_count: usize,
+    /// Faults begin with the first start and last this long. They pause until the cluster is fully replicated.
+    pub founding_fault_duration: Duration,
     pub fault_phase_duration: Duration,
     /// The kinds of fault that this run injects. A subset reaches states that the full set would cut short.
     pub faults: Vec<Fault>,
@@ -36,6 +40,7 @@ pub(crate) struct Profile {
     pub disk_latency: Duration,
     /// The most time that a node collects inputs before a turn.
     pub turn_delay: Duration,
+    /// Wall clocks differ and jump at each start, and monotonic clocks drift.
     pub has_clock_skew: bool,
     /// The number of tasks that split and migrate random leaves.
     pub operator_count: usize,
@@ -59,6 +64,7 @@ impl Profile {
             has_small_queues,
             machine_count: [3, 3, 3, 4, 4, 5, 5, 6, MAX_MACHINE_COUNT][rng.usize(..9)],
             zone_count: rng.usize(1..=4),
+            founding_fault_duration: if rng.u8(..4) == 0 { choose_duration(rng, 1e3..5e3) } else { Duration::ZERO },
             fault_phase_duration: choose_duration(rng, 8e3..25e3),
             fault_interval_ms: choose_magnitude(rng, 150.0..2e3),
             network_latency: choose_duration(rng, 0.05..4.0),

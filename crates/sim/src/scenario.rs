@@ -22,7 +22,7 @@ pub(crate) async fn run_scenario(simulation: Simulation) -> Result<()> {
     let duration = simulation.profile.fault_phase_duration;
     simulation.get_world().fault_phase_end = simulation.get_time() + duration;
     let recovery = async {
-        inject_faults(simulation.clone()).await?;
+        inject_faults(simulation.clone(), true).await?;
         simulation.wait_until_replicated(None).await;
         Ok(())
     };
@@ -57,7 +57,20 @@ impl Simulation {
 
     async fn found_cluster(&self) -> Result<Workloads> {
         (0..self.profile.machine_count).for_each(|_| self.get_world().add_machine());
-        self.send_admin_request(AdminRequest::Init).await.context("init failed")?;
+        self.get_world().fault_phase_end = self.profile.founding_fault_duration;
+        let is_founded = || {
+            let world = self.get_world();
+            world.machines[0].process.as_ref().is_some_and(|process| process.node.get_map().cluster_id != 0)
+        };
+        // Every init goes to one node, because two that cannot reach each other would found two clusters.
+        let initialization = async {
+            while self.is_fault_phase() || !is_founded() {
+                self.send_admin_request_to(0, AdminRequest::Init).await;
+                self.sleep_for(POLL_INTERVAL).await;
+            }
+            Ok(())
+        };
+        try_join(initialization, inject_faults(self.clone(), false)).await?;
         self.wait_until_replicated(None).await;
         Workloads::create_tables(self).await
     }
@@ -88,6 +101,7 @@ impl Simulation {
         self.wait_until_resolved().await?;
         loop {
             let (map, ownership) = (self.get_map().context("a node is down")?, self.get_world().check_ownership()?);
+            tracing::debug!(?ownership);
             // Groups free a table after it has left the map, so its leaves only have to vanish within the timeout.
             let has_deleted_table = ownership.iterate_table_ids().any(|table_id| !map.tables.contains_key(&table_id));
             if ownership.migration_count == 0 && ownership.leader_count + 1 == map.groups.len() && !has_deleted_table {

@@ -11,7 +11,7 @@ use coppicedb_storage::{OpenError, Opened, Storage};
 
 use super::process::Process;
 use super::{Event, ProcessId, World};
-use crate::profile::choose_duration;
+use crate::profile::{MAX_CLOCK_DRIFT, choose_duration};
 
 pub(crate) type MachineIndex = usize;
 
@@ -155,7 +155,8 @@ impl World {
         };
         let node_id = node.get_node_id();
         tracing::info!(%node_id, is_current, "process started");
-        let process = Process::new(self.allocate_id(), node, log_worker, checkpoint_worker, self.now);
+        let drift = if self.profile.has_clock_skew { MAX_CLOCK_DRIFT * (2.0 * self.rng.f64() - 1.0) } else { 0.0 };
+        let process = Process::new(self.allocate_id(), node, log_worker, checkpoint_worker, self.now, 1.0 + drift);
         let machine = &mut self.machines[index];
         self.lost_node_ids.extend(machine.node_id.replace(node_id).filter(|&previous| previous != node_id));
         machine.process = Some(process);
@@ -179,7 +180,6 @@ impl World {
     }
 
     pub fn stop_process(&mut self, index: MachineIndex, termination: Termination) {
-        self.observe_terms();
         if let Some(mut process) = self.machines[index].process.take() {
             tracing::info!(machine = index, ?termination, "process stopped");
             self.machines[index].disk.fail_after(self.rng.u64(..4));

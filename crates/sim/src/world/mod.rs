@@ -50,6 +50,7 @@ pub(crate) struct World {
     profile: Rc<Profile>,
     events: BTreeMap<(Duration, u64), Event>,
     last_id: u64,
+    /// The highest term in which each data group has served.
     highest_terms: BTreeMap<GroupId, Term>,
     /// An event has completed a future that a task may be waiting for.
     has_wakeup: bool,

@@ -1,6 +1,6 @@
 //! Checks that each key has one owner, from the memory of all leaders at one instant.
 //!
-//! Invariant: only a leader in its group's highest term is considered. A deposed one may still list a range that has
+//! Invariant: only the latest leader of each group is considered. A deposed one may still list a range that has
 //! moved, but it can confirm no answer.
 
 use anyhow::{Result, ensure};
@@ -10,6 +10,7 @@ use coppicedb_protocol::{GroupId, MonotonicTime};
 use super::World;
 
 /// The state of all data groups whose leaders are running.
+#[derive(Debug)]
 pub(crate) struct Ownership {
     /// In key order.
     leaves: Vec<(KeyRange, GroupId)>,
@@ -18,24 +19,12 @@ pub(crate) struct Ownership {
 }
 
 impl World {
-    /// Runs before a process stops, so that its terms are not forgotten.
-    pub(super) fn observe_terms(&mut self) {
-        for process in self.machines.iter().filter_map(|machine| machine.process.as_ref()) {
-            let host = process.node.get_replica_host();
-            for (group_id, status) in host.list_groups().into_iter().filter_map(|id| Some((id, host.get_status(id)?))) {
-                let highest_term = self.highest_terms.entry(group_id).or_default();
-                *highest_term = status.term.max(*highest_term);
-            }
-        }
-    }
-
     /// Fails if a key has two owners.
-    pub fn check_ownership(&mut self) -> Result<Ownership> {
-        self.observe_terms();
+    pub fn check_ownership(&self) -> Result<Ownership> {
         let mut ownership = Ownership { leaves: Vec::new(), leader_count: 0, migration_count: 0 };
         let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
         for (group_id, term, leader) in processes.flat_map(|process| process.node.iterate_partition_leaders()) {
-            if term == self.highest_terms[&group_id] {
+            if Some(&term) == self.highest_terms.get(&group_id) {
                 ownership.leaves.extend(leader.list_owned_ranges().into_iter().map(|range| (range, group_id)));
                 ownership.leader_count += 1;
                 ownership.migration_count += leader.get_load(MonotonicTime(0)).migration_count;

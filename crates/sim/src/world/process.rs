@@ -46,6 +46,8 @@ pub(crate) struct Process {
     checkpoint_job: Option<CheckpointJob>,
     /// The world's time at which the process's monotonic clock read zero.
     clock_origin: Duration,
+    /// The rate of that clock, relative to the world's.
+    clock_rate: f64,
     paused_until: Duration,
     next_turn_at: Duration,
     inputs: Vec<Input>,
@@ -61,6 +63,7 @@ impl Process {
         log_worker: LogWorker,
         checkpoint_worker: CheckpointWorker,
         now: Duration,
+        clock_rate: f64,
     ) -> Self {
         Self {
             node,
@@ -70,6 +73,7 @@ impl Process {
             log_job: None,
             checkpoint_job: None,
             clock_origin: now,
+            clock_rate,
             paused_until: now,
             next_turn_at: Duration::MAX,
             inputs: Vec::new(),
@@ -88,7 +92,7 @@ impl Process {
     }
 
     fn convert_time(&self, time: Duration) -> MonotonicTime {
-        MonotonicTime((time - self.clock_origin).as_nanos() as u64)
+        MonotonicTime(((time - self.clock_origin).as_nanos() as f64 * self.clock_rate) as u64)
     }
 
     fn submit_inputs(&mut self, now: Duration) {
@@ -188,6 +192,10 @@ impl World {
         if let Err(error) = process.node.finish_turn(process.convert_time(now), &mut output) {
             return self.handle_fatal_error(index, &error);
         }
+        for (group_id, term, _) in process.node.iterate_partition_leaders() {
+            let highest_term = self.highest_terms.entry(group_id).or_default();
+            *highest_term = term.max(*highest_term);
+        }
         self.has_wakeup |= !output.responses.is_empty() || !output.admin_responses.is_empty();
         // A send fails only if its task has stopped waiting.
         for (token, result) in output.responses {
@@ -205,7 +213,8 @@ impl World {
             assert!(process.checkpoint_job.replace(job).is_none(), "the checkpoint worker already has a job");
             workers.push(Worker::Checkpoint);
         }
-        let deadline = process.clock_origin + Duration::from_nanos(process.node.get_next_deadline().0);
+        let deadline_ns = (process.node.get_next_deadline().0 as f64 / process.clock_rate).ceil();
+        let deadline = process.clock_origin + Duration::from_nanos(deadline_ns as u64);
         self.schedule_turn(index, deadline.max(now + TURN_DURATION));
         for worker in workers {
             self.schedule_job(index, process_id, worker);

@@ -1,0 +1,62 @@
+//! Runs fixed seeds, the regression seeds and a replay.
+
+use std::num::NonZeroUsize;
+
+use coppicedb_sim::{CampaignReport, run_campaign, run_seed};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// About two minutes of work for one core.
+const SEEDS_PER_CORE: u64 = 200;
+/// The rare faults and outcomes that the simulator counts itself.
+const BRANCH_NAMES: [&str; 14] = [
+    "damage detected",
+    "machine added",
+    "machine destroyed",
+    "machine drained",
+    "node removed",
+    "old disk restored",
+    "rejoin waited for a lost node",
+    "retry refused",
+    "start with a current marker",
+    "stop after an I/O error",
+    "table deleted",
+    "token reused",
+    "write acknowledged to a retry",
+    "write timed out",
+];
+
+fn count_cores() -> NonZeroUsize {
+    std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN)
+}
+
+fn run_seeds(seeds: impl Iterator<Item = u64> + Send) -> CampaignReport {
+    let report = run_campaign(seeds, count_cores(), 5, |_, _| {});
+    assert_eq!(report.failures, [], "replay a seed with: cargo run -p coppicedb-sim -- --seed SEED --trace");
+    report
+}
+
+#[test]
+fn test_fixed_seeds_pass_and_reach_every_counted_branch() {
+    let counters = run_seeds(0..SEEDS_PER_CORE * count_cores().get() as u64).counters;
+    // The nodes' counters are always present. The simulator's own appear once their branch has run.
+    for name in counters.keys().copied().chain(BRANCH_NAMES) {
+        assert!(counters.get(name).is_some_and(|&count| count > 0), "no seed reached the branch name={name:?}");
+    }
+}
+
+#[test]
+fn test_regression_seeds_pass() {
+    let lines = include_str!("regression-seeds.txt").lines().filter(|line| !line.starts_with('#'));
+    let report = run_seeds(lines.map(|line| line.split(' ').next().unwrap().parse().unwrap()));
+    assert!(report.seed_count > 0);
+}
+
+#[test]
+fn test_seed_replays_exactly_on_any_thread() {
+    let first_runs = [1, 2, 3, 4].map(run_seed);
+    let second_runs = std::thread::spawn(|| [4, 3, 2, 1].map(run_seed)).join().unwrap();
+    assert!(first_runs.iter().eq(second_runs.iter().rev()), "first_runs={first_runs:?}, second_runs={second_runs:?}");
+    assert_ne!(first_runs[0].digest, first_runs[1].digest);
+}
