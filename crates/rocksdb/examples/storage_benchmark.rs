@@ -65,7 +65,10 @@ fn spawn_worker<Job: Send + 'static>(
     mut run: impl FnMut(Job) -> StorageEvent + Send + 'static,
 ) -> Sender<Job> {
     let (sender, jobs) = channel();
-    thread::spawn(move || jobs.into_iter().try_for_each(|job| events.send(run(job))).is_ok());
+    thread::spawn(move || {
+        jobs.into_iter().for_each(|job| events.send(run(job)).unwrap());
+        drop(run);
+    });
     sender
 }
 
@@ -255,5 +258,8 @@ fn main() {
         statistics.used_disk_bytes >> 20,
         read_process_counter("status", "VmHWM:") / 1024.0,
     );
+    // The workers close the engine once their job channels close, and then close the event channel.
+    drop((node.storage, node.log_jobs, node.checkpoint_jobs));
+    node.events.into_iter().for_each(drop);
     fs::remove_dir_all(&arguments.data_directory).unwrap();
 }
