@@ -73,6 +73,8 @@ pub struct CheckpointJob(pub(crate) CheckpointTask);
 
 pub(crate) enum CheckpointTask {
     Write(WriteBuffer, CheckpointMetadata),
+    /// Frees a checkpointed buffer, which takes milliseconds.
+    Release(WriteBuffer),
     MaintainSegments,
 }
 
@@ -88,6 +90,10 @@ impl CheckpointWorker {
         StorageEvent(match job.0 {
             CheckpointTask::Write(changes, metadata) => {
                 EventKind::CheckpointWritten(self.engine.write_checkpoint(&changes, &metadata.encode()))
+            }
+            CheckpointTask::Release(changes) => {
+                drop(changes);
+                EventKind::MaintenanceFinished(Ok(()))
             }
             CheckpointTask::MaintainSegments => EventKind::MaintenanceFinished(self.pool.maintain_segments()),
         })

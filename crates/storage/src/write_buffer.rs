@@ -266,29 +266,6 @@ impl WriteBuffer {
     }
 }
 
-/// Checkpointed entries, which are freed a few at a time by the thread that allocated them.
-///
-/// Freeing a whole buffer takes milliseconds. Another thread would not help: the allocator hands its frees back to this
-/// one in a single pause, and returns the memory to the kernel just before the next buffer needs it.
-#[derive(Default)]
-pub(crate) struct ReleasedEntries(Vec<btree_map::IntoIter<InlineKey, Entry>>);
-
-impl ReleasedEntries {
-    pub fn add_buffer(&mut self, buffer: WriteBuffer) {
-        let unshared_spaces = buffer.spaces.into_values().filter_map(Arc::into_inner);
-        self.0.extend(unshared_spaces.map(|space| space.entries.into_iter()));
-    }
-
-    pub fn free_entries(&mut self, mut entry_count: usize) {
-        while entry_count > 0
-            && let Some(entries) = self.0.last_mut()
-        {
-            entry_count -= entries.take(entry_count).count();
-            self.0.pop_if(|entries| entries.len() == 0);
-        }
-    }
-}
-
 /// Interleaves `entries` with the base's entries in `base_ranges`. An entry hides the base's entry of the same key.
 fn merge_entries<'a>(
     entries: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,

@@ -39,7 +39,7 @@ impl Storage {
 
     /// Sets `key`, which must be in [`KeyRange::ALL`], to `value`.
     pub fn put(&mut self, space: SpaceId, key: Bytes, value: Bytes) {
-        let value = self.copy_value(&value);
+        let value = Bytes::copy_from_slice(&value);
         self.cache.update(space, &key, &value);
         self.layers.active.put(space, key, value);
     }
@@ -47,13 +47,11 @@ impl Storage {
     /// Sets `key`, which must be absent, to `value`. If it is deleted before the next checkpoint, the engine never
     /// sees it.
     pub fn insert_new(&mut self, space: SpaceId, key: Bytes, value: Bytes) {
-        let value = self.copy_value(&value);
-        self.layers.active.insert_new(space, key, value);
+        self.layers.active.insert_new(space, key, Bytes::copy_from_slice(&value));
     }
 
     /// Deletes `key`.
     pub fn delete(&mut self, space: SpaceId, key: Bytes) {
-        self.released_entries.free_entries(1);
         self.cache.delete(space, &key);
         self.layers.active.delete(space, key);
     }
@@ -84,11 +82,5 @@ impl Storage {
             failure: Arc::clone(&self.layers.failure),
         };
         StoreSnapshot { layers, spaces }
-    }
-
-    /// First frees checkpointed entries, more of them for a larger `value`, so that the copy reuses their memory.
-    fn copy_value(&mut self, value: &[u8]) -> Bytes {
-        self.released_entries.free_entries(1 + value.len() / 1024);
-        Bytes::copy_from_slice(value)
     }
 }

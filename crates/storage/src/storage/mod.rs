@@ -19,15 +19,13 @@ use crate::cache::ItemCache;
 use crate::checkpoint::{CheckpointMetadata, CheckpointTask};
 use crate::log::{LogProgress, SegmentPool};
 use crate::store::Layers;
-use crate::write_buffer::ReleasedEntries;
 use crate::{
     CheckpointId, CheckpointJob, DiskUsage, Engine, EngineStatus, LogJob, LogSequence, StorageConfig, StorageError,
+    WriteBuffer,
 };
 
 /// A batch buffer with a larger capacity is freed instead of reused.
 const MAX_REUSED_BUFFER_BYTES: usize = 4 << 20;
-/// Checkpointed entries that a tick frees, so that an idle node returns their memory.
-const FREED_ENTRIES_PER_TICK: usize = 512;
 /// Ticks between checkpoints while the disk is full.
 const FULL_DISK_CHECKPOINT_TICKS: u64 = 30;
 
@@ -78,7 +76,8 @@ pub struct Storage {
     uncheckpointed_log_bytes: u64,
     /// Ticks since the last checkpoint began.
     uncheckpointed_tick_count: u64,
-    released_entries: ReleasedEntries,
+    /// A checkpointed buffer that the checkpoint worker has yet to free.
+    released_buffer: Option<WriteBuffer>,
     checkpoint_worker: WorkerState,
 
     disk_usage: DiskUsage,
@@ -171,7 +170,9 @@ impl Storage {
         if !self.is_available(self.checkpoint_worker) {
             return None;
         }
-        let task = if let Some(checkpoint) = &self.pending_checkpoint
+        let task = if let Some(buffer) = self.released_buffer.take() {
+            CheckpointTask::Release(buffer)
+        } else if let Some(checkpoint) = &self.pending_checkpoint
             && checkpoint.sequence <= self.get_synced_sequence()
         {
             CheckpointTask::Write(self.layers.frozen.clone(), checkpoint.clone())
@@ -195,7 +196,7 @@ impl Storage {
             EventKind::CheckpointWritten(result) => {
                 self.checkpoint_worker = self.classify_result(&result);
                 if let Some(checkpoint) = self.pending_checkpoint.take_if(|_| result.is_ok()) {
-                    self.released_entries.add_buffer(mem::take(&mut self.layers.frozen));
+                    self.released_buffer = Some(mem::take(&mut self.layers.frozen));
                     self.next_batch.checkpoint_id = checkpoint.id;
                     self.next_batch.first_needed_frame_number = checkpoint.position.frame_number;
                     self.is_batch_required = true;
@@ -209,7 +210,6 @@ impl Storage {
 
     /// Refreshes the free disk space and the engine's status, and permits one retry of a job that found no space.
     pub fn handle_tick(&mut self) {
-        self.released_entries.free_entries(FREED_ENTRIES_PER_TICK);
         self.uncheckpointed_tick_count += 1;
         self.log_worker.is_paused = false;
         self.checkpoint_worker.is_paused = false;
