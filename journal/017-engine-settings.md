@@ -2,7 +2,7 @@
 
 ## Problem
 
-Compaction was 75% of the CPU of a write-only run. Reads pay for every sorted run that it leaves. The method is that of
+Compaction was 75% of one profile of a write-only run. Reads pay for every sorted run that it leaves. The method is that of
 `016-checkpoint-by-ingestion.md`: single runs on a busy machine.
 
 750,000 keys, 256 MiB, 2.5 million uniform writes, one get for each write (91% reach the engine), and a 75-item scan for

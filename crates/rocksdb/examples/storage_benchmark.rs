@@ -1,6 +1,6 @@
 //! Measures the CPU that one node's storage spends on each write, with its log and checkpoint threads and compaction.
 //!
-//! It loads the keys in random order, then offers writes and reads at a fixed rate and checks every value that it reads.
+//! It loads the keys in random order, then offers writes and reads at a fixed rate and checks every value read.
 
 use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, Sender, channel};

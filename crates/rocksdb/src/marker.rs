@@ -33,7 +33,7 @@ impl MarkerDirectory {
             .map(|boot_id| (runtime_directory.to_owned(), boot_id.trim().to_owned()))
             .inspect_err(|error| {
                 tracing::warn!(
-                    "cannot keep a restart marker in runtime_directory={}: {error}; every restart will wait for all peers",
+                    "cannot keep a restart marker in runtime_directory={}: {error}; a restart waits for all peers",
                     runtime_directory.display()
                 );
             });

@@ -69,7 +69,8 @@ impl LogReader<'_> {
         match headers.find(|header| header.frame_number > missing_frame_number) {
             None => Ok(()),
             Some(header) => Err(StorageError::Damaged(format!(
-                "log frame_number={missing_frame_number} is invalid, but frame_number={} exists in file_number={file_number}",
+                "log frame_number={missing_frame_number} is invalid, but frame_number={} exists in \
+                 file_number={file_number}",
                 header.frame_number
             ))),
         }
