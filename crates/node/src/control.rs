@@ -86,7 +86,7 @@ impl Node {
         if self.call_origins.len() >= MAX_CATALOG_REQUEST_COUNT {
             return self.respond(token, Err(ClientError::Refused("too many table operations are in flight")));
         }
-        let is_read = matches!(request, CatalogRequest::Describe { .. } | CatalogRequest::List { .. });
+        let is_read = request.get_call_id().is_none();
         let origin = CallOrigin::Catalog { token, is_read };
         self.start_call(origin, GroupId::CONTROLLER, encode_catalog_request(request), Some(deadline));
     }

@@ -191,7 +191,8 @@ impl Transport for RouterTransport<'_> {
         let witness = if is_read(request) { self.host.get_witness(group_id) } else { None };
         let mut delivery = Delivery::Unaddressable;
         self.peers.append_message(self.map, node_id, |reading| {
-            let deadline = match request.is_client_write() {
+            // A late catalog change could delete a table that was created after its timeout.
+            let deadline = match request.is_client_write() || group_id == GroupId::CONTROLLER {
                 true => reading.map_or(Deadline::Expired, |reading| reading.convert_deadline(deadline)),
                 false => Deadline::AfterMicros((deadline - self.now).as_micros() as u64),
             };

@@ -141,20 +141,31 @@ pub enum TableChange {
     SetSplitLimits(Option<SplitLimits>),
 }
 
-/// A linearizable operation on the table catalog, which the controller executes.
+/// A linearizable operation on the table catalog, which the controller executes. A change runs once for each
+/// `call_id`, and every repetition gets the first response.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum CatalogRequest {
-    /// Creates a table that is usable at once. A retry with the same `call_id` succeeds again.
+    /// Creates a table that is usable at once.
     Create { name: String, key_schema: KeySchema, settings: TableSettings, created_unix_ms: u64, call_id: u128 },
     /// Returns a table, which may be in deletion.
     Describe { name: String },
     /// Returns up to `limit` names greater than `after`, in order.
     List { after: Option<String>, limit: u32 },
     /// Changes a table's settings.
-    Update { name: String, changes: Vec<TableChange> },
+    Update { name: String, changes: Vec<TableChange>, call_id: u128 },
     /// Starts the deletion. The name stays in use until every group has logged it.
-    Delete { name: String },
+    Delete { name: String, call_id: u128 },
+}
+
+impl CatalogRequest {
+    /// Returns the call id of a change, or `None` for a read.
+    pub fn get_call_id(&self) -> Option<u128> {
+        match *self {
+            Self::Create { call_id, .. } | Self::Update { call_id, .. } | Self::Delete { call_id, .. } => Some(call_id),
+            Self::Describe { .. } | Self::List { .. } => None,
+        }
+    }
 }
 
 /// The result of a [`CatalogRequest`].

@@ -11,7 +11,7 @@ use coppicedb_protocol::{
 };
 use futures::channel::oneshot;
 
-use crate::profile::choose_magnitude;
+use crate::profile::{choose_duration, choose_magnitude};
 use crate::simulation::Simulation;
 use crate::workloads::build_schema;
 use crate::world::{Input, MachineIndex, Termination};
@@ -38,23 +38,31 @@ impl Simulation {
         result.ok()
     }
 
-    pub async fn send_catalog_request(&self, request: CatalogRequest) -> Option<CatalogResponse> {
-        match self.send_request(ClientRequest::Catalog(request), self.get_time() + REQUEST_TIMEOUT).await? {
-            Ok(ClientResponse::Catalog(response)) => Some(response),
-            _ => None,
+    /// Repeats `request` until it gets a response. Some tries are abandoned while they are in flight.
+    pub async fn execute_catalog_call(&self, request: CatalogRequest) -> CatalogResponse {
+        loop {
+            let deadline = self.get_time() + REQUEST_TIMEOUT;
+            let timeout = choose_duration(&mut self.fork_rng(), 10.0..20e3);
+            let result = self.send_request(ClientRequest::Catalog(request.clone()), deadline);
+            if let Some(Some(Ok(ClientResponse::Catalog(response)))) =
+                self.await_until(self.get_time() + timeout, result).await
+            {
+                return response;
+            }
+            self.sleep_randomly(1.0..300.0).await;
         }
     }
 
     /// Retries until the table exists, which includes waiting for the deletion of its predecessor.
     pub async fn create_table(&self, name: &str) -> Result<TableId> {
-        let (name, key_schema, settings) = (name.to_owned(), build_schema(), TableSettings::default());
-        let call_id = self.fork_rng().u128(..);
-        let request = CatalogRequest::Create { name, key_schema, settings, created_unix_ms: 0, call_id };
         loop {
-            match self.send_catalog_request(request.clone()).await {
-                Some(CatalogResponse::Table(table)) => return Ok(table.id),
-                Some(CatalogResponse::InUse) | None => self.sleep_for(POLL_INTERVAL).await,
-                Some(response) => bail!("request={request:?} got response={response:?}"),
+            let (name, key_schema, settings) = (name.to_owned(), build_schema(), TableSettings::default());
+            let call_id = self.fork_rng().u128(..);
+            let request = CatalogRequest::Create { name, key_schema, settings, created_unix_ms: 0, call_id };
+            match self.execute_catalog_call(request).await {
+                CatalogResponse::Table(table) => return Ok(table.id),
+                CatalogResponse::InUse => self.sleep_for(POLL_INTERVAL).await,
+                response => bail!("the creation of a table got response={response:?}"),
             }
         }
     }

@@ -214,12 +214,14 @@ impl<B: Backend> Call<'_, B> {
             let message = "UpdateTable needs BillingMode, ProvisionedThroughput or DeletionProtectionEnabled";
             return Err(ApiError::from_invalid_input(message));
         }
-        self.change_table(name, CatalogRequest::Update { name: name.into(), changes }).await
+        let call_id = self.compute_identity().id;
+        self.change_table(name, CatalogRequest::Update { name: name.into(), changes, call_id }).await
     }
 
     pub async fn delete_table(&self) -> ApiResult<Value> {
         let name = self.decode_table_name()?;
-        self.change_table(&name, CatalogRequest::Delete { name: name.clone() }).await
+        self.change_table(&name, CatalogRequest::Delete { name: name.clone(), call_id: self.compute_identity().id })
+            .await
     }
 
     async fn change_table(&self, name: &str, request: CatalogRequest) -> ApiResult<Value> {

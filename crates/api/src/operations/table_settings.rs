@@ -74,7 +74,8 @@ pub(super) fn collect_tags(tags: TagList) -> ApiResult<BTreeMap<String, String>>
 
 impl<B: Backend> Call<'_, B> {
     async fn apply_change(&self, name: &str, change: TableChange) -> ApiResult {
-        let request = CatalogRequest::Update { name: name.into(), changes: vec![change] };
+        let call_id = self.compute_identity().id;
+        let request = CatalogRequest::Update { name: name.into(), changes: vec![change], call_id };
         self.execute_table_request(name, request).await.map(drop)
     }
 

@@ -119,11 +119,11 @@ impl MemoryBackend {
                 let names = names.into_iter().filter(|name| Some(name) > after.as_ref());
                 return CatalogResponse::Names(names.take(limit as usize).collect());
             }
-            CatalogRequest::Update { name, changes } => find_table(&name).map(|table| {
+            CatalogRequest::Update { name, changes, .. } => find_table(&name).map(|table| {
                 let settings = changes.into_iter().fold(table.settings.clone(), apply_table_change);
                 TableRecord { settings, ..(*table).clone() }
             }),
-            CatalogRequest::Delete { name } => {
+            CatalogRequest::Delete { name, .. } => {
                 find_table(&name).map(|table| TableRecord { is_deleting: true, ..(*table).clone() })
             }
         };

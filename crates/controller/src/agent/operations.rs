@@ -195,8 +195,8 @@ impl Agent {
                     return Err(AdminError::Refused(format!("every limit must be above 0: {values}")));
                 }
                 let message = format!("leaves of table {table} split at {values}");
-                let request =
-                    CatalogRequest::Update { name: table, changes: vec![TableChange::SetSplitLimits(limits)] };
+                let changes = vec![TableChange::SetSplitLimits(limits)];
+                let request = CatalogRequest::Update { name: table, changes, call_id: self.rng.u128(..) };
                 start_change(GroupId::CONTROLLER, encode_catalog_request(request), message)
             }
             AdminRequest::DrainNode { node_id } => self.start_drain(node_id, true),

@@ -1,9 +1,10 @@
 //! The table catalog.
 //!
 //! Invariant: a deleted table keeps its name until every group that can hold leaves has logged the deletion. A node
-//! with a stale map therefore cannot use the old table once a new one has the name.
+//! with a stale map therefore cannot use the old table once a new one has the name. A change is recorded with
+//! its response, a refusal included, so a delayed try cannot act on a later table with the same name.
 
-use super::state::{read_creation_call, write_creation_call};
+use super::state::{read_call_response, write_call_response};
 use super::{Controller, HOLD_TIMEOUT, reply_confirmed};
 use crate::messages::ControllerResponse;
 use crate::topology::list_active_data_groups;
@@ -77,8 +78,13 @@ impl Controller {
         ticket: Ticket,
         request: CatalogRequest,
     ) {
+        let call_id = request.get_call_id();
+        if let Some(response) = call_id.and_then(|call_id| read_call_response(context.store, call_id)) {
+            return self.reply_catalog(context, ticket, response);
+        }
+        let is_deletion = matches!(request, CatalogRequest::Delete { .. });
         let response = match request {
-            CatalogRequest::Create { name, key_schema, settings, created_unix_ms, call_id } => {
+            CatalogRequest::Create { name, key_schema, settings, created_unix_ms, .. } => {
                 self.create_ledger();
                 let Some(root_group_id) = self.choose_root_group() else {
                     return context.reply_now(ticket, Err(GroupError::Overloaded));
@@ -86,7 +92,7 @@ impl Controller {
                 let id = self.state.get_map().next_table_id;
                 let table =
                     TableRecord { id, name, key_schema, root_group_id, created_unix_ms, is_deleting: false, settings };
-                self.create_table(context, table, call_id)
+                self.create_table(context, table)
             }
             CatalogRequest::Describe { name } => {
                 self.find_table(&name).map_or(CatalogResponse::NotFound, CatalogResponse::Table)
@@ -96,21 +102,27 @@ impl Controller {
                 let tables = self.state.get_table_ids().range((start, Bound::Unbounded));
                 CatalogResponse::Names(tables.take(limit as usize).map(|(name, _)| name.clone()).collect())
             }
-            CatalogRequest::Update { name, changes } => self.update_table(context, &name, changes),
-            CatalogRequest::Delete { name } => match self.find_table(&name) {
+            CatalogRequest::Update { name, changes, .. } => self.update_table(context, &name, changes),
+            CatalogRequest::Delete { name, .. } => match self.find_table(&name) {
                 None => CatalogResponse::NotFound,
                 Some(table) if table.settings.is_deletion_protected => {
                     CatalogResponse::Invalid(format!("table {name} is protected against deletion"))
                 }
-                Some(mut table) => {
-                    if !table.is_deleting {
-                        table = self.write_table(context, TableRecord { is_deleting: true, ..(*table).clone() });
-                    }
-                    return self.deletions.push(HeldDeletion { expires_at: context.now + HOLD_TIMEOUT, ticket, table });
-                }
+                Some(table) if table.is_deleting => CatalogResponse::Table(table),
+                Some(table) => CatalogResponse::Table(
+                    self.write_table(context, TableRecord { is_deleting: true, ..(*table).clone() }),
+                ),
             },
         };
-        self.reply_catalog(context, ticket, response);
+        if let Some(call_id) = call_id {
+            write_call_response(context.store, call_id, &response);
+        }
+        match response {
+            CatalogResponse::Table(table) if is_deletion => {
+                self.deletions.push(HeldDeletion { expires_at: context.now + HOLD_TIMEOUT, ticket, table });
+            }
+            response => self.reply_catalog(context, ticket, response),
+        }
     }
 
     fn write_table(&mut self, context: &mut LeaderContext<'_>, table: TableRecord) -> Arc<TableRecord> {
@@ -120,19 +132,13 @@ impl Controller {
         table
     }
 
-    fn create_table(&mut self, context: &mut LeaderContext<'_>, table: TableRecord, call_id: u128) -> CatalogResponse {
+    fn create_table(&mut self, context: &mut LeaderContext<'_>, table: TableRecord) -> CatalogResponse {
         match self.find_table(&table.name) {
-            Some(existing) if read_creation_call(context.store, existing.id) == Some(call_id) => {
-                CatalogResponse::Table(existing)
-            }
             Some(_) => CatalogResponse::InUse,
             None if self.state.get_table_ids().len() >= MAX_TABLE_COUNT => {
                 CatalogResponse::Invalid(format!("the cluster has reached its limit of {MAX_TABLE_COUNT} tables"))
             }
-            None => {
-                write_creation_call(context.store, table.id, call_id);
-                CatalogResponse::Table(self.write_table(context, table))
-            }
+            None => CatalogResponse::Table(self.write_table(context, table)),
         }
     }
 
@@ -162,7 +168,7 @@ impl Controller {
         reply_confirmed(context, ticket, &ControllerResponse::Catalog { response, map_version });
     }
 
-    pub(super) fn finish_deletions(&mut self, context: &mut LeaderContext<'_>) {
+    pub(super) fn finish_deletions(&mut self) {
         let map = self.state.get_map();
         let mut tables: Vec<_> = map.tables.values().filter(|table| table.is_deleting).cloned().collect();
         if tables.is_empty() {
@@ -173,7 +179,7 @@ impl Controller {
         tables
             .retain(|table| self.state.get_written().get_record_version(RecordKey::Table(table.id)) <= logged_version);
         for table in tables {
-            self.state.remove_table(context.store, &table);
+            self.state.remove_table(&table);
         }
     }
 

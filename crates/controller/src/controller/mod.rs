@@ -71,7 +71,7 @@ impl Controller {
         self.detect_failures(now);
         self.last_round_at = now;
         self.create_ledger();
-        self.finish_deletions(context);
+        self.finish_deletions();
 
         let has_changed = std::mem::take(&mut self.has_changed) || self.state.has_pending_changes();
         if has_changed || now - self.last_placement_at >= IDLE_PLACEMENT_INTERVAL {

@@ -15,8 +15,13 @@ const HEADER_COLUMN: Column = Column(0);
 const HEADER_KEY: Bytes = Bytes::from_static(b"header");
 /// Each record and tombstone with its version.
 const RECORD_COLUMN: Column = Column(1);
-/// The id of the call that created each table.
-const CREATION_COLUMN: Column = Column(2);
+/// The response to each recent catalog change, by call id.
+const RESPONSE_COLUMN: Column = Column(2);
+/// The call ids of those responses in a ring, and the number of calls ever recorded under `CALL_COUNT_KEY`.
+const CALL_RING_COLUMN: Column = Column(3);
+const CALL_COUNT_KEY: Bytes = Bytes::from_static(b"count");
+/// More than the changes that the largest catalog sees within the five minutes of an SDK's retries.
+const MAX_RECORDED_CALL_COUNT: u64 = 65_536;
 
 pub(super) struct MapState {
     /// The latest written version, with the pending changes.
@@ -134,17 +139,30 @@ impl MapState {
         table
     }
 
-    pub fn remove_table(&mut self, store: &mut dyn GroupStore, table: &TableRecord) {
+    pub fn remove_table(&mut self, table: &TableRecord) {
         self.table_ids.remove(&table.name);
         self.put_record(Record::Table(table.id, None));
-        store.write(Effect::Delete { column: CREATION_COLUMN, key: encode(&table.id) });
     }
 }
 
-pub(super) fn write_creation_call(store: &mut dyn GroupStore, table_id: TableId, call_id: u128) {
-    store.write(Effect::Put { column: CREATION_COLUMN, key: encode(&table_id), value: encode(&call_id) });
+/// Records the response to a catalog change, and drops the oldest one if the ring is full.
+pub(super) fn write_call_response(store: &mut dyn GroupStore, call_id: u128, response: &CatalogResponse) {
+    let call_count: u64 = store.get(CALL_RING_COLUMN, &CALL_COUNT_KEY).map_or(0, |value| decode_stored(&value));
+    let slot = encode(&(call_count % MAX_RECORDED_CALL_COUNT));
+    if let Some(key) = store.get(CALL_RING_COLUMN, &slot) {
+        store.write(Effect::Delete { column: RESPONSE_COLUMN, key });
+    }
+    let key = build_call_key(call_id);
+    store.write(Effect::Put { column: RESPONSE_COLUMN, key: key.clone(), value: encode(response) });
+    store.write(Effect::Put { column: CALL_RING_COLUMN, key: slot, value: key });
+    store.write(Effect::Put { column: CALL_RING_COLUMN, key: CALL_COUNT_KEY, value: encode(&(call_count + 1)) });
 }
 
-pub(super) fn read_creation_call(store: &mut dyn GroupStore, table_id: TableId) -> Option<u128> {
-    store.get(CREATION_COLUMN, &encode(&table_id)).map(|value| decode_stored(&value))
+pub(super) fn read_call_response(store: &mut dyn GroupStore, call_id: u128) -> Option<CatalogResponse> {
+    store.get(RESPONSE_COLUMN, &build_call_key(call_id)).map(|value| decode_stored(&value))
+}
+
+/// The first byte keeps every id inside [`KeyRange::ALL`].
+fn build_call_key(call_id: u128) -> Bytes {
+    [&[0][..], &call_id.to_be_bytes()].concat().into()
 }

@@ -129,7 +129,7 @@ fn test_cluster_converges_through_lost_messages_and_controller_changes() {
         for round in 0..6 {
             cluster.add_node();
             let name = format!("table{round}");
-            let response = (0..50).find_map(|_| cluster.run_catalog(round, build_create_request(&name, 1)));
+            let response = (0..50).find_map(|_| cluster.run_catalog(round, build_create_request(&name, round as u128)));
             assert!(matches!(response, Some(CatalogResponse::Table(_))), "seed={seed}: {response:?}");
             expected_names.push(name);
             cluster.run_for(SECOND);

@@ -6,7 +6,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use coppicedb_model::{Condition, Item, TableId, WriteKind};
 use coppicedb_protocol::{CatalogRequest, CatalogResponse, ItemWrite};
 use coppicedb_workload::history::{
@@ -65,14 +65,22 @@ impl Registers {
 
     async fn recreate_scratch_table(&self) -> Result<()> {
         while self.simulation.is_fault_phase() {
-            self.scratch_table_id.set(Some(self.simulation.create_table(SCRATCH_TABLE_NAME).await?));
+            let table_id = self.simulation.create_table(SCRATCH_TABLE_NAME).await?;
+            self.scratch_table_id.set(Some(table_id));
             self.simulation.sleep_randomly(300.0..10e3).await;
-            let request = CatalogRequest::Delete { name: SCRATCH_TABLE_NAME.into() };
-            while self.simulation.send_catalog_request(request.clone()).await.is_none() {}
+            let (name, call_id) = (SCRATCH_TABLE_NAME.to_owned(), self.simulation.fork_rng().u128(..));
+            for request in [CatalogRequest::Describe { name: name.clone() }, CatalogRequest::Delete { name, call_id }] {
+                let expected = (table_id, request.get_call_id().is_some());
+                let response = self.simulation.execute_catalog_call(request).await;
+                ensure!(
+                    matches!(&response, CatalogResponse::Table(table) if (table.id, table.is_deleting) == expected),
+                    "catalog: response={response:?}, expected (id, is_deleting)={expected:?}"
+                );
+            }
             self.simulation.count_branch("table deleted");
         }
         let request = CatalogRequest::Describe { name: SCRATCH_TABLE_NAME.into() };
-        while self.simulation.send_catalog_request(request.clone()).await != Some(CatalogResponse::NotFound) {
+        while self.simulation.execute_catalog_call(request.clone()).await != CatalogResponse::NotFound {
             self.simulation.sleep_randomly(100.0..500.0).await;
         }
         Ok(())
