@@ -8,6 +8,7 @@ use std::{fs, io, io::IsTerminal, num::NonZeroUsize};
 
 /// Background work gets about a quarter of a core that it has to share with request handling.
 const BACKGROUND_NICE_VALUE: i32 = 5;
+const MAX_RESERVED_DESCRIPTOR_COUNT: u64 = 16_384;
 
 /// Makes a panic on any thread end the process, so that no node lives on without one of its threads.
 pub fn install_panic_hook() {
@@ -32,6 +33,13 @@ pub fn raise_open_file_limit() {
 
 pub fn get_open_file_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// Grows the descriptor table while the process has one thread. With several, Linux blocks each call that opens a
+/// descriptor for an RCU grace period whenever the table doubles.
+pub fn grow_descriptor_table() {
+    let highest_descriptor = get_open_file_limit().min(MAX_RESERVED_DESCRIPTOR_COUNT) - 1;
+    rustix::io::fcntl_dupfd_cloexec(io::stderr(), highest_descriptor as i32).ok();
 }
 
 /// Lowers the CPU priority of the calling thread.

@@ -110,6 +110,7 @@ pub fn run_command(command: Command) -> Result<()> {
 }
 
 fn run_node_process(options: &NodeOptions) -> ! {
+    process::grow_descriptor_table();
     process::initialize_logging(&options.log);
     let result = runtime::run_node(options);
     match &result {

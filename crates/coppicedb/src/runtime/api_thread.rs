@@ -79,7 +79,6 @@ pub struct Acceptor {
     senders: Vec<mpsc::UnboundedSender<AcceptedConnection>>,
     permits: Arc<Semaphore>,
     max_connection_count: u32,
-    core_weight: f64,
 }
 
 impl Acceptor {
@@ -92,8 +91,7 @@ impl Acceptor {
         // The other quarter of the file descriptors is for the store and for peers.
         let max_connection_count = (get_open_file_limit() / 4 * 3).min(MAX_CONNECTION_COUNT) as u32;
         let permits = Arc::new(Semaphore::new(max_connection_count as usize));
-        let core_weight = std::env::var("CORE_WEIGHT").map_or(0.5, |text| text.parse().unwrap());
-        Self { listener, shared, senders, permits, max_connection_count, core_weight }
+        Self { listener, shared, senders, permits, max_connection_count }
     }
 
     /// Accepts connections for ever. At the connection limit, further ones wait in the listen backlog.
@@ -113,13 +111,12 @@ impl Acceptor {
         }
     }
 
+    /// The core thread gets an equal share (journal/046-thread-layout.md). It wins ties, because its requests cross no
+    /// thread.
     fn choose_thread(&self) -> usize {
-        let get_load = |index: usize| {
-            let weight = if index == 0 { self.core_weight } else { 1.0 };
-            let count = self.shared.api_threads[index].connection_count.load(Ordering::Relaxed) as f64;
-            if weight == 0.0 { f64::INFINITY } else { count / weight }
-        };
-        (0..self.senders.len()).min_by(|&left, &right| get_load(left).total_cmp(&get_load(right))).unwrap_or(0)
+        let count_connections =
+            |&index: &usize| self.shared.api_threads[index].connection_count.load(Ordering::Relaxed);
+        (0..self.senders.len()).min_by_key(count_connections).unwrap_or(0)
     }
 
     /// Closes the port, and waits until every connection has finished its request and closed.

@@ -165,7 +165,6 @@ impl CoreParts {
     fn start_core(self) -> Result<(CoreLoop, StartedCore)> {
         let Opened { storage, log_worker, checkpoint_worker, recovery } = self.opened;
         let (peer_address, thread_count) = (self.config.peer_address.clone(), self.config.thread_count as usize);
-        let thread_count = thread_count + std::env::var("EXTRA_THREADS").map_or(0, |text| text.parse().unwrap());
         let started_at = Instant::now();
         let unix_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let node = Node::open(self.config, storage, recovery, MonotonicTime::default(), unix_time, getrandom::u64()?)?;
