@@ -20,6 +20,7 @@ test:
 	$(MAKE) --no-print-directory build lint
 	scripts/with-rocksdb cargo test --workspace --no-fail-fast
 	tests/clients/run $(abspath $(COPPICE))
+	tests/console/run $(abspath $(COPPICE))
 
 lint:
 	cargo fmt --all --check

@@ -1,8 +1,9 @@
 //! Reduces the inspections of all data groups to one response.
 //!
-//! Each inspection is reduced when it arrives, so only a full tree takes memory in proportion to the leaf count.
+//! Each inspection is reduced when it arrives, so only a tree or its outline takes memory in proportion to the leaf
+//! count.
 
-use super::types::*;
+use super::{outline, types::*};
 use crate::topology::list_active_data_groups;
 use coppicedb_model::{Key, KeyPosition, KeyRange, KeySchema, TableId};
 use coppicedb_protocol::*;
@@ -12,9 +13,10 @@ use std::{cmp::Reverse, sync::Arc};
 const BUSIEST_LEAF_COUNT: usize = 100;
 const MAX_LIST_LENGTH: usize = 1_000;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(PartialEq, Eq)]
 pub(crate) enum InspectionPurpose {
     Tree,
+    Outline { expanded_ids: BTreeSet<String> },
     Summary { bucket_count: usize },
     HotKeys { limit: usize },
     Activity,
@@ -49,7 +51,7 @@ struct LeafTotals {
 }
 
 /// Returns the bounds of a range as fractions of its table's hash space.
-fn compute_fractions(range: &KeyRange) -> (f64, f64) {
+pub(super) fn compute_fractions(range: &KeyRange) -> (f64, f64) {
     let (start, end) = (KeyPosition::from_key(&range.start), KeyPosition::from_key(&range.end));
     let get_fraction = |hash: u64| hash as f64 / u64::MAX as f64;
     (get_fraction(start.hash), if end.table_id == start.table_id { get_fraction(end.hash) } else { 1.0 })
@@ -70,7 +72,7 @@ fn add_to_buckets(buckets: &mut [KeyRangeBucket], leaf: &PartitionView) {
     }
 }
 
-fn build_partition(schema: Option<&KeySchema>, group_id: GroupId, view: PartitionView) -> TreePartition {
+pub(super) fn build_partition(schema: Option<&KeySchema>, group_id: GroupId, view: PartitionView) -> TreePartition {
     let (start_fraction, end_fraction) = compute_fractions(&view.range);
     let schema = schema.filter(|_| view.kind == PartitionKind::Range);
     TreePartition {
@@ -122,7 +124,7 @@ impl Collector {
             self.totals.size_bytes += view.size_bytes;
             self.totals.item_count += view.item_count;
             let is_needed = match self.purpose {
-                InspectionPurpose::Tree => true,
+                InspectionPurpose::Tree | InspectionPurpose::Outline { .. } => true,
                 InspectionPurpose::Summary { .. } => {
                     add_to_buckets(&mut self.buckets, &view);
                     true
@@ -200,6 +202,13 @@ impl Collector {
             InspectionPurpose::Tree => {
                 self.partitions.sort_by(|(_, a), (_, b)| (&a.range.start, a.depth).cmp(&(&b.range.start, b.depth)));
                 AdminResponse::Tree(Tree { table, partitions: build_partitions(self.partitions), unavailable_groups })
+            }
+            InspectionPurpose::Outline { ref expanded_ids } => {
+                self.partitions.sort_by(|(_, left), (_, right)| left.range.start.cmp(&right.range.start));
+                // Groups answer at different times, so both ends of a migration can list its leaf.
+                self.partitions.dedup_by(|(_, left), (_, right)| left.range.start == right.range.start);
+                let (rows, is_truncated) = outline::build_rows(schema, &self.partitions, expanded_ids);
+                AdminResponse::TreeOutline(TreeOutline { table, rows, is_truncated, unavailable_groups })
             }
             InspectionPurpose::Summary { .. } => AdminResponse::TreeSummary(TreeSummary {
                 table,

@@ -1,6 +1,7 @@
 //! Builds the responses to admin requests from the answers of nodes and groups.
 
 pub(crate) mod inspection;
+mod outline;
 pub(crate) mod replica_check;
 pub(crate) mod status;
 pub(crate) mod types;

@@ -2,6 +2,7 @@
 
 use coppicedb_protocol::{GroupId, LogIndex, NodeId, NodeState, PartitionId, PartitionKind};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// An operator's request, which any node executes. In JSON, `operation` holds the variant's name in snake case.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,6 +19,13 @@ pub enum AdminRequest {
     Tree { table: String },
     /// Divides a table's hash space into `bucket_count` (1 to 4,096) equal ranges. Answered by `TreeSummary`.
     TreeSummary { table: String, bucket_count: u32 },
+    /// Groups a table's leaves by key range, and lists the children of the rows in `expanded_ids`. Answered by
+    /// `TreeOutline`.
+    TreeOutline {
+        table: String,
+        #[serde(default)]
+        expanded_ids: BTreeSet<String>,
+    },
     /// Lists up to `limit` hash keys and `limit` items. Answered by `HotKeys`.
     HotKeys { table: String, limit: u32 },
     /// Lists in-doubt transactions and migrations in progress. Answered by `Activity`.
@@ -50,6 +58,7 @@ pub enum AdminResponse {
     Status(ClusterStatus),
     Tree(Tree),
     TreeSummary(TreeSummary),
+    TreeOutline(TreeOutline),
     HotKeys(HotKeys),
     Activity(Activity),
     TableSize(TableSize),
@@ -241,6 +250,57 @@ pub struct KeyRangeBucket {
     pub size_bytes: u64,
     pub write_rate: f64,
     pub read_rate: f64,
+}
+
+/// The visible rows of a collapsible tree of a table's leaves.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct TreeOutline {
+    pub table: String,
+    /// At most 400 rows in key order, each before its children.
+    pub rows: Vec<OutlineRow>,
+    /// The row limit kept a row of `expanded_ids` collapsed.
+    pub is_truncated: bool,
+    pub unavailable_groups: Vec<GroupId>,
+}
+
+/// What an [`OutlineRow`] covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OutlineRowKind {
+    /// The leaves that start in a range of the hash space.
+    HashRange,
+    /// All range leaves of one hash key.
+    HashKey,
+    /// Some consecutive range leaves of one hash key.
+    SortRange,
+    /// One leaf. Only this kind has no children.
+    Leaf,
+}
+
+/// One row of a [`TreeOutline`], with the totals of the leaves below it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct OutlineRow {
+    /// An opaque value for `expanded_ids`.
+    pub id: String,
+    /// The number of rows above it in the tree.
+    pub level: u32,
+    pub kind: OutlineRowKind,
+    pub is_expanded: bool,
+    pub leaf_count: u64,
+    pub range_leaf_count: u64,
+    pub migration_count: u64,
+    pub group_count: u32,
+    pub size_bytes: u64,
+    pub write_rate: f64,
+    pub read_rate: f64,
+    /// The end of its last leaf, as a fraction of the hash space.
+    pub end_fraction: f64,
+    /// The sort key at which `first_leaf` starts, if it is a range leaf and not the first of its hash key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub start_sort_key: Option<String>,
+    pub first_leaf: TreePartition,
 }
 
 /// The busiest keys of a table, the busiest first.

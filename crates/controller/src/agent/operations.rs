@@ -169,6 +169,9 @@ impl Agent {
             AdminRequest::TreeSummary { bucket_count, .. } => {
                 Err(AdminError::Refused(format!("bucket_count={bucket_count} is not in 1..={MAX_BUCKET_COUNT}")))
             }
+            AdminRequest::TreeOutline { table, expanded_ids } => {
+                self.inspect_table(&table, InspectionPurpose::Outline { expanded_ids })
+            }
             AdminRequest::HotKeys { table, limit } => {
                 self.inspect_table(&table, InspectionPurpose::HotKeys { limit: limit as usize })
             }

@@ -10,6 +10,7 @@
 
 mod api_thread;
 mod backend;
+mod console;
 mod core_loop;
 mod data_directory;
 mod keys;

@@ -1,10 +1,10 @@
 //! The HTTP routes outside the DynamoDB protocol.
 //!
 //! `/health` and `/metrics` need no signature, since probes and Prometheus cannot sign, so they must reveal no table
-//! name, key or item. Every other route is authenticated.
+//! name, key or item. The console's files are constants. Every other route is authenticated.
 
-use super::metrics;
 use super::shared::{CoreInput, SharedState};
+use super::{console, metrics};
 use coppicedb_api::{OtherRequest, OtherResponse};
 use coppicedb_controller::{AdminError, AdminRequest, AdminResponse, AdminResult};
 use serde::Serialize;
@@ -28,8 +28,11 @@ pub async fn serve_request(shared: &SharedState, request: OtherRequest<'_>) -> O
             },
             None => create_error_response(503, STOPPING_MESSAGE),
         },
+        ("GET", path) if let Some(response) = console::find_file(path) => response,
         (method, path) => match (path.strip_prefix("/admin/"), request.authentication) {
-            (None, _) => create_error_response(404, "the routes are POST /, /health, /metrics and /admin/OPERATION"),
+            (None, _) => {
+                create_error_response(404, "the routes are POST /, /console, /health, /metrics and /admin/OPERATION")
+            }
             (Some(_), Err(message)) => create_error_response(403, &message),
             (Some(_), Ok(())) if method != "POST" => create_error_response(405, "an admin request must use POST"),
             (Some(operation), Ok(())) => match parse_admin_request(operation, request.body) {

@@ -1,0 +1,154 @@
+// The views of the cluster status: health, totals, nodes and groups. Lists are bounded, and long ones show
+// their problems first.
+/** @import { ClusterStatus, GroupHealth, NodeStatus } from "./types.js" */
+/** @import { Tone } from "./dom.js" */
+
+import { createBadge, createElement, createNote, createRateBar, createTable, getControl, renderInto } from "./dom.js";
+import { formatCount, formatInteger, formatList, formatSize } from "./format.js";
+
+const MAX_NODE_ROW_COUNT = 10;
+const MAX_GROUP_ROW_COUNT = 5;
+const MAX_ALERT_COUNT = 3;
+
+/** The worst is first. @type {Record<GroupHealth, Tone>} */
+const GROUP_TONES = { unavailable: "critical", under_replicated: "warning", moving: "info", healthy: "good" };
+const GROUP_HEALTH_ORDER = /** @type {GroupHealth[]} */ (Object.keys(GROUP_TONES));
+
+/** @param {NodeStatus} node */
+const getAddress = (node) => node.api_url.replace(/^https?:\/\//, "");
+/** @param {GroupHealth} health */
+const formatGroupHealth = (health) => health.replace("_", "-");
+
+/** @param {ClusterStatus} status @param {number} nodeId */
+export function formatNodeName(status, nodeId) {
+  const node = status.nodes.find(({ id }) => id === nodeId);
+  return node ? getAddress(node) : `node ${nodeId}`;
+}
+
+/** @param {ClusterStatus} status @returns {[Tone, string]} */
+function describeHealth(status) {
+  const downCount = status.nodes.filter((node) => !node.up && node.state !== "removed").length;
+  const { unavailable_group_count: unavailableCount, under_replicated_group_count: underReplicatedCount } = status;
+  if (unavailableCount > 0) return ["critical", `${formatCount(unavailableCount, "group")} unavailable`];
+  if (underReplicatedCount > 0) return ["warning", `${formatCount(underReplicatedCount, "group")} under-replicated`];
+  return downCount > 0 ? ["warning", `${formatCount(downCount, "node")} down`] : ["good", "Healthy"];
+}
+
+/** @param {ClusterStatus} status */
+function renderAlerts(status) {
+  /** @type {Map<number, number[]>} */
+  const waitingGroupsByNode = new Map();
+  for (const group of status.groups) {
+    for (const nodeId of group.waiting_for) {
+      waitingGroupsByNode.set(nodeId, [...(waitingGroupsByNode.get(nodeId) ?? []), group.id]);
+    }
+  }
+  const alerts = [...waitingGroupsByNode]
+    .slice(0, MAX_ALERT_COUNT)
+    .map(([nodeId, groupIds]) => [
+      createElement("strong", {}, `A rejoin waits for ${formatNodeName(status, nodeId)}`),
+      ` in ${groupIds.length === 1 ? "group" : "groups"} ${formatList(groupIds)}. `,
+      "Start that node or, if it is lost for good, run ",
+      createElement("code", {}, `coppice admin remove-node ${nodeId}`),
+    ]);
+  if (waitingGroupsByNode.size > alerts.length) {
+    alerts.push([`Rejoins wait for ${formatCount(waitingGroupsByNode.size, "node")} in total. See coppice status.`]);
+  }
+  if (!status.is_controller_available) {
+    alerts.push(["The controller is unavailable, so tables cannot be created and replicas are not repaired."]);
+  }
+  renderInto("alerts", ...alerts.map((content) => createElement("p", { class: "alert critical" }, ...content)));
+}
+
+/** @param {ClusterStatus} status */
+function renderTotals(status) {
+  const upCount = status.nodes.filter((node) => node.up).length;
+  const inDoubtCount = status.in_doubt_transaction_count;
+  const totals = [
+    [
+      "Nodes up",
+      `${formatInteger(upCount)} / ${formatInteger(status.nodes.length)}`,
+      upCount < status.nodes.length ? "critical" : "",
+    ],
+    ["Writes/s", formatInteger(status.write_rate)],
+    ["Reads/s", formatInteger(status.read_rate)],
+    ["Data", formatSize(status.size_bytes)],
+    ["Leaves", formatInteger(status.leaf_count)],
+    ["Migrations", formatInteger(status.migration_count), status.migration_count > 0 ? "info" : ""],
+    ["In doubt", formatInteger(inDoubtCount), inDoubtCount > 0 ? "warning" : ""],
+  ];
+  const cards = totals.map(([label, value, tone = ""]) => {
+    const content = [createElement("span", { class: "muted" }, label), createElement("strong", { class: tone }, value)];
+    return createElement("div", { class: "card" }, ...content);
+  });
+  renderInto("totals", ...cards);
+}
+
+/** @param {NodeStatus} node @returns {[Tone, string]} */
+function describeNodeState(node) {
+  if (node.state === "removed") return ["neutral", "removed"];
+  if (!node.up) return ["critical", "down"];
+  if (node.state === "draining") return ["info", node.replica_count > 0 ? "draining" : "drained"];
+  return ["good", "up"];
+}
+
+/** @param {ClusterStatus} status */
+export function renderNodes(status) {
+  const filter = getControl("node-filter");
+  filter.hidden = status.nodes.length <= MAX_NODE_ROW_COUNT;
+  const text = filter.hidden ? "" : filter.value.trim().toLowerCase();
+  const nodes = status.nodes.filter((node) => `${node.api_url} ${node.id} ${node.zone}`.toLowerCase().includes(text));
+  /** @param {NodeStatus} node */
+  const isNormal = (node) => Number(describeNodeState(node)[0] === "good");
+  if (!filter.hidden)
+    nodes.sort((left, right) => isNormal(left) - isNormal(right) || right.write_rate - left.write_rate);
+  const maxRate = Math.max(...status.nodes.map((node) => node.write_rate));
+  const headings = ["Node", "Leads", "Replicas", "Disk used", "Writes/s"];
+  const table = createTable(headings, nodes, MAX_NODE_ROW_COUNT, (node) => [
+    [
+      createBadge(...describeNodeState(node)),
+      createElement("span", { title: `${node.api_url}, node ${node.id}, zone ${node.zone}` }, ` ${getAddress(node)}`),
+    ],
+    formatInteger(node.leader_count),
+    formatInteger(node.replica_count),
+    node.disk_capacity_bytes > 0
+      ? `${formatInteger(100 * (1 - node.disk_free_bytes / node.disk_capacity_bytes))}%`
+      : "–",
+    createRateBar(node.write_rate, maxRate),
+  ]);
+  renderInto("nodes", table);
+}
+
+/** @param {ClusterStatus} status */
+function renderGroups(status) {
+  const classes = GROUP_HEALTH_ORDER.map((health) => status.groups.filter((group) => group.health === health)).filter(
+    (groups) => groups.length > 0,
+  );
+  const segments = classes.map((groups) =>
+    createElement("span", { class: GROUP_TONES[groups[0].health], style: `flex: ${groups.length}` }),
+  );
+  const counts = classes.map((groups) => `${formatInteger(groups.length)} ${formatGroupHealth(groups[0].health)}`);
+  const abnormalGroups = classes.flat().filter((group) => group.health !== "healthy");
+  const table = createTable(["Group", "Healthy replicas", "Missing"], abnormalGroups, MAX_GROUP_ROW_COUNT, (group) => {
+    const missingIds = group.members.filter((nodeId) => !group.healthy_members.includes(nodeId));
+    return [
+      [createBadge(GROUP_TONES[group.health], formatGroupHealth(group.health)), ` ${group.id || "controller"}`],
+      `${group.healthy_members.length} / ${group.members.length}`,
+      formatList(
+        missingIds.map((nodeId) => formatNodeName(status, nodeId)),
+        1,
+      ) || "–",
+    ];
+  });
+  const bar = createElement("div", { class: "bar" }, ...segments);
+  renderInto("groups", bar, createNote(`Replica groups: ${counts.join(", ")}`), abnormalGroups.length > 0 ? table : "");
+}
+
+/** @param {ClusterStatus} status */
+export function renderCluster(status) {
+  renderInto("health", createBadge(...describeHealth(status)));
+  renderAlerts(status);
+  renderTotals(status);
+  renderNodes(status);
+  renderGroups(status);
+}

@@ -1,0 +1,185 @@
+// Polls the admin API and handles the operator's input.
+//
+// Invariant: one refresh runs at a time. The delay between refreshes grows with the cluster, since
+// each request makes the node ask every node or group.
+/** @import { ClusterStatus } from "./types.js" */
+
+import { renderActivity, renderSplits } from "./activity.js";
+import { AuthenticationError, callAdmin, hasAccessKey, setAccessKey } from "./api.js";
+import { renderCluster, renderNodes } from "./cluster.js";
+import { createBadge, createElement, createNote, getControl, getElement, renderInto } from "./dom.js";
+import { formatInteger, formatTime } from "./format.js";
+import { BUCKET_COUNT, HeatMap } from "./heat_map.js";
+import { HOT_KEY_COUNT, renderHotKeys } from "./hot_keys.js";
+import { renderTree } from "./tree.js";
+
+const MIN_INTERVAL_MS = 1_000;
+const INTERVAL_MS_PER_NODE = 20;
+const INTERVAL_MS_PER_LEAF = 0.15;
+const HIDDEN_INTERVAL_FACTOR = 15;
+const MAX_TABLE_OPTION_COUNT = 100;
+
+const heatMap = new HeatMap();
+/** @type {ClusterStatus | undefined} */
+let status;
+/** @type {string | undefined} */
+let selectedTable;
+/** @type {Set<string>} */
+let expandedIds = new Set();
+let treeRequestCount = 0;
+let isPaused = false;
+let isRefreshing = false;
+let isRefreshRequested = false;
+/** @type {ReturnType<typeof setTimeout> | undefined} */
+let refreshTimer;
+
+function computeInterval() {
+  const scaledMs = status
+    ? Math.max(status.nodes.length * INTERVAL_MS_PER_NODE, status.leaf_count * INTERVAL_MS_PER_LEAF)
+    : 0;
+  return Math.max(MIN_INTERVAL_MS, scaledMs) * (document.hidden ? HIDDEN_INTERVAL_FACTOR : 1);
+}
+
+/**
+ * Selects the table that the URL fragment names, or else keeps the current one, or else takes the first.
+ * @param {string[]} tables
+ */
+function selectTable(tables) {
+  const table = [location.hash.slice(1), selectedTable ?? ""].find((name) => tables.includes(name)) ?? tables.at(0);
+  if (table !== selectedTable || table === undefined) {
+    selectedTable = table;
+    expandedIds = new Set();
+    heatMap.clearSamples();
+    renderInto("tree-totals");
+    for (const id of ["tree", "hot-keys", "splits"])
+      renderInto(id, createNote(table ? "Loading…" : "The cluster has no table yet."));
+  }
+  const filter = getControl("table-filter");
+  filter.hidden = tables.length <= MAX_TABLE_OPTION_COUNT;
+  const text = filter.hidden ? "" : filter.value.trim().toLowerCase();
+  const matches = tables.filter((name) => name.toLowerCase().includes(text)).slice(0, MAX_TABLE_OPTION_COUNT);
+  if (table && !matches.includes(table)) matches.unshift(table);
+  renderInto("table", ...matches.map((name) => createElement("option", {}, name)));
+  if (getControl("table").value !== table) getControl("table").value = table ?? "";
+}
+
+async function refreshTree() {
+  const [table, requestNumber] = [selectedTable, ++treeRequestCount];
+  if (!table) return;
+  const outline = await callAdmin("tree_outline", { table, expanded_ids: [...expandedIds] });
+  if (table !== selectedTable || requestNumber !== treeRequestCount) return;
+  expandedIds = new Set(outline.rows.filter((row) => expandedIds.has(row.id)).map((row) => row.id));
+  renderTree(outline);
+}
+
+/** @param {string} table */
+async function refreshTable(table) {
+  const [summary, hotKeys] = await Promise.all([
+    callAdmin("tree_summary", { table, bucket_count: BUCKET_COUNT }),
+    callAdmin("hot_keys", { table, limit: HOT_KEY_COUNT }),
+  ]);
+  if (table !== selectedTable) return;
+  heatMap.addSample(summary, computeInterval());
+  renderSplits(heatMap.samples);
+  renderHotKeys(hotKeys);
+}
+
+/**
+ * Shows `message`, or hides the previous one if it is empty.
+ * @param {string} message
+ */
+function showError(message) {
+  getElement("error").hidden = !message;
+  renderInto("error", message);
+}
+
+/** @param {"dashboard" | "sign-in"} view */
+function showView(view) {
+  for (const id of ["dashboard", "health", "refresh-state", "pause"]) getElement(id).hidden = view !== "dashboard";
+  getElement("sign-in").hidden = view !== "sign-in";
+  getElement("sign-out").hidden = !hasAccessKey();
+}
+
+/** @param {unknown} error */
+function handleError(error) {
+  if (error instanceof AuthenticationError) {
+    showError(hasAccessKey() ? `The node refused the access key: ${error.message}` : "");
+    setAccessKey(undefined);
+    showView("sign-in");
+  } else {
+    showError(error instanceof Error ? error.message : String(error));
+    renderInto("health", createBadge("neutral", "Not current"));
+    getElement("dashboard").classList.add("stale");
+  }
+}
+
+/** Refreshes every view now, or as soon as the refresh in progress ends, and schedules the next refresh. */
+async function refreshViews() {
+  isRefreshRequested = isRefreshing;
+  if (isRefreshing) return;
+  isRefreshing = true;
+  clearTimeout(refreshTimer);
+  const startTimeMs = performance.now();
+  try {
+    status = await callAdmin("status");
+    showView("dashboard");
+    renderCluster(status);
+    selectTable(status.tables);
+    // Each of these waits for the timeout of a group that is down, so they run concurrently.
+    const [activity] = await Promise.all([
+      callAdmin("activity"),
+      selectedTable && refreshTable(selectedTable),
+      refreshTree(),
+    ]);
+    renderActivity(activity, status);
+    showError("");
+    getElement("dashboard").classList.remove("stale");
+    renderInto(
+      "refresh-state",
+      `Updated ${formatTime(Date.now())} · every ${formatInteger(computeInterval() / 1000)} s`,
+    );
+  } catch (error) {
+    handleError(error);
+  }
+  isRefreshing = false;
+  if (isRefreshRequested) {
+    refreshViews();
+  } else if (!isPaused && getElement("sign-in").hidden) {
+    // A cluster that answers slowly gets at least as much time without requests.
+    refreshTimer = setTimeout(refreshViews, Math.max(computeInterval(), performance.now() - startTimeMs));
+  }
+}
+
+getElement("insecure-warning").hidden = isSecureContext;
+getElement("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const secretInput = getControl("secret-access-key");
+  setAccessKey({ id: getControl("access-key-id").value.trim(), secret: secretInput.value.trim() });
+  secretInput.value = "";
+  refreshViews();
+});
+getElement("sign-out").addEventListener("click", () => location.reload());
+getElement("pause").addEventListener("click", () => {
+  isPaused = !isPaused;
+  renderInto("pause", isPaused ? "Resume" : "Pause");
+  if (isPaused) clearTimeout(refreshTimer);
+  else refreshViews();
+});
+getElement("tree").addEventListener("click", (event) => {
+  const id = /** @type {Element} */ (event.target).closest("button")?.dataset.id;
+  if (id === undefined) return;
+  if (!expandedIds.delete(id)) expandedIds.add(id);
+  refreshTree().catch(handleError);
+});
+getElement("collapse").addEventListener("click", () => {
+  expandedIds.clear();
+  refreshTree().catch(handleError);
+});
+getElement("node-filter").addEventListener("input", () => status && renderNodes(status));
+getElement("table-filter").addEventListener("input", () => status && selectTable(status.tables));
+getElement("table").addEventListener("change", () => (location.hash = getControl("table").value));
+addEventListener("hashchange", refreshViews);
+document.addEventListener("visibilitychange", () => {
+  if (!document.hidden && !isPaused && getElement("sign-in").hidden) refreshViews();
+});
+refreshViews();
