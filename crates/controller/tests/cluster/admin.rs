@@ -67,6 +67,9 @@ fn test_inspections_merge_all_groups() {
     assert_eq!(summary.buckets.iter().map(|bucket| bucket.write_rate).collect::<Vec<_>>(), expected_rates);
     assert_eq!(summary.busiest_leaves[0].id, PartitionId(3));
 
+    let outline = run_json(cluster, 1, json!({"operation": "tree_outline", "table": "inventory"})).unwrap();
+    assert_eq!([&outline["rows"][0]["first_leaf"], &outline["rows"][1]["first_leaf"]], [hash_leaf, range_leaf]);
+
     let hot_keys = run_json(cluster, 1, json!({"operation": "hot_keys", "table": "inventory", "limit": 5})).unwrap();
     assert_eq!(hot_keys["hash_keys"], json!([{"hash_key": "guild", "write_rate": 600.0, "read_rate": 0.0}]));
     assert_eq!(hot_keys["items"][0]["sort_key"], "gold");

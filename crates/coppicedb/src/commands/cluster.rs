@@ -53,6 +53,7 @@ pub fn run_cluster(options: &ClusterOptions) -> Result<()> {
     for node in &cluster.nodes {
         print_line(&format!("  {}  pid {}  log {}", node.api_url, node.pid, node.log_file));
     }
+    print_line(&format!("Console: {}/console", cluster.nodes[0].api_url));
     print_line(&format!("The cluster is ready, and described in {}. Ctrl-C stops it.", manifest_path.display()));
     while !should_stop.load(Ordering::Relaxed) {
         for node in &mut cluster.nodes {
