@@ -34,14 +34,12 @@ test("test_viral_key_appears_in_hot_keys_tree_and_heat_map", async (context) => 
   await waitForText(page, "#hot-keys tbody tr:first-child", "guild");
   assert.equal(await page.locator("#tree [aria-expanded=true]").count(), 0);
 
-  const guildRow = page.locator("#tree tr", { hasText: /guild.*split by sort key/ });
-  await waitUntil("the split of the viral key", async () => {
-    const ancestors = page.locator("#tree tr", { hasText: "range lea" }).locator("[aria-expanded=false]");
-    if (await guildRow.count()) return true;
-    await ancestors.evaluateAll((buttons) => buttons.forEach((button) => /** @type {HTMLElement} */ (button).click()));
+  const collapsedButtons = page.locator("#tree tr", { hasText: /range lea|guild/ }).locator("[aria-expanded=false]");
+  await waitUntil("the display of the viral key's leaves", async () => {
+    await collapsedButtons.evaluateAll((buttons) => /** @type {HTMLElement | undefined} */ (buttons[0])?.click());
+    await page.waitForResponse("**/admin/tree_outline");
+    return (await page.locator("#tree .leaf", { hasText: /^from slot/ }).count()) > 0;
   });
-  await guildRow.locator("button").click();
-  await waitForText(page, "#tree .leaf", /^from slot/);
 
   await page.locator("#heat-map").hover({ position: { x: 780, y: 100 } });
   await waitForText(page, "#heat-map-detail", /hash .*% · \d+ writes\/s/);

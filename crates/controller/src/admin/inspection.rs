@@ -33,6 +33,9 @@ pub(crate) struct Collector {
     unanswered_groups: BTreeSet<GroupId>,
     /// The partitions that the purpose needs.
     partitions: Vec<(GroupId, PartitionView)>,
+    /// The leaves of an outline. Sorting them as they arrive keeps each turn of the node short, and drops the second
+    /// copy of a leaf that both ends of a migration list.
+    leaves_by_start: BTreeMap<Key, (GroupId, PartitionView)>,
     totals: LeafTotals,
     buckets: Vec<KeyRangeBucket>,
     /// Write and read rates, by whether the key is a hash key. The leaves of a hash key can be in many groups.
@@ -102,6 +105,7 @@ impl Collector {
             table,
             purpose,
             partitions: Vec::new(),
+            leaves_by_start: BTreeMap::new(),
             totals: LeafTotals::default(),
             buckets: vec![KeyRangeBucket::default(); bucket_count],
             key_rates: BTreeMap::new(),
@@ -124,7 +128,11 @@ impl Collector {
             self.totals.size_bytes += view.size_bytes;
             self.totals.item_count += view.item_count;
             let is_needed = match self.purpose {
-                InspectionPurpose::Tree | InspectionPurpose::Outline { .. } => true,
+                InspectionPurpose::Tree => true,
+                InspectionPurpose::Outline { .. } => {
+                    self.leaves_by_start.insert(view.range.start.clone(), (group_id, view));
+                    continue;
+                }
                 InspectionPurpose::Summary { .. } => {
                     add_to_buckets(&mut self.buckets, &view);
                     true
@@ -204,10 +212,8 @@ impl Collector {
                 AdminResponse::Tree(Tree { table, partitions: build_partitions(self.partitions), unavailable_groups })
             }
             InspectionPurpose::Outline { ref expanded_ids } => {
-                self.partitions.sort_by(|(_, left), (_, right)| left.range.start.cmp(&right.range.start));
-                // Groups answer at different times, so both ends of a migration can list its leaf.
-                self.partitions.dedup_by(|(_, left), (_, right)| left.range.start == right.range.start);
-                let (rows, is_truncated) = outline::build_rows(schema, &self.partitions, expanded_ids);
+                let leaves: Vec<_> = self.leaves_by_start.into_values().collect();
+                let (rows, is_truncated) = outline::build_rows(schema, &leaves, expanded_ids);
                 AdminResponse::TreeOutline(TreeOutline { table, rows, is_truncated, unavailable_groups })
             }
             InspectionPurpose::Summary { .. } => AdminResponse::TreeSummary(TreeSummary {
