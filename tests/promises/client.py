@@ -1,0 +1,133 @@
+"""Drives a cluster and records what is sent and received, for checker.py.
+
+Run `create` once, `load` on each client machine until SIGTERM or --duration, and `final` once, after every `load`
+has exited and every fault has ended.
+"""
+
+import argparse
+import gzip
+import signal
+import sys
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from record import Call, Json, encode_call
+from sdk import Endpoints, Sdk, Signer, VectorClock
+from workload import SharedState, Worker
+
+FINAL_TIMEOUT_SECONDS = 60
+
+
+def create_table(sdk: Sdk, table: str) -> None:
+    schema = {
+        "TableName": table,
+        "BillingMode": "PAY_PER_REQUEST",
+        "KeySchema": [{"AttributeName": "pk", "KeyType": "HASH"}, {"AttributeName": "sk", "KeyType": "RANGE"}],
+        "AttributeDefinitions": [{"AttributeName": name, "AttributeType": "S"} for name in ("pk", "sk")],
+    }
+    limits = {"table": table, "size_bytes": 256 * 1024, "write_rate": 30, "read_rate": 100}
+    for operation, request in (("CreateTable", schema), ("set_limits", limits)):
+        result = sdk.execute_call(Call(operation), request).get_result()
+        if result.status != 200:
+            sys.exit(f"{operation} of table={table} failed: status={result.status}, response={result.response}")
+
+
+def migrate_leaves(sdk: Sdk, table: str, stop_event: threading.Event) -> None:
+    """Keeps moving busy leaves of `table` and of the transaction ledger, in addition to the controller's moves."""
+    while not stop_event.wait(0.5):
+        name = sdk.rng.choice([table, table, table, "system:ledger"])
+        tree = sdk.execute_call(Call("tree"), {"table": name}, 1).get_result().response
+        leaves = [partition for partition in tree.get("partitions", []) if partition["kind"] != "forwarder"]
+        if leaves:
+            leaf = sdk.rng.choices(leaves, [leaf["write_rate"] + 0.001 for leaf in leaves])[0]
+            sdk.execute_call(Call("migrate"), {"table": name, "partition_id": leaf["id"]}, 1)
+
+
+def run_load(create_sdk: Callable[[str], Sdk], arguments: argparse.Namespace) -> None:
+    stop_event = threading.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT, signal.SIGALRM):
+        signal.signal(signal_number, lambda *_: stop_event.set())
+    signal.alarm(arguments.duration)
+    state = SharedState(arguments.table, arguments.name)
+    interval_seconds = arguments.threads / arguments.rate
+    with ThreadPoolExecutor(arguments.threads + 1) as executor:
+        futures = [executor.submit(migrate_leaves, create_sdk("admin"), arguments.table, stop_event)]
+        for index in range(arguments.threads):
+            worker = Worker(state, create_sdk(str(index)))
+            futures.append(executor.submit(worker.run_until_stopped, stop_event, interval_seconds))
+        for future in futures:
+            future.result()
+
+
+def read_final_state(sdk: Sdk, table: str) -> None:
+    def retry_until(operation: str, request: Json, is_complete: Callable[[Json], bool]) -> None:
+        deadline = time.monotonic() + FINAL_TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            call = Call(operation, key_prefix="" if operation == "Scan" else None, is_final=True)
+            result = sdk.execute_call(call, request).get_result()
+            if result.status == 200 and is_complete(result.response):
+                return
+            time.sleep(0.5)
+
+    retry_until("status", {}, lambda status: status["in_doubt_transaction_count"] == 0)
+    retry_until("Scan", {"TableName": table}, lambda _: True)
+    retry_until("check_replicas", {}, lambda report: report["is_consistent"] or report["mismatched_groups"])
+
+
+def parse_address(text: str) -> tuple[str, int]:
+    host, _, port = text.rpartition(":")
+    return host, int(port)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("command", choices=["create", "load", "final"])
+    parser.add_argument("--endpoints", required=True, help="comma-separated http:// URLs")
+    parser.add_argument("--credentials-file", required=True, type=Path)
+    parser.add_argument("--output-directory", required=True, type=Path, help="receives NAME.jsonl.gz")
+    parser.add_argument("--name", help="unique among the clients of a run (default: the command)")
+    parser.add_argument("--table", default="promises")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--threads", type=int, default=16)
+    parser.add_argument("--rate", type=float, default=150, help="operations per second, at zero latency")
+    parser.add_argument("--duration", type=int, default=0, help="seconds (default: until SIGTERM)")
+    parser.add_argument("--clock-listen", type=parse_address, help="HOST:PORT that receives clock readings over UDP")
+    parser.add_argument("--clock-peer", type=parse_address, action="append", default=[], help="another --clock-listen")
+    arguments = parser.parse_args()
+    arguments.name = arguments.name or arguments.command
+    return arguments
+
+
+def run_client() -> None:
+    arguments = parse_arguments()
+    endpoints = Endpoints(arguments.endpoints.split(","))
+    signer = Signer(arguments.credentials_file)
+    clock = VectorClock(arguments.name)
+    if arguments.clock_listen:
+        clock.start_exchange(arguments.clock_listen, arguments.clock_peer)
+    file_lock = threading.Lock()
+    with gzip.open(arguments.output_directory / f"{arguments.name}.jsonl.gz", "xt", compresslevel=4) as file:
+
+        def save_call(call: Call) -> None:
+            # A tree is large, and no promise is judged by it.
+            if call.operation != "tree":
+                line = encode_call(call)
+                with file_lock:
+                    file.write(line)
+
+        def create_sdk(thread_name: str) -> Sdk:
+            return Sdk(endpoints, signer, clock, f"{arguments.seed}/{arguments.name}/{thread_name}", save_call)
+
+        if arguments.command == "create":
+            create_table(create_sdk("main"), arguments.table)
+        elif arguments.command == "load":
+            run_load(create_sdk, arguments)
+        else:
+            read_final_state(create_sdk("main"), arguments.table)
+
+
+if __name__ == "__main__":
+    run_client()

@@ -1,0 +1,226 @@
+"""Runs two recording clients and `coppice bench purlane` on five nodes, injects each fault once, and checks the record.
+
+The seed chooses the order of the faults, their nodes and the clients' requests. Timing is not reproducible, so a
+failed run keeps its records, logs and disks.
+"""
+
+import argparse
+import itertools
+import json
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+
+from checker import print_verdicts
+from nodes import Cluster, FaultTestError, Node
+from record import Call, Json, load_calls
+from workload import encode_key
+
+CLOCK_PORT_OFFSET = 30
+PURLANE_SECONDS = 75
+# Longer than the server's deadline, so that it reports timeouts.
+PARTITION_SECONDS = 6
+# Longer than the clients' timeout, so that the node resumes with requests whose client has disconnected.
+PAUSE_SECONDS = 12
+
+
+class Faults:
+    """Each method injects one fault into a healthy cluster and ends it. `nodes` is in random order."""
+
+    def __init__(self, cluster: Cluster, directory: Path, rng: random.Random) -> None:
+        self.cluster = cluster
+        self.directory = directory
+        self.rng = rng
+
+    def block_links(self, senders: list[Node], receivers: list[Node], is_one_way: bool = False) -> None:
+        links = [(sender.index, receiver.index) for sender, receiver in itertools.product(senders, receivers)]
+        self.cluster.network.set_blocked_links(links if is_one_way else links + [link[::-1] for link in links])
+
+    def restore_links(self) -> None:
+        self.cluster.network.set_blocked_links([])
+
+    def restart_nodes(self, nodes: list[Node], change_disk: Callable[[Node], None] = lambda _: None) -> None:
+        self.cluster.stop_nodes(nodes)
+        for node in nodes:
+            change_disk(node)
+        time.sleep(1)
+        self.cluster.start_nodes(nodes)
+
+    def kill_two_nodes(self, nodes: list[Node]) -> None:
+        self.restart_nodes(nodes[:2])
+
+    def kill_all_nodes(self, nodes: list[Node]) -> None:
+        self.restart_nodes(nodes)
+
+    def reboot_node(self, nodes: list[Node]) -> None:
+        self.restart_nodes(nodes[:1], Node.delete_marker)
+
+    def reboot_all_nodes(self, nodes: list[Node]) -> None:
+        self.restart_nodes(nodes, Node.delete_marker)
+
+    def terminate_node(self, nodes: list[Node]) -> None:
+        self.cluster.stop_nodes(nodes[:1], signal.SIGTERM)
+        self.cluster.start_nodes(nodes[:1])
+
+    def pause_node(self, nodes: list[Node]) -> None:
+        nodes[0].send_signal(signal.SIGSTOP)
+        time.sleep(PAUSE_SECONDS)
+        nodes[0].send_signal(signal.SIGCONT)
+
+    def partition_nodes(self, nodes: list[Node]) -> None:
+        self.block_links(nodes[:2], nodes[2:])
+        time.sleep(PARTITION_SECONDS)
+        self.restore_links()
+
+    def partition_one_way(self, nodes: list[Node]) -> None:
+        """The node's requests and log entries are delivered, but nothing reaches it."""
+        self.block_links(nodes[1:], nodes[:1], is_one_way=True)
+        time.sleep(PARTITION_SECONDS)
+        self.restore_links()
+
+    def empty_disk(self, nodes: list[Node]) -> None:
+        self.restart_nodes(nodes[:1], lambda node: shutil.rmtree(node.data_directory))
+
+    def restore_old_disk(self, nodes: list[Node]) -> None:
+        """The restored node and a lagging one form a quorum that lacks acknowledged writes, and must not serve."""
+        restored_node, lagging_node, others = nodes[0], nodes[1], nodes[2:]
+        backup_directory = self.directory / "backup"
+        restored_node.send_signal(signal.SIGSTOP)
+        time.sleep(0.1)
+        shutil.copytree(restored_node.data_directory, backup_directory)
+        restored_node.send_signal(signal.SIGCONT)
+        self.block_links([lagging_node], [restored_node, *others])
+        time.sleep(2.5)
+        self.cluster.stop_nodes([restored_node, lagging_node])
+        shutil.rmtree(restored_node.data_directory)
+        shutil.move(backup_directory, restored_node.data_directory)
+        if self.rng.random() < 0.5:
+            restored_node.delete_marker()
+        self.block_links([restored_node, lagging_node], others)
+        self.cluster.start_nodes([restored_node, lagging_node])
+        time.sleep(3.5)
+        self.restore_links()
+
+    def damage_files(self, nodes: list[Node]) -> None:
+        pattern = self.rng.choice(["*.sst", "*.segment"])
+
+        def flip_bits(node: Node) -> None:
+            node.is_damaged = True
+            for path in node.data_directory.rglob(pattern):
+                content = bytearray(path.read_bytes())
+                for offset in range(self.rng.randrange(1000), len(content), 4096):
+                    content[offset] ^= 1
+                path.write_bytes(content)
+
+        self.restart_nodes(nodes[:1], flip_bits)
+
+    def fill_disks(self, nodes: list[Node]) -> None:
+        """Fills one disk and then all. Reads must go on, and writes must resume without a restart."""
+        for filled_nodes in (nodes[:1], nodes[1:]):
+            for node in filled_nodes:
+                node.fill_disk()
+            time.sleep(2.5)
+        key = {"TableName": "promises", "Key": encode_key("probe/probe")}
+        self.wait_until_served("GetItem", key)
+        for node in nodes:
+            (node.disk_directory / "filler").unlink()
+        self.wait_until_served("DeleteItem", key)
+
+    def wait_until_served(self, operation: str, request: Json) -> None:
+        result = self.cluster.sdk.execute_call(Call(operation), request, max_attempts=10).get_result()
+        if result.status != 200:
+            raise FaultTestError(f"{operation} failed with status={result.status}, response={result.response}")
+
+    def inject_all(self, has_small_disks: bool) -> None:
+        faults = [self.kill_two_nodes, self.kill_all_nodes, self.reboot_node, self.reboot_all_nodes]
+        faults += [self.terminate_node, self.pause_node, self.partition_nodes, self.partition_one_way]
+        faults += [self.empty_disk, self.restore_old_disk, *([self.fill_disks] if has_small_disks else [])]
+        self.rng.shuffle(faults)
+        # Damage can be found late, so a fault after it could destroy a second copy of the same data.
+        for fault in [*faults, self.damage_files]:
+            time.sleep(1)
+            nodes = self.rng.sample(self.cluster.nodes, len(self.cluster.nodes))
+            order = [node.index for node in nodes]
+            print(f"{time.strftime('%T', time.gmtime())} monotonic={time.monotonic():.1f} {fault.__name__} {order}")
+            fault(nodes)
+            time.sleep(0.5)
+            self.cluster.wait_until_healthy()
+
+
+def run_faults(cluster: Cluster, directory: Path, arguments: argparse.Namespace) -> bool:
+    """Returns whether purlane verified its table."""
+    flags = [f"--endpoints={','.join(node.url for node in cluster.nodes)}"]
+    flags += [f"--credentials-file={cluster.credentials_file}"]
+    client = [sys.executable, str(Path(__file__).with_name("client.py")), *flags, f"--output-directory={directory}"]
+    bench = [str(cluster.binary), "bench", "purlane", *flags, "--players=30", "--threads=1"]
+    subprocess.run([*client, "create"], check=True)
+    subprocess.run([*bench, "--phases=create,fill"], check=True, stdout=subprocess.DEVNULL)
+    bench += ["--phases=run,verify", "--rate=200", "--concurrency=128", f"--duration={PURLANE_SECONDS}"]
+    with (directory / "purlane.log").open("wb") as log:
+        processes = [subprocess.Popen([*bench, "--setup-timeout=180"], stdout=log, stderr=log)]
+    try:
+        addresses = [f"127.0.0.1:{arguments.port + CLOCK_PORT_OFFSET + index}" for index in range(2)]
+        for name, (own_address, peer_address) in zip("ab", itertools.permutations(addresses), strict=True):
+            clock_flags = [f"--clock-listen={own_address}", f"--clock-peer={peer_address}"]
+            load_flags = [f"--name={name}", f"--seed={arguments.seed}", "--threads=24", "--rate=120"]
+            processes.append(subprocess.Popen([*client, "load", *load_flags, *clock_flags]))
+        Faults(cluster, directory, random.Random(arguments.seed)).inject_all(arguments.mount_disks)
+        time.sleep(1)
+    except BaseException:
+        processes[0].kill()
+        raise
+    finally:
+        for process in processes[1:]:
+            process.terminate()
+        bench_status, *client_statuses = [process.wait() for process in processes]
+    if any(client_statuses):
+        raise FaultTestError(f"the clients exited with statuses={client_statuses}")
+    cluster.wait_until_healthy()
+    subprocess.run([*client, "final"], check=True)
+    summary_line = (directory / "purlane.log").read_text().splitlines()[-1]
+    summary = json.loads(summary_line) if summary_line.startswith("{") else {"error": summary_line}
+    print("purlane:", {name: summary.get(name) for name in ("verified", "violations", "failed_call_count", "error")})
+    return bench_status == 0 and summary.get("verified") is True
+
+
+def run_test() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=Path)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--port", type=int, default=9800, help="the first of 32 loopback ports")
+    parser.add_argument("--mount-disks", action="store_true", help="mount and fill tmpfs disks; use with unshare -rm")
+    arguments = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    directory = Path(tempfile.mkdtemp(prefix="coppice-promises-"))
+    print(f"seed={arguments.seed}, directory={directory}")
+    is_passed = False
+    with tempfile.TemporaryDirectory(prefix="coppice-promises-", dir="/dev/shm") as runtime_directory:
+        cluster = Cluster(arguments.binary.resolve(), directory, Path(runtime_directory), arguments.port)
+        try:
+            if arguments.mount_disks:
+                cluster.mount_disks()
+            cluster.found_cluster()
+            is_verified = run_faults(cluster, directory, arguments)
+            is_passed = print_verdicts(load_calls(directory.glob("*.jsonl.gz")), outage_seconds=0) and is_verified
+        except FaultTestError as error:
+            print(f"error: {error}")
+        finally:
+            cluster.stop_nodes(cluster.nodes)
+            print("node counters:", dict(sum((node.counters for node in cluster.nodes), Counter[str]())))
+            if arguments.mount_disks:
+                cluster.unmount_disks(keeps_content=not is_passed)
+    if not is_passed:
+        sys.exit(f"FAILED with seed={arguments.seed}; the records, logs and disks are in {directory}")
+    shutil.rmtree(directory)
+    print("PASSED")
+
+
+if __name__ == "__main__":
+    run_test()

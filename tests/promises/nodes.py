@@ -1,0 +1,159 @@
+"""A cluster of `coppice node` processes on loopback, each behind a proxy and with a small tmpfs as its disk."""
+
+import contextlib
+import errno
+import shutil
+import signal
+import subprocess
+import time
+import urllib.request
+from collections import Counter
+from pathlib import Path
+
+from proxy import Network
+from record import Call, Json
+from sdk import Endpoints, Sdk, Signer, VectorClock
+
+NODE_COUNT = 5
+PEER_PORT_OFFSET, PROXY_PORT_OFFSET = 10, 20
+RECOVERY_TIMEOUT_SECONDS = 120
+COUNTER_NAMES = {
+    f"coppice_{name}_total"
+    for name in ("splits", "promotions", "migrations", "transaction_recoveries", "shared_writes", "rejoins")
+}
+
+
+class FaultTestError(Exception):
+    """The cluster did not behave as documented."""
+
+
+class Node:
+    def __init__(self, binary: Path, directory: Path, runtime_directory: Path, port: int, index: int) -> None:
+        self.index = index
+        self.url = f"http://127.0.0.1:{port + index}"
+        self.disk_directory = directory / f"disk-{index}"
+        self.data_directory = self.disk_directory / "data"
+        self.runtime_directory = runtime_directory / str(index)
+        self.log_file = directory / f"node-{index}.log"
+        self.process: subprocess.Popen[bytes] | None = None
+        # A node that finds damage while it runs exits, and its next start sets the data aside.
+        self.is_damaged = False
+        self.counters: Counter[str] = Counter()
+        proxies = [f"127.0.0.1:{port + PROXY_PORT_OFFSET + other}" for other in range(NODE_COUNT)]
+        flags = {
+            "data-dir": self.data_directory,
+            "runtime-dir": self.runtime_directory,
+            "listen": f"127.0.0.1:{port + index}",
+            "peer-listen": f"127.0.0.1:{port + PEER_PORT_OFFSET + index}",
+            "advertise": proxies[index],
+            "join": ",".join(proxies),
+            "machine": f"machine-{index}",
+            "threads": 1,
+            "memory": "128MB",
+            "split-size": "256KB",
+            "split-write-rate": 40,
+            "split-read-rate": 120,
+            "migration-rate": "512KB",
+            "credentials-file": directory / "credentials",
+            "cluster-key-file": directory / "cluster.key",
+        }
+        self.command = [str(binary), "node", *(f"--{name}={value}" for name, value in flags.items())]
+        self.disk_directory.mkdir()
+
+    def start_process(self) -> None:
+        self.runtime_directory.mkdir(mode=0o700, exist_ok=True)
+        with self.log_file.open("ab") as log:
+            self.process = subprocess.Popen(self.command, stdout=log, stderr=log)
+
+    def send_signal(self, signal_number: int) -> None:
+        if self.process:
+            self.process.send_signal(signal_number)
+
+    def check_process(self) -> None:
+        if self.process and self.process.poll() is not None:
+            if not self.is_damaged:
+                raise FaultTestError(f"node={self.index} exited with status={self.process.returncode}")
+            self.start_process()
+
+    def reap_process(self) -> None:
+        if self.process:
+            self.process.wait()
+            self.process = None
+
+    def add_counters(self) -> None:
+        """Adds the counters of the current process to `counters`. Call it once, before the process ends."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with contextlib.suppress(OSError), opener.open(f"{self.url}/metrics", timeout=2) as response:
+            for name, _, value in (line.partition(" ") for line in response.read().decode().splitlines()):
+                if name in COUNTER_NAMES:
+                    self.counters[name] += int(value)
+
+    def delete_marker(self) -> None:
+        shutil.rmtree(self.runtime_directory)
+
+    def fill_disk(self) -> None:
+        with (self.disk_directory / "filler").open("wb", buffering=0) as file:
+            try:
+                while True:
+                    file.write(bytes(1 << 20))
+            except OSError as error:
+                if error.errno != errno.ENOSPC:
+                    raise
+
+
+class Cluster:
+    def __init__(self, binary: Path, directory: Path, runtime_directory: Path, port: int) -> None:
+        subprocess.run([binary, "keygen"], cwd=directory, check=True, stdout=subprocess.DEVNULL)
+        self.binary = binary
+        self.credentials_file = directory / "credentials"
+        self.nodes = [Node(binary, directory, runtime_directory, port, index) for index in range(NODE_COUNT)]
+        self.network = Network(lambda: [process.pid if (process := node.process) else None for node in self.nodes])
+        for index in range(NODE_COUNT):
+            self.network.start_proxy(index, port + PROXY_PORT_OFFSET + index, port + PEER_PORT_OFFSET + index)
+        endpoints = Endpoints([node.url for node in self.nodes])
+        self.sdk = Sdk(endpoints, Signer(self.credentials_file), VectorClock("faults"), "faults", lambda _: None)
+
+    def mount_disks(self) -> None:
+        for node in self.nodes:
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", node.disk_directory], check=True)
+
+    def unmount_disks(self, keeps_content: bool) -> None:
+        for node in self.nodes:
+            if keeps_content and node.data_directory.exists():
+                shutil.copytree(node.data_directory, node.disk_directory.with_name(f"saved-disk-{node.index}"))
+            subprocess.run(["umount", node.disk_directory], check=True)
+
+    def found_cluster(self) -> None:
+        self.start_nodes(self.nodes)
+        time.sleep(2)
+        flags = [f"--endpoint={self.nodes[0].url}", f"--credentials-file={self.credentials_file}"]
+        subprocess.run([self.binary, "init", *flags], check=True, stdout=subprocess.DEVNULL)
+        self.wait_until_healthy()
+
+    def start_nodes(self, nodes: list[Node]) -> None:
+        for node in nodes:
+            node.start_process()
+
+    def stop_nodes(self, nodes: list[Node], signal_number: int = signal.SIGKILL) -> None:
+        for node in nodes:
+            node.add_counters()
+        for node in nodes:
+            node.send_signal(signal_number)
+        for node in nodes:
+            node.reap_process()
+
+    def get_status(self) -> Json:
+        return self.sdk.execute_call(Call("status"), {}).get_result().response
+
+    def wait_until_healthy(self) -> None:
+        deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+        while True:
+            for node in self.nodes:
+                node.check_process()
+            status = self.get_status()
+            up_count = sum(node["up"] for node in status.get("nodes", []))
+            if up_count == NODE_COUNT == len(status["nodes"]) and status["under_replicated_group_count"] == 0:
+                return
+            if time.monotonic() > deadline:
+                raise FaultTestError(f"not fully replicated after timeout={RECOVERY_TIMEOUT_SECONDS} s: {status}")
+            time.sleep(0.2)

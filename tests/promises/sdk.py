@@ -1,0 +1,187 @@
+"""A DynamoDB client that signs and retries as an AWS SDK does, and records every attempt."""
+
+import configparser
+import contextlib
+import hashlib
+import hmac
+import http.client
+import json
+import random
+import socket
+import threading
+import time
+import uuid
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from record import REQUEST_LIFETIME_SECONDS, Attempt, Call, Json
+
+CONNECT_TIMEOUT_SECONDS = 1.0
+RESPONSE_TIMEOUT_SECONDS = REQUEST_LIFETIME_SECONDS + 1
+CLOCK_INTERVAL_SECONDS = 0.01
+
+
+class Signer:
+    """Signature Version 4 with the first profile of an AWS credentials file."""
+
+    def __init__(self, credentials_file: Path) -> None:
+        parser = configparser.ConfigParser(interpolation=None)
+        parser.read_string(credentials_file.read_text())
+        profile = parser[parser.sections()[0]]
+        self.key_id = profile["aws_access_key_id"]
+        self.secret = profile["aws_secret_access_key"]
+
+    def sign_request(self, path: str, headers: dict[str, str], body: bytes) -> dict[str, str]:
+        timestamp = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
+        headers = dict(sorted({**headers, "x-amz-date": timestamp}.items()))
+        names = ";".join(headers)
+        lines = "".join(f"{name}:{value}\n" for name, value in headers.items())
+        request = f"POST\n{path}\n\n{lines}\n{names}\n{hashlib.sha256(body).hexdigest()}"
+        scope = f"{timestamp[:8]}/us-east-1/dynamodb/aws4_request"
+        message = f"AWS4-HMAC-SHA256\n{timestamp}\n{scope}\n{hashlib.sha256(request.encode()).hexdigest()}"
+        digest = f"AWS4{self.secret}".encode()
+        for part in [*scope.split("/"), message]:
+            digest = hmac.digest(digest, part.encode(), "sha256")
+        credential = f"Credential={self.key_id}/{scope}, SignedHeaders={names}, Signature={digest.hex()}"
+        return {**headers, "authorization": f"AWS4-HMAC-SHA256 {credential}"}
+
+
+class VectorClock:
+    """The newest known reading of each client's monotonic clock, exchanged in UDP datagrams.
+
+    A reading was taken before it was received, so it orders the calls of two machines whatever their clocks show.
+    """
+
+    def __init__(self, client: str) -> None:
+        self.client = client
+        self.readings: dict[str, float] = {}
+
+    def get_readings(self) -> dict[str, float]:
+        return {**self.readings, self.client: time.monotonic()}
+
+    def start_exchange(self, own_address: tuple[str, int], peer_addresses: list[tuple[str, int]]) -> None:
+        udp_socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        udp_socket.bind(own_address)
+
+        def send_readings() -> None:
+            while True:
+                for address in peer_addresses:
+                    with contextlib.suppress(OSError):
+                        udp_socket.sendto(json.dumps([self.client, time.monotonic()]).encode(), address)
+                time.sleep(CLOCK_INTERVAL_SECONDS)
+
+        def receive_readings() -> None:
+            while True:
+                client, reading = json.loads(udp_socket.recv(256))
+                self.readings = {**self.readings, client: max(reading, self.readings.get(client, reading))}
+
+        for target in (send_readings, receive_readings):
+            threading.Thread(target=target, daemon=True).start()
+
+
+class Endpoints:
+    """Chooses endpoints as a load balancer does, so that a paused node cannot block every thread."""
+
+    MAX_IN_FLIGHT = 3
+
+    def __init__(self, urls: list[str]) -> None:
+        self.hosts = [urlsplit(url).netloc for url in urls]
+        self.in_flight: Counter[str] = Counter()
+        self.lock = threading.Lock()
+
+    def acquire_host(self, rng: random.Random, previous_host: str | None) -> str:
+        with self.lock:
+            hosts = rng.sample(self.hosts, len(self.hosts))
+            host = min(hosts, key=lambda host: (host == previous_host, self.in_flight[host] // self.MAX_IN_FLIGHT))
+            self.in_flight[host] += 1
+            return host
+
+    def release_host(self, host: str) -> None:
+        with self.lock:
+            self.in_flight[host] -= 1
+
+
+class Sdk:
+    """The connections of one thread."""
+
+    def __init__(
+        self, endpoints: Endpoints, signer: Signer, clock: VectorClock, seed: str, save_call: Callable[[Call], None]
+    ) -> None:
+        self.endpoints = endpoints
+        self.signer = signer
+        self.clock = clock
+        self.rng = random.Random(seed)
+        self.save_call = save_call
+        self.connections: dict[str, http.client.HTTPConnection] = {}
+
+    def execute_call(self, call: Call, request: Json, max_attempts: int = 4, abandons_first: bool = False) -> Call:
+        """Sends `request`, and its following pages, and saves `call`. Lower-case operations are admin requests.
+
+        With `abandons_first`, the first attempt's connection is closed before its response is read.
+        """
+        call.client, call.start = self.clock.client, self.clock.get_readings()
+        while True:
+            self.send_with_retries(call, request, max_attempts, abandons_first)
+            last_key = call.attempts[-1].response.get("LastEvaluatedKey")
+            if last_key is None:
+                break
+            request = {**request, "ExclusiveStartKey": last_key}
+        self.save_call(call)
+        return call
+
+    def send_with_retries(self, call: Call, request: Json, max_attempts: int, abandons_first: bool) -> None:
+        invocation_id = str(uuid.uuid4())
+        host = None
+        for number in range(1, max_attempts + 1):
+            headers = {}
+            if max_attempts > 1 or self.rng.random() < 0.5:
+                headers["amz-sdk-invocation-id"] = invocation_id
+                headers["amz-sdk-request"] = f"attempt={number}; max={max_attempts}"
+            host = self.endpoints.acquire_host(self.rng, host)
+            attempt = Attempt(host, 0, "unsent", request, headers=headers)
+            self.send_attempt(call.operation, attempt, abandons_first and number == 1)
+            attempt.end = time.monotonic()
+            self.endpoints.release_host(host)
+            call.attempts.append(attempt)
+            is_retryable = attempt.status not in (200, 400, 403, 404) or "Throttling" in attempt.get_error_type()
+            if not is_retryable:
+                return
+            if number < max_attempts and attempt.status != "abandoned":
+                time.sleep(self.rng.uniform(0, 0.025 * 2**number))
+
+    def send_attempt(self, operation: str, attempt: Attempt, is_abandoned: bool) -> None:
+        path = f"/admin/{operation}" if operation.islower() else "/"
+        body = json.dumps(attempt.request).encode()
+        headers = {
+            **attempt.headers,
+            "host": attempt.endpoint,
+            "content-type": "application/x-amz-json-1.0",
+            "x-amz-target": f"DynamoDB_20120810.{operation}",
+        }
+        connection = self.connections.pop(attempt.endpoint, None)
+        try:
+            if connection is None:
+                connection = http.client.HTTPConnection(attempt.endpoint, timeout=CONNECT_TIMEOUT_SECONDS)
+                connection.connect()
+                connection.sock.settimeout(RESPONSE_TIMEOUT_SECONDS)
+            attempt.status = "disconnected"
+            connection.request("POST", path, body, self.signer.sign_request(path, headers, body))
+            if is_abandoned:
+                time.sleep(self.rng.uniform(0, 0.004))
+                attempt.status = "abandoned"
+            else:
+                response = connection.getresponse()
+                attempt.response = json.loads(response.read() or "{}")
+                attempt.status = response.status
+                if not response.will_close:
+                    self.connections[attempt.endpoint] = connection
+                    return
+        except TimeoutError:
+            if attempt.status != "unsent":
+                attempt.status = "timeout"
+        except (OSError, http.client.HTTPException):
+            pass
+        if connection is not None:
+            connection.close()

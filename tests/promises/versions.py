@@ -1,0 +1,91 @@
+"""Infers the order of each key's versions, and the version that each observation saw.
+
+A version is the set of writes between two states. It has one write, except for an account, where commuting writes
+between two observed states have no visible order.
+"""
+
+from history import History, Mutation, Observation
+from record import get_key_kind
+
+Versions = list[set[str]]
+
+
+def order_list_versions(observations: list[Observation]) -> Versions:
+    """The final state is the order. Without one, the longest list is."""
+    logs = [observation.get_write_ids() for observation in observations]
+    final_logs = [log for log, observation in zip(logs, observations, strict=True) if observation.call.is_final]
+    order = max(final_logs or logs, key=len, default=[])
+    for log, observation in zip(logs, observations, strict=True):
+        if log == order[: len(log)]:
+            observation.version = len(log)
+    return [{write_id} for write_id in order]
+
+
+def order_account_versions(observations: list[Observation]) -> Versions:
+    """The observed sets of writes must form a chain of subsets."""
+    versions: Versions = []
+    previous_ids: set[str] = set()
+    states = [(set(observation.get_write_ids()), observation) for observation in observations]
+    for write_ids, observation in sorted(states, key=lambda state: len(state[0])):
+        if write_ids > previous_ids:
+            versions.append(write_ids - previous_ids)
+            previous_ids = write_ids
+        if write_ids == previous_ids:
+            observation.version = len(versions)
+    return versions
+
+
+def find_deleters(history: History, key: str, applied_ids: set[str]) -> tuple[list[Mutation], list[Mutation]]:
+    """Returns the mutations that certainly deleted the object at `key`, and those that may have."""
+    certain, possible = [], []
+    for write in history.writes_by_key[key].values():
+        mutation = history.mutations[write.id]
+        if write.kind != "delete":
+            continue
+        if len(mutation.writes) > 1:
+            if mutation.id in applied_ids:
+                certain.append(mutation)
+        elif mutation.acknowledgment:
+            if write.is_conditional or "Attributes" in mutation.acknowledgment.get_result().response:
+                certain.append(mutation)
+        elif mutation.outcome == "unknown":
+            possible.append(mutation)
+    return certain, possible
+
+
+def order_object_versions(history: History, key: str, applied_ids: set[str]) -> Versions:
+    """Version 1 is the creation and version 2 the deletion. An absent item can be before the first or after both."""
+    observations = history.observations[key]
+    creator = history.mutations.get(key.partition("/object-")[2])
+    if creator is None or creator.id not in applied_ids:
+        for observation in observations:
+            observation.version = None if observation.item else 0
+        return []
+    certain, possible = find_deleters(history, key, applied_ids)
+    deleters = certain or possible
+    creation_proofs = [observation.call for observation in observations if observation.item]
+    if creator.acknowledgment:
+        creation_proofs.append(creator.acknowledgment)
+    for observation in observations:
+        if observation.item:
+            observation.version = 1
+        elif all(observation.call.is_before(deleter.calls[0]) for deleter in deleters):
+            observation.version = 0
+        elif any(proof.is_before(observation.call) for proof in creation_proofs):
+            observation.version = 2
+    if certain or any(observation.version == 2 for observation in observations):
+        return [{creator.id}, {deleters[0].id} if len(deleters) == 1 else set()]
+    return [{creator.id}]
+
+
+def order_versions(history: History, applied_ids: set[str]) -> dict[str, Versions]:
+    versions = {}
+    for key in history.writes_by_key.keys() | history.observations.keys():
+        match get_key_kind(key):
+            case "list":
+                versions[key] = order_list_versions(history.observations[key])
+            case "account":
+                versions[key] = order_account_versions(history.observations[key])
+            case _:
+                versions[key] = order_object_versions(history, key, applied_ids)
+    return versions
