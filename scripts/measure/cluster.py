@@ -1,0 +1,209 @@
+"""A temporary three-node cluster on loopback, pinned to its own cores, for the measurements in this directory."""
+
+import argparse
+import json
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import urllib.request
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from client import ACCESS_KEY_ID, SECRET_ACCESS_KEY
+
+NODE_COUNT = 3
+PEER_PORT_OFFSET = 5050
+MIB = 1 << 20
+
+Summary = dict[str, Any]
+
+
+def create_parser(description: str | None, memory_mib: int = 2048) -> argparse.ArgumentParser:
+    """Returns a parser with the flags that all measurements share."""
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--binary", default="target/release/coppice", help="the program to measure")
+    parser.add_argument("--server-cores", default="0-5", help="cores of the nodes, in the syntax of taskset")
+    parser.add_argument("--client-cores", default="6-11", help="cores of the load generator")
+    parser.add_argument("--port", type=int, default=8000, help="API port of the first node")
+    parser.add_argument("--memory-mib", type=int, default=memory_mib, help="--memory of each node")
+    parser.add_argument("--parent-directory", type=Path, help="holds the temporary data directories")
+    return parser
+
+
+def wait_until(condition: Callable[[], object], description: str, timeout_seconds: float = 120) -> float:
+    """Polls `condition` until it returns a true value, and returns the seconds that this took."""
+    started_at = time.monotonic()
+    while not condition():
+        if time.monotonic() - started_at > timeout_seconds:
+            raise TimeoutError(f"{description} did not happen within timeout_seconds={timeout_seconds}")
+        time.sleep(0.02)
+    return time.monotonic() - started_at
+
+
+def sleep_until(unix_time: float) -> None:
+    time.sleep(max(0, unix_time - time.time()))
+
+
+@contextmanager
+def run_periodically(action: Callable[[], object], interval_seconds: float) -> Iterator[None]:
+    """Calls `action` on another thread until the context ends."""
+    stop_event = threading.Event()
+
+    def run_loop() -> None:
+        while not stop_event.wait(interval_seconds):
+            action()
+
+    thread = threading.Thread(target=run_loop)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
+
+
+class Node:
+    """One node process."""
+
+    def __init__(self, command: list[str], endpoint: str, data_directory: Path) -> None:
+        self.command, self.endpoint, self.data_directory = command, endpoint, data_directory
+        self.start_process()
+
+    def start_process(self) -> None:
+        with self.data_directory.with_suffix(".log").open("a") as log_file:
+            self.process = subprocess.Popen(self.command, stdout=log_file, stderr=log_file)
+
+    def kill_process(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def pause_process(self) -> None:
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume_process(self) -> None:
+        self.process.send_signal(signal.SIGCONT)
+
+    def read_health(self) -> dict[str, Any]:
+        """Returns the body of /health, or an empty one unless the node is ready."""
+        try:
+            with urllib.request.urlopen(f"{self.endpoint}/health", timeout=5) as response:
+                return dict(json.load(response))
+        except OSError:
+            return {}
+
+    def read_metric(self, name: str) -> float:
+        """Returns the sum of the series `coppice_<name>`."""
+        with urllib.request.urlopen(f"{self.endpoint}/metrics", timeout=10) as response:
+            lines = response.read().decode().splitlines()
+        prefixes = (f"coppice_{name} ", f"coppice_{name}{{")
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(prefixes))
+
+    def read_peak_rss_mib(self) -> int:
+        status = Path(f"/proc/{self.process.pid}/status").read_text()
+        return int(status.split("VmHWM:")[1].split()[0]) // 1024
+
+
+class Cluster:
+    """Three nodes that verify signatures."""
+
+    def __init__(self, options: argparse.Namespace, directory: Path) -> None:
+        self.options, self.directory = options, directory
+        self.credentials_file = directory / "credentials"
+        self.credentials_file.write_text(
+            f"[default]\naws_access_key_id = {ACCESS_KEY_ID}\naws_secret_access_key = {SECRET_ACCESS_KEY}\n"
+        )
+        self.runtime_directory = Path("/dev/shm") / directory.name
+        self.nodes: list[Node] = []
+        self.bench_processes: list[subprocess.Popen[str]] = []
+
+    def start_nodes(self, node_arguments: Sequence[str]) -> None:
+        ports = range(self.options.port, self.options.port + NODE_COUNT)
+        for index, port in enumerate(ports):
+            data_directory = self.directory / f"node-{index}"
+            flags = {
+                "--data-dir": data_directory,
+                "--runtime-dir": self.runtime_directory,
+                "--credentials-file": self.credentials_file,
+                "--listen": f"127.0.0.1:{port}",
+                "--join": ",".join(f"127.0.0.1:{port + PEER_PORT_OFFSET}" for port in ports),
+                "--threads": 2,
+                "--memory": f"{self.options.memory_mib}MB",
+            }
+            command = ["taskset", "-c", self.options.server_cores, self.options.binary, "node", *node_arguments]
+            command += [f"{name}={value}" for name, value in flags.items()]
+            self.nodes.append(Node(command, f"http://127.0.0.1:{port}", data_directory))
+        wait_until(lambda: self.run_command("init").returncode == 0, "founding the cluster")
+        self.wait_until_replicated()
+
+    def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        """Runs a `coppice` command against the first node."""
+        flags = [f"--endpoint={self.nodes[0].endpoint}", f"--credentials-file={self.credentials_file}"]
+        return subprocess.run([self.options.binary, *arguments, *flags], capture_output=True, text=True, check=False)
+
+    def wait_until_replicated(self, timeout_seconds: float = 120) -> float:
+        def is_replicated() -> bool:
+            return all(node.read_health().get("is_fully_replicated") for node in self.nodes)
+
+        return wait_until(is_replicated, "full replication", timeout_seconds)
+
+    def start_bench(self, arguments: str) -> subprocess.Popen[str]:
+        """Starts `coppice bench` with the space-separated `arguments`."""
+        command = ["taskset", "-c", self.options.client_cores, self.options.binary, "bench", *arguments.split()]
+        command += ["--threads=4", f"--credentials-file={self.credentials_file}"]
+        command.append("--endpoints=" + ",".join(node.endpoint for node in self.nodes))
+        with (self.directory / "bench.log").open("w") as log_file:
+            self.bench_processes.append(subprocess.Popen(command, stdout=log_file, stderr=log_file, text=True))
+        return self.bench_processes[-1]
+
+    def finish_bench(self, process: subprocess.Popen[str]) -> Summary:
+        """Returns the summary of a benchmark. Ends the measurement if it found a wrong answer or could not run."""
+        exit_status = process.wait()
+        lines = (self.directory / "bench.log").read_text().splitlines()
+        if exit_status != 0:
+            sys.exit(f"coppice bench ended with exit_status={exit_status}:\n" + "\n".join(lines[-20:])[:4000])
+        return dict(json.loads(lines[-1]))
+
+    def run_bench(self, arguments: str) -> Summary:
+        return self.finish_bench(self.start_bench(arguments))
+
+    def measure_peak_rate(self, duration_seconds: int = 10) -> float:
+        """Returns the requests per second of `purlane` in a closed loop. Creates its table if it is absent."""
+        summary = self.run_bench(f"purlane --concurrency=512 --warmup=5 --duration={duration_seconds}")
+        return float(summary["requests_per_second"])
+
+    def read_peak_rss_mib(self) -> int:
+        return max(node.read_peak_rss_mib() for node in self.nodes)
+
+
+@contextmanager
+def start_cluster(options: argparse.Namespace, node_arguments: Sequence[str] = ()) -> Iterator[Cluster]:
+    """Runs a new cluster, and removes its processes and files afterwards."""
+    with tempfile.TemporaryDirectory(prefix="coppice-", dir=options.parent_directory) as directory:
+        cluster = Cluster(options, Path(directory))
+        try:
+            cluster.start_nodes(node_arguments)
+            yield cluster
+        finally:
+            for process in [*cluster.bench_processes, *(node.process for node in cluster.nodes)]:
+                process.kill()
+                process.wait()
+            shutil.rmtree(cluster.runtime_directory, ignore_errors=True)
+
+
+def select_seconds(summary: Summary, start_time: float, end_time: float) -> list[Summary]:
+    """Returns the seconds of a benchmark's timeline that start in the given interval of Unix time."""
+    return [second for second in summary["timeline"] if start_time <= second["unix_time"] < end_time]
+
+
+def print_timeline(summary: Summary, origin_time: float) -> None:
+    print("second  answered  failed  p50 ms  p99 ms  max ms  write gap ms")
+    for second in summary["timeline"]:
+        counts = f"{second['unix_time'] - origin_time:6.0f} {second['answered_count']:9} {second['failed_count']:7}"
+        names = ["p50_ms", "p99_ms", "max_ms", "longest_write_gap_ms"]
+        print(counts, *(f"{second[name]:7.1f}" for name in names))

@@ -1,0 +1,115 @@
+"""Kills and pauses a node under `purlane` at 70% of its peak rate, and reports what clients see.
+
+The generator avoids the node's endpoint once it stops answering, as a load balancer would. Requests that were sent to
+a paused node wait for their timeout, so a probe client on another node measures the write gap.
+"""
+
+import itertools
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+
+from client import RawClient, create_table
+from cluster import (
+    Cluster,
+    Node,
+    create_parser,
+    print_timeline,
+    run_periodically,
+    select_seconds,
+    sleep_until,
+    start_cluster,
+)
+
+LOAD_FRACTION = 0.7
+OUTAGE_SECONDS = 8
+RETURN_SECONDS = 14
+PROBE_TABLE_COUNT = 12
+
+Fault = tuple[str, Callable[[Node], None], Callable[[Node], None]]
+FAULTS: list[Fault] = [
+    ("crash", Node.kill_process, Node.start_process),
+    ("silence", Node.pause_process, Node.resume_process),
+]
+
+
+class WriteProbe:
+    """Writes to one table through one node without retries, and records the time of each acknowledgment."""
+
+    def __init__(self, node: Node, table_name: str) -> None:
+        self.client, self.table_name = RawClient(node.endpoint), table_name
+        self.acknowledgment_times: list[float] = []
+        self.error_count = 0
+
+    def send_write(self) -> None:
+        item = {"pk": {"S": "probe"}, "sk": {"N": "0"}}
+        if self.client.send_request("PutItem", {"TableName": self.table_name, "Item": item})[0] == 200:
+            self.acknowledgment_times.append(time.time())
+        else:
+            self.error_count += 1
+
+    def find_longest_gap_ms(self, start_time: float, end_time: float) -> float:
+        pairs = itertools.pairwise([*self.acknowledgment_times, float("inf")])
+        return 1000 * max(later - earlier for earlier, later in pairs if later > start_time and earlier < end_time)
+
+
+def measure_fault(cluster: Cluster, rate: float, fault: Fault) -> None:
+    name, begin_fault, end_fault = fault
+    start_time = int(time.time()) + 4
+    fault_time = start_time + 5
+    return_time = fault_time + OUTAGE_SECONDS
+    end_time = return_time + RETURN_SECONDS
+    bench = cluster.start_bench(
+        f"purlane --rate={rate:.0f} --duration={end_time - start_time} --start-at={start_time} "
+        "--concurrency=8192 --max-backlog=5"
+    )
+    *_, survivor, victim = sorted(cluster.nodes, key=lambda node: node.read_metric("led_groups"))
+    probes = [WriteProbe(survivor, f"probe-{index}") for index in range(PROBE_TABLE_COUNT)]
+    with ExitStack() as threads:
+        for probe in probes:
+            threads.enter_context(run_periodically(probe.send_write, 0.01))
+        sleep_until(fault_time)
+        begin_fault(victim)
+        sleep_until(return_time)
+        end_fault(victim)
+        sleep_until(end_time + 0.5)
+    summary = cluster.finish_bench(bench)
+    if cluster.options.timeline:
+        print_timeline(summary, fault_time)
+    print(
+        f"{name}: failed calls {summary['failed_call_count']}, never sent {summary['dropped_count']}, "
+        f"failed tries {summary['errors']['by_type']}, probe errors {sum(probe.error_count for probe in probes)}, "
+        f"verified {summary['verified']}"
+    )
+    phases = {"before": (start_time + 1, fault_time - 1), "outage": (fault_time, return_time - 1)}
+    for phase, interval in {**phases, "return": (return_time, end_time - 1)}.items():
+        seconds = select_seconds(summary, *interval)
+        print(
+            f"  {phase}: longest write gap {max(probe.find_longest_gap_ms(*interval) for probe in probes):.0f} ms, "
+            f"worst second's p50 {max(second['p50_ms'] for second in seconds):.1f} ms "
+            f"and p99 {max(second['p99_ms'] for second in seconds):.0f} ms"
+        )
+    cluster.wait_until_replicated()
+
+
+def run_measurement() -> None:
+    parser = create_parser(__doc__)
+    parser.add_argument("--preload-seconds", type=int, default=0, help="time of the same load before the first fault")
+    parser.add_argument("--repeat-count", type=int, default=1, help="number of faults of each kind")
+    parser.add_argument("--timeline", action="store_true", help="print every second")
+    options = parser.parse_args()
+    with start_cluster(options) as cluster:
+        # The roots of the tables are spread over the groups, so that some of them lose their leader.
+        for index in range(PROBE_TABLE_COUNT):
+            create_table(RawClient(cluster.nodes[0].endpoint), f"probe-{index}")
+        rate = LOAD_FRACTION * cluster.measure_peak_rate()
+        print(f"load: {rate:.0f} requests/s")
+        if options.preload_seconds:
+            cluster.run_bench(f"purlane --rate={rate:.0f} --duration={options.preload_seconds}")
+        for fault in FAULTS * options.repeat_count:
+            measure_fault(cluster, rate, fault)
+        print(f"peak RSS {cluster.read_peak_rss_mib()} of {options.memory_mib} MiB")
+
+
+if __name__ == "__main__":
+    run_measurement()
