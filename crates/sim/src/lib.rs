@@ -8,10 +8,12 @@ mod client;
 mod faults;
 mod operator;
 mod profile;
+mod scale;
 mod scenario;
 mod simulation;
 mod workloads;
 mod world;
 
 pub use campaign::{CampaignReport, run_campaign};
+pub use scale::{ScaleOptions, run_scale};
 pub use simulation::{Counters, SeedReport, run_seed};

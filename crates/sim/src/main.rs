@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use clap::Parser;
-use coppicedb_sim::run_campaign;
+use clap::{Parser, Subcommand};
+use coppicedb_sim::{ScaleOptions, run_campaign, run_scale};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -14,6 +14,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Runs simulated clusters under faults, and exits with status 1 if a check fails.
 #[derive(Parser)]
 struct Arguments {
+    #[command(subcommand)]
+    mode: Option<Mode>,
     /// The seeds to run, as START..END. END is excluded.
     #[arg(long, value_parser = parse_range, default_value = "0..100")]
     seeds: Range<u64>,
@@ -34,6 +36,12 @@ struct Arguments {
     counters: bool,
 }
 
+#[derive(Subcommand)]
+enum Mode {
+    /// Runs one large cluster of slow machines, and prints its resource usage in each phase.
+    Scale(ScaleOptions),
+}
+
 fn parse_range(text: &str) -> anyhow::Result<Range<u64>> {
     let (start, end) = text.split_once("..").context("expected START..END")?;
     let range = start.parse()?..end.parse()?;
@@ -45,6 +53,10 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     if arguments.trace {
         tracing_subscriber::fmt().without_time().with_target(false).with_max_level(tracing::Level::TRACE).init();
+    }
+    if let Some(Mode::Scale(options)) = arguments.mode {
+        let failure = run_scale(options, |line| println!("{line}")).failure;
+        return failure.inspect(|message| println!("failed: {message}")).map_or(ExitCode::SUCCESS, |_| ExitCode::FAILURE);
     }
     let seeds = arguments.seed.map_or_else(|| arguments.seeds.start..=arguments.seeds.end - 1, |seed| seed..=seed);
     let thread_count = arguments.threads.or(std::thread::available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN);

@@ -26,9 +26,23 @@ pub(crate) fn choose_duration(rng: &mut Rng, milliseconds: Range<f64>) -> Durati
     Duration::from_secs_f64(choose_magnitude(rng, milliseconds) / 1e3)
 }
 
+/// The costs that matter on a large cluster of small machines. By default there are none.
+#[derive(Debug, Default)]
+pub(crate) struct Hardware {
+    /// The CPU time of sending one frame, and of reading the frames of one peer in one turn.
+    pub frame_cost: Duration,
+    /// The CPU time of one client request at its gateway.
+    pub request_cost: Duration,
+    /// The percentage of pairs of machines whose first packet takes up to seconds.
+    pub slow_connection_percent: u8,
+}
+
 #[derive(Debug)]
 pub(crate) struct Profile {
     pub machine_count: usize,
+    /// Nodes are given the addresses of this many machines.
+    pub max_join_address_count: usize,
+    pub hardware: Hardware,
     pub zone_count: usize,
     /// Faults begin with the first start and last this long. They pause until the cluster is fully replicated.
     pub founding_fault_duration: Duration,
@@ -62,6 +76,8 @@ impl Profile {
         let has_small_queues = rng.u8(..5) == 0;
         Self {
             has_small_queues,
+            max_join_address_count: MAX_MACHINE_COUNT,
+            hardware: Hardware::default(),
             machine_count: [3, 3, 3, 4, 4, 5, 5, 6, MAX_MACHINE_COUNT][rng.usize(..9)],
             zone_count: rng.usize(1..=4),
             founding_fault_duration: if rng.u8(..4) == 0 { choose_duration(rng, 1e3..5e3) } else { Duration::ZERO },

@@ -35,13 +35,21 @@ pub struct SeedReport {
 /// Runs the simulation that `seed` determines.
 pub fn run_seed(seed: u64) -> SeedReport {
     let mut rng = Rng::with_seed(seed);
-    let profile = Rc::new(Profile::generate(&mut rng));
+    run_simulation(Profile::generate(&mut rng), rng, run_scenario)
+}
+
+/// Runs `scenario` and the checks that it starts.
+pub(crate) fn run_simulation<F>(profile: Profile, rng: Rng, scenario: impl FnOnce(Simulation) -> F) -> SeedReport
+where
+    F: Future<Output = Result<()>> + 'static,
+{
+    let profile = Rc::new(profile);
     tracing::info!(?profile);
     let world = Rc::new(RefCell::new(World::new(Rc::clone(&profile), rng)));
     let result = catch_unwind(AssertUnwindSafe(|| {
         let mut pool = LocalPool::new();
         let simulation = Simulation { world: Rc::clone(&world), spawner: pool.spawner(), profile };
-        simulation.spawn_check(run_scenario(simulation.clone()));
+        simulation.spawn_check(scenario(simulation.clone()));
         loop {
             let now = simulation.get_time();
             tracing::info_span!("task", ?now).in_scope(|| pool.run_until_stalled());

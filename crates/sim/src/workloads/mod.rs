@@ -35,7 +35,7 @@ pub(crate) fn build_schema() -> KeySchema {
 
 /// An item's table and key attributes, from which its writes are built. Values are integers, written as `:name`.
 #[derive(Clone, Debug)]
-struct ItemAddress {
+pub(crate) struct ItemAddress {
     table_id: TableId,
     hash_key: String,
     sort_key: String,
@@ -58,11 +58,11 @@ fn get_sort_number(item: &Item) -> Option<u64> {
 }
 
 impl ItemAddress {
-    fn new(table_id: TableId, hash_key: u64, sort_key: u64) -> Self {
+    pub(crate) fn new(table_id: TableId, hash_key: u64, sort_key: u64) -> Self {
         Self { table_id, hash_key: hash_key.to_string(), sort_key: format!("{sort_key:05}") }
     }
 
-    fn build_key(&self) -> Key {
+    pub(crate) fn build_key(&self) -> Key {
         build_key(self.table_id, self.hash_key.as_bytes(), self.sort_key.as_bytes())
     }
 
@@ -81,7 +81,7 @@ impl ItemAddress {
     }
 
     /// Puts an item with the number `revision` and `padding_bytes` of other data.
-    fn build_put(&self, revision: i64, padding_bytes: usize, condition: Option<Condition>) -> ItemWrite {
+    pub(crate) fn build_put(&self, revision: i64, padding_bytes: usize, condition: Option<Condition>) -> ItemWrite {
         let (revision, padding) = (format_numbers(&[("revision", revision)]), "x".repeat(padding_bytes));
         let item = Item::from_json(&format!(r#"{{{},{revision},"pad":{{"S":"{padding}"}}}}"#, self.format_key()));
         self.build_write(WriteKind::Put(item.expect("a workload's item is valid")), condition)

@@ -10,7 +10,7 @@ use coppicedb_storage::memory::{DiskImage, MemoryDisk};
 use coppicedb_storage::{OpenError, Opened, Storage};
 
 use super::process::Process;
-use super::{Event, ProcessId, World};
+use super::{Event, ProcessId, Usage, World};
 use crate::profile::{MAX_CLOCK_DRIFT, choose_duration};
 
 pub(crate) type MachineIndex = usize;
@@ -53,6 +53,9 @@ pub(crate) struct Machine {
     pub disk_stalled_until: Duration,
     /// Disk jobs take this many times longer until the given time.
     pub disk_slowdown: (u32, Duration),
+    /// Turns take this many times longer.
+    pub cpu_slowdown: u32,
+    pub usage: Usage,
 }
 
 impl Machine {
@@ -77,6 +80,8 @@ impl World {
             disk_full_until: Duration::ZERO,
             disk_stalled_until: Duration::ZERO,
             disk_slowdown: (1, Duration::ZERO),
+            cpu_slowdown: 1,
+            usage: Usage::default(),
         });
         self.start_process(index);
     }
@@ -117,8 +122,9 @@ impl World {
     }
 
     fn build_node_config(&self, index: MachineIndex) -> NodeConfig {
+        let machine_count = self.machines.len().max(self.profile.machine_count);
         NodeConfig {
-            join_addresses: (0..self.machines.len().max(self.profile.machine_count)).map(build_address).collect(),
+            join_addresses: (0..machine_count.min(self.profile.max_join_address_count)).map(build_address).collect(),
             machine: format!("machine-{index}"),
             zone: format!("zone-{}", index % self.profile.zone_count),
             thread_count: 1,

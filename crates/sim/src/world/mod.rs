@@ -6,6 +6,7 @@ mod machine;
 mod network;
 mod ownership;
 mod process;
+mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -20,7 +21,8 @@ pub(crate) use self::machine::{Machine, MachineIndex, Termination};
 use self::network::{Frame, Network};
 pub(crate) use self::process::Input;
 use self::process::Worker;
-use crate::profile::Profile;
+pub(crate) use self::usage::Usage;
+use crate::profile::{MAX_MACHINE_COUNT, Profile};
 use crate::{Counters, SeedReport};
 
 /// Identifies one run of a node's process. It is unique among all machines.
@@ -65,7 +67,7 @@ impl World {
             now: Duration::ZERO,
             rng,
             machines: Vec::new(),
-            network: Network::default(),
+            network: Network::new(profile.machine_count.max(MAX_MACHINE_COUNT)),
             fault_phase_end: Duration::MAX,
             has_frozen_clock: false,
             lost_node_ids: BTreeSet::new(),

@@ -3,12 +3,15 @@
 //! Invariant: a connection delivers a prefix of its frames, in order and once. After a failure the sender's frames are
 //! dropped until it gets a disconnect. The frames of a failed connection can arrive after those of its successor.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
 use super::{Event, Input, MachineIndex, ProcessId, World};
-use crate::profile::{MAX_MACHINE_COUNT, choose_duration};
+use crate::profile::choose_duration;
+
+const SLOW_CONNECTION_DELAY_MS: Range<f64> = 500.0..4e3;
 
 pub(crate) struct Frame {
     sender: MachineIndex,
@@ -24,7 +27,7 @@ struct Connection {
 }
 
 /// One direction between two machines.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Link {
     /// Frames that are sent before this time are lost, which fails the connection.
     pub blocked_until: Duration,
@@ -38,19 +41,42 @@ pub(crate) struct Link {
     last_arrival: Duration,
 }
 
-#[derive(Default)]
 pub(crate) struct Network {
     /// By sender, then by receiver.
-    pub links: [[Link; MAX_MACHINE_COUNT]; MAX_MACHINE_COUNT],
+    pub links: Vec<Vec<Link>>,
     /// The failed connections whose frames in flight are lost.
     discarded_connection_ids: FxHashSet<u64>,
 }
 
+impl Network {
+    pub fn new(machine_count: usize) -> Self {
+        let links = vec![vec![Link::default(); machine_count]; machine_count];
+        Self { links, discarded_connection_ids: FxHashSet::default() }
+    }
+
+    /// Returns the number of connections that `sender` has open.
+    pub fn count_connections(&self, sender: MachineIndex) -> usize {
+        self.links[sender].iter().filter(|link| link.connection.is_some()).count()
+    }
+}
+
 impl World {
+    /// Stalls both directions between two machines that have no connection yet.
+    fn delay_first_packet(&mut self, sender: MachineIndex, receiver: MachineIndex) {
+        let (percent, links) = (self.profile.hardware.slow_connection_percent, &mut self.network.links);
+        let pairs = [(sender, receiver), (receiver, sender)];
+        if percent > 0 && pairs.iter().all(|&(a, b)| links[a][b].connection.is_none()) && self.rng.u8(..100) < percent {
+            let end = self.now + choose_duration(&mut self.rng, SLOW_CONNECTION_DELAY_MS);
+            pairs.into_iter().for_each(|(a, b)| links[a][b].stalled_until = end);
+        }
+    }
+
     pub(super) fn send_frame(&mut self, sender: MachineIndex, receiver: MachineIndex, bytes: Vec<u8>) {
         self.digest.update(&self.now.as_nanos().to_le_bytes());
         self.digest.update(&bytes);
         let (latency, id) = (self.choose_latency(self.profile.network_latency), self.allocate_id());
+        self.delay_first_packet(sender, receiver);
+        let sent_at = self.machines[sender].usage.busy_until.max(self.now);
         let receiver_process_id = self.machines.get(receiver).and_then(|machine| machine.get_process_id());
         let link = &mut self.network.links[sender][receiver];
         if link.is_failed {
@@ -63,7 +89,7 @@ impl World {
             return self.fail_link(sender, receiver, false);
         };
         let latency = if self.now < link.slowdown.1 { latency * link.slowdown.0 } else { latency };
-        link.last_arrival = (self.now + latency).max(link.stalled_until).max(link.last_arrival);
+        link.last_arrival = (sent_at + latency).max(link.stalled_until).max(link.last_arrival);
         let arrival = link.last_arrival;
         self.schedule_event(arrival, Event::DeliverFrame(Frame { sender, receiver, connection, bytes }));
     }
@@ -105,7 +131,7 @@ impl World {
 
     /// Ends the connections of a machine whose process has stopped.
     pub(super) fn close_connections(&mut self, machine: MachineIndex, is_reset: bool) {
-        for peer in 0..MAX_MACHINE_COUNT {
+        for peer in 0..self.network.links.len() {
             self.fail_link(machine, peer, is_reset);
             self.network.links[machine][peer].is_failed = false;
             if is_reset && self.network.links[peer][machine].connection.is_some() {

@@ -187,11 +187,14 @@ impl World {
         }
         let _span = tracing::info_span!("node", machine = index, ?now).entered();
         self.has_wakeup |= process.inputs.iter().any(|input| matches!(input, Input::Request { .. }));
+        machine.usage.begin_turn(&process.inputs);
         process.submit_inputs(now);
         let mut output = Output::default();
         if let Err(error) = process.node.finish_turn(process.convert_time(now), &mut output) {
             return self.handle_fatal_error(index, &error);
         }
+        let duration = machine.usage.finish_turn(now, &output, &self.profile.hardware, machine.cpu_slowdown);
+        process.paused_until = process.paused_until.max(now + duration);
         for (group_id, term, _) in process.node.iterate_partition_leaders() {
             let highest_term = self.highest_terms.entry(group_id).or_default();
             *highest_term = term.max(*highest_term);

@@ -1,0 +1,250 @@
+//! One large cluster of slow machines: founding, cold tables, cold gateways, and the loss of machines.
+//!
+//! Invariant: nodes have their default timeouts, so what goes wrong here goes wrong on real machines of this speed.
+
+mod monitor;
+mod traffic;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use coppicedb_controller::{AdminRequest, AdminResponse};
+use coppicedb_partition::PartitionConfig;
+use coppicedb_protocol::{ClusterSettings, GroupId};
+use coppicedb_replica::ReplicaConfig;
+use coppicedb_router::RouterConfig;
+use coppicedb_storage::StorageConfig;
+use fastrand::Rng;
+
+use self::monitor::Monitor;
+use self::traffic::{SMALL_LEAF_TABLE_NAME, Traffic};
+use crate::SeedReport;
+use crate::operator::POLL_INTERVAL;
+use crate::profile::{Hardware, Profile};
+use crate::simulation::{Simulation, run_simulation};
+use crate::world::{Input, MachineIndex, Termination};
+
+const ZONE_COUNT: usize = 3;
+const JOIN_ADDRESS_COUNT: usize = 3;
+const SLOW_MACHINE_FACTOR: u32 = 3;
+const PHASE_TIMEOUT: Duration = Duration::from_secs(150);
+/// The duration of a fault, and of the observation after it.
+const FAULT_DURATION: Duration = Duration::from_secs(15);
+
+/// A phase that can be left out. Phases run in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Phase {
+    /// Sends `status`, `tree` and `hot-keys`.
+    Inspection,
+    /// Stops all replicas of the controller.
+    ControllerDown,
+    /// Destroys 1% of the machines, all in one zone.
+    MachineLoss,
+    /// Cuts the power of one zone, and restores it.
+    ZoneLoss,
+    /// Restarts every process at once, which empties every route cache.
+    ColdStart,
+}
+
+/// The size and the hardware of the cluster.
+#[derive(Clone, Debug, clap::Parser)]
+pub struct ScaleOptions {
+    /// The number of machines.
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(9..=2_000))]
+    pub nodes: u16,
+    /// The number of leaves of the table with the small size limit, for each machine.
+    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u16).range(1..))]
+    pub leaves_per_node: u16,
+    /// Item writes per second for each machine. The split limits are in proportion: the defaults apply at 250.
+    #[arg(long, default_value_t = 25, value_parser = clap::value_parser!(u16).range(1..))]
+    pub write_rate: u16,
+    /// Seconds over which the machines start.
+    #[arg(long, default_value_t = 30)]
+    pub start_seconds: u16,
+    /// Seconds of traffic before the first fault.
+    #[arg(long, default_value_t = 40)]
+    pub load_seconds: u16,
+    /// Microseconds of CPU time to send or to receive a frame.
+    #[arg(long, default_value_t = 300)]
+    pub frame_cost_us: u16,
+    /// The percentage of machines that are three times slower.
+    #[arg(long, default_value_t = 5)]
+    pub slow_machine_percent: u8,
+    /// The percentage of pairs of machines whose first packet takes 0.5 to 4 s.
+    #[arg(long, default_value_t = 10)]
+    pub slow_connection_percent: u8,
+    /// The phases to leave out.
+    #[arg(long, value_delimiter = ',')]
+    pub skip: Vec<Phase>,
+    /// Determines the run.
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+}
+
+/// Runs the cluster that `options` describes, and passes each line of measurements to `print_line`.
+pub fn run_scale(options: ScaleOptions, print_line: impl Fn(&str) + 'static) -> SeedReport {
+    let mut rng = Rng::with_seed(options.seed);
+    let profile = build_profile(&options, &mut rng);
+    run_simulation(profile, rng, |simulation| async move {
+        let monitor = Rc::new(Monitor::new(simulation.clone(), Box::new(print_line)));
+        let _reports = simulation.spawn_task(Rc::clone(&monitor).print_periodically());
+        Scenario { simulation, monitor, options }.run_phases().await
+    })
+}
+
+fn build_profile(options: &ScaleOptions, rng: &mut Rng) -> Profile {
+    let mut settings = ClusterSettings::default();
+    settings.split_limits.write_rate = 2 * u32::from(options.write_rate);
+    settings.split_limits.read_rate = 6 * u32::from(options.write_rate);
+    Profile {
+        machine_count: options.nodes.into(),
+        max_join_address_count: JOIN_ADDRESS_COUNT,
+        hardware: Hardware {
+            frame_cost: Duration::from_micros(options.frame_cost_us.into()),
+            request_cost: Duration::from_micros(100),
+            slow_connection_percent: options.slow_connection_percent,
+        },
+        zone_count: ZONE_COUNT,
+        network_latency: Duration::from_micros(500),
+        disk_latency: Duration::from_millis(1),
+        turn_delay: Duration::ZERO,
+        has_clock_skew: false,
+        retry_percent: 0,
+        settings,
+        partition: PartitionConfig::default(),
+        replica: ReplicaConfig::default(),
+        router: RouterConfig::default(),
+        storage: StorageConfig { segment_bytes: 256 << 10, ..StorageConfig::from_memory_budget(64 << 20) },
+        ..Profile::generate(rng)
+    }
+}
+
+struct Scenario {
+    simulation: Simulation,
+    monitor: Rc<Monitor>,
+    options: ScaleOptions,
+}
+
+impl Scenario {
+    async fn run_phases(&self) -> Result<()> {
+        let simulation = &self.simulation;
+        simulation.get_world().fault_phase_end = Duration::ZERO;
+        self.run_phase("founding", self.found_cluster()).await?;
+        self.observe_cluster("idle", Duration::from_secs(10)).await;
+        let traffic = Traffic::create_tables(simulation.clone(), Rc::clone(&self.monitor), &self.options).await?;
+        let requests = simulation.spawn_task(Rc::clone(&traffic).send_requests());
+        self.observe_cluster("cold tables", Duration::from_secs(self.options.load_seconds.into())).await;
+        for phase in <Phase as clap::ValueEnum>::value_variants() {
+            if !self.options.skip.contains(phase) {
+                self.run_optional_phase(*phase).await?;
+            }
+        }
+        drop(requests);
+        self.run_phase("verification", traffic.verify_items()).await?;
+        simulation.get_world().check_ownership().map(drop)
+    }
+
+    async fn run_optional_phase(&self, phase: Phase) -> Result<()> {
+        let machines = self.simulation.get_world().list_machines();
+        let first_zone = machines.iter().copied().filter(|index| index % ZONE_COUNT == 0);
+        match phase {
+            Phase::Inspection => return self.run_phase("inspection", self.inspect_cluster()).await,
+            Phase::ControllerDown => self.interrupt_machines("controller down", self.find_controllers()?, Termination::Crash).await,
+            Phase::ZoneLoss => self.interrupt_machines("zone down", first_zone.collect(), Termination::PowerLoss).await,
+            Phase::MachineLoss => {
+                let mut world = self.simulation.get_world();
+                for index in first_zone.rev().take(machines.len().div_ceil(100)) {
+                    world.stop_process(index, Termination::PowerLoss);
+                    world.machines[index].is_retired = true;
+                }
+            }
+            Phase::ColdStart => {
+                let mut world = self.simulation.get_world();
+                machines.iter().for_each(|&index| world.stop_process(index, Termination::Crash));
+                machines.iter().for_each(|&index| world.start_process(index));
+            }
+        }
+        self.run_phase(&format!("recovery from {phase:?}"), async {
+            self.simulation.sleep_for(FAULT_DURATION).await;
+            self.wait_until_healthy().await
+        })
+        .await
+    }
+
+    async fn run_phase(&self, name: &str, phase: impl Future<Output = Result<()>>) -> Result<()> {
+        self.monitor.begin_phase(name);
+        self.simulation.run_phase(name, PHASE_TIMEOUT, phase).await
+    }
+
+    async fn observe_cluster(&self, name: &str, duration: Duration) {
+        self.monitor.begin_phase(name);
+        self.simulation.sleep_for(duration).await;
+    }
+
+    /// Sends `init` when half of the machines have started, so the others join a running cluster.
+    async fn found_cluster(&self) -> Result<()> {
+        let (simulation, mut rng) = (&self.simulation, self.simulation.fork_rng());
+        let machine_count = simulation.profile.machine_count;
+        let interval = Duration::from_secs(self.options.start_seconds.into()) / machine_count as u32;
+        let mut initialization = None;
+        for index in 0..machine_count {
+            simulation.get_world().add_machine();
+            if rng.u8(..100) < self.options.slow_machine_percent {
+                simulation.get_world().machines[index].cpu_slowdown = SLOW_MACHINE_FACTOR;
+            }
+            if index == machine_count / 2 {
+                let (sender, receiver) = futures::channel::oneshot::channel();
+                simulation.get_world().push_input(0, Input::Admin(AdminRequest::Init, sender));
+                initialization = Some(receiver);
+            }
+            simulation.sleep_for(interval).await;
+        }
+        initialization.context("no machine got init")?.await??;
+        self.wait_until_healthy().await
+    }
+
+    /// Waits until the controller finds every group fully replicated, and every running node knows it.
+    async fn wait_until_healthy(&self) -> Result<()> {
+        let machines = self.simulation.get_world().list_machines();
+        let is_healthy = async |index| {
+            let response = self.simulation.send_admin_request_to(index, AdminRequest::Health).await;
+            matches!(response, Some(AdminResponse::Health(health)) if health.is_fully_replicated)
+        };
+        while futures::future::join_all(machines.iter().map(|&index| is_healthy(index))).await.contains(&false) {
+            self.simulation.sleep_for(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    fn find_controllers(&self) -> Result<Vec<MachineIndex>> {
+        let map = self.simulation.get_map().context("a node is down")?;
+        let members = map.groups[&GroupId::CONTROLLER].members.iter();
+        Ok(members.filter_map(|&node_id| self.simulation.get_world().find_machine(node_id)).collect())
+    }
+
+    async fn interrupt_machines(&self, name: &str, machines: Vec<MachineIndex>, termination: Termination) {
+        self.monitor.begin_phase(name);
+        machines.iter().for_each(|&index| self.simulation.get_world().stop_process(index, termination));
+        self.simulation.sleep_for(FAULT_DURATION).await;
+        machines.iter().for_each(|&index| self.simulation.get_world().start_process(index));
+    }
+
+    async fn inspect_cluster(&self) -> Result<()> {
+        let table = SMALL_LEAF_TABLE_NAME.to_owned();
+        let hot_keys = AdminRequest::HotKeys { table: table.clone(), limit: 10 };
+        for request in [AdminRequest::Status, AdminRequest::Tree { table }, hot_keys] {
+            let started_at = self.simulation.get_time();
+            let missing_count = match self.simulation.send_admin_request(request.clone()).await {
+                Some(AdminResponse::Status(status)) => status.nodes.iter().filter(|node| !node.up).count(),
+                Some(AdminResponse::Tree(tree)) => tree.unavailable_groups.len(),
+                Some(AdminResponse::HotKeys(hot_keys)) => hot_keys.unavailable_groups.len(),
+                response => anyhow::bail!("request={request:?} got response={response:?}"),
+            };
+            let duration = self.simulation.get_time() - started_at;
+            self.monitor.print_line(&format!("{request:?} took {duration:.1?}, missing_count={missing_count}"));
+            ensure!(missing_count < self.simulation.profile.machine_count, "request={request:?} lacks most answers");
+        }
+        Ok(())
+    }
+}

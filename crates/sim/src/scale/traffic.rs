@@ -1,0 +1,140 @@
+//! Open-loop traffic from every gateway, with as many reads for each write as the `purlane` benchmark.
+//!
+//! Half of the items are in a table with the default limits. In the other table each item is a leaf of its own.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use coppicedb_controller::AdminRequest;
+use coppicedb_model::{Key, TableId};
+use coppicedb_node::REQUEST_TIMEOUT;
+use coppicedb_protocol::{CallIdentity, ClientRequest, ClientResponse, ClientResult, ItemWrite};
+use fastrand::Rng;
+use futures::StreamExt;
+use futures::channel::oneshot;
+
+use super::ScaleOptions;
+use super::monitor::Monitor;
+use crate::simulation::Simulation;
+use crate::workloads::ItemAddress;
+use crate::world::{Input, MachineIndex};
+
+pub(super) const SMALL_LEAF_TABLE_NAME: &str = "small-leaves";
+/// Of 100 requests, these are reads and transactions. The rest are plain writes, which makes 48 item writes.
+const READ_PERCENT: u8 = 70;
+const TRANSACTION_PERCENT: u8 = 6;
+const TRANSACTION_ITEM_COUNT: u64 = 4;
+const WRITES_PER_REQUEST: f64 = 0.48;
+const BURST_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_VERIFICATION_TRY_COUNT: usize = 3;
+
+pub(super) struct Traffic {
+    simulation: Simulation,
+    monitor: Rc<Monitor>,
+    table_ids: [TableId; 2],
+    /// In each table.
+    item_count: u64,
+    request_rate: f64,
+    acknowledged_keys: RefCell<BTreeSet<Key>>,
+}
+
+impl Traffic {
+    pub async fn create_tables(simulation: Simulation, monitor: Rc<Monitor>, options: &ScaleOptions) -> Result<Rc<Self>> {
+        let table_ids = [simulation.create_table("default-leaves").await?, simulation.create_table(SMALL_LEAF_TABLE_NAME).await?];
+        let table = SMALL_LEAF_TABLE_NAME.to_owned();
+        let request = AdminRequest::SetLimits { table, size_bytes: Some(1), write_rate: None, read_rate: None };
+        while simulation.send_admin_request(request.clone()).await.is_none() {
+            simulation.sleep_for(crate::operator::POLL_INTERVAL).await;
+        }
+        Ok(Rc::new(Self {
+            simulation,
+            monitor,
+            table_ids,
+            item_count: u64::from(options.nodes) * u64::from(options.leaves_per_node),
+            request_rate: f64::from(options.nodes) * f64::from(options.write_rate) / WRITES_PER_REQUEST,
+            acknowledged_keys: RefCell::default(),
+        }))
+    }
+
+    /// Runs until it is canceled.
+    pub async fn send_requests(self: Rc<Self>) {
+        let (mut rng, mut due_count) = (self.simulation.fork_rng(), 0.0);
+        loop {
+            due_count += self.request_rate * BURST_INTERVAL.as_secs_f64();
+            while due_count >= 1.0 {
+                due_count -= 1.0;
+                let (traffic, request) = (Rc::clone(&self), self.build_request(&mut rng));
+                let machine = self.choose_running_machine(&mut rng);
+                self.simulation.spawn_task(async move { traffic.execute_request(machine, request).await }).forget();
+            }
+            self.simulation.sleep_for(BURST_INTERVAL).await;
+        }
+    }
+
+    fn choose_running_machine(&self, rng: &mut Rng) -> MachineIndex {
+        let world = self.simulation.get_world();
+        let mut indexes = std::iter::repeat_with(|| rng.usize(..world.machines.len()));
+        indexes.find(|&index| world.machines[index].process.is_some()).expect("the iterator is endless")
+    }
+
+    fn build_request(&self, rng: &mut Rng) -> ClientRequest {
+        let (table_id, hash_key) = (self.table_ids[rng.usize(..2)], rng.u64(..self.item_count));
+        let get_address = |offset| ItemAddress::new(table_id, (hash_key + offset) % self.item_count, 0);
+        let build_put = |offset| -> ItemWrite { get_address(offset).build_put(0, 0, None) };
+        match rng.u8(..100) {
+            percent if percent < READ_PERCENT => ClientRequest::Read([get_address(0).build_key()].into()),
+            percent if percent < READ_PERCENT + TRANSACTION_PERCENT => {
+                let writes = (0..TRANSACTION_ITEM_COUNT).map(build_put).collect();
+                ClientRequest::Transaction(self.simulation.build_transaction(writes))
+            }
+            _ => ClientRequest::Write(build_put(0), CallIdentity { id: rng.u128(..), try_number: 1 }),
+        }
+    }
+
+    async fn send_request(&self, machine: MachineIndex, request: ClientRequest) -> Option<ClientResult> {
+        let ((sender, receiver), deadline) = (oneshot::channel(), self.simulation.get_time() + REQUEST_TIMEOUT);
+        self.simulation.get_world().push_input(machine, Input::Request { request, deadline, sender });
+        receiver.await.ok()
+    }
+
+    async fn execute_request(&self, machine: MachineIndex, request: ClientRequest) {
+        let written_keys = match &request {
+            ClientRequest::Write(write, _) => vec![write.key.clone()],
+            ClientRequest::Transaction(transaction) => transaction.writes.iter().map(|write| write.key.clone()).collect(),
+            _ => Vec::new(),
+        };
+        let started_at = self.simulation.get_time();
+        let is_served = matches!(self.send_request(machine, request).await, Some(Ok(_)));
+        self.monitor.record_request(is_served.then(|| self.simulation.get_time() - started_at));
+        if is_served {
+            self.acknowledged_keys.borrow_mut().extend(written_keys);
+        }
+    }
+
+    /// Fails unless every item whose write was acknowledged exists.
+    pub async fn verify_items(&self) -> Result<()> {
+        let keys = self.acknowledged_keys.take();
+        ensure!(!keys.is_empty(), "no write was acknowledged");
+        self.monitor.print_line(&format!("reading item_count={}", keys.len()));
+        let reads = futures::stream::iter(keys).map(|key| self.verify_item(key));
+        let mut results = reads.buffer_unordered(20 * self.simulation.profile.machine_count);
+        while let Some(result) = results.next().await {
+            result?;
+        }
+        Ok(())
+    }
+
+    async fn verify_item(&self, key: Key) -> Result<()> {
+        for _ in 0..MAX_VERIFICATION_TRY_COUNT {
+            let machine = self.choose_running_machine(&mut self.simulation.fork_rng());
+            let request = ClientRequest::Read([key.clone()].into());
+            if let Some(Ok(ClientResponse::Items(items))) = self.send_request(machine, request).await {
+                return items[0].as_ref().map(drop).with_context(|| format!("the acknowledged key={key:?} is missing"));
+            }
+        }
+        anyhow::bail!("no progress: key={key:?} was not read in try_count={MAX_VERIFICATION_TRY_COUNT}")
+    }
+}
