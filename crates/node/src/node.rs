@@ -392,8 +392,9 @@ impl Node {
                 self.start_call(CallOrigin::Leader { id, call_id }, group_id, request, None);
             }
             LeaderOutput::Recover { attempt, ledger_key, keys } => {
-                self.run_router(|router, context| router.recover_attempt(context, attempt, ledger_key, keys));
+                self.run_router(|router, context| router.check_attempt(context, attempt, ledger_key, keys));
             }
+            LeaderOutput::Wound(attempt) => self.run_router(|router, context| router.wound_attempt(context, attempt)),
             LeaderOutput::PublishRoute(route) => self.router.insert_route(route, &self.map),
             LeaderOutput::Reply { .. } => unreachable!("replies are sent when their barrier passes"),
         }

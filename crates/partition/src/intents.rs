@@ -58,8 +58,10 @@ impl Intent {
     }
 }
 
-struct Holder {
-    attempt: Stamp,
+pub(crate) struct Holder {
+    pub(crate) attempt: Stamp,
+    /// The earliest time at which its coordinator is told again that it blocks an older transaction.
+    pub(crate) next_wound_at: MonotonicTime,
     priority: Stamp,
     /// The order of creation on this leader.
     ordinal: u64,
@@ -104,7 +106,7 @@ impl Intents {
         let intent = Intent { record, slot, created_at: now, checked_at: now };
         let IntentRecord { attempt, priority, ref key, .. } = intent.record;
         if !intent.is_marker() {
-            let holder = Holder { attempt, priority, ordinal: self.next_ordinal };
+            let holder = Holder { attempt, next_wound_at: now, priority, ordinal: self.next_ordinal };
             self.locks.entry(key.clone()).or_default().holders.push(holder);
         }
         self.next_ordinal += 1;
@@ -201,8 +203,9 @@ impl Intents {
         self.locks.contains_key(key)
     }
 
-    pub(crate) fn has_younger_holder(&self, key: &[u8], priority: Stamp) -> bool {
-        self.locks.get(key).is_some_and(|lock| lock.holders.iter().rev().any(|holder| holder.priority > priority))
+    pub(crate) fn iter_younger_holders(&mut self, key: &[u8], priority: Stamp) -> impl Iterator<Item = &mut Holder> {
+        let holders = self.locks.get_mut(key).into_iter().flat_map(|lock| &mut lock.holders);
+        holders.filter(move |holder| holder.priority > priority)
     }
 
     /// Intents that are added from now on have this ordinal or a higher one.

@@ -39,8 +39,6 @@ pub struct PartitionLeader {
     pub(crate) changes: ChangeTracker,
     pub(crate) retry_records: RetentionLog,
     pub(crate) ledger_records: RetentionLog,
-    /// A moving average of the time from prepare to commit.
-    pub(crate) hold_time: Duration,
     pub(crate) shaper: Shaper,
     pub(crate) migrations: Migrations,
     pub(crate) drop_progress: DropProgress,
@@ -60,7 +58,6 @@ impl PartitionLeader {
             changes: ChangeTracker::new(),
             retry_records: RetentionLog::load(context.store, RETRY_RECORDS, config.retry_record_lifetime),
             ledger_records: RetentionLog::load(context.store, LEDGER_RECORDS, config.ledger_lifetime),
-            hold_time: Duration::ZERO,
             shaper: Shaper::default(),
             migrations: Migrations::load(context.store, context.now),
             drop_progress: DropProgress::default(),

@@ -5,7 +5,8 @@
 //! and then every prepare that commutes. A request joins only the queues of items that have blocked it.
 //!
 //! Invariant: there is no lasting cycle of waits. A cycle needs an older request that waits on an item with a younger
-//! holder, and such a request gives way after a few lock hold times.
+//! holder. Such a request wounds the holder, which then commits or, if it waits itself, releases the item and retries.
+//! Should the holder stay, the older request gives way.
 
 use crate::operations::Operation;
 use coppicedb_model::{Key, KeyRange};
@@ -216,9 +217,16 @@ impl Queues {
         }
     }
 
-    /// Returns the priority of the youngest read transaction that holds `key`.
-    pub(crate) fn get_youngest_hold(&self, key: &[u8]) -> Option<Stamp> {
-        self.items.get(key)?.holds.iter().map(|hold| hold.0).max()
+    /// Drops the holds that are younger than `priority`. Their validation fails if the item is then written.
+    pub(crate) fn remove_younger_holds(&mut self, key: &Key, priority: Stamp) {
+        if self.items.get(key).is_some_and(|queue| queue.holds.iter().any(|hold| hold.0 > priority)) {
+            self.update_queue(key, |queue| queue.holds.retain(|hold| hold.0 <= priority));
+        }
+    }
+
+    /// Returns whether a read transaction holds `key`.
+    pub(crate) fn is_held(&self, key: &[u8]) -> bool {
+        self.items.get(key).is_some_and(|queue| !queue.holds.is_empty())
     }
 
     pub(crate) fn take_tickets(&mut self) -> Vec<Ticket> {

@@ -155,6 +155,9 @@ pub enum GroupRequest {
     /// An idempotent message that the leader's own crate defines: a migration step, or a controller request. Answered
     /// by `Internal`.
     Internal(Bytes),
+    /// Makes the attempt's prepares that wait in a queue vote [`Vote::Conflict`]. It never touches an intent, so it is
+    /// safe at any time. Answered by `Done`.
+    Withdraw { attempt: Stamp, keys: Keys },
 }
 
 impl GroupRequest {

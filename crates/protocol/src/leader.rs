@@ -19,8 +19,11 @@ pub enum LeaderOutput {
     /// Sends an idempotent request to the leader of `group_id`. The node retries it for a few seconds, and passes the
     /// result to [`GroupLeader::handle_call_result`] exactly once if this leadership still lasts.
     Call { call_id: u64, group_id: GroupId, request: GroupRequest },
-    /// Resolves an attempt that has held intents or outcome markers on `keys` for too long. Repeated while they remain.
+    /// Resolves an attempt that has held intents or outcome markers on `keys` for too long, unless its coordinator is
+    /// still collecting votes. Repeated while they remain.
     Recover { attempt: Stamp, ledger_key: Key, keys: Keys },
+    /// Tells the coordinator of an attempt that its intent blocks an older transaction.
+    Wound(Stamp),
     /// Adds a route to the node's cache, from where it spreads.
     PublishRoute(Route),
 }

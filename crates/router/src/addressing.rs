@@ -55,6 +55,7 @@ impl Resolver<'_> {
             }
             GroupRequest::Commit { keys, .. }
             | GroupRequest::Release { keys, .. }
+            | GroupRequest::Withdraw { keys, .. }
             | GroupRequest::Probe { keys, .. } => {
                 targets.extend(keys.iter().map(resolve_key));
             }
@@ -97,6 +98,7 @@ pub(crate) fn split_request<T: Copy + Eq>(request: GroupRequest, targets: &[T]) 
             split_keys(keys, &|keys| GroupRequest::Commit { attempt, keys, timestamp })
         }
         GroupRequest::Release { attempt, keys } => split_keys(keys, &|keys| GroupRequest::Release { attempt, keys }),
+        GroupRequest::Withdraw { attempt, keys } => split_keys(keys, &|keys| GroupRequest::Withdraw { attempt, keys }),
         GroupRequest::Probe { attempt, keys } => split_keys(keys, &|keys| GroupRequest::Probe { attempt, keys }),
         GroupRequest::Prepare(Prepare { attempt, priority, ledger_key, mut ledger_write, writes }) => {
             let ledger_target = targets.get(writes.len()).copied();

@@ -42,6 +42,8 @@ pub(crate) struct Coordinator {
     key_states: SmallVec<[KeyState; 16]>,
     pending_key_count: usize,
     has_ledger_voted: bool,
+    /// An intent of this attempt blocks an older transaction.
+    is_wounded: bool,
     /// The highest vote of the data keys. A recoverer computes the same value, since it probes only those.
     timestamp: Timestamp,
     /// Empty until a participant votes no, and then one entry for each write.
@@ -62,6 +64,7 @@ impl Coordinator {
             key_states: SmallVec::new(),
             pending_key_count: 0,
             has_ledger_voted: false,
+            is_wounded: false,
             timestamp: Timestamp::default(),
             rejections: Vec::new(),
         };
@@ -88,6 +91,17 @@ impl Coordinator {
         }
     }
 
+    pub fn get_attempt(&self) -> Stamp {
+        self.attempt
+    }
+
+    /// Withdraws the prepares that wait in a queue, which ends the attempt. If none waits, the attempt commits.
+    pub fn handle_wound(&mut self, step: &mut Step<'_>) {
+        self.is_wounded = true;
+        let keys = self.select_keys(|state| state == KeyState::Pending);
+        step.send_detached(GroupRequest::Withdraw { attempt: self.attempt, keys });
+    }
+
     /// Reports the cancellation with the reasons that have arrived.
     pub fn cancel_transaction(&mut self, step: &mut Step<'_>) -> Transition {
         let rejections = std::mem::take(&mut self.rejections);
@@ -100,6 +114,7 @@ impl Coordinator {
         self.pending_key_count = writes.len() + 1;
         self.key_states = SmallVec::from_elem(KeyState::Pending, self.pending_key_count);
         self.has_ledger_voted = false;
+        self.is_wounded = false;
         self.timestamp = Timestamp::default();
         self.rejections.clear();
         let keys = writes.iter().map(|write| write.key.clone()).collect();
@@ -192,15 +207,22 @@ impl Coordinator {
         if step.now >= self.deadline || self.refusal_count >= MAX_REFUSAL_COUNT || error == GroupError::TableDropped {
             return self.finish_with_error(step, convert_error(&error, !self.are_earlier_tries_barred));
         }
-        self.release_keys(step, |state| state != KeyState::Released);
         self.retry_count += 1;
         *step.retry_count += 1;
+        let attempt = step.issue_stamp();
+        if self.is_wounded && error == GroupError::Contended {
+            // The new attempt queues before the old one is released, so only older transactions get its items.
+            let (old_attempt, keys) = (self.attempt, self.select_keys(|state| state != KeyState::Released));
+            self.start_attempt(step, attempt, None);
+            step.release_keys(old_attempt, keys);
+            return Transition::Continue;
+        }
+        self.release_keys(step, |state| state != KeyState::Released);
         let backoff_exponent = match error {
             GroupError::Contended | GroupError::Unknown => self.retry_count.checked_sub(3).map(|count| count.min(3)),
             // A group is unavailable. The pause lets other requests use the items of the available ones.
             _ => Some(6),
         };
-        let attempt = step.issue_stamp();
         self.start_attempt(step, attempt, backoff_exponent);
         Transition::Continue
     }
@@ -223,13 +245,14 @@ impl Coordinator {
         Transition::Respond(Err(error))
     }
 
-    fn release_keys(&mut self, step: &mut Step<'_>, is_selected: fn(KeyState) -> bool) {
+    fn select_keys(&self, is_selected: fn(KeyState) -> bool) -> Keys {
         let all_keys = self.transaction.writes.iter().map(|write| &write.key).chain([&self.transaction.ledger_key]);
-        let mut keys = Keys::new();
-        for (key, state) in all_keys.zip(&mut self.key_states).filter(|(_, state)| is_selected(**state)) {
-            *state = KeyState::Released;
-            keys.push(key.clone());
-        }
+        all_keys.zip(&self.key_states).filter(|(_, state)| is_selected(**state)).map(|(key, _)| key.clone()).collect()
+    }
+
+    fn release_keys(&mut self, step: &mut Step<'_>, is_selected: fn(KeyState) -> bool) {
+        let keys = self.select_keys(is_selected);
+        self.key_states.iter_mut().filter(|state| is_selected(**state)).for_each(|state| *state = KeyState::Released);
         if !keys.is_empty() {
             step.release_keys(self.attempt, keys);
         }

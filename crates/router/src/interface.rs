@@ -60,6 +60,12 @@ pub enum RouterMessage {
     GetLeader(GroupId),
     /// The answer to `GetLeader`.
     Leader(GroupId, NodeId),
+    /// Asks an attempt's coordinator whether it is still collecting votes. Answered only if it is.
+    CheckAttempt(Stamp),
+    /// The answer to `CheckAttempt`.
+    AttemptRunning(Stamp),
+    /// Tells an attempt's coordinator that one of its intents blocks an older transaction.
+    Wound(Stamp),
 }
 
 /// What became of a request that was passed to [`Transport::send_request`].

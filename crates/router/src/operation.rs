@@ -21,6 +21,13 @@ pub(crate) enum Operation {
     Resolution(Resolution),
 }
 
+impl Operation {
+    /// Returns the attempt for which a coordinator collects votes.
+    pub fn get_running_attempt(&self) -> Option<Stamp> {
+        if let Self::Transaction(coordinator) = self { Some(coordinator.get_attempt()) } else { None }
+    }
+}
+
 /// What happens to an operation after a step.
 #[must_use]
 pub(crate) enum Transition {
@@ -70,7 +77,11 @@ impl Step<'_> {
 
     /// Releases `keys` in the background.
     pub fn release_keys(&mut self, attempt: Stamp, keys: Keys) {
-        let request = GroupRequest::Release { attempt, keys };
+        self.send_detached(GroupRequest::Release { attempt, keys });
+    }
+
+    /// Sends `request` to the owners of its keys, and ignores the result.
+    pub fn send_detached(&mut self, request: GroupRequest) {
         self.calls.start_call(Owner::Detached, None, request, None, self.now + BACKGROUND_TIMEOUT);
     }
 

@@ -21,6 +21,16 @@ use std::time::Duration;
 
 /// How long a canceled transaction waits for the remaining votes, which may add cancellation reasons.
 const VOTE_TIMEOUT: Duration = Duration::from_millis(50);
+/// Recovery starts if the coordinator has not confirmed within this time that it still runs the attempt.
+const COORDINATOR_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// An overdue attempt whose coordinator was asked about it.
+struct AttemptCheck {
+    due: MonotonicTime,
+    attempt: Stamp,
+    ledger_key: Key,
+    keys: Keys,
+}
 
 struct Slot {
     operation: Operation,
@@ -41,6 +51,10 @@ pub struct Router {
     last_phase: u64,
     /// The slots of running recoveries, by attempt.
     recoveries: FxHashMap<Stamp, usize>,
+    /// The slots of coordinators, by their current attempt.
+    coordinators: FxHashMap<Stamp, usize>,
+    /// In the order of their due times.
+    attempt_checks: VecDeque<AttemptCheck>,
     /// The expiry, slot and phase of each wait for votes, in expiry order.
     vote_timeouts: VecDeque<(MonotonicTime, usize, u64)>,
     counters: RouterCounters,
@@ -59,6 +73,8 @@ impl Router {
             slots: Slab::new(),
             last_phase: 0,
             recoveries: FxHashMap::default(),
+            coordinators: FxHashMap::default(),
+            attempt_checks: VecDeque::new(),
             vote_timeouts: VecDeque::new(),
             counters: RouterCounters::default(),
             output: RouterOutput::default(),
@@ -139,6 +155,19 @@ impl Router {
         self.run_calls(context);
     }
 
+    /// Recovers an overdue attempt unless its coordinator is still collecting votes. Recovery would abort an attempt
+    /// that merely waits in a long queue.
+    pub fn check_attempt(&mut self, context: &mut RouterContext<'_>, attempt: Stamp, ledger_key: Key, keys: Keys) {
+        context.transport.send_message(attempt.node_id, RouterMessage::CheckAttempt(attempt));
+        let due = context.now + COORDINATOR_TIMEOUT;
+        self.attempt_checks.push_back(AttemptCheck { due, attempt, ledger_key, keys });
+    }
+
+    /// Tells the coordinator of `attempt` that it blocks an older transaction.
+    pub fn wound_attempt(&mut self, context: &mut RouterContext<'_>, attempt: Stamp) {
+        context.transport.send_message(attempt.node_id, RouterMessage::Wound(attempt));
+    }
+
     /// Resolves an attempt that holds intents or outcome markers on `keys`, unless that is already in progress.
     pub fn recover_attempt(&mut self, context: &mut RouterContext<'_>, attempt: Stamp, ledger_key: Key, keys: Keys) {
         if let Some(&index) = self.recoveries.get(&attempt) {
@@ -178,6 +207,13 @@ impl Router {
                 self.calls.leaders.observe_leader(group_id, leader, context.now);
                 return;
             }
+            RouterMessage::CheckAttempt(attempt) => {
+                self.coordinators.contains_key(&attempt).then_some(RouterMessage::AttemptRunning(attempt))
+            }
+            RouterMessage::AttemptRunning(attempt) => {
+                return self.attempt_checks.retain(|check| check.attempt != attempt);
+            }
+            RouterMessage::Wound(attempt) => return self.handle_wound(context, attempt),
         };
         if let Some(reply) = reply {
             context.transport.send_message(sender, reply);
@@ -213,13 +249,18 @@ impl Router {
                 _ => Transition::Continue,
             });
         }
+        while let Some(check) = self.attempt_checks.pop_front_if(|check| check.due <= context.now) {
+            self.recover_attempt(context, check.attempt, check.ledger_key, check.keys);
+        }
         self.run_calls(context);
     }
 
     /// Returns the time at which [`Self::handle_tick`] is due.
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
         let vote_timeout = self.vote_timeouts.front().map(|&(due, ..)| due);
-        [self.calls.get_next_deadline(), self.gossip.get_next_deadline(), vote_timeout].into_iter().flatten().min()
+        let check_timeout = self.attempt_checks.front().map(|check| check.due);
+        let deadlines = [self.calls.get_next_deadline(), self.gossip.get_next_deadline(), vote_timeout, check_timeout];
+        deadlines.into_iter().flatten().min()
     }
 
     /// Adds a route to the cache, from where peers fetch it.
@@ -273,6 +314,17 @@ impl Router {
         self.calls.admission.is_admitted(group_ids, !writes.is_empty(), context.now)
     }
 
+    fn handle_wound(&mut self, context: &mut RouterContext<'_>, attempt: Stamp) {
+        let Some(&index) = self.coordinators.get(&attempt) else { return };
+        self.step_operation(context, index, self.slots[index].phase, |operation, step| {
+            if let Operation::Transaction(coordinator) = operation {
+                coordinator.handle_wound(step);
+            }
+            Transition::Continue
+        });
+        self.run_calls(context);
+    }
+
     fn start_operation(
         &mut self,
         context: &mut RouterContext<'_>,
@@ -292,6 +344,7 @@ impl Router {
         };
         step.start_phase();
         let operation = start(&mut step);
+        self.coordinators.extend(operation.get_running_attempt().map(|attempt| (attempt, step.index)));
         self.slots.insert(Slot { operation, phase, token, redirect_count: 0 });
     }
 
@@ -315,7 +368,15 @@ impl Router {
             retry_count: &mut self.counters.transaction_retry_count,
         };
         let (token, redirect_count) = (slot.token, slot.redirect_count);
-        match handler(&mut slot.operation, &mut step) {
+        let old_attempt = slot.operation.get_running_attempt();
+        let transition = handler(&mut slot.operation, &mut step);
+        let is_running = matches!(transition, Transition::Continue | Transition::AwaitVotes);
+        let attempt = slot.operation.get_running_attempt().filter(|_| is_running);
+        if let Some(old_attempt) = old_attempt.filter(|_| attempt != old_attempt) {
+            self.coordinators.remove(&old_attempt);
+            self.coordinators.extend(attempt.map(|attempt| (attempt, index)));
+        }
+        match transition {
             Transition::Continue => {}
             Transition::AwaitVotes => self.vote_timeouts.push_back((context.now + VOTE_TIMEOUT, index, slot.phase)),
             Transition::Respond(result) => {

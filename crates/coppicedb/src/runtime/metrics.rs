@@ -166,6 +166,7 @@ fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
         ("aborted_migrations_total", partition.aborted_migration_count, "Outgoing migrations that were aborted."),
         ("queued_requests_total", partition.queued_request_count, "Requests that waited in an item's queue."),
         ("give_ways_total", partition.give_way_count, "Prepares and reads that gave way to another transaction."),
+        ("wounds_total", partition.wound_count, "Intents that blocked an older transaction."),
         ("shared_writes_total", partition.shared_write_count, "Commuting writes that shared an item."),
         ("repeated_writes_total", partition.repeated_write_count, "Retries answered from a retry record."),
         ("fences_total", partition.fence_count, "Transaction attempts that were fenced."),

@@ -89,6 +89,7 @@ impl PartitionLeader {
             GroupRequest::Prepare(prepare) => self.try_prepare(context, ticket, prepare),
             GroupRequest::Commit { attempt, keys, timestamp } => self.try_commit(context, *attempt, keys, *timestamp),
             GroupRequest::Release { attempt, keys } => self.try_release(context, *attempt, keys),
+            GroupRequest::Withdraw { attempt, keys } => self.try_withdraw(context, *attempt, keys),
             GroupRequest::Probe { attempt, keys } => self.try_probe(context, *attempt, keys),
             GroupRequest::Decide { attempt, ledger_key, proposal } => {
                 self.try_decide(context, *attempt, ledger_key, *proposal)

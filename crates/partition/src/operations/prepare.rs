@@ -97,7 +97,7 @@ impl PartitionLeader {
         let ledger_key = prepare.ledger_write.as_ref().map(|_| (&prepare.ledger_key, None));
         let is_blocked = |(key, write): &(&Key, Option<&ItemWrite>)| {
             self.queues.has_earlier_waiter(key, prepare.priority, ticket)
-                || self.queues.get_youngest_hold(key).is_some()
+                || self.queues.is_held(key)
                 || (self.intents.is_locked(key) && !write.is_some_and(|write| self.can_share_item(store, write)))
         };
         data_keys.chain(ledger_key).filter(is_blocked).map(|(key, _)| key.clone()).collect()

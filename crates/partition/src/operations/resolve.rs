@@ -12,8 +12,6 @@ use coppicedb_model::Key;
 use coppicedb_protocol::*;
 use std::collections::BTreeMap;
 
-/// The weight of the previous value in the moving average of lock hold times.
-const HOLD_TIME_SMOOTHING: u32 = 15;
 /// An intent that blocks a request is recovered at this fraction of the usual delay.
 const BLOCKING_DELAY_DIVISOR: u32 = 4;
 
@@ -45,8 +43,6 @@ impl PartitionLeader {
         let state = std::mem::replace(&mut intent.record.state, IntentState::Committed);
         intent.save(context.store);
         let source_key = intent.slot.clone();
-        self.hold_time =
-            (self.hold_time * HOLD_TIME_SMOOTHING + (context.now - intent.created_at)) / (HOLD_TIME_SMOOTHING + 1);
         intent.checked_at = context.now;
         match state {
             IntentState::StagedPut { usage_change } => {
@@ -64,11 +60,20 @@ impl PartitionLeader {
         self.queues.mark_changed(key);
     }
 
-    pub(super) fn try_release(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, keys: &Keys) -> TryResult {
+    fn refuse_prepares(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp) {
         for ticket in self.queues.list_prepares(attempt) {
             self.refuse_waiter(context, ticket, GroupError::Contended);
         }
+    }
+
+    pub(super) fn try_withdraw(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, keys: &Keys) -> TryResult {
+        self.refuse_prepares(context, attempt);
         self.check_ownership(context, keys, Purpose::Resolution)?;
+        Ok((GroupResponse::Done, Barrier::default()))
+    }
+
+    pub(super) fn try_release(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, keys: &Keys) -> TryResult {
+        self.try_withdraw(context, attempt, keys)?;
         for key in keys {
             self.release_intent(context, attempt, key);
         }
@@ -87,9 +92,7 @@ impl PartitionLeader {
         context.clock.observe_timestamp(attempt.time);
         let (elapsed_ms, id) = (self.state.get_elapsed_ms(context.now), RecordId::from_attempt(attempt));
         self.retry_records.insert_record(context.store, elapsed_ms, id, key, Retained::Fence { attempt });
-        for ticket in self.queues.list_prepares(attempt) {
-            self.refuse_waiter(context, ticket, GroupError::Contended);
-        }
+        self.refuse_prepares(context, attempt);
     }
 
     pub(super) fn try_probe(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, keys: &Keys) -> TryResult {

@@ -6,11 +6,8 @@ use coppicedb_model::KeyRange;
 use coppicedb_protocol::*;
 use std::time::Duration;
 
-/// A request gives way after this many average lock hold times, within the bounds below. Most younger holders are not
-/// waiting for it and finish sooner (journal/004-hot-items.md).
-const GIVE_WAY_HOLD_TIME_COUNT: u32 = 3;
-const MIN_GIVE_WAY_DELAY: Duration = Duration::from_millis(3);
-const MAX_GIVE_WAY_DELAY: Duration = Duration::from_millis(50);
+/// A request gives way if an item still has a younger holder this long after the wound, which may have been lost.
+const GIVE_WAY_DELAY: Duration = Duration::from_millis(100);
 
 impl PartitionLeader {
     pub(crate) fn start_operation(
@@ -50,18 +47,28 @@ impl PartitionLeader {
             }
         }
         // No younger request becomes a holder of an item in whose queue this one is, so one check is enough.
-        if has_joined && self.must_give_way(ticket) {
-            let delay = (self.hold_time * GIVE_WAY_HOLD_TIME_COUNT).clamp(MIN_GIVE_WAY_DELAY, MAX_GIVE_WAY_DELAY);
-            self.queues.advance_timeout(ticket, context.now + delay);
+        if has_joined && self.wound_younger_holders(context, ticket) {
+            self.queues.advance_timeout(ticket, context.now + GIVE_WAY_DELAY);
         }
     }
 
-    fn must_give_way(&mut self, ticket: Ticket) -> bool {
+    /// Makes younger transactions leave the waiter's items, and returns whether any of them has an intent there.
+    fn wound_younger_holders(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket) -> bool {
         let Some(waiter) = self.queues.get_waiter(ticket) else { return false };
         let Some(priority) = waiter.policy.get_priority() else { return false };
-        waiter.keys.clone().iter().any(|key| {
-            self.intents.has_younger_holder(key, priority) || self.queues.get_youngest_hold(key) > Some(priority)
-        })
+        let mut has_younger_holder = false;
+        for key in waiter.keys.clone() {
+            self.queues.remove_younger_holds(&key, priority);
+            for holder in self.intents.iter_younger_holders(&key, priority) {
+                has_younger_holder = true;
+                if context.now >= holder.next_wound_at {
+                    holder.next_wound_at = context.now + GIVE_WAY_DELAY / 4;
+                    context.counters.wound_count += 1;
+                    context.outputs.push((Barrier::default(), LeaderOutput::Wound(holder.attempt)));
+                }
+            }
+        }
+        has_younger_holder
     }
 
     pub(super) fn refuse_waiter(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket, error: GroupError) {
@@ -79,7 +86,7 @@ impl PartitionLeader {
         while let Some(ticket) = self.queues.pop_due_waiter(context.now) {
             if self.queues.get_waiter(ticket).is_some_and(|waiter| context.now >= waiter.deadline) {
                 self.refuse_waiter(context, ticket, GroupError::Expired);
-            } else if self.must_give_way(ticket) {
+            } else if self.wound_younger_holders(context, ticket) {
                 context.counters.give_way_count += 1;
                 self.refuse_waiter(context, ticket, GroupError::Contended);
             }

@@ -33,9 +33,7 @@ impl PartitionLeader {
         }
         let is_locked = self.intents.is_locked(key);
         let returns_item = returned_items.old || returned_items.new;
-        if self.queues.get_youngest_hold(key).is_some()
-            || (is_locked && (returns_item || !self.can_share_item(context.store, write)))
-        {
+        if self.queues.is_held(key) || (is_locked && (returns_item || !self.can_share_item(context.store, write))) {
             return Err(Obstacle::Items([key.clone()].into()));
         }
         context.counters.shared_write_count += u64::from(is_locked);

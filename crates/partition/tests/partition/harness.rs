@@ -25,6 +25,7 @@ pub struct Cluster {
     pub now: MonotonicTime,
     pub counters: PartitionCounters,
     pub recoveries: Vec<Stamp>,
+    pub wounds: Vec<Stamp>,
     /// Calls that are not delivered yet: source, call id, destination and request.
     pub calls: VecDeque<(GroupId, u64, GroupId, GroupRequest)>,
     config: PartitionConfig,
@@ -96,6 +97,7 @@ impl Cluster {
             now: MonotonicTime(0),
             counters: PartitionCounters::default(),
             recoveries: Vec::new(),
+            wounds: Vec::new(),
             calls: VecDeque::new(),
             config,
             replies: BTreeMap::new(),
@@ -136,6 +138,7 @@ impl Cluster {
                     self.calls.push_back((group_id, call_id, target, request))
                 }
                 LeaderOutput::Recover { attempt, .. } => self.recoveries.push(attempt),
+                LeaderOutput::Wound(attempt) => self.wounds.push(attempt),
                 LeaderOutput::PublishRoute(route) => self.routes.0.replace_range(route.range, route.group_id),
             }
         }

@@ -27,8 +27,37 @@ fn test_older_prepare_behind_read_gives_way_to_commuting_holder() {
     cluster.submit_read(&key);
     let ticket = cluster.submit_prepare(older, create_add(&key, 1));
     assert_eq!(cluster.take_vote(ticket), None);
-    cluster.advance_time(Duration::from_millis(60));
+    cluster.advance_time(Duration::from_millis(110));
     assert_eq!(cluster.take_vote(ticket), Some(Vote::Conflict));
+}
+
+#[test]
+fn test_older_prepare_wounds_younger_holder_and_keeps_its_position() {
+    let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+    let older = cluster.issue_stamp();
+    let holder = cluster.prepare_write(create_put(&key, 1));
+    let younger = cluster.issue_stamp();
+    let younger_ticket = cluster.submit_prepare(younger, create_put(&key, 2));
+    assert_eq!(cluster.wounds, []);
+    let older_ticket = cluster.submit_prepare(older, create_put(&key, 3));
+    assert_eq!(cluster.wounds, [holder]);
+    cluster.release_key(holder, &key);
+    assert!(matches!(cluster.take_vote(older_ticket), Some(Vote::Yes(_))));
+    assert_eq!(cluster.take_vote(younger_ticket), None);
+}
+
+#[test]
+fn test_withdrawal_refuses_queued_prepare_and_keeps_intent() {
+    let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+    let holder = cluster.prepare_write(create_put(&key, 1));
+    let waiter = cluster.issue_stamp();
+    let ticket = cluster.submit_prepare(waiter, create_put(&key, 2));
+    for attempt in [holder, waiter] {
+        let request = GroupRequest::Withdraw { attempt, keys: [key.clone()].into() };
+        assert_eq!(cluster.execute_request(ROOT, request), Ok(GroupResponse::Done));
+    }
+    assert_eq!(cluster.take_vote(ticket), Some(Vote::Conflict));
+    assert!(cluster.probe_key(holder, &key));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use crate::fixture::*;
 use coppicedb_model::{Key, TableId, build_key};
 use coppicedb_protocol::*;
+use coppicedb_router::RouterMessage;
 
 const ATTEMPT: Stamp = Stamp { time: Timestamp(5), node_id: NodeId(2) };
 
@@ -88,4 +89,20 @@ fn test_commit_skips_only_keys_of_dropped_table() {
     assert_eq!(fixture.answer_request(1, Err(GroupError::TableDropped)), create_commit(dropped_key));
     assert_eq!(fixture.answer_request(1, Ok(GroupResponse::Done)), create_commit(live_key));
     assert_eq!(fixture.take_request(LEDGER_GROUP).request, create_commit(create_ledger_key()));
+}
+
+#[test]
+fn test_overdue_attempt_is_recovered_unless_its_coordinator_answers() {
+    for is_running in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.run_router(|router, context| {
+            router.check_attempt(context, ATTEMPT, create_ledger_key(), list_data_keys().into());
+            if is_running {
+                router.handle_message(context, ATTEMPT.node_id, RouterMessage::AttemptRunning(ATTEMPT));
+            }
+        });
+        assert!(fixture.transport.messages.contains(&(ATTEMPT.node_id, RouterMessage::CheckAttempt(ATTEMPT))));
+        fixture.advance_time(60);
+        assert_eq!(fixture.transport.requests.is_empty(), is_running);
+    }
 }

@@ -3,6 +3,7 @@
 use crate::fixture::*;
 use coppicedb_model::{Key, WriteFailure};
 use coppicedb_protocol::*;
+use coppicedb_router::RouterMessage;
 
 const REJECTION: Option<WriteRejection> = Some(WriteRejection { failure: WriteFailure::ConditionFailed, item: None });
 const YES: Result<Vote, GroupError> = Ok(Vote::Yes(Timestamp(10)));
@@ -183,4 +184,49 @@ fn test_dropped_table_releases_other_keys() {
     fixture.answer_prepare(1, Err(GroupError::TableDropped));
     assert_eq!(fixture.take_response(), Some(Err(ClientError::TableDropped)));
     assert_eq!(fixture.take_released_keys(), [create_ledger_key(), create_key(2, 0)]);
+}
+
+fn deliver_message(fixture: &mut Fixture, message: RouterMessage) {
+    fixture.run_router(|router, context| router.handle_message(context, NodeId(2), message));
+}
+
+/// Returns a transaction that awaits the vote of group 2 and has withdrawn that prepare, with the prepare's request.
+fn wound_transaction() -> (Fixture, Prepare, SentRequest) {
+    let mut fixture = start_transaction(1);
+    fixture.answer_prepare(LEDGER_GROUP, YES);
+    let prepare = fixture.answer_prepare(1, YES);
+    let waiting = fixture.take_request(2);
+    deliver_message(&mut fixture, RouterMessage::Wound(prepare.attempt));
+    let withdrawal = GroupRequest::Withdraw { attempt: prepare.attempt, keys: [create_key(2, 0)].into() };
+    assert_eq!(fixture.answer_request(2, Ok(GroupResponse::Done)), withdrawal);
+    fixture.assert_no_request();
+    (fixture, prepare, waiting)
+}
+
+#[test]
+fn test_wounded_attempt_commits_if_no_prepare_was_queued() {
+    let (mut fixture, _, waiting) = wound_transaction();
+    fixture.deliver_reply(&waiting, YES.map(GroupResponse::Vote));
+    assert_eq!(fixture.take_response(), create_response(TransactionResult::Committed(Timestamp(10))));
+}
+
+#[test]
+fn test_wounded_attempt_prepares_again_before_it_releases() {
+    let (mut fixture, prepare, waiting) = wound_transaction();
+    fixture.deliver_reply(&waiting, Ok(GroupResponse::Vote(Vote::Conflict)));
+    let retry = fixture.answer_prepare(1, YES);
+    assert!(retry.attempt > prepare.attempt && retry.priority == prepare.priority, "retry={retry:?}");
+    let release = GroupRequest::Release { attempt: prepare.attempt, keys: [create_key(1, 0)].into() };
+    assert_eq!(fixture.take_request(1).request, release);
+}
+
+#[test]
+fn test_coordinator_confirms_only_its_running_attempt() {
+    let (mut fixture, Prepare { attempt, .. }, waiting) = wound_transaction();
+    deliver_message(&mut fixture, RouterMessage::CheckAttempt(attempt));
+    assert_eq!(fixture.transport.messages.pop(), Some((NodeId(2), RouterMessage::AttemptRunning(attempt))));
+    fixture.deliver_reply(&waiting, Ok(GroupResponse::Vote(Vote::Conflict)));
+    fixture.transport.messages.clear();
+    deliver_message(&mut fixture, RouterMessage::CheckAttempt(attempt));
+    assert_eq!(fixture.transport.messages, []);
 }
