@@ -21,6 +21,8 @@ test:
 	scripts/with-rocksdb cargo test --workspace --no-fail-fast
 	tests/clients/run $(abspath $(COPPICE))
 	tests/console/run $(abspath $(COPPICE))
+	cd tests/promises && PATH="$(abspath tests/clients/.venv/bin):$$PATH" && ruff format --check && ruff check && mypy .
+	tests/promises/run $(abspath $(COPPICE))
 
 lint:
 	cargo fmt --all --check

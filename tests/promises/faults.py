@@ -211,6 +211,7 @@ def run_test() -> None:
             is_passed = print_verdicts(load_calls(directory.glob("*.jsonl.gz")), outage_seconds=0) and is_verified
         except FaultTestError as error:
             print(f"error: {error}")
+            print_verdicts(load_calls(directory.glob("*.jsonl.gz")), outage_seconds=0)
         finally:
             cluster.stop_nodes(cluster.nodes)
             print("node counters:", dict(sum((node.counters for node in cluster.nodes), Counter[str]())))

@@ -75,8 +75,9 @@ class Call:
     attempts: list[Attempt] = field(default_factory=list)
 
     def get_result(self) -> Attempt:
-        """Returns the last attempt that reached a server, which is what an SDK reports."""
-        return next((attempt for attempt in reversed(self.attempts) if attempt.status != "unsent"), self.attempts[-1])
+        """Returns the last attempt of the last page that reached a server, which is what an SDK reports."""
+        last_page = [attempt for attempt in self.attempts if attempt.request == self.attempts[-1].request]
+        return next((attempt for attempt in reversed(last_page) if attempt.status != "unsent"), last_page[-1])
 
     def get_outcome(self) -> Outcome:
         return self.get_result().get_outcome()

@@ -90,6 +90,11 @@ class CheckerTest(unittest.TestCase):
         self.add_query()
         self.assert_violated({"P2"}, build_list(LIST_A, "1"))
 
+    def test_query_with_unsent_page_is_not_judged(self) -> None:
+        self.add_appends("1", LIST_A)
+        self.add_query().attempts.append(Attempt("node", self.now, "unsent", {"ExclusiveStartKey": {}}))
+        self.assert_violated(set(), build_list(LIST_A, "1"))
+
     def add_stale_query_of_other_client(self, received_reading: float) -> None:
         self.add_appends("1", LIST_A)
         query = self.add_query()

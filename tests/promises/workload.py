@@ -16,7 +16,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any
 
-from record import Call, Json, Write, get_item_key, get_key_kind, get_log, get_returned_items
+from record import REQUEST_LIFETIME_SECONDS, Call, Json, Write, get_item_key, get_key_kind, get_log, get_returned_items
 from sdk import Sdk
 
 EPOCH_SECONDS = 5
@@ -116,7 +116,8 @@ class Worker:
             if keys := self.state.pop_due_read():
                 self.read_keys("TransactGetItems", keys)
             self.rng.choices(list(self.weights), list(self.weights.values()))[0]()
-        while self.state.scheduled_reads:
+        deadline = time.monotonic() + 2 * REQUEST_LIFETIME_SECONDS
+        while self.state.scheduled_reads and time.monotonic() < deadline:
             if keys := self.state.pop_due_read():
                 self.read_keys("TransactGetItems", keys)
             time.sleep(0.05)
