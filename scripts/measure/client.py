@@ -41,6 +41,16 @@ class RawClient:
         self.latency_ms = 1000 * (time.perf_counter() - started_at)
         return response.status, response_body
 
+    def call_admin(self, operation: str, parameters: Document) -> Document | None:
+        """Returns the response of an admin operation, or None if it was refused."""
+        path, body = f"/admin/{operation}", json.dumps(parameters).encode()
+        request = AWSRequest("POST", self.endpoint + path, {}, body)
+        self.signer.add_auth(request)
+        self.connection.request("POST", path, body, dict(request.headers.items()))
+        response = self.connection.getresponse()
+        document: Document = json.load(response)
+        return document if response.status == 200 else None
+
     def send_request(self, operation: str, parameters: Document) -> tuple[int, Document]:
         status, response_body = self.send_signed_request(*self.sign_request(operation, parameters))
         return status, json.loads(response_body)
@@ -65,3 +75,8 @@ def create_table(client: RawClient, table_name: str) -> None:
         "BillingMode": "PAY_PER_REQUEST",
     }
     client.call_operation("CreateTable", parameters)
+
+
+def create_key(index: int) -> Document:
+    """Returns a key of a table of `create_table`, with a hash key of its own."""
+    return {"pk": {"S": str(index)}, "sk": {"N": "0"}}

@@ -1,7 +1,8 @@
-"""A temporary three-node cluster on loopback, pinned to its own cores, for the measurements in this directory."""
+"""A temporary cluster on loopback, pinned to its own cores, for the measurements in this directory."""
 
 import argparse
 import json
+import secrets
 import shutil
 import signal
 import subprocess
@@ -12,13 +13,15 @@ import time
 import urllib.request
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from client import ACCESS_KEY_ID, SECRET_ACCESS_KEY
 
-NODE_COUNT = 3
 PEER_PORT_OFFSET = 5050
+PROXY_PORT_OFFSET = 5060
+UNLIMITED = ["--split-size=1024GB", "--split-write-rate=100000000", "--split-read-rate=100000000"]
 MIB = 1 << 20
 
 Summary = dict[str, Any]
@@ -29,11 +32,47 @@ def create_parser(description: str | None, memory_mib: int = 2048) -> argparse.A
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--binary", default="target/release/coppice", help="the program to measure")
     parser.add_argument("--server-cores", default="0-5", help="cores of the nodes, in the syntax of taskset")
-    parser.add_argument("--client-cores", default="6-11", help="cores of the load generator")
+    parser.add_argument("--client-cores", default="6-11", help="cores of the load generator; empty for any")
     parser.add_argument("--port", type=int, default=8000, help="API port of the first node")
     parser.add_argument("--memory-mib", type=int, default=memory_mib, help="--memory of each node")
     parser.add_argument("--parent-directory", type=Path, help="holds the temporary data directories")
     return parser
+
+
+def add_endpoints_argument(parser: argparse.ArgumentParser) -> None:
+    help_text = "measure a running cluster, with the keys of COPPICE_CREDENTIALS_FILE or AWS_ACCESS_KEY_ID"
+    parser.add_argument("--endpoints", metavar="URL,...", help=help_text)
+
+
+def print_runs(parser: argparse.ArgumentParser, measure_run: Callable[[argparse.Namespace], Summary]) -> None:
+    """Parses the command line, and prints the result of each run as one line of JSON."""
+    parser.add_argument("--runs", type=int, default=3, help="number of runs, each on a new table")
+    options = parser.parse_args()
+    for _ in range(options.runs):
+        print(json.dumps(measure_run(options)), flush=True)
+
+
+def create_table_name() -> str:
+    return f"measure-{secrets.token_hex(4)}"
+
+
+def select_leaves(tree: Summary) -> list[Summary]:
+    return [partition for partition in tree["partitions"] if partition["kind"] != "forwarder"]
+
+
+def pin_command(cores: str) -> list[str]:
+    """Returns the prefix of a command that runs on `cores`, or on any core if that is empty."""
+    return ["taskset", "-c", cores] if cores else []
+
+
+def skew_command(offset_ms: float) -> list[str]:
+    """Returns the prefix of a command whose wall clock, and no other clock, is ahead by `offset_ms`."""
+    if offset_ms == 0:
+        return []
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1"), None)
+    if library is None:
+        sys.exit(f"offset_ms={offset_ms} needs libfaketime: install the package faketime, or pass --skew-ms=0")
+    return ["env", f"LD_PRELOAD={library}", f"FAKETIME=+{offset_ms / 1000}", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
 
 
 def wait_until(condition: Callable[[], object], description: str, timeout_seconds: float = 120) -> float:
@@ -66,6 +105,21 @@ def run_periodically(action: Callable[[], object], interval_seconds: float) -> I
     finally:
         stop_event.set()
         thread.join()
+
+
+@dataclass(frozen=True)
+class Topology:
+    """The nodes of a temporary cluster, and the network between them."""
+
+    node_count: int = 3
+    round_trip_ms: float = 0
+    """Added by a proxy in front of each peer port."""
+    skew_ms: float = 0
+    """The wall clocks are spread evenly over this interval."""
+    last_node_arguments: tuple[str, ...] = ()
+
+
+DEFAULT_TOPOLOGY = Topology()
 
 
 class Node:
@@ -110,7 +164,7 @@ class Node:
 
 
 class Cluster:
-    """Three nodes that verify signatures."""
+    """Nodes that verify signatures, or the running cluster of --endpoints."""
 
     def __init__(self, options: argparse.Namespace, directory: Path) -> None:
         self.options, self.directory = options, directory
@@ -120,10 +174,19 @@ class Cluster:
         )
         self.runtime_directory = Path("/dev/shm") / directory.name
         self.nodes: list[Node] = []
-        self.bench_processes: list[subprocess.Popen[str]] = []
+        self.helper_processes: list[subprocess.Popen[str]] = []
+        running_endpoints = getattr(options, "endpoints", None)
+        self.endpoints: list[str] = running_endpoints.split(",") if running_endpoints else []
+        self.credential_flags = [] if running_endpoints else [f"--credentials-file={self.credentials_file}"]
 
-    def start_nodes(self, node_arguments: Sequence[str]) -> None:
-        ports = range(self.options.port, self.options.port + NODE_COUNT)
+    def start_proxy(self, port: int, round_trip_ms: float) -> None:
+        command = [*pin_command(self.options.client_cores), sys.executable, Path(__file__).with_name("delay_proxy.py")]
+        arguments = [port + PROXY_PORT_OFFSET, port + PEER_PORT_OFFSET, round_trip_ms / 2]
+        self.helper_processes.append(subprocess.Popen([*map(str, command), *map(str, arguments)], text=True))
+
+    def start_nodes(self, node_arguments: Sequence[str], topology: Topology) -> None:
+        ports = range(self.options.port, self.options.port + topology.node_count)
+        advertised_offset = PROXY_PORT_OFFSET if topology.round_trip_ms else PEER_PORT_OFFSET
         for index, port in enumerate(ports):
             data_directory = self.directory / f"node-{index}"
             flags = {
@@ -131,20 +194,47 @@ class Cluster:
                 "--runtime-dir": self.runtime_directory,
                 "--credentials-file": self.credentials_file,
                 "--listen": f"127.0.0.1:{port}",
-                "--join": ",".join(f"127.0.0.1:{port + PEER_PORT_OFFSET}" for port in ports),
+                "--peer-listen": f"127.0.0.1:{port + PEER_PORT_OFFSET}",
+                "--advertise": f"127.0.0.1:{port + advertised_offset}",
+                "--join": ",".join(f"127.0.0.1:{port + advertised_offset}" for port in ports),
                 "--threads": 2,
                 "--memory": f"{self.options.memory_mib}MB",
             }
-            command = ["taskset", "-c", self.options.server_cores, self.options.binary, "node", *node_arguments]
+            if topology.round_trip_ms:
+                self.start_proxy(port, topology.round_trip_ms)
+            command = pin_command(self.options.server_cores) + skew_command(topology.skew_ms * index / (len(ports) - 1))
+            command += [self.options.binary, "node", *node_arguments]
+            command += topology.last_node_arguments if port == ports[-1] else ()
             command += [f"{name}={value}" for name, value in flags.items()]
             self.nodes.append(Node(command, f"http://127.0.0.1:{port}", data_directory))
+        self.endpoints = [node.endpoint for node in self.nodes]
         wait_until(lambda: self.run_command("init").returncode == 0, "founding the cluster")
         self.wait_until_replicated()
+        wait_until(
+            lambda: sum(node["leader_count"] > 0 for node in self.query_json("status")["nodes"]) == len(ports),
+            "a leader on every node",
+        )
 
     def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         """Runs a `coppice` command against the first node."""
-        flags = [f"--endpoint={self.nodes[0].endpoint}", f"--credentials-file={self.credentials_file}"]
+        flags = [f"--endpoint={self.endpoints[0]}", *self.credential_flags]
         return subprocess.run([self.options.binary, *arguments, *flags], capture_output=True, text=True, check=False)
+
+    def query_json(self, *arguments: str) -> Summary:
+        """Returns the JSON output of a `coppice` command that must succeed."""
+        result = self.run_command(*arguments, "--json")
+        if result.returncode != 0:
+            sys.exit(f"command={result.args} failed: {result.stderr}")
+        return dict(json.loads(result.stdout))
+
+    def list_leaves(self, table_name: str) -> list[Summary]:
+        return select_leaves(self.query_json("tree", table_name))
+
+    def fill_single_leaf(self, table_name: str, player_count: int) -> None:
+        """Fills a new table of `purlane` with its split thresholds out of reach."""
+        self.run_bench(f"purlane --tables={table_name} --players={player_count} --phases=create")
+        self.query_json("admin", "set-limits", table_name, *UNLIMITED)
+        self.run_bench(f"purlane --tables={table_name} --phases=fill --concurrency=8")
 
     def wait_until_replicated(self, timeout_seconds: float = 120) -> float:
         def is_replicated() -> bool:
@@ -154,12 +244,11 @@ class Cluster:
 
     def start_bench(self, arguments: str) -> subprocess.Popen[str]:
         """Starts `coppice bench` with the space-separated `arguments`."""
-        command = ["taskset", "-c", self.options.client_cores, self.options.binary, "bench", *arguments.split()]
-        command += ["--threads=4", f"--credentials-file={self.credentials_file}"]
-        command.append("--endpoints=" + ",".join(node.endpoint for node in self.nodes))
+        command = [*pin_command(self.options.client_cores), self.options.binary, "bench", *arguments.split()]
+        command += ["--threads=4", *self.credential_flags, "--endpoints=" + ",".join(self.endpoints)]
         with (self.directory / "bench.log").open("w") as log_file:
-            self.bench_processes.append(subprocess.Popen(command, stdout=log_file, stderr=log_file, text=True))
-        return self.bench_processes[-1]
+            self.helper_processes.append(subprocess.Popen(command, stdout=log_file, stderr=log_file, text=True))
+        return self.helper_processes[-1]
 
     def finish_bench(self, process: subprocess.Popen[str]) -> Summary:
         """Returns the summary of a benchmark. Ends the measurement if it found a wrong answer or could not run."""
@@ -182,17 +271,22 @@ class Cluster:
 
 
 @contextmanager
-def start_cluster(options: argparse.Namespace, node_arguments: Sequence[str] = ()) -> Iterator[Cluster]:
-    """Runs a new cluster, and removes its processes and files afterwards."""
+def start_cluster(
+    options: argparse.Namespace, node_arguments: Sequence[str] = (), topology: Topology = DEFAULT_TOPOLOGY
+) -> Iterator[Cluster]:
+    """Runs a new cluster unless --endpoints names one, and removes its processes and files afterwards."""
     with tempfile.TemporaryDirectory(prefix="coppice-", dir=options.parent_directory) as directory:
         cluster = Cluster(options, Path(directory))
         try:
-            cluster.start_nodes(node_arguments)
+            if not cluster.endpoints:
+                cluster.start_nodes(node_arguments, topology)
             yield cluster
         finally:
-            for process in [*cluster.bench_processes, *(node.process for node in cluster.nodes)]:
+            for process in cluster.helper_processes:
                 process.kill()
                 process.wait()
+            for node in cluster.nodes:
+                node.kill_process()
             shutil.rmtree(cluster.runtime_directory, ignore_errors=True)
 
 

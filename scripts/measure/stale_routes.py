@@ -1,0 +1,73 @@
+"""Redirects for a route cache that is ten levels of splits and migrations stale.
+
+The last of six nodes runs with --freeze-routes and is drained, so that only redirects update its cache. At each level
+every leaf splits and both children migrate. That node then reads every key twice, from 16 clients. The target is at
+most one redirect for 99.9% of the first requests, and none afterwards.
+"""
+
+import argparse
+import random
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+from client import RawClient, create_key
+from cluster import Node, Summary, Topology, create_parser, print_runs, start_cluster, wait_until
+from forced_tree import add_levels, create_unsplit_table
+
+KEY_COUNT = 10_000
+CLIENT_COUNT = 16
+BUCKETS = ["0", "1", "2", "4", "8", "+Inf"]
+
+
+def count_redirects(node: Node, table_name: str) -> dict[str, int]:
+    """Reads every key, and returns the number of requests in each bucket of redirects, by its upper bound."""
+
+    def read_keys(keys: list[int]) -> None:
+        client = RawClient(node.endpoint)
+        for key in (create_key(index) for index in keys):
+            if (item := client.call_operation("GetItem", {"TableName": table_name, "Key": key}).get("Item")) != key:
+                sys.exit(f"key={key} returned item={item}")
+
+    keys = random.sample(range(KEY_COUNT), KEY_COUNT)
+    names = [f'request_redirects_bucket{{le="{bound}"}}' for bound in BUCKETS]
+    before = [node.read_metric(name) for name in names]
+    with ThreadPoolExecutor(CLIENT_COUNT) as pool:
+        list(pool.map(read_keys, (keys[index::CLIENT_COUNT] for index in range(CLIENT_COUNT))))
+    totals = [0, *(round(node.read_metric(name) - count) for name, count in zip(names, before, strict=True))]
+    return {bound: totals[index + 1] - totals[index] for index, bound in enumerate(BUCKETS)}
+
+
+def measure_run(options: argparse.Namespace) -> Summary:
+    with start_cluster(options, topology=Topology(node_count=6, last_node_arguments=("--freeze-routes",))) as cluster:
+        client, gateway = RawClient(cluster.endpoints[0]), cluster.nodes[-1]
+
+        def find_gateway() -> Summary:
+            nodes: list[Summary] = cluster.query_json("status")["nodes"]
+            return next(node for node in nodes if node["api_url"] == gateway.endpoint)
+
+        cluster.query_json("admin", "drain-node", str(find_gateway()["id"]))
+        wait_until(lambda: find_gateway()["replica_count"] == 0, "the drain")
+        table_name = create_unsplit_table(cluster, client)
+        for first_key in range(0, KEY_COUNT, 25):
+            puts = [{"PutRequest": {"Item": create_key(key)}} for key in range(first_key, first_key + 25)]
+            client.call_operation("BatchWriteItem", {"RequestItems": {table_name: puts}})
+        add_levels(cluster, client, table_name, options.levels)
+        first, second = count_redirects(gateway, table_name), count_redirects(gateway, table_name)
+        leaves = cluster.list_leaves(table_name)
+    return {
+        "leaf_count": len(leaves),
+        "min_depth": min(leaf["depth"] for leaf in leaves),
+        "first_requests_by_redirects": first,
+        "second_requests_by_redirects": second,
+        "is_target_met": first["0"] + first["1"] >= 0.999 * KEY_COUNT and second["0"] == KEY_COUNT,
+    }
+
+
+def main() -> None:
+    parser = create_parser(__doc__, memory_mib=1024)
+    parser.add_argument("--levels", type=int, default=10, help="levels of splits and migrations")
+    print_runs(parser, measure_run)
+
+
+if __name__ == "__main__":
+    main()
