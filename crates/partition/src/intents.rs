@@ -19,7 +19,7 @@ const CANDIDATE_ID: u64 = u64::MAX;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum IntentState {
     /// A put. Its item is staged, so that the commit does not log it again.
-    StagedPut { usage_change: Usage },
+    StagedPut { old: Usage, new: Usage },
     /// An update, a delete or a check, which the commit evaluates on the item of that time.
     Action(WriteAction),
     /// The ledger entry. `verdict` is a logged decision to commit.

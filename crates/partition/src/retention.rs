@@ -20,6 +20,8 @@ const BLOCK_RECORD_COUNT: usize = 1_024;
 const SHARD_COUNT: usize = 32;
 /// Expiry runs this many times in a lifetime. A record outlives its lifetime by at most two such periods.
 const EXPIRY_STEP_COUNT: u64 = 20;
+/// What an export charges for a record that it reads and does not send.
+const SKIPPED_RECORD_BYTES: usize = 16;
 
 /// Identifies a record. The constructors keep the kinds apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -281,7 +283,8 @@ impl RetentionLog {
         }
         store.scan(self.column, &self.get_range_from(cursor.next_sequence), Direction::Forward, &mut |key, value| {
             let RecordHeader { position, expiry_ms, .. } = decode_stored(value);
-            if (first..last).contains(&position) || (position == last && is_last_included) {
+            let is_selected = (first..last).contains(&position) || (position == last && is_last_included);
+            if is_selected {
                 let (header, content): Record = decode_stored(value);
                 match expiry_ms.checked_sub(elapsed_ms) {
                     Some(_) if !cursor.register_record(&header, &content) => {}
@@ -290,7 +293,7 @@ impl RetentionLog {
                 }
             }
             cursor.next_sequence = decode_sequence(key) + 1;
-            *budget_bytes = budget_bytes.saturating_sub(value.len());
+            *budget_bytes = budget_bytes.saturating_sub(if is_selected { value.len() } else { SKIPPED_RECORD_BYTES });
             *budget_bytes > 0
         });
         records

@@ -2,7 +2,8 @@
 //!
 //! Two limits apply. A group may hold no more bytes than remain free, so one unavailable group takes at most half of
 //! the capacity, and its requests wait for a new leader instead of failing. A group that does answer, but only slowly,
-//! has a standing queue: more requests would add latency and no throughput, so they are refused.
+//! has a standing queue: more requests would add latency and no throughput, so they are refused. The limit for such a
+//! group halves with each slow round trip, down to one call, because a thousand gateways may share that queue.
 
 use crate::RouterConfig;
 use coppicedb_protocol::{GroupError, GroupId, GroupRequest, GroupResult, MonotonicTime};
@@ -11,15 +12,18 @@ use std::time::Duration;
 
 /// The charge for a request beside its encoded size: its state here, its connection and its reply.
 const REQUEST_OVERHEAD_BYTES: u64 = 8 << 10;
-/// A congested group is still sent this many requests, which keeps its batches full.
-const CONGESTED_CALL_COUNT: u32 = 256;
-/// Slow replies must persist for this long to count as congestion, which ends this long after the last of them.
-const CONGESTION_INTERVAL: Duration = Duration::from_millis(100);
+/// Slow replies that persist for this long are congestion.
+const DETECTION_INTERVAL: Duration = Duration::from_millis(100);
+/// The limit of a congested group ends this long after its last slow reply, plus twice that reply's latency.
+const CONGESTION_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Default)]
 struct Congestion {
+    /// When the first of the present run of slow replies arrived, or when the limit was last lowered.
     slow_since: Option<MonotonicTime>,
     congested_until: MonotonicTime,
+    /// The limit on the group's calls until `congested_until`.
+    max_call_count: u32,
 }
 
 #[derive(Default)]
@@ -34,6 +38,8 @@ pub(crate) struct Admission {
     max_size_bytes: u64,
     congestion_latency: Duration,
     size_bytes: u64,
+    /// The latest end of any group's congestion.
+    congested_until: MonotonicTime,
     groups: FxHashMap<GroupId, GroupUsage>,
 }
 
@@ -47,19 +53,25 @@ pub(crate) struct Charge {
 impl Admission {
     pub fn new(config: &RouterConfig) -> Self {
         let (max_size_bytes, congestion_latency) = (config.max_in_flight_bytes, config.congestion_latency);
-        Self { max_size_bytes, congestion_latency, size_bytes: 0, groups: FxHashMap::default() }
+        Self {
+            max_size_bytes,
+            congestion_latency,
+            size_bytes: 0,
+            congested_until: MonotonicTime::default(),
+            groups: FxHashMap::default(),
+        }
     }
 
     /// Returns whether a request that needs `group_ids` may start. They are evaluated only under load.
     pub fn is_admitted(&self, group_ids: impl Iterator<Item = GroupId>, is_write: bool, now: MonotonicTime) -> bool {
         let free_bytes = self.max_size_bytes.saturating_sub(self.size_bytes);
-        if self.size_bytes < free_bytes.min(u64::from(CONGESTED_CALL_COUNT) * REQUEST_OVERHEAD_BYTES) {
+        if self.size_bytes < free_bytes && now >= self.congested_until {
             return true;
         }
         free_bytes > 0
             && group_ids.filter_map(|group_id| self.groups.get(&group_id)).all(|group| {
-                let is_congested = now < group.congestion[usize::from(is_write)].congested_until;
-                group.size_bytes < free_bytes && !(is_congested && group.call_count >= CONGESTED_CALL_COUNT)
+                let Congestion { congested_until, max_call_count, .. } = group.congestion[usize::from(is_write)];
+                group.size_bytes < free_bytes && (now >= congested_until || group.call_count < max_call_count)
             })
     }
 
@@ -104,23 +116,23 @@ impl Admission {
         sent_at: MonotonicTime,
         now: MonotonicTime,
     ) {
-        let congestion = &mut self.groups.entry(group_id).or_default().congestion[usize::from(is_write)];
-        let is_congested = match result {
-            Err(error) => *error == GroupError::Overloaded,
-            Ok(_) if now - sent_at > self.congestion_latency => {
-                // A gap in the slow replies is a stall and not a standing queue, so the interval starts again.
-                let slow_since = congestion.slow_since.filter(|&since| {
-                    now < congestion.congested_until.max(since + CONGESTION_INTERVAL) + self.congestion_latency
-                });
-                now - *congestion.slow_since.insert(slow_since.unwrap_or(now)) >= CONGESTION_INTERVAL
-            }
-            Ok(_) => {
-                *congestion = Congestion::default();
-                false
-            }
-        };
-        if is_congested {
-            congestion.congested_until = now + CONGESTION_INTERVAL;
+        let group = self.groups.entry(group_id).or_default();
+        let congestion = &mut group.congestion[usize::from(is_write)];
+        let latency = now - sent_at;
+        if !matches!(result, Err(GroupError::Overloaded)) && latency <= self.congestion_latency {
+            congestion.slow_since = None;
+            congestion.max_call_count = congestion.max_call_count.saturating_add(1);
+            return;
+        }
+        // The replies that a stall has delayed arrive together, and their requests were sent before the first of them.
+        let slow_since = *congestion.slow_since.get_or_insert(now);
+        let is_congested = now < congestion.congested_until;
+        if sent_at >= slow_since || (!is_congested && now - slow_since >= DETECTION_INTERVAL) {
+            let previous_limit = if is_congested { congestion.max_call_count } else { u32::MAX };
+            congestion.max_call_count = (previous_limit.min(group.call_count) / 2).max(1);
+            congestion.slow_since = Some(now);
+            congestion.congested_until = now + CONGESTION_INTERVAL + 2 * latency;
+            self.congested_until = self.congested_until.max(congestion.congested_until);
         }
     }
 }

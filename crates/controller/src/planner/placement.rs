@@ -198,9 +198,8 @@ fn improve_groups(
 
 fn count_missing_groups(map: &ClusterMap, observations: &Observations) -> usize {
     let up_nodes = map.nodes.values().filter(|node| node.state == NodeState::Up);
-    let max_leader_count = if map.nodes.len() <= SMALL_CLUSTER_NODE_COUNT { 4 } else { 2 };
+    let max_leader_count = if map.nodes.len() <= SMALL_CLUSTER_NODE_COUNT { 4 } else { 1 };
     let groups_per_thread = map.settings.groups_per_thread.max(1);
-    let max_leader_count = groups_per_thread.max(max_leader_count);
     let count_for_threads: u64 = up_nodes
         .map(|node| u64::from(node.thread_count.max(1).saturating_mul(groups_per_thread).min(max_leader_count)))
         .sum();

@@ -14,7 +14,8 @@ fn test_nodes_wait_until_init_at_any_node() {
         cluster.run_admin(founder, AdminRequest::Init).unwrap();
         let status = get_status(&mut cluster, founder);
         assert_eq!((status.nodes.len(), status.under_replicated_group_count), (node_count, 0));
-        assert!(status.nodes.iter().all(|node| node.up && node.leader_count == 2), "{:?}", status.nodes);
+        let leader_count = if node_count > 16 { 1 } else { 2 };
+        assert!(status.nodes.iter().all(|node| node.up && node.leader_count == leader_count), "{:?}", status.nodes);
         assert!(status.groups.iter().all(|group| group.members.len() == node_count.min(3)));
     }
 }
@@ -183,5 +184,5 @@ fn test_large_cluster_founds_spreads_a_table_and_repairs() {
         (0..node_count).step_by(100).for_each(|index| cluster.stop_node(index));
         wait_until_replicated(cluster, node_count - node_count.div_ceil(100), 90 * SECOND);
     });
-    assert_eq!(cluster.groups.len(), 2 * node_count + 1);
+    assert_eq!(cluster.groups.len(), node_count + 1);
 }

@@ -45,7 +45,7 @@ fn assert_balance(model: &Model, case: &str) {
 fn test_new_cluster_is_spread_and_balanced() {
     for zone_count in [1, 3, 1_000] {
         check_models(&[3, 6, 15, 99, 999], zone_count, |model, case| {
-            let leader_count = if model.map.nodes.len() > 16 { 2 } else { 4 };
+            let leader_count = if model.map.nodes.len() > 16 { 1 } else { 4 };
             assert_eq!(model.find_count_range(|group| &group.members[..1]), (leader_count, leader_count), "{case}");
             assert_spread(model, zone_count.min(3), case);
             assert_balance(model, case);

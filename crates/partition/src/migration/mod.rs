@@ -69,8 +69,9 @@ impl Migrations {
         self.find_outgoing(key).map(|migration| migration.destination)
     }
 
-    pub(crate) fn record_change(&mut self, key: &Key) {
-        self.outgoing.values_mut().for_each(|migration| migration.record_change(key));
+    /// Notes a write that left an item of `size_bytes`, which is `grown_bytes` larger than before.
+    pub(crate) fn record_change(&mut self, key: &Key, size_bytes: usize, grown_bytes: i64) {
+        self.outgoing.values_mut().for_each(|migration| migration.record_change(key, size_bytes, grown_bytes));
     }
 
     pub(crate) fn get_next_step(&self) -> Option<MonotonicTime> {

@@ -1,7 +1,9 @@
 //! The sending side of a migration.
 //!
 //! The copy needs no snapshot. A cursor moves through the live items, and a key that is written behind the cursor is
-//! sent again. Only the first pass is rate-limited, so a range that is written faster than the limit still converges.
+//! sent again. Only the first pass is rate-limited, and the range's growth is exempt, so a range that is written faster
+//! than the limit still converges. A chunk grows with the writes of the previous round trip, so on an overloaded leader,
+//! whose round trips are long, the copy takes precedence over the writes that cause the overload.
 
 use super::messages::{Chunk, Handoff, MigrationId, MovedLeaf, Reply, Step};
 use crate::layout::{ITEMS, RecordKind};
@@ -16,9 +18,11 @@ use std::time::Duration;
 
 const MAX_OUTGOING_COUNT: usize = 16;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// An unsealed migration is aborted when the destination has been busy this many times in a row.
-const MAX_BUSY_COUNT: u32 = 100;
-/// While the changes outrun the chunks, a chunk grows up to this multiple of its usual size.
+/// An unsealed migration is aborted when the destination has accepted no step for this long.
+const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+/// A chunk exceeds its usual size by this multiple of the bytes that were written during the last round trip.
+const CATCH_UP_FACTOR: usize = 4;
+/// A chunk is at most this multiple of its usual size.
 const MAX_CHUNK_GROWTH: usize = 32;
 
 /// Stored from the seal until the activation.
@@ -38,8 +42,10 @@ struct CopyProgress {
     changed_keys: BTreeSet<Key>,
     retry_cursor: ExportCursor,
     ledger_cursor: ExportCursor,
-    /// Chunks that could not hold all changed keys.
-    overflow_count: usize,
+    /// The bytes written to the range since the last chunk was read, except while the rate limit delayed the next.
+    written_bytes: usize,
+    /// The growth of the range since the last chunk was read.
+    grown_bytes: i64,
     /// The rate limit allows the next chunk at this time.
     resume_at: MonotonicTime,
 }
@@ -61,7 +67,8 @@ pub(super) struct Outgoing {
     phase: Phase,
     /// The step that the destination has not accepted yet.
     pending_step: Option<Step>,
-    busy_count: u32,
+    /// When the pending step was first sent.
+    pending_since: Option<MonotonicTime>,
     /// `None` while a call is in flight.
     pub(super) next_step_at: Option<MonotonicTime>,
 }
@@ -73,18 +80,23 @@ impl Outgoing {
     ) -> (MigrationId, Self) {
         let Route { range, group_id: destination, generation } = route;
         let (phase, pending_step) = (Phase::Sealed { generation }, Some(Step::Activate(handoff)));
-        (id, Self { range, destination, phase, pending_step, busy_count: 0, next_step_at: Some(now) })
+        (id, Self { range, destination, phase, pending_step, pending_since: None, next_step_at: Some(now) })
     }
 
     pub(super) fn is_sealed(&self) -> bool {
         matches!(self.phase, Phase::Sealed { .. })
     }
 
-    pub(super) fn record_change(&mut self, key: &Key) {
-        if let Phase::Copying(copy) = &mut self.phase
-            && (&self.range.start..&copy.item_cursor).contains(&key)
-        {
-            copy.changed_keys.insert(key.clone());
+    pub(super) fn record_change(&mut self, key: &Key, size_bytes: usize, grown_bytes: i64) {
+        let Phase::Copying(copy) = &mut self.phase else { return };
+        if self.range.contains(key) {
+            copy.grown_bytes += grown_bytes;
+            if self.next_step_at.is_none() || copy.item_cursor >= self.range.end {
+                copy.written_bytes += key.len() + size_bytes;
+            }
+            if *key < copy.item_cursor {
+                copy.changed_keys.insert(key.clone());
+            }
         }
     }
 }
@@ -121,7 +133,7 @@ impl PartitionLeader {
             pending_step: Some(Step::Reserve { range: range.clone(), generation }),
             range,
             destination,
-            busy_count: 0,
+            pending_since: None,
             next_step_at: Some(context.now),
         };
         self.migrations.outgoing.insert(id, outgoing);
@@ -151,7 +163,10 @@ impl PartitionLeader {
             }
         }
         match &outgoing.pending_step {
-            Some(step) => self.migrations.send_step(context, outgoing.destination, id, step),
+            Some(step) => {
+                outgoing.pending_since.get_or_insert(context.now);
+                self.migrations.send_step(context, outgoing.destination, id, step);
+            }
             None => outgoing.next_step_at = Some(context.now + BACKGROUND_STEP_INTERVAL),
         }
         self.migrations.outgoing.insert(id, outgoing);
@@ -160,7 +175,10 @@ impl PartitionLeader {
     /// Returns the next chunk, and whether the destination has all items and records once it has that chunk.
     fn read_chunk(&self, context: &mut LeaderContext<'_>, range: &KeyRange, copy: &mut CopyProgress) -> (Chunk, bool) {
         let mut chunk = Chunk { sequence: copy.next_sequence, ..Chunk::default() };
-        let mut budget_bytes = self.config.chunk_size_bytes * (1 + copy.overflow_count).min(MAX_CHUNK_GROWTH);
+        let usual_bytes = self.config.chunk_size_bytes;
+        let grown_bytes = usize::try_from(std::mem::take(&mut copy.grown_bytes)).unwrap_or(0);
+        let catch_up_bytes = CATCH_UP_FACTOR * std::mem::take(&mut copy.written_bytes) + grown_bytes;
+        let mut budget_bytes = (usual_bytes + catch_up_bytes).min(usual_bytes * MAX_CHUNK_GROWTH);
         if copy.item_cursor < range.end {
             let unsent =
                 KeyRange { start: std::mem::replace(&mut copy.item_cursor, range.end.clone()), end: range.end.clone() };
@@ -175,7 +193,8 @@ impl PartitionLeader {
             });
             budget_bytes = budget_bytes.saturating_sub(size_bytes);
             let migration_rate = context.map.settings.migration_rate.max(1);
-            copy.resume_at = context.now + Duration::from_secs_f64(size_bytes as f64 / migration_rate as f64);
+            let limited_bytes = size_bytes.saturating_sub(grown_bytes);
+            copy.resume_at = context.now + Duration::from_secs_f64(limited_bytes as f64 / migration_rate as f64);
         }
         let elapsed_ms = self.state.get_elapsed_ms(context.now);
         let store = &mut *context.store;
@@ -184,8 +203,6 @@ impl PartitionLeader {
         chunk.ledger_records =
             self.ledger_records.export_records(store, elapsed_ms, range, &mut copy.ledger_cursor, &mut budget_bytes);
         if budget_bytes == 0 {
-            // The records can also be written faster than chunks of the usual size read them.
-            copy.overflow_count += usize::from(copy.item_cursor >= range.end && chunk.sequence % 16 == 15);
             return (chunk, false);
         }
         while budget_bytes > 0
@@ -195,7 +212,6 @@ impl PartitionLeader {
             budget_bytes = budget_bytes.saturating_sub(key.len() + value.as_ref().map_or(0, Bytes::len));
             chunk.items.push((key, value));
         }
-        copy.overflow_count += usize::from(!copy.changed_keys.is_empty() && chunk.sequence % 4 == 3);
         (chunk, copy.changed_keys.is_empty())
     }
 
@@ -245,11 +261,12 @@ impl PartitionLeader {
     ) {
         let Some(outgoing) = self.migrations.outgoing.get_mut(&id) else { return };
         let destination = outgoing.destination;
+        let has_timed_out = outgoing.pending_since.is_some_and(|time| context.now - time >= STEP_TIMEOUT);
         match (&outgoing.phase, reply) {
             (Phase::Copying(copy), Some(Reply::Accepted)) => {
                 outgoing.next_step_at = Some(copy.resume_at);
                 outgoing.pending_step = None;
-                outgoing.busy_count = 0;
+                outgoing.pending_since = None;
             }
             (&Phase::Sealed { generation }, Some(Reply::Resolving)) => {
                 // The recovery of those intents can need this range, so its requests must not be held any longer.
@@ -268,11 +285,10 @@ impl PartitionLeader {
                 context.outputs.push((Barrier::default(), LeaderOutput::PublishRoute(route)));
                 self.retry_waiters_in(context, &range);
             }
-            (Phase::Copying(_), reply) if reply != Some(Reply::Busy) || outgoing.busy_count >= MAX_BUSY_COUNT => {
+            (Phase::Copying(_), reply) if reply == Some(Reply::Refused) || has_timed_out => {
                 self.abort_migration(context, id, destination);
             }
             _ => {
-                outgoing.busy_count = outgoing.busy_count.saturating_add(1);
                 outgoing.next_step_at = Some(context.now + RETRY_DELAY);
             }
         }

@@ -123,8 +123,8 @@ impl PartitionLeader {
             }
             let (state, staged_item) = match action.kind {
                 WriteKind::Put(item) => {
-                    let usage_change = Usage::from_item(Some(&item)) - Usage::from_item(current.as_ref());
-                    (IntentState::StagedPut { usage_change }, Some(item.into_bytes()))
+                    let (old, new) = (Usage::from_item(current.as_ref()), Usage::from_item(Some(&item)));
+                    (IntentState::StagedPut { old, new }, Some(item.into_bytes()))
                 }
                 _ => (IntentState::Action(action), None),
             };

@@ -45,9 +45,9 @@ impl PartitionLeader {
         let source_key = intent.slot.clone();
         intent.checked_at = context.now;
         match state {
-            IntentState::StagedPut { usage_change } => {
+            IntentState::StagedPut { old, new } => {
                 let effect = Effect::Move { source_column: STAGED_ITEMS, source_key, column: ITEMS, key: key.clone() };
-                self.write_item(context, key, effect, usage_change);
+                self.write_item(context, key, effect, old, new);
             }
             IntentState::Action(action) => {
                 let current = read_item(context.store, key);
