@@ -138,7 +138,7 @@ fn generate_partition_config(rng: &mut Rng, has_frozen_clocks: bool, has_small_q
         conflict_rule,
         retry_record_lifetime: lifetime,
         ledger_lifetime: 2 * lifetime,
-        recovery_delay: choose_duration(rng, 20.0..1.5e3),
+        recovery_delay: if rng.u8(..10) == 0 { Duration::from_secs(7) } else { choose_duration(rng, 20.0..1.5e3) },
         read_hold_timeout: choose_duration(rng, 5.0..100.0),
         traffic_window: choose_duration(rng, 100.0..600.0),
         merge_delay: choose_duration(rng, 200.0..4e3),

@@ -1,4 +1,6 @@
-//! A burst of transactions that all conflict, on a cluster without faults. None may deadlock or starve.
+//! Bursts of transactions that all conflict, on a cluster without faults. None may deadlock or starve.
+
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use coppicedb_model::TableId;
@@ -9,7 +11,8 @@ use futures::future::join_all;
 use super::ItemAddress;
 use crate::simulation::Simulation;
 
-const TRANSACTION_COUNT: usize = 16;
+/// The size and the timeout of each burst. The short timeout ends before a slow recovery could break a deadlock.
+const BURSTS: [(usize, Duration); 2] = [(16, REQUEST_TIMEOUT), (4, Duration::from_millis(1_500))];
 /// No other workload uses this hash key.
 const HASH_KEY: u64 = u64::MAX;
 
@@ -20,12 +23,14 @@ pub(super) async fn check_contention(simulation: &Simulation, table_ids: &[Table
         return Ok(());
     }
     let writes: Vec<_> = table_ids.iter().map(|&id| ItemAddress::new(id, HASH_KEY, 0).build_put(0, 0, None)).collect();
-    let deadline = simulation.get_time() + REQUEST_TIMEOUT;
-    let requests =
-        (0..TRANSACTION_COUNT).map(|_| ClientRequest::Transaction(simulation.build_transaction(writes.clone())));
-    for result in join_all(requests.map(|request| simulation.send_request(request, deadline))).await {
-        let is_committed = matches!(result, Some(Ok(ClientResponse::Transaction(TransactionResult::Committed(_)))));
-        ensure!(is_committed, "no progress: a contended transaction got result={result:?} without any fault");
+    for (transaction_count, timeout) in BURSTS {
+        let deadline = simulation.get_time() + timeout;
+        let build_request = |_| ClientRequest::Transaction(simulation.build_transaction(writes.clone()));
+        let requests = (0..transaction_count).map(build_request);
+        for result in join_all(requests.map(|request| simulation.send_request(request, deadline))).await {
+            let is_committed = matches!(result, Some(Ok(ClientResponse::Transaction(TransactionResult::Committed(_)))));
+            ensure!(is_committed, "no progress: a contended transaction got result={result:?} without any fault");
+        }
     }
     Ok(())
 }

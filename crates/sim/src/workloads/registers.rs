@@ -24,6 +24,8 @@ pub(super) struct Registers {
     simulation: Simulation,
     table_id: TableId,
     scratch_table_id: Cell<Option<TableId>>,
+    /// The previous scratch table, whose name is in use again.
+    deleted_table_id: Cell<Option<TableId>>,
     planner: RefCell<Planner>,
     history: RefCell<History>,
 }
@@ -42,7 +44,14 @@ impl Registers {
     pub fn new(simulation: Simulation, table_id: TableId) -> Self {
         let mut rng = simulation.fork_rng();
         let planner = RefCell::new(Planner::new(rng.u64(..), rng.u64(2..=8)));
-        Self { simulation, table_id, scratch_table_id: Cell::new(None), planner, history: RefCell::default() }
+        Self {
+            simulation,
+            table_id,
+            scratch_table_id: Cell::new(None),
+            deleted_table_id: Cell::new(None),
+            planner,
+            history: RefCell::default(),
+        }
     }
 
     fn get_time_ns(&self) -> u64 {
@@ -66,7 +75,7 @@ impl Registers {
     async fn recreate_scratch_table(&self) -> Result<()> {
         while self.simulation.is_fault_phase() {
             let table_id = self.simulation.create_table(SCRATCH_TABLE_NAME).await?;
-            self.scratch_table_id.set(Some(table_id));
+            self.deleted_table_id.set(self.scratch_table_id.replace(Some(table_id)));
             self.simulation.sleep_randomly(300.0..10e3).await;
             let (name, call_id) = (SCRATCH_TABLE_NAME.to_owned(), self.simulation.fork_rng().u128(..));
             for request in [CatalogRequest::Describe { name: name.clone() }, CatalogRequest::Delete { name, call_id }] {
@@ -141,10 +150,17 @@ impl Registers {
             writes[0].returned_items.old = returns_old_item;
             self.simulation.write_item(writes.swap_remove(0)).await?
         } else {
-            if let Some(table_id) = self.scratch_table_id.get().filter(|_| rng.u8(..3) == 0) {
+            let deleted_table_id = self.deleted_table_id.get().filter(|_| rng.u8(..20) == 0);
+            if let Some(table_id) = deleted_table_id.or(self.scratch_table_id.get().filter(|_| rng.u8(..3) == 0)) {
                 writes.push(ItemAddress::new(table_id, rng.u64(..20), 0).build_put(0, rng.usize(..100), None));
             }
-            self.simulation.write_transaction(writes).await?
+            let outcome = self.simulation.write_transaction(writes).await?;
+            let is_applied = matches!(outcome, WriteOutcome::Applied { .. });
+            ensure!(
+                !is_applied || deleted_table_id.is_none(),
+                "a write to deleted_table_id={deleted_table_id:?} was applied"
+            );
+            outcome
         };
         Ok(match outcome {
             WriteOutcome::Applied { old_item, .. } => {
