@@ -56,7 +56,9 @@ fn main() -> ExitCode {
     }
     if let Some(Mode::Scale(options)) = arguments.mode {
         let failure = run_scale(options, |line| println!("{line}")).failure;
-        return failure.inspect(|message| println!("failed: {message}")).map_or(ExitCode::SUCCESS, |_| ExitCode::FAILURE);
+        return failure
+            .inspect(|message| println!("failed: {message}"))
+            .map_or(ExitCode::SUCCESS, |_| ExitCode::FAILURE);
     }
     let seeds = arguments.seed.map_or_else(|| arguments.seeds.start..=arguments.seeds.end - 1, |seed| seed..=seed);
     let thread_count = arguments.threads.or(std::thread::available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN);

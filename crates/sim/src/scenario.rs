@@ -43,7 +43,12 @@ pub(crate) async fn run_scenario(simulation: Simulation) -> Result<()> {
 }
 
 impl Simulation {
-    pub async fn run_phase<T>(&self, name: &str, timeout: Duration, phase: impl Future<Output = Result<T>>) -> Result<T> {
+    pub async fn run_phase<T>(
+        &self,
+        name: &str,
+        timeout: Duration,
+        phase: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         tracing::info!(name, "phase started");
         if let Some(result) = self.await_until(self.get_time() + timeout, phase).await {
             return result;

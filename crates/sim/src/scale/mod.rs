@@ -150,7 +150,9 @@ impl Scenario {
         let first_zone = machines.iter().copied().filter(|index| index % ZONE_COUNT == 0);
         match phase {
             Phase::Inspection => return self.run_phase("inspection", self.inspect_cluster()).await,
-            Phase::ControllerDown => self.interrupt_machines("controller down", self.find_controllers()?, Termination::Crash).await,
+            Phase::ControllerDown => {
+                self.interrupt_machines("controller down", self.find_controllers()?, Termination::Crash).await
+            }
             Phase::ZoneLoss => self.interrupt_machines("zone down", first_zone.collect(), Termination::PowerLoss).await,
             Phase::MachineLoss => {
                 let mut world = self.simulation.get_world();

@@ -123,7 +123,8 @@ fn format_state(world: &World) -> String {
 fn format_usage(world: &mut World, seconds: f64) -> String {
     let usages: Vec<Usage> = world.machines.iter_mut().map(|machine| machine.usage.take_totals()).collect();
     let format_usages = |usages: &[Usage]| {
-        let format_rate = |get_value: fn(&Usage) -> f64| format_spread(usages.iter().map(|usage| get_value(usage) / seconds));
+        let format_rate =
+            |get_value: fn(&Usage) -> f64| format_spread(usages.iter().map(|usage| get_value(usage) / seconds));
         format!(
             "frames/s={} sent_kb/s={} busy_percent={} host_ms/s={} host_turn_ms={}",
             format_rate(|usage| usage.frame_count as f64),

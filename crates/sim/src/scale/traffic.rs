@@ -42,8 +42,13 @@ pub(super) struct Traffic {
 }
 
 impl Traffic {
-    pub async fn create_tables(simulation: Simulation, monitor: Rc<Monitor>, options: &ScaleOptions) -> Result<Rc<Self>> {
-        let table_ids = [simulation.create_table("default-leaves").await?, simulation.create_table(SMALL_LEAF_TABLE_NAME).await?];
+    pub async fn create_tables(
+        simulation: Simulation,
+        monitor: Rc<Monitor>,
+        options: &ScaleOptions,
+    ) -> Result<Rc<Self>> {
+        let table_ids =
+            [simulation.create_table("default-leaves").await?, simulation.create_table(SMALL_LEAF_TABLE_NAME).await?];
         let table = SMALL_LEAF_TABLE_NAME.to_owned();
         let request = AdminRequest::SetLimits { table, size_bytes: Some(1), write_rate: None, read_rate: None };
         while simulation.send_admin_request(request.clone()).await.is_none() {
@@ -103,7 +108,9 @@ impl Traffic {
     async fn execute_request(&self, machine: MachineIndex, request: ClientRequest) {
         let written_keys = match &request {
             ClientRequest::Write(write, _) => vec![write.key.clone()],
-            ClientRequest::Transaction(transaction) => transaction.writes.iter().map(|write| write.key.clone()).collect(),
+            ClientRequest::Transaction(transaction) => {
+                transaction.writes.iter().map(|write| write.key.clone()).collect()
+            }
             _ => Vec::new(),
         };
         let started_at = self.simulation.get_time();

@@ -52,7 +52,13 @@ impl Usage {
     }
 
     /// Returns the modelled duration of the turn.
-    pub(super) fn finish_turn(&mut self, now: Duration, output: &Output, hardware: &Hardware, slowdown: u32) -> Duration {
+    pub(super) fn finish_turn(
+        &mut self,
+        now: Duration,
+        output: &Output,
+        hardware: &Hardware,
+        slowdown: u32,
+    ) -> Duration {
         let Turn { started_at, sender_count, request_count } = self.turn.take().expect("the turn has begun");
         let host_time = started_at.elapsed();
         self.host_time += host_time;

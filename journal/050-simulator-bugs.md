@@ -1,0 +1,26 @@
+# Bugs that the simulator work found
+
+A seed names a run only at the commit where it failed. Each bug therefore also has a focused test or a planted bug.
+
+## In the system
+
+| Seed | Found by | Bug | Fix |
+| --- | --- | --- | --- |
+| 16 at 3021b9a | Progress: a deleted table kept its name | Deadlock. A destination refused to finish an activation while it had an intent on a deleted table. A restart had lost the route, so the release went to the sealed source, which held it until the activation finished. | The first fix published the route again. That leaves a held range of a live table in the same transaction, so the destination now answers `Resolving`, and the source redirects from then on. |
+| None | Reading the code to decide what the workloads must reach; a test confirmed it | Stale read. A waiting scan passes intents that are newer than its arrival. Intents that a migration brought in looked new, although their transactions could be acknowledged. | Imported intents count as older than every scan. Whole-table scans were added to the workload. |
+| 14 at 5728a77 (slow, not failed) | Reading the code; that seed's profile was led by record decoding | Retry records multiplied when a range returned to a group that still had them. Eight moves of one range sent 9.7, 9.7, 11.9, 14.1, 18.4, 24.9, 35.7 and 52.9 KB. | The import skips records that it has, and the export sends each fence once. |
+| 1562 at a9fe857 | Progress: a table could not be created | A try of `CreateTable` sat in a stalled connection for 3.8 s and brought back a table that had been created and deleted meanwhile. A delayed `DeleteTable` could likewise delete a successor with its data, and a retried one answered "not found". | The controller records each change's response by call id. Its requests carry a deadline in its own clock. |
+| 181 and 207 at f4361da | Contention bursts, with recovery slowed to 7 s | Livelock without any fault. The youngest of four transactions held one item and waited, rightly, for the rest. The three older ones kept giving way to it and taking turns on those other items. Only recovery ended it, after 250 ms with the default settings. | An older request wounds a younger holder (98ada4a). |
+
+## In the checks
+
+| Seed | Wrong check | Replacement |
+| --- | --- | --- |
+| 24 at 5728a77 | It required a deleted table's leaves to be gone 17 ms after the name was free. Groups free a table at their next maintenance step. | The leaves must vanish within the phase's timeout, and then the coverage must be exact. |
+| 390 and 1583, before 70a6532 | It took the highest term of any replica for the current one, and waited for a leader of that term. No leader had it. | It takes the highest term in which a leader has served, recorded after every turn. That skips fewer leaders. |
+
+## Known gap
+
+`TableDropped` says "nothing was applied", but a retry also gets it when an earlier try committed before the table was
+deleted. The API has no better answer for a name that no longer exists, so the client model treats it as a refusal only
+on a first try.
