@@ -29,7 +29,7 @@ pub(crate) fn choose_duration(rng: &mut Rng, milliseconds: Range<f64>) -> Durati
 /// The costs that matter on a large cluster of small machines. By default there are none.
 #[derive(Debug, Default)]
 pub(crate) struct Hardware {
-    /// The CPU time of sending one frame, and of reading the frames of one peer in one turn.
+    /// The CPU time of sending or receiving one frame.
     pub frame_cost: Duration,
     /// The CPU time of one client request at its gateway.
     pub request_cost: Duration,

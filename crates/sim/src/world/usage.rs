@@ -5,7 +5,6 @@
 use std::time::{Duration, Instant};
 
 use coppicedb_node::Output;
-use rustc_hash::FxHashSet;
 
 use super::Input;
 use crate::profile::Hardware;
@@ -29,7 +28,7 @@ pub(crate) struct Usage {
 #[derive(Clone, Copy)]
 struct Turn {
     started_at: Instant,
-    sender_count: u32,
+    received_count: u32,
     request_count: u32,
 }
 
@@ -40,15 +39,9 @@ impl Usage {
     }
 
     pub(super) fn begin_turn(&mut self, inputs: &[Input]) {
-        let (mut senders, mut request_count) = (FxHashSet::default(), 0);
-        for input in inputs {
-            if let Input::Frame(address, _) = input {
-                senders.insert(address);
-                self.frame_count += 1;
-            }
-            request_count += u32::from(matches!(input, Input::Request { .. }));
-        }
-        self.turn = Some(Turn { started_at: Instant::now(), sender_count: senders.len() as u32, request_count });
+        let received_count = inputs.iter().filter(|input| matches!(input, Input::Frame(..))).count() as u32;
+        let request_count = inputs.iter().filter(|input| matches!(input, Input::Request { .. })).count() as u32;
+        self.turn = Some(Turn { started_at: Instant::now(), received_count, request_count });
     }
 
     /// Returns the modelled duration of the turn.
@@ -59,13 +52,13 @@ impl Usage {
         hardware: &Hardware,
         slowdown: u32,
     ) -> Duration {
-        let Turn { started_at, sender_count, request_count } = self.turn.take().expect("the turn has begun");
+        let Turn { started_at, received_count, request_count } = self.turn.take().expect("the turn has begun");
         let host_time = started_at.elapsed();
         self.host_time += host_time;
         self.max_host_turn_time = self.max_host_turn_time.max(host_time);
-        self.frame_count += output.frames.len() as u64;
+        self.frame_count += u64::from(received_count) + output.frames.len() as u64;
         self.sent_bytes += output.frames.iter().map(|(_, frame)| frame.len() as u64).sum::<u64>();
-        let frame_time = hardware.frame_cost * (sender_count + output.frames.len() as u32);
+        let frame_time = hardware.frame_cost * (received_count + output.frames.len() as u32);
         let duration = (frame_time + hardware.request_cost * request_count) * slowdown;
         self.busy_time += duration;
         self.busy_until = now + duration;
