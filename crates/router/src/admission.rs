@@ -75,6 +75,11 @@ impl Admission {
             })
     }
 
+    /// Returns the number of calls to a group that are in flight or wait for a retry.
+    pub fn get_call_count(&self, group_id: GroupId) -> usize {
+        self.groups.get(&group_id).map_or(0, |group| group.call_count as usize)
+    }
+
     /// Returns whether so little capacity is free that requests for most groups are refused.
     pub fn is_nearly_full(&self) -> bool {
         self.size_bytes >= self.max_size_bytes - self.max_size_bytes / 16

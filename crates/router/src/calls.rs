@@ -9,6 +9,7 @@
 use crate::addressing::{Resolver, Target, is_client_request, split_request};
 use crate::admission::{Admission, Charge};
 use crate::leaders::Leaders;
+use crate::pacing::{Pacing, get_backoff_factor};
 use crate::{Delivery, RouteCache, RouterConfig, RouterContext, TryId};
 use coppicedb_model::TableId;
 use coppicedb_protocol::*;
@@ -87,6 +88,7 @@ pub(crate) struct Calls {
     pub routes: RouteCache,
     pub leaders: Leaders,
     pub admission: Admission,
+    pub pacing: Pacing,
     pub completions: VecDeque<Completion>,
     pub retry_count: u64,
     calls: Slab<Call>,
@@ -104,6 +106,7 @@ impl Calls {
             routes: RouteCache::default(),
             leaders: Leaders::default(),
             admission: Admission::new(config),
+            pacing: Pacing::default(),
             completions: VecDeque::new(),
             retry_count: 0,
             calls: Slab::new(),
@@ -187,6 +190,7 @@ impl Calls {
         call.current_try = None;
         if is_client_request(&call.request) {
             self.admission.observe_reply(group_id, call.request.is_client_write(), &result, sent_at, context.now);
+            self.pacing.observe_latency(group_id, context.now - sent_at, context.map, context.now);
         }
         if !matches!(result, Err(GroupError::NotLeader { .. } | GroupError::Expired | GroupError::Unknown)) {
             self.leaders.observe_reply(group_id, node_id, context.now);
@@ -389,7 +393,7 @@ impl Calls {
     }
 
     fn delay_call(&mut self, context: &RouterContext<'_>, index: usize, error: GroupError) {
-        let delay = self.choose_backoff(self.calls[index].progress.delay_count);
+        let delay = self.choose_backoff(self.calls[index].progress.delay_count) * get_backoff_factor(context.map);
         let Call { request, progress, .. } = &mut self.calls[index];
         if progress.delay_count >= MAX_PREPARE_DELAY_COUNT && matches!(request, GroupRequest::Prepare(_)) {
             return self.complete_call(index, Err(error));

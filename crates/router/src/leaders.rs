@@ -1,5 +1,6 @@
 //! Chooses the node to which a group's requests are sent. Every choice is a hint: a wrong one costs a round trip.
 
+use crate::pacing::get_backoff_factor;
 use crate::{RouterContext, RouterMessage};
 use coppicedb_protocol::{ClusterMap, GroupId, MonotonicTime, NodeId};
 use rustc_hash::FxHashMap;
@@ -97,7 +98,7 @@ impl Leaders {
         let hint = self.hints.entry(group_id).or_default();
         let timeout = if group_id == GroupId::CONTROLLER { CONTROLLER_SILENCE_TIMEOUT } else { SILENCE_TIMEOUT };
         if context.now - hint.replied_at.max(sent_at) >= timeout && context.now >= hint.next_probe_at {
-            hint.next_probe_at = context.now + PROBE_INTERVAL;
+            hint.next_probe_at = context.now + PROBE_INTERVAL * get_backoff_factor(context.map);
             for member in list_members(context.map, group_id).into_iter().filter(|&member| member != node_id) {
                 context.transport.send_message(member, RouterMessage::GetLeader(group_id));
             }

@@ -12,6 +12,7 @@ mod gossip;
 mod interface;
 mod leaders;
 mod operation;
+mod pacing;
 mod read;
 mod resolution;
 mod route_cache;

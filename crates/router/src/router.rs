@@ -8,6 +8,7 @@ use crate::calls::{Calls, Completion, Owner};
 use crate::coordinator::Coordinator;
 use crate::gossip::Gossip;
 use crate::operation::{Operation, Step, Transition, convert_error};
+use crate::pacing::{WaitingRequest, is_paced};
 use crate::read::ReadTransaction;
 use crate::resolution::Resolution;
 use crate::scan::Scan;
@@ -16,6 +17,7 @@ use coppicedb_model::Key;
 use coppicedb_protocol::*;
 use rustc_hash::FxHashMap;
 use slab::Slab;
+use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -90,9 +92,39 @@ impl Router {
         request: ClientRequest,
         deadline: MonotonicTime,
     ) {
-        if !self.is_admitted(context, &request) {
-            self.counters.shed_request_count += 1;
-            return self.refuse_request(token, &request, "too many requests are in flight");
+        if is_paced(context.map) {
+            self.pace_request(context, WaitingRequest { token, request, arrived_at: context.now, deadline });
+        } else {
+            self.start_request(context, token, request, deadline);
+        }
+    }
+
+    fn pace_request(&mut self, context: &mut RouterContext<'_>, waiting: WaitingRequest) {
+        let group_ids: SmallVec<[GroupId; 8]> = self.iterate_groups(context.map, &waiting.request).collect();
+        if self.calls.pacing.try_start(&group_ids, &self.calls.admission, context.map) {
+            self.start_request(context, waiting.token, waiting.request, waiting.deadline);
+        } else if waiting.is_expired(context.now) {
+            self.shed_request(waiting.token, &waiting.request);
+        } else if let Some(excess) = self.calls.pacing.hold_request(waiting) {
+            self.shed_request(excess.token, &excess.request);
+        }
+    }
+
+    fn shed_request(&mut self, token: u64, request: &ClientRequest) {
+        self.counters.shed_request_count += 1;
+        self.refuse_request(token, request, "too many requests are in flight");
+    }
+
+    fn start_request(
+        &mut self,
+        context: &mut RouterContext<'_>,
+        token: u64,
+        request: ClientRequest,
+        deadline: MonotonicTime,
+    ) {
+        let is_write = matches!(request, ClientRequest::Write(..) | ClientRequest::Transaction(_));
+        if !self.calls.admission.is_admitted(self.iterate_groups(context.map, &request), is_write, context.now) {
+            return self.shed_request(token, &request);
         }
         match request {
             ClientRequest::Write(write, CallIdentity { id, try_number }) => {
@@ -243,6 +275,12 @@ impl Router {
     pub fn handle_tick(&mut self, context: &mut RouterContext<'_>) {
         self.calls.handle_tick(context);
         self.gossip.handle_tick(context);
+        if self.calls.pacing.get_next_scan().is_some_and(|due| due <= context.now) {
+            for waiting in self.calls.pacing.begin_scan(&self.calls.admission, context.map, context.now) {
+                self.pace_request(context, waiting);
+            }
+            self.calls.pacing.finish_scan(context.now);
+        }
         while let Some((_, index, phase)) = self.vote_timeouts.pop_front_if(|(due, ..)| *due <= context.now) {
             self.step_operation(context, index, phase, |operation, step| match operation {
                 Operation::Transaction(coordinator) => coordinator.cancel_transaction(step),
@@ -260,7 +298,7 @@ impl Router {
         let vote_timeout = self.vote_timeouts.front().map(|&(due, ..)| due);
         let check_timeout = self.attempt_checks.front().map(|check| check.due);
         let deadlines = [self.calls.get_next_deadline(), self.gossip.get_next_deadline(), vote_timeout, check_timeout];
-        deadlines.into_iter().flatten().min()
+        deadlines.into_iter().flatten().chain(self.calls.pacing.get_next_scan()).min()
     }
 
     /// Adds a route to the cache, from where peers fetch it.
@@ -293,8 +331,13 @@ impl Router {
         RouterCounters { retry_count: self.calls.retry_count, ..self.counters.clone() }
     }
 
-    fn is_admitted(&self, context: &RouterContext<'_>, request: &ClientRequest) -> bool {
-        let resolver = Resolver { routes: &self.calls.routes, map: context.map };
+    /// Returns the group of each key of `request`. The keys are resolved lazily.
+    fn iterate_groups<'a>(
+        &'a self,
+        map: &'a ClusterMap,
+        request: &'a ClientRequest,
+    ) -> impl Iterator<Item = GroupId> + 'a {
+        let resolver = move || Resolver { routes: &self.calls.routes, map };
         let (keys, writes, scan): (&[Key], &[ItemWrite], _) = match request {
             ClientRequest::Read(keys) => (keys, &[], None),
             ClientRequest::Scan(scan) => (&[], &[], Some(scan)),
@@ -305,13 +348,12 @@ impl Router {
             ClientRequest::Catalog(_) => (&[], &[], None),
         };
         let keys = keys.iter().chain(writes.iter().map(|write| &write.key));
-        let scan_target = scan.into_iter().map(|scan| resolver.resolve_scan(scan));
-        let targets = keys.map(|key| resolver.resolve_client_key(key)).chain(scan_target);
-        let group_ids = targets.filter_map(|target| match target {
+        let scan_target = scan.into_iter().map(move |scan| resolver().resolve_scan(scan));
+        let targets = keys.map(move |key| resolver().resolve_client_key(key)).chain(scan_target);
+        targets.filter_map(|target| match target {
             Target::Group(group_id) => Some(group_id),
             Target::Dropped | Target::Unmapped => None,
-        });
-        self.calls.admission.is_admitted(group_ids, !writes.is_empty(), context.now)
+        })
     }
 
     fn handle_wound(&mut self, context: &mut RouterContext<'_>, attempt: Stamp) {

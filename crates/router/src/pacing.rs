@@ -1,0 +1,136 @@
+//! Keeps the gateways of a large cluster from overwhelming one group together.
+//!
+//! A leader pays for each frame before it can refuse the request inside, so only the senders can protect it. Each
+//! gateway has a small window of calls for each group. Further requests wait here before they start, holding no intent,
+//! and leave in bursts that share a frame. They are resolved anew each time, so they follow the leaves that move away.
+//!
+//! Invariant: a group for which no request waits is never paused.
+
+use crate::admission::Admission;
+use coppicedb_protocol::{ClientRequest, ClusterMap, GroupId, MonotonicTime};
+use rustc_hash::FxHashMap;
+use std::time::Duration;
+
+/// The gateways of a cluster up to this size are too few to need pacing.
+const MAX_UNPACED_NODE_COUNT: usize = 32;
+/// The sum of all gateways' windows for one group.
+const TOTAL_WINDOW: usize = 2_048;
+const MIN_WINDOW: usize = 2;
+/// A burst holds up to this many windows of requests.
+const BURST_FACTOR: usize = 16;
+const MAX_WAITING_COUNT: usize = 4_096;
+const MAX_WAIT: Duration = Duration::from_secs(2);
+/// A reply that takes longer pauses the group for `PAUSE_FACTOR` times its latency. The leader's queue then holds only
+/// a fraction of the gateways' frames, so its heartbeats and migrations get through.
+const SLOW_LATENCY: Duration = Duration::from_millis(30);
+const PAUSE_FACTOR: u32 = 16;
+const MAX_PAUSE_PER_NODE: Duration = Duration::from_micros(1_500);
+/// The waiting requests are examined at an interval that grows with their number, which bounds the CPU share.
+const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(2);
+const SCAN_INTERVAL_PER_REQUEST: Duration = Duration::from_micros(20);
+/// Retries and leader probes slow down by one step for this many gateways.
+const NODES_PER_BACKOFF_STEP: usize = 100;
+
+/// Returns the factor for delays that every gateway may apply to the same group at once.
+pub(crate) fn get_backoff_factor(map: &ClusterMap) -> u32 {
+    (map.nodes.len() / NODES_PER_BACKOFF_STEP).max(1) as u32
+}
+
+pub(crate) fn is_paced(map: &ClusterMap) -> bool {
+    map.nodes.len() > MAX_UNPACED_NODE_COUNT
+}
+
+fn get_window(map: &ClusterMap) -> usize {
+    (TOTAL_WINDOW / map.nodes.len().max(1)).max(MIN_WINDOW)
+}
+
+pub(crate) struct WaitingRequest {
+    pub token: u64,
+    pub request: ClientRequest,
+    pub arrived_at: MonotonicTime,
+    pub deadline: MonotonicTime,
+}
+
+impl WaitingRequest {
+    pub fn is_expired(&self, now: MonotonicTime) -> bool {
+        now >= self.deadline.min(self.arrived_at + MAX_WAIT)
+    }
+}
+
+/// A group for which requests wait.
+#[derive(Default)]
+struct LimitedGroup {
+    paused_until: MonotonicTime,
+    /// The requests that may still start in the current scan.
+    quota: usize,
+    is_awaited: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Pacing {
+    groups: FxHashMap<GroupId, LimitedGroup>,
+    requests: Vec<WaitingRequest>,
+    next_scan_at: MonotonicTime,
+}
+
+impl Pacing {
+    /// Returns whether a request that needs `group_ids` may start. If not, it must be passed to [`Self::hold_request`].
+    pub fn try_start(&mut self, group_ids: &[GroupId], admission: &Admission, map: &ClusterMap) -> bool {
+        let mut is_allowed = true;
+        for &group_id in group_ids {
+            let is_open = match self.groups.get(&group_id) {
+                Some(group) => group.quota > 0,
+                None => admission.get_call_count(group_id) < get_window(map),
+            };
+            if !is_open {
+                self.groups.entry(group_id).or_default().is_awaited = true;
+                is_allowed = false;
+            }
+        }
+        for group_id in group_ids.iter().filter(|_| is_allowed) {
+            if let Some(group) = self.groups.get_mut(group_id) {
+                group.quota = group.quota.saturating_sub(1);
+            }
+        }
+        is_allowed
+    }
+
+    /// Returns `request` if too many are waiting.
+    pub fn hold_request(&mut self, request: WaitingRequest) -> Option<WaitingRequest> {
+        if self.requests.len() >= MAX_WAITING_COUNT {
+            return Some(request);
+        }
+        self.requests.push(request);
+        None
+    }
+
+    pub fn observe_latency(&mut self, group_id: GroupId, latency: Duration, map: &ClusterMap, now: MonotonicTime) {
+        if latency > SLOW_LATENCY
+            && let Some(group) = self.groups.get_mut(&group_id)
+        {
+            group.paused_until = now + (latency * PAUSE_FACTOR).min(MAX_PAUSE_PER_NODE * map.nodes.len() as u32);
+        }
+    }
+
+    pub fn get_next_scan(&self) -> Option<MonotonicTime> {
+        (!self.groups.is_empty()).then_some(self.next_scan_at)
+    }
+
+    /// Returns the waiting requests, oldest first. The caller tries each again, and then calls [`Self::finish_scan`].
+    pub fn begin_scan(&mut self, admission: &Admission, map: &ClusterMap, now: MonotonicTime) -> Vec<WaitingRequest> {
+        let window = get_window(map);
+        for (&group_id, group) in &mut self.groups {
+            let is_open = now >= group.paused_until && admission.get_call_count(group_id) < window;
+            (group.quota, group.is_awaited) = (if is_open { window * BURST_FACTOR } else { 0 }, false);
+        }
+        std::mem::take(&mut self.requests)
+    }
+
+    pub fn finish_scan(&mut self, now: MonotonicTime) {
+        self.groups.retain(|_, group| {
+            group.quota = 0;
+            group.is_awaited
+        });
+        self.next_scan_at = now + MIN_SCAN_INTERVAL + SCAN_INTERVAL_PER_REQUEST * self.requests.len() as u32;
+    }
+}
