@@ -104,6 +104,8 @@ pub(crate) enum PeerMessage {
         call_id: u64,
         answer: Answer,
     },
+    /// A waiting node has noted the receiver among many others, and needs no further `Hello` for this long.
+    DelayGreeting(Duration),
 }
 
 /// A part of an admin request, for one node.

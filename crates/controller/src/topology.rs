@@ -10,9 +10,14 @@ pub(crate) const REPLICA_COUNT: usize = 3;
 /// The report interval on a small cluster, and of a node whose load is being moved.
 pub(crate) const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Returns the interval of routine reports. It keeps their total below 334 a second at any cluster size.
+/// Returns the interval of routine reports. It keeps their total at 200 a second or below, at any cluster size.
 pub(crate) fn get_report_interval(map: &ClusterMap) -> Duration {
-    MIN_REPORT_INTERVAL.max(Duration::from_millis(3 * map.nodes.len() as u64))
+    MIN_REPORT_INTERVAL.max(Duration::from_millis(5 * map.nodes.len() as u64))
+}
+
+/// Returns the interval at which `node_count` nodes send 300 reports a second in all, besides the routine ones.
+pub(crate) fn get_extra_report_interval(node_count: usize) -> Duration {
+    Duration::from_secs(node_count as u64) / 300
 }
 
 /// Returns the silence after which a node is down.

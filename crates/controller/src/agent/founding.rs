@@ -19,6 +19,12 @@ const STARTUP_TIME: Duration = Duration::from_secs(5);
 /// How long a reservation, or the contact of a cluster's member, bars a founding.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONTACT_COUNT: usize = 10_000;
+/// A join address that more waiting nodes greet asks each to pause, so that it gets 100 greetings a second in all.
+const MAX_UNDELAYED_CONTACT_COUNT: usize = 32;
+const GREETING_DELAY_PER_CONTACT: Duration = Duration::from_millis(10);
+const MAX_GREETING_DELAY: Duration = Duration::from_secs(10);
+/// Each node that is invited pulls the whole map from its inviter, so invitations form a tree of this degree.
+const INVITATION_COUNT: usize = 16;
 
 pub(super) struct Founding {
     started_at: MonotonicTime,
@@ -28,7 +34,9 @@ pub(super) struct Founding {
     member: Option<(PeerAddress, MonotonicTime)>,
     /// The founder that has reserved this node, with an expiry time.
     founder: Option<(PeerAddress, MonotonicTime)>,
-    uninvited_addresses: Vec<PeerAddress>,
+    /// The node has yet to invite its children in the tree of invitations.
+    must_invite: bool,
+    is_founder: bool,
 }
 
 /// The search of an `init` request for waiting nodes.
@@ -49,8 +57,20 @@ fn get_unexpired(entry: &Option<(PeerAddress, MonotonicTime)>, now: MonotonicTim
 }
 
 impl Founding {
-    pub fn new(started_at: MonotonicTime) -> Self {
-        Self { started_at, contacts: BTreeSet::new(), member: None, founder: None, uninvited_addresses: Vec::new() }
+    pub fn new(started_at: MonotonicTime, is_waiting: bool) -> Self {
+        Self {
+            started_at,
+            contacts: BTreeSet::new(),
+            member: None,
+            founder: None,
+            must_invite: is_waiting,
+            is_founder: false,
+        }
+    }
+
+    pub fn get_greeting_delay(&self) -> Option<Duration> {
+        let contact_count = self.contacts.len();
+        (contact_count > MAX_UNDELAYED_CONTACT_COUNT).then(|| GREETING_DELAY_PER_CONTACT * contact_count as u32)
     }
 
     pub fn get_greeting_interval(&self, now: MonotonicTime) -> Duration {
@@ -89,6 +109,12 @@ impl Discovery {
 }
 
 impl Agent {
+    pub(super) fn delay_greeting(&mut self, now: MonotonicTime, delay: Duration) {
+        if !self.is_in_cluster() {
+            self.gossip.next_greeting_at = now + delay.min(MAX_GREETING_DELAY);
+        }
+    }
+
     pub(super) fn answer_reservation(&mut self, now: MonotonicTime, founder: &PeerAddress) -> Answer {
         if self.is_in_cluster() {
             return Answer::InCluster;
@@ -128,7 +154,7 @@ impl Agent {
 
     fn found_cluster(&mut self, now: MonotonicTime, mut nodes: BTreeMap<NodeId, NodeRecord>) {
         let own = &self.config.node;
-        self.founding.uninvited_addresses = nodes.values().map(|node| node.peer_address.clone()).collect();
+        self.founding.is_founder = true;
         nodes.insert(own.id, own.clone());
         let (id, members) = (GroupId::CONTROLLER, vec![own.id]);
         let map = ClusterMap {
@@ -146,9 +172,13 @@ impl Agent {
     pub(super) fn resume_founding(&mut self) {
         if self.is_founding_map_durable() {
             self.outputs.push(AgentOutput::CreateGroup(GroupId::CONTROLLER));
-        } else if self.copy.get_shared_version() > 0 {
+        } else if self.copy.get_shared_version() > 0 && std::mem::take(&mut self.founding.must_invite) {
             self.founding.contacts.clear();
-            for address in std::mem::take(&mut self.founding.uninvited_addresses) {
+            // The ranks shift while nodes register. A node that is left out is greeted by its predecessors.
+            let nodes = &self.get_map().nodes;
+            let position = if self.founding.is_founder { 0 } else { 1 + nodes.range(..self.config.node.id).count() };
+            let children = nodes.values().skip(position * INVITATION_COUNT).take(INVITATION_COUNT);
+            for address in children.map(|node| node.peer_address.clone()).collect::<Vec<_>>() {
                 self.send_message(address, PeerMessage::Hello { needs_reply: false });
             }
         }

@@ -12,19 +12,32 @@ use std::{collections::BTreeSet, time::Duration};
 
 pub(super) const GREETING_INTERVAL: Duration = Duration::from_millis(500);
 const SUCCESSOR_COUNT: usize = 2;
+/// It doubles with each pull that gets no answer, since repeating a large one overloads its source further.
 const PULL_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_PULL_TIMEOUT_EXPONENT: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Gossip {
     pub next_greeting_at: MonotonicTime,
-    pub pull_expires_at: MonotonicTime,
+    pull_expires_at: MonotonicTime,
+    unanswered_pull_count: u32,
     next_join_greeting_at: MonotonicTime,
+}
+
+impl Gossip {
+    pub fn finish_pull(&mut self, now: MonotonicTime) {
+        (self.pull_expires_at, self.unanswered_pull_count) = (now, 0);
+    }
 }
 
 impl Agent {
     /// Notes the map version in a frame from a node of the same cluster.
     pub fn observe_map_version(&mut self, now: MonotonicTime, peer: NodeId, version: u64) {
+        // The reply to a report brings the change, and is probably in this frame.
+        let controller = self.get_map().groups.get(&GroupId::CONTROLLER).and_then(|group| group.members.first());
+        let is_reply_due = self.reporting.is_awaiting_reply() && controller == Some(&peer);
         if version > self.get_map().version
+            && !is_reply_due
             && let Some(address) = self.get_map().nodes.get(&peer).map(|node| node.peer_address.clone())
         {
             self.pull_map(now, &address, version);
@@ -34,7 +47,8 @@ impl Agent {
     pub(super) fn pull_map(&mut self, now: MonotonicTime, address: &PeerAddress, version: u64) {
         let known_version = self.get_map().version;
         if version > known_version && now >= self.gossip.pull_expires_at {
-            self.gossip.pull_expires_at = now + PULL_TIMEOUT;
+            self.gossip.pull_expires_at = now + PULL_TIMEOUT * (1 << self.gossip.unanswered_pull_count);
+            self.gossip.unanswered_pull_count = (self.gossip.unanswered_pull_count + 1).min(MAX_PULL_TIMEOUT_EXPONENT);
             self.send_message(address.clone(), PeerMessage::PullMap { known_version });
         }
     }
@@ -56,15 +70,18 @@ impl Agent {
         let members = members.filter(|node| node.id != own.id && node.state != NodeState::Removed);
         let mut addresses: BTreeSet<&PeerAddress> =
             members.clone().take(SUCCESSOR_COUNT).map(|node| &node.peer_address).collect();
-        if !is_registered {
+        let is_join_greeting_due = now >= self.gossip.next_join_greeting_at || !self.is_in_cluster();
+        if is_join_greeting_due {
+            self.gossip.next_join_greeting_at = now + get_report_interval(map);
+        }
+        if is_join_greeting_due && !is_registered {
             // The peers need this node's new address even if the controller has no quorum without it.
             let groups = map.groups.values();
             let groups = groups.filter(|group| group.id == GroupId::CONTROLLER || group.members.contains(&own.id));
             addresses.extend(groups.flat_map(list_named_nodes).filter_map(|id| Some(&nodes.get(&id)?.peer_address)));
             addresses.extend(&self.config.join_addresses);
-        } else if now >= self.gossip.next_join_greeting_at {
+        } else if is_join_greeting_due {
             // A node that was removed and emptied may be waiting at a join address.
-            self.gossip.next_join_greeting_at = now + get_report_interval(map);
             let is_unused = |address: &&PeerAddress| members.clone().all(|node| node.peer_address != **address);
             addresses.extend(self.config.join_addresses.iter().filter(is_unused));
         }

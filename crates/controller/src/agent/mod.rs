@@ -44,7 +44,7 @@ impl Agent {
             config,
             rng,
             copy: stored.map(map_copy::MapCopy::from_stored).transpose()?.unwrap_or_default(),
-            founding: founding::Founding::new(now),
+            founding: founding::Founding::new(now, stored.is_none()),
             gossip: gossip::Gossip::default(),
             reporting: reporting::Reporting::default(),
             tasks: tasks::Tasks::default(),
@@ -174,11 +174,14 @@ impl Agent {
             PeerMessage::Hello { needs_reply } => {
                 if needs_reply && self.is_in_cluster() {
                     self.send_message(address.clone(), PeerMessage::Hello { needs_reply: false });
+                } else if needs_reply && let Some(delay) = self.founding.get_greeting_delay() {
+                    self.send_message(address.clone(), PeerMessage::DelayGreeting(delay));
                 }
             }
+            PeerMessage::DelayGreeting(delay) => self.delay_greeting(now, delay),
             PeerMessage::PullMap { known_version } => self.serve_map(address.clone(), known_version),
             PeerMessage::Map(delta) => {
-                self.gossip.pull_expires_at = now;
+                self.gossip.finish_pull(now);
                 self.adopt_delta(now, delta);
             }
             PeerMessage::Query { call_id, query } => {

@@ -6,7 +6,7 @@
 
 use super::Agent;
 use crate::messages::{ControllerRequest, ControllerResponse, Report, Watch};
-use crate::topology::{MIN_REPORT_INTERVAL, get_batch_interval, get_down_timeout};
+use crate::topology::{MIN_REPORT_INTERVAL, get_batch_interval, get_down_timeout, get_extra_report_interval};
 use crate::{AgentOutput, LedGroup, LocalNode};
 use coppicedb_protocol::*;
 use std::collections::BTreeSet;
@@ -17,7 +17,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const FAST_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The least time between reports of rising load, and between retries.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// A report without a reply delays the next one by at most this much, since its receiver may be silent.
+/// A report without a reply delays the next one by at most this much on a small cluster, since its receiver may be silent.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_WATCHING_NODE_COUNT: usize = 32;
 
@@ -31,6 +31,8 @@ pub(super) struct Reporting {
     watch_call: Option<u64>,
     retry_at: MonotonicTime,
     reported_at: MonotonicTime,
+    /// No report before this time is earlier than the controller asked.
+    next_early_report_at: MonotonicTime,
     /// The groups of the last report, or `None` if it failed.
     reported_groups: Option<Vec<LedGroup>>,
     report_interval: Duration,
@@ -39,6 +41,10 @@ pub(super) struct Reporting {
 }
 
 impl Reporting {
+    pub fn is_awaiting_reply(&self) -> bool {
+        self.report_call.is_some()
+    }
+
     pub fn observe_map_change(&mut self, now: MonotonicTime) {
         self.next_poll_at = now;
         self.fast_polls_end_at = now + POLL_INTERVAL;
@@ -98,6 +104,9 @@ impl Agent {
                 removed_nodes: self.copy.removed_nodes.iter().copied().collect(),
             };
             self.reporting.report_call = Some(self.request_update(&ControllerRequest::Report(report)));
+            if now - self.reporting.reported_at < self.reporting.report_interval {
+                self.reporting.next_early_report_at = now + get_extra_report_interval(self.get_map().nodes.len());
+            }
             self.reporting.reported_at = now;
             self.reporting.reported_groups = Some(groups);
         }
@@ -107,14 +116,15 @@ impl Agent {
         let (reporting, map) = (&self.reporting, self.get_map());
         let elapsed = now - reporting.reported_at;
         let Some(reported_groups) = &reporting.reported_groups else { return true };
-        if reporting.report_call.is_some() && elapsed < REPORT_TIMEOUT {
+        if reporting.report_call.is_some() && elapsed < REPORT_TIMEOUT.max(get_extra_report_interval(map.nodes.len())) {
             return false;
         }
         let min_increase = f64::from(map.settings.split_limits.write_rate) / 4.0;
         let has_load_risen = sum_load(groups) > 1.25 * sum_load(reported_groups) + min_increase;
+        let has_news = (elapsed >= get_batch_interval(map) && !has_same_state(groups, reported_groups))
+            || (elapsed >= RETRY_INTERVAL && has_load_risen);
         elapsed >= reporting.report_interval.max(MIN_REPORT_INTERVAL)
-            || (elapsed >= get_batch_interval(map) && !has_same_state(groups, reported_groups))
-            || (elapsed >= RETRY_INTERVAL && has_load_risen)
+            || (has_news && now >= reporting.next_early_report_at)
     }
 
     pub(super) fn start_watch(&mut self, now: MonotonicTime) {
@@ -142,7 +152,8 @@ impl Agent {
         else {
             reporting.reported_groups.take_if(|_| is_report);
             if is_report || is_watch {
-                reporting.retry_at = now + RETRY_INTERVAL.max(get_batch_interval(&self.copy.published));
+                reporting.retry_at =
+                    now + RETRY_INTERVAL.max(get_extra_report_interval(self.copy.published.nodes.len()));
             }
             return;
         };

@@ -11,9 +11,9 @@ pub use catalog::LEDGER_TABLE_NAME;
 
 use crate::messages::{ControllerRequest, ControllerResponse, Update, Watch};
 use crate::planner::{LoadBalancer, Observations, PlacementMove, plan_placement};
-use crate::topology::{MIN_REPORT_INTERVAL, get_batch_interval, get_report_interval};
+use crate::topology::{MIN_REPORT_INTERVAL, get_batch_interval, get_extra_report_interval, get_report_interval};
 use coppicedb_protocol::*;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use state::MapState;
 use std::{collections::VecDeque, time::Duration};
 
@@ -33,6 +33,8 @@ pub struct Controller {
     /// Creation commands that no reply has carried yet.
     unsent_creations: FxHashMap<NodeId, Vec<GroupId>>,
     balancer: LoadBalancer,
+    /// The nodes that were last told to report often.
+    awaited_nodes: FxHashSet<NodeId>,
     watches: VecDeque<(MonotonicTime, Ticket, Watch)>,
     deletions: Vec<catalog::HeldDeletion>,
     is_fully_replicated: bool,
@@ -51,6 +53,7 @@ impl Controller {
             group_reports: FxHashMap::default(),
             unsent_creations: FxHashMap::default(),
             balancer: LoadBalancer::default(),
+            awaited_nodes: FxHashSet::default(),
             watches: VecDeque::new(),
             deletions: Vec::new(),
             is_fully_replicated: false,
@@ -119,12 +122,19 @@ impl Controller {
 
     fn send_update(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket, node_id: NodeId, map_version: u64) {
         let map = self.state.get_map();
-        let is_awaited = self.balancer.is_awaiting_report(node_id);
+        let mut report_interval = get_report_interval(map);
+        if self.balancer.is_awaiting_report(node_id) {
+            self.awaited_nodes.insert(node_id);
+            let interval = get_extra_report_interval(self.awaited_nodes.len());
+            report_interval = interval.clamp(MIN_REPORT_INTERVAL, report_interval);
+        } else {
+            self.awaited_nodes.remove(&node_id);
+        }
         let update = Update {
             delta: (map_version < map.version).then(|| self.state.get_written().build_delta(map_version)),
             created_groups: self.unsent_creations.remove(&node_id).unwrap_or_default(),
             is_fully_replicated: self.is_settled(),
-            report_interval: if is_awaited { MIN_REPORT_INTERVAL } else { get_report_interval(map) },
+            report_interval,
         };
         let result = Ok(GroupResponse::Internal(encode(&ControllerResponse::Update(update))));
         context.emit_durably(LeaderOutput::Reply { ticket, result });
