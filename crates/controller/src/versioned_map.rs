@@ -93,6 +93,8 @@ pub(crate) struct MapDelta {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct VersionedMap {
     map: Arc<ClusterMap>,
+    /// An earlier version. Once its readers are gone, it is brought up to date in place of a copy of the whole map.
+    spare_map: Option<Arc<ClusterMap>>,
     versions: BTreeMap<RecordKey, u64>,
     changes: BTreeSet<(u64, RecordKey)>,
     tombstones: BTreeSet<(u64, RecordKey)>,
@@ -131,8 +133,7 @@ impl VersionedMap {
 
     /// Returns what a copy at `known_version` lacks.
     pub fn build_delta(&self, known_version: u64) -> MapDelta {
-        let is_complete = known_version < self.tombstone_floor || known_version <= FOUNDING_VERSION;
-        let base_version = if is_complete { 0 } else { known_version };
+        let base_version = if self.has_changes_since(known_version) { known_version } else { 0 };
         let changes = self.changes.range((base_version.saturating_add(1), RecordKey::Node(NodeId(0)))..);
         let records = changes.map(|&(version, key)| (version, Record::from_map(&self.map, key))).collect();
         MapDelta { base_version, header: self.build_header(), records }
@@ -145,11 +146,31 @@ impl VersionedMap {
             && delta.header.version > self.map.version
     }
 
+    /// Replaces a map that has readers by an equal one that has none, except for the fields of the header.
+    fn unshare_map(&mut self) {
+        if Arc::strong_count(&self.map) == 1 {
+            return;
+        }
+        let spare_map = self.spare_map.replace(self.map.clone()).and_then(Arc::into_inner);
+        if let Some(mut map) = spare_map.filter(|map| self.has_changes_since(map.version)) {
+            for (_, record) in self.build_delta(map.version).records {
+                record.write_to(&mut map);
+            }
+            self.map = Arc::new(map);
+        }
+    }
+
+    /// Returns whether every change after `version` is still known.
+    fn has_changes_since(&self, version: u64) -> bool {
+        version >= self.tombstone_floor && version > FOUNDING_VERSION
+    }
+
     /// Applies a delta that [`Self::can_apply`] accepts, and returns the keys whose tombstones were dropped.
     pub fn apply_delta(&mut self, delta: MapDelta) -> Vec<RecordKey> {
         if delta.base_version == 0 {
             *self = Self { tombstone_floor: delta.header.tombstone_floor, ..Self::default() };
         }
+        self.unshare_map();
         let map = Arc::make_mut(&mut self.map);
         for (version, record) in delta.records {
             let key = record.get_key();
@@ -204,6 +225,7 @@ mod tests {
                 let sender = if receiver == 4 { 0 } else { rng.usize(..4) };
                 let delta = copies[sender].build_delta(copies[receiver].map.version);
                 if copies[receiver].can_apply(&delta) {
+                    let _reader = rng.bool().then(|| copies[receiver].map.clone());
                     copies[receiver].apply_delta(delta);
                     assert_eq!(copies[receiver].map, copies[sender].map, "seed={seed}, step={step}");
                 }

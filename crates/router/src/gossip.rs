@@ -37,7 +37,10 @@ impl Gossip {
         let live_nodes = map.nodes.values().filter(|node| matches!(node.state, NodeState::Up | NodeState::Draining));
         let mut peers: Vec<NodeId> = live_nodes.map(|node| node.id).filter(|&id| id != local_id).collect();
         let successor = peers.iter().find(|&&id| id > local_id).or(peers.first()).copied();
-        peers.sort_by_cached_key(|&id| (Some(id) != successor, xxh3_64_with_seed(&id.0.to_le_bytes(), local_id.0)));
+        if peers.len() > SOURCE_COUNT {
+            let get_rank = |id: &NodeId| (Some(*id) != successor, xxh3_64_with_seed(&id.0.to_le_bytes(), local_id.0));
+            peers.select_nth_unstable_by_key(SOURCE_COUNT, get_rank);
+        }
         peers.truncate(SOURCE_COUNT);
         self.sources.retain(|source| peers.contains(&source.node_id));
         for node_id in peers {

@@ -27,7 +27,7 @@ const PAUSE_FACTOR: u32 = 16;
 const MAX_PAUSE_PER_NODE: Duration = Duration::from_micros(1_500);
 /// The waiting requests are examined at an interval that grows with their number, which bounds the CPU share.
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(2);
-const SCAN_INTERVAL_PER_REQUEST: Duration = Duration::from_micros(20);
+const SCAN_INTERVAL_PER_REQUEST: Duration = Duration::from_micros(100);
 /// Retries and leader probes slow down by one step for this many gateways.
 const NODES_PER_BACKOFF_STEP: usize = 100;
 
@@ -123,7 +123,8 @@ impl Pacing {
             let is_open = now >= group.paused_until && admission.get_call_count(group_id) < window;
             (group.quota, group.is_awaited) = (if is_open { window * BURST_FACTOR } else { 0 }, false);
         }
-        std::mem::take(&mut self.requests)
+        let capacity = self.requests.len();
+        std::mem::replace(&mut self.requests, Vec::with_capacity(capacity))
     }
 
     pub fn finish_scan(&mut self, now: MonotonicTime) {

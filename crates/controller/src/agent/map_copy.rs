@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
+const WRITE_INTERVAL_PER_RECORD: Duration = Duration::from_millis(4);
+
 /// The variant is the format version.
 #[derive(Serialize, Deserialize)]
 enum StoredCopy {
@@ -130,7 +132,7 @@ impl Agent {
         }
         let map = copy.versioned.build_delta(0);
         copy.has_unwritten_changes = false;
-        copy.next_write_at = now + Duration::from_millis(map.records.len() as u64);
+        copy.next_write_at = now + WRITE_INTERVAL_PER_RECORD * map.records.len() as u32;
         copy.write = Some((map.header.version, std::mem::take(&mut copy.unwritten_answers)));
         let stored = StoredCopy::Version1 { map, removed_nodes: copy.removed_nodes.clone() };
         self.outputs.push(AgentOutput::Persist(encode(&stored)));
