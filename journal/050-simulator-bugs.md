@@ -11,6 +11,7 @@ A seed names a run only at the commit where it failed. Each bug therefore also h
 | 14 at 5728a77 (slow, not failed) | Reading the code; that seed's profile was led by record decoding | Retry records multiplied when a range returned to a group that still had them. Eight moves of one range sent 9.7, 9.7, 11.9, 14.1, 18.4, 24.9, 35.7 and 52.9 KB. | The import skips records that it has, and the export sends each fence once. |
 | 1562 at a9fe857 | Progress: a table could not be created | A try of `CreateTable` sat in a stalled connection for 3.8 s and brought back a table that had been created and deleted meanwhile. A delayed `DeleteTable` could likewise delete a successor with its data, and a retried one answered "not found". | The controller records each change's response by call id. Its requests carry a deadline in its own clock. |
 | 181 and 207 at f4361da | Contention bursts, with recovery slowed to 7 s | Livelock without any fault. The youngest of four transactions held one item and waited, rightly, for the rest. The three older ones kept giving way to it and taking turns on those other items. Only recovery ended it, after 250 ms with the default settings. | An older request wounds a younger holder (98ada4a). |
+| 126 and 16 more below 910, at c75123b | Contention bursts | An idle gateway refused writes. Sixteen transactions queued for one item, so their replies took over 200 ms. Admission took that for a congested group and lowered the group's limit towards one call. | The leader reports how long a request waited for an item, and admission leaves that time out. |
 
 ## In the checks
 

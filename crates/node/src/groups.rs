@@ -10,7 +10,7 @@ use coppicedb_controller::Controller;
 use coppicedb_partition::{PartitionConfig, PartitionLeader};
 use coppicedb_protocol::*;
 use coppicedb_replica::{ReplicaEvent, ReplicaHost, Witness};
-use coppicedb_router::{RouteCache, TryId};
+use coppicedb_router::{RouteCache, RouterMessage, TryId};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use std::collections::{BTreeMap, VecDeque};
@@ -18,6 +18,8 @@ use std::time::Duration;
 
 /// How long requests wait for a leader that is elected and not ready, or that is handing off.
 const HOLD_TIMEOUT: Duration = Duration::from_millis(500);
+/// A shorter wait for an item is too small a part of the latency that counts as congestion to be worth a message.
+const MIN_REPORTED_WAIT: Duration = Duration::from_millis(20);
 /// The most cached routes that are added to a redirect, beside those of the request's own keys.
 const MAX_ADDED_ROUTE_COUNT: usize = 128;
 const NEVER: MonotonicTime = MonotonicTime(u64::MAX);
@@ -83,6 +85,7 @@ impl Logic {
 
 struct OpenTicket {
     requester: Requester,
+    started_at: MonotonicTime,
     is_read: bool,
     /// A witness has confirmed the leadership for this read.
     is_confirmed: bool,
@@ -151,11 +154,16 @@ impl Shared {
         let commit_index = store.get_commit_index();
         for (mut barrier, output) in self.outputs.drain(..) {
             let mut kind = WaitKind::Commit;
-            if let LeaderOutput::Reply { ticket, .. } = &output
-                && let OpenTicket { is_read: true, is_confirmed, .. } = pending.tickets[ticket.0 as usize]
-            {
-                barrier.needs_confirmation &= !is_confirmed;
-                kind = WaitKind::ReadDependency;
+            if let LeaderOutput::Reply { ticket, .. } = &output {
+                let OpenTicket { requester, started_at, is_read, is_confirmed } = pending.tickets[ticket.0 as usize];
+                if is_read {
+                    barrier.needs_confirmation &= !is_confirmed;
+                    kind = WaitKind::ReadDependency;
+                }
+                if context.now - started_at >= MIN_REPORTED_WAIT && group_id != GroupId::CONTROLLER {
+                    let message = RouterMessage::Waited(requester.try_id, context.now - started_at);
+                    context.peers.send_message(context.map, requester.node_id, Message::Router(message));
+                }
             }
             if barrier.index <= commit_index {
                 kind = WaitKind::Confirmation;
@@ -294,7 +302,7 @@ impl LedGroups {
             return context.send_reply(requester, Err(error));
         }
         let is_confirmed = witness.is_some_and(|witness| context.host.is_confirmed_by(group_id, witness));
-        let open_ticket = OpenTicket { requester, is_read: is_read(&request), is_confirmed };
+        let open_ticket = OpenTicket { requester, started_at: context.now, is_read: is_read(&request), is_confirmed };
         let tickets = &mut self.leaderships.get_mut(&group_id).expect("the group is ready").pending.tickets;
         let ticket = Ticket(tickets.insert(open_ticket) as u64);
         self.run_leader(context, group_id, |leader, context| leader.handle_request(context, ticket, request, deadline));

@@ -183,6 +183,14 @@ impl Calls {
         }
     }
 
+    /// Leaves `wait` out of the try's latency. Otherwise one contended item would close its whole group to new requests.
+    pub fn discount_wait(&mut self, try_id: TryId, wait: Duration) {
+        if let Some(current_try) = self.find_try(try_id) {
+            self.calls[try_id.call_index].current_try =
+                Some(Try { sent_at: current_try.sent_at + wait, ..current_try });
+        }
+    }
+
     pub fn handle_reply(&mut self, context: &RouterContext<'_>, try_id: TryId, result: GroupResult) {
         let Some(current_try) = self.find_try(try_id) else { return };
         let (index, Try { group_id, node_id, sent_at, .. }) = (try_id.call_index, current_try);

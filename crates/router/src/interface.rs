@@ -60,6 +60,8 @@ pub enum RouterMessage {
     GetLeader(GroupId),
     /// The answer to `GetLeader`.
     Leader(GroupId, NodeId),
+    /// Precedes the reply to a try that waited this long for an item, which is no sign of a congested group.
+    Waited(TryId, Duration),
     /// Asks an attempt's coordinator whether it is still collecting votes. Answered only if it is.
     CheckAttempt(Stamp),
     /// The answer to `CheckAttempt`.
