@@ -20,6 +20,6 @@ Faults matter in combination, and a failure is useful only if it replays.
 ## What was wrong at first
 
 The first version ran 1,500 seeds without a failure, at 0.3 s of CPU each. That said more about the simulator than the
-system: the planted bugs (entry 051) showed five blind spots, and closing them found two of the bugs in entry 050.
+system: the planted bugs (entry 051) showed blind spots, and the stronger version found three more bugs (entry 050).
 The final ownership check used `coppice tree`, whose answer is no snapshot and whose bounds are fractions. It now reads
 the leaders' exact ranges at one instant.

@@ -126,7 +126,7 @@ impl Branch {
             let balance: i64 = changes.sum();
             ensure!(
                 balance >= min_balance,
-                "entry={index} needs min_balance={min_balance}, but the replay gives account={account} balance={balance}"
+                "entry={index} needs min_balance={min_balance}, but account={account} replays to balance={balance}"
             );
         }
         Ok(())
