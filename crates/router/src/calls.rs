@@ -198,8 +198,9 @@ impl Calls {
         call.current_try = None;
         if is_client_request(&call.request) {
             self.admission.observe_reply(group_id, call.request.is_client_write(), &result, sent_at, context.now);
-            self.pacing.observe_latency(group_id, context.now - sent_at, context.map, context.now);
         }
+        let latency = is_client_request(&call.request).then(|| context.now - sent_at);
+        self.pacing.observe_reply(group_id, latency, context.map, context.now);
         if !matches!(result, Err(GroupError::NotLeader { .. } | GroupError::Expired | GroupError::Unknown)) {
             self.leaders.observe_reply(group_id, node_id, context.now);
         }

@@ -25,8 +25,9 @@ const MAX_WAIT: Duration = Duration::from_secs(2);
 const SLOW_LATENCY: Duration = Duration::from_millis(30);
 const PAUSE_FACTOR: u32 = 16;
 const MAX_PAUSE_PER_NODE: Duration = Duration::from_micros(1_500);
-/// The waiting requests are examined at an interval that grows with their number, which bounds the CPU share.
-const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(2);
+/// The waiting requests are examined when a group opens, and at this interval for new routes and for timeouts.
+const IDLE_SCAN_INTERVAL: Duration = Duration::from_millis(100);
+/// The least time between scans grows with their size, which bounds their share of the CPU.
 const SCAN_INTERVAL_PER_REQUEST: Duration = Duration::from_micros(100);
 /// Retries and leader probes slow down by one step for this many gateways.
 const NODES_PER_BACKOFF_STEP: usize = 100;
@@ -70,6 +71,7 @@ struct LimitedGroup {
 pub(crate) struct Pacing {
     groups: FxHashMap<GroupId, LimitedGroup>,
     requests: Vec<WaitingRequest>,
+    earliest_scan_at: MonotonicTime,
     next_scan_at: MonotonicTime,
 }
 
@@ -104,12 +106,19 @@ impl Pacing {
         None
     }
 
-    pub fn observe_latency(&mut self, group_id: GroupId, latency: Duration, map: &ClusterMap, now: MonotonicTime) {
-        if latency > SLOW_LATENCY
-            && let Some(group) = self.groups.get_mut(&group_id)
-        {
+    /// Records a reply of a group. `latency` is given for a client's request.
+    pub fn observe_reply(
+        &mut self,
+        group_id: GroupId,
+        latency: Option<Duration>,
+        map: &ClusterMap,
+        now: MonotonicTime,
+    ) {
+        let Some(group) = self.groups.get_mut(&group_id) else { return };
+        if let Some(latency) = latency.filter(|&latency| latency > SLOW_LATENCY) {
             group.paused_until = now + (latency * PAUSE_FACTOR).min(MAX_PAUSE_PER_NODE * map.nodes.len() as u32);
         }
+        self.next_scan_at = self.next_scan_at.min(group.paused_until.max(self.earliest_scan_at));
     }
 
     pub fn get_next_scan(&self) -> Option<MonotonicTime> {
@@ -132,6 +141,8 @@ impl Pacing {
             group.quota = 0;
             group.is_awaited
         });
-        self.next_scan_at = now + MIN_SCAN_INTERVAL + SCAN_INTERVAL_PER_REQUEST * self.requests.len() as u32;
+        self.earliest_scan_at = now + SCAN_INTERVAL_PER_REQUEST * self.requests.len() as u32;
+        let pause_ends = self.groups.values().map(|group| group.paused_until).filter(|&time| time > now);
+        self.next_scan_at = pause_ends.fold(now + IDLE_SCAN_INTERVAL, MonotonicTime::min).max(self.earliest_scan_at);
     }
 }
