@@ -16,8 +16,9 @@ const MAX_UNPACED_NODE_COUNT: usize = 32;
 /// The sum of all gateways' windows for one group.
 const TOTAL_WINDOW: usize = 2_048;
 const MIN_WINDOW: usize = 2;
-/// A burst holds up to this many windows of requests.
-const BURST_FACTOR: usize = 16;
+/// A burst starts as one window. It doubles up to this many windows, and halves if its replies exceed `LATE_LATENCY`.
+const MAX_BURST_FACTOR: usize = 16;
+const LATE_LATENCY: Duration = Duration::from_millis(100);
 const MAX_WAITING_COUNT: usize = 4_096;
 const MAX_WAIT: Duration = Duration::from_secs(2);
 /// A reply that takes longer pauses the group for `PAUSE_FACTOR` times its latency. The leader's queue then holds only
@@ -62,6 +63,10 @@ impl WaitingRequest {
 #[derive(Default)]
 struct LimitedGroup {
     paused_until: MonotonicTime,
+    /// The size of the latest burst, or 0 before the first.
+    burst_size: usize,
+    /// The longest latency since that burst.
+    max_latency: Option<Duration>,
     /// The requests that may still start in the current scan.
     quota: usize,
     is_awaited: bool,
@@ -115,6 +120,7 @@ impl Pacing {
         now: MonotonicTime,
     ) {
         let Some(group) = self.groups.get_mut(&group_id) else { return };
+        group.max_latency = group.max_latency.max(latency);
         if let Some(latency) = latency.filter(|&latency| latency > SLOW_LATENCY) {
             group.paused_until = now + (latency * PAUSE_FACTOR).min(MAX_PAUSE_PER_NODE * map.nodes.len() as u32);
         }
@@ -130,7 +136,16 @@ impl Pacing {
         let window = get_window(map);
         for (&group_id, group) in &mut self.groups {
             let is_open = now >= group.paused_until && admission.get_call_count(group_id) < window;
-            (group.quota, group.is_awaited) = (if is_open { window * BURST_FACTOR } else { 0 }, false);
+            group.is_awaited = false;
+            if is_open {
+                let previous_size = if group.burst_size == 0 { window } else { group.burst_size };
+                group.burst_size = match group.max_latency.take() {
+                    Some(latency) if latency > LATE_LATENCY => previous_size.div_ceil(2),
+                    Some(_) => (2 * previous_size).min(MAX_BURST_FACTOR * window),
+                    None => previous_size,
+                };
+                group.quota = group.burst_size;
+            }
         }
         let capacity = self.requests.len();
         std::mem::replace(&mut self.requests, Vec::with_capacity(capacity))

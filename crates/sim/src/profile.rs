@@ -31,6 +31,8 @@ pub(crate) fn choose_duration(rng: &mut Rng, milliseconds: Range<f64>) -> Durati
 pub(crate) struct Hardware {
     /// The CPU time of sending or receiving one frame.
     pub frame_cost: Duration,
+    /// The CPU time of executing one byte of the messages in a frame.
+    pub byte_cost: Duration,
     /// The CPU time of one client request at its gateway.
     pub request_cost: Duration,
     /// The percentage of pairs of machines whose first packet takes up to seconds.

@@ -102,6 +102,7 @@ fn build_profile(options: &ScaleOptions, rng: &mut Rng) -> Profile {
         max_join_address_count: JOIN_ADDRESS_COUNT,
         hardware: Hardware {
             frame_cost: Duration::from_micros(options.frame_cost_us.into()),
+            byte_cost: Duration::from_nanos(300),
             request_cost: Duration::from_micros(100),
             slow_connection_percent: options.slow_connection_percent,
         },
