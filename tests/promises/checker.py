@@ -272,8 +272,12 @@ class Checker:
             if call.token_reuse == "different":
                 is_held = call.writes[0].id not in self.applied_ids
                 self.assert_promise("P9", "tokens reused with other actions", is_held, name)
-            elif call.token_reuse and self.mutations[call.writes[0].id].calls[0].get_outcome() == "acknowledged":
-                self.assert_promise("P9", "repetitions after a commit", error_type not in CONDITION_ERRORS, name)
+            elif call.token_reuse and call.writes[0].id in self.applied_ids:
+                first_call = self.mutations[call.writes[0].id].calls[0]
+                is_settled = first_call.get_apply_deadline() < call.get_start(call.client)
+                if is_settled or first_call.get_outcome() == "acknowledged":
+                    is_held = error_type not in CONDITION_ERRORS
+                    self.assert_promise("P9", "repetitions of an applied transaction", is_held, name)
             if call.key_prefix is not None and call.get_outcome() == "acknowledged":
                 keys = [get_item_key(item) for item in get_returned_items(call)]
                 is_held = len(keys) == len(set(keys)) and all(key.startswith(call.key_prefix) for key in keys)

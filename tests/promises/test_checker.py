@@ -195,6 +195,13 @@ class CheckerTest(unittest.TestCase):
         self.add_appends("1", LIST_A, token_reuse="same")
         self.assert_violated({"P9", "P3"}, build_list(LIST_A, "11"))
 
+    def test_cancellation_of_committed_token_violates_p9(self) -> None:
+        write = Write("1", LIST_A, "append", True)
+        self.add_write(write, status=500, response=TIMED_OUT)
+        response = build_cancellation("ConditionalCheckFailed", build_list(LIST_A, "1"))
+        self.add_write(write, status=400, response=response, token_reuse="same")
+        self.assert_violated({"P9"}, build_list(LIST_A, "1"))
+
     def test_accepted_token_mismatch_violates_p9(self) -> None:
         self.add_appends("1", LIST_A, token_reuse="different")
         self.assert_violated({"P9"}, build_list(LIST_A, "1"))
