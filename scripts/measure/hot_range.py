@@ -43,10 +43,12 @@ def is_over_limit(leaf: Summary, traffic: str) -> bool:
     )
 
 
-def observe_cluster(cluster: Cluster, table_name: str, traffic: str, start_time: float) -> Observation:
-    nodes = cluster.query_json("status")["nodes"]
-    loads = [node["write_rate"] + node["read_rate"] / 8 for node in nodes]
-    has_hot_leaf = any(is_over_limit(leaf, traffic) for leaf in cluster.list_leaves(table_name))
+def observe_cluster(cluster: Cluster, table_name: str, options: argparse.Namespace, start_time: float) -> Observation:
+    loads = [node["write_rate"] + node["read_rate"] / 8 for node in cluster.query_json("status")["nodes"]]
+    leaves = cluster.list_leaves(table_name)
+    # Rates lag, and a leaf splits as soon as they show its heat. Until they show the offered load, it counts as hot.
+    is_lagging = sum(leaf["write_rate"] + leaf["read_rate"] for leaf in leaves) < options.rate
+    has_hot_leaf = is_lagging or any(is_over_limit(leaf, options.traffic) for leaf in leaves)
     return Observation(time.time() - start_time, has_hot_leaf, max(loads) > 1.5 * sum(loads) / len(loads))
 
 
@@ -91,9 +93,10 @@ def measure_run(options: argparse.Namespace) -> Summary:
         cluster.query_json("admin", "set-limits", table_name, *limits)
         first_leaf_count = len(cluster.list_leaves(table_name))
         observations = []
-        while time.time() < start_time + options.duration:
+        sleep_until(start_time if is_step else start_time + 0.1 * options.duration)
+        while time.time() < start_time + options.duration - 0.5:
+            observations.append(observe_cluster(cluster, table_name, options, start_time))
             time.sleep(0.2)
-            observations.append(observe_cluster(cluster, table_name, traffic, start_time))
         tree = cluster.query_json("tree", table_name)
         summary = cluster.finish_bench(bench)
     split_seconds = find_longest_period([(entry.seconds, entry.is_over_limit) for entry in observations], is_step)
@@ -107,6 +110,7 @@ def measure_run(options: argparse.Namespace) -> Summary:
         "leaves_by_migration_count": count_migrations(tree),
         "item_writes_per_second": round(step["item_writes_per_second"]),
         "p99_ms": {name: latencies["p99_ms"] for name, latencies in step["classes"].items()},
+        "p99_ms_by_second": [round(second["p99_ms"]) for second in summary["timeline"]],
         "other_players_within_limits": step["other_players_within_limits"],
         "errors": summary["errors"]["by_type"],
         "verified": summary["verified"],

@@ -131,14 +131,14 @@ impl Tree {
         self.leaves.iter().map(|(_, leaf)| leaf).find(|leaf| leaf.record.id == id)
     }
 
-    /// Creates a leaf that succeeds `parents`, or a root if there are none.
+    /// Creates a leaf that succeeds `parents`, or a root if there are none. Returns its generation.
     pub(crate) fn create_leaf(
         &mut self,
         store: &mut dyn GroupStore,
         parents: &[LeafRecord],
         shape: LeafShape,
         traffic: Traffic,
-    ) {
+    ) -> u64 {
         self.counts.leaf_count += 1;
         RecordKind::TreeCounts.put_record(store, &[], &self.counts);
         let record = LeafRecord {
@@ -148,9 +148,11 @@ impl Tree {
             generation: parents.iter().map(|parent| parent.generation + 1).max().unwrap_or(0),
             shape,
         };
+        let generation = record.generation;
         let mut leaf = Leaf::new(record, traffic);
         leaf.save(store);
         self.leaves.insert(leaf.record.shape.range.clone(), leaf);
+        generation
     }
 
     /// Turns the leaves of `range` into forwarders and returns them. The caller creates their successors, or a
@@ -182,6 +184,10 @@ impl Tree {
                 RecordKind::Departure.put_record(store, &route.range.start, &route);
             }
         }
+    }
+
+    pub(crate) fn list_departures(&self) -> impl Iterator<Item = &KeyRange> {
+        self.departures.iter().map(|entry| entry.0)
     }
 
     /// Returns the highest generation at which a key of `range` left the group.

@@ -5,6 +5,8 @@ use crate::client::{Client, send_get};
 use crate::harness::{Cluster, PEER_PORT_OFFSET, Sandbox, wait_until};
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
+use std::time::Duration;
 
 fn list_leaves(cluster: &Cluster) -> Vec<Value> {
     let tree = cluster.query_json(0, &format!("tree {TABLE_NAME}"));
@@ -114,4 +116,41 @@ fn test_bench_verifies_and_prints_json_summary() {
     let summary: Value =
         serde_json::from_str(cluster.sandbox.expect_success(&arguments).lines().last().unwrap()).unwrap();
     assert_eq!((&summary["verified"], &summary["violation_count"]), (&json!(true), &json!(0)));
+}
+
+#[test]
+fn test_purlane_on_five_nodes_spreads_leaves_within_their_limits() {
+    const SIZE_LIMIT_BYTES: u64 = 1 << 20;
+    const WRITE_LIMIT: f64 = 100.0;
+    let mut cluster = Cluster::start_in(Sandbox::new(), "--split-size 1MB --split-write-rate 100");
+    cluster.stop_supervisor();
+    cluster.start_supervisor(5);
+    let endpoints = cluster.nodes.iter().map(|node| node.api_url.as_str()).collect::<Vec<_>>().join(",");
+    let arguments = format!("bench purlane --endpoints {endpoints} --players 100 --write-rate 800 --duration 8");
+    let is_spread = || {
+        let tree = cluster.query_json(0, "tree purlane");
+        let partitions = tree["partitions"].as_array().into_iter().flatten();
+        let leaves: Vec<_> = partitions.filter(|partition| partition["kind"] != "forwarder").collect();
+        let is_within_limits = |leaf: &&Value| {
+            leaf["size_bytes"].as_u64() <= Some(SIZE_LIMIT_BYTES)
+                && (leaf["write_rate"].as_f64() <= Some(WRITE_LIMIT) || leaf["item_count"] == 1)
+        };
+        let group_ids: BTreeSet<_> = leaves.iter().map(|leaf| leaf["group_id"].as_u64()).collect();
+        let write_rate: f64 = leaves.iter().filter_map(|leaf| leaf["write_rate"].as_f64()).sum();
+        group_ids.len() >= 4 && write_rate > 3.0 * WRITE_LIMIT && leaves.iter().all(is_within_limits)
+    };
+    // The condition needs traffic, so a slow machine gets further runs.
+    wait_until("the leaves are spread and within their limits under load", || {
+        std::thread::scope(|scope| {
+            let bench = scope.spawn(|| cluster.sandbox.expect_success(&arguments));
+            let mut was_spread = false;
+            while !bench.is_finished() {
+                was_spread = was_spread || is_spread();
+                std::thread::sleep(Duration::from_millis(200));
+            }
+            let summary: Value = serde_json::from_str(bench.join().unwrap().lines().last().unwrap()).unwrap();
+            assert_eq!((&summary["verified"], &summary["violation_count"]), (&json!(true), &json!(0)));
+            was_spread
+        })
+    });
 }

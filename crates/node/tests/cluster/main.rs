@@ -1,6 +1,7 @@
 //! Tests of whole nodes in one process.
 
 mod harness;
+mod heat;
 
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_model::{Condition, Direction};

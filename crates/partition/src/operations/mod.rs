@@ -162,7 +162,7 @@ impl PartitionLeader {
 
     fn record_access(&mut self, context: &mut LeaderContext<'_>, key: &Key, access: crate::shape::Access) {
         if let Some((_, leaf)) = self.tree.leaves.get_mut(key) {
-            leaf.traffic.record_access(key, access, context.rng);
+            leaf.traffic.record_access(key, access, context.now, context.rng);
         }
     }
 }

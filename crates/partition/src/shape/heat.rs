@@ -1,17 +1,21 @@
 //! Chooses the children of a leaf that is over its rate limit.
 //!
 //! The sampled keys are cut into runs of equal traffic. A hash key that is hot by itself gets a range leaf, and an item
-//! that is hot by itself gets a leaf of one key. Ascending or descending keys are cut once, at the hot end.
+//! that is hot by itself gets a leaf of one key, unless its traffic is one short burst, as in a bulk fill. Ascending or
+//! descending keys are cut once, at the hot end.
 
 use super::traffic::{Meter, Sample};
 use super::{ChildPlan, get_hash_boundary};
 use crate::tree::{Leaf, LeafShape, Usage};
 use coppicedb_model::{Key, KeyRange, TableId, get_hash_prefix, get_next_key};
-use coppicedb_protocol::SplitLimits;
+use coppicedb_protocol::{MonotonicTime, SplitLimits};
+use std::time::Duration;
 
 /// A child starts at about this share of the limit.
 const TARGET_SHARE: f64 = 0.6;
 const MAX_CHILD_COUNT: usize = 32;
+/// The middle half of a key's samples spans this fraction of a window, or its traffic is a burst.
+const MIN_SPREAD_DIVISOR: u32 = 5;
 /// Fewer samples do not show a trend.
 const MIN_SEQUENCE_SAMPLE_COUNT: usize = 12;
 
@@ -31,7 +35,7 @@ fn find_sequential_end(samples: &[Sample]) -> Option<&Key> {
     if early.1 < late.0 { Some(late.1) } else { (late.1 < early.0).then_some(late.0) }
 }
 
-fn plan_cuts(shape: &LeafShape, meter: &Meter, limit: u32) -> ChildPlan {
+fn plan_cuts(shape: &LeafShape, meter: &Meter, limit: u32, window: Duration) -> ChildPlan {
     let mut plan = ChildPlan::new(shape);
     if shape.is_range_leaf
         && let Some(key) = find_sequential_end(&meter.samples)
@@ -43,15 +47,18 @@ fn plan_cuts(shape: &LeafShape, meter: &Meter, limit: u32) -> ChildPlan {
         return plan;
     }
     let get_unit = |key| if shape.is_range_leaf { key } else { get_hash_prefix(key) };
-    let mut units: Vec<&[u8]> = meter.samples.iter().map(|sample| get_unit(&sample.key[..])).collect();
+    let mut units: Vec<(&[u8], MonotonicTime)> =
+        meter.samples.iter().map(|sample| (get_unit(&sample.key[..]), sample.time)).collect();
     units.sort_unstable();
     let share = TARGET_SHARE * f64::from(limit) / meter.window_rate;
     let target_count = ((units.len() as f64 * share) as usize).max(units.len() / MAX_CHILD_COUNT).max(2);
     let can_isolate = TableId::from_key(&shape.range.start) != TableId::LEDGER;
     let mut child_count = 0;
-    for run in units.chunk_by(|left, right| left == right) {
-        let unit = run[0];
-        if run.len() >= target_count && can_isolate {
+    for run in units.chunk_by(|left, right| left.0 == right.0) {
+        let unit = run[0].0;
+        // The quartiles ignore a stray access before or after a burst.
+        let is_sustained = run[run.len() * 3 / 4].1 - run[run.len() / 4].1 >= window / MIN_SPREAD_DIVISOR;
+        if run.len() >= target_count && is_sustained && can_isolate {
             child_count = 0;
             if !shape.is_range_leaf {
                 plan.promote_hash_key(unit);
@@ -70,12 +77,13 @@ fn plan_cuts(shape: &LeafShape, meter: &Meter, limit: u32) -> ChildPlan {
 }
 
 /// Returns the children of `leaf`, if its last window was over a limit and a split can help.
-pub(super) fn plan_heat_split(leaf: &Leaf, limits: SplitLimits) -> Option<Vec<LeafShape>> {
+pub(super) fn plan_heat_split(leaf: &Leaf, limits: SplitLimits, window: Duration) -> Option<Vec<LeafShape>> {
     let shape = &leaf.record.shape;
     let meters = [(&leaf.traffic.writes, limits.write_rate), (&leaf.traffic.reads, limits.read_rate)];
-    let over_limit = meters.into_iter().filter(|(meter, limit)| meter.window_rate > f64::from(*limit));
-    let mut children =
-        over_limit.map(|(meter, limit)| plan_cuts(shape, meter, limit).children).find(|children| children.len() > 1)?;
+    let over_limit = meters.into_iter().filter(|(meter, limit)| meter.exceeds_limit(*limit));
+    let mut children = over_limit
+        .map(|(meter, limit)| plan_cuts(shape, meter, limit, window).children)
+        .find(|children| children.len() > 1)?;
     let child_count = children.len() as i64;
     for child in &mut children {
         child.usage = Usage {

@@ -1,12 +1,14 @@
 //! Merges cold, small leaves, so that a range that was once hot does not cost memory for ever.
 //!
+//! The routes and departures that its migrations left behind are merged with it.
+//!
 //! The thresholds are far below those of a split, and a leaf must stay under them for a while, so nothing oscillates.
 
 use super::Traffic;
 use crate::leader::PartitionLeader;
 use crate::tree::{Leaf, LeafShape};
 use coppicedb_model::{KeyRange, TableId, get_hash_prefix};
-use coppicedb_protocol::{LeaderContext, SplitLimits};
+use coppicedb_protocol::{LeaderContext, LeaderOutput, Route, SplitLimits};
 
 /// A leaf is cold below this share of each rate limit.
 pub(super) const COLD_SHARE: f64 = 1.0 / 8.0;
@@ -80,16 +82,43 @@ impl PartitionLeader {
         }
         for run in runs {
             if run.leaf_count > 1 {
-                let parents: Vec<_> = self
-                    .tree
-                    .retire_leaves(context.store, &run.shape.range)
-                    .into_iter()
-                    .map(|leaf| leaf.record)
-                    .collect();
-                self.tree.create_leaf(context.store, &parents, run.shape, Traffic::new(context.now));
-                context.counters.merge_count += 1;
+                self.merge_leaves(context, run.shape);
             } else if run.rate_share <= IDLE_SHARE {
                 self.move_to_left_neighbour(context, run.shape);
+            }
+        }
+    }
+
+    fn merge_leaves(&mut self, context: &mut LeaderContext<'_>, shape: LeafShape) {
+        let range = shape.range.clone();
+        let parents: Vec<_> =
+            self.tree.retire_leaves(context.store, &range).into_iter().map(|leaf| leaf.record).collect();
+        let generation = self.tree.create_leaf(context.store, &parents, shape, Traffic::new(context.now));
+        context.counters.merge_count += 1;
+        let first_route = context.routes.find_route(&range.start);
+        if parents.iter().any(|parent| context.routes.find_route(&parent.shape.range.start) != first_route) {
+            context.emit_durably(LeaderOutput::PublishRoute(Route { range, group_id: self.group_id, generation }));
+        }
+    }
+
+    /// Replaces several departures by one cached route that is newer than all of them. The group of a cached route has
+    /// owned its whole range, so it leads to each of those keys.
+    pub(super) fn merge_departures(&mut self, context: &mut LeaderContext<'_>) {
+        let mut routes: Vec<Route> = Vec::new();
+        let departures = self.tree.list_departures();
+        for (left, right) in departures.zip(self.tree.list_departures().skip(1)) {
+            if routes.last().is_none_or(|route| route.range.end <= left.start) {
+                routes.extend(context.routes.find_route(&left.start).filter(|route| route.range.end >= right.end));
+            }
+        }
+        for route in routes {
+            if route.group_id != self.group_id
+                && self.tree.get_departure_generation(&route.range) < Some(route.generation)
+                && self.tree.leaves.iter_overlapping(&route.range).next().is_none()
+                && !self.migrations.overlaps(&route.range)
+            {
+                self.tree.remove_departures(context.store, &route.range);
+                self.tree.add_departure(context.store, route);
             }
         }
     }

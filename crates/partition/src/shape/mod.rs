@@ -112,6 +112,7 @@ impl PartitionLeader {
                 leaf.save(context.store);
             }
             self.merge_cold_leaves(context);
+            self.merge_departures(context);
         }
         if self.shaper.next_survey_step_at.is_some_and(|time| context.now >= time) {
             let has_work = self.advance_survey(context);
@@ -129,7 +130,8 @@ impl PartitionLeader {
             if merge::get_rate_share(&leaf.traffic, limits) >= merge::COLD_SHARE {
                 leaf.traffic.warm_at = context.now;
             }
-            splits.extend(heat::plan_heat_split(leaf, limits).map(|children| (range.clone(), children)));
+            let children = heat::plan_heat_split(leaf, limits, self.config.traffic_window);
+            splits.extend(children.map(|children| (range.clone(), children)));
         }
         for (range, children) in splits {
             self.split_leaf(context, &range, children);

@@ -22,6 +22,7 @@ pub(super) struct Sample {
     pub(super) key: Key,
     /// The order of arrival in its window.
     pub(super) ordinal: usize,
+    pub(super) time: MonotonicTime,
 }
 
 /// The accesses of one kind.
@@ -44,6 +45,11 @@ impl Meter {
         if self.smoothed_rate < MIN_RATE {
             self.smoothed_rate = 0.0;
         }
+    }
+
+    /// Returns whether the rate is over `limit` both now and on average. One window that is only slightly over is noise.
+    pub(super) fn exceeds_limit(&self, limit: u32) -> bool {
+        self.window_rate.min(self.smoothed_rate) > f64::from(limit)
     }
 
     fn get_sample_rate(&self) -> f64 {
@@ -84,14 +90,14 @@ impl Traffic {
         Self { reads, writes, arrived_at: self.arrived_at, ..Self::new(now) }
     }
 
-    pub(crate) fn record_access(&mut self, key: &Key, access: Access, rng: &mut fastrand::Rng) {
+    pub(crate) fn record_access(&mut self, key: &Key, access: Access, time: MonotonicTime, rng: &mut fastrand::Rng) {
         let meter = if access == Access::Read { &mut self.reads } else { &mut self.writes };
         let ordinal = meter.open_count;
         meter.open_count += 1;
         if ordinal < MAX_SAMPLE_COUNT {
-            meter.open_samples.push(Sample { key: key.clone(), ordinal });
+            meter.open_samples.push(Sample { key: key.clone(), ordinal, time });
         } else if let Some(sample) = meter.open_samples.get_mut(rng.usize(..=ordinal)) {
-            *sample = Sample { key: key.clone(), ordinal };
+            *sample = Sample { key: key.clone(), ordinal, time };
         }
     }
 

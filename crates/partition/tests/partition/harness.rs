@@ -12,11 +12,15 @@ pub const TABLE: TableId = TableId(1);
 pub const ROOT: GroupId = GroupId(1);
 pub const OTHER: GroupId = GroupId(2);
 
-struct Routes(RangeMap<GroupId>);
+struct Routes(RangeMap<(GroupId, u64)>);
 
 impl RouteSource for Routes {
     fn find_group(&self, key: &[u8]) -> Option<GroupId> {
-        Some(self.0.get(key).map_or(ROOT, |entry| *entry.1))
+        Some(self.find_route(key).map_or(ROOT, |route| route.group_id))
+    }
+
+    fn find_route(&self, key: &[u8]) -> Option<Route> {
+        self.0.get(key).map(|(range, &(group_id, generation))| Route { range: range.clone(), group_id, generation })
     }
 }
 
@@ -139,7 +143,9 @@ impl Cluster {
                 }
                 LeaderOutput::Recover { attempt, .. } => self.recoveries.push(attempt),
                 LeaderOutput::Wound(attempt) => self.wounds.push(attempt),
-                LeaderOutput::PublishRoute(route) => self.routes.0.replace_range(route.range, route.group_id),
+                LeaderOutput::PublishRoute(route) => {
+                    self.routes.0.replace_range(route.range, (route.group_id, route.generation))
+                }
             }
         }
         result
@@ -161,6 +167,21 @@ impl Cluster {
             true
         });
         item_count
+    }
+
+    /// Returns the stored records of both groups, without the forwarders, whose number has a fixed limit.
+    pub fn count_stored_records(&mut self) -> usize {
+        const FORWARDER_KIND: u8 = 3;
+        let mut record_count = 0;
+        for (store, _) in self.groups.values_mut() {
+            for column in (0..Column::COUNT).map(Column) {
+                store.scan(column, &KeyRange::ALL, Direction::Forward, &mut |key, _| {
+                    record_count += usize::from(column != Column(0) || key[0] != FORWARDER_KIND);
+                    true
+                });
+            }
+        }
+        record_count
     }
 
     /// Runs the timers, and delivers no call.

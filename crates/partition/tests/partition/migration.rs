@@ -76,7 +76,8 @@ fn test_sealed_range_holds_requests_and_then_redirects() {
     assert_eq!(cluster.take_reply(write), None);
     cluster.deliver_call();
     let route = Route { range: TABLE.get_range(), group_id: OTHER, generation: 1 };
-    assert_eq!(cluster.take_reply(write), Some(Err(GroupError::Redirect(vec![route]))));
+    // One is the departure, and one is the cached route.
+    assert_eq!(cluster.take_reply(write), Some(Err(GroupError::Redirect(vec![route; 2]))));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 use crate::harness::*;
 use coppicedb_model::{Key, KeyRange, get_hash_prefix, get_next_key};
+use coppicedb_partition::PartitionConfig;
 use coppicedb_protocol::*;
 use std::time::Duration;
 
@@ -56,6 +57,37 @@ fn test_viral_hash_key_splits_within_three_seconds_and_merges_when_cold() {
     cluster.start_migration(&create_key("guild", 2_500));
     cluster.run_for(Duration::from_secs(600));
     assert_eq!(list_all_leaves(&mut cluster).iter().map(|leaf| leaf.kind).collect::<Vec<_>>(), [PartitionKind::Hash]);
+}
+
+#[test]
+fn test_bulk_fill_promotes_no_hash_key() {
+    let (mut cluster, mut write_count) = (Cluster::new(), 0);
+    cluster.map.settings.split_limits.write_rate = 100;
+    run_writes(&mut cluster, 7_500, 3, || {
+        write_count += 1;
+        create_key(&(write_count / 75).to_string(), write_count % 75)
+    });
+    assert!(cluster.counters.split_count > 0);
+    assert_eq!(cluster.counters.promotion_count, 0);
+}
+
+#[test]
+fn test_cold_viral_ranges_leave_no_records() {
+    let second = Duration::from_secs(1);
+    let config = PartitionConfig { merge_delay: second, retry_record_lifetime: second, ..PartitionConfig::default() };
+    let (mut cluster, mut rng) = (Cluster::with_config(config), fastrand::Rng::with_seed(3));
+    let mut record_counts = Vec::new();
+    for guild_index in 0..30 {
+        let keys: Vec<Key> = (0..100).map(|index| create_key(&format!("guild-{guild_index}"), index)).collect();
+        run_writes(&mut cluster, 2_000, 2, || rng.choice(&keys).unwrap().clone());
+        cluster.start_migration(&keys[50]);
+        cluster.run_for(second);
+        keys.iter().for_each(|key| cluster.write_item(create_delete(key)));
+        cluster.run_for(20 * second);
+        record_counts.push(cluster.count_stored_records());
+    }
+    assert!(record_counts.iter().all(|&count| count <= record_counts[0] + 2), "record_counts={record_counts:?}");
+    assert_eq!(list_all_leaves(&mut cluster).len(), 1);
 }
 
 #[test]
