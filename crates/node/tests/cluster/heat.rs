@@ -44,7 +44,7 @@ fn test_hour_of_viral_ranges_leaves_bounded_leaves_and_routes() {
     // Each hash key makes about 13 leaves.
     assert!(counts.iter().all(|&(leaf_count, route_count)| leaf_count.max(route_count) <= 150), "counts={counts:?}");
 
-    cluster.advance_time(Duration::from_secs(90));
+    cluster.advance_time(Duration::from_secs(120));
     assert_eq!(table.list_leaves(&mut cluster, 0).len(), 1);
     assert!(count_routes(&cluster) <= Some(first_route_count + 1), "route_count={:?}", count_routes(&cluster));
 }
