@@ -21,6 +21,11 @@ const CANDIDATE_COUNT: usize = 8;
 /// Reports are not simultaneous, so a change of the total load looks like an imbalance for a moment. A node must stay
 /// hot for the short time if it is above 1.5 times the mean, and for the long time otherwise.
 const CONFIRMATION_TIMES: (Duration, Duration) = (Duration::from_millis(600), Duration::from_millis(1_500));
+/// A node without a leaf above this fraction of the limit must copy many bytes for each unit of load. It must stay hot
+/// for one more second for each `PAYBACK_BYTES` of them, up to the maximum, or noise would keep it copying.
+const HOT_LEAF_FRACTION: f64 = 0.3;
+const PAYBACK_BYTES: f64 = 16_384.0;
+const MAX_PAYBACK_SECONDS: f64 = 60.0;
 /// Rates cover about a second, so they show the result of a migration this long after it.
 const SETTLING_TIME: Duration = Duration::from_millis(1_200);
 /// A long migration delays the next move of a node by at most this much.
@@ -112,7 +117,11 @@ impl LoadBalancer {
             let hot_since = previous_hot_since.get(&node.id).copied().unwrap_or(now);
             self.hot_since.insert(node.id, hot_since);
             let delay = if node.load > 1.5 * round.mean_load { CONFIRMATION_TIMES.0 } else { CONFIRMATION_TIMES.1 };
-            if node.is_available && now - hot_since >= delay {
+            let payback_time = round.compute_payback_time(map, source);
+            if node.is_available && now - hot_since >= delay + payback_time {
+                if payback_time > delay {
+                    self.hot_since.insert(node.id, now);
+                }
                 round.relieve_node(source, &mut cool_nodes);
             }
         }
@@ -159,6 +168,17 @@ impl<'a> Round<'a> {
             commands: Vec::new(),
             moved_nodes: Vec::new(),
         }
+    }
+
+    fn compute_payback_time(&self, map: &ClusterMap, node: usize) -> Duration {
+        let summaries = || self.nodes[node].led_groups.iter().map(|&group| self.groups[group].summary);
+        let hot_leaf_load = HOT_LEAF_FRACTION * f64::from(map.settings.split_limits.write_rate);
+        if summaries().any(|summary| summary.max_leaf_load >= hot_leaf_load) {
+            return Duration::ZERO;
+        }
+        let size_bytes: u64 = summaries().map(|summary| summary.size_bytes).sum();
+        let load: f64 = summaries().map(GroupLoad::get_load).sum();
+        Duration::from_secs_f64((size_bytes as f64 / load.max(1.0) / PAYBACK_BYTES).min(MAX_PAYBACK_SECONDS))
     }
 
     /// Returns the change of each node's load for one unit of load that moves between the groups.

@@ -11,6 +11,8 @@ use std::time::Duration;
 const MAX_RUN_COUNT: usize = 6;
 /// A run ends at this size, so that its load moves within seconds.
 const MAX_RUN_BYTES: u64 = 64 << 20;
+/// No further run starts while this much is migrating, so that copying leaves room for requests.
+const MAX_MIGRATING_BYTES: u64 = 128 << 20;
 /// A leaf is chosen if it exceeds the remaining amount by at most this factor.
 const OVERSHOOT_FACTOR: f64 = 1.3;
 /// A leaf stays this long after a migration, until its group's report shows it.
@@ -50,6 +52,10 @@ impl PartitionLeader {
     ) -> Result<String, String> {
         let mut remaining = amount;
         for _ in 0..MAX_RUN_COUNT {
+            let migrating = self.migrations.list_ranges().flat_map(|range| self.tree.leaves.iter_overlapping(range));
+            if migrating.map(|(_, leaf)| leaf.get_size_bytes()).sum::<u64>() >= MAX_MIGRATING_BYTES {
+                break;
+            }
             let is_movable = |leaf: &Leaf, remaining: f64| {
                 get_weight(leaf) <= remaining * OVERSHOOT_FACTOR
                     && leaf.traffic.arrived_at.is_none_or(|time| context.now - time >= MIN_RESIDENCE)
