@@ -1,5 +1,6 @@
 //! The node as one API thread sees it: requests go to the core thread in batches, and responses return in batches.
 
+use super::cycle_budget::CycleBudget;
 use super::routes;
 use super::shared::{ApiThreadState, CoreInput, RequestToken, SharedState};
 use coppicedb_api::{Backend, Operation, OtherRequest, OtherResponse, TableStatistics};
@@ -29,6 +30,7 @@ pub struct NodeBackend {
     /// Wakes [`Self::exchange_batches`].
     exchange_waker: Cell<Option<Waker>>,
     replies: RefCell<Slab<oneshot::Sender<ClientResult>>>,
+    cycle_budget: RefCell<CycleBudget>,
 }
 
 impl NodeBackend {
@@ -39,6 +41,7 @@ impl NodeBackend {
             unsent_requests: RefCell::default(),
             exchange_waker: Cell::new(None),
             replies: RefCell::default(),
+            cycle_budget: RefCell::default(),
         }
     }
 
@@ -52,6 +55,7 @@ impl NodeBackend {
         let mut responses = Vec::new();
         poll_fn(|context| {
             self.shared.core_inputs.send_batch(&mut self.unsent_requests.borrow_mut());
+            self.cycle_budget.borrow_mut().end_cycle();
             self.exchange_waker.set(Some(context.waker().clone()));
             self.get_thread_state().responses.receive_batch(&mut responses, Some(context.waker()));
             if !responses.is_empty() {
@@ -96,7 +100,9 @@ impl Backend for NodeBackend {
     }
 
     fn is_overloaded(&self) -> bool {
-        self.shared.is_overloaded.load(Ordering::Relaxed)
+        let request_cycle_end = || self.exchange_waker.take().into_iter().for_each(Waker::wake);
+        !self.cycle_budget.borrow_mut().admit_request(|| self.shared.read_clock(), request_cycle_end)
+            || self.shared.is_overloaded.load(Ordering::Relaxed)
             || self.replies.borrow().len() >= MAX_OUTSTANDING_REQUEST_COUNT
     }
 

@@ -12,6 +12,7 @@ mod api_thread;
 mod backend;
 mod console;
 mod core_loop;
+mod cycle_budget;
 mod data_directory;
 mod keys;
 mod mailbox;
