@@ -48,6 +48,35 @@ struct Authorization<'a> {
 }
 
 impl<'a> Authorization<'a> {
+    /// Returns the header's fields if they are well-formed and recent.
+    fn from_request(request: &Request<'a>, now: SystemTime) -> ApiResult<Self> {
+        let header = request.authorization.ok_or_else(|| {
+            ApiError::new(ErrorKind::MissingAuthenticationToken, "the request has no Authorization header")
+        })?;
+        let authorization = Self::parse(header).ok_or_else(|| {
+            let message =
+                format!("Authorization must be `{ALGORITHM} Credential=..., SignedHeaders=..., Signature=...`");
+            ApiError::new(ErrorKind::IncompleteSignature, message)
+        })?;
+        let signed_headers = authorization.signed_headers;
+        if !authorization.is_coverage_valid(!request.target.is_empty()) {
+            let message = format!("SignedHeaders={signed_headers:?} must be sorted and include host and x-amz-target");
+            return Err(ApiError::new(ErrorKind::IncompleteSignature, message));
+        }
+        check_timestamp(request.timestamp, now)?;
+        let (_, scope) = authorization.split_credential();
+        if !scope.as_bytes().starts_with(&request.timestamp[..8]) || !scope.ends_with(SCOPE_SUFFIX) {
+            let message = format!("credential scope={scope:?} must be <date of X-Amz-Date>/<region>{SCOPE_SUFFIX}");
+            return Err(ApiError::new(ErrorKind::InvalidSignature, message));
+        }
+        Ok(authorization)
+    }
+
+    /// Returns the key id and the scope.
+    fn split_credential(&self) -> (&'a str, &'a str) {
+        self.credential.split_once('/').unwrap_or((self.credential, ""))
+    }
+
     fn parse(header: &'a [u8]) -> Option<Self> {
         let mut fields = str::from_utf8(header).ok()?.strip_prefix(ALGORITHM)?.split(',');
         let mut parse_field = |prefix| fields.next()?.trim_ascii().strip_prefix(prefix);
@@ -92,27 +121,16 @@ impl Verifier {
         Self { store, store_version: 0, signing_keys: FxHashMap::default(), buffer: Vec::new() }
     }
 
-    pub fn verify_request(&mut self, request: &Request<'_>, now: SystemTime) -> ApiResult {
-        let header = request.authorization.ok_or_else(|| {
-            ApiError::new(ErrorKind::MissingAuthenticationToken, "the request has no Authorization header")
-        })?;
-        let authorization = Authorization::parse(header).ok_or_else(|| {
-            let message =
-                format!("Authorization must be `{ALGORITHM} Credential=..., SignedHeaders=..., Signature=...`");
-            ApiError::new(ErrorKind::IncompleteSignature, message)
-        })?;
-        let Authorization { credential, signed_headers, signature } = authorization;
-        if !authorization.is_coverage_valid(!request.target.is_empty()) {
-            let message = format!("SignedHeaders={signed_headers:?} must be sorted and include host and x-amz-target");
-            return Err(ApiError::new(ErrorKind::IncompleteSignature, message));
-        }
-        check_timestamp(request.timestamp, now)?;
-        let (key_id, scope) = credential.split_once('/').unwrap_or((credential, ""));
-        if !scope.as_bytes().starts_with(&request.timestamp[..8]) || !scope.ends_with(SCOPE_SUFFIX) {
-            let message = format!("credential scope={scope:?} must be <date of X-Amz-Date>/<region>{SCOPE_SUFFIX}");
-            return Err(ApiError::new(ErrorKind::InvalidSignature, message));
-        }
+    /// Checks the date and the key id. The signature itself covers the body.
+    pub fn check_head(&self, request: &Request<'_>, now: SystemTime) -> ApiResult {
+        let (key_id, _) = Authorization::from_request(request, now)?.split_credential();
+        self.store.get_credentials().find_key(key_id).map(drop).ok_or_else(|| create_unknown_key_error(key_id))
+    }
 
+    pub fn verify_request(&mut self, request: &Request<'_>, now: SystemTime) -> ApiResult {
+        let authorization = Authorization::from_request(request, now)?;
+        let Authorization { credential, signed_headers, signature } = authorization;
+        let (key_id, scope) = authorization.split_credential();
         let store_version = self.store.get_version();
         if self.store_version != store_version || self.signing_keys.len() >= MAX_CACHED_KEY_COUNT {
             self.store_version = store_version;
@@ -138,14 +156,16 @@ impl Verifier {
             return check_signature(signing_key);
         }
         let credentials = self.store.get_credentials();
-        let access_key = credentials.find_key(key_id).ok_or_else(|| {
-            ApiError::new(ErrorKind::UnrecognizedClient, format!("access key id={key_id:?} is not known to the server"))
-        })?;
+        let access_key = credentials.find_key(key_id).ok_or_else(|| create_unknown_key_error(key_id))?;
         let signing_key = SigningKey::derive(&access_key.secret, scope);
         check_signature(&signing_key)?;
         self.signing_keys.insert(credential.into(), signing_key);
         Ok(())
     }
+}
+
+fn create_unknown_key_error(key_id: &str) -> ApiError {
+    ApiError::new(ErrorKind::UnrecognizedClient, format!("access key id={key_id:?} is not known to the server"))
 }
 
 fn check_timestamp(timestamp: &[u8], now: SystemTime) -> ApiResult {

@@ -135,6 +135,9 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
             let (size_bytes, is_retry) = match Request::parse(&self.input, &mut headers).map_err(Termination::Reject)? {
                 Some(request) if request.size_bytes <= self.input.len() => break request,
                 Some(request) => {
+                    if request.size_bytes > UNCOUNTED_BUFFER_BYTES {
+                        server.check_request_head(&request).map_err(Termination::Reject)?;
+                    }
                     let progress = (request.size_bytes, request.get_try_number() > 1);
                     if request.expects_continue {
                         write_message(&mut self.stream, &mut self.timer, server, b"HTTP/1.1 100 Continue\r\n\r\n")

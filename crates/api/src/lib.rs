@@ -11,6 +11,7 @@ mod error;
 mod expiry;
 mod message;
 mod operations;
+mod read_limit;
 mod server;
 mod sigv4;
 mod table_cache;

@@ -9,10 +9,11 @@ use crate::operations::execute_operation;
 use crate::table_cache::TableCache;
 use crate::{Backend, CredentialStore, Operation, OtherRequest};
 use std::cell::{Cell, RefCell};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
-use tokio::{sync::Notify, time::Instant};
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::Instant;
 
 /// A gap of this length between two requests may be a pause of the process.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(250);
@@ -34,6 +35,7 @@ pub struct ServerConfig {
     /// The minimum time between the starts of two passes of [`Server::run_expiry`].
     pub expiry_interval: Duration,
     pub(crate) buffered_bytes: Arc<AtomicUsize>,
+    pub(crate) read_capacity: Arc<OnceLock<Semaphore>>,
 }
 
 impl ServerConfig {
@@ -47,6 +49,7 @@ impl ServerConfig {
             expiry_scan_rate: 500,
             expiry_interval: Duration::from_secs(5),
             buffered_bytes: Arc::default(),
+            read_capacity: Arc::default(),
         }
     }
 }
@@ -153,12 +156,24 @@ impl<B: Backend> Server<B> {
     /// Decides whether a request is decoded. Load is shed before the signature is verified, which costs more.
     fn admit_request(&self, operation: Operation, request: &Request<'_>) -> ApiResult {
         // Operations on one item are refused later, so that unread large responses do not starve them.
-        let limit_bytes =
-            self.config.max_buffered_bytes.saturating_mul(if operation.is_multi_item_read() { 1 } else { 2 });
-        if self.backend.is_overloaded() || self.config.buffered_bytes.load(Ordering::Relaxed) > limit_bytes {
+        let limit_multiple = if operation.is_multi_item_read() { 1 } else { 2 };
+        if self.backend.is_overloaded() || self.is_buffer_limit_exceeded(limit_multiple) {
             return Err(ApiError::new(ErrorKind::NotSubmitted, "the node is overloaded"));
         }
         self.verify_signature(request)
+    }
+
+    pub(crate) fn is_buffer_limit_exceeded(&self, limit_multiple: usize) -> bool {
+        let limit_bytes = self.config.max_buffered_bytes.saturating_mul(limit_multiple);
+        self.config.buffered_bytes.load(Ordering::Relaxed) > limit_bytes
+    }
+
+    /// Checks all that can be checked without the body, which decides whether a large one is buffered.
+    pub(crate) fn check_request_head(&self, request: &Request<'_>) -> ApiResult {
+        match &self.verifier {
+            Some(verifier) => verifier.borrow().check_head(request, SystemTime::now()),
+            None => check_local_origin(request),
+        }
     }
 
     fn verify_signature(&self, request: &Request<'_>) -> ApiResult {

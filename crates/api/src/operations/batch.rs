@@ -142,7 +142,9 @@ impl<B: Backend> Call<'_, B> {
         }
         require_distinct_keys(keys.iter(), DUPLICATE_KEY_MESSAGE)?;
 
-        let results = join_all(keys.into_iter().map(|key| self.read_keys(smallvec![key]))).await;
+        let key_count = keys.len();
+        let reads = join_all(keys.into_iter().map(|key| self.read_keys(smallvec![key])));
+        let results = self.server.run_large_read(key_count, usize::MAX, reads).await?;
         check_results(&results, |kind| kind != ErrorKind::TableDropped)?;
         let (mut results, mut total_bytes) = (results.into_iter(), 0);
         begin_member(output, "Responses").push(b'{');

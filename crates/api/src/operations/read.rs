@@ -95,7 +95,7 @@ impl<B: Backend> Call<'_, B> {
         }
         require_distinct_keys(keys.iter(), DUPLICATE_ITEM_MESSAGE)?;
 
-        let items = self.read_keys(keys).await?;
+        let items = self.server.run_large_read(keys.len(), usize::MAX, self.read_keys(keys)).await??;
         let size_bytes = items.iter().flatten().map(Item::get_size_bytes).sum();
         require_range("total size_bytes of the items", size_bytes, 0..=MAX_TRANSACTION_BYTES)?;
         begin_member(output, "Responses").push(b'[');

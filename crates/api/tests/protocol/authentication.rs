@@ -39,6 +39,24 @@ fn encode_list_tables(id: &str, secret: &str, time: SystemTime) -> String {
     encode_signed(create_signer(id, secret), "POST", "/", &[TARGET, HOST], time)
 }
 
+#[test]
+fn test_large_body_is_refused_on_its_head_unless_key_and_date_are_valid() {
+    run_test(async {
+        let (fixture, _file, _) = start_server();
+        let now = SystemTime::now();
+        let unsigned_request = "POST / HTTP/1.1\r\nContent-Length: 3\r\n\r\n".to_string();
+        for (request, expected_name) in [
+            (unsigned_request, "MissingAuthenticationTokenException"),
+            (encode_list_tables("OTHER", "secret", now), "UnrecognizedClientException"),
+            (encode_list_tables("KEY", "secret", now - Duration::from_secs(3_600)), "InvalidSignatureException"),
+            (encode_list_tables("KEY", "secret", now), "RequestTimeoutException"),
+        ] {
+            let response = fixture.send_request(request.replace("Length: 3", "Length: 1000000")).await;
+            assert_eq!(response.get_error_name(), expected_name);
+        }
+    });
+}
+
 /// The expected value was computed by botocore's `SigV4Auth`.
 #[test]
 fn test_signature_matches_botocore() {

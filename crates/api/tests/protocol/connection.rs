@@ -142,6 +142,26 @@ fn test_unread_responses_refuse_large_reads_before_small_ones() {
 }
 
 #[test]
+fn test_pages_wait_for_capacity_and_slow_ones_release_it() {
+    run_test(async {
+        let mut config = ServerConfig::new(None);
+        config.max_buffered_bytes = 8 << 20;
+        let fixture = Fixture::new(config);
+        fixture.call_successfully("CreateTable", build_table_definition(TABLE)).await;
+        for (latency_ms, expected_ms) in [(100, 300), (3_000, 4_000)] {
+            fixture.latency.set(Duration::from_millis(latency_ms));
+            let started_at = Instant::now();
+            let responses = futures_util::future::join_all((0..6).map(|_| fixture.call_table("Scan", json!({})))).await;
+            assert!(responses.iter().all(|response| response.status == 200), "responses={responses:?}");
+            assert_eq!(started_at.elapsed(), Duration::from_millis(expected_ms), "two pages run at a time");
+        }
+        let responses = futures_util::future::join_all((0..12).map(|_| fixture.call_table("Scan", json!({})))).await;
+        let refusal = responses.iter().find(|response| response.status != 200).expect("the last pages wait too long");
+        refusal.assert_error("ThrottlingException", "multi-item reads");
+    });
+}
+
+#[test]
 fn test_request_of_a_client_that_hung_up_is_not_submitted() {
     for is_paused in [false, true] {
         run_test(async {
