@@ -232,6 +232,41 @@ fn test_malformed_and_foreign_frames_have_no_effect() {
 }
 
 #[test]
+fn test_mutated_frames_of_every_kind_are_decoded_or_dropped() {
+    let (mut cluster, table) = create_cluster(22);
+    cluster.isolate_node(0);
+    for (gateway, id) in (0..3).zip(0..) {
+        table.submit_put(&mut cluster, gateway, id, 1);
+        cluster.submit_request(gateway, ClientRequest::Read([table.build_key(id)].into()));
+        cluster.submit_request(gateway, table.create_transaction(id.into(), vec![table.create_write(id + 3, 1)]));
+    }
+    cluster.advance_time(Duration::from_secs(3));
+    let (frames, mut rng) = (std::mem::take(&mut cluster.held_frames), fastrand::Rng::with_seed(1));
+    for _ in 0..100 {
+        let node = cluster.get_node(1);
+        for _ in 0..500 {
+            let mut frame = rng.choice(&frames).unwrap().2.clone();
+            // Another cluster id, because a member is trusted once its frame is well-formed.
+            frame[1] ^= 1;
+            for _ in 0..rng.usize(1..4) {
+                let (index, other_frame) = (rng.usize(9..=frame.len()), &rng.choice(&frames).unwrap().2);
+                let end = (index + rng.usize(..4)).min(frame.len());
+                let replacement = match rng.u8(..3) {
+                    0 => vec![rng.u8(..); end - index],
+                    1 => [vec![0xff; rng.usize(..10)], vec![1]].concat(),
+                    _ => other_frame[rng.usize(..other_frame.len())..].to_vec(),
+                };
+                frame.splice(index..end, replacement);
+            }
+            node.handle_frame(&create_address(9), &frame);
+        }
+        cluster.advance_time(Duration::from_millis(1));
+    }
+    assert!(cluster.get_node(1).get_metrics().peers.malformed_frame_count > 10_000);
+    table.assert_values(&mut cluster, 1, 6..ITEM_COUNT, 0);
+}
+
+#[test]
 fn test_stale_cache_needs_one_redirect_after_ten_migrations() {
     const STALE_GATEWAY: usize = 5;
     let mut cluster =

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange};
 use coppicedb_storage::memory::MemoryDisk;
 use coppicedb_storage::{
-    Engine, FileSystem, OpenError, SnapshotCursor, SpaceId, Storage, StorageConfig, StorageError, StorageHealth,
-    WriteBuffer,
+    BLOCK_BYTES, Engine, FileSystem, OpenError, Opened, SnapshotCursor, SpaceId, Storage, StorageConfig, StorageError,
+    StorageHealth, WriteBuffer,
 };
 
 use crate::{complete_checkpoint, create_config, open_storage, sync_record};
@@ -197,4 +197,45 @@ fn test_cache_stays_coherent_across_many_range_deletions() {
         opened.storage.delete_range(SPACE, &KeyRange::from_prefix(&[index]));
     }
     assert!((0..200).all(|index| opened.storage.get(SPACE, &[index]).is_some() == (index % 2 == 1)));
+}
+
+#[test]
+fn test_log_with_random_damage_is_refused_or_yields_a_prefix() {
+    let (mut damaged_count, mut truncated_count) = (0, 0);
+    for seed in 0..2_000 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let disk = MemoryDisk::new(seed);
+        let mut opened = open_storage(&disk);
+        opened.storage.enable_marker();
+        let records: Vec<_> = (0..rng.u8(1..16)).map(|index| vec![index; rng.usize(..9000)]).collect();
+        records.iter().for_each(|record| sync_record(&mut opened, record));
+        for _ in 0..rng.usize(1..4) {
+            let (file_number, length_bytes) = rng.choice(disk.list_files().unwrap()).unwrap();
+            let mut file = disk.open_file(file_number).unwrap();
+            let mut contents = vec![0; length_bytes as usize];
+            file.read_at(0, &mut contents).unwrap();
+            let [source, target] = [(); 2].map(|()| rng.usize(..contents.len() / BLOCK_BYTES) * BLOCK_BYTES);
+            let field_offset = target + rng.usize(..64);
+            match rng.u8(..4) {
+                0 => contents.copy_within(source..source + BLOCK_BYTES, target),
+                1 => rng.fill(&mut contents[target..target + BLOCK_BYTES]),
+                2 => contents[field_offset..field_offset + 8].fill(0xff),
+                _ => contents[target..].fill(0),
+            }
+            file.write_at(0, &contents).unwrap();
+        }
+        match Storage::open(disk.create_disk(), create_config()) {
+            Err(OpenError::Damaged(_)) => damaged_count += 1,
+            Err(error) => panic!("seed={seed}, error={error}"),
+            Ok(Opened { recovery, .. }) => {
+                assert!(
+                    records.starts_with(&recovery.records.iter().map(|record| record.to_vec()).collect::<Vec<_>>()),
+                    "seed={seed}"
+                );
+                assert!(!recovery.is_current || recovery.records.len() == records.len(), "seed={seed}");
+                truncated_count += usize::from(!recovery.is_current);
+            }
+        }
+    }
+    assert!(damaged_count > 0 && truncated_count > 0);
 }
