@@ -253,6 +253,12 @@ impl LedGroups {
         }
     }
 
+    pub fn handle_prefetches(&mut self, context: &mut GroupContext<'_>) {
+        while let Some((group_id, ticket)) = context.host.pop_finished_prefetch() {
+            self.run_leader(context, group_id, |leader, context| leader.handle_prefetch(context, ticket));
+        }
+    }
+
     pub fn handle_tick(&mut self, context: &mut GroupContext<'_>) {
         if context.now < self.next_tick {
             return;

@@ -5,7 +5,7 @@ use coppicedb_partition::PartitionConfig;
 use coppicedb_protocol::*;
 use coppicedb_replica::{ReplicaConfig, ReplicaStatistics};
 use coppicedb_router::{RouterConfig, RouterCounters};
-use coppicedb_storage::{CheckpointJob, LogJob, StorageError, StorageStatistics};
+use coppicedb_storage::{CheckpointJob, LogJob, PrefetchJob, StorageError, StorageStatistics};
 use std::time::Duration;
 
 /// The time from the arrival of a client's request to its deadline.
@@ -71,6 +71,8 @@ pub struct Output {
     pub log_jobs: Vec<LogJob>,
     /// Jobs for the checkpoint worker, whose events go to [`crate::Node::handle_storage_event`].
     pub checkpoint_jobs: Vec<CheckpointJob>,
+    /// Reads to run concurrently, whose events go to [`crate::Node::handle_storage_event`].
+    pub prefetch_jobs: Vec<PrefetchJob>,
 }
 
 /// A failure after which the node must stop without sending anything.

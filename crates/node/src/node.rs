@@ -187,6 +187,7 @@ impl Node {
         self.process_inputs();
         self.run_groups(|groups, context| {
             groups.handle_events(context);
+            groups.handle_prefetches(context);
             groups.handle_tick(context);
         });
         self.tick_agent();
@@ -428,5 +429,6 @@ impl Node {
         let storage = self.host.get_storage_mut();
         output.log_jobs.extend(storage.take_log_job());
         output.checkpoint_jobs.extend(storage.take_checkpoint_job());
+        output.prefetch_jobs.extend(storage.take_prefetch_jobs());
     }
 }

@@ -130,6 +130,11 @@ impl GroupLeader for PartitionLeader {
         self.serve_changed_items(context);
     }
 
+    fn handle_prefetch(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket) {
+        self.retry_waiter(context, ticket);
+        self.serve_changed_items(context);
+    }
+
     fn handle_tick(&mut self, context: &mut LeaderContext<'_>) {
         self.handle_timeouts(context);
         if context.now >= self.next_maintenance_at {

@@ -87,6 +87,9 @@ pub trait GroupLeader {
     /// Receives the result of a [`LeaderOutput::Call`].
     fn handle_call_result(&mut self, context: &mut LeaderContext<'_>, call_id: u64, result: GroupResult);
 
+    /// Notes that the prefetch for `ticket` has finished. The ticket may have been answered and reused since.
+    fn handle_prefetch(&mut self, _context: &mut LeaderContext<'_>, _ticket: Ticket) {}
+
     /// Runs timers and background work.
     fn handle_tick(&mut self, context: &mut LeaderContext<'_>);
 

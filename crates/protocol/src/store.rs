@@ -3,7 +3,7 @@
 //! All replicated state is key-value pairs. Only the leader runs logic: it reads its committed state overlaid with its
 //! own uncommitted writes, and logs effects, which followers apply without interpreting them.
 
-use crate::{LogIndex, Term};
+use crate::{LogIndex, ScanRequest, Term, Ticket};
 use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange};
 use serde::{Deserialize, Serialize};
@@ -50,6 +50,23 @@ pub trait GroupStore {
         direction: Direction,
         visitor: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     );
+
+    /// Starts to fetch those of `keys` whose read would wait for the disk. Returns whether
+    /// [`crate::GroupLeader::handle_prefetch`] will receive `ticket`. A prefetch changes only how long a read takes.
+    fn prefetch_values(&mut self, _column: Column, _keys: &mut dyn Iterator<Item = &Bytes>, _ticket: Ticket) -> bool {
+        false
+    }
+
+    /// Like [`Self::prefetch_values`], for the entries of a scan.
+    fn prefetch_range(&mut self, _column: Column, _request: &ScanRequest, _ticket: Ticket) -> bool {
+        false
+    }
+
+    /// Returns whether the next step of a long forward scan, about `step_bytes` from the start of `range`, should run
+    /// now. If not, that step is being prefetched and the caller asks again later.
+    fn prepare_scan_step(&mut self, _column: Column, _range: &KeyRange, _step_bytes: usize) -> bool {
+        true
+    }
 
     /// Adds `effect` to the open batch.
     fn write(&mut self, effect: Effect);

@@ -18,6 +18,7 @@ use smallvec::SmallVec;
 
 use crate::file_system::{ignore_not_found, read_volume_usage};
 use crate::options::{BACKLOG_FACTOR, MAX_COMPACTION_TRIGGER, compute_compaction_trigger, create_options};
+use crate::read_monitor::{ReadMonitor, SLOW_GET_DURATION, SLOW_SEEK_DURATION};
 
 /// The prefix of the reserved space, which sorts after every other key.
 const METADATA_KEY: [u8; 8] = u64::MAX.to_be_bytes();
@@ -50,6 +51,9 @@ pub(crate) struct RocksEngine {
     directory: PathBuf,
     config: StorageConfig,
     compaction_trigger: AtomicU64,
+    read_monitor: ReadMonitor,
+    /// As of the last checkpoint, since measuring it visits every file.
+    index_bytes: AtomicU64,
     /// The data directory's lock file. Dropped after `database`.
     lock: Arc<fs::File>,
 }
@@ -70,7 +74,26 @@ impl RocksEngine {
             }
         })?;
         let (get_options, compaction_trigger) = (ReadOptions::default(), AtomicU64::new(MAX_COMPACTION_TRIGGER));
-        Ok(Self { database, options, get_options, directory, config, compaction_trigger, lock })
+        let (read_monitor, index_bytes) = Default::default();
+        let engine = Self {
+            database,
+            options,
+            get_options,
+            directory,
+            config,
+            compaction_trigger,
+            read_monitor,
+            index_bytes,
+            lock,
+        };
+        engine.measure_indexes();
+        Ok(engine)
+    }
+
+    fn measure_indexes(&self) {
+        if let Ok(Some(size_bytes)) = self.database.property_int_value(properties::ESTIMATE_TABLE_READERS_MEM) {
+            self.index_bytes.store(size_bytes, Ordering::Relaxed);
+        }
     }
 
     /// RocksDB's C interface reports a status only as text.
@@ -89,8 +112,8 @@ impl RocksEngine {
     }
 
     fn read_value(&self, key: &[u8], options: &ReadOptions) -> Result<Option<Bytes>, StorageError> {
-        let value = self.database.get_pinned_opt(key, options).map_err(|error| self.classify_error(error))?;
-        Ok(value.map(|value| Bytes::copy_from_slice(&value)))
+        let result = self.read_monitor.time_read(SLOW_GET_DURATION, || self.database.get_pinned_opt(key, options));
+        Ok(result.map_err(|error| self.classify_error(error))?.map(|value| Bytes::copy_from_slice(&value)))
     }
 
     fn scan_range(
@@ -105,10 +128,10 @@ impl RocksEngine {
         options.set_iterate_upper_bound(&encode_key(space, &range.end)[..]);
         options.set_background_purge_on_iterator_cleanup(true);
         let mut iterator = self.database.raw_iterator_opt(options);
-        match direction {
+        self.read_monitor.time_read(SLOW_SEEK_DURATION, || match direction {
             Direction::Forward => iterator.seek(&start),
             Direction::Backward => iterator.seek_to_last(),
-        }
+        });
         while iterator.item().is_some_and(|(key, value)| visit(&key[size_of::<SpaceId>()..], value)) {
             match direction {
                 Direction::Forward => iterator.next(),
@@ -221,6 +244,7 @@ impl Engine for RocksEngine {
         let result = self.write_table(&path, changes, metadata).and_then(|()| self.ingest_table(&path));
         remove_partial_file()?;
         result.map_err(|error| self.classify_error(error))?;
+        self.measure_indexes();
         if usage.free_bytes < 2 * self.config.reserved_disk_bytes {
             self.reclaim_deleted_ranges(changes);
         }
@@ -236,6 +260,8 @@ impl Engine for RocksEngine {
             self.database.property_int_value(name).map(Option::unwrap_or_default).map_err(|e| self.classify_error(e))
         };
         Ok(EngineStatus {
+            is_cold: self.read_monitor.is_cold(),
+            index_bytes: self.index_bytes.load(Ordering::Relaxed),
             used_bytes: read_property(properties::TOTAL_SST_FILES_SIZE)?,
             is_backlogged: read_property(&properties::num_files_at_level(0))?
                 >= BACKLOG_FACTOR * self.compaction_trigger.load(Ordering::Relaxed),

@@ -5,6 +5,7 @@ mod engine;
 mod file_system;
 mod marker;
 mod options;
+mod read_monitor;
 
 use std::fs::{self, TryLockError};
 use std::io;

@@ -13,7 +13,8 @@ pub(crate) fn create_options(checkpoint_bytes: u64) -> Options {
     let mut table_options = BlockBasedOptions::default();
     table_options.set_block_size(16 << 10);
     table_options.set_bloom_filter(10.0, false);
-    // The item cache is in front and the page cache is behind. Indexes and filters stay in memory.
+    // The item cache is in front and the page cache is behind. Indexes and filters stay in memory, and the
+    // item cache shrinks to make room for them.
     table_options.disable_cache();
 
     let mut options = Options::default();

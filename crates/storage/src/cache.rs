@@ -88,6 +88,11 @@ impl ItemCache {
         self.size_bytes
     }
 
+    pub fn set_capacity(&mut self, capacity_bytes: usize) {
+        self.capacity_bytes = capacity_bytes;
+        self.evict_excess();
+    }
+
     pub fn get(&mut self, space: SpaceId, key: &[u8]) -> Option<Bytes> {
         let index = self.find_index(space, key)?;
         let slot = self.slots[index].as_mut()?;

@@ -89,6 +89,10 @@ pub struct EngineStatus {
     pub used_bytes: u64,
     /// Whether compaction is so far behind that writes should be shed.
     pub is_backlogged: bool,
+    /// Whether reads often wait for the disk, so that they should be prefetched.
+    pub is_cold: bool,
+    /// Memory of the engine's indexes and filters, which grows with the data.
+    pub index_bytes: u64,
 }
 
 /// A sorted store that changes only by whole checkpoints.

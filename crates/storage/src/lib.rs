@@ -27,5 +27,7 @@ pub use disk::{BLOCK_BYTES, Disk, DiskUsage, Engine, EngineReader, EngineStatus,
 pub use error::{OpenError, StorageError};
 pub use log::{LogJob, LogSequence, LogWorker, MAX_RECORD_BYTES};
 pub use snapshot::{SnapshotCursor, SnapshotEntry, StoreSnapshot};
-pub use storage::{Opened, Recovery, Storage, StorageEvent, StorageHealth, StorageStatistics};
+pub use storage::{
+    Opened, PrefetchJob, PrefetchTag, Recovery, ScanExtent, Storage, StorageEvent, StorageHealth, StorageStatistics,
+};
 pub use write_buffer::{SpaceBuffer, SpaceId, Visitor, WriteBuffer};

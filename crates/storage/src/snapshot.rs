@@ -23,6 +23,13 @@ pub struct SnapshotCursor {
     key: Bytes,
 }
 
+impl SnapshotCursor {
+    /// Returns the cursor's space, and the keys of it that are not read yet.
+    pub fn get_unread_range(&self) -> (SpaceId, KeyRange) {
+        (self.space, KeyRange { start: self.key.clone(), ..KeyRange::ALL })
+    }
+}
+
 /// One key of a [`StoreSnapshot`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SnapshotEntry {

@@ -9,20 +9,25 @@ use coppicedb_controller::AdminResult;
 use coppicedb_node::{Node, NodeError, Output};
 use coppicedb_protocol::{ClientResult, MonotonicTime};
 use coppicedb_rpc::{Event, Transport};
-use coppicedb_storage::{CheckpointJob, CheckpointWorker, LogJob, LogWorker, StorageEvent};
+use coppicedb_storage::{CheckpointJob, CheckpointWorker, LogJob, LogWorker, PrefetchJob, StorageEvent};
+use crossbeam_channel::{Receiver, Sender};
 use slab::Slab;
 use std::future::poll_fn;
 use std::pin::Pin;
-use std::sync::{Arc, atomic::Ordering, mpsc};
+use std::sync::{Arc, atomic::Ordering};
 use std::task::{Context, Poll};
 use std::{io, thread, time::Duration};
 use tokio::sync::oneshot;
 use tokio::time::Sleep;
 
-/// The queues of the threads that write to the disk. The storage has at most one job in each.
+/// The number of reads that can wait for the disk at once.
+const PREFETCH_THREAD_COUNT: usize = 16;
+
+/// The queues of the threads that use the disk.
 pub struct StorageThreads {
-    log_jobs: mpsc::Sender<LogJob>,
-    checkpoint_jobs: mpsc::Sender<CheckpointJob>,
+    log_jobs: Sender<LogJob>,
+    checkpoint_jobs: Sender<CheckpointJob>,
+    prefetch_jobs: Sender<PrefetchJob>,
 }
 
 impl StorageThreads {
@@ -31,22 +36,25 @@ impl StorageThreads {
         mut log_worker: LogWorker,
         mut checkpoint_worker: CheckpointWorker,
     ) -> io::Result<Self> {
-        Ok(Self {
-            log_jobs: spawn_worker("log", shared, || {}, move |job| log_worker.run(job))?,
-            checkpoint_jobs: spawn_worker("checkpoint", shared, lower_thread_priority, move |job| {
-                checkpoint_worker.run(job)
-            })?,
-        })
+        let (log_jobs, receiver) = crossbeam_channel::unbounded();
+        spawn_worker("log", shared, receiver, || {}, move |job| log_worker.run(job))?;
+        let (checkpoint_jobs, receiver) = crossbeam_channel::unbounded();
+        spawn_worker("checkpoint", shared, receiver, lower_thread_priority, move |job| checkpoint_worker.run(job))?;
+        let (prefetch_jobs, receiver) = crossbeam_channel::unbounded();
+        for _ in 0..PREFETCH_THREAD_COUNT {
+            spawn_worker("prefetch", shared, receiver.clone(), || {}, PrefetchJob::run)?;
+        }
+        Ok(Self { log_jobs, checkpoint_jobs, prefetch_jobs })
     }
 }
 
 fn spawn_worker<Job: Send + 'static>(
     name: &str,
     shared: &Arc<SharedState>,
+    receiver: Receiver<Job>,
     prepare_thread: fn(),
     mut run_job: impl FnMut(Job) -> StorageEvent + Send + 'static,
-) -> io::Result<mpsc::Sender<Job>> {
-    let (sender, receiver) = mpsc::channel();
+) -> io::Result<()> {
     let shared = Arc::clone(shared);
     thread::Builder::new().name(name.into()).spawn(move || {
         prepare_thread();
@@ -54,7 +62,7 @@ fn spawn_worker<Job: Send + 'static>(
             shared.core_inputs.send_item(CoreInput::Storage(run_job(job)));
         }
     })?;
-    Ok(sender)
+    Ok(())
 }
 
 pub struct CoreLoop {
@@ -161,6 +169,9 @@ impl CoreLoop {
         }
         for job in self.output.checkpoint_jobs.drain(..) {
             self.storage_threads.checkpoint_jobs.send(job).expect("the checkpoint thread outlives the core loop");
+        }
+        for job in self.output.prefetch_jobs.drain(..) {
+            self.storage_threads.prefetch_jobs.send(job).expect("the prefetch threads outlive the core loop");
         }
         // A client that is told of a new table must find it in the map on its next request.
         self.shared.publish_map(self.node.get_map());

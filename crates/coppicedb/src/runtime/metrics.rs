@@ -189,6 +189,7 @@ fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
         ("store_gets_total", storage.get_count, "Point reads of the store."),
         ("store_cache_hits_total", storage.cache_hit_count, "Point reads that the item cache answered."),
         ("store_engine_reads_total", storage.engine_read_count, "Point reads that reached RocksDB."),
+        ("store_prefetches_total", storage.prefetch_count, "Reads that another thread fetched from the disk."),
         ("store_scans_total", storage.scan_count, "Range reads of the store."),
         ("cache_bytes", storage.cache_bytes, "Memory of the item cache."),
         ("write_buffer_bytes", storage.write_buffer_bytes, "Memory of the write buffers."),

@@ -6,6 +6,7 @@
 //! | `api-N` | Serves API connections; there are `--threads` minus one |
 //! | `log` | Writes and syncs the log |
 //! | `checkpoint` | Writes checkpoints, at a lower priority |
+//! | `prefetch` | Several threads that wait for reads from the disk, while the data exceeds the page cache |
 //! | main | Accepts API connections, reloads credentials and handles signals |
 
 mod api_thread;

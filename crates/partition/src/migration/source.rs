@@ -150,7 +150,10 @@ impl PartitionLeader {
             if context.map.is_table_dropped(TableId::from_key(&outgoing.range.start)) {
                 return self.abort_migration(context, id, outgoing.destination);
             }
-            if outgoing.pending_step.is_none() {
+            let unsent = KeyRange { start: copy.item_cursor.clone(), end: outgoing.range.end.clone() };
+            if outgoing.pending_step.is_none()
+                && context.store.prepare_scan_step(ITEMS, &unsent, self.config.chunk_size_bytes)
+            {
                 let (chunk, is_last) = self.read_chunk(context, &outgoing.range, copy);
                 if is_last {
                     let floor = copy.retry_cursor.floor.max(copy.ledger_cursor.floor);

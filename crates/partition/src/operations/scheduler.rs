@@ -1,6 +1,7 @@
 //! Decides when a request is tried, and when it stops waiting. See [`crate::queue`] for the order.
 
 use super::{Obstacle, Operation, TryResult};
+use crate::layout::ITEMS;
 use crate::leader::PartitionLeader;
 use coppicedb_model::KeyRange;
 use coppicedb_protocol::*;
@@ -16,6 +17,9 @@ impl PartitionLeader {
         ticket: Ticket,
         mut operation: Operation,
     ) {
+        if prefetch_items(context.store, &operation.request, ticket) {
+            return self.queues.add_waiter(ticket, operation);
+        }
         let result = self.try_operation(context, ticket, &mut operation);
         if let Some(obstacle) = send_reply(context, ticket, result) {
             context.counters.queued_request_count += 1;
@@ -111,6 +115,19 @@ impl PartitionLeader {
         for ticket in self.queues.list_waiters(range) {
             self.retry_waiter(context, ticket);
         }
+    }
+}
+
+/// Returns whether the request waits for its items to be read from the disk.
+fn prefetch_items(store: &mut dyn GroupStore, request: &GroupRequest, ticket: Ticket) -> bool {
+    match request {
+        GroupRequest::Read { keys, .. } => store.prefetch_values(ITEMS, &mut keys.iter(), ticket),
+        GroupRequest::Write { write, .. } => store.prefetch_values(ITEMS, &mut std::iter::once(&write.key), ticket),
+        GroupRequest::Prepare(prepare) => {
+            store.prefetch_values(ITEMS, &mut prepare.writes.iter().map(|write| &write.key), ticket)
+        }
+        GroupRequest::Scan(request) => store.prefetch_range(ITEMS, request, ticket),
+        _ => false,
     }
 }
 

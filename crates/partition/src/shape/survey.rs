@@ -105,10 +105,11 @@ impl Survey {
 
     /// Counts about `budget_bytes` more, and returns whether the scan has ended.
     pub(super) fn scan_step(&mut self, store: &mut dyn GroupStore, mut budget_bytes: usize) -> bool {
-        let unscanned = KeyRange {
-            start: std::mem::replace(&mut self.cursor, self.range.end.clone()),
-            end: self.range.end.clone(),
-        };
+        let unscanned = KeyRange { start: self.cursor.clone(), end: self.range.end.clone() };
+        if !store.prepare_scan_step(ITEMS, &unscanned, budget_bytes) {
+            return false;
+        }
+        self.cursor = self.range.end.clone();
         store.scan(ITEMS, &unscanned, Direction::Forward, &mut |key, value| {
             self.count_item(key, Usage { size_bytes: Item::read_size_bytes(value) as i64, item_count: 1 });
             budget_bytes = budget_bytes.saturating_sub(key.len() + value.len());

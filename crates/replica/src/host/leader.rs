@@ -1,6 +1,6 @@
 //! The host's interface to the logic that runs on a leader.
 
-use coppicedb_protocol::{Barrier, GroupId, LogIndex, NodeId};
+use coppicedb_protocol::{Barrier, GroupId, LogIndex, NodeId, Ticket};
 
 use super::ReplicaHost;
 use crate::leadership::Leadership;
@@ -26,6 +26,11 @@ impl ReplicaHost {
         }
         let leadership = replica.leadership.as_mut().filter(|leadership| leadership.is_serving)?;
         Some(LeaderStore::new(&replica.core, &mut leadership.overlay, &mut self.context.storage))
+    }
+
+    /// Returns the group and the ticket of a prefetch that a [`LeaderStore`] has started, once it has finished.
+    pub fn pop_finished_prefetch(&mut self) -> Option<(GroupId, Ticket)> {
+        self.context.storage.pop_finished_prefetch().map(|(group_id, ticket)| (GroupId(group_id as _), Ticket(ticket)))
     }
 
     /// Starts the work that `barrier` waits for. The token never passes if this node does not lead the group.

@@ -9,8 +9,8 @@ use std::ops::Bound::{Excluded, Included};
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange};
-use coppicedb_protocol::{Column, Effect, GroupStore, LogIndex, Term};
-use coppicedb_storage::{Storage, Visitor};
+use coppicedb_protocol::{Column, Effect, GroupId, GroupStore, LogIndex, ScanRequest, Term, Ticket};
+use coppicedb_storage::{ScanExtent, Storage, Visitor};
 use raft::eraftpb::Entry;
 
 use crate::log::Payload;
@@ -122,6 +122,7 @@ impl Overlay {
 pub struct LeaderStore<'a> {
     overlay: &'a mut Overlay,
     storage: &'a mut Storage,
+    group_id: GroupId,
     store_id: StoreId,
     term: Term,
     commit_index: LogIndex,
@@ -132,7 +133,7 @@ impl<'a> LeaderStore<'a> {
     pub(crate) fn new(core: &Core, overlay: &'a mut Overlay, storage: &'a mut Storage) -> Self {
         let (term, commit_index) = (core.raft.term, core.raft.raft_log.committed);
         let open_index = core.raft.raft_log.last_index() + 1;
-        Self { overlay, storage, store_id: core.store_id, term, commit_index, open_index }
+        Self { overlay, storage, group_id: core.group_id, store_id: core.store_id, term, commit_index, open_index }
     }
 
     /// Returns the value, and the index of the unapplied entry that decided it or 0.
@@ -179,6 +180,24 @@ impl GroupStore for LeaderStore<'_> {
         merge.visit_versions(None);
         let dependency = merge.dependency.max(range_deletion.map_or(0, |(_, index)| *index));
         self.overlay.read_dependency = self.overlay.read_dependency.max(dependency);
+    }
+
+    fn prefetch_values(&mut self, column: Column, keys: &mut dyn Iterator<Item = &Bytes>, ticket: Ticket) -> bool {
+        self.storage.prefetch_values(self.store_id.get_space(column), keys, (self.group_id.0.into(), ticket.0))
+    }
+
+    fn prefetch_range(&mut self, column: Column, request: &ScanRequest, ticket: Ticket) -> bool {
+        let build_extent = || ScanExtent {
+            range: request.range.clone(),
+            direction: request.direction,
+            max_entry_count: request.max_item_count as usize,
+            max_size_bytes: request.max_size_bytes as usize,
+        };
+        self.storage.prefetch_range(self.store_id.get_space(column), build_extent, (self.group_id.0.into(), ticket.0))
+    }
+
+    fn prepare_scan_step(&mut self, column: Column, range: &KeyRange, step_bytes: usize) -> bool {
+        self.storage.prepare_scan_step(self.store_id.get_space(column), range, step_bytes)
     }
 
     fn write(&mut self, effect: Effect) {

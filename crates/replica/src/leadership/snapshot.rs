@@ -66,6 +66,12 @@ impl Stream {
         }
     }
 
+    /// Returns false while the next chunk is being prefetched.
+    fn prepare_chunk(&self, context: &mut Context) -> bool {
+        let (space, range) = self.cursor.get_unread_range();
+        context.storage.prepare_scan_step(space, &range, context.config.snapshot_chunk_bytes)
+    }
+
     /// Returns `None` after a read error, which is latched in the storage and stops the node.
     fn read_chunk(&mut self, context: &Context) -> Option<SnapshotChunk> {
         let max_bytes = context.config.snapshot_chunk_bytes.max(1);
@@ -177,6 +183,7 @@ impl Leadership {
             let Phase::Streaming(stream) = &mut sender.phase else { continue };
             while stream.is_window_open()
                 && context.snapshot_budget_bytes > 0
+                && stream.prepare_chunk(context)
                 && let Some(chunk) = stream.read_chunk(context)
             {
                 send_chunk(core, context, sender.target, chunk);

@@ -68,9 +68,12 @@ impl World {
     /// Adds a machine with an empty disk, and starts its process.
     pub fn add_machine(&mut self) {
         let index = self.machines.len();
+        let disk_seed = self.rng.u64(..);
+        let disk = MemoryDisk::new(disk_seed);
+        disk.set_cold(disk_seed.is_multiple_of(3));
         self.machines.push(Machine {
             address: build_address(index),
-            disk: MemoryDisk::new(self.rng.u64(..)),
+            disk,
             process: None,
             node_id: None,
             backup: None,

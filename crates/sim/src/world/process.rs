@@ -35,6 +35,7 @@ pub(crate) enum Input {
 pub(crate) enum Worker {
     Log,
     Checkpoint,
+    Prefetch,
 }
 
 pub(crate) struct Process {
@@ -44,6 +45,8 @@ pub(crate) struct Process {
     checkpoint_worker: CheckpointWorker,
     log_job: Option<LogJob>,
     checkpoint_job: Option<CheckpointJob>,
+    /// Results that reach the node later than they were read, so that writes and checkpoints can come between.
+    prefetch_events: Vec<StorageEvent>,
     /// The world's time at which the process's monotonic clock read zero.
     clock_origin: Duration,
     /// The rate of that clock, relative to the world's.
@@ -72,6 +75,7 @@ impl Process {
             checkpoint_worker,
             log_job: None,
             checkpoint_job: None,
+            prefetch_events: Vec::new(),
             clock_origin: now,
             clock_rate,
             paused_until: now,
@@ -120,6 +124,7 @@ impl Process {
         match worker {
             Worker::Log => self.log_job.take().map(|job| self.log_worker.run(job)),
             Worker::Checkpoint => self.checkpoint_job.take().map(|job| self.checkpoint_worker.run(job)),
+            Worker::Prefetch => self.prefetch_events.pop(),
         }
     }
 
@@ -152,6 +157,7 @@ impl Process {
             ("transaction retried", router.transaction_retry_count),
             ("transaction recovered", router.recovery_count),
             ("request shed", router.shed_request_count),
+            ("prefetch", metrics.storage.prefetch_count),
             ("checkpoint", metrics.storage.checkpoint_count),
         ]
     }
@@ -216,6 +222,10 @@ impl World {
         for job in output.checkpoint_jobs {
             assert!(process.checkpoint_job.replace(job).is_none(), "the checkpoint worker already has a job");
             workers.push(Worker::Checkpoint);
+        }
+        for job in output.prefetch_jobs {
+            process.prefetch_events.push(job.run());
+            workers.push(Worker::Prefetch);
         }
         let deadline_ns = (process.node.get_next_deadline().0 as f64 / process.clock_rate).ceil();
         let deadline = process.clock_origin + Duration::from_nanos(deadline_ns as u64);

@@ -142,6 +142,7 @@ impl Engine for MemoryDisk {
     }
 
     fn get_status(&self) -> Result<EngineStatus, StorageError> {
-        Ok(EngineStatus { used_bytes: self.0.lock().image.engine.size_bytes, is_backlogged: false })
+        let state = self.0.lock();
+        Ok(EngineStatus { used_bytes: state.image.engine.size_bytes, is_cold: state.is_cold, ..Default::default() })
     }
 }

@@ -28,6 +28,7 @@ struct DiskState {
     markers: BTreeMap<u64, Vec<u8>>,
     rng: fastrand::Rng,
     capacity_bytes: u64,
+    is_cold: bool,
     /// Writes and syncs that succeed before all of them fail.
     remaining_operation_count: Option<u64>,
 }
@@ -61,6 +62,7 @@ impl MemoryDisk {
             markers: BTreeMap::new(),
             rng: fastrand::Rng::with_seed(seed),
             capacity_bytes: 1 << 40,
+            is_cold: false,
             remaining_operation_count: None,
         })))
     }
@@ -101,6 +103,11 @@ impl MemoryDisk {
     /// Sets the size of the volume. Writes that would exceed it fail.
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.0.lock().capacity_bytes = capacity_bytes;
+    }
+
+    /// Sets whether the engine reports that its reads wait for the disk. The owner must then run the prefetch jobs.
+    pub fn set_cold(&self, is_cold: bool) {
+        self.0.lock().is_cold = is_cold;
     }
 
     /// Returns the space that the log and the engine occupy.

@@ -2,6 +2,9 @@
 
 use crate::{Storage, StorageError};
 
+/// The budget's headroom covers engine indexes of this fraction of the item cache. The cache shrinks for the rest.
+const INDEX_ALLOWANCE_DIVISOR: u64 = 8;
+
 /// Whether the node should admit client writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StorageHealth {
@@ -30,6 +33,8 @@ pub struct StorageStatistics {
     pub engine_read_count: u64,
     /// Range reads.
     pub scan_count: u64,
+    /// Reads that were passed to another thread.
+    pub prefetch_count: u64,
     /// Memory of the item cache.
     pub cache_bytes: u64,
     /// Memory of the active and frozen write buffers.
@@ -80,5 +85,8 @@ impl Storage {
         let usage = usage.map_err(|error| StorageError::Io(format!("cannot read the free disk space: {error}")));
         self.disk_usage = self.layers.latch_error(usage);
         self.engine_status = self.layers.latch_error(self.engine.get_status());
+        let excess_bytes =
+            self.engine_status.index_bytes.saturating_sub(self.config.cache_bytes / INDEX_ALLOWANCE_DIVISOR);
+        self.cache.set_capacity(self.config.cache_bytes.saturating_sub(excess_bytes) as usize);
     }
 }

@@ -7,6 +7,7 @@
 mod access;
 mod health;
 mod open;
+mod prefetch;
 
 use std::mem;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub use health::{StorageHealth, StorageStatistics};
 pub use open::{Opened, Recovery};
+pub use prefetch::{PrefetchJob, PrefetchTag, ScanExtent};
 
 use crate::cache::ItemCache;
 use crate::checkpoint::{CheckpointMetadata, CheckpointTask};
@@ -36,6 +38,7 @@ pub(crate) enum EventKind {
     LogWritten(LogJob, Result<LogProgress, StorageError>),
     CheckpointWritten(Result<(), StorageError>),
     MaintenanceFinished(Result<(), StorageError>),
+    Prefetched(Box<PrefetchJob>),
 }
 
 /// Whether a worker can be given a job.
@@ -50,14 +53,15 @@ struct WorkerState {
 
 /// The log and the key-value store of one node.
 ///
-/// Each turn, the owner calls [`Self::take_log_job`] and [`Self::take_checkpoint_job`], and checks
-/// [`Self::get_failure`] before it sends any output. It calls [`Self::handle_tick`] about every 100 ms.
+/// Each turn, the owner calls [`Self::take_log_job`], [`Self::take_checkpoint_job`] and [`Self::take_prefetch_jobs`],
+/// and checks [`Self::get_failure`] before it sends any output. It calls [`Self::handle_tick`] about every 100 ms.
 pub struct Storage {
     config: StorageConfig,
     engine: Arc<dyn Engine>,
     pool: Arc<SegmentPool>,
     layers: Layers,
     cache: ItemCache,
+    prefetches: prefetch::Prefetches,
 
     /// The records that no job has taken, and the settings of the next job.
     next_batch: LogJob,
@@ -205,6 +209,7 @@ impl Storage {
                 self.refresh_status();
             }
             EventKind::MaintenanceFinished(result) => self.checkpoint_worker = self.classify_result(&result),
+            EventKind::Prefetched(job) => self.finish_prefetch(*job),
         }
     }
 

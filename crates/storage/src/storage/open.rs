@@ -88,6 +88,7 @@ impl Storage {
                 failure: Arc::default(),
             },
             cache: ItemCache::new(config.cache_bytes as usize, disk_identity),
+            prefetches: Default::default(),
             config,
             engine,
             pool,

@@ -2,6 +2,7 @@
 
 mod crashes;
 mod faults;
+mod prefetch;
 mod restart_marker;
 
 use bytes::Bytes;

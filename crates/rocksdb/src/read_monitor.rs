@@ -1,0 +1,53 @@
+//! Tells from their durations whether the engine's reads wait for the disk. The page cache cannot be asked directly.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::{Duration, Instant};
+
+/// Several times the duration of a point read from the page cache, and below that of most disks.
+pub(crate) const SLOW_GET_DURATION: Duration = Duration::from_micros(100);
+/// A seek reads one block of every sorted run.
+pub(crate) const SLOW_SEEK_DURATION: Duration = Duration::from_micros(500);
+/// The moving average covers about this many reads.
+const SAMPLE_COUNT: u32 = 512;
+const FRACTION_SCALE: u32 = 1 << 20;
+/// At this share of slow reads, waiting for them costs about as much as passing every read to another thread.
+const COLD_FRACTION: u32 = FRACTION_SCALE / 16;
+
+/// The share of recent reads that were slow. Concurrent updates can overwrite each other, which only drops samples.
+#[derive(Default)]
+pub(crate) struct ReadMonitor {
+    slow_fraction: AtomicU32,
+}
+
+impl ReadMonitor {
+    pub fn time_read<T>(&self, slow_duration: Duration, read: impl FnOnce() -> T) -> T {
+        let started_at = Instant::now();
+        let result = read();
+        self.record_read(started_at.elapsed() > slow_duration);
+        result
+    }
+
+    pub fn is_cold(&self) -> bool {
+        self.slow_fraction.load(Ordering::Relaxed) > COLD_FRACTION
+    }
+
+    fn record_read(&self, is_slow: bool) {
+        let fraction = self.slow_fraction.load(Ordering::Relaxed);
+        let fraction = fraction - fraction / SAMPLE_COUNT + u32::from(is_slow) * (FRACTION_SCALE / SAMPLE_COUNT);
+        self.slow_fraction.store(fraction, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_monitor_follows_the_share_of_slow_reads() {
+        let monitor = ReadMonitor::default();
+        for (slow_read_period, expected_is_cold) in [(50, false), (8, true), (1, true), (50, false)] {
+            (0..5_000).for_each(|index| monitor.record_read(index % slow_read_period == 0));
+            assert_eq!(monitor.is_cold(), expected_is_cold, "slow_read_period={slow_read_period}");
+        }
+    }
+}

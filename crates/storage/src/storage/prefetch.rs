@@ -1,0 +1,182 @@
+//! Reads from the engine on other threads before a caller needs the data, while the engine's reads wait for the disk.
+//!
+//! Invariant: a prefetch changes only how long a later read takes. Its value enters the item cache only if no
+//! checkpoint has finished since the job was created and no write buffer has the key, so no write has replaced it.
+//! Its errors are dropped, because the later read meets them again.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coppicedb_model::{Direction, KeyRange};
+
+use super::EventKind;
+use crate::{Engine, SpaceId, Storage, StorageEvent};
+
+/// With this many jobs outstanding, callers read for themselves.
+const MAX_PENDING_JOB_COUNT: usize = 4_096;
+/// A long scan is prefetched in windows of this many of its steps.
+const WINDOW_STEP_COUNT: usize = 8;
+const MAX_WINDOW_COUNT: usize = 32;
+
+/// Tells the caller what a finished prefetch was for.
+pub type PrefetchTag = (u64, u64);
+
+/// The entries that a scan will visit: those of `range` up to either limit.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub struct ScanExtent {
+    pub range: KeyRange,
+    pub direction: Direction,
+    pub max_entry_count: usize,
+    pub max_size_bytes: usize,
+}
+
+enum Target {
+    /// The job fills in the values.
+    Values(Vec<(Bytes, Option<Bytes>)>),
+    /// The job sets the end of the range to the key at which it met a limit.
+    Range(ScanExtent),
+}
+
+/// A blocking read. Any number of them can run at once, on any threads and in any order.
+pub struct PrefetchJob {
+    engine: Arc<dyn Engine>,
+    space: SpaceId,
+    target: Target,
+    /// `None` for a window.
+    tag: Option<PrefetchTag>,
+    checkpoint_count: u64,
+}
+
+impl PrefetchJob {
+    /// Reads the data, and returns the event for [`Storage::handle_event`].
+    pub fn run(mut self) -> StorageEvent {
+        match &mut self.target {
+            Target::Values(entries) => {
+                entries.iter_mut().for_each(|(key, value)| *value = self.engine.get(self.space, key).ok().flatten());
+            }
+            Target::Range(extent) => {
+                let (mut entry_count, mut size_bytes, mut last_key) = (0, 0, None);
+                let mut visit = |key: &[u8], value: &[u8]| {
+                    (entry_count, size_bytes) = (entry_count + 1, size_bytes + value.len());
+                    let is_complete = entry_count >= extent.max_entry_count || size_bytes >= extent.max_size_bytes;
+                    last_key = is_complete.then(|| Bytes::copy_from_slice(key));
+                    !is_complete
+                };
+                self.engine.scan(self.space, &extent.range, extent.direction, &mut visit).ok();
+                extent.range.end = last_key.unwrap_or_else(|| extent.range.end.clone());
+            }
+        }
+        StorageEvent(EventKind::Prefetched(Box::new(self)))
+    }
+}
+
+/// A part of a long scan.
+struct Window {
+    space: SpaceId,
+    start: Bytes,
+    /// The last key that was read. `None` while the job runs.
+    last_key: Option<Bytes>,
+}
+
+#[derive(Default)]
+pub(super) struct Prefetches {
+    new_jobs: Vec<PrefetchJob>,
+    pending_job_count: usize,
+    finished_tags: VecDeque<PrefetchTag>,
+    windows: VecDeque<Window>,
+}
+
+impl Storage {
+    /// Starts to fetch those of `keys` that are not in memory. Returns whether [`Self::pop_finished_prefetch`] will
+    /// return `tag`; otherwise the caller reads at once.
+    pub fn prefetch_values(
+        &mut self,
+        space: SpaceId,
+        keys: &mut dyn Iterator<Item = &Bytes>,
+        tag: PrefetchTag,
+    ) -> bool {
+        if !self.should_prefetch() {
+            return false;
+        }
+        let entries: Vec<_> =
+            keys.filter(|key| !self.is_in_memory(space, key)).map(|key| (key.clone(), None)).collect();
+        (!entries.is_empty()).then(|| self.add_prefetch_job(space, Target::Values(entries), Some(tag))).is_some()
+    }
+
+    /// Like [`Self::prefetch_values`], for the entries of a scan.
+    pub fn prefetch_range(&mut self, space: SpaceId, extent: impl FnOnce() -> ScanExtent, tag: PrefetchTag) -> bool {
+        let extent = self.should_prefetch().then(extent).filter(|extent| !extent.range.is_empty());
+        extent.map(|extent| self.add_prefetch_job(space, Target::Range(extent), Some(tag))).is_some()
+    }
+
+    /// Returns whether the next step of a long forward scan, about `step_bytes` from the start of `range`, should run
+    /// now. If not, that step is being prefetched and the caller asks again later.
+    pub fn prepare_scan_step(&mut self, space: SpaceId, range: &KeyRange, step_bytes: usize) -> bool {
+        if !self.should_prefetch() || range.is_empty() {
+            return true;
+        }
+        let windows = &mut self.prefetches.windows;
+        let is_covering = |window: &&Window| {
+            window.space == space
+                && (&window.start..=window.last_key.as_ref().unwrap_or(&window.start)).contains(&&range.start)
+        };
+        if let Some(window) = windows.iter().find(is_covering) {
+            return window.last_key.is_some();
+        }
+        if windows.len() >= MAX_WINDOW_COUNT && windows.pop_front_if(|window| window.last_key.is_some()).is_none() {
+            return true;
+        }
+        windows.push_back(Window { space, start: range.start.clone(), last_key: None });
+        let (range, max_size_bytes) = (range.clone(), step_bytes.saturating_mul(WINDOW_STEP_COUNT));
+        let extent = ScanExtent { range, direction: Direction::Forward, max_entry_count: usize::MAX, max_size_bytes };
+        self.add_prefetch_job(space, Target::Range(extent), None);
+        false
+    }
+
+    /// Returns the jobs that were created since the last call.
+    pub fn take_prefetch_jobs(&mut self) -> impl Iterator<Item = PrefetchJob> {
+        self.prefetches.new_jobs.drain(..)
+    }
+
+    /// Returns the tag of a prefetch that has finished, once.
+    pub fn pop_finished_prefetch(&mut self) -> Option<PrefetchTag> {
+        self.prefetches.finished_tags.pop_front()
+    }
+
+    pub(super) fn finish_prefetch(&mut self, job: PrefetchJob) {
+        self.prefetches.pending_job_count -= 1;
+        self.prefetches.finished_tags.extend(job.tag);
+        match job.target {
+            Target::Values(entries) if job.checkpoint_count == self.counters.checkpoint_count => {
+                for (key, value) in entries {
+                    if let Some(value) = value.filter(|_| !self.is_in_memory(job.space, &key)) {
+                        self.cache.insert(job.space, &key, value);
+                    }
+                }
+            }
+            Target::Range(ScanExtent { range, .. }) if job.tag.is_none() => {
+                let is_match = |window: &&mut Window| window.space == job.space && window.start == range.start;
+                let windows = self.prefetches.windows.iter_mut();
+                windows.filter(is_match).for_each(|window| window.last_key = Some(range.end.clone()));
+            }
+            Target::Values(_) | Target::Range(_) => {}
+        }
+    }
+
+    fn should_prefetch(&self) -> bool {
+        self.engine_status.is_cold && self.prefetches.pending_job_count < MAX_PENDING_JOB_COUNT
+    }
+
+    fn is_in_memory(&mut self, space: SpaceId, key: &[u8]) -> bool {
+        self.cache.get(space, key).is_some() || self.layers.get_buffered(space, key).is_some()
+    }
+
+    fn add_prefetch_job(&mut self, space: SpaceId, target: Target, tag: Option<PrefetchTag>) {
+        let (engine, checkpoint_count) = (Arc::clone(&self.engine), self.counters.checkpoint_count);
+        self.prefetches.new_jobs.push(PrefetchJob { engine, space, target, tag, checkpoint_count });
+        self.prefetches.pending_job_count += 1;
+        self.counters.prefetch_count += 1;
+    }
+}
