@@ -94,7 +94,7 @@ impl Leadership {
         let commit_index = core.raft.raft_log.committed;
         let mut confirmed_round = progress.confirmed_round;
         if confirmed_round < self.round {
-            confirmed_round = confirmed_round.max(self.get_confirmed_round(core)).max(self.leased_round);
+            confirmed_round = confirmed_round.max(self.get_confirmed_round(core));
         }
         progress.has_changed |= (commit_index, confirmed_round) != (progress.commit_index, progress.confirmed_round);
         (progress.commit_index, progress.confirmed_round) = (commit_index, confirmed_round);

@@ -100,28 +100,6 @@ impl Leadership {
             self.send_entries(core, true);
         }
         let confirmed_round = self.get_confirmed_round(core);
-        // Followers refuse votes for an election timeout after they hear the leader, so half of it is a safe lease.
-        let lease = context.config.election_timeout / 2;
-        if let Some((_, sent_at)) = self.lease_renewal.take_if(|(round, _)| *round <= confirmed_round) {
-            self.lease_expires_at = sent_at + lease;
-        }
-        if self.is_round_needed && self.transfer.is_none() {
-            self.is_round_needed = false;
-            self.round += 1;
-            let has_lease = context.now < self.lease_expires_at;
-            if has_lease {
-                self.leased_round = self.round;
-            }
-            if !has_lease || (self.lease_renewal.is_none() && context.now + lease / 2 > self.lease_expires_at) {
-                self.lease_renewal = Some((self.round, context.now));
-                context.statistics.confirmation_round_count += 1;
-                for id in self.select_voters(core, true, |member| member.confirmed_round) {
-                    let body = Body::Confirm { term: self.term, round: self.round };
-                    context.send_message(core.get_address(id), body, NO_RECORD);
-                }
-            }
-        }
-        let confirmed_round = confirmed_round.max(self.leased_round);
         let has_become_late = self.round_timer.update_progress(context.now, self.round, confirmed_round);
         let is_late = self.round_timer.is_late;
         if has_become_late || (self.is_round_needed && (is_late || confirmed_round == self.round)) {

@@ -58,11 +58,6 @@ pub(crate) struct Leadership {
     /// The last confirmation round that was sent.
     round: u64,
     is_round_needed: bool,
-    /// A round that was sent to renew the lease, and when.
-    lease_renewal: Option<(u64, MonotonicTime)>,
-    lease_expires_at: MonotonicTime,
-    /// Rounds up to this one were confirmed by the lease.
-    leased_round: u64,
     entry_timer: QuorumTimer,
     round_timer: QuorumTimer,
 
@@ -83,9 +78,6 @@ impl Leadership {
             batch_deadline: None,
             round: 0,
             is_round_needed: false,
-            lease_renewal: None,
-            lease_expires_at: MonotonicTime::default(),
-            leased_round: 0,
             entry_timer: QuorumTimer::default(),
             round_timer: QuorumTimer::default(),
             needs_reconciliation: true,
@@ -199,7 +191,7 @@ impl Leadership {
             send_heartbeat(core, context, member.id, compactable_index);
         }
         self.send_entries(core, true);
-        self.is_round_needed |= self.get_confirmed_round(core).max(self.leased_round) < self.round;
+        self.is_round_needed |= self.get_confirmed_round(core) < self.round;
         self.needs_reconciliation = true;
         self.tick_transfer(context);
         self.tick_snapshots(core, context);

@@ -76,7 +76,7 @@ impl Replica {
     pub fn handle_peer_lost(&mut self, context: &mut Context, node_id: NodeId, has_restarted: bool) {
         if let Some(leadership) = &mut self.leadership {
             leadership.handle_peer_lost(&mut self.core, context, node_id, has_restarted);
-        } else if has_restarted && self.get_leader_node() == Some(node_id) {
+        } else if self.get_leader_node() == Some(node_id) {
             self.suspect_leader(context);
         }
     }
