@@ -36,6 +36,10 @@ impl Backend for ConstantBackend {
         self.map.clone()
     }
 
+    async fn execute_write(&self, request: ClientRequest, _received_at: tokio::time::Instant) -> ClientResult {
+        self.execute(request).await
+    }
+
     async fn execute(&self, request: ClientRequest) -> ClientResult {
         // A real backend never answers within the first poll.
         tokio::task::yield_now().await;
@@ -137,7 +141,7 @@ fn run_server(listener: TcpListener, config: ServerConfig) {
         loop {
             let (server, (stream, _)) = (server.clone(), listener.accept().await.unwrap());
             stream.set_nodelay(true).unwrap();
-            tokio::task::spawn_local(async move { server.serve_connection(stream).await });
+            tokio::task::spawn_local(async move { server.serve_connection(stream, || Duration::ZERO).await });
         }
     });
 }

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use coppicedb_model::TableId;
 use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap};
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use tokio::time::Instant;
 
 /// A node, as one API thread sees it. Neither the implementation nor its futures need to be `Send`.
 pub trait Backend: 'static {
@@ -16,6 +17,10 @@ pub trait Backend: 'static {
 
     /// Executes a request. The future must complete by the node's request deadline.
     fn execute(&self, request: ClientRequest) -> impl Future<Output = ClientResult>;
+
+    /// Executes a client's write, whose deadline starts at `received_at`. A write that waited through a pause of the
+    /// process therefore cannot apply after its client's timeout.
+    fn execute_write(&self, request: ClientRequest, received_at: Instant) -> impl Future<Output = ClientResult>;
 
     /// Returns whether new requests are refused. Called for every request, before authentication and parsing.
     fn is_overloaded(&self) -> bool;

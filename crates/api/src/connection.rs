@@ -19,6 +19,9 @@ use tokio::time::{Instant, Sleep};
 const UNCOUNTED_BUFFER_BYTES: usize = MAX_HEAD_BYTES;
 /// How long input is discarded before a close. Unread input would reset the connection and lose the error response.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The kernel is asked for a request's age only if the previous one arrived longer ago than this. Otherwise the request
+/// is younger than this, whatever pause the process had.
+const MAX_UNMEASURED_AGE: Duration = Duration::from_secs(1);
 
 /// Bytes that are counted in a shared total until this value is dropped.
 struct Reservation<'a> {
@@ -90,15 +93,21 @@ struct Connection<'a, B, S> {
     timer: DeadlineTimer,
     input: Vec<u8>,
     response: ResponseBuffer,
+    previous_received_at: Option<Instant>,
 }
 
 impl<B: Backend> Server<B> {
     /// Serves requests on an accepted connection until either side closes it. The caller sets `TCP_NODELAY` and limits
-    /// the number of connections.
-    pub async fn serve_connection(&self, stream: impl AsyncRead + AsyncWrite + Unpin) {
+    /// the number of connections. `get_input_age` returns the time since the kernel last received data on `stream`.
+    pub async fn serve_connection(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        get_input_age: impl Fn() -> Duration,
+    ) {
         let timer = DeadlineTimer(Box::pin(tokio::time::sleep(self.config.transfer_timeout)));
         let input = Vec::with_capacity(UNCOUNTED_BUFFER_BYTES);
-        let mut connection = Connection { server: self, stream, timer, input, response: ResponseBuffer::default() };
+        let response = ResponseBuffer::default();
+        let mut connection = Connection { server: self, stream, timer, input, response, previous_received_at: None };
         // A new connection sends its first request at once, so it gets the shorter timeout.
         let mut idle_timeout = self.config.transfer_timeout;
         let mut shutdown = pin!(self.wait_for_shutdown());
@@ -106,7 +115,7 @@ impl<B: Backend> Server<B> {
             if !connection.wait_for_request(idle_timeout, shutdown.as_mut()).await {
                 break Termination::Close;
             }
-            if let Err(termination) = connection.serve_request().await {
+            if let Err(termination) = connection.serve_request(&get_input_age).await {
                 break termination;
             }
             idle_timeout = self.config.idle_timeout;
@@ -125,9 +134,10 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
         !self.input.is_empty()
     }
 
-    async fn serve_request(&mut self) -> Result<(), Termination> {
+    async fn serve_request(&mut self, get_input_age: impl Fn() -> Duration) -> Result<(), Termination> {
         let server = self.server;
         let started_at = Instant::now();
+        let mut received_at = started_at;
         let mut input_reservation = Reservation::new(&server.config.buffered_bytes);
         let mut headers;
         let request = loop {
@@ -152,14 +162,19 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
                 growth.map_err(|error| Termination::Reject(error.account_for_retry(is_retry)))?;
                 self.read_input(started_at + server.config.transfer_timeout).await?;
             }
+            received_at = Instant::now();
         };
+        if self.previous_received_at.is_none_or(|previous| received_at > previous + MAX_UNMEASURED_AGE) {
+            received_at -= get_input_age();
+        }
+        self.previous_received_at = Some(received_at);
 
         if server.has_resumed_recently(started_at) {
             // The socket's readiness may date from before the pause. Yielding lets the runtime poll it again.
             tokio::task::yield_now().await;
         }
         let pipelined_byte = probe_stream(&mut self.stream).await?;
-        server.handle_request(&request, &mut self.response, started_at).await;
+        server.handle_request(&request, &mut self.response, received_at).await;
 
         let is_keep_alive = request.is_keep_alive && !server.is_shutting_down();
         let message = self.response.finish_message(is_keep_alive, request.method != "HEAD");

@@ -122,7 +122,12 @@ impl<B: Backend> Server<B> {
     }
 
     /// Leaves the response to `request` in `response`.
-    pub(crate) async fn handle_request(&self, request: &Request<'_>, response: &mut ResponseBuffer, now: Instant) {
+    pub(crate) async fn handle_request(
+        &self,
+        request: &Request<'_>,
+        response: &mut ResponseBuffer,
+        received_at: Instant,
+    ) {
         if self.verifier.is_none()
             && let Err(error) = check_local_origin(request)
         {
@@ -136,7 +141,7 @@ impl<B: Backend> Server<B> {
             Err(error) => return self.write_error(&error, response),
         };
         let result = match self.admit_request(operation, request) {
-            Ok(()) => execute_operation(self, operation, request, now, response.start_body()).await,
+            Ok(()) => execute_operation(self, operation, request, received_at, response.start_body()).await,
             refusal => refusal,
         };
         let error_name = match result {
@@ -150,7 +155,7 @@ impl<B: Backend> Server<B> {
                 Some(error.kind.get_name())
             }
         };
-        self.backend.record_request(operation, error_name, now.elapsed());
+        self.backend.record_request(operation, error_name, received_at.elapsed());
     }
 
     /// Decides whether a request is decoded. Load is shed before the signature is verified, which costs more.

@@ -15,7 +15,7 @@ use std::{rc::Rc, sync::Arc, time::Duration};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
-/// A request that has spent longer on table lookups is not submitted, which bounds the time until a write can apply.
+/// A request that has spent longer on table lookups is not submitted.
 const MAX_RESOLUTION_TIME: Duration = Duration::from_secs(5);
 
 /// A number of bytes that is read or written, in the terms of `ConsumedCapacity`.
@@ -47,14 +47,14 @@ struct UsedTable {
 pub(super) struct Call<'a, B> {
     pub server: &'a Server<B>,
     pub request: &'a Request<'a>,
-    started_at: Instant,
+    pub received_at: Instant,
     is_cache_bypassed: bool,
     used_tables: SmallVec<[UsedTable; 2]>,
 }
 
 impl<'a, B: Backend> Call<'a, B> {
-    pub fn new(server: &'a Server<B>, request: &'a Request<'a>, started_at: Instant) -> Self {
-        Self { server, request, started_at, is_cache_bypassed: false, used_tables: SmallVec::new() }
+    pub fn new(server: &'a Server<B>, request: &'a Request<'a>, received_at: Instant) -> Self {
+        Self { server, request, received_at, is_cache_bypassed: false, used_tables: SmallVec::new() }
     }
 
     /// Prepares another execution that resolves names through the catalog. Returns false if this one did.
@@ -93,7 +93,7 @@ impl<'a, B: Backend> Call<'a, B> {
     async fn fetch_table(&self, name: &str) -> ApiResult<Rc<Table>> {
         let record = self.fetch_record(name).await?;
         let table = self.server.table_cache.borrow_mut().insert_table(&record);
-        if self.started_at.elapsed() > MAX_RESOLUTION_TIME {
+        if self.received_at.elapsed() > MAX_RESOLUTION_TIME {
             let message = format!("looking up table={name:?} exceeded timeout={MAX_RESOLUTION_TIME:?}");
             return Err(ApiError::new(ErrorKind::NotSubmitted, message));
         }

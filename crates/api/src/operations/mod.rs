@@ -28,10 +28,10 @@ pub(crate) async fn execute_operation<B: Backend>(
     server: &Server<B>,
     operation: Operation,
     request: &Request<'_>,
-    started_at: Instant,
+    received_at: Instant,
     output: &mut Vec<u8>,
 ) -> ApiResult {
-    let mut call = Call::new(server, request, started_at);
+    let mut call = Call::new(server, request, received_at);
     let output_start = output.len();
     loop {
         output.push(b'{');

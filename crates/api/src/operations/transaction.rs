@@ -118,7 +118,7 @@ impl<B: Backend> Call<'_, B> {
         let (ledger_key, digest) = (build_ledger_key(token, call), compute_digest(&writes, output));
 
         let transaction = WriteTransaction { ledger_key, digest, call, writes };
-        match self.server.backend.execute(ClientRequest::Transaction(transaction)).await? {
+        match self.server.backend.execute_write(ClientRequest::Transaction(transaction), self.received_at).await? {
             ClientResponse::Transaction(TransactionResult::Committed(_)) => {
                 self.write_capacity_list(input.return_consumed_capacity, output);
                 Ok(())

@@ -144,7 +144,7 @@ fn create_rejection_error(rejection: WriteRejection) -> ApiError {
 
 impl<B: Backend> Call<'_, B> {
     pub async fn submit_write(&self, write: ItemWrite, identity: CallIdentity) -> ApiResult<WriteReceipt> {
-        match self.server.backend.execute(ClientRequest::Write(write, identity)).await? {
+        match self.server.backend.execute_write(ClientRequest::Write(write, identity), self.received_at).await? {
             ClientResponse::Write(result) => result.map_err(create_rejection_error),
             _ => Err(ApiError::from_unexpected_response()),
         }

@@ -156,6 +156,10 @@ impl Backend for MemoryBackend {
         Arc::new(self.stale_map.borrow().clone().unwrap_or_else(|| self.catalog.borrow().clone()))
     }
 
+    async fn execute_write(&self, request: ClientRequest, _received_at: tokio::time::Instant) -> ClientResult {
+        self.execute(request).await
+    }
+
     async fn execute(&self, request: ClientRequest) -> ClientResult {
         self.requests.borrow_mut().push(request.clone());
         if !self.latency.get().is_zero() {

@@ -182,7 +182,7 @@ fn test_request_of_a_client_that_hung_up_is_not_submitted() {
                 }
                 Server::new(MemoryBackend::default(), ServerConfig::new(None))
             };
-            server.serve_connection(stream).await;
+            server.serve_connection(stream, || Duration::ZERO).await;
             assert_eq!(*server.get_backend().requests.borrow(), [], "is_paused={is_paused}");
         });
     }

@@ -4,6 +4,7 @@ use super::backend::NodeBackend;
 use super::shared::SharedState;
 use crate::process::get_open_file_limit;
 use coppicedb_api::{Server, ServerConfig};
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::{Arc, atomic::Ordering};
 use std::{io, rc::Rc, time::Duration};
 use tokio::net::{TcpListener, TcpStream};
@@ -60,16 +61,30 @@ async fn serve_socket(
     tls_acceptor: Option<TlsAcceptor>,
 ) -> io::Result<()> {
     socket.set_nodelay(true)?;
+    let descriptor = socket.as_raw_fd();
+    let get_input_age = move || get_time_since_last_data(descriptor);
     let socket = TcpStream::from_std(socket)?;
     match tls_acceptor {
-        None => server.serve_connection(socket).await,
+        None => server.serve_connection(socket, get_input_age).await,
         // Boxed, so that a plaintext connection's task does not hold the TLS state.
         Some(acceptor) => {
             let stream = Box::pin(tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket))).await??;
-            server.serve_connection(Box::new(stream)).await;
+            server.serve_connection(Box::new(stream), get_input_age).await;
         }
     }
     Ok(())
+}
+
+/// Returns how long ago the kernel received data on a TCP socket, or zero if it does not report that.
+fn get_time_since_last_data(socket: RawFd) -> Duration {
+    let mut size_bytes = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: `tcp_info` consists of integers, so zeros are valid, and the kernel writes at most `size_bytes` into it.
+    let information = unsafe {
+        let mut information: libc::tcp_info = std::mem::zeroed();
+        libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut information).cast(), &mut size_bytes);
+        information
+    };
+    Duration::from_millis(information.tcpi_last_data_recv.into())
 }
 
 /// Hands accepted connections to the API threads.

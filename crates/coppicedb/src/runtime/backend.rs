@@ -7,13 +7,13 @@ use coppicedb_api::{Backend, Operation, OtherRequest, OtherResponse, TableStatis
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_model::TableId;
 use coppicedb_node::REQUEST_TIMEOUT;
-use coppicedb_protocol::{ClientError, ClientRequest, ClientResult, ClusterMap, NodeId, NodeState};
+use coppicedb_protocol::{ClientError, ClientRequest, ClientResult, ClusterMap, MonotonicTime, NodeId, NodeState};
 use slab::Slab;
 use std::cell::{Cell, RefCell};
 use std::sync::{Arc, atomic::Ordering};
 use std::task::{Poll, Waker};
 use std::{future::poll_fn, ops::RangeInclusive, time::Duration};
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::Instant};
 
 /// A batch is sent when it has this many requests, or else when the thread has no other connection to serve.
 const MAX_BATCH_REQUEST_COUNT: usize = 32;
@@ -70,18 +70,18 @@ impl NodeBackend {
         .await
     }
 
-    fn submit_request(&self, request: ClientRequest) -> oneshot::Receiver<ClientResult> {
+    fn submit_request(&self, request: ClientRequest, started_at: MonotonicTime) -> impl Future<Output = ClientResult> {
         let (sender, receiver) = oneshot::channel();
         let token = RequestToken::new(self.thread_index, self.replies.borrow_mut().insert(sender));
         let mut requests = self.unsent_requests.borrow_mut();
-        requests.push(CoreInput::Request { token, request, deadline: self.shared.read_clock() + REQUEST_TIMEOUT });
+        requests.push(CoreInput::Request { token, request, deadline: started_at + REQUEST_TIMEOUT });
         // On the core thread, the core loop is itself queued behind the connections that are ready.
         if self.thread_index == 0 || requests.len() >= MAX_BATCH_REQUEST_COUNT {
             self.shared.core_inputs.send_batch(&mut requests);
         } else if let Some(waker) = self.exchange_waker.take() {
             waker.wake();
         }
-        receiver
+        async { receiver.await.unwrap_or(Err(ClientError::Unknown("the node is stopping"))) }
     }
 }
 
@@ -95,8 +95,12 @@ impl Backend for NodeBackend {
     }
 
     fn execute(&self, request: ClientRequest) -> impl Future<Output = ClientResult> {
-        let receiver = self.submit_request(request);
-        async { receiver.await.unwrap_or(Err(ClientError::Unknown("the node is stopping"))) }
+        self.submit_request(request, self.shared.read_clock())
+    }
+
+    fn execute_write(&self, request: ClientRequest, received_at: Instant) -> impl Future<Output = ClientResult> {
+        let time_since_start = received_at.into_std().saturating_duration_since(self.shared.started_at);
+        self.submit_request(request, MonotonicTime::default() + time_since_start)
     }
 
     fn is_overloaded(&self) -> bool {

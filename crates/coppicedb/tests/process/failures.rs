@@ -5,7 +5,7 @@ use crate::client::{Client, send_get};
 use crate::harness::{Cluster, wait_until};
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use std::fs;
+use std::{fs, thread, time::Duration};
 
 /// Returns the index of the node that leads the most leaves.
 fn find_busiest_leader(cluster: &Cluster) -> usize {
@@ -117,4 +117,31 @@ fn test_rolling_restart_causes_no_client_error() {
     }
     assert_eq!(bank.stop_load(), Vec::<Value>::new());
     bank.assert_balances(cluster.create_client());
+}
+
+#[test]
+fn test_write_that_waited_through_a_pause_is_not_applied() {
+    let cluster = Cluster::start_default();
+    let create_gateway_client = || Client::new(vec![cluster.nodes[0].api_url.clone()]);
+    // The first client has a connection from before the pause. The second one's waits in the listen backlog.
+    let mut clients = [create_gateway_client(), create_gateway_client()];
+    clients[0].create_table("items");
+    let create_put = |id: usize| json!({"TableName": "items", "Item": {"id": {"N": id.to_string()}}});
+    clients[0].call_operation("PutItem", &create_put(2)).unwrap();
+
+    cluster.signal_node(0, Signal::STOP);
+    // The signal is delivered asynchronously.
+    thread::sleep(Duration::from_secs(1));
+    thread::scope(|scope| {
+        for (id, client) in clients.iter().enumerate() {
+            scope.spawn(move || {
+                let (_, response) = client.send_try("PutItem", &create_put(id), id as u128, 1).unwrap();
+                assert!(response["__type"].to_string().contains("ThrottlingException"), "id={id}: {response}");
+            });
+        }
+        thread::sleep(2 * coppicedb_node::REQUEST_TIMEOUT);
+        cluster.signal_node(0, Signal::CONT);
+    });
+    let page = create_gateway_client().call_operation("Scan", &json!({"TableName": "items"})).unwrap();
+    assert_eq!(page["Items"], json!([create_put(2)["Item"]]));
 }

@@ -187,6 +187,11 @@ impl Cluster {
         Some(self.supervisor.take()?.signal_and_wait(Signal::TERM))
     }
 
+    /// Sends `signal` to a node that the supervisor started.
+    pub fn signal_node(&self, index: usize, signal: Signal) {
+        kill_process(Pid::from_raw(self.nodes[index].pid).unwrap(), signal).unwrap();
+    }
+
     /// Sends `signal` to a node and waits for its end.
     pub fn stop_node(&mut self, index: usize, signal: Signal) {
         let node = &mut self.nodes[index];
