@@ -161,3 +161,94 @@ impl Pacing {
         self.next_scan_at = pause_ends.fold(now + IDLE_SCAN_INTERVAL, MonotonicTime::min).max(self.earliest_scan_at);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::RouterConfig;
+    use crate::admission::Charge;
+    use coppicedb_protocol::{GroupRequest, NodeId, NodeRecord, NodeState};
+
+    const HOT_GROUP: GroupId = GroupId(1);
+
+    /// One of 1,024 gateways, with an unlimited supply of requests for `HOT_GROUP`.
+    struct Gateway {
+        pacing: Pacing,
+        admission: Admission,
+        map: ClusterMap,
+        charges: Vec<Charge>,
+        now: MonotonicTime,
+    }
+
+    impl Gateway {
+        fn new() -> Self {
+            let create_node = |id| NodeRecord {
+                id,
+                peer_address: "".into(),
+                api_url: String::new(),
+                machine: String::new(),
+                zone: String::new(),
+                thread_count: 1,
+                state: NodeState::Up,
+            };
+            let nodes = (0..1_024).map(NodeId).map(|id| (id, create_node(id))).collect();
+            let (admission, map) =
+                (Admission::new(&RouterConfig::default()), ClusterMap { nodes, ..ClusterMap::default() });
+            Self { pacing: Pacing::default(), admission, map, charges: Vec::new(), now: MonotonicTime::default() }
+        }
+
+        /// Runs a scan, and returns the number of requests that it started.
+        fn send_burst(&mut self) -> usize {
+            let previous_count = self.charges.len();
+            self.pacing.begin_scan(&self.admission, &self.map, self.now);
+            while self.pacing.try_start(&[HOT_GROUP], &self.admission, &self.map) {
+                let mut charge = self.admission.create_charge(&GroupRequest::Internal(Default::default()));
+                self.admission.move_charge(&mut charge, Some(HOT_GROUP));
+                self.charges.push(charge);
+            }
+            self.pacing.finish_scan(self.now);
+            self.charges.len() - previous_count
+        }
+
+        fn receive_replies(&mut self, latency: Duration) {
+            self.now = self.now + latency;
+            for charge in self.charges.drain(..) {
+                self.admission.release_charge(charge);
+                self.pacing.observe_reply(HOT_GROUP, Some(latency), &self.map, self.now);
+            }
+        }
+    }
+
+    #[test]
+    fn test_silent_group_gets_one_window_and_blocks_no_other() {
+        let mut gateway = Gateway::new();
+        assert_eq!([gateway.send_burst(), gateway.send_burst()], [MIN_WINDOW, 0]);
+        assert!(gateway.pacing.try_start(&[GroupId(2)], &gateway.admission, &gateway.map));
+        assert!(!gateway.pacing.try_start(&[GroupId(2), HOT_GROUP], &gateway.admission, &gateway.map));
+    }
+
+    #[test]
+    fn test_bursts_grow_while_replies_are_fast_and_shrink_after_a_pause() {
+        let mut gateway = Gateway::new();
+        for expected_size in [2, 4, 8, 16, 32] {
+            assert_eq!(gateway.send_burst(), expected_size);
+            gateway.receive_replies(SLOW_LATENCY);
+        }
+        assert_eq!(gateway.send_burst(), 32);
+        gateway.receive_replies(2 * LATE_LATENCY);
+        assert_eq!(gateway.send_burst(), 0);
+        gateway.now = gateway.now + MAX_PAUSE_PER_NODE * 1_024;
+        assert_eq!(gateway.send_burst(), 16);
+    }
+
+    #[test]
+    fn test_group_without_waiting_requests_is_forgotten() {
+        let mut gateway = Gateway::new();
+        gateway.send_burst();
+        gateway.receive_replies(2 * LATE_LATENCY);
+        gateway.pacing.begin_scan(&gateway.admission, &gateway.map, gateway.now);
+        gateway.pacing.finish_scan(gateway.now);
+        assert_eq!(gateway.pacing.get_next_scan(), None);
+        assert_eq!(gateway.send_burst(), MIN_WINDOW);
+    }
+}
