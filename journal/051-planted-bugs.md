@@ -8,7 +8,7 @@ A clean campaign shows little unless the simulator would have failed on a wrong 
 
 `scripts/plant-bugs` replaces one piece of text in a temporary copy of the tree and runs seeds from 0 upwards. The
 product has no switch for any of them. The table gives the first failure that the script reported. A is the first
-simulator (400 seeds allowed). B has the additions below (400 or 1,000 seeds allowed). The bugs that only have a value
+simulator (400 seeds allowed). B has the additions below (up to 1,000 seeds allowed). The bugs that only have a value
 for A were not run again under B.
 
 | Bug | A | B | Check |
@@ -40,7 +40,7 @@ for A were not run again under B.
 | `migration-discards-on-timeout` | Missed | 138 | Ownership: a range had no owner |
 | `table-dropped-with-intents` | 3 | | Progress |
 | `catalog-call-runs-twice` | | 2 | Catalog |
-| `item-wait-counts-as-congestion` | | 126 | Contention bursts. This is the run before the fix; the mutation itself was not run. |
+| `item-wait-counts-as-congestion` | | 155 | Contention bursts (the run started at seed 120) |
 
 ## What B added
 
