@@ -132,11 +132,15 @@ impl Survey {
         let total_bytes = self.get_usage().get_size_bytes();
         let child_bytes = total_bytes / (total_bytes / self.target_bytes).max(2);
         let mut plan = ChildPlan::new(shape);
+        let mut remaining_bytes = total_bytes;
         for segment in &self.segments {
             let last_bytes = plan.get_last_child().usage.get_size_bytes();
+            // What the earlier cuts have left over by rounding stays with the last child.
+            let is_remainder = plan.children.len() > 1 && remaining_bytes < child_bytes / 2;
+            remaining_bytes = remaining_bytes.saturating_sub(segment.usage.get_size_bytes());
             if segment.is_dominant {
                 plan.promote_hash_key(&segment.start);
-            } else if last_bytes > 0 && last_bytes + segment.usage.get_size_bytes() / 2 > child_bytes {
+            } else if !is_remainder && last_bytes > 0 && last_bytes + segment.usage.get_size_bytes() / 2 > child_bytes {
                 plan.start_child(segment.start.clone());
             }
             let index = plan.children.partition_point(|child| child.range.start <= segment.start) - 1;

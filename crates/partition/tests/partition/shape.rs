@@ -123,7 +123,7 @@ fn test_read_heat_splits_leaf() {
 
 #[test]
 fn test_operator_splits_empty_and_small_leaves() {
-    for item_count in [0, 2, 100] {
+    for item_count in [0].into_iter().chain(2..400) {
         let mut cluster = Cluster::new();
         (0..item_count).for_each(|index| cluster.write_item(create_put(&create_key(&index.to_string(), 0), 0)));
         let partition_id = cluster.list_leaves(ROOT, TABLE)[0].id;
