@@ -21,12 +21,13 @@ test:
 	scripts/with-rocksdb cargo test --workspace --no-fail-fast
 	tests/clients/run $(abspath $(COPPICE))
 	tests/console/run $(abspath $(COPPICE))
-	cd tests/promises && PATH="$(abspath tests/clients/.venv/bin):$$PATH" && ruff format --check && ruff check && mypy .
 	tests/promises/run $(abspath $(COPPICE))
+	packaging/build-archive $(COPPICE) $(TARGET_DIRECTORY)/dist
 
 lint:
 	cargo fmt --all --check
 	shellcheck $(SHELL_SCRIPTS)
+	scripts/lint-python
 	scripts/with-rocksdb cargo clippy --workspace --all-targets -- -D warnings
 
 dist: build

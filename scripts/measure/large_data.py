@@ -103,7 +103,12 @@ def run_measurement() -> None:
         print(f"{options.memory_mib // 4} MiB of data: {describe_run(small_run)}")
         cluster.run_bench(f"load --tables=large --size={size_mib}MB --phases=create,fill")
         limiters = [PageCacheLimiter(node, options.page_cache_mib * MIB) for node in cluster.nodes]
-        with run_periodically(lambda: [limiter.evict_excess() for limiter in limiters], EVICTION_INTERVAL_SECONDS):
+
+        def evict_excess() -> None:
+            for limiter in limiters:
+                limiter.evict_excess()
+
+        with run_periodically(evict_excess, EVICTION_INTERVAL_SECONDS):
             large_run = cluster.run_bench(f"purlane --tables=large {closed_loop}")
             write_rate = large_run["item_writes_per_second"]
             print(f"{size_mib} MiB of data: {describe_run(large_run)}, verified {large_run['verified']}")

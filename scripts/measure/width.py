@@ -11,6 +11,7 @@ from functools import partial
 
 import boto3
 from botocore import xform_name
+
 from client import ACCESS_KEY_ID, REGION, SECRET_ACCESS_KEY, Document, RawClient, create_table
 from cluster import Cluster, create_parser, start_cluster
 
@@ -126,7 +127,9 @@ def measure_queue(cluster: Cluster) -> None:
 
     def time_head(state: str) -> None:
         latencies = time_raw_request(RawClient(endpoint), build_query("queue", Limit=1))
-        print(f"Query of a queue's head, {state}: median {statistics.median(latencies):.2f}, max {latencies[-1]:.2f} ms")
+        print(
+            f"Query of a queue's head, {state}: median {statistics.median(latencies):.2f}, max {latencies[-1]:.2f} ms"
+        )
 
     put_items(endpoint, (build_item("queue", index, 100) for index in range(deleted_count + 1_000)))
     force_checkpoint()

@@ -10,12 +10,14 @@ import json
 import random
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
 import time
 from collections import Counter
 from collections.abc import Callable
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from checker import print_verdicts
@@ -23,7 +25,7 @@ from nodes import Cluster, FaultTestError, Node
 from record import Call, Json, load_calls
 from workload import encode_key
 
-CLOCK_PORT_OFFSET = 30
+CLOCK_PORT_OFFSET, PORT_COUNT = 30, 32
 PURLANE_SECONDS = 75
 # Longer than the server's deadline, so that it reports timeouts.
 PARTITION_SECONDS = 6
@@ -190,13 +192,25 @@ def run_faults(cluster: Cluster, directory: Path, arguments: argparse.Namespace)
     return bench_status == 0 and summary.get("verified") is True
 
 
+def find_free_ports() -> int:
+    """Returns the first of PORT_COUNT free ports below Linux's ephemeral range."""
+    candidates = range(19_000, 21_000, PORT_COUNT)
+    for first_port in random.sample(candidates, len(candidates)):
+        with suppress(OSError), ExitStack() as listeners:
+            for port in range(first_port, first_port + PORT_COUNT):
+                listeners.enter_context(socket.create_server(("127.0.0.1", port)))
+            return first_port
+    raise FaultTestError(f"no {PORT_COUNT} consecutive ports are free in {candidates}")
+
+
 def run_test() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--port", type=int, default=9800, help="the first of 32 loopback ports")
+    parser.add_argument("--port", type=int, help=f"the first of {PORT_COUNT} loopback ports; by default, free ones")
     parser.add_argument("--mount-disks", action="store_true", help="mount and fill tmpfs disks; use with unshare -rm")
     arguments = parser.parse_args()
+    arguments.port = arguments.port or find_free_ports()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     directory = Path(tempfile.mkdtemp(prefix="coppice-promises-"))
     print(f"seed={arguments.seed}, directory={directory}")
