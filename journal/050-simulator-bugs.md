@@ -12,6 +12,7 @@ A seed names a run only at the commit where it failed. Each bug therefore also h
 | 1562 at a9fe857 | Progress: a table could not be created | A try of `CreateTable` sat in a stalled connection for 3.8 s and brought back a table that had been created and deleted meanwhile. A delayed `DeleteTable` could likewise delete a successor with its data, and a retried one answered "not found". | The controller records each change's response by call id. Its requests carry a deadline in its own clock. |
 | 181 and 207 at f4361da | Contention bursts, with recovery slowed to 7 s | Livelock without any fault. The youngest of four transactions held one item and waited, rightly, for the rest. The three older ones kept giving way to it and taking turns on those other items. Only recovery ended it, after 250 ms with the default settings. | An older request wounds a younger holder (98ada4a). |
 | 126 and 16 more below 910, at c75123b | Contention bursts | An idle gateway refused writes. Sixteen transactions queued for one item, so their replies took over 200 ms. Admission took that for a congested group and lowered the group's limit towards one call. | The leader reports how long a request waited for an item, and admission leaves that time out. |
+| 1014 and 1127 at d8ae989 | Contention bursts | A gateway that had been paused for 7 or 8 s took the pause for latency, and limited its calls for twice that long afterwards. | The latency that extends a limit is capped at the try timeout. |
 
 ## In the checks
 
@@ -19,6 +20,15 @@ A seed names a run only at the commit where it failed. Each bug therefore also h
 | --- | --- | --- |
 | 24 at 5728a77 | It required a deleted table's leaves to be gone 17 ms after the name was free. Groups free a table at their next maintenance step. | The leaves must vanish within the phase's timeout, and then the coverage must be exact. |
 | 390 and 1583, before 70a6532 | It took the highest term of any replica for the current one, and waited for a leader of that term. No leader had it. | It takes the highest term in which a leader has served, recorded after every turn. That skips fewer leaders. |
+| 1352 at d8ae989 | The bursts began right after the faults, while a gateway's limit from a delayed reply was still in force by design. | They begin 6 s later, after the longest such limit. This is a change of timing; the bursts still allow no refusal. |
+
+## Campaigns
+
+| Commit | Seeds | Failures |
+| --- | --- | --- |
+| d144ebf | 0..1500 | None |
+| a9fe857 | 0..5000 | 1562 |
+| d8ae989 | 0..2000 | 1014, 1127 and 1352. With the two changes above, those three pass; the others were not run again. |
 
 ## Known gap
 

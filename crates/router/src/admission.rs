@@ -37,6 +37,8 @@ struct GroupUsage {
 pub(crate) struct Admission {
     max_size_bytes: u64,
     congestion_latency: Duration,
+    /// A longer latency measures a pause of this process, not a queue.
+    try_timeout: Duration,
     size_bytes: u64,
     /// The latest end of any group's congestion.
     congested_until: MonotonicTime,
@@ -56,6 +58,7 @@ impl Admission {
         Self {
             max_size_bytes,
             congestion_latency,
+            try_timeout: config.try_timeout,
             size_bytes: 0,
             congested_until: MonotonicTime::default(),
             groups: FxHashMap::default(),
@@ -136,7 +139,7 @@ impl Admission {
             let previous_limit = if is_congested { congestion.max_call_count } else { u32::MAX };
             congestion.max_call_count = (previous_limit.min(group.call_count) / 2).max(1);
             congestion.slow_since = Some(now);
-            congestion.congested_until = now + CONGESTION_INTERVAL + 2 * latency;
+            congestion.congested_until = now + CONGESTION_INTERVAL + 2 * latency.min(self.try_timeout);
             self.congested_until = self.congested_until.max(congestion.congested_until);
         }
     }

@@ -22,6 +22,8 @@ pub(super) async fn check_contention(simulation: &Simulation, table_ids: &[Table
     if profile.has_small_queues || !profile.partition.conflict_rule.queues_prepares {
         return Ok(());
     }
+    // A reply that a fault delayed limits a gateway's calls for twice its latency and another 500 ms.
+    simulation.sleep_for(2 * profile.router.try_timeout + Duration::from_secs(1)).await;
     let writes: Vec<_> = table_ids.iter().map(|&id| ItemAddress::new(id, HASH_KEY, 0).build_put(0, 0, None)).collect();
     for (transaction_count, timeout) in BURSTS {
         let deadline = simulation.get_time() + timeout;
