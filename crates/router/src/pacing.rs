@@ -25,7 +25,10 @@ const MAX_WAIT: Duration = Duration::from_secs(2);
 /// a fraction of the gateways' frames, so its heartbeats and migrations get through.
 const SLOW_LATENCY: Duration = Duration::from_millis(30);
 const PAUSE_FACTOR: u32 = 16;
-const MAX_PAUSE_PER_NODE: Duration = Duration::from_micros(1_500);
+const MAX_PAUSE_PER_NODE: Duration = Duration::from_millis(3);
+/// With fewer windows of waiting requests, the group is just slow, and only a reply beyond `STALL_LATENCY` pauses it.
+const MIN_BACKLOG_FACTOR: usize = 2;
+const STALL_LATENCY: Duration = Duration::from_millis(500);
 /// The waiting requests are examined when a group opens, and at this interval for new routes and for timeouts.
 const IDLE_SCAN_INTERVAL: Duration = Duration::from_millis(100);
 /// The least time between scans grows with their size, which bounds their share of the CPU.
@@ -69,7 +72,7 @@ struct LimitedGroup {
     max_latency: Option<Duration>,
     /// The requests that may still start in the current scan.
     quota: usize,
-    is_awaited: bool,
+    waiting_count: usize,
 }
 
 #[derive(Default)]
@@ -90,7 +93,7 @@ impl Pacing {
                 None => admission.get_call_count(group_id) < get_window(map),
             };
             if !is_open {
-                self.groups.entry(group_id).or_default().is_awaited = true;
+                self.groups.entry(group_id).or_default().waiting_count += 1;
                 is_allowed = false;
             }
         }
@@ -121,7 +124,9 @@ impl Pacing {
     ) {
         let Some(group) = self.groups.get_mut(&group_id) else { return };
         group.max_latency = group.max_latency.max(latency);
-        if let Some(latency) = latency.filter(|&latency| latency > SLOW_LATENCY) {
+        let has_backlog = group.waiting_count >= MIN_BACKLOG_FACTOR * get_window(map);
+        let max_latency = if has_backlog { SLOW_LATENCY } else { STALL_LATENCY };
+        if let Some(latency) = latency.filter(|&latency| latency > max_latency) {
             group.paused_until = now + (latency * PAUSE_FACTOR).min(MAX_PAUSE_PER_NODE * map.nodes.len() as u32);
         }
         self.next_scan_at = self.next_scan_at.min(group.paused_until.max(self.earliest_scan_at));
@@ -136,7 +141,7 @@ impl Pacing {
         let window = get_window(map);
         for (&group_id, group) in &mut self.groups {
             let is_open = now >= group.paused_until && admission.get_call_count(group_id) < window;
-            group.is_awaited = false;
+            group.waiting_count = 0;
             if is_open {
                 let previous_size = if group.burst_size == 0 { window } else { group.burst_size };
                 group.burst_size = match group.max_latency.take() {
@@ -154,7 +159,7 @@ impl Pacing {
     pub fn finish_scan(&mut self, now: MonotonicTime) {
         self.groups.retain(|_, group| {
             group.quota = 0;
-            group.is_awaited
+            group.waiting_count > 0
         });
         self.earliest_scan_at = now + SCAN_INTERVAL_PER_REQUEST * self.requests.len() as u32;
         let pause_ends = self.groups.values().map(|group| group.paused_until).filter(|&time| time > now);
@@ -236,9 +241,14 @@ mod tests {
         }
         assert_eq!(gateway.send_burst(), 32);
         gateway.receive_replies(2 * LATE_LATENCY);
+        assert_eq!(gateway.send_burst(), 16, "one waiting request is no backlog");
+        for _ in 0..MIN_BACKLOG_FACTOR * MIN_WINDOW {
+            assert!(!gateway.pacing.try_start(&[HOT_GROUP], &gateway.admission, &gateway.map));
+        }
+        gateway.receive_replies(2 * LATE_LATENCY);
         assert_eq!(gateway.send_burst(), 0);
         gateway.now = gateway.now + MAX_PAUSE_PER_NODE * 1_024;
-        assert_eq!(gateway.send_burst(), 16);
+        assert_eq!(gateway.send_burst(), 8);
     }
 
     #[test]
