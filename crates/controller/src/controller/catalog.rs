@@ -7,7 +7,7 @@
 use super::state::{read_call_response, write_call_response};
 use super::{Controller, HOLD_TIMEOUT, reply_confirmed};
 use crate::messages::ControllerResponse;
-use crate::topology::list_active_data_groups;
+use crate::topology::{list_active_data_groups, list_named_nodes};
 use crate::versioned_map::RecordKey;
 use coppicedb_model::{KeyAttribute, KeySchema, KeyType, TableId};
 use coppicedb_protocol::*;
@@ -38,13 +38,17 @@ fn apply_change(settings: &mut TableSettings, change: TableChange) {
     }
 }
 
+/// The tables whose roots a new root avoids.
+const RECENT_TABLE_COUNT: usize = 4;
+
 impl Controller {
     fn find_table(&self, name: &str) -> Option<Arc<TableRecord>> {
         let table_id = self.state.get_table_ids().get(name)?;
         self.state.get_map().tables.get(table_id).cloned()
     }
 
-    /// Takes the healthy groups in turn. `None` means that no group is active yet.
+    /// Takes the healthy groups in turn. `None` means that no group is active yet. Every gateway may load a root at
+    /// once, so roots avoid the nodes of the controller and of the ledger's and the latest tables' roots.
     fn choose_root_group(&self) -> Option<GroupId> {
         let map = self.state.get_map();
         let is_healthy = |group_id: &GroupId| self.observations.groups.get(group_id).is_some_and(|g| g.is_healthy);
@@ -52,10 +56,26 @@ impl Controller {
         if group_ids.iter().any(is_healthy) {
             group_ids.retain(is_healthy);
         }
+        let tables = map.tables.values().rev().take(RECENT_TABLE_COUNT).chain(map.tables.get(&TableId::LEDGER));
+        let busy_groups = tables.map(|table| table.root_group_id).chain([GroupId::CONTROLLER]);
+        let busy_nodes: Vec<NodeId> =
+            busy_groups.filter_map(|id| map.groups.get(&id)).flat_map(list_named_nodes).collect();
+        let is_separate = |id: &GroupId| map.groups[id].members.iter().all(|node_id| !busy_nodes.contains(node_id));
+        if group_ids.iter().any(is_separate) {
+            group_ids.retain(is_separate);
+        }
         group_ids.get((map.next_table_id.0 as usize).checked_rem(group_ids.len())?).copied()
     }
 
-    pub(super) fn create_ledger(&mut self) {
+    /// The first groups to become active are those of the controller's own node, so it waits for a wider choice.
+    pub(super) fn create_ledger_if_due(&mut self) {
+        let map = self.state.get_map();
+        if !map.tables.contains_key(&TableId::LEDGER) && list_active_data_groups(map).count() >= map.groups.len() / 10 {
+            self.create_ledger();
+        }
+    }
+
+    fn create_ledger(&mut self) {
         if !self.state.get_map().tables.contains_key(&TableId::LEDGER)
             && let Some(root_group_id) = self.choose_root_group()
         {

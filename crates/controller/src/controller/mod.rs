@@ -73,7 +73,7 @@ impl Controller {
         let now = context.now;
         self.detect_failures(now);
         self.last_round_at = now;
-        self.create_ledger();
+        self.create_ledger_if_due();
         self.finish_deletions();
 
         let has_changed = std::mem::take(&mut self.has_changed) || self.state.has_pending_changes();
