@@ -4,7 +4,7 @@ use crate::AdminResult;
 use bytes::Bytes;
 use coppicedb_protocol::*;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 /// The identity and command-line settings of a node.
 #[derive(Clone, Debug)]
@@ -70,9 +70,9 @@ pub enum AgentOutput {
     /// Delivers `message` to [`crate::Agent::handle_message`] on the node at `address`, whatever its cluster id. The
     /// message may be lost. `address` is never the node's own.
     Send { address: PeerAddress, message: Bytes },
-    /// Sends an idempotent request to the leader of `group_id`. The node retries it for a few seconds, and passes the
+    /// Sends an idempotent request to the leader of `group_id`. The node retries it for `timeout`, and passes the
     /// result to [`crate::Agent::handle_call_result`] exactly once.
-    Call { call_id: u64, group_id: GroupId, request: GroupRequest },
+    Call { call_id: u64, group_id: GroupId, request: GroupRequest, timeout: Duration },
     /// Replaces the node's copy of the map. Its `cluster_id` and `version` go into every frame. Groups move towards
     /// their `target_members`, and restarted replicas do not wait for nodes with [`NodeState::Removed`].
     PublishMap(Arc<ClusterMap>),

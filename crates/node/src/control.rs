@@ -49,8 +49,8 @@ impl Node {
         for output in self.agent.take_outputs() {
             match output {
                 AgentOutput::Send { address, message } => self.peers.send_agent_message(address, message),
-                AgentOutput::Call { call_id, group_id, request } => {
-                    self.start_call(CallOrigin::Agent { call_id }, group_id, request, None);
+                AgentOutput::Call { call_id, group_id, request, timeout } => {
+                    self.start_call(CallOrigin::Agent { call_id }, group_id, request, Some(self.now + timeout));
                 }
                 AgentOutput::PublishMap(map) => self.apply_map(map),
                 AgentOutput::Persist(record) => {

@@ -19,7 +19,7 @@ use slab::Slab;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// How long a call of a leader or of the agent is retried.
+/// How long a call of a leader is retried.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a shutdown waits for acknowledged transactions to finish. Recovery finishes the rest.
 const SHUTDOWN_COMMIT_TIMEOUT: Duration = Duration::from_millis(300);

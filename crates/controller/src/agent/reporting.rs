@@ -5,6 +5,7 @@
 //! cluster only the controller's own node does, and the map spreads from there.
 
 use super::Agent;
+use super::tasks::GROUP_TIMEOUT;
 use crate::messages::{ControllerRequest, ControllerResponse, Report, Watch};
 use crate::topology::{MIN_REPORT_INTERVAL, get_batch_interval, get_down_timeout, get_extra_report_interval};
 use crate::{AgentOutput, LedGroup, LocalNode};
@@ -139,7 +140,12 @@ impl Agent {
         let call_id = self.allocate_call_id();
         self.reporting.update_calls.insert(call_id);
         let request = request.to_group_request();
-        self.outputs.push(AgentOutput::Call { call_id, group_id: GroupId::CONTROLLER, request });
+        self.outputs.push(AgentOutput::Call {
+            call_id,
+            group_id: GroupId::CONTROLLER,
+            request,
+            timeout: GROUP_TIMEOUT,
+        });
         call_id
     }
 

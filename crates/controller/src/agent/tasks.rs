@@ -15,7 +15,8 @@ const MAX_TASK_COUNT: usize = 256;
 const MAX_CALLS_IN_FLIGHT: usize = 64;
 const NODE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Long enough for an election after a silent failure.
-const GROUP_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const GROUP_TIMEOUT: Duration = Duration::from_secs(3);
+const CONNECTION_TIMEOUT_PER_NODE: Duration = Duration::from_millis(5);
 /// No further call of a round starts after this time.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -136,18 +137,24 @@ impl Agent {
 
     fn start_call(&mut self, now: MonotonicTime, request_id: u64, target: Target) {
         let call_id = self.allocate_call_id();
+        // On a large cluster most calls need a new connection, whose first packet can take seconds.
+        let connection_timeout = CONNECTION_TIMEOUT_PER_NODE * self.get_map().nodes.len() as u32;
         let timeout = match &target {
             Target::Node(address, query) => {
                 self.send_message(address.clone(), PeerMessage::Query { call_id, query: query.clone() });
-                NODE_TIMEOUT
+                NODE_TIMEOUT + connection_timeout
             }
             Target::Group(group_id, request) => {
-                self.outputs.push(AgentOutput::Call { call_id, group_id: *group_id, request: request.clone() });
-                GROUP_TIMEOUT
+                let timeout = GROUP_TIMEOUT + connection_timeout;
+                self.outputs.push(AgentOutput::Call {
+                    call_id,
+                    group_id: *group_id,
+                    request: request.clone(),
+                    timeout,
+                });
+                timeout
             }
         };
-        // On a large cluster most calls need a new connection.
-        let timeout = timeout + Duration::from_millis(2 * self.get_map().nodes.len() as u64);
         self.tasks.calls.insert(call_id, Call { request_id, target, expires_at: now + timeout });
     }
 }

@@ -443,7 +443,9 @@ impl Cluster {
                     self.traffic = (self.traffic.0 + 1, self.traffic.1 + message.len() as u64);
                     self.messages.push_back((address, message));
                 }
-                AgentOutput::Call { call_id, group_id, request } => self.queue_call(index, call_id, group_id, request),
+                AgentOutput::Call { call_id, group_id, request, .. } => {
+                    self.queue_call(index, call_id, group_id, request)
+                }
                 AgentOutput::PublishMap(_) => {}
                 AgentOutput::Persist(record) => assert!(self.nodes[index].unsynced.replace(record).is_none()),
                 AgentOutput::CreateGroup(group_id) => {
