@@ -3,16 +3,18 @@
 //! Invariant: a slot stays pending until its write's outcome is known, from the answer or from a later read. Only an
 //! acknowledged write counts as throughput.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
+use serde::Deserialize;
 use serde_json::Value;
 
 use super::bulk::read_records;
-use super::key::Holder;
+use super::key::{Holder, Key};
 use super::planner::WritePlan;
-use super::record::decode_slot;
+use super::record::{Record, decode_slot};
 use super::request::append_write_request;
 use super::traffic::GameTraffic;
 use crate::arguments::Variant;
@@ -23,6 +25,29 @@ use crate::report::{Completion, RequestClass, RequestResult};
 pub(super) fn is_batch_complete(exchange: &Exchange) -> bool {
     let response = exchange.parse_response::<Value>();
     response.is_ok_and(|response| response["UnprocessedItems"].as_object().is_none_or(|tables| tables.is_empty()))
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct BatchWriteResponse<'a> {
+    #[serde(borrow)]
+    unprocessed_items: BTreeMap<String, Vec<WriteRequest<'a>>>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+enum WriteRequest<'a> {
+    #[serde(rename_all = "PascalCase")]
+    PutRequest {
+        #[serde(borrow)]
+        item: Record<'a>,
+    },
+}
+
+/// Returns the keys that a BatchWriteItem has not written. It has written all others.
+fn list_unprocessed_keys(exchange: &Exchange) -> Result<Vec<Key>> {
+    let response: BatchWriteResponse = exchange.parse_response()?;
+    response.unprocessed_items.values().flatten().map(|WriteRequest::PutRequest { item }| item.parse_key()).collect()
 }
 
 impl GameTraffic {
@@ -41,7 +66,14 @@ impl GameTraffic {
         let previous_market_count = self.market_update_count.get();
         match self.client.call_operation(operation, exchange).await {
             Ok(()) if plan.class == RequestClass::BatchWrite && !is_batch_complete(exchange) => {
-                self.resolve_later(plan);
+                let Some(unprocessed_keys) = context.report_error(list_unprocessed_keys(exchange)) else {
+                    self.resolve_later(plan);
+                    return completion;
+                };
+                if unprocessed_keys.len() < plan.slots.len() {
+                    self.last_write_time.set(Instant::now());
+                }
+                self.end_writes(&plan, plan.slots.iter().map(|write| !unprocessed_keys.contains(&write.key)));
             }
             Ok(()) => {
                 completion.result = RequestResult::Succeeded;
