@@ -39,6 +39,8 @@ pub struct HostedReplica {
     pub group_id: GroupId,
     /// The nodes from which this restarted replica has yet to hear before it votes.
     pub awaited_nodes: Vec<NodeId>,
+    /// Whether the replica has known no leader, or has led without committing its entries, for several seconds.
+    pub is_stalled: bool,
     /// The log index and value of the latest checksum of the replica's data.
     pub checksum: Option<(LogIndex, u64)>,
 }

@@ -2,6 +2,7 @@
 
 use crate::groups::{LedGroups, apply_placement};
 use crate::node::{CallOrigin, Node};
+use crate::stalls::StallMonitor;
 use coppicedb_controller::*;
 use coppicedb_protocol::*;
 use coppicedb_replica::ReplicaHost;
@@ -14,6 +15,7 @@ const MAX_CATALOG_REQUEST_COUNT: usize = 4_096;
 struct LocalView<'a> {
     host: &'a ReplicaHost,
     groups: &'a LedGroups,
+    stalls: &'a StallMonitor,
     now: MonotonicTime,
 }
 
@@ -31,7 +33,12 @@ impl LocalNode for LocalView<'_> {
     fn list_replicas(&self) -> Vec<HostedReplica> {
         let describe_replica = |group_id| {
             let awaited_nodes = self.host.get_status(group_id)?.awaited_nodes;
-            Some(HostedReplica { group_id, awaited_nodes, checksum: self.host.get_latest_checksum(group_id) })
+            Some(HostedReplica {
+                group_id,
+                awaited_nodes,
+                is_stalled: self.stalls.is_stalled(group_id),
+                checksum: self.host.get_latest_checksum(group_id),
+            })
         };
         self.host.list_groups().into_iter().filter_map(describe_replica).collect()
     }
@@ -45,7 +52,11 @@ impl LocalNode for LocalView<'_> {
 impl Node {
     /// Calls the agent and executes what it asks for.
     pub(crate) fn run_agent(&mut self, action: impl FnOnce(&mut Agent, MonotonicTime, &dyn LocalNode)) {
-        action(&mut self.agent, self.now, &LocalView { host: &self.host, groups: &self.groups, now: self.now });
+        action(
+            &mut self.agent,
+            self.now,
+            &LocalView { host: &self.host, groups: &self.groups, stalls: &self.stalls, now: self.now },
+        );
         for output in self.agent.take_outputs() {
             match output {
                 AgentOutput::Send { address, message } => self.peers.send_agent_message(address, message),
@@ -68,6 +79,7 @@ impl Node {
             self.run_agent(|agent, now, _| agent.handle_persisted(now));
         }
         if self.now >= self.agent.get_next_tick() {
+            self.stalls.check_groups(self.now, &self.host, &self.map);
             self.run_agent(|agent, now, node| agent.handle_tick(now, node));
         }
     }

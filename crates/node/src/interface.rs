@@ -120,4 +120,6 @@ pub struct NodeMetrics {
     pub call_count: usize,
     /// Groups that the node leads.
     pub led_group_count: usize,
+    /// Groups with a replica on the node that have had no leader, or committed nothing, for 10 s.
+    pub unavailable_group_count: usize,
 }

@@ -13,6 +13,7 @@ mod groups;
 mod interface;
 mod node;
 mod peers;
+mod stalls;
 
 pub use interface::*;
 pub use node::Node;

@@ -8,6 +8,7 @@ use crate::control::AGENT_RECORD_KEY;
 use crate::frame::{Deadline, Header, Message, decode_messages};
 use crate::groups::{GroupContext, IncomingRequest, LeadershipId, LedGroups, Requester};
 use crate::peers::{Peers, RouterTransport};
+use crate::stalls::StallMonitor;
 use crate::{NodeConfig, NodeError, NodeMetrics, Output};
 use coppicedb_controller::{AdminRequest, AdminResult, Agent, AgentConfig};
 use coppicedb_partition::PartitionLeader;
@@ -66,6 +67,7 @@ pub struct Node {
     pub(crate) router: Router,
     pub(crate) agent: Agent,
     pub(crate) peers: Peers,
+    pub(crate) stalls: StallMonitor,
     pub(crate) call_origins: Slab<CallOrigin>,
     pub(crate) unsynced_agent_record: Option<LogSequence>,
     pub(crate) admin_responses: Vec<(u64, AdminResult)>,
@@ -107,6 +109,7 @@ impl Node {
             groups: LedGroups::new(config.partition, rng.fork()),
             router: Router::new(&router, id, rng.u64(..)),
             peers: Peers::new(id, rng.u64(..)),
+            stalls: StallMonitor::default(),
             call_origins: Slab::new(),
             unsynced_agent_record: None,
             admin_responses: Vec::new(),
@@ -250,6 +253,7 @@ impl Node {
             route_count: self.router.get_routes().get_route_count(),
             call_count: self.router.get_call_count(),
             led_group_count: self.groups.get_group_count(),
+            unavailable_group_count: self.stalls.count_stalled_groups(),
         }
     }
 

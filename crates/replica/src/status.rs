@@ -36,6 +36,8 @@ pub struct GroupStatus {
     pub live_voters: Vec<NodeId>,
     /// The live voters that lag by at most two heartbeat intervals. Empty on other replicas.
     pub caught_up_voters: Vec<NodeId>,
+    /// The highest index in the local log.
+    pub last_index: LogIndex,
     /// The highest index that is known to be committed.
     pub commit_index: LogIndex,
     /// The highest index in the local store.

@@ -45,7 +45,10 @@ pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, Nod
         let members = group.map_or(&record.members, |group| &group.voters).clone();
         let mut healthy_members = group.map(|group| group.healthy_voters.clone()).unwrap_or_default();
         healthy_members.retain(|node_id| descriptions.contains_key(node_id));
-        let health = if record.is_active && healthy_members.len() * 2 <= members.len() {
+        let mut leader_replicas =
+            leader.and_then(|id| descriptions.get(&id)).into_iter().flat_map(|node| &node.replicas);
+        let is_stalled = leader_replicas.any(|replica| replica.group_id == record.id && replica.is_stalled);
+        let health = if record.is_active && (is_stalled || healthy_members.len() * 2 <= members.len()) {
             GroupHealth::Unavailable
         } else if healthy_members.len() < replica_count {
             GroupHealth::UnderReplicated

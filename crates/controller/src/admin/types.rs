@@ -167,7 +167,7 @@ pub enum GroupHealth {
     Moving,
     /// It serves requests with fewer healthy replicas than it should have.
     UnderReplicated,
-    /// No leader answered.
+    /// No leader answered, or the leader cannot commit.
     Unavailable,
 }
 

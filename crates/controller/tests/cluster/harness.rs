@@ -117,6 +117,7 @@ impl LocalNode for NodeView<'_> {
         let describe = |(&group_id, group): (&GroupId, &Group)| HostedReplica {
             group_id,
             awaited_nodes: Vec::new(),
+            is_stalled: false,
             checksum: Some((group.checksum_index, u64::from(group.damaged_node == Some(self.node_id)))),
         };
         self.groups.iter().filter(|(_, group)| group.voters.contains(&self.node_id)).map(describe).collect()

@@ -5,6 +5,8 @@ mod tree;
 use comfy_table::{Table, presets};
 use coppicedb_controller::{ClusterStatus, GroupHealth, HotKeys, KeyRate, NodeStatus, ReplicaCheck};
 use coppicedb_protocol::{GroupId, NodeState};
+use rustc_hash::FxHashSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 pub use tree::format_tree;
 
@@ -47,6 +49,34 @@ fn describe_node_state(node: &NodeStatus) -> &'static str {
     }
 }
 
+/// Returns one line for each set of groups that are in the same condition.
+fn format_unhealthy_groups(status: &ClusterStatus) -> String {
+    let up_node_ids: FxHashSet<_> = status.nodes.iter().filter(|node| node.up).map(|node| node.id).collect();
+    let mut groups_by_condition: BTreeMap<String, Vec<String>> = BTreeMap::new();
+    for group in &status.groups {
+        let mut condition = String::from(match group.health {
+            GroupHealth::Healthy => continue,
+            GroupHealth::Moving => "Moving a replica",
+            GroupHealth::UnderReplicated => "Under-replicated",
+            GroupHealth::Unavailable if group.leader.is_some() => "UNAVAILABLE, because the leader cannot commit",
+            GroupHealth::Unavailable => "UNAVAILABLE, without a leader",
+        });
+        let down_members: BTreeSet<_> = group.members.iter().filter(|id| !up_node_ids.contains(id)).collect();
+        if !down_members.is_empty() {
+            condition += &format!(", lacking node {}", join_values(&Vec::from_iter(down_members)));
+        }
+        if !group.waiting_for.is_empty() {
+            condition += &format!(", waiting for node {}", join_values(&group.waiting_for));
+        }
+        let role = if group.id == GroupId::CONTROLLER { " (the controller)" } else { "" };
+        groups_by_condition.entry(condition).or_default().push(format!("{}{role}", group.id));
+    }
+    groups_by_condition
+        .iter()
+        .map(|(condition, groups)| format!("{condition}: group {}\n", groups.join(", ")))
+        .collect()
+}
+
 pub fn format_status(status: &ClusterStatus) -> String {
     let mut text = format!(
         "Cluster {}: {} of {} nodes up, {}, {}, {}, {}\n\
@@ -83,19 +113,13 @@ pub fn format_status(status: &ClusterStatus) -> String {
     });
     text += &format_table(header, rows);
     text += "\n";
-    for group in &status.groups {
-        let condition = match group.health {
-            GroupHealth::Healthy => continue,
-            GroupHealth::Moving => "is moving a replica",
-            GroupHealth::UnderReplicated => "is under-replicated",
-            GroupHealth::Unavailable => "has no leader",
-        };
-        let role = if group.id == GroupId::CONTROLLER { " (the controller)" } else { "" };
-        text += &format!("Group {}{role} {condition}", group.id);
-        if !group.waiting_for.is_empty() {
-            text += &format!(", and waits for node {}", join_values(&group.waiting_for));
-        }
-        text += "\n";
+    text += &format_unhealthy_groups(status);
+    if status.unavailable_group_count > 0 {
+        text += &format!(
+            "WARNING: requests fail for the keys of {}. A group needs a majority of its replicas, so start the nodes that \
+             are down with their data; removing or emptying them restores no quorum.\n",
+            format_count(status.unavailable_group_count, "unavailable group", "unavailable groups")
+        );
     }
     if status.groups.iter().any(|group| !group.waiting_for.is_empty()) {
         text += "Start the awaited nodes, or declare one lost for good with `coppice admin remove-node ID`.\n";

@@ -145,3 +145,17 @@ fn test_write_that_waited_through_a_pause_is_not_applied() {
     let page = create_gateway_client().call_operation("Scan", &json!({"TableName": "items"})).unwrap();
     assert_eq!(page["Items"], json!([create_put(2)["Item"]]));
 }
+
+#[test]
+fn test_lost_quorum_is_reported_in_status_log_and_metrics() {
+    let mut cluster = Cluster::start_default();
+    (1..3).for_each(|index| cluster.stop_node(index, Signal::KILL));
+    wait_until("a group counts as unavailable", || cluster.fetch_metric(0, "coppice_unavailable_groups") > 0.0);
+    let status = cluster.sandbox.expect_success(&format!("status --endpoint {}", cluster.nodes[0].api_url));
+    assert!(status.contains("UNAVAILABLE") && status.contains("WARNING: requests fail"), "{status}");
+    let log = fs::read_to_string(cluster.sandbox.get_path("node-0.log")).unwrap();
+    assert!(log.contains("WARN a group is unavailable"), "{log}");
+
+    cluster.restart_node(1);
+    wait_until("every group is available", || cluster.fetch_metric(0, "coppice_unavailable_groups") == 0.0);
+}

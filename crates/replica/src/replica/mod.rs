@@ -360,6 +360,7 @@ impl Replica {
             caught_up_voters: select_voters(&|leadership, id| leadership.is_caught_up(&self.core, id)),
             voters: voters.iter().map(|id| id.get_node_id()).collect(),
             learners: configuration.learners.iter().map(|id| id.get_node_id()).collect(),
+            last_index: raft.raft_log.last_index(),
             commit_index: raft.raft_log.committed,
             applied_index: raft.raft_log.applied,
             awaited_nodes: self.list_awaited_nodes(context),
