@@ -73,6 +73,11 @@ impl Sandbox {
         self.directory.path().join(name)
     }
 
+    /// Has the effect of a reboot on nodes that are stopped.
+    pub fn remove_restart_markers(&self) {
+        fs::remove_dir_all(self.runtime_directory.path().join("markers")).unwrap();
+    }
+
     pub fn get_url(&self, node_index: usize) -> String {
         format!("http://127.0.0.1:{}", self.first_port + node_index as u16)
     }

@@ -6,3 +6,4 @@ mod commands;
 mod failures;
 mod harness;
 mod security;
+mod switches;

@@ -1,0 +1,51 @@
+//! The switches that are off by default, each compared with the default.
+
+use crate::bank::Bank;
+use crate::harness::{Cluster, Sandbox, wait_until};
+use rustix::process::Signal;
+use serde_json::json;
+
+fn sum_metric(cluster: &Cluster, name: &str) -> f64 {
+    (0..cluster.nodes.len()).map(|index| cluster.fetch_metric(index, name)).sum()
+}
+
+#[test]
+fn test_fail_fast_conflicts_retries_where_the_default_shares_an_item() {
+    for (arguments, is_fail_fast) in [("", false), ("--fail-fast-conflicts", true)] {
+        let cluster = Cluster::start_in(Sandbox::new(), arguments);
+        let mut bank = Bank::start_load(|| cluster.create_client());
+        let metric_name =
+            if is_fail_fast { "coppice_transaction_retries_total" } else { "coppice_shared_writes_total" };
+        wait_until("transactions have met on an item", || sum_metric(&cluster, metric_name) > 0.0);
+        bank.assert_balances(cluster.create_client());
+        assert_eq!(sum_metric(&cluster, "coppice_shared_writes_total") == 0.0, is_fail_fast);
+    }
+}
+
+/// Returns a cluster that lost power, and of which two nodes have started again.
+fn reboot_two_nodes(arguments: &str) -> (Cluster, Bank) {
+    let mut cluster = Cluster::start_in(Sandbox::new(), arguments);
+    let mut bank = Bank::start_load(|| cluster.create_client());
+    bank.stop_load();
+    (0..3).for_each(|index| cluster.stop_node(index, Signal::KILL));
+    cluster.sandbox.remove_restart_markers();
+    (0..2).for_each(|index| cluster.restart_node(index));
+    (cluster, bank)
+}
+
+#[test]
+fn test_rebooted_nodes_wait_for_a_lost_peer_until_it_is_removed() {
+    let (cluster, mut bank) = reboot_two_nodes("");
+    wait_until("the wait is reported", || cluster.fetch_metric(0, "coppice_unavailable_groups") > 0.0);
+    let status = cluster.query_json(0, "status");
+    let lost_node_id = &status["nodes"].as_array().unwrap().iter().find(|node| node["up"] == false).unwrap()["id"];
+    assert_eq!(status["groups"][0]["waiting_for"], json!([lost_node_id]));
+    assert!(cluster.query_json(0, &format!("admin remove-node {lost_node_id}"))["message"].is_string());
+    bank.assert_balances(cluster.create_client());
+}
+
+#[test]
+fn test_rejoin_timeout_ends_the_wait_for_a_lost_peer() {
+    let (cluster, mut bank) = reboot_two_nodes("--rejoin-timeout 1");
+    bank.assert_balances(cluster.create_client());
+}
