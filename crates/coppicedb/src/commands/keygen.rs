@@ -14,11 +14,15 @@ pub struct KeygenOptions {
     /// Path of the new cluster key file
     #[arg(long, env = "COPPICE_CLUSTER_KEY_FILE", value_name = "FILE", default_value = "cluster.key")]
     cluster_key_file: PathBuf,
+    /// Write no cluster key, as for the rotation of an access key
+    #[arg(long, env = "COPPICE_ACCESS_KEY_ONLY")]
+    access_key_only: bool,
 }
 
 pub fn write_key_files(options: &KeygenOptions) -> Result<()> {
-    let KeygenOptions { credentials_file, cluster_key_file } = options;
-    for path in [credentials_file, cluster_key_file] {
+    let KeygenOptions { credentials_file, cluster_key_file, access_key_only } = options;
+    let cluster_key_file = (!access_key_only).then_some(cluster_key_file);
+    for path in std::iter::once(credentials_file).chain(cluster_key_file) {
         ensure!(!path.exists(), "{} exists, and a key is never overwritten; choose another path", path.display());
     }
     let mut random_bytes = [0; 28];
@@ -26,9 +30,11 @@ pub fn write_key_files(options: &KeygenOptions) -> Result<()> {
     let (key_id, secret) = (hex::encode_upper(&random_bytes[..8]), hex::encode(&random_bytes[8..]));
     let credentials = format!("[default]\naws_access_key_id = COPP{key_id}\naws_secret_access_key = {secret}\n");
     write_private_file(credentials_file, &credentials)?;
-    write_private_file(cluster_key_file, &ClusterKey::generate_key().format_text())?;
     println!("Wrote {}: the access key for clients and nodes (--credentials-file)", credentials_file.display());
-    println!("Wrote {}: the secret for nodes only (--cluster-key-file)", cluster_key_file.display());
+    if let Some(path) = cluster_key_file {
+        write_private_file(path, &ClusterKey::generate_key().format_text())?;
+        println!("Wrote {}: the secret for nodes only (--cluster-key-file)", path.display());
+    }
     Ok(())
 }
 

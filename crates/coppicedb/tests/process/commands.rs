@@ -45,6 +45,7 @@ fn test_startup_errors_say_what_to_do() {
     let sandbox = Sandbox::new();
     let port = sandbox.first_port;
     sandbox.expect_failure(&format!("status --endpoint {}", sandbox.get_url(0)), "start a node");
+    sandbox.expect_failure(&format!("bench purlane --endpoints {}", sandbox.get_url(0)), "start a cluster");
     let mut node = sandbox.spawn_node(0, "");
     wait_until("the node listens", || send_get(&sandbox.get_url(0), "/health").is_some());
     let port_advice = "choose another address with --listen";

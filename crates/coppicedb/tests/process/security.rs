@@ -22,6 +22,8 @@ fn test_keygen_writes_private_files_once() {
         assert_eq!(fs::metadata(sandbox.get_path(name)).unwrap().permissions().mode() & 0o777, 0o600);
     }
     sandbox.expect_failure("keygen", "never overwritten");
+    sandbox.expect_success("keygen --access-key-only --credentials-file new-credentials");
+    Credentials::load(&sandbox.get_path("new-credentials")).unwrap();
 }
 
 #[test]

@@ -48,6 +48,11 @@ impl Bench<'_> {
     pub(super) fn create_tables(&self) -> Result<()> {
         let context = &self.context;
         let arguments = &context.arguments;
+        ensure!(
+            !context.endpoints.iter().all(|endpoint| endpoint.refuses_connections()),
+            "nothing listens at --endpoints={}; start a cluster, or give its URLs",
+            arguments.endpoints.join(",")
+        );
         run_task(async || {
             let client = Client::new(context);
             if let Some(table) = arguments.get_history_table() {

@@ -14,6 +14,7 @@ use tokio::net::TcpStream;
 const INITIAL_READ_BYTES: usize = 16 << 10;
 /// Twice DynamoDB's largest response.
 const MAX_RESPONSE_BYTES: usize = 32 << 20;
+const PROBE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
 
 pub(crate) struct Endpoint {
     /// The value of the `host` header.
@@ -31,6 +32,13 @@ impl Endpoint {
         let address = format!("{}:{}", authority.host(), authority.port_u16().unwrap_or(80));
         let addresses = address.to_socket_addrs().with_context(|| format!("cannot resolve the endpoint {url:?}"))?;
         Ok(Self { authority: authority.to_string(), addresses: addresses.collect() })
+    }
+
+    pub fn refuses_connections(&self) -> bool {
+        self.addresses.iter().all(|address| {
+            let result = std::net::TcpStream::connect_timeout(address, PROBE_TIMEOUT);
+            result.is_err_and(|error| error.kind() == std::io::ErrorKind::ConnectionRefused)
+        })
     }
 }
 
