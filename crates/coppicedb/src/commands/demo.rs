@@ -36,22 +36,15 @@ pub struct DemoOptions {
 
 #[derive(Clone, Copy)]
 enum Step {
-    LowerWriteLimit,
     AnnounceViralKey,
-    ShowTree,
+    ShowViralTree,
     KillLeader,
     RestartNode,
 }
 
 /// The steps, by percentage of the duration. The workload's viral key ramps up from 10% to 30% and cools from 70%.
-const SCRIPT: [(u64, Step); 6] = [
-    (10, Step::LowerWriteLimit),
-    (10, Step::AnnounceViralKey),
-    (20, Step::ShowTree),
-    (50, Step::ShowTree),
-    (50, Step::KillLeader),
-    (70, Step::RestartNode),
-];
+const SCRIPT: [(u64, Step); 4] =
+    [(10, Step::AnnounceViralKey), (50, Step::ShowViralTree), (50, Step::KillLeader), (70, Step::RestartNode)];
 
 enum BenchEvent {
     Phase(Phase),
@@ -68,8 +61,7 @@ pub fn run_demo(options: &DemoOptions) -> Result<()> {
         threads: Some(1),
         memory: Some(256 << 20),
         split_size: Some(SPLIT_SIZE_BYTES),
-        // The fill is a burst that would split the table by heat before the game begins.
-        split_write_rate: Some(u32::MAX),
+        split_write_rate: Some(SPLIT_WRITE_RATE),
         runtime_dir: runtime_directory.as_ref().map(|directory| directory.path().join("markers")),
         ..SharedOptions::default()
     };
@@ -146,7 +138,12 @@ impl Demo<'_> {
             "bench viral --endpoints {endpoints} --tables {TABLE_NAME} --players {PLAYER_COUNT} --rate {rate} \
              --duration {duration} --threads 1"
         );
-        let arguments = BenchArguments::try_parse_from(command.split_whitespace())?;
+        let parse_arguments =
+            |phases| BenchArguments::try_parse_from(command.split_whitespace().chain(["--phases", phases]));
+        run_bench_with_progress(parse_arguments("create")?, &mut |_| {})?;
+        // The fill is a burst that would split the table by heat before the game begins.
+        self.set_write_limit(u32::MAX)?;
+        let arguments = parse_arguments("fill,run,verify")?;
         let (sender, receiver) = mpsc::channel();
         thread::spawn(move || {
             let result = run_bench_with_progress(arguments, &mut |progress| {
@@ -207,22 +204,37 @@ impl Demo<'_> {
 
     fn run_step(&mut self, step: Step) -> Result<()> {
         match step {
-            Step::LowerWriteLimit => {
-                let (table, write_rate) = (TABLE_NAME.into(), Some(SPLIT_WRITE_RATE));
-                let request = AdminRequest::SetLimits { table, size_bytes: None, write_rate, read_rate: None };
-                self.cluster.nodes[0].client.fetch_json(&request).map(drop)
-            }
             Step::AnnounceViralKey => {
+                self.set_write_limit(SPLIT_WRITE_RATE)?;
                 print_heading("A guild bank goes viral: one hash key gets half of all writes")?;
                 print_text(format_args!("A leaf now also splits at {SPLIT_WRITE_RATE} writes/s."))
             }
-            Step::ShowTree => self.print_tree(),
+            Step::ShowViralTree => {
+                print_heading("The bank has split by sort key, and leaves migrate away from the busiest node")?;
+                self.print_tree()?;
+                self.print_node_rates()
+            }
             Step::KillLeader => self.kill_busiest_leader(),
             Step::RestartNode => {
                 self.cluster.nodes[self.killed_node_index].start_process()?;
                 print_heading("Restarted that node; it catches up while the bank cools")
             }
         }
+    }
+
+    fn set_write_limit(&self, write_rate: u32) -> Result<()> {
+        let (table, write_rate) = (TABLE_NAME.into(), Some(write_rate));
+        let request = AdminRequest::SetLimits { table, size_bytes: None, write_rate, read_rate: None };
+        self.cluster.nodes[0].client.fetch_json(&request).map(drop)
+    }
+
+    fn print_node_rates(&self) -> Result<()> {
+        let status: ClusterStatus = self.cluster.nodes[0].client.fetch_response(&AdminRequest::Status)?;
+        print_text("\n")?;
+        status.nodes.iter().try_for_each(|node| {
+            let leaves = report::format_count(node.leaf_count, "leaf", "leaves");
+            print_text(format_args!("{} leads {leaves} with {:.0} writes/s", node.api_url, node.write_rate))
+        })
     }
 
     fn kill_busiest_leader(&mut self) -> Result<()> {

@@ -69,6 +69,9 @@ fn mark_drawn_vertices(partitions: &[TreePartition], vertices: &mut [Vertex], ma
 fn format_row(branch: &str, partition: &TreePartition) -> [String; 6] {
     let hash_range = format!("{:.1}-{:.1}%", partition.start_fraction * 100.0, partition.end_fraction * 100.0);
     let label = match (&partition.hash_key, partition.kind) {
+        (_, PartitionKind::Forwarder) if partition.start_fraction == partition.end_fraction => {
+            return create_label_row(format!("{branch}split by sort key"));
+        }
         (_, PartitionKind::Forwarder) => return create_label_row(format!("{branch}split {hash_range}")),
         (Some(key), _) => format!("range {:?}", key.chars().take(MAX_KEY_CHARACTER_COUNT).collect::<String>()),
         (None, _) => format!("hash {hash_range}"),
