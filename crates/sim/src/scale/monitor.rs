@@ -1,4 +1,7 @@
 //! Prints the cluster's resource usage and service at regular intervals. It only reads the nodes.
+//!
+//! A pair is the median and the maximum of the machines; that of `groups` is the active and all. `busy_percent` is
+//! modelled, and can exceed 100 when a long turn starts in the interval. The `host_` values are measured.
 
 use std::cell::RefCell;
 use std::rc::Rc;
