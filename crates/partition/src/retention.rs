@@ -200,7 +200,7 @@ impl RetentionLog {
 
     fn append_record(&mut self, store: &mut dyn GroupStore, record: &Record) {
         let key = encode_sequence(self.open_block.end_sequence);
-        store.write(Effect::Put { column: self.column, key, value: encode(record) });
+        store.write(Effect::Insert { column: self.column, key, value: encode(record) });
         self.add_to_open_block(record);
         if self.open_index_keys.len() >= BLOCK_RECORD_COUNT * size_of::<u64>() {
             self.close_block(store);

@@ -63,7 +63,7 @@ impl StoreId {
             Effect::Delete { column, key } => storage.delete(self.get_space(column), key),
             Effect::DeleteRange { column, range } => storage.delete_range(self.get_space(column), &range),
             Effect::Move { source_column, source_key, column, key } => {
-                if let Some(value) = storage.get(self.get_space(source_column), &source_key) {
+                if let Some(value) = storage.get_uncached(self.get_space(source_column), &source_key) {
                     storage.delete(self.get_space(source_column), source_key);
                     storage.put(self.get_space(column), key, value);
                 }

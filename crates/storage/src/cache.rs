@@ -1,6 +1,7 @@
 //! A byte-bounded cache of values, with CLOCK eviction.
 //!
 //! Invariant: a value that the cache returns is the store's current one, because every write passes through it.
+//! Only spaces that are read are cached, so a follower's writes cost no lookup and take no memory from the leaders.
 //! A range deletion cannot enumerate a hash table, so it is recorded with an epoch and checked at lookup.
 
 use std::collections::VecDeque;
@@ -94,7 +95,10 @@ impl ItemCache {
     }
 
     pub fn get(&mut self, space: SpaceId, key: &[u8]) -> Option<Bytes> {
-        let index = self.find_index(space, key)?;
+        let Some(index) = self.find_index(space, key) else {
+            self.register_space(space);
+            return None;
+        };
         let slot = self.slots[index].as_mut()?;
         let is_valid = slot.epoch == self.epoch
             || self.spaces.get(&space).is_some_and(|state| {
@@ -113,7 +117,7 @@ impl ItemCache {
     /// Adds `key`, which must not be cached. `value` must not be a slice of a larger allocation.
     pub fn insert(&mut self, space: SpaceId, key: &[u8], value: Bytes) {
         let (hash, epoch) = (self.compute_hash(space, key), self.epoch);
-        self.spaces.entry(space).or_insert_with(|| SpaceState { first_epoch: epoch, ..SpaceState::default() });
+        self.register_space(space);
         let slot = Slot { hash, space, key: InlineKey::from_slice(key), value, epoch, is_referenced: false };
         self.size_bytes += slot.get_size_bytes();
         let index = self.free_indexes.pop().unwrap_or_else(|| {
@@ -128,9 +132,12 @@ impl ItemCache {
 
     /// Records a put. An uncached key is added only while there is room, so a write that nobody reads evicts nothing.
     pub fn update(&mut self, space: SpaceId, key: &[u8], value: &Bytes) {
+        if !self.spaces.contains_key(&space) {
+            return;
+        }
         if let Some(slot) = self.find_index(space, key).and_then(|index| self.slots[index].as_mut()) {
             self.size_bytes -= slot.get_size_bytes();
-            slot.value = value.clone();
+            (slot.value, slot.epoch) = (value.clone(), self.epoch);
             self.size_bytes += slot.get_size_bytes();
             self.evict_excess();
         } else if self.size_bytes + value.len() < self.capacity_bytes / 8 * 7 {
@@ -139,7 +146,9 @@ impl ItemCache {
     }
 
     pub fn delete(&mut self, space: SpaceId, key: &[u8]) {
-        if let Some(index) = self.find_index(space, key) {
+        if self.spaces.contains_key(&space)
+            && let Some(index) = self.find_index(space, key)
+        {
             self.remove_slot(index);
         }
     }
@@ -160,6 +169,10 @@ impl ItemCache {
     pub fn drop_spaces(&mut self, spaces: &std::ops::Range<SpaceId>) {
         self.epoch += 1;
         self.spaces.retain(|space, _| !spaces.contains(space));
+    }
+
+    fn register_space(&mut self, space: SpaceId) {
+        self.spaces.entry(space).or_insert_with(|| SpaceState { first_epoch: self.epoch, ..SpaceState::default() });
     }
 
     fn compute_hash(&self, space: SpaceId, key: &[u8]) -> u32 {

@@ -39,7 +39,8 @@ impl StoreModel {
                 self.0.retain(|(space, _), _| !spaces.contains(space));
                 storage.drop_spaces(spaces);
             }
-            1..8 => {
+            1 => storage.evict_spaces(generate_spaces(rng)),
+            2..8 => {
                 let range = generate_range(rng);
                 self.0.retain(|(other_space, key), _| *other_space != space || !range.contains(key));
                 storage.delete_range(space, &range);

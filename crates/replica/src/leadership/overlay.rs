@@ -10,7 +10,7 @@ use std::ops::Bound::{Excluded, Included};
 use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange};
 use coppicedb_protocol::{Column, Effect, GroupId, GroupStore, LogIndex, ScanRequest, Term, Ticket};
-use coppicedb_storage::{ScanExtent, Storage, Visitor};
+use coppicedb_storage::{ScanExtent, SpaceId, Storage, Visitor};
 use raft::eraftpb::Entry;
 
 use crate::log::Payload;
@@ -137,14 +137,19 @@ impl<'a> LeaderStore<'a> {
     }
 
     /// Returns the value, and the index of the unapplied entry that decided it or 0.
-    fn find_value(&mut self, column: Column, key: &[u8]) -> (Option<Bytes>, LogIndex) {
+    fn find_value(
+        &mut self,
+        column: Column,
+        key: &[u8],
+        read_storage: impl FnOnce(&mut Storage, SpaceId, &[u8]) -> Option<Bytes>,
+    ) -> (Option<Bytes>, LogIndex) {
         let overlay = self.overlay.get_column(column);
         if let Some(version) = overlay.versions.get(key) {
             (version.value.clone(), version.index)
         } else if let Some(index) = overlay.find_range_deletion(key) {
             (None, index)
         } else {
-            (self.storage.get(self.store_id.get_space(column), key), 0)
+            (read_storage(self.storage, self.store_id.get_space(column), key), 0)
         }
     }
 
@@ -155,7 +160,7 @@ impl<'a> LeaderStore<'a> {
 
 impl GroupStore for LeaderStore<'_> {
     fn get(&mut self, column: Column, key: &[u8]) -> Option<Bytes> {
-        let (value, index) = self.find_value(column, key);
+        let (value, index) = self.find_value(column, key, Storage::get);
         self.overlay.read_dependency = self.overlay.read_dependency.max(index);
         value
     }
@@ -217,7 +222,7 @@ impl GroupStore for LeaderStore<'_> {
                 range.start.len() + range.end.len()
             }
             Effect::Move { source_column, source_key, column, key } => {
-                if let (Some(value), _) = self.find_value(*source_column, source_key) {
+                if let (Some(value), _) = self.find_value(*source_column, source_key, Storage::get_uncached) {
                     self.set_version(*source_column, source_key, None);
                     self.set_version(*column, key, Some(value));
                 }

@@ -228,6 +228,7 @@ impl Replica {
             && ended.is_serving
         {
             tracing::info!(%group_id, term = ended.term, "leadership lost");
+            context.storage.evict_spaces(self.core.store_id.get_spaces());
             context.events.push_back(ReplicaEvent::LeadershipLost(group_id));
         }
         if is_leader {

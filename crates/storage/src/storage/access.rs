@@ -20,15 +20,22 @@ impl Storage {
             self.counters.cache_hit_count += 1;
             return Some(value);
         }
-        let value = match self.layers.get_buffered(space, key) {
-            Some(value) => value?.clone(),
-            None => {
-                self.counters.engine_read_count += 1;
-                self.layers.get_checkpointed(space, key)?
-            }
-        };
+        let value = self.get_uncached(space, key)?;
         self.cache.insert(space, key, value.clone());
         Some(value)
+    }
+
+    /// Like [`Self::get`], for a value that is read once. It does not make `space` a cached one.
+    pub fn get_uncached(&mut self, space: SpaceId, key: &[u8]) -> Option<Bytes> {
+        self.layers.get_buffered(space, key).map(Option::<&Bytes>::cloned).unwrap_or_else(|| {
+            self.counters.engine_read_count += 1;
+            self.layers.get_checkpointed(space, key)
+        })
+    }
+
+    /// Stops caching `spaces` until their next [`Self::get`].
+    pub fn evict_spaces(&mut self, spaces: Range<SpaceId>) {
+        self.cache.drop_spaces(&spaces);
     }
 
     /// Visits the entries of `range` in order until `visit` returns false. Errors are latched as in [`Self::get`].
