@@ -17,21 +17,21 @@ impl Column {
     pub const COUNT: u8 = 8;
 }
 
-/// A change to a group's store.
+/// A change to a group's store. With `B` = `&[u8]`, it borrows its keys and value from a log entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub enum Effect {
+pub enum Effect<B = Bytes> {
     /// Sets a value.
-    Put { column: Column, key: Bytes, value: Bytes },
+    Put { column: Column, key: B, value: B },
     /// Sets the value of a key that was never written before. Deleting it before a checkpoint needs no tombstone.
-    Insert { column: Column, key: Bytes, value: Bytes },
+    Insert { column: Column, key: B, value: B },
     /// Removes a key.
-    Delete { column: Column, key: Bytes },
+    Delete { column: Column, key: B },
     /// Removes a range of keys.
     DeleteRange { column: Column, range: KeyRange },
     /// Sets `key` to the value of the existing `source_key`, so that a value that is already logged is not sent again.
     /// The source is removed.
-    Move { source_column: Column, source_key: Bytes, column: Column, key: Bytes },
+    Move { source_column: Column, source_key: B, column: Column, key: B },
 }
 
 /// A group's store on its leader.

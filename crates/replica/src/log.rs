@@ -14,18 +14,20 @@ use crate::identity::{Configuration, LogPosition};
 
 /// The content of an entry. The entry with which a leader starts its term has none.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Payload {
-    Effects(Vec<Effect>),
+pub(crate) enum Payload<B = Bytes> {
+    Effects(Vec<Effect<B>>),
     Configuration(Configuration),
     /// Every replica hashes its store at this entry.
     Checksum,
 }
 
-impl Payload {
-    pub fn from_entry(entry: &Entry) -> Option<Self> {
+impl<'a> Payload<&'a [u8]> {
+    pub fn from_entry(entry: &'a Entry) -> Option<Self> {
         (!entry.data.is_empty()).then(|| decode_stored(&entry.data))
     }
+}
 
+impl Payload {
     /// Returns an entry whose term and index Raft has yet to assign.
     pub fn to_entry(&self) -> Entry {
         LogEntry { term: 0, is_configuration: matches!(self, Self::Configuration(_)), payload: encode(self) }

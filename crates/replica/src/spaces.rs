@@ -52,20 +52,22 @@ impl StoreId {
 
     pub fn insert_entries(self, storage: &mut Storage, entries: Vec<StoreEntry>) {
         for StoreEntry { column, key, value } in entries {
-            storage.insert_new(self.get_space(column), key, value);
+            storage.insert_new(self.get_space(column), &key, &value);
         }
     }
 
-    pub fn apply_effect(self, storage: &mut Storage, effect: Effect) {
-        match effect {
-            Effect::Put { column, key, value } => storage.put(self.get_space(column), key, value),
-            Effect::Insert { column, key, value } => storage.insert_new(self.get_space(column), key, value),
-            Effect::Delete { column, key } => storage.delete(self.get_space(column), key),
-            Effect::DeleteRange { column, range } => storage.delete_range(self.get_space(column), &range),
-            Effect::Move { source_column, source_key, column, key } => {
-                if let Some(value) = storage.get_uncached(self.get_space(source_column), &source_key) {
-                    storage.delete(self.get_space(source_column), source_key);
-                    storage.put(self.get_space(column), key, value);
+    pub fn apply_effects(self, storage: &mut Storage, effects: &[Effect<impl AsRef<[u8]>>]) {
+        for effect in effects {
+            match effect {
+                Effect::Put { column, key, value } => storage.put(self.get_space(*column), key.as_ref(), value.as_ref()),
+                Effect::Insert { column, key, value } => {
+                    storage.insert_new(self.get_space(*column), key.as_ref(), value.as_ref());
+                }
+                Effect::Delete { column, key } => storage.delete(self.get_space(*column), key.as_ref()),
+                Effect::DeleteRange { column, range } => storage.delete_range(self.get_space(*column), range),
+                Effect::Move { source_column, source_key, column, key } => {
+                    let (source_space, space) = (self.get_space(*source_column), self.get_space(*column));
+                    storage.move_value(source_space, source_key.as_ref(), space, key.as_ref());
                 }
             }
         }

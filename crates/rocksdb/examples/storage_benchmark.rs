@@ -109,13 +109,13 @@ impl Node {
         self.write_count += 1;
         let encode_count = |count: u64| Bytes::copy_from_slice(&count.to_be_bytes());
         if self.write_count.is_multiple_of(4) {
-            self.storage.insert_new(SpaceId(space.0 + 1), encode_count(self.write_count), value.slice(..64));
+            self.storage.insert_new(SpaceId(space.0 + 1), &encode_count(self.write_count), &value[..64]);
         }
         if self.write_count.is_multiple_of(4096) {
             let end = encode_count(self.write_count.saturating_sub(RECORD_LIFETIME));
             self.storage.delete_range(SpaceId(space.0 + 1), &KeyRange { start: Bytes::new(), end });
         }
-        self.storage.put(space, key, value);
+        self.storage.put(space, &key, &value);
     }
 
     fn read_items(&mut self, skew: f64, read_count: u64) {

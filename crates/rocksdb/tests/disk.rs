@@ -30,7 +30,7 @@ impl Directories {
     /// Checkpoints 1,000 values, and returns the table file that holds them.
     fn write_table_file(&self) -> PathBuf {
         let mut opened = self.open_storage().unwrap();
-        (0..1000u32).for_each(|key| opened.storage.put(SPACE, key.to_be_bytes().to_vec().into(), vec![7; 500].into()));
+        (0..1000u32).for_each(|key| opened.storage.put(SPACE, &key.to_be_bytes(), &[7; 500]));
         complete_checkpoint(&mut opened);
         let paths = fs::read_dir(self.0.path().join("store")).unwrap().map(|entry| entry.unwrap().path());
         let table_paths = paths.filter(|path| path.extension().is_some_and(|extension| extension == "sst"));
@@ -77,7 +77,7 @@ fn run_counter(data_directory: &Path, runtime_directory: &Path) {
         let counter = opened.storage.get_appended_sequence().0 + 1;
         let value = Bytes::copy_from_slice(&counter.to_le_bytes());
         opened.storage.append_record(|output| output.extend_from_slice(&value));
-        (0..3).for_each(|space| opened.storage.put(SpaceId(space), "counter".into(), value.clone()));
+        (0..3).for_each(|space| opened.storage.put(SpaceId(space), b"counter", &value));
         if counter.is_multiple_of(3) {
             opened.storage.begin_checkpoint(value);
         }

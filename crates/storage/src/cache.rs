@@ -13,7 +13,8 @@ use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::SpaceId;
-use crate::write_buffer::{InlineKey, get_entry_bytes};
+use crate::arena::InlineKey;
+use crate::write_buffer::get_entry_bytes;
 
 /// The index is preallocated for entries of this size, because growing it stalls the core thread.
 const PREALLOCATED_ENTRY_BYTES: usize = 1024;
@@ -43,7 +44,8 @@ struct Slot {
 
 impl Slot {
     fn get_size_bytes(&self) -> usize {
-        get_entry_bytes(&self.key, Some(&self.value))
+        // Allocators round sizes up.
+        get_entry_bytes(&self.key) + self.value.len() * 9 / 8
     }
 }
 
@@ -131,17 +133,17 @@ impl ItemCache {
     }
 
     /// Records a put. An uncached key is added only while there is room, so a write that nobody reads evicts nothing.
-    pub fn update(&mut self, space: SpaceId, key: &[u8], value: &Bytes) {
+    pub fn update(&mut self, space: SpaceId, key: &[u8], value: &[u8]) {
         if !self.spaces.contains_key(&space) {
             return;
         }
         if let Some(slot) = self.find_index(space, key).and_then(|index| self.slots[index].as_mut()) {
             self.size_bytes -= slot.get_size_bytes();
-            (slot.value, slot.epoch) = (value.clone(), self.epoch);
+            (slot.value, slot.epoch) = (Bytes::copy_from_slice(value), self.epoch);
             self.size_bytes += slot.get_size_bytes();
             self.evict_excess();
         } else if self.size_bytes + value.len() < self.capacity_bytes / 8 * 7 {
-            self.insert(space, key, value.clone());
+            self.insert(space, key, Bytes::copy_from_slice(value));
         }
     }
 

@@ -7,6 +7,7 @@
 //! Invariant: the store has no log of its own. After a crash it holds exactly the state of one checkpoint, and the log
 //! holds every synced record that was appended after that checkpoint began. The caller replays those records.
 
+mod arena;
 mod cache;
 mod checkpoint;
 mod config;

@@ -47,14 +47,21 @@ impl StoreModel {
             }
             8..30 => {
                 self.0.remove(&(space, key.clone()));
-                storage.delete(space, key);
+                storage.delete(space, &key);
+            }
+            30..40 => {
+                let (source_space, source_key) = (SpaceId(rng.u64(..SPACE_COUNT)), generate_key(rng));
+                storage.move_value(source_space, &source_key, space, &key);
+                if let Some(value) = self.0.remove(&(source_space, source_key)) {
+                    self.0.insert((space, key), value);
+                }
             }
             _ => {
                 let value: Bytes = (0..rng.usize(..40)).map(|_| rng.u8(..)).collect();
                 if self.0.insert((space, key.clone()), value.clone()).is_none() && rng.bool() {
-                    storage.insert_new(space, key, value);
+                    storage.insert_new(space, &key, &value);
                 } else {
-                    storage.put(space, key, value);
+                    storage.put(space, &key, &value);
                 }
             }
         }

@@ -13,6 +13,8 @@ use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange};
 use smallvec::SmallVec;
 
+use crate::arena::{InlineKey, ValueArena};
+
 /// Estimated memory that an entry occupies beside its key and value.
 const ENTRY_OVERHEAD_BYTES: usize = 160;
 
@@ -28,9 +30,6 @@ impl SpaceId {
 /// Receives a key and its value, and returns whether the scan continues.
 pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> bool + 'a;
 
-/// A copy of a key. A typical one needs no allocation, and comparing it follows no pointer.
-pub(crate) type InlineKey = SmallVec<[u8; 56]>;
-
 #[derive(Clone, Debug)]
 struct Entry {
     /// `None` is a tombstone.
@@ -45,12 +44,13 @@ pub struct SpaceBuffer {
     entries: BTreeMap<InlineKey, Entry>,
     /// Start to end of ranges that neither overlap nor touch.
     deleted_ranges: BTreeMap<Bytes, Bytes>,
-    size_bytes: usize,
+    index_bytes: usize,
+    arena: ValueArena,
 }
 
-/// Returns the estimated memory of an entry of a write buffer or the item cache. Allocators round sizes up.
-pub(crate) fn get_entry_bytes(key: &[u8], value: Option<&Bytes>) -> usize {
-    ENTRY_OVERHEAD_BYTES + key.len() + value.map_or(0, Bytes::len) * 9 / 8
+/// Returns the estimated memory of an entry of a write buffer or the item cache, without its value.
+pub(crate) fn get_entry_bytes(key: &[u8]) -> usize {
+    ENTRY_OVERHEAD_BYTES + key.len()
 }
 
 impl SpaceBuffer {
@@ -66,41 +66,42 @@ impl SpaceBuffer {
 
     /// Returns the estimated memory use.
     pub fn get_size_bytes(&self) -> usize {
-        self.size_bytes
+        self.index_bytes + self.arena.get_size_bytes()
     }
 
-    fn write_entry(&mut self, key: Bytes, value: Option<Bytes>, is_new: bool) {
-        self.size_bytes += get_entry_bytes(&key, value.as_ref());
-        match self.entries.entry(InlineKey::from_slice(&key)) {
+    fn write_entry(&mut self, key: &[u8], value: Option<Bytes>, is_new: bool) {
+        match self.entries.entry(InlineKey::from_slice(key)) {
             btree_map::Entry::Vacant(slot) => {
+                self.index_bytes += get_entry_bytes(key);
                 slot.insert(Entry { value, is_new });
             }
-            btree_map::Entry::Occupied(mut slot) => {
-                self.size_bytes -= get_entry_bytes(slot.key(), slot.get().value.as_ref());
-                if value.is_none() && slot.get().is_new {
-                    self.size_bytes -= get_entry_bytes(slot.key(), None);
-                    slot.remove();
-                } else {
-                    slot.get_mut().value = value;
-                }
+            btree_map::Entry::Occupied(slot) if value.is_none() && slot.get().is_new => {
+                self.index_bytes -= get_entry_bytes(key);
+                slot.remove();
             }
+            btree_map::Entry::Occupied(mut slot) => slot.get_mut().value = value,
         }
+    }
+
+    fn copy_entry(&mut self, key: &[u8], value: &[u8], is_new: bool) {
+        let value = self.arena.copy_value(value);
+        self.write_entry(key, Some(value), is_new);
     }
 
     fn delete_range(&mut self, range: &KeyRange) {
         let keys = InlineKey::from_slice(&range.start)..InlineKey::from_slice(&range.end);
-        for (key, entry) in self.entries.extract_if(keys, |_, _| true) {
-            self.size_bytes -= get_entry_bytes(&key, entry.value.as_ref());
+        for (key, _) in self.entries.extract_if(keys, |_, _| true) {
+            self.index_bytes -= get_entry_bytes(&key);
         }
         let (mut start, mut end) = (Bytes::copy_from_slice(&range.start), Bytes::copy_from_slice(&range.end));
         while let Some((other_start, other_end)) = self.find_deleted_range(&end).filter(|other| *other.1 >= start) {
             let (other_start, other_end) = (other_start.clone(), other_end.clone());
             self.deleted_ranges.remove(&other_start);
-            self.size_bytes -= get_entry_bytes(&other_start, Some(&other_end));
+            self.index_bytes -= get_entry_bytes(&other_start) + other_end.len();
             start = start.min(other_start);
             end = end.max(other_end);
         }
-        self.size_bytes += get_entry_bytes(&start, Some(&end));
+        self.index_bytes += get_entry_bytes(&start) + end.len();
         self.deleted_ranges.insert(start, end);
     }
 
@@ -140,7 +141,7 @@ impl WriteBuffer {
     /// Returns `None` if the base decides, `Some(None)` if `key` is deleted, and otherwise its value.
     pub fn get(&self, space: SpaceId, key: &[u8]) -> Option<Option<&Bytes>> {
         if let Some(buffer) = self.spaces.get(&space) {
-            if let Some(entry) = buffer.entries.get(key) {
+            if let Some(entry) = buffer.entries.get(&InlineKey::from_slice(key)) {
                 return Some(entry.value.as_ref());
             }
             if buffer.find_deleted_range(key).is_some_and(|(_, end)| *key < **end) {
@@ -181,17 +182,22 @@ impl WriteBuffer {
     }
 
     /// Sets `key` to `value`.
-    pub fn put(&mut self, space: SpaceId, key: Bytes, value: Bytes) {
-        self.update_space(space, |buffer| buffer.write_entry(key, Some(value), false));
+    pub fn put(&mut self, space: SpaceId, key: &[u8], value: &[u8]) {
+        self.update_space(space, |buffer| buffer.copy_entry(key, value, false));
     }
 
     /// Sets `key`, which must be absent, to `value`. Deleting it from this buffer then leaves no tombstone.
-    pub fn insert_new(&mut self, space: SpaceId, key: Bytes, value: Bytes) {
-        self.update_space(space, |buffer| buffer.write_entry(key, Some(value), true));
+    pub fn insert_new(&mut self, space: SpaceId, key: &[u8], value: &[u8]) {
+        self.update_space(space, |buffer| buffer.copy_entry(key, value, true));
+    }
+
+    /// Sets `key` to a `value` that this buffer returned, and whose memory it therefore counts already.
+    pub(crate) fn put_buffered(&mut self, space: SpaceId, key: &[u8], value: Bytes) {
+        self.update_space(space, |buffer| buffer.write_entry(key, Some(value), false));
     }
 
     /// Deletes `key`.
-    pub fn delete(&mut self, space: SpaceId, key: Bytes) {
+    pub fn delete(&mut self, space: SpaceId, key: &[u8]) {
         self.update_space(space, |buffer| buffer.write_entry(key, None, false));
     }
 
@@ -208,7 +214,7 @@ impl WriteBuffer {
             return;
         }
         for (_, buffer) in self.spaces.extract_if(spaces.clone(), |_, _| true) {
-            self.size_bytes -= buffer.size_bytes;
+            self.size_bytes -= buffer.get_size_bytes();
         }
         self.dropped_spaces.retain(|other| {
             let is_separate = other.end < spaces.start || spaces.end < other.start;
@@ -228,7 +234,7 @@ impl WriteBuffer {
 
     /// Returns whether the buffer changes nothing.
     pub fn is_empty(&self) -> bool {
-        self.size_bytes == 0 && self.dropped_spaces.is_empty()
+        self.spaces.values().all(|buffer| buffer.index_bytes == 0) && self.dropped_spaces.is_empty()
     }
 
     /// Returns the dropped spaces as disjoint ascending ranges. They apply before [`Self::iterate_spaces`].
@@ -260,9 +266,9 @@ impl WriteBuffer {
     fn update_space(&mut self, space: SpaceId, update: impl FnOnce(&mut SpaceBuffer)) {
         assert!(SpaceId::ALL.contains(&space), "space={space:?} is reserved");
         let buffer = Arc::make_mut(self.spaces.entry(space).or_default());
-        self.size_bytes -= buffer.size_bytes;
+        self.size_bytes -= buffer.get_size_bytes();
         update(buffer);
-        self.size_bytes += buffer.size_bytes;
+        self.size_bytes += buffer.get_size_bytes();
     }
 }
 

@@ -291,14 +291,13 @@ impl Replica {
         let raft_log = &self.core.raft.raft_log;
         let store_id = self.core.store_id;
         for index in raft_log.applied + 1..=raft_log.committed.min(raft_log.persisted) {
-            let proposed = self.leadership.as_mut().and_then(|leadership| leadership.overlay.take_batch(index));
-            let payload =
-                proposed.map(Payload::Effects).or_else(|| Payload::from_entry(self.core.get_log().get_entry(index)));
             self.core.raft.commit_apply(index);
-            match payload {
-                Some(Payload::Effects(effects)) => {
-                    effects.into_iter().for_each(|effect| store_id.apply_effect(&mut context.storage, effect));
-                }
+            if let Some(effects) = self.leadership.as_mut().and_then(|leadership| leadership.overlay.take_batch(index)) {
+                store_id.apply_effects(&mut context.storage, &effects);
+                continue;
+            }
+            match Payload::from_entry(self.core.get_log().get_entry(index)) {
+                Some(Payload::Effects(effects)) => store_id.apply_effects(&mut context.storage, &effects),
                 Some(Payload::Configuration(configuration)) => self.apply_configuration(context, configuration),
                 Some(Payload::Checksum) => {
                     self.checksums.begin_checksum(index, context.storage.create_snapshot(store_id.get_spaces()));

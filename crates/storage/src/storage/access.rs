@@ -1,7 +1,6 @@
 //! Reads and writes of the key-value store. A write is durable once a checkpoint that began after it is.
 //!
-//! Writes copy their keys and values. A caller's `Bytes` is usually a slice of a large network buffer, and keeping it
-//! would pin memory that the budget does not count.
+//! The item cache has copies of its own. A value of a write buffer would pin a whole chunk after its checkpoint.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,17 +19,23 @@ impl Storage {
             self.counters.cache_hit_count += 1;
             return Some(value);
         }
-        let value = self.get_uncached(space, key)?;
+        let value = match self.layers.get_buffered(space, key) {
+            Some(value) => Bytes::copy_from_slice(value?),
+            None => self.get_checkpointed(space, key)?,
+        };
         self.cache.insert(space, key, value.clone());
         Some(value)
     }
 
     /// Like [`Self::get`], for a value that is read once. It does not make `space` a cached one.
     pub fn get_uncached(&mut self, space: SpaceId, key: &[u8]) -> Option<Bytes> {
-        self.layers.get_buffered(space, key).map(Option::<&Bytes>::cloned).unwrap_or_else(|| {
-            self.counters.engine_read_count += 1;
-            self.layers.get_checkpointed(space, key)
-        })
+        let buffered = self.layers.get_buffered(space, key).map(Option::<&Bytes>::cloned);
+        buffered.unwrap_or_else(|| self.get_checkpointed(space, key))
+    }
+
+    fn get_checkpointed(&mut self, space: SpaceId, key: &[u8]) -> Option<Bytes> {
+        self.counters.engine_read_count += 1;
+        self.layers.get_checkpointed(space, key)
     }
 
     /// Stops caching `spaces` until their next [`Self::get`].
@@ -45,21 +50,32 @@ impl Storage {
     }
 
     /// Sets `key`, which must be in [`KeyRange::ALL`], to `value`.
-    pub fn put(&mut self, space: SpaceId, key: Bytes, value: Bytes) {
-        let value = Bytes::copy_from_slice(&value);
-        self.cache.update(space, &key, &value);
+    pub fn put(&mut self, space: SpaceId, key: &[u8], value: &[u8]) {
+        self.cache.update(space, key, value);
         self.layers.active.put(space, key, value);
     }
 
     /// Sets `key`, which must be absent, to `value`. If it is deleted before the next checkpoint, the engine never
     /// sees it.
-    pub fn insert_new(&mut self, space: SpaceId, key: Bytes, value: Bytes) {
-        self.layers.active.insert_new(space, key, Bytes::copy_from_slice(&value));
+    pub fn insert_new(&mut self, space: SpaceId, key: &[u8], value: &[u8]) {
+        self.layers.active.insert_new(space, key, value);
+    }
+
+    /// Sets `key` to the value of `source_key`, and deletes the latter. Does nothing if `source_key` is absent.
+    pub fn move_value(&mut self, source_space: SpaceId, source_key: &[u8], space: SpaceId, key: &[u8]) {
+        if let Some(value) = self.layers.active.get(source_space, source_key).flatten().cloned() {
+            self.delete(source_space, source_key);
+            self.cache.update(space, key, &value);
+            self.layers.active.put_buffered(space, key, value);
+        } else if let Some(value) = self.get_uncached(source_space, source_key) {
+            self.delete(source_space, source_key);
+            self.put(space, key, &value);
+        }
     }
 
     /// Deletes `key`.
-    pub fn delete(&mut self, space: SpaceId, key: Bytes) {
-        self.cache.delete(space, &key);
+    pub fn delete(&mut self, space: SpaceId, key: &[u8]) {
+        self.cache.delete(space, key);
         self.layers.active.delete(space, key);
     }
 

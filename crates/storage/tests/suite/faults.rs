@@ -82,7 +82,7 @@ fn test_engine_error_is_latched_by_every_kind_of_read() {
     for read in reads {
         let disk = MemoryDisk::new(1);
         let mut opened = open_storage(&disk);
-        opened.storage.put(SPACE, "key".into(), "value".into());
+        opened.storage.put(SPACE, b"key", b"value");
         complete_checkpoint(&mut opened, "state");
         disk.damage_engine_value();
         read(&mut opened.storage);
@@ -102,7 +102,7 @@ fn test_full_disk_is_reported_early_and_cured_by_free_space() {
     assert!(!opened.storage.get_health().is_log_blocked);
 
     let sequence = opened.storage.append_record(|output| output.extend_from_slice(&[2; 1 << 20]));
-    opened.storage.put(SPACE, "key".into(), vec![3; 1 << 20].into());
+    opened.storage.put(SPACE, b"key", &vec![3; 1 << 20]);
     let id = opened.storage.begin_checkpoint(Bytes::new()).unwrap();
     opened.run_jobs();
     assert!(opened.storage.get_health().is_log_blocked && opened.storage.get_synced_sequence() < sequence);
@@ -118,7 +118,7 @@ fn test_full_disk_is_reported_early_and_cured_by_free_space() {
 fn test_deletion_on_a_full_disk_is_checkpointed_and_frees_space() {
     let disk = MemoryDisk::new(1);
     let mut opened = open_storage(&disk);
-    opened.storage.put(SPACE, "key".into(), vec![3; 1 << 20].into());
+    opened.storage.put(SPACE, b"key", &vec![3; 1 << 20]);
     complete_checkpoint(&mut opened, "state");
     disk.set_capacity(disk.get_used_bytes() + (64 << 10));
     opened.storage.drop_spaces(SpaceId::ALL);
@@ -132,10 +132,10 @@ fn test_deletion_on_a_full_disk_is_checkpointed_and_frees_space() {
 fn test_slow_checkpoint_is_reported_as_backlog() {
     let mut opened = open_storage(&MemoryDisk::new(1));
     let value = Bytes::from(vec![0; 2 * create_config().write_buffer_bytes as usize]);
-    opened.storage.put(SPACE, "first".into(), value.clone());
+    opened.storage.put(SPACE, b"first", &value);
     assert!(opened.storage.needs_checkpoint());
     opened.storage.begin_checkpoint(Bytes::new()).unwrap();
-    opened.storage.put(SPACE, "second".into(), value);
+    opened.storage.put(SPACE, b"second", &value);
     assert!(opened.storage.get_health().is_backlogged && !opened.storage.needs_checkpoint());
     assert_eq!(opened.storage.begin_checkpoint(Bytes::new()), None);
     opened.run_jobs();
@@ -168,17 +168,18 @@ fn test_record_of_64_mib_is_recovered() {
 #[test]
 fn test_deleted_new_key_leaves_nothing_to_checkpoint() {
     let mut storage = open_storage(&MemoryDisk::new(1)).storage;
-    storage.insert_new(SPACE, "key".into(), "first".into());
-    storage.put(SPACE, "key".into(), "second".into());
-    storage.delete(SPACE, "key".into());
-    assert_eq!(storage.get_statistics().write_buffer_bytes, 0);
+    storage.insert_new(SPACE, b"key", b"first");
+    storage.put(SPACE, b"key", b"second");
+    storage.delete(SPACE, b"key");
+    let value_bytes = "first".len() + "second".len();
+    assert_eq!(storage.get_statistics().write_buffer_bytes, value_bytes as u64, "only the arena keeps memory");
 }
 
 #[test]
 fn test_cache_answers_repeated_reads_within_its_capacity() {
     let config = StorageConfig { cache_bytes: 10_000, ..create_config() };
     let mut opened = Storage::open(MemoryDisk::new(1).create_disk(), config).unwrap();
-    (0..100).for_each(|index| opened.storage.put(SPACE, vec![index].into(), vec![index; 1000].into()));
+    (0..100).for_each(|index| opened.storage.put(SPACE, &[index], &[index; 1000]));
     complete_checkpoint(&mut opened, "state");
     for index in (1..100).flat_map(|index| [0, 0, index]) {
         assert_eq!(opened.storage.get(SPACE, &[index]), Some(vec![index; 1000].into()));
@@ -190,7 +191,7 @@ fn test_cache_answers_repeated_reads_within_its_capacity() {
 #[test]
 fn test_cache_stays_coherent_across_many_range_deletions() {
     let mut opened = open_storage(&MemoryDisk::new(1));
-    (0..200).for_each(|index| opened.storage.put(SPACE, vec![index].into(), "value".into()));
+    (0..200).for_each(|index| opened.storage.put(SPACE, &[index], b"value"));
     complete_checkpoint(&mut opened, "state");
     assert!((0..200).all(|index| opened.storage.get(SPACE, &[index]).is_some()));
     for index in (0..200).step_by(2) {
