@@ -4,10 +4,13 @@ use crate::options::{LogFormat, LogOptions};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::sync::{Arc, atomic::AtomicBool};
-use std::{fs, io, io::IsTerminal, num::NonZeroUsize};
+use std::{fs, io, io::IsTerminal, num::NonZeroUsize, time::Duration};
 
 /// Background work gets about a quarter of a core that it has to share with request handling.
 const BACKGROUND_NICE_VALUE: i32 = 5;
+/// Longer than the default, which is at most 3 ms.
+const BACKGROUND_TIME_SLICE: Duration = Duration::from_millis(4);
+const SHORT_TIME_SLICE: Duration = Duration::from_micros(200);
 const MAX_RESERVED_DESCRIPTOR_COUNT: u64 = 16_384;
 
 /// Makes a panic on any thread end the process, so that no node lives on without one of its threads.
@@ -42,10 +45,32 @@ pub fn grow_descriptor_table() {
     rustix::io::fcntl_dupfd_cloexec(io::stderr(), highest_descriptor as i32).ok();
 }
 
-/// Lowers the CPU priority of the calling thread.
+/// Lowers the CPU priority of the calling thread, and lets any thread that wakes preempt it.
 pub fn lower_thread_priority() {
-    if let Err(error) = rustix::process::nice(BACKGROUND_NICE_VALUE) {
-        tracing::warn!(%error, "cannot lower the priority of a background thread");
+    set_scheduling(BACKGROUND_NICE_VALUE, BACKGROUND_TIME_SLICE);
+}
+
+/// Lets the calling thread preempt others when it wakes, without giving it a larger share of the CPU.
+pub fn shorten_time_slice() {
+    set_scheduling(0, SHORT_TIME_SLICE);
+}
+
+/// Since Linux 6.12, a thread that wakes preempts one with a longer time slice. Earlier versions ignore `time_slice`.
+fn set_scheduling(nice_increment: i32, time_slice: Duration) {
+    let time_slice = if std::env::var_os("NO_SLICE").is_some() { Duration::ZERO } else { time_slice };
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: libc::SCHED_OTHER as u32,
+        sched_flags: 0,
+        sched_nice: rustix::process::getpriority_process(None).unwrap_or(0) + nice_increment,
+        sched_priority: 0,
+        sched_runtime: time_slice.as_nanos() as u64,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the kernel only reads `attributes`, whose `size` is its size.
+    if unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &attributes, 0) } != 0 {
+        tracing::warn!(error = %io::Error::last_os_error(), nice_increment, ?time_slice, "cannot set a thread's scheduling");
     }
 }
 

@@ -59,7 +59,9 @@ impl StoreId {
     pub fn apply_effects(self, storage: &mut Storage, effects: &[Effect<impl AsRef<[u8]>>]) {
         for effect in effects {
             match effect {
-                Effect::Put { column, key, value } => storage.put(self.get_space(*column), key.as_ref(), value.as_ref()),
+                Effect::Put { column, key, value } => {
+                    storage.put(self.get_space(*column), key.as_ref(), value.as_ref())
+                }
                 Effect::Insert { column, key, value } => {
                     storage.insert_new(self.get_space(*column), key.as_ref(), value.as_ref());
                 }

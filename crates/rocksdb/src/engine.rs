@@ -4,9 +4,10 @@
 //! the file and its directory, and then adds it in one synced manifest record, so power loss keeps all of it or none.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::{fs, io};
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
+use std::{fs, io, mem};
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange};
@@ -19,6 +20,7 @@ use smallvec::SmallVec;
 use crate::file_system::{ignore_not_found, read_volume_usage};
 use crate::options::{BACKLOG_FACTOR, MAX_COMPACTION_TRIGGER, compute_compaction_trigger, create_options};
 use crate::read_monitor::{ReadMonitor, SLOW_GET_DURATION, SLOW_SEEK_DURATION};
+use crate::table_file::TableFile;
 
 /// The prefix of the reserved space, which sorts after every other key.
 const METADATA_KEY: [u8; 8] = u64::MAX.to_be_bytes();
@@ -54,6 +56,7 @@ pub(crate) struct RocksEngine {
     read_monitor: ReadMonitor,
     /// As of the last checkpoint, since measuring it visits every file.
     index_bytes: AtomicU64,
+    last_checkpoint_at: Mutex<Instant>,
     /// The data directory's lock file. Dropped after `database`.
     lock: Arc<fs::File>,
 }
@@ -84,6 +87,7 @@ impl RocksEngine {
             compaction_trigger,
             read_monitor,
             index_bytes,
+            last_checkpoint_at: Mutex::new(Instant::now()),
             lock,
         };
         engine.measure_indexes();
@@ -152,6 +156,9 @@ impl RocksEngine {
     fn write_table(&self, path: &Path, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), rocksdb::Error> {
         let mut writer = SstFileWriter::create(&self.options);
         writer.open(path)?;
+        let previous_at =
+            mem::replace(&mut *self.last_checkpoint_at.lock().expect("it cannot be poisoned"), Instant::now());
+        let mut file = TableFile::open(path, changes.get_size_bytes(), previous_at.elapsed());
         // A range deletion does not affect the keys of its own file.
         encode_deleted_ranges(changes).try_for_each(|(start, end)| writer.delete_range(start, end))?;
         for (space, buffer) in changes.iterate_spaces() {
@@ -160,6 +167,7 @@ impl RocksEngine {
                     Some(value) => writer.put(encode_key(space, key), value)?,
                     None => writer.delete(encode_key(space, key))?,
                 }
+                file.follow_writer(writer.file_size());
             }
         }
         writer.put(METADATA_KEY, metadata)?;
@@ -168,7 +176,9 @@ impl RocksEngine {
 
     fn ingest_table(&self, path: &Path) -> Result<(), rocksdb::Error> {
         // The writer evicted the file from the page cache, and every scan will read it on the core thread.
-        if let Err(error) = load_page_cache(path) {
+        if std::env::var_os("NO_MAPPING").is_some()
+            && let Err(error) = load_page_cache(path)
+        {
             tracing::warn!("cannot prefetch path={}: {error}", path.display());
         }
         let mut options = IngestExternalFileOptions::default();

@@ -6,6 +6,7 @@ mod file_system;
 mod marker;
 mod options;
 mod read_monitor;
+mod table_file;
 
 use std::fs::{self, TryLockError};
 use std::io;

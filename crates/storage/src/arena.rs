@@ -98,7 +98,8 @@ mod tests {
     #[test]
     fn test_inline_keys_are_ordered_like_byte_strings() {
         let mut rng = fastrand::Rng::with_seed(1);
-        let mut generate_key = || (0..rng.usize(..70)).map(|_| if rng.u8(..16) == 0 { rng.u8(..) } else { 0 }).collect();
+        let mut generate_key =
+            || (0..rng.usize(..70)).map(|_| if rng.u8(..16) == 0 { rng.u8(..) } else { 0 }).collect();
         for _ in 0..10_000 {
             let (left, right): (Vec<u8>, Vec<u8>) = (generate_key(), generate_key());
             let actual = InlineKey::from_slice(&left).cmp(&InlineKey::from_slice(&right));

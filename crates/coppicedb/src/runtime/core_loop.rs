@@ -4,7 +4,7 @@
 
 use super::metrics::{CoreMetrics, DurationHistogram};
 use super::shared::{CoreInput, RequestToken, SharedState};
-use crate::process::lower_thread_priority;
+use crate::process::{lower_thread_priority, shorten_time_slice};
 use coppicedb_controller::AdminResult;
 use coppicedb_node::{Node, NodeError, Output};
 use coppicedb_protocol::{ClientResult, MonotonicTime};
@@ -37,7 +37,7 @@ impl StorageThreads {
         mut checkpoint_worker: CheckpointWorker,
     ) -> io::Result<Self> {
         let (log_jobs, receiver) = crossbeam_channel::unbounded();
-        spawn_worker("log", shared, receiver, || {}, move |job| log_worker.run(job))?;
+        spawn_worker("log", shared, receiver, shorten_time_slice, move |job| log_worker.run(job))?;
         let (checkpoint_jobs, receiver) = crossbeam_channel::unbounded();
         spawn_worker("checkpoint", shared, receiver, lower_thread_priority, move |job| checkpoint_worker.run(job))?;
         let (prefetch_jobs, receiver) = crossbeam_channel::unbounded();

@@ -17,6 +17,7 @@ mod cycle_budget;
 mod data_directory;
 mod keys;
 mod mailbox;
+mod memory;
 mod metrics;
 mod routes;
 mod shared;
@@ -67,6 +68,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     let peer_socket = bind_socket("--peer-listen", addresses.peer_listen)?;
     let runtime_directory = options.shared.runtime_dir.clone();
     let runtime_directory = runtime_directory.unwrap_or_else(coppicedb_rocksdb::get_default_runtime_directory);
+    memory::retain_and_prefault_memory(memory_bytes)?;
     // The other eighths are for HTTP buffers, requests in flight and Raft entries.
     let opened = data_directory::open_storage(&options.data_dir, &runtime_directory, memory_bytes / 8 * 5)?;
 

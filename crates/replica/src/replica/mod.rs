@@ -292,7 +292,8 @@ impl Replica {
         let store_id = self.core.store_id;
         for index in raft_log.applied + 1..=raft_log.committed.min(raft_log.persisted) {
             self.core.raft.commit_apply(index);
-            if let Some(effects) = self.leadership.as_mut().and_then(|leadership| leadership.overlay.take_batch(index)) {
+            if let Some(effects) = self.leadership.as_mut().and_then(|leadership| leadership.overlay.take_batch(index))
+            {
                 store_id.apply_effects(&mut context.storage, &effects);
                 continue;
             }

@@ -1,0 +1,60 @@
+//! Keeps page faults off the threads that serve requests.
+//!
+//! The first access to a huge page stalls a thread for milliseconds, and for tens of them in a virtual machine whose host
+//! has to supply the memory too. See `journal/061-page-faults.md`.
+
+use crate::process::lower_thread_priority;
+use rustix::mm::{Advice, madvise};
+use std::{io, thread, time::Duration};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_HEADROOM_BYTES: u64 = 96 << 20;
+/// The headroom is at most this fraction of the memory budget.
+const BUDGET_DIVISOR: u64 = 32;
+const STEP_BYTES: usize = 2 << 20;
+
+/// Makes the allocator keep freed memory, which the next write buffer needs again, and starts a thread that faults in
+/// free memory while the process grows.
+pub fn retain_and_prefault_memory(budget_bytes: u64) -> io::Result<()> {
+    if std::env::var_os("NO_RETAIN").is_none() {
+        // SAFETY: the option exists in the linked version, and no other thread sets options.
+        unsafe { libmimalloc_sys::mi_option_set_default(libmimalloc_sys::mi_option_purge_delay, -1) };
+    }
+    if std::env::var_os("NO_PREFAULT").is_some() {
+        return Ok(());
+    }
+    let headroom_bytes = (budget_bytes / BUDGET_DIVISOR).min(MAX_HEADROOM_BYTES) as usize;
+    let run_thread = move || {
+        lower_thread_priority();
+        let mut previous_count = count_page_faults();
+        loop {
+            thread::sleep(CHECK_INTERVAL);
+            if count_page_faults() != previous_count {
+                prefault_free_memory(headroom_bytes);
+                previous_count = count_page_faults();
+            }
+        }
+    };
+    thread::Builder::new().name("prefault".into()).spawn(run_thread).map(drop)
+}
+
+fn count_page_faults() -> i64 {
+    // SAFETY: `rusage` is plain data, and the call only fills it.
+    unsafe {
+        let mut usage = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_SELF, &mut usage);
+        usage.ru_minflt
+    }
+}
+
+/// Faults in the memory that the allocator would hand out next. It is freed first, so that other threads do not have to
+/// allocate beyond it meanwhile.
+fn prefault_free_memory(size_bytes: usize) {
+    let block = std::hint::black_box(Vec::<u8>::with_capacity(size_bytes));
+    let address = block.as_ptr().addr();
+    drop(block);
+    for start in (address.next_multiple_of(STEP_BYTES)..address + size_bytes).step_by(STEP_BYTES) {
+        // SAFETY: populating changes no content, and fails for an address that is not mapped.
+        unsafe { madvise(std::ptr::without_provenance_mut(start), STEP_BYTES, Advice::LinuxPopulateWrite) }.ok();
+    }
+}
