@@ -57,7 +57,6 @@ pub fn shorten_time_slice() {
 
 /// Since Linux 6.12, a thread that wakes preempts one with a longer time slice. Earlier versions ignore `time_slice`.
 fn set_scheduling(nice_increment: i32, time_slice: Duration) {
-    let time_slice = if std::env::var_os("NO_SLICE").is_some() { Duration::ZERO } else { time_slice };
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
         sched_policy: libc::SCHED_OTHER as u32,

@@ -3,6 +3,7 @@
 //! Invariant: a checkpoint is the ingestion of one table file that holds its changes and its metadata. RocksDB syncs
 //! the file and its directory, and then adds it in one synced manifest record, so power loss keeps all of it or none.
 
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -19,8 +20,8 @@ use smallvec::SmallVec;
 
 use crate::file_system::{ignore_not_found, read_volume_usage};
 use crate::options::{BACKLOG_FACTOR, MAX_COMPACTION_TRIGGER, compute_compaction_trigger, create_options};
+use crate::pacing::{Pacer, STEP_BYTES};
 use crate::read_monitor::{ReadMonitor, SLOW_GET_DURATION, SLOW_SEEK_DURATION};
-use crate::table_file::TableFile;
 
 /// The prefix of the reserved space, which sorts after every other key.
 const METADATA_KEY: [u8; 8] = u64::MAX.to_be_bytes();
@@ -153,12 +154,15 @@ impl RocksEngine {
         Ok(iterator.key().and_then(<[u8]>::first_chunk).map(|prefix| SpaceId(u64::from_be_bytes(*prefix))))
     }
 
-    fn write_table(&self, path: &Path, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), rocksdb::Error> {
+    fn write_table(
+        &self,
+        path: &Path,
+        changes: &WriteBuffer,
+        metadata: &[u8],
+        mut pacer: Pacer,
+    ) -> Result<(), rocksdb::Error> {
         let mut writer = SstFileWriter::create(&self.options);
         writer.open(path)?;
-        let previous_at =
-            mem::replace(&mut *self.last_checkpoint_at.lock().expect("it cannot be poisoned"), Instant::now());
-        let mut file = TableFile::open(path, changes.get_size_bytes(), previous_at.elapsed());
         // A range deletion does not affect the keys of its own file.
         encode_deleted_ranges(changes).try_for_each(|(start, end)| writer.delete_range(start, end))?;
         for (space, buffer) in changes.iterate_spaces() {
@@ -167,18 +171,16 @@ impl RocksEngine {
                     Some(value) => writer.put(encode_key(space, key), value)?,
                     None => writer.delete(encode_key(space, key))?,
                 }
-                file.follow_writer(writer.file_size());
+                pacer.wait_until_due(writer.file_size());
             }
         }
         writer.put(METADATA_KEY, metadata)?;
         writer.finish()
     }
 
-    fn ingest_table(&self, path: &Path) -> Result<(), rocksdb::Error> {
+    fn ingest_table(&self, path: &Path, pacer: Pacer) -> Result<(), rocksdb::Error> {
         // The writer evicted the file from the page cache, and every scan will read it on the core thread.
-        if std::env::var_os("NO_MAPPING").is_some()
-            && let Err(error) = load_page_cache(path)
-        {
+        if let Err(error) = load_page_cache(path, pacer) {
             tracing::warn!("cannot prefetch path={}: {error}", path.display());
         }
         let mut options = IngestExternalFileOptions::default();
@@ -212,8 +214,14 @@ impl RocksEngine {
 }
 
 /// Reads `path` without copying it to user space.
-fn load_page_cache(path: &Path) -> io::Result<u64> {
-    io::copy(&mut fs::File::open(path)?, &mut fs::OpenOptions::new().write(true).open("/dev/null")?)
+fn load_page_cache(path: &Path, mut pacer: Pacer) -> io::Result<()> {
+    let (file, mut sink) = (fs::File::open(path)?, fs::OpenOptions::new().write(true).open("/dev/null")?);
+    let mut size_bytes = 0;
+    while let step_bytes @ 1.. = io::copy(&mut (&file).take(STEP_BYTES), &mut sink)? {
+        size_bytes += step_bytes;
+        pacer.wait_until_due(size_bytes);
+    }
+    Ok(())
 }
 
 impl EngineReader for RocksEngine {
@@ -251,7 +259,12 @@ impl Engine for RocksEngine {
         remove_partial_file()?;
         let usage = read_volume_usage(&self.lock).map_err(|error| StorageError::from_io("statvfs", &error))?;
         self.adjust_compaction(usage.free_bytes)?;
-        let result = self.write_table(&path, changes, metadata).and_then(|()| self.ingest_table(&path));
+        let now = Instant::now();
+        let fill_time = now - mem::replace(&mut *self.last_checkpoint_at.lock().expect("no holder panics"), now);
+        let start_pacer = || Pacer::start(changes.get_size_bytes(), fill_time);
+        let result = self
+            .write_table(&path, changes, metadata, start_pacer())
+            .and_then(|()| self.ingest_table(&path, start_pacer()));
         remove_partial_file()?;
         result.map_err(|error| self.classify_error(error))?;
         self.measure_indexes();

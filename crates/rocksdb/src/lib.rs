@@ -5,8 +5,8 @@ mod engine;
 mod file_system;
 mod marker;
 mod options;
+mod pacing;
 mod read_monitor;
-mod table_file;
 
 use std::fs::{self, TryLockError};
 use std::io;

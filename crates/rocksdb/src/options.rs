@@ -39,9 +39,7 @@ pub(crate) fn create_options(checkpoint_bytes: u64) -> Options {
     // Spreads a compaction's writeback, so that a log sync does not queue behind a whole file.
     options.set_bytes_per_sync(MIB);
     // RocksDB moves the limit between this and a twentieth of it, to just above what compaction needs.
-    if std::env::var_os("NO_LIMIT").is_none() {
-        options.set_auto_tuned_ratelimiter(MAX_COMPACTION_BYTES_PER_SECOND, RATE_LIMIT_PERIOD_US, 10);
-    }
+    options.set_auto_tuned_ratelimiter(MAX_COMPACTION_BYTES_PER_SECOND, RATE_LIMIT_PERIOD_US, 10);
     options.set_manifest_preallocation_size(64 << 10);
     options.set_log_level(LogLevel::Warn);
     options.set_keep_log_file_num(2);

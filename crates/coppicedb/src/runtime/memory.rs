@@ -1,7 +1,7 @@
 //! Keeps page faults off the threads that serve requests.
 //!
 //! The first access to a huge page stalls a thread for milliseconds, and for tens of them in a virtual machine whose host
-//! has to supply the memory too. See `journal/061-page-faults.md`.
+//! has to supply the memory too. See `journal/062-page-faults.md`.
 
 use crate::process::lower_thread_priority;
 use rustix::mm::{Advice, madvise};
@@ -16,13 +16,8 @@ const STEP_BYTES: usize = 2 << 20;
 /// Makes the allocator keep freed memory, which the next write buffer needs again, and starts a thread that faults in
 /// free memory while the process grows.
 pub fn retain_and_prefault_memory(budget_bytes: u64) -> io::Result<()> {
-    if std::env::var_os("NO_RETAIN").is_none() {
-        // SAFETY: the option exists in the linked version, and no other thread sets options.
-        unsafe { libmimalloc_sys::mi_option_set_default(libmimalloc_sys::mi_option_purge_delay, -1) };
-    }
-    if std::env::var_os("NO_PREFAULT").is_some() {
-        return Ok(());
-    }
+    // SAFETY: the option exists in the linked version, and no other thread sets options.
+    unsafe { libmimalloc_sys::mi_option_set_default(libmimalloc_sys::mi_option_purge_delay, -1) };
     let headroom_bytes = (budget_bytes / BUDGET_DIVISOR).min(MAX_HEADROOM_BYTES) as usize;
     let run_thread = move || {
         lower_thread_priority();

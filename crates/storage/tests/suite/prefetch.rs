@@ -37,7 +37,7 @@ fn test_late_prefetch_never_returns_a_replaced_value() {
 #[test]
 fn test_long_scan_waits_once_for_each_window() {
     let mut opened = open_cold_storage();
-    (0..32u8).for_each(|index| opened.storage.put(SpaceId(1), vec![index].into(), vec![0; 100].into()));
+    (0..32u8).for_each(|index| opened.storage.put(SpaceId(1), &[index], &[0; 100]));
     complete_checkpoint(&mut opened, "state");
     for index in 0..32u8 {
         let range = KeyRange { start: vec![index].into(), ..KeyRange::ALL };
