@@ -32,9 +32,10 @@ def migrate_leaves(cluster: Cluster, table_name: str, first_group: int) -> int:
     while True:
         leaves = cluster.list_leaves(table_name)
         unmoved_leaves = [leaf for leaf in leaves if leaf["group_id"] == first_group]
+        has_moved = not unmoved_leaves or migrated_bytes >= sum(leaf["size_bytes"] for leaf in leaves)
         if not leaves or any("migrating_to" in leaf for leaf in leaves):
             time.sleep(0.1)
-        elif time.monotonic() > end_time and migrated_bytes >= sum(leaf["size_bytes"] for leaf in leaves):
+        elif time.monotonic() > end_time and has_moved:
             return migrated_bytes
         else:
             leaf = max(unmoved_leaves or leaves, key=lambda leaf: leaf["size_bytes"])
