@@ -18,7 +18,7 @@ use coppicedb_storage::{
 use rocksdb::{DB, ErrorKind, IngestExternalFileOptions, Options, ReadOptions, Snapshot, SstFileWriter, properties};
 use smallvec::SmallVec;
 
-use crate::file_system::{ignore_not_found, read_volume_usage};
+use crate::file_system::{DirectoryLock, ignore_not_found, read_volume_usage};
 use crate::options::{BACKLOG_FACTOR, MAX_COMPACTION_TRIGGER, compute_compaction_trigger, create_options};
 use crate::pacing::{Pacer, STEP_BYTES};
 use crate::read_monitor::{ReadMonitor, SLOW_GET_DURATION, SLOW_SEEK_DURATION};
@@ -59,11 +59,11 @@ pub(crate) struct RocksEngine {
     index_bytes: AtomicU64,
     last_checkpoint_at: Mutex<Instant>,
     /// The data directory's lock file. Dropped after `database`.
-    lock: Arc<fs::File>,
+    lock: Arc<DirectoryLock>,
 }
 
 impl RocksEngine {
-    pub fn open(directory: PathBuf, config: StorageConfig, lock: Arc<fs::File>) -> Result<Self, OpenError> {
+    pub fn open(directory: PathBuf, config: StorageConfig, lock: Arc<DirectoryLock>) -> Result<Self, OpenError> {
         if let Ok(message) = fs::read_to_string(directory.join(DAMAGE_FILE_NAME)) {
             return Err(OpenError::Damaged(message));
         }
@@ -257,7 +257,7 @@ impl Engine for RocksEngine {
         };
         // A crash can leave this name as a hard link to an ingested file, which the writer would truncate.
         remove_partial_file()?;
-        let usage = read_volume_usage(&self.lock).map_err(|error| StorageError::from_io("statvfs", &error))?;
+        let usage = read_volume_usage(&self.lock.0).map_err(|error| StorageError::from_io("statvfs", &error))?;
         self.adjust_compaction(usage.free_bytes)?;
         let now = Instant::now();
         let fill_time = now - mem::replace(&mut *self.last_checkpoint_at.lock().expect("no holder panics"), now);

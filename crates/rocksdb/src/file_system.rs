@@ -9,16 +9,26 @@ use std::sync::Arc;
 
 use coppicedb_storage::{DiskUsage, File, FileSystem};
 
+/// The locked file of a data directory.
+pub(crate) struct DirectoryLock(pub fs::File);
+
+impl Drop for DirectoryLock {
+    /// Closing is not enough: a child process that is being spawned holds a copy of the descriptor, and with it the lock.
+    fn drop(&mut self) {
+        self.0.unlock().ok();
+    }
+}
+
 const SEGMENT_SUFFIX: &str = ".segment";
 
 pub(crate) struct LogDirectory {
     path: PathBuf,
     directory: fs::File,
-    _lock: Arc<fs::File>,
+    _lock: Arc<DirectoryLock>,
 }
 
 impl LogDirectory {
-    pub fn open(path: PathBuf, lock: Arc<fs::File>) -> io::Result<Self> {
+    pub fn open(path: PathBuf, lock: Arc<DirectoryLock>) -> io::Result<Self> {
         Ok(Self { directory: fs::File::open(&path)?, path, _lock: lock })
     }
 

@@ -17,7 +17,7 @@ use coppicedb_storage::{Disk, OpenError, StorageConfig};
 pub use marker::get_default_runtime_directory;
 
 use crate::engine::RocksEngine;
-use crate::file_system::{LogDirectory, read_volume_usage};
+use crate::file_system::{DirectoryLock, LogDirectory, read_volume_usage};
 use crate::marker::MarkerDirectory;
 
 /// Opens or creates `data_directory`, and locks it until every part of the result has been dropped.
@@ -33,7 +33,7 @@ pub fn open_disk(data_directory: &Path, runtime_directory: &Path, memory_budget_
     create_durable_directory(&log_directory).map_err(describe_error)?;
     create_durable_directory(&store_directory).map_err(describe_error)?;
     let lock = Arc::new(lock_directory(&data_directory).map_err(describe_error)?);
-    let usage = read_volume_usage(&lock).map_err(describe_error)?;
+    let usage = read_volume_usage(&lock.0).map_err(describe_error)?;
     let config = StorageConfig::from_memory_budget(memory_budget_bytes).limit_to_volume(usage.total_bytes);
     Ok(Disk {
         file_system: Box::new(LogDirectory::open(log_directory, Arc::clone(&lock)).map_err(describe_error)?),
@@ -50,10 +50,10 @@ fn create_durable_directory(path: &Path) -> io::Result<()> {
     fs::File::open(parent)?.sync_all()
 }
 
-fn lock_directory(data_directory: &Path) -> io::Result<fs::File> {
+fn lock_directory(data_directory: &Path) -> io::Result<DirectoryLock> {
     let file = fs::File::create(data_directory.join("lock"))?;
     match file.try_lock() {
-        Ok(()) => Ok(file),
+        Ok(()) => Ok(DirectoryLock(file)),
         Err(TryLockError::WouldBlock) => Err(io::Error::other("another process is using it")),
         Err(TryLockError::Error(error)) => Err(error),
     }

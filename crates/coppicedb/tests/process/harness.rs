@@ -52,13 +52,17 @@ pub struct Sandbox {
 
 impl Sandbox {
     pub fn new() -> Self {
-        let bind_port = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
+        // It does not listen, because a process that another test is spawning briefly holds a copy of the socket.
+        let is_port_free = |port| {
+            let socket = tokio::net::TcpSocket::new_v4().unwrap();
+            socket.set_reuseaddr(true).and_then(|()| socket.bind((Ipv4Addr::LOCALHOST, port).into())).is_ok()
+        };
         // Both ranges lie below Linux's ephemeral ports.
         let candidates = std::iter::repeat_with(|| fastrand::u16(2_200..2_700) * (MAX_NODE_COUNT + 1));
         let reserved = candidates.take(1_000).find_map(|first_port| {
-            let reservation = bind_port(first_port + MAX_NODE_COUNT)?;
+            let reservation = TcpListener::bind((Ipv4Addr::LOCALHOST, first_port + MAX_NODE_COUNT)).ok()?;
             let mut ports = (first_port..first_port + MAX_NODE_COUNT).flat_map(|port| [port, port + PEER_PORT_OFFSET]);
-            ports.all(|port| bind_port(port).is_some()).then_some((first_port, reservation))
+            ports.all(is_port_free).then_some((first_port, reservation))
         });
         let (first_port, _reservation) = reserved.expect("no free ports");
         Self {
