@@ -9,6 +9,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// About two minutes of work for one core.
 const SEEDS_PER_CORE: u64 = 200;
+/// Every machine with ten or more cores runs the same seeds, and so reaches the same result.
+const MAX_SEED_COUNT: u64 = 2_000;
 /// The rare faults and outcomes that the simulator counts itself.
 const BRANCH_NAMES: [&str; 14] = [
     "damage detected",
@@ -39,7 +41,7 @@ fn run_seeds(seeds: impl Iterator<Item = u64> + Send) -> CampaignReport {
 
 #[test]
 fn test_fixed_seeds_pass_and_reach_every_counted_branch() {
-    let counters = run_seeds(0..SEEDS_PER_CORE * count_cores().get() as u64).counters;
+    let counters = run_seeds(0..MAX_SEED_COUNT.min(SEEDS_PER_CORE * count_cores().get() as u64)).counters;
     // The nodes' counters are always present. The simulator's own appear once their branch has run.
     for name in counters.keys().copied().chain(BRANCH_NAMES) {
         assert!(counters.get(name).is_some_and(|&count| count > 0), "no seed reached the branch name={name:?}");
