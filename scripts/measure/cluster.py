@@ -33,6 +33,7 @@ def create_parser(description: str | None, memory_mib: int = 2048) -> argparse.A
     parser.add_argument("--binary", default="target/release/coppice", help="the program to measure")
     parser.add_argument("--server-cores", default="0-5", help="cores of the nodes, in the syntax of taskset")
     parser.add_argument("--client-cores", default="6-11", help="cores of the load generator; empty for any")
+    parser.add_argument("--client-threads", type=int, default=4, help="threads of the load generator")
     parser.add_argument("--port", type=int, default=8000, help="API port of the first node")
     parser.add_argument("--memory-mib", type=int, default=memory_mib, help="--memory of each node")
     parser.add_argument("--parent-directory", type=Path, help="holds the temporary data directories")
@@ -224,7 +225,7 @@ class Cluster:
         """Returns the JSON output of a `coppice` command that must succeed."""
         result = self.run_command(*arguments, "--json")
         if result.returncode != 0:
-            sys.exit(f"command={result.args} failed: {result.stderr}")
+            sys.exit(f"command={result.args} failed: {result.stderr}{result.stdout[:2000]}")
         return dict(json.loads(result.stdout))
 
     def list_leaves(self, table_name: str) -> list[Summary]:
@@ -245,7 +246,8 @@ class Cluster:
     def start_bench(self, arguments: str) -> subprocess.Popen[str]:
         """Starts `coppice bench` with the space-separated `arguments`."""
         command = [*pin_command(self.options.client_cores), self.options.binary, "bench", *arguments.split()]
-        command += ["--threads=4", *self.credential_flags, "--endpoints=" + ",".join(self.endpoints)]
+        command += [f"--threads={self.options.client_threads}", *self.credential_flags]
+        command += ["--endpoints=" + ",".join(self.endpoints)]
         with (self.directory / "bench.log").open("w") as log_file:
             self.helper_processes.append(subprocess.Popen(command, stdout=log_file, stderr=log_file, text=True))
         return self.helper_processes[-1]
@@ -275,6 +277,7 @@ def start_cluster(
     options: argparse.Namespace, node_arguments: Sequence[str] = (), topology: Topology = DEFAULT_TOPOLOGY
 ) -> Iterator[Cluster]:
     """Runs a new cluster unless --endpoints names one, and removes its processes and files afterwards."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     with tempfile.TemporaryDirectory(prefix="coppice-", dir=options.parent_directory) as directory:
         cluster = Cluster(options, Path(directory))
         try:

@@ -210,13 +210,13 @@ def measure_connections(cluster: Cluster) -> None:
 def measure_tables(cluster: Cluster) -> None:
     client, table_count = RawClient(cluster.nodes[0].endpoint), 1_000
 
-    def time_each_table(name: str, action: Callable[[str], object]) -> None:
+    def time_each_table(name: str, action: Callable[[str], object], count: int = table_count) -> None:
         latencies = []
-        for index in range(table_count):
+        for index in range(count):
             action(f"table-{index}")
             latencies.append(client.latency_ms)
-        first_ms, last_ms = statistics.median(latencies[:100]), statistics.median(latencies[-100:])
-        print(f"{name}, {table_count} tables: median of the first 100 {first_ms:.2f}, of the last {last_ms:.2f} ms")
+        first_ms, last_ms = statistics.median(latencies[:50]), statistics.median(latencies[-50:])
+        print(f"{name}, {table_count} tables: median of the first 50 {first_ms:.2f}, of the last {last_ms:.2f} ms")
 
     def call_table(operation: str, **parameters: object) -> Callable[[str], object]:
         return lambda table_name: client.call_operation(operation, {"TableName": table_name, **parameters})
@@ -226,9 +226,9 @@ def measure_tables(cluster: Cluster) -> None:
     time_each_table("DescribeTable", call_table("DescribeTable"))
     time_each_table("ListTables", lambda _: client.call_operation("ListTables", {}))
     for command in ["status", f"tree {TABLE}", f"hot-keys {TABLE}", "admin check-replicas"]:
-        duration_ms = measure_median_ms(lambda: cluster.run_command(*command.split()).check_returncode(), 3)  # noqa: B023
+        duration_ms = measure_median_ms(partial(cluster.query_json, *command.split()), 3)
         print(f"coppice {command}: {duration_ms:.0f} ms")
-    time_each_table("DeleteTable", call_table("DeleteTable"))
+    time_each_table("DeleteTable", call_table("DeleteTable"), 20)
 
 
 def run_measurement() -> None:
