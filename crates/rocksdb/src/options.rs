@@ -33,6 +33,8 @@ pub(crate) fn create_options(checkpoint_bytes: u64) -> Options {
     options.set_level_zero_stop_writes_trigger(1 << 20);
     // No write uses the memtable, but RocksDB waits for this much free space before it resumes after ENOSPC.
     options.set_write_buffer_size(MIB as usize);
+    // Each input file of a compaction has a buffer of this size.
+    options.set_compaction_readahead_size((checkpoint_bytes / 128).clamp(MIB / 4, 2 * MIB) as usize);
     options.set_max_background_jobs(3);
     options.set_max_file_opening_threads(2);
     options.set_avoid_unnecessary_blocking_io(true);

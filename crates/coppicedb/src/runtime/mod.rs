@@ -47,6 +47,8 @@ const LISTEN_BACKLOG: u32 = 4096;
 /// Long enough for every request in progress to reach its deadline.
 const DRAIN_TIMEOUT: Duration = coppicedb_node::REQUEST_TIMEOUT.saturating_add(Duration::from_secs(1));
 const HANDOFF_TIMEOUT: Duration = Duration::from_secs(5);
+/// The part of `--memory` for the program, the threads' heaps and the buffers of compactions.
+const FIXED_MEMORY_BYTES: u64 = 192 << 20;
 /// The API must be able to buffer its largest request.
 const MIN_API_BUFFER_BYTES: u64 = 24 << 20;
 
@@ -58,7 +60,8 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     let cluster_key = options.shared.cluster_key_file.as_deref().map(keys::load_cluster_key).transpose()?;
     let tls_files = options.tls_cert_file.as_deref().zip(options.tls_key_file.as_deref());
     let tls_acceptor = tls_files.map(|(certificate, key)| keys::load_tls_acceptor(certificate, key)).transpose()?;
-    let memory_bytes = options.shared.get_memory_bytes(1);
+    let budget_bytes = options.shared.get_memory_bytes(1);
+    let memory_bytes = budget_bytes - FIXED_MEMORY_BYTES.min(budget_bytes / 8 * 3);
     let mut server_config = ServerConfig::new(credentials.clone());
     server_config.max_buffered_bytes = (memory_bytes / 8).max(MIN_API_BUFFER_BYTES) as usize;
 
@@ -98,7 +101,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
             api_url = %addresses.api_url,
             peer_address = %addresses.advertise,
             thread_count = shared.api_threads.len(),
-            memory_bytes,
+            memory_bytes = budget_bytes,
             "node started"
         );
         if shared.get_map().cluster_id == 0 {
