@@ -38,9 +38,8 @@ def measure_deletion(cluster: Cluster, client: RawClient, table_name: str, table
     client.call_operation("DeleteTable", {"TableName": table_name})
     seconds = wait_until(lambda: read_free_mib(cluster) > free_mib + table_mib / 2, "freeing the table's space", 60)
     time.sleep(3)
-    print(
-        f"  DeleteTable of {table_mib:.0f} MiB: half freed in {seconds:.1f} s, then {read_free_mib(cluster) - free_mib} MiB"
-    )
+    freed_mib = read_free_mib(cluster) - free_mib
+    print(f"  DeleteTable of {table_mib:.0f} MiB: half freed in {seconds:.1f} s, then {freed_mib} MiB")
 
 
 def run_measurement() -> None:

@@ -15,12 +15,14 @@ use coppicedb_model::{Direction, KeyRange};
 use coppicedb_storage::{
     Engine, EngineReader, EngineStatus, OpenError, SpaceId, StorageConfig, StorageError, Visitor, WriteBuffer,
 };
+use rocksdb::perf::{PerfContext, PerfMetric};
 use rocksdb::{DB, ErrorKind, IngestExternalFileOptions, Options, ReadOptions, Snapshot, SstFileWriter, properties};
 use smallvec::SmallVec;
 
 use crate::file_system::{DirectoryLock, ignore_not_found, read_volume_usage};
 use crate::options::{BACKLOG_FACTOR, MAX_COMPACTION_TRIGGER, compute_compaction_trigger, create_options};
 use crate::pacing::{Pacer, STEP_BYTES};
+use crate::range_compactor::RangeCompactor;
 use crate::read_monitor::{ReadMonitor, SLOW_GET_DURATION, SLOW_SEEK_DURATION};
 
 /// The prefix of the reserved space, which sorts after every other key.
@@ -48,7 +50,8 @@ fn encode_deleted_ranges(changes: &WriteBuffer) -> impl Iterator<Item = (Encoded
 }
 
 pub(crate) struct RocksEngine {
-    database: DB,
+    compactor: RangeCompactor,
+    database: Arc<DB>,
     options: Options,
     get_options: ReadOptions,
     directory: PathBuf,
@@ -77,9 +80,13 @@ impl RocksEngine {
                 OpenError::Io(message)
             }
         })?;
+        let database = Arc::new(database);
+        let compactor = RangeCompactor::start(Arc::clone(&database))
+            .map_err(|error| OpenError::Io(format!("cannot start the compaction thread: {error}")))?;
         let (get_options, compaction_trigger) = (ReadOptions::default(), AtomicU64::new(MAX_COMPACTION_TRIGGER));
         let (read_monitor, index_bytes) = Default::default();
         let engine = Self {
+            compactor,
             database,
             options,
             get_options,
@@ -127,23 +134,26 @@ impl RocksEngine {
         (space, range): (SpaceId, &KeyRange),
         direction: Direction,
         visit: &mut Visitor<'_>,
-    ) -> Result<(), StorageError> {
+    ) -> Result<usize, StorageError> {
         let start = encode_key(space, &range.start);
         options.set_iterate_lower_bound(&start[..]);
         options.set_iterate_upper_bound(&encode_key(space, &range.end)[..]);
         options.set_background_purge_on_iterator_cleanup(true);
         let mut iterator = self.database.raw_iterator_opt(options);
+        let mut perf_context = PerfContext::default();
+        perf_context.reset();
         self.read_monitor.time_read(SLOW_SEEK_DURATION, || match direction {
             Direction::Forward => iterator.seek(&start),
             Direction::Backward => iterator.seek_to_last(),
         });
+        let skipped_count = perf_context.metric(PerfMetric::InternalDeleteSkippedCount) as usize;
         while iterator.item().is_some_and(|(key, value)| visit(&key[size_of::<SpaceId>()..], value)) {
             match direction {
                 Direction::Forward => iterator.next(),
                 Direction::Backward => iterator.prev(),
             }
         }
-        iterator.status().map_err(|error| self.classify_error(error))
+        iterator.status().map(|()| skipped_count).map_err(|error| self.classify_error(error))
     }
 
     fn seek_space(&self, mut options: ReadOptions, start: SpaceId) -> Result<Option<SpaceId>, StorageError> {
@@ -203,14 +213,24 @@ impl RocksEngine {
     }
 
     /// Compacts the large ranges that `changes` deleted. Otherwise only further writes would push the deletions down.
-    fn reclaim_deleted_ranges(&self, changes: &WriteBuffer) {
+    fn reclaim_deleted_ranges(&self, changes: &WriteBuffer, is_space_low: bool) -> Result<(), StorageError> {
+        let (mut ranges, mut deleted_bytes) = (Vec::new(), 0);
         for (start, end) in encode_deleted_ranges(changes) {
-            let sizes = self.database.get_approximate_sizes(&[rocksdb::Range::new(&start, &end)]);
-            if sizes.iter().sum::<u64>() >= self.config.write_buffer_bytes / 16 {
-                self.database.compact_range(Some(start), Some(end));
+            let size_bytes = estimate_range_bytes(&self.database, &start, &end);
+            deleted_bytes += size_bytes;
+            if size_bytes >= self.config.write_buffer_bytes / 64 {
+                ranges.push((start.to_vec(), end.to_vec()));
             }
         }
+        if is_space_low || self.config.should_reclaim(deleted_bytes, self.get_status()?.used_bytes) {
+            self.compactor.compact_ranges(ranges);
+        }
+        Ok(())
     }
+}
+
+fn estimate_range_bytes(database: &DB, start: &[u8], end: &[u8]) -> u64 {
+    database.get_approximate_sizes(&[rocksdb::Range::new(start, end)]).iter().sum()
 }
 
 /// Reads `path` without copying it to user space.
@@ -235,7 +255,7 @@ impl EngineReader for RocksEngine {
         range: &KeyRange,
         direction: Direction,
         visit: &mut Visitor<'_>,
-    ) -> Result<(), StorageError> {
+    ) -> Result<usize, StorageError> {
         self.scan_range(ReadOptions::default(), (space, range), direction, visit)
     }
 
@@ -268,10 +288,11 @@ impl Engine for RocksEngine {
         remove_partial_file()?;
         result.map_err(|error| self.classify_error(error))?;
         self.measure_indexes();
-        if usage.free_bytes < 2 * self.config.reserved_disk_bytes {
-            self.reclaim_deleted_ranges(changes);
-        }
-        Ok(())
+        self.reclaim_deleted_ranges(changes, usage.free_bytes < 2 * self.config.reserved_disk_bytes)
+    }
+
+    fn estimate_size_bytes(&self, start: (SpaceId, &[u8]), end: (SpaceId, &[u8])) -> u64 {
+        estimate_range_bytes(&self.database, &encode_key(start.0, start.1), &encode_key(end.0, end.1))
     }
 
     fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader> {
@@ -319,7 +340,7 @@ impl EngineReader for RocksSnapshot {
         range: &KeyRange,
         direction: Direction,
         visit: &mut Visitor<'_>,
-    ) -> Result<(), StorageError> {
+    ) -> Result<usize, StorageError> {
         self.borrow_owner().scan_range(self.create_read_options(), (space, range), direction, visit)
     }
 

@@ -6,6 +6,7 @@ mod file_system;
 mod marker;
 mod options;
 mod pacing;
+mod range_compactor;
 mod read_monitor;
 
 use std::fs::{self, TryLockError};

@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange};
@@ -39,7 +40,11 @@ impl Directories {
 }
 
 fn open_storage(data_directory: &Path, runtime_directory: &Path) -> Result<Opened, OpenError> {
-    let config = StorageConfig { segment_bytes: 64 << 10, ..StorageConfig::from_memory_budget(BUDGET_BYTES) };
+    let config = StorageConfig {
+        segment_bytes: 64 << 10,
+        max_skipped_key_count: 2,
+        ..StorageConfig::from_memory_budget(BUDGET_BYTES)
+    };
     Storage::open(open_disk(data_directory, runtime_directory, BUDGET_BYTES)?, config)
 }
 
@@ -47,6 +52,37 @@ fn complete_checkpoint(opened: &mut Opened) {
     let id = opened.storage.begin_checkpoint(Bytes::new()).unwrap();
     opened.run_jobs();
     assert_eq!((opened.storage.get_durable_checkpoint(), opened.storage.get_failure()), (id, None));
+}
+
+#[test]
+fn test_deleted_head_of_a_range_is_skipped_and_a_large_deletion_is_reclaimed() {
+    let directories = Directories::new();
+    directories.write_table_file();
+    let mut opened = directories.open_storage().unwrap();
+    (900..1000u32).for_each(|key| opened.storage.put(SPACE, &key.to_be_bytes(), &[7; 10_000]));
+    (0..900u32).for_each(|key| opened.storage.delete(SPACE, &key.to_be_bytes()));
+    complete_checkpoint(&mut opened);
+    let used_bytes = opened.storage.get_statistics().used_disk_bytes;
+    for _ in 0..2 {
+        let mut keys = Vec::new();
+        opened.storage.scan(SPACE, &KeyRange::ALL, Direction::Forward, &mut |key, _| {
+            keys.push(u32::from_be_bytes(key.try_into().unwrap()));
+            true
+        });
+        assert_eq!(keys, Vec::from_iter(900..1000));
+        assert_eq!(opened.storage.get_statistics().collapsed_range_count, 1);
+    }
+
+    opened.storage.delete_range(SPACE, &KeyRange::ALL);
+    (0..30).for_each(|_| opened.storage.handle_tick());
+    assert!(opened.storage.needs_checkpoint());
+    complete_checkpoint(&mut opened);
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while opened.storage.get_statistics().used_disk_bytes > used_bytes - (1 << 20) {
+        assert!(Instant::now() < deadline, "the deleted range keeps its space");
+        std::thread::sleep(Duration::from_millis(10));
+        opened.storage.handle_tick();
+    }
 }
 
 #[test]

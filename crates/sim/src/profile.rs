@@ -106,6 +106,7 @@ impl Profile {
                 checkpoint_log_bytes: choose_magnitude(rng, 200e3..8e6) as u64,
                 max_unsynced_bytes: choose_magnitude(rng, 30e3..8e6) as u64,
                 cache_bytes: choose_magnitude(rng, 1e3..1e6) as u64,
+                max_skipped_key_count: 2,
                 reserved_disk_bytes: 1 << 20,
             },
             faults,

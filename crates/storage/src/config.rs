@@ -15,6 +15,8 @@ pub struct StorageConfig {
     pub max_unsynced_bytes: u64,
     /// Capacity of the item cache.
     pub cache_bytes: u64,
+    /// A scan that passes this many deleted keys before its first entry replaces them with one range deletion.
+    pub max_skipped_key_count: usize,
     /// Free disk space below which the storage reports a full disk. At most an eighth of the disk is reserved.
     pub reserved_disk_bytes: u64,
 }
@@ -30,8 +32,15 @@ impl StorageConfig {
             checkpoint_log_bytes: (2 * write_buffer_bytes).max(16 * MIB),
             max_unsynced_bytes: (write_buffer_bytes / 4).max(8 * MIB),
             cache_bytes: (budget_bytes - budget_bytes / 4).saturating_sub(write_buffer_bytes * 5 / 2),
+            max_skipped_key_count: 256,
             reserved_disk_bytes: 256 * MIB + 3 * write_buffer_bytes,
         }
+    }
+
+    /// Returns whether deleted ranges of `deleted_bytes`, in an engine of `used_bytes`, are worth a checkpoint and a
+    /// compaction of their own. Smaller ones are freed when later writes cause those.
+    pub fn should_reclaim(&self, deleted_bytes: u64, used_bytes: u64) -> bool {
+        deleted_bytes >= (used_bytes / 4).max(self.write_buffer_bytes / 2)
     }
 
     /// Lowers the thresholds so that the log and one checkpoint fit in the reserve of a volume of `total_bytes`.

@@ -70,14 +70,15 @@ pub trait MarkerStore: Send {
 pub trait EngineReader: Send + Sync {
     /// Returns the value of `key`, in an allocation of its own.
     fn get(&self, space: SpaceId, key: &[u8]) -> Result<Option<Bytes>, StorageError>;
-    /// Visits the entries of the non-empty `range` in order until `visit` returns false.
+    /// Visits the entries of the non-empty `range` in order until `visit` returns false. Returns the number
+    /// of deleted keys that it had to pass before the first entry.
     fn scan(
         &self,
         space: SpaceId,
         range: &KeyRange,
         direction: Direction,
         visit: &mut Visitor<'_>,
-    ) -> Result<(), StorageError>;
+    ) -> Result<usize, StorageError>;
     /// Returns the lowest space at or above `start` that holds a key.
     fn find_space(&self, start: SpaceId) -> Result<Option<SpaceId>, StorageError>;
 }
@@ -101,6 +102,8 @@ pub trait Engine: EngineReader {
     fn read_metadata(&self) -> Result<Option<Bytes>, StorageError>;
     /// Applies `changes` and stores `metadata`, atomically and durably. Repeating a failed call is harmless.
     fn write_checkpoint(&self, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), StorageError>;
+    /// Estimates the disk space of the keys from `start` to `end`. Must not block.
+    fn estimate_size_bytes(&self, start: (SpaceId, &[u8]), end: (SpaceId, &[u8])) -> u64;
     /// Returns a reader that no later checkpoint affects.
     fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader>;
     /// Returns the condition of background work, or the damage that it found. Must not block.

@@ -24,6 +24,11 @@ pub struct SnapshotCursor {
 }
 
 impl SnapshotCursor {
+    /// Returns whether `key` of `space` is below the cursor.
+    pub fn has_passed(&self, space: SpaceId, key: &[u8]) -> bool {
+        (space, key) < (self.space, &self.key[..])
+    }
+
     /// Returns the cursor's space, and the keys of it that are not read yet.
     pub fn get_unread_range(&self) -> (SpaceId, KeyRange) {
         (self.space, KeyRange { start: self.key.clone(), ..KeyRange::ALL })

@@ -32,14 +32,17 @@ impl Layers {
         self.latch_error(self.engine.get(space, key))
     }
 
-    pub fn scan(&self, space: SpaceId, range: &KeyRange, direction: Direction, visit: &mut Visitor<'_>) {
+    /// Returns the number of deleted keys that the engine passed before its first entries.
+    pub fn scan(&self, space: SpaceId, range: &KeyRange, direction: Direction, visit: &mut Visitor<'_>) -> usize {
+        let mut skipped_count = 0;
         let mut scan_engine = |range: &KeyRange, visit: &mut Visitor<'_>| {
-            self.latch_error(self.engine.scan(space, range, direction, visit));
+            skipped_count += self.latch_error(self.engine.scan(space, range, direction, visit));
         };
         let mut scan_frozen = |range: &KeyRange, visit: &mut Visitor<'_>| {
             self.frozen.scan(space, range, direction, &mut scan_engine, visit);
         };
         self.active.scan(space, range, direction, &mut scan_frozen, visit);
+        skipped_count
     }
 
     /// Returns the lowest of `spaces` that any layer mentions. It can be empty.

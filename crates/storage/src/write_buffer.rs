@@ -247,6 +247,20 @@ impl WriteBuffer {
         self.spaces.iter().map(|(space, buffer)| (*space, &**buffer))
     }
 
+    /// Returns the number of keys in the non-empty `range` that the buffer sets or deletes, up to `max_count`.
+    pub(crate) fn count_entries(&self, space: SpaceId, range: &KeyRange, max_count: usize) -> usize {
+        let bounds = (Included(&range.start[..]), Excluded(&range.end[..]));
+        self.spaces.get(&space).map_or(0, |buffer| buffer.entries.range::<[u8], _>(bounds).take(max_count).count())
+    }
+
+    /// Returns `range` without the range deletions at its ends, or `None` if nothing remains.
+    pub(crate) fn trim_range(&self, space: SpaceId, range: KeyRange) -> Option<KeyRange> {
+        let range = Some(range).filter(|range| !range.is_empty())?;
+        let Some(buffer) = self.spaces.get(&space) else { return Some(range) };
+        let parts = buffer.subtract_deleted_ranges(&range);
+        Some(KeyRange { start: parts.first()?.start.clone(), end: parts.last()?.end.clone() })
+    }
+
     /// Returns a copy that is valid only for reading `spaces`.
     pub(crate) fn clone_spaces(&self, spaces: &Range<SpaceId>) -> Self {
         let mut copy = self.clone();

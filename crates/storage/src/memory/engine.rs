@@ -77,14 +77,14 @@ impl EngineReader for EngineSnapshot {
         range: &KeyRange,
         direction: Direction,
         visit: &mut Visitor<'_>,
-    ) -> Result<(), StorageError> {
+    ) -> Result<usize, StorageError> {
         let mut entries = self.0.values.range((space, range.start.clone())..(space, range.end.clone()));
         while let Some((key, value)) = match direction {
             Direction::Forward => entries.next(),
             Direction::Backward => entries.next_back(),
         } && visit(&key.1, verify_value(key, value)?)
         {}
-        Ok(())
+        Ok(0)
     }
 
     fn find_space(&self, start: SpaceId) -> Result<Option<SpaceId>, StorageError> {
@@ -109,7 +109,7 @@ impl EngineReader for MemoryDisk {
         range: &KeyRange,
         direction: Direction,
         visit: &mut Visitor<'_>,
-    ) -> Result<(), StorageError> {
+    ) -> Result<usize, StorageError> {
         self.get_contents().scan(space, range, direction, visit)
     }
 
@@ -135,6 +135,11 @@ impl Engine for MemoryDisk {
         contents.metadata = Some(Bytes::copy_from_slice(metadata));
         // A second operation, so that a checkpoint can be durable without having been reported.
         state.count_operation().map_err(describe_error)
+    }
+
+    /// A checkpoint frees the space of its deletions at once, so none is left to reclaim.
+    fn estimate_size_bytes(&self, _: (SpaceId, &[u8]), _: (SpaceId, &[u8])) -> u64 {
+        0
     }
 
     fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader> {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coppicedb_model::{Direction, KeyRange};
+use coppicedb_model::{Direction, KeyRange, get_next_key};
 
 use crate::store::Layers;
 use crate::{SpaceId, Storage, StoreSnapshot, Visitor};
@@ -46,7 +46,31 @@ impl Storage {
     /// Visits the entries of `range` in order until `visit` returns false. Errors are latched as in [`Self::get`].
     pub fn scan(&mut self, space: SpaceId, range: &KeyRange, direction: Direction, visit: &mut Visitor<'_>) {
         self.counters.scan_count += 1;
-        self.layers.scan(space, range, direction, visit);
+        let mut empty_range = None;
+        let skipped_count = self.layers.scan(space, range, direction, &mut |key, value| {
+            empty_range.get_or_insert_with(|| match direction {
+                Direction::Forward => KeyRange { start: range.start.clone(), end: Bytes::copy_from_slice(key) },
+                Direction::Backward => KeyRange { start: get_next_key(key), end: range.end.clone() },
+            });
+            visit(key, value)
+        });
+        self.collapse_deleted_keys(space, empty_range.as_ref().unwrap_or(range), skipped_count);
+    }
+
+    /// Deletes `empty_range` if it has many deleted keys, as the head of a queue does. That changes no content, and
+    /// later scans jump over it. The engine has passed `skipped_count` of them.
+    fn collapse_deleted_keys(&mut self, space: SpaceId, empty_range: &KeyRange, skipped_count: usize) {
+        if empty_range.is_empty() || self.get_failure().is_some() {
+            return;
+        }
+        let (max_count, Layers { active, frozen, .. }) = (self.config.max_skipped_key_count, &mut self.layers);
+        let frozen_count = active
+            .trim_range(space, empty_range.clone())
+            .map_or(0, |range| frozen.count_entries(space, &range, max_count));
+        if skipped_count + frozen_count + active.count_entries(space, empty_range, max_count) >= max_count {
+            active.delete_range(space, empty_range);
+            self.counters.collapsed_range_count += 1;
+        }
     }
 
     /// Sets `key`, which must be in [`KeyRange::ALL`], to `value`.
@@ -81,12 +105,18 @@ impl Storage {
 
     /// Deletes every key in `range`, at a cost that does not depend on the checkpointed keys.
     pub fn delete_range(&mut self, space: SpaceId, range: &KeyRange) {
+        if !range.is_empty() {
+            self.deleted_bytes += self.engine.estimate_size_bytes((space, &range.start), (space, &range.end));
+        }
         self.cache.delete_range(space, range);
         self.layers.active.delete_range(space, range);
     }
 
     /// Deletes every key of `spaces`. They can be written again afterwards.
     pub fn drop_spaces(&mut self, spaces: Range<SpaceId>) {
+        if !spaces.is_empty() {
+            self.deleted_bytes += self.engine.estimate_size_bytes((spaces.start, &[]), (spaces.end, &[]));
+        }
         self.cache.drop_spaces(&spaces);
         self.layers.active.drop_spaces(spaces);
     }

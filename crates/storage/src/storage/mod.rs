@@ -28,8 +28,8 @@ use crate::{
 
 /// A batch buffer with a larger capacity is freed instead of reused.
 const MAX_REUSED_BUFFER_BYTES: usize = 4 << 20;
-/// Ticks between checkpoints while the disk is full.
-const FULL_DISK_CHECKPOINT_TICKS: u64 = 30;
+/// Ticks between checkpoints whose purpose is to free disk space.
+const RECLAIM_CHECKPOINT_TICKS: u64 = 30;
 
 /// The outcome of a job, for [`Storage::handle_event`].
 pub struct StorageEvent(pub(crate) EventKind);
@@ -80,6 +80,8 @@ pub struct Storage {
     uncheckpointed_log_bytes: u64,
     /// Ticks since the last checkpoint began.
     uncheckpointed_tick_count: u64,
+    /// Disk space of the ranges that were deleted since the last checkpoint began.
+    deleted_bytes: u64,
     /// A checkpointed buffer that the checkpoint worker has yet to free.
     released_buffer: Option<WriteBuffer>,
     checkpoint_worker: WorkerState,
@@ -127,14 +129,15 @@ impl Storage {
     }
 
     /// Returns whether the write buffer or the log is large enough for a checkpoint, and none is running.
-    /// On a full disk any change is enough, since a deletion frees no space before it reaches the engine.
+    /// A deletion frees no space before it reaches the engine, so a large one is enough, and on a full disk any change.
     pub fn needs_checkpoint(&self) -> bool {
         self.pending_checkpoint.is_none()
             && (self.layers.active.get_size_bytes() as u64 >= self.config.write_buffer_bytes
                 || self.uncheckpointed_log_bytes >= self.config.checkpoint_log_bytes
-                || (self.uncheckpointed_tick_count >= FULL_DISK_CHECKPOINT_TICKS
+                || (self.uncheckpointed_tick_count >= RECLAIM_CHECKPOINT_TICKS
                     && !self.layers.active.is_empty()
-                    && self.get_health().is_full))
+                    && (self.get_health().is_full
+                        || self.config.should_reclaim(self.deleted_bytes, self.engine_status.used_bytes))))
     }
 
     /// Starts a checkpoint of the store as it is now, together with `state`. Returns `None` while one is running.
@@ -156,6 +159,7 @@ impl Storage {
         self.layers.frozen = mem::take(&mut self.layers.active);
         self.uncheckpointed_log_bytes = 0;
         self.uncheckpointed_tick_count = 0;
+        self.deleted_bytes = 0;
         Some(id)
     }
 

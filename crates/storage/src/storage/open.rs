@@ -103,6 +103,7 @@ impl Storage {
             durable_checkpoint: checkpoint.id,
             uncheckpointed_log_bytes: log.size_bytes,
             uncheckpointed_tick_count: 0,
+            deleted_bytes: 0,
             released_buffer: None,
             checkpoint_worker: WorkerState::default(),
             disk_usage: Default::default(),

@@ -10,7 +10,7 @@ use coppicedb_storage::memory::MemoryDisk;
 use coppicedb_storage::{Opened, Storage, StorageConfig};
 
 fn create_config() -> StorageConfig {
-    StorageConfig { segment_bytes: 16 << 10, ..StorageConfig::from_memory_budget(1 << 20) }
+    StorageConfig { segment_bytes: 16 << 10, max_skipped_key_count: 2, ..StorageConfig::from_memory_budget(1 << 20) }
 }
 
 fn open_storage(disk: &MemoryDisk) -> Opened {
