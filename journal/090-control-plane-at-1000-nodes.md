@@ -5,9 +5,9 @@
 On the target machines a frame costs about 300 us of CPU to send and as much to receive, so one node handles about 3,300 a
 second. `coppicedb-sim scale` charges that time. Every figure here is one run.
 
-With 1,000 nodes starting within 10 s, the founder received map pulls, greetings, reports and leader probes at up to seven
+With 1,000 nodes starting within 10 s, the founder received map pulls, greetings, reports and leader probes at several
 times its capacity. The map stayed at version 8 from 35 s to 105 s, the controller lost its leadership repeatedly, and
-after 115 s only 1,677 of 2,001 groups were active and 2 healthy nodes were marked down. At 100 and 300 nodes nothing broke.
+after 115 s only 1,677 of 2,001 groups were active and 2 healthy nodes were marked down. 300 nodes at 100 us a frame were founded in 11 s.
 
 ## A wrong first model
 
@@ -39,7 +39,8 @@ They were made together, so their separate gains are not known. Founding then to
   they share with the controller. With a controller three times slower, half of all requests still failed after 10 s, and
   there were 1,988 leaves. With roots on separate nodes, and the last change of journal/091, 4% failed and there were 15,698.
 - **`status` showed 19 of 1,000 healthy nodes as not answering,** and `tree` lacked 10 groups, because their calls timed out
-  after 3 s while first packets took up to 4 s. The timeouts now grow by 5 ms for each node.
+  after 3 s while first packets took up to 4 s. The timeouts now grow by 5 ms for each node. At 300 nodes that is 2.5 s, and
+  `status` still missed 5; at 1,000 it was not run again.
 
 ## Left as it is
 
