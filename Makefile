@@ -4,7 +4,7 @@ COPPICE := $(TARGET_DIRECTORY)/release/coppice
 SHELL_SCRIPTS = $(shell grep -rlIE '^.!/(usr/)?bin/(env )?(ba)?sh' .ci scripts packaging tests \
 	--exclude-dir=.venv --exclude-dir=node_modules)
 
-.PHONY: build demo test lint dist clean
+.PHONY: build demo test lint dist data-archive clean
 
 build:
 	@scripts/install-dependencies build
@@ -32,6 +32,11 @@ lint:
 
 dist: build
 	packaging/build-archive $(COPPICE) dist
+
+# Saves a data directory of this build for the tests of later builds; see docs/formats.md.
+data-archive: build
+	COPPICE_TEST_ARCHIVE_OUTPUT=$(abspath crates/coppicedb/tests/data)/$$($(COPPICE) --version | tr ' ' -).tar.gz \
+		scripts/with-rocksdb cargo test -p coppicedb --test process test_generated_data_directory
 
 clean:
 	cargo clean

@@ -15,6 +15,12 @@ pub fn send_get(url: &str, path: &str) -> Option<(u16, String)> {
     Some((response.status().as_u16(), response.body_mut().read_to_string().ok()?))
 }
 
+/// Returns the JSON body of the response, or `None` if the connection failed.
+pub fn send_post(url: &str, path: &str, body: &Value) -> Option<Value> {
+    let mut response = create_agent().post(format!("{url}{path}")).send(body.to_string()).ok()?;
+    serde_json::from_slice(&response.body_mut().read_to_vec().ok()?).ok()
+}
+
 pub struct Client {
     urls: Vec<String>,
     url_index: usize,

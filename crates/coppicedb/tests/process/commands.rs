@@ -62,7 +62,6 @@ fn test_admin_commands_split_and_migrate_leaf() {
     let endpoint = format!("--endpoint {}", cluster.nodes[1].api_url);
     let run_command = |arguments: &str| cluster.sandbox.expect_success(&format!("{arguments} {endpoint}"));
     let mut bank = Bank::start_load(|| cluster.create_client());
-    let sum_metric = |name| (0..3).map(|index| cluster.fetch_metric(index, name)).sum::<f64>();
 
     // The controller may migrate a leaf at any time, which changes its id.
     let run_on_leaf = |operation: &str| {
@@ -74,11 +73,14 @@ fn test_admin_commands_split_and_migrate_leaf() {
     run_on_leaf("split");
     wait_until("the table has two leaves", || list_leaves(&cluster).len() >= 2);
     run_on_leaf("migrate");
-    wait_until("a migration has finished", || sum_metric("coppice_migrations_total") >= 1.0);
+    wait_until("a migration has finished", || cluster.sum_metric("coppice_migrations_total") >= 1.0);
     run_command(&format!("admin set-limits {TABLE_NAME} --split-write-rate 10"));
     wait_until("the lower limit causes splits", || list_leaves(&cluster).len() >= 4);
 
-    assert!(sum_metric("coppice_splits_total") >= 2.0 && sum_metric("coppice_request_redirects_count") >= 1.0);
+    assert!(
+        cluster.sum_metric("coppice_splits_total") >= 2.0
+            && cluster.sum_metric("coppice_request_redirects_count") >= 1.0
+    );
     assert!(run_command(&format!("tree {TABLE_NAME}")).contains("└─"));
     assert!(run_command("status").contains("3 of 3 nodes up"));
     assert_eq!(cluster.query_json(2, &format!("hot-keys {TABLE_NAME}"))["table"], TABLE_NAME);

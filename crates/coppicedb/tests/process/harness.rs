@@ -24,6 +24,13 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     }
 }
 
+/// Returns the value of an unlabelled metric of the node at `url`.
+pub fn fetch_metric(url: &str, name: &str) -> f64 {
+    let (_, text) = send_get(url, "/metrics").unwrap();
+    let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+    value.unwrap_or_else(|| panic!("no metric has name={name}")).parse().unwrap()
+}
+
 /// A child process that is killed when dropped.
 pub struct Process(Child);
 
@@ -98,6 +105,12 @@ impl Sandbox {
 
     pub fn run_command(&self, arguments: &str) -> Output {
         self.create_command(arguments).output().unwrap()
+    }
+
+    /// Runs an inspecting command through the node at `url`. Returns `Null` if it fails.
+    pub fn query_json(&self, url: &str, arguments: &str) -> Value {
+        let output = self.run_command(&format!("{arguments} --json --endpoint {url}"));
+        serde_json::from_slice(&output.stdout).unwrap_or_default()
     }
 
     /// Returns the standard output of a command that must succeed.
@@ -227,17 +240,16 @@ impl Cluster {
         Client::new(self.nodes.iter().map(|node| node.api_url.clone()).collect())
     }
 
-    /// Runs an inspecting command through a node. Returns `Null` if it fails.
     pub fn query_json(&self, index: usize, arguments: &str) -> Value {
-        let output = self.sandbox.run_command(&format!("{arguments} --json --endpoint {}", self.nodes[index].api_url));
-        serde_json::from_slice(&output.stdout).unwrap_or_default()
+        self.sandbox.query_json(&self.nodes[index].api_url, arguments)
     }
 
-    /// Returns the value of an unlabelled metric of a node.
     pub fn fetch_metric(&self, index: usize, name: &str) -> f64 {
-        let (_, text) = send_get(&self.nodes[index].api_url, "/metrics").unwrap();
-        let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
-        value.unwrap_or_else(|| panic!("no metric has name={name}")).parse().unwrap()
+        fetch_metric(&self.nodes[index].api_url, name)
+    }
+
+    pub fn sum_metric(&self, name: &str) -> f64 {
+        (0..self.nodes.len()).map(|index| self.fetch_metric(index, name)).sum()
     }
 
     /// Waits until every node is up, every group has all its replicas and no transaction is in doubt.

@@ -6,4 +6,5 @@ mod commands;
 mod failures;
 mod harness;
 mod security;
+mod stored_data;
 mod switches;

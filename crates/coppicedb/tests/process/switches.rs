@@ -5,10 +5,6 @@ use crate::harness::{Cluster, Sandbox, wait_until};
 use rustix::process::Signal;
 use serde_json::json;
 
-fn sum_metric(cluster: &Cluster, name: &str) -> f64 {
-    (0..cluster.nodes.len()).map(|index| cluster.fetch_metric(index, name)).sum()
-}
-
 #[test]
 fn test_fail_fast_conflicts_retries_where_the_default_shares_an_item() {
     for (arguments, is_fail_fast) in [("", false), ("--fail-fast-conflicts", true)] {
@@ -16,9 +12,9 @@ fn test_fail_fast_conflicts_retries_where_the_default_shares_an_item() {
         let mut bank = Bank::start_load(|| cluster.create_client());
         let metric_name =
             if is_fail_fast { "coppice_transaction_retries_total" } else { "coppice_shared_writes_total" };
-        wait_until("transactions have met on an item", || sum_metric(&cluster, metric_name) > 0.0);
+        wait_until("transactions have met on an item", || cluster.sum_metric(metric_name) > 0.0);
         bank.assert_balances(cluster.create_client());
-        assert_eq!(sum_metric(&cluster, "coppice_shared_writes_total") == 0.0, is_fail_fast);
+        assert_eq!(cluster.sum_metric("coppice_shared_writes_total") == 0.0, is_fail_fast);
     }
 }
 

@@ -1,0 +1,166 @@
+//! Data directories that were written earlier stay readable. `docs/formats.md` says when to add an archive.
+//!
+//! An archive holds the data directory of a one-node cluster that was killed, and a [`Manifest`] of its contents. The
+//! checks use only the manifest, so the generator can change without invalidating an archive.
+
+mod generator;
+
+use crate::client::{Client, send_get, send_post};
+use crate::harness::{Process, Sandbox, fetch_metric, wait_until};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use std::path::Path;
+use std::{env, fs, process::Command};
+
+const TABLE_NAME: &str = "inventory";
+const DATA_DIRECTORY_NAME: &str = "node-0";
+const MANIFEST_NAME: &str = "manifest.json";
+/// If this is set, the archive of the current build is kept at that path.
+const OUTPUT_VARIABLE: &str = "COPPICE_TEST_ARCHIVE_OUTPUT";
+
+#[derive(Default, Serialize, Deserialize)]
+struct Manifest {
+    /// Every item of the table once the pending transaction is recovered.
+    items: Vec<Value>,
+    /// The result of [`Server::list_partitions`].
+    partitions: Vec<Value>,
+    /// Acknowledged calls that add to numbers, so that a second execution would change an item.
+    calls: Vec<RecordedCall>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct RecordedCall {
+    operation: String,
+    call_id: u64,
+    request: Value,
+    response: Value,
+}
+
+/// The node of a one-node cluster.
+struct Server {
+    process: Process,
+    client: Client,
+    sandbox: Sandbox,
+}
+
+impl Server {
+    fn start_node(sandbox: Sandbox) -> Self {
+        // Without splits by heat, the tree changes only when the generator asks.
+        let process = sandbox.spawn_node(0, "--split-size 32KB --split-write-rate 1000000 --split-read-rate 1000000");
+        wait_until("the node listens", || send_get(&sandbox.get_url(0), "/health").is_some());
+        Self { process, client: Client::new(vec![sandbox.get_url(0)]), sandbox }
+    }
+
+    /// Returns the structure of the tree, without the sizes and rates, which are estimates after a restart.
+    fn list_partitions(&self) -> Vec<Value> {
+        let mut tree = Value::Null;
+        wait_until("every group has answered", || {
+            tree = self.sandbox.query_json(&self.sandbox.get_url(0), &format!("tree {TABLE_NAME}"));
+            tree["unavailable_groups"] == json!([])
+        });
+        let fields = [
+            "id",
+            "parent_ids",
+            "depth",
+            "kind",
+            "group_id",
+            "generation",
+            "start_fraction",
+            "end_fraction",
+            "hash_key",
+        ];
+        let select_fields =
+            |partition: &Value| fields.map(|name| (name, partition[name].clone())).into_iter().collect();
+        tree["partitions"].as_array().unwrap().iter().map(select_fields).collect()
+    }
+
+    fn fetch_metric(&self, name: &str) -> f64 {
+        fetch_metric(&self.sandbox.get_url(0), name)
+    }
+
+    fn wait_for_intent_resolution(&self) {
+        wait_until("no intent or outcome marker remains", || {
+            let activity = send_post(&self.sandbox.get_url(0), "/admin/activity", &json!({})).unwrap_or_default();
+            activity["intent_count"] == 0 && activity["unavailable_groups"] == json!([])
+        });
+    }
+
+    fn assert_items(&mut self, expected_items: &[Value]) {
+        let page = self.client.call_operation("Scan", &json!({"TableName": TABLE_NAME})).unwrap();
+        assert_eq!((&page["Count"], page.get("LastEvaluatedKey")), (&json!(expected_items.len()), None));
+        for item in expected_items {
+            assert!(page["Items"].as_array().unwrap().contains(item), "the scan lacks item={item}");
+            let request = json!({"TableName": TABLE_NAME, "Key": get_key(item)});
+            assert_eq!(&self.client.call_operation("GetItem", &request).unwrap()["Item"], item);
+        }
+    }
+
+    /// Asserts that retry records and ledger entries answer a repetition of `call`.
+    fn repeat_call(&mut self, call: &RecordedCall) {
+        let RecordedCall { operation, call_id, request, response } = call;
+        assert_eq!(self.client.send_try(operation, request, (*call_id).into(), 2), Some((200, response.clone())));
+        if request.get("ClientRequestToken").is_some() {
+            assert_eq!(self.client.call_operation(operation, request).as_ref(), Ok(response));
+            let mut other_request = request.clone();
+            other_request["TransactItems"].as_array_mut().unwrap().pop();
+            let error = self.client.call_operation(operation, &other_request).unwrap_err();
+            assert_eq!(error, "IdempotentParameterMismatchException");
+        }
+    }
+}
+
+fn get_key(item: &Value) -> Value {
+    json!({"player": item["player"], "slot": item["slot"]})
+}
+
+fn run_tar(sandbox: &Sandbox, mode: &str, archive_path: &Path, arguments: &[&str]) {
+    let mut command = Command::new("tar");
+    command.args([mode, "--gzip", "--file"]).arg(archive_path).args(arguments).current_dir(sandbox.get_path(""));
+    assert!(command.status().unwrap().success(), "command={command:?}");
+}
+
+/// Checks the whole contents of an archive, and returns whether a transaction in it needed recovery.
+fn check_archive(archive_path: &Path) -> bool {
+    let sandbox = Sandbox::new();
+    run_tar(&sandbox, "--extract", archive_path, &[]);
+    let mut manifest: Manifest = serde_json::from_slice(&fs::read(sandbox.get_path(MANIFEST_NAME)).unwrap()).unwrap();
+    let mut server = Server::start_node(sandbox);
+    assert_eq!(server.list_partitions(), manifest.partitions);
+    let table_names = server.client.call_operation("ListTables", &json!({})).unwrap()["TableNames"].take();
+    assert_eq!(table_names, json!([TABLE_NAME]));
+
+    server.wait_for_intent_resolution();
+    let has_recovered = server.fetch_metric("coppice_transaction_recoveries_total") > 0.0;
+    server.assert_items(&manifest.items);
+    manifest.calls.iter().for_each(|call| server.repeat_call(call));
+
+    let new_item = json!({"player": {"S": "new"}, "slot": {"N": "0"}});
+    server.client.call_operation("PutItem", &json!({"TableName": TABLE_NAME, "Item": new_item})).unwrap();
+    manifest.items.push(new_item);
+    server.assert_items(&manifest.items);
+    has_recovered
+}
+
+#[test]
+fn test_committed_data_directories_are_read_whole() {
+    let entries = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data")).unwrap();
+    let archive_paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+    assert!(!archive_paths.is_empty());
+    for path in archive_paths {
+        assert!(check_archive(&path), "no transaction was recovered in archive={}", path.display());
+    }
+}
+
+#[test]
+fn test_generated_data_directory_is_read_whole() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let archive_path = directory.path().join("data.tar.gz");
+    // The kill races with the second phase of the last transaction, which starts 10 ms after the acknowledgment.
+    wait_until("a generated directory has pending intents", || {
+        generator::write_archive(&archive_path);
+        check_archive(&archive_path)
+    });
+    if let Some(output_path) = env::var_os(OUTPUT_VARIABLE) {
+        fs::copy(archive_path, output_path).unwrap();
+    }
+}
