@@ -5,7 +5,7 @@
 
 use crate::barriers::{BarrierQueues, WaitKind};
 use crate::frame::Message;
-use crate::peers::{Peers, is_read};
+use crate::peers::Peers;
 use coppicedb_controller::Controller;
 use coppicedb_partition::{PartitionConfig, PartitionLeader};
 use coppicedb_protocol::*;
@@ -308,7 +308,8 @@ impl LedGroups {
             return context.send_reply(requester, Err(error));
         }
         let is_confirmed = witness.is_some_and(|witness| context.host.is_confirmed_by(group_id, witness));
-        let open_ticket = OpenTicket { requester, started_at: context.now, is_read: is_read(&request), is_confirmed };
+        let is_read = request.is_item_read();
+        let open_ticket = OpenTicket { requester, started_at: context.now, is_read, is_confirmed };
         let tickets = &mut self.leaderships.get_mut(&group_id).expect("the group is ready").pending.tickets;
         let ticket = Ticket(tickets.insert(open_ticket) as u64);
         self.run_leader(context, group_id, |leader, context| leader.handle_request(context, ticket, request, deadline));

@@ -188,7 +188,7 @@ impl Transport for RouterTransport<'_> {
             self.peers.loopback.push_back(message);
             return Delivery::Executable;
         }
-        let witness = if is_read(request) { self.host.get_witness(group_id) } else { None };
+        let witness = if request.is_item_read() { self.host.get_witness(group_id) } else { None };
         let mut delivery = Delivery::Unaddressable;
         self.peers.append_message(self.map, node_id, |reading| {
             // A late catalog change could delete a table that was created after its timeout.
@@ -209,11 +209,6 @@ impl Transport for RouterTransport<'_> {
     fn get_local_leader(&self, group_id: GroupId) -> Option<NodeId> {
         self.host.get_leader_node(group_id)
     }
-}
-
-/// Returns whether `request` only reads items, so that a witness can confirm the leadership for it.
-pub(crate) fn is_read(request: &GroupRequest) -> bool {
-    matches!(request, GroupRequest::Read { .. } | GroupRequest::Validate { .. } | GroupRequest::Scan(_))
 }
 
 #[cfg(test)]

@@ -72,8 +72,8 @@ impl PartitionLeader {
         }
         if self.drop_progress.purged_map_version < map.version && !is_migrating {
             self.drop_progress.purged_map_version = map.version;
-            let is_gone = |table_id: &TableId| map.is_table_dropped(*table_id) && !map.tables.contains_key(table_id);
-            for table_id in self.tree.list_table_ids().filter(is_gone).collect::<BTreeSet<_>>() {
+            let is_deleted = |table_id: &TableId| map.is_table_deleted(*table_id);
+            for table_id in self.tree.list_table_ids().filter(is_deleted).collect::<BTreeSet<_>>() {
                 self.purge_table(context, table_id);
             }
         }

@@ -124,6 +124,20 @@ pub struct TableSettings {
     pub split_limits: Option<SplitLimits>,
 }
 
+impl TableSettings {
+    /// Applies `change` without checking any limit.
+    pub fn apply_change(&mut self, change: TableChange) {
+        match change {
+            TableChange::SetDeletionProtection(is_protected) => self.is_deletion_protected = is_protected,
+            TableChange::SetTimeToLive(attribute) => self.time_to_live_attribute = attribute,
+            TableChange::AddTags(tags) => self.tags.extend(tags),
+            TableChange::RemoveTags(keys) => self.tags.retain(|key, _| !keys.contains(key)),
+            TableChange::SetProvisionedThroughput(throughput) => self.provisioned_throughput = throughput,
+            TableChange::SetSplitLimits(limits) => self.split_limits = limits,
+        }
+    }
+}
+
 /// One change to [`TableSettings`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum TableChange {

@@ -166,6 +166,11 @@ impl GroupRequest {
     pub fn is_client_write(&self) -> bool {
         matches!(self, Self::Write { .. } | Self::Prepare(_))
     }
+
+    /// Returns whether the request only reads items, so that a witness can confirm the leadership for it.
+    pub fn is_item_read(&self) -> bool {
+        matches!(self, Self::Read { .. } | Self::Validate { .. } | Self::Scan(_))
+    }
 }
 
 /// The answer to a [`GroupRequest`].

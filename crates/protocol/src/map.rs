@@ -130,6 +130,11 @@ impl ClusterMap {
         self.tables.get(&table_id).map_or(table_id < self.next_table_id, |table| table.is_deleting)
     }
 
+    /// Returns whether the deletion of a table is complete. Until then, transactions on it may need to be resolved.
+    pub fn is_table_deleted(&self, table_id: TableId) -> bool {
+        table_id < self.next_table_id && !self.tables.contains_key(&table_id)
+    }
+
     /// Returns the split thresholds of a table.
     pub fn get_split_limits(&self, table_id: TableId) -> SplitLimits {
         let table_limits = self.tables.get(&table_id).and_then(|table| table.settings.split_limits);

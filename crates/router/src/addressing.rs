@@ -3,7 +3,6 @@
 //! Invariant: the parts of a split request hold each of its keys exactly once, in the original order.
 
 use crate::RouteCache;
-use crate::route_cache::is_table_gone;
 use coppicedb_model::{Direction, Key, TableId};
 use coppicedb_protocol::*;
 use smallvec::SmallVec;
@@ -73,7 +72,7 @@ impl Resolver<'_> {
         match self.map.tables.get(&table_id) {
             Some(table) if table.is_deleting && is_client_request => Target::Dropped,
             Some(table) => Target::Group(cached_group.unwrap_or(table.root_group_id)),
-            None if is_table_gone(self.map, table_id) => Target::Dropped,
+            None if self.map.is_table_deleted(table_id) => Target::Dropped,
             None => cached_group.map_or(Target::Unmapped, Target::Group),
         }
     }

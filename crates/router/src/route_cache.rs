@@ -43,7 +43,7 @@ impl RouteCache {
 
     /// Caches the parts of `route` for which no equal or higher generation is known.
     pub fn insert_route(&mut self, route: Route, map: &ClusterMap) {
-        if route.range.is_empty() || is_table_gone(map, TableId::from_key(&route.range.start)) {
+        if route.range.is_empty() || map.is_table_deleted(TableId::from_key(&route.range.start)) {
             return;
         }
         let mut improved_ranges = Vec::new();
@@ -86,7 +86,7 @@ impl RouteCache {
             let table_range = table_id.get_range();
             // The lower bound advances even if a malformed route extends beyond its table.
             remaining.start = range.end.clone().max(table_range.end.clone());
-            if is_table_gone(map, table_id) {
+            if map.is_table_deleted(table_id) {
                 self.remove_range(&table_range);
             }
         }
@@ -131,11 +131,6 @@ impl RouteSource for RouteCache {
     fn find_route(&self, key: &[u8]) -> Option<Route> {
         self.entries.get(key).map(|(range, entry)| entry.to_route(range))
     }
-}
-
-/// Returns whether the deletion of a table is complete. Until then, transactions on it may need to be resolved.
-pub(crate) fn is_table_gone(map: &ClusterMap, table_id: TableId) -> bool {
-    table_id < map.next_table_id && !map.tables.contains_key(&table_id)
 }
 
 #[cfg(test)]

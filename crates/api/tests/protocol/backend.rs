@@ -120,7 +120,8 @@ impl MemoryBackend {
                 return CatalogResponse::Names(names.take(limit as usize).collect());
             }
             CatalogRequest::Update { name, changes, .. } => find_table(&name).map(|table| {
-                let settings = changes.into_iter().fold(table.settings.clone(), apply_table_change);
+                let mut settings = table.settings.clone();
+                changes.into_iter().for_each(|change| settings.apply_change(change));
                 TableRecord { settings, ..(*table).clone() }
             }),
             CatalogRequest::Delete { name, .. } => {
@@ -133,18 +134,6 @@ impl MemoryBackend {
         catalog.tables.retain(|_, table| !table.is_deleting);
         CatalogResponse::Table(table)
     }
-}
-
-fn apply_table_change(mut settings: TableSettings, change: TableChange) -> TableSettings {
-    match change {
-        TableChange::SetDeletionProtection(is_protected) => settings.is_deletion_protected = is_protected,
-        TableChange::SetTimeToLive(attribute) => settings.time_to_live_attribute = attribute,
-        TableChange::AddTags(tags) => settings.tags.extend(tags),
-        TableChange::RemoveTags(keys) => settings.tags.retain(|key, _| !keys.contains(key)),
-        TableChange::SetProvisionedThroughput(throughput) => settings.provisioned_throughput = throughput,
-        TableChange::SetSplitLimits(limits) => settings.split_limits = limits,
-    }
-    settings
 }
 
 impl Backend for MemoryBackend {

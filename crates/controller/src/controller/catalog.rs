@@ -27,17 +27,6 @@ pub(super) struct HeldDeletion {
     table: Arc<TableRecord>,
 }
 
-fn apply_change(settings: &mut TableSettings, change: TableChange) {
-    match change {
-        TableChange::SetDeletionProtection(is_protected) => settings.is_deletion_protected = is_protected,
-        TableChange::SetTimeToLive(attribute) => settings.time_to_live_attribute = attribute,
-        TableChange::AddTags(tags) => settings.tags.extend(tags),
-        TableChange::RemoveTags(keys) => settings.tags.retain(|key, _| !keys.contains(key)),
-        TableChange::SetProvisionedThroughput(throughput) => settings.provisioned_throughput = throughput,
-        TableChange::SetSplitLimits(limits) => settings.split_limits = limits,
-    }
-}
-
 /// The tables whose roots a new root avoids.
 const RECENT_TABLE_COUNT: usize = 4;
 
@@ -174,7 +163,7 @@ impl Controller {
             return CatalogResponse::InUse;
         }
         let mut table = (*table).clone();
-        changes.into_iter().for_each(|change| apply_change(&mut table.settings, change));
+        changes.into_iter().for_each(|change| table.settings.apply_change(change));
         match table.settings.tags.len() {
             0..=MAX_TAG_COUNT => CatalogResponse::Table(self.write_table(context, table)),
             tag_count => {
