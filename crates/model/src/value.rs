@@ -46,16 +46,6 @@ impl<'a> Value<'a> {
         self.as_decimal()?.to_fixed_point(0)?.try_into().ok()
     }
 
-    /// Returns the bytes of a binary value.
-    pub fn as_binary(self) -> Option<&'a [u8]> {
-        self.get_payload(tag::BINARY)
-    }
-
-    /// Returns the value of a Boolean.
-    pub fn as_bool(self) -> Option<bool> {
-        self.get_payload(tag::BOOLEAN).map(|payload| payload == [1])
-    }
-
     /// Returns the entry `name` of a map.
     pub fn get_attribute(self, name: &str) -> Option<Self> {
         find_entry(self.get_payload(tag::MAP)?, name.as_bytes()).map(Self)

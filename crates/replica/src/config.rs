@@ -52,11 +52,6 @@ impl Default for ReplicaConfig {
 }
 
 impl ReplicaConfig {
-    /// Returns the defaults, with an eighth of the node's `budget_bytes` for log entries.
-    pub fn from_memory_budget(budget_bytes: u64) -> Self {
-        Self { log_memory_bytes: (budget_bytes / 8) as usize, ..Self::default() }
-    }
-
     /// Timeouts are counted in ticks, so time during which this process did not run counts as one tick.
     pub(crate) fn convert_to_ticks(&self, duration: Duration) -> u32 {
         u32::try_from(duration.as_nanos() / self.heartbeat_interval.as_nanos().max(1)).unwrap_or(u32::MAX)

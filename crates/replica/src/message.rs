@@ -26,13 +26,6 @@ pub struct ReplicaMessage {
     pub(crate) body: Body,
 }
 
-impl ReplicaMessage {
-    /// Returns the group that the message concerns.
-    pub fn get_group_id(&self) -> GroupId {
-        self.group_id
-    }
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     Raft {

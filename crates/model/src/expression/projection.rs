@@ -19,17 +19,6 @@ impl Projection {
         bind_with_values("", |binder| binder.bind_projection(text))
     }
 
-    /// Selects top-level attributes. Duplicate names are ignored.
-    pub fn from_attribute_names<'a>(names: impl IntoIterator<Item = &'a str>) -> Self {
-        let mut encoded = Vec::new();
-        for name in names.into_iter().collect::<std::collections::BTreeSet<_>>() {
-            let start = begin_node(tag::PATH, &mut encoded);
-            Node { tag: tag::NAME, payload: name.as_bytes() }.write(&mut encoded);
-            end_chunk(start, &mut encoded);
-        }
-        Self(encoded.into())
-    }
-
     /// Returns the values of `item` at the paths, inside their ancestors. The result can be empty.
     pub fn apply(&self, item: &Item) -> Item {
         let mut output = Vec::with_capacity(256);

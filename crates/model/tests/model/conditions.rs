@@ -70,6 +70,6 @@ fn test_projection_keeps_ancestors_and_list_order() {
     let projection = Projection::parse("t, l[2], m.absent, l[1].k, l[7], absent, n.a, s[0]").unwrap();
     let expected = json!({"t": {"BOOL": true}, "l": {"L": [{"M": {"k": {"S": "x"}}}, {"S": "x"}]}});
     assert_eq!(projection.apply(&create_item()), parse_item(&expected));
-    let projection = Projection::from_attribute_names(["z", "n", "z", "absent"]);
+    let projection = Projection::parse("z, n, absent").unwrap();
     assert_eq!(convert_to_tree(&projection.apply(&create_item())), json!({"n": {"N": "10"}, "z": {"NULL": true}}));
 }

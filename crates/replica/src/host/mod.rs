@@ -155,11 +155,6 @@ impl ReplicaHost {
         self.node_state.records.get(key)
     }
 
-    /// Returns the node's own records in key order.
-    pub fn iterate_node_records(&self) -> impl Iterator<Item = (&str, &Bytes)> {
-        self.node_state.records.iter().map(|(key, value)| (key.as_str(), value))
-    }
-
     /// Sets or deletes one of the node's own records. Every checkpoint rewrites all of them, so keep them small.
     pub fn set_node_record(&mut self, key: &str, value: Option<Bytes>) -> LogSequence {
         self.node_state.set_record(key.to_owned(), value.clone());

@@ -241,7 +241,7 @@ fn test_node_records_survive_log_replay_and_checkpoint() {
     cluster.cut_power(0);
     cluster.start_machine(0);
     let host = cluster.get_host(0);
-    let records: Vec<_> = host.iterate_node_records().collect();
-    assert_eq!(records, [("checkpointed", &Bytes::from("a")), ("logged", &Bytes::from("c"))]);
+    let records = ["checkpointed", "deleted", "logged"].map(|key| host.get_node_record(key));
+    assert_eq!(records, [Some(&Bytes::from("a")), None, Some(&Bytes::from("c"))]);
     assert_eq!(host.get_node_id(), node_id);
 }
