@@ -61,8 +61,19 @@ impl Client {
 
     /// Retries until the call succeeds or fails for good. The error is the name of its type.
     pub fn call_operation(&mut self, operation: &str, body: &Value) -> Result<Value, String> {
-        let (call_id, deadline) = (fastrand::u128(..), Instant::now() + TIMEOUT);
-        for try_number in (1..).take_while(|_| Instant::now() < deadline) {
+        self.send_tries(operation, body, fastrand::u128(..), 1)
+    }
+
+    /// Is [`Self::call_operation`] for the call with `call_id`, starting at `first_try`.
+    pub fn send_tries(
+        &mut self,
+        operation: &str,
+        body: &Value,
+        call_id: u128,
+        first_try: u32,
+    ) -> Result<Value, String> {
+        let deadline = Instant::now() + TIMEOUT;
+        for try_number in (first_try..).take_while(|_| Instant::now() < deadline) {
             match self.send_try(operation, body, call_id, try_number) {
                 Some((200, response)) => return Ok(response),
                 Some((status, error)) => {

@@ -77,8 +77,7 @@ impl Generator {
 
     fn record_call(&mut self, operation: &str, request: Value) {
         let call_id = self.manifest.calls.len() as u64;
-        let (status, response) = self.server.client.send_try(operation, &request, call_id.into(), 1).unwrap();
-        assert_eq!(status, 200, "response={response}");
+        let response = self.server.client.send_tries(operation, &request, call_id.into(), 1).unwrap();
         self.manifest.calls.push(RecordedCall { operation: operation.into(), call_id, request, response });
     }
 

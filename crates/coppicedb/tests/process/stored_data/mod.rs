@@ -15,6 +15,9 @@ use std::{env, fs, process::Command};
 const TABLE_NAME: &str = "inventory";
 const DATA_DIRECTORY_NAME: &str = "node-0";
 const MANIFEST_NAME: &str = "manifest.json";
+const SPLIT_SIZE_BYTES: u64 = 32 << 10;
+/// Above the number of any try that the generator sends.
+const REPEATED_TRY: u32 = 10_000;
 /// If this is set, the archive of the current build is kept at that path.
 const OUTPUT_VARIABLE: &str = "COPPICE_TEST_ARCHIVE_OUTPUT";
 
@@ -45,18 +48,21 @@ struct Server {
 
 impl Server {
     fn start_node(sandbox: Sandbox) -> Self {
-        // Without splits by heat, the tree changes only when the generator asks.
-        let process = sandbox.spawn_node(0, "--split-size 32KB --split-write-rate 1000000 --split-read-rate 1000000");
+        // Without splits by heat, the tree does not depend on the speed of the machine.
+        let limits = format!("--split-size {SPLIT_SIZE_BYTES} --split-write-rate 1000000 --split-read-rate 1000000");
+        let process = sandbox.spawn_node(0, &limits);
         wait_until("the node listens", || send_get(&sandbox.get_url(0), "/health").is_some());
         Self { process, client: Client::new(vec![sandbox.get_url(0)]), sandbox }
     }
 
-    /// Returns the structure of the tree, without the sizes and rates, which are estimates after a restart.
+    /// Returns the structure of the tree once no split is due. Sizes and rates are estimates, and are omitted.
     fn list_partitions(&self) -> Vec<Value> {
         let mut tree = Value::Null;
-        wait_until("every group has answered", || {
+        wait_until("every group has answered and no leaf is oversized", || {
             tree = self.sandbox.query_json(&self.sandbox.get_url(0), &format!("tree {TABLE_NAME}"));
-            tree["unavailable_groups"] == json!([])
+            let is_oversized =
+                |row: &Value| row["kind"] != "forwarder" && row["size_bytes"].as_u64() > Some(SPLIT_SIZE_BYTES);
+            tree["unavailable_groups"] == json!([]) && !tree["partitions"].as_array().unwrap().iter().any(is_oversized)
         });
         let fields = [
             "id",
@@ -98,7 +104,7 @@ impl Server {
     /// Asserts that retry records and ledger entries answer a repetition of `call`.
     fn repeat_call(&mut self, call: &RecordedCall) {
         let RecordedCall { operation, call_id, request, response } = call;
-        assert_eq!(self.client.send_try(operation, request, (*call_id).into(), 2), Some((200, response.clone())));
+        assert_eq!(self.client.send_tries(operation, request, (*call_id).into(), REPEATED_TRY).as_ref(), Ok(response));
         if request.get("ClientRequestToken").is_some() {
             assert_eq!(self.client.call_operation(operation, request).as_ref(), Ok(response));
             let mut other_request = request.clone();
