@@ -9,7 +9,7 @@ use coppicedb_replica::{ReplicaMessage, Witness};
 use coppicedb_router::{RouterMessage, TryId};
 use serde::{Deserialize, Serialize};
 
-/// Changes whenever the encoding of a header or of any message does.
+/// Changes whenever the encoding of a header or of any message does; see `docs/formats.md`.
 const FORMAT_VERSION: u8 = 1;
 const HEADER_FIELD_COUNT: usize = 7;
 pub(crate) const HEADER_BYTES: usize = 1 + 8 * HEADER_FIELD_COUNT;

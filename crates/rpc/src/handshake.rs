@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::rustls::pki_types::ServerName;
 
 const MAGIC: &[u8; 7] = b"COPPICE";
-/// The version of the handshake, of the frame format and of the messages inside frames.
+/// The version of the handshake and of the framing. A frame's payload has its own version; see `docs/formats.md`.
 const WIRE_VERSION: u8 = 1;
 const MAX_HELLO_SIZE_BYTES: usize = 1024;
 
