@@ -175,7 +175,7 @@ class Cluster:
         )
         self.runtime_directory = Path("/dev/shm") / directory.name
         self.nodes: list[Node] = []
-        self.helper_processes: list[subprocess.Popen[str]] = []
+        self.auxiliary_processes: list[subprocess.Popen[str]] = []
         running_endpoints = getattr(options, "endpoints", None)
         self.endpoints: list[str] = running_endpoints.split(",") if running_endpoints else []
         self.credential_flags = [] if running_endpoints else [f"--credentials-file={self.credentials_file}"]
@@ -183,7 +183,7 @@ class Cluster:
     def start_proxy(self, port: int, round_trip_ms: float) -> None:
         command = [*pin_command(self.options.client_cores), sys.executable, Path(__file__).with_name("delay_proxy.py")]
         arguments = [port + PROXY_PORT_OFFSET, port + PEER_PORT_OFFSET, round_trip_ms / 2]
-        self.helper_processes.append(subprocess.Popen([*map(str, command), *map(str, arguments)], text=True))
+        self.auxiliary_processes.append(subprocess.Popen([*map(str, command), *map(str, arguments)], text=True))
 
     def start_nodes(self, node_arguments: Sequence[str], topology: Topology) -> None:
         ports = range(self.options.port, self.options.port + topology.node_count)
@@ -249,8 +249,8 @@ class Cluster:
         command += [f"--threads={self.options.client_threads}", *self.credential_flags]
         command += ["--endpoints=" + ",".join(self.endpoints)]
         with (self.directory / "bench.log").open("w") as log_file:
-            self.helper_processes.append(subprocess.Popen(command, stdout=log_file, stderr=log_file, text=True))
-        return self.helper_processes[-1]
+            self.auxiliary_processes.append(subprocess.Popen(command, stdout=log_file, stderr=log_file, text=True))
+        return self.auxiliary_processes[-1]
 
     def finish_bench(self, process: subprocess.Popen[str]) -> Summary:
         """Returns the summary of a benchmark. Ends the measurement if it found a wrong answer or could not run."""
@@ -285,7 +285,7 @@ def start_cluster(
                 cluster.start_nodes(node_arguments, topology)
             yield cluster
         finally:
-            for process in cluster.helper_processes:
+            for process in cluster.auxiliary_processes:
                 process.kill()
                 process.wait()
             for node in cluster.nodes:

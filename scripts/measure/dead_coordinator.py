@@ -29,7 +29,7 @@ def send_transactions(endpoint: str, table_name: str, client_index: int) -> int:
     """Increments the client's items until the connection fails, and returns the number of acknowledgments."""
     update = {
         "TableName": table_name,
-        "UpdateExpression": "ADD tally :one",
+        "UpdateExpression": "ADD update_count :one",
         "ExpressionAttributeValues": {":one": {"N": "1"}},
     }
     actions = [{"Update": {**update, "Key": key}} for key in list_keys(client_index)]
@@ -44,9 +44,9 @@ def send_transactions(endpoint: str, table_name: str, client_index: int) -> int:
 def check_items(client: RawClient, table_name: str, client_index: int, acknowledged_count: int) -> None:
     gets = [{"Get": {"TableName": table_name, "Key": key}} for key in list_keys(client_index)]
     responses = client.call_operation("TransactGetItems", {"TransactItems": gets})["Responses"]
-    tallies = {int(response["Item"]["tally"]["N"]) for response in responses}
-    if tallies not in ({acknowledged_count}, {acknowledged_count + 1}):
-        sys.exit(f"client_index={client_index} has tallies={tallies} after acknowledged_count={acknowledged_count}")
+    counts = {int(response["Item"]["update_count"]["N"]) for response in responses}
+    if counts not in ({acknowledged_count}, {acknowledged_count + 1}):
+        sys.exit(f"client_index={client_index} has counts={counts} after acknowledged_count={acknowledged_count}")
 
 
 def measure_run(options: argparse.Namespace) -> Summary:

@@ -112,7 +112,7 @@ def run_client() -> None:
     with gzip.open(arguments.output_directory / f"{arguments.name}.jsonl.gz", "xt", compresslevel=4) as file:
 
         def save_call(call: Call) -> None:
-            # A tree is large, and no promise is judged by it.
+            # A tree is large, and no check uses it.
             if call.operation != "tree":
                 line = encode_call(call)
                 with file_lock:

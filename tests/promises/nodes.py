@@ -36,7 +36,7 @@ class Node:
         self.runtime_directory = runtime_directory / str(index)
         self.log_file = directory / f"node-{index}.log"
         self.process: subprocess.Popen[bytes] | None = None
-        # A node that finds damage while it runs exits, and its next start sets the data aside.
+        # A node that finds damage while it runs exits, and its next start quarantines the data.
         self.is_damaged = False
         self.counters: Counter[str] = Counter()
         proxies = [f"127.0.0.1:{port + PROXY_PORT_OFFSET + other}" for other in range(NODE_COUNT)]

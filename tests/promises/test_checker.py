@@ -1,4 +1,4 @@
-"""The checker accepts a correct record, and attributes each doctored record to the promise that it violates."""
+"""The checker accepts a correct record, and attributes each mutated record to the promise that it violates."""
 
 import unittest
 from typing import Any
@@ -90,7 +90,7 @@ class CheckerTest(unittest.TestCase):
         self.add_query()
         self.assert_violated({"P2"}, build_list(LIST_A, "1"))
 
-    def test_query_with_unsent_page_is_not_judged(self) -> None:
+    def test_query_with_unsent_page_is_not_checked(self) -> None:
         self.add_appends("1", LIST_A)
         self.add_query().attempts.append(Attempt("node", self.now, "unsent", {"ExclusiveStartKey": {}}))
         self.assert_violated(set(), build_list(LIST_A, "1"))

@@ -22,7 +22,8 @@ pub trait Backend: 'static {
     /// process therefore cannot apply after its client's timeout.
     fn execute_write(&self, request: ClientRequest, received_at: Instant) -> impl Future<Output = ClientResult>;
 
-    /// Returns whether new requests are refused. Called for every request, before authentication and parsing.
+    /// Returns whether new requests are refused. Called once for every request, before authentication and parsing.
+    /// An implementation may count the calls, to limit the requests that it admits at once.
     fn is_overloaded(&self) -> bool;
 
     /// Returns the approximate size of a table, or zeros if it is not known.

@@ -246,7 +246,7 @@ async fn write_message<B>(
     result.and_then(Result::ok).ok_or(Termination::Close)
 }
 
-/// Fails if the client has hung up, since it may already have concluded that its request was not applied. Returns the
+/// Fails if the client has disconnected, since it may have concluded that its request was not applied. Returns the
 /// first byte of a pipelined request, if any. On a drained socket tokio answers without a system call.
 async fn probe_stream(stream: &mut (impl AsyncRead + Unpin)) -> Result<Option<u8>, Termination> {
     let probe = poll_fn(|context| {

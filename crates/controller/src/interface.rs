@@ -37,7 +37,7 @@ pub struct LedGroup {
 pub struct HostedReplica {
     /// The replica's group.
     pub group_id: GroupId,
-    /// The nodes from which this restarted replica has yet to hear before it votes.
+    /// The nodes that must still answer this restarted replica before it votes.
     pub awaited_nodes: Vec<NodeId>,
     /// Whether the replica has known no leader, or has led without committing its entries, for several seconds.
     pub is_stalled: bool,

@@ -93,7 +93,7 @@ pub(crate) struct MapDelta {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct VersionedMap {
     map: Arc<ClusterMap>,
-    /// An earlier version. Once its readers are gone, it is brought up to date in place of a copy of the whole map.
+    /// An earlier version. Once its readers are gone, it is brought up to date instead of a copy of the whole map.
     spare_map: Option<Arc<ClusterMap>>,
     versions: BTreeMap<RecordKey, u64>,
     changes: BTreeSet<(u64, RecordKey)>,

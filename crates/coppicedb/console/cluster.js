@@ -48,7 +48,7 @@ function renderAlerts(status) {
     .map(([nodeId, groupIds]) => [
       createElement("strong", {}, `A rejoin waits for ${formatNodeName(status, nodeId)}`),
       ` in ${groupIds.length === 1 ? "group" : "groups"} ${formatList(groupIds)}. `,
-      "Start that node or, if it is lost for good, run ",
+      "Start that node or, if it is permanently lost, run ",
       createElement("code", {}, `coppice admin remove-node ${nodeId}`),
     ]);
   if (waitingGroupsByNode.size > alerts.length) {

@@ -38,7 +38,7 @@ pub(crate) struct IncomingRequest {
     pub witness: Option<Witness>,
 }
 
-/// One term of office of this node in one group.
+/// One Raft term in which this node leads one group.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct LeadershipId {
     group_id: GroupId,

@@ -2,7 +2,7 @@
 //!
 //! Invariant: the deadline that a client write carries has passed in the receiver's clock by the time that the
 //! gateway's own deadline passes, provided that both clocks run and their rates differ by less than the drift margin.
-//! A reading was taken before it was heard, so transit time only makes the deadline earlier.
+//! A reading was taken before it was received, so transit time only makes the deadline earlier.
 
 use crate::PeerCounters;
 use crate::frame::{Deadline, HEADER_BYTES, Header, Message};
@@ -23,15 +23,15 @@ const DRIFT_DIVISOR: u64 = 128;
 struct ClockReading {
     incarnation: u64,
     remote_time: MonotonicTime,
-    heard_at: MonotonicTime,
+    received_at: MonotonicTime,
 }
 
 impl ClockReading {
     fn convert_deadline(self, deadline: MonotonicTime) -> Deadline {
-        if deadline < self.heard_at {
+        if deadline < self.received_at {
             return Deadline::Expired;
         }
-        let elapsed_ns = deadline.0 - self.heard_at.0;
+        let elapsed_ns = deadline.0 - self.received_at.0;
         let time = MonotonicTime(self.remote_time.0.saturating_add(elapsed_ns - elapsed_ns / DRIFT_DIVISOR));
         Deadline::At { incarnation: self.incarnation, time }
     }
@@ -88,7 +88,7 @@ impl Peers {
     pub fn observe_header(&mut self, address: PeerAddress, header: &Header, now: MonotonicTime) -> bool {
         let peer = self.peers.entry(header.sender).or_insert_with(|| Peer::new(address.clone()));
         (peer.address, peer.is_disconnected) = (address, false);
-        let reading = ClockReading { incarnation: header.incarnation, remote_time: header.sent_at, heard_at: now };
+        let reading = ClockReading { incarnation: header.incarnation, remote_time: header.sent_at, received_at: now };
         peer.reading.replace(reading).is_some_and(|previous| previous.incarnation != header.incarnation)
     }
 
@@ -221,14 +221,14 @@ mod tests {
         for _ in 0..1_000 {
             let (offset_ns, sent_at, transit_ns) = (rng.u64(..1 << 50), rng.u64(..1 << 50), rng.u64(..1 << 33));
             let read_remote_clock = |local_ns: u64| MonotonicTime(offset_ns + local_ns - local_ns / 200);
-            let (heard_at, deadline) = (sent_at + transit_ns, sent_at + transit_ns + rng.u64(1 << 20..1 << 40));
+            let (received_at, deadline) = (sent_at + transit_ns, sent_at + transit_ns + rng.u64(1 << 20..1 << 40));
             let reading = ClockReading {
                 incarnation: 1,
                 remote_time: read_remote_clock(sent_at),
-                heard_at: MonotonicTime(heard_at),
+                received_at: MonotonicTime(received_at),
             };
             let Deadline::At { time, .. } = reading.convert_deadline(MonotonicTime(deadline)) else { panic!() };
-            assert!(time <= read_remote_clock(deadline), "heard_at={heard_at}, deadline={deadline}");
+            assert!(time <= read_remote_clock(deadline), "received_at={received_at}, deadline={deadline}");
         }
     }
 }

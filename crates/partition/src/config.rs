@@ -5,9 +5,9 @@ use std::time::Duration;
 /// How a prepare is treated when it meets another transaction on an item.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ConflictRule {
-    /// Raise a timestamp that is below the item's, in place of refusing the prepare.
+    /// Raise a timestamp that is below the item's, instead of refusing the prepare.
     pub raises_timestamps: bool,
-    /// Queue a prepare behind an intent, in place of refusing it.
+    /// Queue a prepare behind an intent, instead of refusing it.
     pub queues_prepares: bool,
     /// Let commuting updates hold one item together.
     pub shares_commuting_updates: bool,

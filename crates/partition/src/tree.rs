@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::{AddAssign, Sub};
 
 const MAX_FORWARDER_COUNT: u64 = 4_096;
-/// The ranges on each side of a key that a redirect also teaches.
+/// The ranges on each side of a key that a redirect also includes.
 const REDIRECT_NEIGHBOUR_COUNT: usize = 8;
 
 /// The items in a range, or a difference of two such amounts.

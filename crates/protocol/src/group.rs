@@ -138,7 +138,7 @@ pub enum GroupRequest {
     /// Answered by `Vote`. It is sent again only if it is known not to have been executed.
     Prepare(Prepare),
     /// Applies the attempt's intents and keeps outcome markers. The ledger key is committed alone, after every data
-    /// key has answered. Idempotent. Answered by `Done`, without hurry.
+    /// key has answered. Idempotent. Answered by `Done`, behind a lazy barrier.
     Commit { attempt: Stamp, keys: Keys, timestamp: Timestamp },
     /// Drops the attempt's intents, queued prepares and outcome markers. Sent only when the attempt can never commit,
     /// or after its ledger key is committed. Idempotent. Answered by `Done` at once: recovery repeats a lost release.

@@ -54,7 +54,7 @@ pub enum NodeState {
     Down,
     /// Its replicas are being moved away.
     Draining,
-    /// An operator declared it lost for good. Restarted replicas do not wait for it.
+    /// An operator declared it permanently lost. Restarted replicas do not wait for it.
     Removed,
 }
 

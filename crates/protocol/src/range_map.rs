@@ -94,7 +94,7 @@ impl<V: Clone> RangeMap<V> {
         }
     }
 
-    /// Maps the keys of the non-empty `range` to `value`, in place of any earlier values.
+    /// Maps the keys of the non-empty `range` to `value`, instead of any earlier values.
     pub fn replace_range(&mut self, range: KeyRange, value: V) {
         self.remove_range(&range);
         self.insert(range, value);

@@ -93,7 +93,7 @@ pub struct Barrier {
     /// A quorum must confirm the leadership after the request arrived. The commit of an entry that is proposed after
     /// the arrival is such a confirmation.
     pub needs_confirmation: bool,
-    /// Nobody waits for the output, so the open batch may wait some milliseconds for other writes to share its entry.
+    /// No client waits for the output, so the open batch may wait some milliseconds for further writes.
     pub is_lazy: bool,
 }
 

@@ -41,7 +41,7 @@ pub struct HybridClock {
 impl HybridClock {
     /// Creates a clock that reads `unix_time` at `now`.
     pub fn new(unix_time: Duration, now: MonotonicTime) -> Self {
-        // The bound leaves 292 years of range after the most absurd wall clock.
+        // The bound leaves 292 years of range after any wall clock reading.
         Self { latest: unix_time.as_nanos().min(i64::MAX as u128) as u64, advanced_at: now }
     }
 

@@ -52,7 +52,7 @@ pub(crate) struct Context {
     pub incarnation: Incarnation,
     pub peer_incarnations: FxHashMap<NodeId, Incarnation>,
     /// This process has started a rejoin, so claims about an earlier incarnation's log are already accounted for.
-    pub has_distrusted_disk: bool,
+    pub has_begun_rejoin: bool,
     pub placements: FxHashMap<GroupId, Vec<NodeId>>,
     pub removed_nodes: BTreeSet<NodeId>,
     pub is_shutting_down: bool,
@@ -85,7 +85,7 @@ impl Context {
             rng,
             now,
             peer_incarnations: FxHashMap::default(),
-            has_distrusted_disk: false,
+            has_begun_rejoin: false,
             placements: FxHashMap::default(),
             removed_nodes: BTreeSet::new(),
             is_shutting_down: false,

@@ -105,7 +105,7 @@ fn test_store_matches_the_model_across_checkpoints_and_restarts() {
     }
 }
 
-/// Increments a counter in the log and in three spaces for ever, and prints each synced value.
+/// Increments a counter in the log and in three spaces indefinitely, and prints each synced value.
 fn run_counter(data_directory: &Path, runtime_directory: &Path) {
     let mut opened = open_storage(data_directory, runtime_directory).unwrap();
     opened.storage.enable_marker();

@@ -4,7 +4,7 @@
 //! effect, and a call whose keys have several owners is replaced by one call for each.
 //!
 //! Invariants: a prepare is sent again only if no earlier try can have been executed. Any other call that may have been
-//! executed is retried until its deadline, so its outcome is reported as unknown only when no try can land any more.
+//! executed is retried until its deadline, so its outcome is reported as unknown only when no try can still be applied.
 
 use crate::addressing::{Resolver, Target, is_client_request, split_request};
 use crate::admission::{Admission, Charge};

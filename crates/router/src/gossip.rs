@@ -1,7 +1,7 @@
 //! Spreads routes by pulling changes from a few peers.
 //!
 //! Invariant: one of a node's sources is its successor on the ring of live nodes, so every change reaches every node.
-//! With random sources alone, about one node in twenty would be nobody's source. The other sources are pseudo-random,
+//! With random sources alone, about one node in twenty would be no node's source. The other sources are pseudo-random,
 //! which makes the number of hops logarithmic, and stable, which keeps their cursors valid.
 
 use crate::{RouteCache, RouteCursor, RouterContext, RouterMessage};

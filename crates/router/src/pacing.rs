@@ -2,7 +2,7 @@
 //!
 //! A leader pays for each frame before it can refuse the request inside, so only the senders can protect it. Each
 //! gateway has a small window of calls for each group. Further requests wait here before they start, holding no intent,
-//! and leave in bursts that share a frame. They are resolved anew each time, so they follow the leaves that move away
+//! and leave in bursts that share a frame. They are resolved again each time, so they follow the leaves that move away
 //! (journal/091-gateway-pacing.md).
 //!
 //! Invariant: a group for which no request waits is never paused.

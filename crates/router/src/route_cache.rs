@@ -1,4 +1,4 @@
-//! The routes that a node has heard of, with a log of their changes for its peers.
+//! The routes that a node has learned, with a log of their changes for its peers.
 //!
 //! Invariant: the generation that is cached for a key never decreases, so redirects cannot lead in a cycle.
 

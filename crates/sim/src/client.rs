@@ -198,11 +198,11 @@ impl Simulation {
             let (simulation, request) = (self.clone(), request.clone());
             let result = self.spawn_task(async move { simulation.send_request(request, deadline).await }).shared();
             tries.push((result.clone(), deadline));
-            let is_disturbed = self.is_fault_phase() && rng.u8(..100) < self.profile.retry_percent;
-            let is_abandoned = is_disturbed && rng.bool();
+            let is_retry_injected = self.is_fault_phase() && rng.u8(..100) < self.profile.retry_percent;
+            let is_abandoned = is_retry_injected && rng.bool();
             let timeout = if is_abandoned { choose_duration(&mut rng, 0.1..300.0) } else { 2 * REQUEST_TIMEOUT };
             let received = self.await_until(self.get_time() + timeout, result).await.flatten();
-            if is_only_try || (!is_disturbed && matches!(received, Some(Ok(_) | Err(ClientError::TableDropped)))) {
+            if is_only_try || (!is_retry_injected && matches!(received, Some(Ok(_) | Err(ClientError::TableDropped)))) {
                 break;
             }
             self.sleep_randomly(0.1..100.0).await;

@@ -42,7 +42,7 @@ pub(crate) enum Fault {
     DestroyMachine,
     AddMachine,
     DrainMachine,
-    ReviveRemovedNode,
+    RestartRemovedNode,
 }
 
 impl Fault {
@@ -68,7 +68,7 @@ impl Fault {
         Self::DestroyMachine,
         Self::AddMachine,
         Self::DrainMachine,
-        Self::ReviveRemovedNode,
+        Self::RestartRemovedNode,
     ];
 
     /// Faults that leave the cluster available are more frequent, so that most of a run carries traffic.
@@ -81,8 +81,8 @@ impl Fault {
     }
 
     fn is_data_lost(self) -> bool {
-        use Fault::{CorruptDisk, DestroyMachine, DrainMachine, EraseDisk, RestoreOldDisk, ReviveRemovedNode};
-        matches!(self, EraseDisk | RestoreOldDisk | CorruptDisk | DestroyMachine | DrainMachine | ReviveRemovedNode)
+        use Fault::{CorruptDisk, DestroyMachine, DrainMachine, EraseDisk, RestartRemovedNode, RestoreOldDisk};
+        matches!(self, EraseDisk | RestoreOldDisk | CorruptDisk | DestroyMachine | DrainMachine | RestartRemovedNode)
     }
 }
 
@@ -133,7 +133,7 @@ impl Injection {
         let machines = simulation.get_world().list_machines();
         match fault {
             Fault::ResetConnections | Fault::DelayLinks | Fault::StallLinks | Fault::BlockLinks => {
-                self.disturb_links(fault, &machines, end);
+                self.inject_link_fault(fault, &machines, end);
                 simulation.sleep_until(end).await;
             }
             Fault::CrashProcess => self.stop_machines(&[machine], Termination::Crash).await,
@@ -149,7 +149,7 @@ impl Injection {
                 simulation.sleep_until(end).await;
             }
             Fault::DelayDisk | Fault::StallDisk | Fault::FillDisk | Fault::FailDisk => {
-                self.disturb_disk(fault, end).await;
+                self.inject_disk_fault(fault, end).await;
             }
             Fault::StopController => self.stop_machines(&self.list_controller_quorum(), Termination::Crash).await,
             Fault::AddMachine if simulation.get_world().machines.len() < MAX_MACHINE_COUNT => {
@@ -162,14 +162,14 @@ impl Injection {
                 self.retire_machine().await;
             }
             Fault::DrainMachine if machines.len() > MIN_MACHINE_COUNT => self.drain_machine().await,
-            Fault::ReviveRemovedNode => self.revive_removed_node().await,
+            Fault::RestartRemovedNode => self.restart_removed_node().await,
             Fault::AddMachine | Fault::DestroyMachine | Fault::DrainMachine => {}
         }
         Ok(())
     }
 
     /// Selects the links between one or several machines and the others, in one direction or in both.
-    fn disturb_links(&mut self, fault: Fault, machines: &[MachineIndex], end: Duration) {
+    fn inject_link_fault(&mut self, fault: Fault, machines: &[MachineIndex], end: Duration) {
         let side_size = if self.rng.bool() { 1 } else { self.rng.usize(1..machines.len()) };
         let side = self.rng.choose_multiple(machines.iter().copied(), side_size);
         let (direction, is_partial, factor) = (self.rng.u8(..4), self.rng.u8(..3) == 0, self.rng.u32(5..100));
@@ -180,7 +180,7 @@ impl Injection {
             }
             let pairs = [(direction != 0).then_some((inner, outer)), (direction != 1).then_some((outer, inner))];
             for (sender, receiver) in pairs.into_iter().flatten() {
-                tracing::debug!(sender, receiver, "link disturbed");
+                tracing::debug!(sender, receiver, "link fault injected");
                 let link = &mut world.network.links[sender][receiver];
                 match fault {
                     Fault::DelayLinks => link.slowdown = (factor, end),
@@ -204,7 +204,7 @@ impl Injection {
         }
     }
 
-    async fn disturb_disk(&mut self, fault: Fault, end: Duration) {
+    async fn inject_disk_fault(&mut self, fault: Fault, end: Duration) {
         {
             let machine = &mut self.simulation.get_world().machines[self.machine];
             match fault {
@@ -311,7 +311,7 @@ impl Injection {
     }
 
     /// Starts a node again with its data after the operator has declared it lost, and then empties its disk.
-    async fn revive_removed_node(&mut self) {
+    async fn restart_removed_node(&mut self) {
         let (simulation, index) = (&self.simulation, self.machine);
         let Some(node_id) = simulation.get_world().machines[index].node_id else { return };
         simulation.get_world().stop_process(index, Termination::Crash);

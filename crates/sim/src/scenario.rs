@@ -1,4 +1,4 @@
-//! The phases of a run: founding, traffic under faults, recovery, and the checks of the quiet cluster.
+//! The phases of a run: founding, traffic under faults, recovery, and the checks of the idle cluster.
 
 use std::time::Duration;
 
@@ -107,7 +107,7 @@ impl Simulation {
         loop {
             let (map, ownership) = (self.get_map().context("a node is down")?, self.get_world().check_ownership()?);
             tracing::debug!(?ownership);
-            // Groups free a table after it has left the map, so its leaves only have to vanish within the timeout.
+            // Groups free a table after it has left the map, so its leaves only have to be deleted within the timeout.
             let has_deleted_table = ownership.iterate_table_ids().any(|table_id| !map.tables.contains_key(&table_id));
             if ownership.migration_count == 0 && ownership.leader_count + 1 == map.groups.len() && !has_deleted_table {
                 return ownership.check_coverage(map.tables.keys().copied());

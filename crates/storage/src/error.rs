@@ -5,7 +5,7 @@ use std::io;
 /// The reason why a data directory cannot be opened.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
-    /// Synced data is missing or fails its checksum. The caller sets the directory aside and starts as a new node.
+    /// Synced data is missing or fails its checksum. The caller quarantines the directory and starts as a new node.
     #[error("stored data is damaged: {0}")]
     Damaged(String),
     /// A newer release wrote the directory. It is intact and must not be modified.

@@ -1,4 +1,4 @@
-//! The timetable of a run: a warm-up, then steps of equal length.
+//! The schedule of a run: a warm-up, then steps of equal length.
 //!
 //! Invariant: a run starts on a whole Unix second, so the timelines of several processes line up.
 

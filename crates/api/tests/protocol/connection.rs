@@ -162,7 +162,7 @@ fn test_pages_wait_for_capacity_and_slow_ones_release_it() {
 }
 
 #[test]
-fn test_request_of_a_client_that_hung_up_is_not_submitted() {
+fn test_request_of_a_disconnected_client_is_not_submitted() {
     for is_paused in [false, true] {
         run_test(async {
             let server = Server::new(MemoryBackend::default(), ServerConfig::new(None));

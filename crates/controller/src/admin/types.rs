@@ -42,7 +42,7 @@ pub enum AdminRequest {
     DrainNode { node_id: NodeId },
     /// Lets a draining node host replicas again. Answered by `Message`.
     CancelDrain { node_id: NodeId },
-    /// Declares a node that is down lost for good. It needs no quorum. Answered by `Message`.
+    /// Declares a down node permanently lost. It needs no quorum. Answered by `Message`.
     RemoveNode { node_id: NodeId },
     /// Compares the checksums of each group's replicas. Answered by `ReplicaCheck`.
     CheckReplicas,
@@ -182,7 +182,7 @@ pub struct GroupStatus {
     pub members: Vec<NodeId>,
     pub healthy_members: Vec<NodeId>,
     pub target_members: Vec<NodeId>,
-    /// The nodes that a restarted replica must hear from before it votes. Start them, or remove them.
+    /// The nodes that must answer a restarted replica before it votes. Start them, or remove them.
     pub waiting_for: Vec<NodeId>,
     pub leaf_count: u64,
     pub size_bytes: u64,

@@ -123,7 +123,7 @@ impl Agent {
         self.reporting.observe_map_change(now);
     }
 
-    /// Writes the whole copy, at a rate that falls with its size unless someone waits for the write.
+    /// Writes the whole copy, at a rate that falls with its size unless the write is awaited.
     pub(super) fn persist_if_due(&mut self, now: MonotonicTime) {
         let copy = &mut self.copy;
         let is_awaited = copy.durable_version <= FOUNDING_VERSION || !copy.unwritten_answers.is_empty();

@@ -122,10 +122,10 @@ impl Agent {
         }
         let min_increase = f64::from(map.settings.split_limits.write_rate) / 4.0;
         let has_load_risen = sum_load(groups) > 1.25 * sum_load(reported_groups) + min_increase;
-        let has_news = (elapsed >= get_batch_interval(map) && !has_same_state(groups, reported_groups))
+        let has_changes = (elapsed >= get_batch_interval(map) && !has_same_state(groups, reported_groups))
             || (elapsed >= RETRY_INTERVAL && has_load_risen);
         elapsed >= reporting.report_interval.max(MIN_REPORT_INTERVAL)
-            || (has_news && now >= reporting.next_early_report_at)
+            || (has_changes && now >= reporting.next_early_report_at)
     }
 
     pub(super) fn start_watch(&mut self, now: MonotonicTime) {

@@ -122,7 +122,7 @@ impl LoadBalancer {
                 if payback_time > delay {
                     self.hot_since.insert(node.id, now);
                 }
-                round.relieve_node(source, &mut cool_nodes);
+                round.offload_node(source, &mut cool_nodes);
             }
         }
         round.balance_bytes(map, observations);
@@ -243,7 +243,7 @@ impl<'a> Round<'a> {
     }
 
     /// `cool_nodes` ends with the coolest.
-    fn relieve_node(&mut self, node: usize, cool_nodes: &mut Vec<usize>) {
+    fn offload_node(&mut self, node: usize, cool_nodes: &mut Vec<usize>) {
         let share = self.nodes[node].load / (MAX_DESTINATION_COUNT + 1) as f64;
         for _ in 0..MAX_DESTINATION_COUNT {
             let mut best_move: Option<(f64, f64, usize, usize, usize)> = None;

@@ -14,7 +14,7 @@ use crate::DiskSpace;
 use coppicedb_protocol::{GroupId, GroupLoad, MonotonicTime, NodeId};
 use rustc_hash::FxHashMap;
 
-/// What the controller has heard lately. It is not replicated.
+/// What the nodes have recently reported. It is not replicated.
 #[derive(Clone, Debug, Default)]
 pub struct Observations {
     /// One entry for each node of the map.

@@ -12,16 +12,16 @@ const STEP: Duration = Duration::from_millis(5);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const CATALOG_CALL_ID: u64 = u64::MAX;
 
-/// Writes become committed one step later.
+/// Unlike [`MemoryGroupStore`], it commits writes one step later, and can discard them until then.
 #[derive(Default)]
-struct MemoryStore {
+struct DelayedCommitStore {
     entries: BTreeMap<(Column, Bytes), Bytes>,
     /// The previous value of each uncommitted write.
     undo_log: Vec<((Column, Bytes), Option<Bytes>)>,
     commit_index: LogIndex,
 }
 
-impl MemoryStore {
+impl DelayedCommitStore {
     fn set_value(&mut self, key: (Column, Bytes), value: Option<Bytes>) -> Option<Bytes> {
         match value {
             Some(value) => self.entries.insert(key, value),
@@ -30,7 +30,7 @@ impl MemoryStore {
     }
 }
 
-impl GroupStore for MemoryStore {
+impl GroupStore for DelayedCommitStore {
     fn get(&mut self, column: Column, key: &[u8]) -> Option<Bytes> {
         self.entries.get(&(column, Bytes::copy_from_slice(key))).cloned()
     }
@@ -152,7 +152,7 @@ pub struct Cluster {
     live_nodes: BTreeMap<NodeId, usize>,
     led_groups: BTreeMap<NodeId, Vec<GroupId>>,
     addresses: BTreeMap<PeerAddress, usize>,
-    store: MemoryStore,
+    store: DelayedCommitStore,
     controller: Option<(Term, Controller)>,
     controller_outputs: Vec<(Barrier, LeaderOutput)>,
     messages: VecDeque<(PeerAddress, Bytes)>,

@@ -145,7 +145,7 @@ fn test_cluster_converges_through_lost_messages_and_controller_changes() {
 }
 
 #[test]
-fn test_hot_group_is_told_to_move_load() {
+fn test_hot_group_gets_command_to_move_load() {
     let mut cluster = Cluster::found(7, 5);
     let load = GroupLoad { write_rate: 10_000.0, max_leaf_load: 400.0, leaf_count: 40, ..GroupLoad::default() };
     cluster.groups.get_mut(&GroupId(1)).unwrap().load = load;

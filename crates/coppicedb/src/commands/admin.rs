@@ -60,7 +60,7 @@ pub enum AdminCommand {
         #[arg(long, env = "COPPICE_CANCEL")]
         cancel: bool,
     },
-    /// Declare a node that is down lost for good, so that restarted replicas stop waiting for it
+    /// Declare a down node permanently lost, so that restarted replicas stop waiting for it
     #[command(after_help = "Example:\n  coppice admin remove-node 812736451029")]
     RemoveNode {
         /// Id of the node, from `coppice status`

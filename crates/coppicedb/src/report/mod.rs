@@ -1,4 +1,4 @@
-//! Admin responses as text for people. Keys that users wrote are escaped, so they cannot control a terminal.
+//! Admin responses as human-readable text. Keys that users wrote are escaped, so they cannot control a terminal.
 
 mod tree;
 
@@ -122,7 +122,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
         );
     }
     if status.groups.iter().any(|group| !group.waiting_for.is_empty()) {
-        text += "Start the awaited nodes, or declare one lost for good with `coppice admin remove-node ID`.\n";
+        text += "Start the awaited nodes, or declare one permanently lost with `coppice admin remove-node ID`.\n";
     }
     text
 }

@@ -109,7 +109,7 @@ impl Acceptor {
         Self { listener, shared, senders, permits, max_connection_count }
     }
 
-    /// Accepts connections for ever. At the connection limit, further ones wait in the listen backlog.
+    /// Accepts connections indefinitely. At the connection limit, further ones wait in the listen backlog.
     pub async fn accept_connections(&self) {
         while let Ok(permit) = Arc::clone(&self.permits).acquire_owned().await {
             match self.listener.accept().await.and_then(|(socket, _)| socket.into_std()) {

@@ -49,7 +49,7 @@ impl NodeBackend {
         &self.shared.api_threads[self.thread_index]
     }
 
-    /// Sends requests and delivers responses for ever. As a task of its own, it is queued behind the connections that
+    /// Sends requests and delivers responses in a loop. As a separate task, it is queued behind the connections that
     /// are ready, which is what forms a batch.
     pub async fn exchange_batches(&self) {
         let mut responses = Vec::new();

@@ -1,4 +1,4 @@
-//! Opening a data directory, and setting a damaged one aside.
+//! Opening a data directory, and quarantining a damaged one.
 //!
 //! Invariant: damaged data is never deleted. The store is moved before the log, and a log without a store counts as
 //! damage, so the next start finishes an interrupted move.
@@ -12,7 +12,7 @@ use std::{fs, io, path::Path, thread};
 /// What `coppicedb_rocksdb::open_disk` stores data in. The directory itself may be a mount point, so it stays.
 const DATA_ENTRY_NAMES: [&str; 2] = ["store", "log"];
 
-/// Opens the storage. If it is damaged, sets it aside and opens an empty one, which joins as a new node.
+/// Opens the storage. If it is damaged, quarantines it and opens an empty one, which joins as a new node.
 pub fn open_storage(data_directory: &Path, runtime_directory: &Path, memory_bytes: u64) -> Result<Opened> {
     // RocksDB's compaction threads inherit the priority of the thread that opens it.
     let open_disk = || {
@@ -27,7 +27,7 @@ pub fn open_storage(data_directory: &Path, runtime_directory: &Path, memory_byte
     let result = match open() {
         Err(OpenError::Damaged(cause)) => {
             tracing::error!(cause, "the data directory is damaged");
-            set_data_aside(data_directory).with_context(|| format!("cannot move the damaged data in {directory}"))?;
+            quarantine_data(data_directory).with_context(|| format!("cannot move the damaged data in {directory}"))?;
             open()
         }
         result => result,
@@ -40,7 +40,7 @@ pub fn open_storage(data_directory: &Path, runtime_directory: &Path, memory_byte
     })
 }
 
-fn set_data_aside(data_directory: &Path) -> io::Result<()> {
+fn quarantine_data(data_directory: &Path) -> io::Result<()> {
     let unix_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
     let destination = data_directory.join(format!("damaged-{unix_ms}"));
     fs::create_dir(&destination)?;

@@ -31,7 +31,7 @@ pub fn load_tls_acceptor(certificate_path: &Path, key_path: &Path) -> Result<Tls
     Ok(Arc::new(config.context("--tls-cert-file and --tls-key-file are not a certificate and its key")?).into())
 }
 
-/// Rereads the credentials file for ever. While it is unusable, the previous keys stay valid.
+/// Rereads the credentials file indefinitely. While it is unusable, the previous keys stay valid.
 pub async fn reload_credentials(store: Arc<CredentialStore>) {
     let mut has_failed = false;
     loop {

@@ -117,7 +117,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     })
 }
 
-/// Accepts connections until a signal, and then shuts down. Returns if the core loop is not worth waiting for.
+/// Accepts connections until a signal, and then shuts down. After SIGTERM, returns at the handoff timeout.
 async fn serve_until_signal(acceptor: Acceptor, shared: &SharedState) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let should_hand_off = tokio::select! {

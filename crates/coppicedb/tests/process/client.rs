@@ -59,7 +59,7 @@ impl Client {
         Some((response.status().as_u16(), serde_json::from_slice(&response.body_mut().read_to_vec().ok()?).unwrap()))
     }
 
-    /// Retries until the call succeeds or fails for good. The error is the name of its type.
+    /// Retries until the call succeeds or fails permanently. The error is the name of its type.
     pub fn call_operation(&mut self, operation: &str, body: &Value) -> Result<Value, String> {
         self.send_tries(operation, body, fastrand::u128(..), 1)
     }

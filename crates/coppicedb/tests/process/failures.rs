@@ -92,7 +92,7 @@ fn test_wiped_node_is_rebuilt_as_new_node() {
 }
 
 #[test]
-fn test_damaged_directory_is_set_aside_and_rebuilt() {
+fn test_damaged_directory_is_quarantined_and_rebuilt() {
     let mut cluster = Cluster::start_default();
     let mut bank = Bank::start_load(|| cluster.create_client());
     cluster.stop_node(2, Signal::KILL);

@@ -136,7 +136,7 @@ fn test_transaction_of_crashed_coordinator_is_atomic() {
 }
 
 #[test]
-fn test_delayed_write_does_not_land_after_timeout() {
+fn test_delayed_write_is_not_applied_after_timeout() {
     let (mut cluster, table) = create_cluster(5);
     let leader = cluster.find_leader(table.0.root_group_id);
     let gateway = (leader + 1) % 3;

@@ -122,7 +122,7 @@ impl PartitionLeader {
             }
             let routes = routes.get_or_insert_default();
             if !routes.iter().any(|route| route.range.contains(key)) {
-                // A sealed migration's route may be uncommitted, and a cache would keep it for ever.
+                // A sealed migration's route may be uncommitted, and a cache would keep it indefinitely.
                 let is_final = |route: &Route| !self.migrations.is_sealed(&route.range.start);
                 routes.extend(self.tree.list_departures_near(key).filter(is_final));
             }

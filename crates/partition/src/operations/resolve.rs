@@ -28,7 +28,7 @@ impl PartitionLeader {
         for key in keys {
             self.commit_intent(context, attempt, key, timestamp);
         }
-        // The client has its answer, and the items are unlocked in memory, so the entry can wait for company.
+        // The client has its answer, and the items are unlocked in memory, so the entry can wait for other writes.
         Ok((GroupResponse::Done, Barrier { is_lazy: true, ..get_durable_barrier(context) }))
     }
 

@@ -1,4 +1,4 @@
-//! Merges cold, small leaves, so that a range that was once hot does not cost memory for ever.
+//! Merges cold, small leaves, so that a range that was once hot does not cost memory indefinitely.
 //!
 //! The routes and departures that its migrations left behind are merged with it.
 //!

@@ -35,7 +35,7 @@ impl ReplicaHost {
                     Some(Verdict::Removed(proof)) => self.destroy_replica(group_id, proof),
                     Some(Verdict::DiskContradicted) => {
                         tracing::warn!(%group_id, leader = %from, "the disk lacks acknowledged entries; rejoining");
-                        self.distrust_disk();
+                        self.begin_node_rejoin();
                     }
                     None => {}
                 }
@@ -53,7 +53,7 @@ impl ReplicaHost {
         self.replicas.touch_all(|replica| replica.handle_peer_lost(&mut self.context, node_id, false));
     }
 
-    /// If the addressed replica is unknown, another one's report can still show the asker a newer configuration.
+    /// If the addressed replica is unknown, another one's report can still show the sender a newer configuration.
     fn answer_query(&mut self, address: Address, nonce: u64) {
         let Address { group_id, local, .. } = address;
         let report = match (self.node_state.find_tombstone(group_id, local), self.replicas.touch_replica(group_id)) {

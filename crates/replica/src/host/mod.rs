@@ -114,17 +114,17 @@ impl ReplicaHost {
         let (staged_snapshots, timers) = Default::default();
         let mut host = Self { context, node_state, replicas, staged_snapshots, timers, next_tick: now };
         if !is_current {
-            host.distrust_disk();
+            host.begin_node_rejoin();
             host.context.storage.enable_marker();
         }
         host
     }
 
     /// Makes every replica rejoin, under a new incarnation so that leaders forget what the old one acknowledged.
-    fn distrust_disk(&mut self) {
+    fn begin_node_rejoin(&mut self) {
         let context = &mut self.context;
         context.append_record(&Record::BeginRejoin);
-        context.has_distrusted_disk = true;
+        context.has_begun_rejoin = true;
         context.incarnation = context.rng.u32(1..);
         context.held_messages.clear();
         self.replicas.touch_all(|replica| replica.begin_rejoin(context));
@@ -190,7 +190,7 @@ impl ReplicaHost {
         }
     }
 
-    /// Sets the nodes that an operator declared lost for good. Leaders remove their replicas, and rejoining replicas
+    /// Sets the nodes that an operator declared permanently lost. Leaders remove their replicas, and rejoining replicas
     /// stop waiting for them. It is not stored.
     pub fn set_removed_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         let nodes = nodes.into_iter().collect();

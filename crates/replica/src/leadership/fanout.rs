@@ -2,7 +2,7 @@
 //!
 //! A message costs far more than its content, so a leader sends first to just enough voters for a quorum: those that
 //! answered last. The others get the entries with the next heartbeat, and after each of their own responses. If the
-//! quorum is late, the leader sends to everyone, and the voters that answer become its first choice. Only latency
+//! quorum is late, the leader sends to every member, and the voters that answer become its first choice. Only latency
 //! depends on these choices (journal/005-messages-per-operation.md).
 
 use std::cmp::Reverse;
@@ -91,7 +91,7 @@ impl Leadership {
         }
     }
 
-    /// Starts a needed confirmation round once the previous one is answered, and repeats for everyone what is late.
+    /// Starts a needed confirmation round once the previous one is answered, and resends late entries to every member.
     /// Returns the time at which a quorum becomes late.
     pub(super) fn advance_fanout(&mut self, core: &mut Core, context: &mut Context) -> Option<MonotonicTime> {
         let raft_log = &core.raft.raft_log;

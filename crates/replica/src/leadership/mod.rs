@@ -1,7 +1,7 @@
 //! The state of a replica during one term as leader: its followers, its open batch and its proposals.
 //!
 //! Invariant: no entry is proposed while a configuration entry is unapplied. Every later entry therefore travels with
-//! that entry's commit index, so whoever holds an entry also knows the configuration under which it commits.
+//! that entry's commit index, so a replica with an entry also knows the configuration under which it commits.
 
 mod barrier;
 mod fanout;

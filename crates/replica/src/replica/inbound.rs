@@ -94,7 +94,7 @@ impl Replica {
     fn is_disk_contradicted(&self, context: &Context, is_current: bool, matched_index: LogIndex) -> bool {
         let last = self.core.get_last_position();
         // A heartbeat from before a rejoin reveals nothing new.
-        let is_known = !is_current && (context.has_distrusted_disk || !self.is_log_electable(context, last));
+        let is_known = !is_current && (context.has_begun_rejoin || !self.is_log_electable(context, last));
         matched_index > last.index && !is_known
     }
 

@@ -109,7 +109,7 @@ impl Replica {
             }
         }
         let rejoin = self.rejoin.as_mut().filter(|rejoin| rejoin.nonce == nonce)?;
-        // A node that has lost a member's state answers for itself only, which does not excuse the member.
+        // A node that has lost a member's state answers for itself only, so the member is still awaited.
         rejoin.answered.insert(ReplicaId::from_node(from.get_node_id()));
         if let Some(report) = report {
             rejoin.answered.insert(report.id);
@@ -169,7 +169,7 @@ impl Replica {
             members.extend(report.additions.iter().filter(|(index, _)| *index > configuration.index).map(|(_, id)| id));
         }
         if configuration.has_quorum(|id| id == self.core.id || context.is_removed(id)) {
-            // This replica and the excused voters can have committed a later configuration that no report shows.
+            // This replica and removed nodes can have committed a later configuration that no report shows.
             let placement = context.get_placement(self.core.group_id);
             members.extend(placement.iter().copied().map(ReplicaId::from_node));
         }

@@ -169,7 +169,7 @@ impl Run {
         if cluster.run_until(15 * SECOND, |cluster| cluster.is_converged()).is_none()
             && let Some(index) = self.damaged_machine
         {
-            // A backup from before a replica existed cannot report for it. Only the operator can excuse its node.
+            // A backup from before a replica existed cannot report for it. Only `remove-node` ends the wait for it.
             let node_id = cluster.machines[index].node_id;
             let is_awaited = (0..MACHINE_COUNT).any(|index| {
                 let mut statuses = (0..GROUP_COUNT).filter_map(|id| cluster.get_status(index, GroupId(id)));

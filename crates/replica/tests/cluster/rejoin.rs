@@ -141,7 +141,7 @@ fn test_leader_repairs_follower_whose_log_shrank() {
 }
 
 #[test]
-fn test_removed_node_is_excused() {
+fn test_removed_node_is_not_awaited() {
     let mut cluster = Cluster::with_group(4, ReplicaConfig::default());
     cluster.cut_power(0);
     cluster.cut_power(1);
@@ -172,7 +172,7 @@ fn test_empty_disk_joins_as_new_node() {
 }
 
 #[test]
-fn test_disk_from_before_the_replica_gets_new_identity_and_excuses_nobody() {
+fn test_disk_from_before_the_replica_gets_new_identity_and_stays_awaited() {
     let mut cluster = Cluster::new(1, 3, ReplicaConfig::default());
     let backup = cluster.machines[1].disk.create_image();
     cluster.create_group(GROUP, vec![0, 1, 2]);

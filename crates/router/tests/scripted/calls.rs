@@ -23,7 +23,7 @@ fn test_redirect_is_followed_and_cached() {
 }
 
 #[test]
-fn test_redirect_without_news_backs_off() {
+fn test_redirect_without_newer_route_backs_off() {
     let mut fixture = Fixture::new();
     fixture.submit_write(2, 1);
     fixture.answer_request(2, Err(GroupError::Redirect(vec![create_route(2, 1, 0)])));
@@ -79,7 +79,7 @@ fn test_silent_leader_is_left_only_for_another_leader() {
 }
 
 #[test]
-fn test_write_is_refused_only_if_no_try_can_have_landed() {
+fn test_write_is_refused_only_if_no_try_can_have_been_applied() {
     for (try_number, first_error, is_refused) in
         [(1, NO_LEADER, true), (2, NO_LEADER, false), (1, GroupError::Unknown, false)]
     {

@@ -25,7 +25,7 @@ use self::trades::Trades;
 use crate::simulation::Simulation;
 
 /// Without faults, a request succeeds within this many calls.
-const MAX_QUIET_CALL_COUNT: u32 = 3;
+const MAX_FAULT_FREE_CALL_COUNT: u32 = 3;
 
 /// Returns the schema of every table: the strings `pk` and `sk`.
 pub(crate) fn build_schema() -> KeySchema {
@@ -96,12 +96,12 @@ impl ItemAddress {
 
 /// Repeats `call` until it returns a value, which shows progress once the faults have ended.
 async fn require_success<T>(description: &str, mut call: impl AsyncFnMut() -> Result<Option<T>>) -> Result<T> {
-    for _ in 0..MAX_QUIET_CALL_COUNT {
+    for _ in 0..MAX_FAULT_FREE_CALL_COUNT {
         if let Some(value) = call().await? {
             return Ok(value);
         }
     }
-    bail!("no progress: {description} failed in call_count={MAX_QUIET_CALL_COUNT} calls without any fault")
+    bail!("no progress: {description} failed in call_count={MAX_FAULT_FREE_CALL_COUNT} calls without any fault")
 }
 
 pub(crate) struct Workloads {

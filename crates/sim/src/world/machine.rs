@@ -172,7 +172,7 @@ impl World {
         self.schedule_turn(index, self.now);
     }
 
-    /// Acts as the process supervisor: sets a damaged directory aside, and starts the process again.
+    /// Acts as the process supervisor: quarantines a damaged directory, and starts the process again.
     pub(super) fn handle_fatal_error(&mut self, index: MachineIndex, error: &dyn std::error::Error) {
         tracing::info!(%error, "process failed");
         let Machine { may_be_damaged, has_failing_disk, .. } = self.machines[index];

@@ -91,7 +91,7 @@ fn test_engine_error_is_latched_by_every_kind_of_read() {
 }
 
 #[test]
-fn test_full_disk_is_reported_early_and_cured_by_free_space() {
+fn test_full_disk_is_reported_early_and_ends_with_free_space() {
     let disk = MemoryDisk::new(1);
     let mut opened = open_storage(&disk);
     disk.set_capacity(1 << 20);

@@ -1,7 +1,7 @@
 //! What one shard knows about its inventory slots.
 //!
 //! Invariant: a slot has at most one write in flight or in doubt, and only this shard writes it. The stored content is
-//! therefore the known state or that write's result, a condition on it is never stale, and every read can be judged.
+//! therefore the known state or that write's result, a condition on it is never stale, and every read can be verified.
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -1,6 +1,6 @@
 //! What the checks found.
 //!
-//! Invariant: totals are sums over the verifying processes, and are judged only when every process is included once.
+//! Invariant: totals are sums over the verifying processes, and are compared only when every process is included once.
 
 use std::collections::BTreeSet;
 use std::fmt;
