@@ -36,7 +36,7 @@ dist: build
 # Saves a data directory of this build for the tests of later builds; see docs/formats.md.
 data-archive: build
 	COPPICE_TEST_ARCHIVE_OUTPUT=$(abspath crates/coppicedb/tests/data)/$$($(COPPICE) --version | tr ' ' -).tar.gz \
-		scripts/with-rocksdb cargo test -p coppicedb --test process test_generated_data_directory
+		scripts/with-rocksdb cargo test --workspace --test process test_generated_data_directory
 
 clean:
 	cargo clean
