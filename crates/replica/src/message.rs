@@ -2,7 +2,7 @@
 //!
 //! Invariant: bytes from a peer never reach the protobuf parser, and only the message types below reach Raft.
 
-use coppicedb_protocol::{GroupId, LogIndex, Term};
+use coppicedb_protocol::{Effect, GroupId, LogIndex, Term};
 use raft::CAMPAIGN_TRANSFER;
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
@@ -111,7 +111,10 @@ pub(crate) struct Report {
 pub(crate) struct SnapshotChunk {
     pub transfer_id: u64,
     pub sequence: u64,
+    /// The state of the sender when it read the chunk. That of the last chunk is the snapshot's.
     pub state: CommittedState,
+    /// Changes to the keys of earlier chunks.
+    pub changes: Vec<Effect>,
     pub entries: Vec<StoreEntry>,
     pub is_last: bool,
 }
@@ -120,8 +123,8 @@ pub(crate) struct SnapshotChunk {
 pub(crate) enum SnapshotOutcome {
     /// This many chunks are staged.
     Received(u64),
-    /// The sending replica durably has the snapshot's position.
-    Installed,
+    /// The sending replica durably has the state of a chunk, at this index.
+    Installed(LogIndex),
     Refused,
 }
 

@@ -3,7 +3,7 @@
 //! Invariant: a snapshot is staged in spaces that no replica uses, and one log record switches to it. Its data is
 //! either in that record or in a checkpoint that was durable before. Until then an existing replica is unchanged.
 
-use coppicedb_protocol::GroupId;
+use coppicedb_protocol::{Effect, GroupId};
 use coppicedb_storage::CheckpointId;
 
 use super::ReplicaHost;
@@ -29,13 +29,17 @@ pub(super) struct StagedSnapshot {
     idle_ticks: u32,
 }
 
+fn count_value_bytes(changes: &[Effect]) -> usize {
+    changes.iter().map(|effect| if let Effect::Put { value, .. } = effect { value.len() } else { 0 }).sum()
+}
+
 impl ReplicaHost {
     pub(super) fn handle_snapshot_chunk(&mut self, address: Address, chunk: SnapshotChunk) {
-        let SnapshotChunk { transfer_id, sequence, state, entries, is_last } = chunk;
+        let SnapshotChunk { transfer_id, sequence, state, changes, entries, is_last } = chunk;
         let group_id = address.group_id;
         if self.replicas.get_replica(group_id).is_some_and(|replica| replica.installed_transfer_id == Some(transfer_id))
         {
-            return self.send_outcome(address, transfer_id, SnapshotOutcome::Installed);
+            return self.send_outcome(address, transfer_id, SnapshotOutcome::Installed(state.position.index));
         }
         let staged = self.staged_snapshots.get(&group_id);
         if staged.is_none_or(|staged| staged.transfer_id != transfer_id) {
@@ -54,7 +58,7 @@ impl ReplicaHost {
             let staged = StagedSnapshot {
                 address,
                 transfer_id,
-                state,
+                state: state.clone(),
                 store_id,
                 chunk_count,
                 is_complete,
@@ -69,10 +73,11 @@ impl ReplicaHost {
 
         let Some(staged) = self.staged_snapshots.get_mut(&group_id) else { return };
         staged.idle_ticks = 0;
-        let size_bytes = entries.iter().map(StoreEntry::get_size_bytes).sum();
+        let size_bytes = entries.iter().map(StoreEntry::get_size_bytes).sum::<usize>() + count_value_bytes(&changes);
         if sequence == staged.chunk_count && !staged.is_complete && self.context.admit_bytes(size_bytes) {
+            staged.store_id.apply_effects(&mut self.context.storage, &changes);
             staged.store_id.insert_entries(&mut self.context.storage, entries);
-            (staged.chunk_count, staged.is_complete) = (sequence + 1, is_last);
+            (staged.chunk_count, staged.is_complete, staged.state) = (sequence + 1, is_last, state);
         }
         let outcome = SnapshotOutcome::Received(staged.chunk_count);
         self.send_outcome(address, transfer_id, outcome);
@@ -81,7 +86,7 @@ impl ReplicaHost {
     fn send_outcome(&mut self, mut address: Address, transfer_id: u64, outcome: SnapshotOutcome) {
         let body = Body::SnapshotResponse { transfer_id, outcome };
         match (outcome, self.replicas.get_replica(address.group_id)) {
-            (SnapshotOutcome::Installed, Some(replica)) => {
+            (SnapshotOutcome::Installed(_), Some(replica)) => {
                 address.local = replica.core.id;
                 self.context.send_durably(address, body);
             }
@@ -107,7 +112,7 @@ impl ReplicaHost {
             // A log that contains the position can also contain later entries that this replica has acknowledged.
             let (log, position) = (&replica.core.raft.raft_log, state.position);
             let has_position = log.committed >= position.index || log.match_term(position.index, position.term);
-            return has_position.then_some(SnapshotOutcome::Installed);
+            return has_position.then_some(SnapshotOutcome::Installed(position.index));
         }
         Some(SnapshotOutcome::Refused)
     }
@@ -135,10 +140,11 @@ impl ReplicaHost {
             }
             None => ReplicaState::new(self.generate_replica_id(group_id), store_id, applied),
         };
-        tracing::info!(%group_id, index = state.applied.position.index, "snapshot installed");
+        let index = state.applied.position.index;
+        tracing::info!(%group_id, index, "snapshot installed");
         self.context.statistics.installed_snapshot_count += 1;
         self.install_replica(group_id, state, entries, Some(transfer_id));
-        self.send_outcome(address, transfer_id, SnapshotOutcome::Installed);
+        self.send_outcome(address, transfer_id, SnapshotOutcome::Installed(index));
     }
 
     pub(super) fn install_replica(

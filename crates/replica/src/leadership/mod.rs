@@ -8,6 +8,7 @@ mod fanout;
 mod membership;
 mod overlay;
 mod snapshot;
+mod store_copy;
 mod transfer;
 
 use coppicedb_protocol::{LogIndex, MonotonicTime, NodeId, Term};

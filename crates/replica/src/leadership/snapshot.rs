@@ -1,23 +1,23 @@
 //! Streams the leader's store to a node that needs a new replica, or whose replica is behind the retained log.
 //!
-//! Invariant: the log after a snapshot's index is retained until the receiver is a member with a progress of its own.
+//! Invariant: the log after a snapshot's latest chunk is retained until the receiver is a member with a progress of its own.
 //! If the memory limit removes those entries anyway, the transfer starts again.
 
 use std::collections::VecDeque;
 
 use coppicedb_protocol::LogIndex;
-use coppicedb_storage::{SnapshotCursor, StoreSnapshot};
 
+use super::store_copy::{CopyChunk, StoreCopy};
 use super::{Leadership, reset_progress};
 use crate::context::{Context, NO_RECORD};
-use crate::identity::{CommittedState, ReplicaId};
+use crate::identity::ReplicaId;
 use crate::message::{Body, SnapshotChunk, SnapshotOutcome};
 use crate::replica::Core;
 use crate::spaces::StoreEntry;
 
 const WINDOW_CHUNKS: usize = 4;
 const RETRANSMIT_TICKS: u32 = 3;
-/// More concurrent transfers would share the same rate, and each would pin its log for longer.
+/// More concurrent transfers would share the same rate, and each would finish later.
 const MAX_LARGE_SNAPSHOTS: usize = 2;
 
 pub(super) struct SnapshotSender {
@@ -27,7 +27,7 @@ pub(super) struct SnapshotSender {
 }
 
 enum Phase {
-    /// Waits for the node to answer a query, since a store snapshot makes the leader's next writes copy their buffer.
+    /// Waits for the node to answer a query, so that a dead node costs no reads.
     Probing,
     Streaming(Box<Stream>),
     /// The new replica waits to be added as a learner.
@@ -41,9 +41,7 @@ enum Phase {
 
 struct Stream {
     transfer_id: u64,
-    state: CommittedState,
-    snapshot: StoreSnapshot,
-    cursor: SnapshotCursor,
+    copy: StoreCopy,
     next_sequence: u64,
     is_exhausted: bool,
     unacknowledged: VecDeque<SnapshotChunk>,
@@ -55,9 +53,7 @@ impl Stream {
     fn new(core: &Core, context: &mut Context) -> Self {
         Self {
             transfer_id: context.rng.u64(..),
-            state: core.get_applied_state(),
-            snapshot: context.storage.create_snapshot(core.store_id.get_spaces()),
-            cursor: SnapshotCursor::default(),
+            copy: StoreCopy::new(core),
             next_sequence: 0,
             is_exhausted: false,
             unacknowledged: VecDeque::new(),
@@ -66,20 +62,15 @@ impl Stream {
         }
     }
 
-    /// Returns false while the next chunk is being prefetched.
-    fn prepare_chunk(&self, context: &mut Context) -> bool {
-        let (space, range) = self.cursor.get_unread_range();
-        context.storage.prepare_scan_step(space, &range, context.config.snapshot_chunk_bytes)
-    }
-
-    /// Returns `None` after a read error, which is latched in the storage and stops the node.
-    fn read_chunk(&mut self, context: &Context) -> Option<SnapshotChunk> {
+    fn read_chunk(&mut self, core: &Core, context: &mut Context) -> Option<SnapshotChunk> {
         let max_bytes = context.config.snapshot_chunk_bytes.max(1);
-        let entries = self.snapshot.read_chunk(&mut self.cursor, max_bytes).ok()?;
-        let entries: Vec<_> = entries.into_iter().map(StoreEntry::from).collect();
-        self.is_exhausted = entries.iter().map(StoreEntry::get_size_bytes).sum::<usize>() < max_bytes;
-        let (transfer_id, sequence, state) = (self.transfer_id, self.next_sequence, self.state.clone());
-        let chunk = SnapshotChunk { transfer_id, sequence, state, entries, is_last: self.is_exhausted };
+        let may_advance = self.next_sequence == 0
+            || (context.snapshot_budget_bytes > 0 && self.copy.prepare_chunk(&mut context.storage, max_bytes));
+        let CopyChunk { changes, entries, is_last } =
+            self.copy.read_chunk(core, &mut context.storage, max_bytes, may_advance)?;
+        self.is_exhausted = is_last;
+        let (transfer_id, sequence, state) = (self.transfer_id, self.next_sequence, core.get_applied_state());
+        let chunk = SnapshotChunk { transfer_id, sequence, state, changes, entries, is_last };
         self.next_sequence += 1;
         self.unacknowledged.push_back(chunk.clone());
         Some(chunk)
@@ -96,6 +87,7 @@ impl Stream {
     }
 }
 
+/// The changes do not count against the rate, so that no write rate keeps a transfer from advancing.
 fn send_chunk(core: &Core, context: &mut Context, target: ReplicaId, chunk: SnapshotChunk) {
     let size_bytes = chunk.entries.iter().map(StoreEntry::get_size_bytes).sum::<usize>();
     context.snapshot_budget_bytes -= size_bytes as i64;
@@ -110,7 +102,7 @@ fn send_probe(core: &Core, context: &mut Context, target: ReplicaId) {
 impl SnapshotSender {
     fn start(core: &Core, context: &mut Context, target: ReplicaId) -> Self {
         let mut stream = Box::new(Stream::new(core, context));
-        let chunk = stream.read_chunk(context);
+        let chunk = stream.read_chunk(core, context);
         let phase = match chunk.filter(|chunk| chunk.is_last || context.large_snapshot_count < MAX_LARGE_SNAPSHOTS) {
             Some(chunk) => {
                 context.large_snapshot_count += usize::from(stream.is_large());
@@ -125,7 +117,7 @@ impl SnapshotSender {
     /// Returns the index after which the receiver needs the log.
     pub fn get_pinned_index(&self) -> Option<LogIndex> {
         match &self.phase {
-            Phase::Streaming(stream) => Some(stream.state.position.index),
+            Phase::Streaming(stream) => Some(stream.copy.index),
             Phase::Installed { index, .. } => Some(*index),
             Phase::Probing | Phase::Backoff(_) => None,
         }
@@ -182,9 +174,7 @@ impl Leadership {
         for sender in &mut self.snapshots {
             let Phase::Streaming(stream) = &mut sender.phase else { continue };
             while stream.is_window_open()
-                && context.snapshot_budget_bytes > 0
-                && stream.prepare_chunk(context)
-                && let Some(chunk) = stream.read_chunk(context)
+                && let Some(chunk) = stream.read_chunk(core, context)
             {
                 send_chunk(core, context, sender.target, chunk);
             }
@@ -205,7 +195,6 @@ impl Leadership {
         if stream.transfer_id != transfer_id {
             return;
         }
-        let index = stream.state.position.index;
         match outcome {
             SnapshotOutcome::Received(chunk_count) => {
                 stream.silent_ticks = 0;
@@ -215,18 +204,18 @@ impl Leadership {
                     stream.ticks_without_progress = 0;
                 }
             }
-            SnapshotOutcome::Installed if sender.target == from => {
+            SnapshotOutcome::Installed(index) if sender.target == from => {
                 sender.phase = Phase::Backoff(0);
                 reset_progress(core, from, index);
                 if core.get_configuration().contains(from) {
                     core.raft.send_append(from.0);
                 }
             }
-            SnapshotOutcome::Installed if sender.target.is_node_address() && !from.is_node_address() => {
+            SnapshotOutcome::Installed(index) if sender.target.is_node_address() && !from.is_node_address() => {
                 sender.phase = Phase::Installed { id: from, index };
                 self.needs_reconciliation = true;
             }
-            SnapshotOutcome::Installed | SnapshotOutcome::Refused => {
+            SnapshotOutcome::Installed(_) | SnapshotOutcome::Refused => {
                 sender.phase = Phase::Backoff(2 * context.election_ticks);
             }
         }

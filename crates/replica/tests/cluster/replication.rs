@@ -154,6 +154,27 @@ fn test_lagging_follower_needs_snapshot_only_beyond_log_memory() {
 }
 
 #[test]
+fn test_snapshot_finishes_although_the_writes_meanwhile_exceed_the_log_memory() {
+    let config = ReplicaConfig {
+        log_memory_bytes: 16 << 10,
+        snapshot_chunk_bytes: 128,
+        snapshot_bytes_per_second: 200,
+        ..Default::default()
+    };
+    let mut cluster = Cluster::with_group(4, config);
+    write_many(&mut cluster, 100);
+    cluster.set_placement(GROUP, vec![0, 1, 3]);
+    let mut write_count = 0;
+    while !cluster.get_host(3).has_replica(GROUP) {
+        assert!(write_count < 10_000, "the snapshot never finishes");
+        write_many(&mut cluster, 1);
+        write_count += 1;
+    }
+    assert!(write_count > 500, "write_count={write_count} fits in the log");
+    cluster.verify_groups();
+}
+
+#[test]
 fn test_group_moves_to_other_nodes_and_leaves_no_data() {
     let mut cluster = Cluster::with_group(6, ReplicaConfig { snapshot_chunk_bytes: 256, ..Default::default() });
     write_many(&mut cluster, 50);
