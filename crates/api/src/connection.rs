@@ -22,6 +22,7 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The kernel is asked for a request's age only if the previous one arrived longer ago than this. Otherwise the request
 /// is younger than this, whatever pause the process had.
 const MAX_UNMEASURED_AGE: Duration = Duration::from_secs(1);
+const DISCARD_STEP_BYTES: usize = 1 << 20;
 
 /// Bytes that are counted in a shared total until this value is dropped.
 struct Reservation<'a> {
@@ -160,6 +161,7 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
             while self.input.len() < size_bytes {
                 let growth = self.grow_input(size_bytes, &mut input_reservation);
                 growth.map_err(|error| Termination::Reject(error.account_for_retry(is_retry)))?;
+                server.wait_for_large_step(self.input.len()).await;
                 self.read_input(started_at + server.config.transfer_timeout).await?;
             }
             received_at = Instant::now();
@@ -169,6 +171,7 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
         }
         self.previous_received_at = Some(received_at);
 
+        server.wait_for_large_step(request.size_bytes).await;
         if server.has_resumed_recently(started_at) {
             // The socket's readiness may date from before the pause. Yielding lets the runtime poll it again.
             tokio::task::yield_now().await;
@@ -224,7 +227,13 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
             self.server.write_error(&error, &mut self.response);
             self.stream.write_all(self.response.finish_message(false, true)).await?;
             self.stream.shutdown().await?;
-            tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await.map(drop)
+            while tokio::io::copy(&mut (&mut self.stream).take(DISCARD_STEP_BYTES as u64), &mut tokio::io::sink())
+                .await?
+                > 0
+            {
+                self.server.wait_for_large_step(DISCARD_STEP_BYTES).await;
+            }
+            Ok(())
         };
         if let Some(Err(error)) = self.timer.run_until(Instant::now() + LINGER_TIMEOUT, close).await {
             tracing::debug!(%error, "closing an API connection failed");

@@ -17,12 +17,14 @@ const RESERVATION_TIMEOUT: Duration = Duration::from_millis(500);
 const CAPACITY_DIVISOR: usize = 4;
 
 impl<B: Backend> Server<B> {
-    /// Runs `read`, whose result has at most `item_count` items and about `max_size_bytes`.
+    /// Runs `read`, whose result has at most `item_count` items and about `max_size_bytes`, and returns when the caller
+    /// may encode that result. `measure_result` returns its actual size.
     pub(crate) async fn run_large_read<T>(
         &self,
         item_count: usize,
         max_size_bytes: usize,
         read: impl Future<Output = T>,
+        measure_result: impl FnOnce(&T) -> usize,
     ) -> ApiResult<T> {
         let capacity_bytes = (self.config.max_buffered_bytes / CAPACITY_DIVISOR).min(u32::MAX as usize);
         let size_bytes = item_count.saturating_mul(MAX_ITEM_BYTES).min(max_size_bytes).min(capacity_bytes) as u32;
@@ -34,10 +36,14 @@ impl<B: Backend> Server<B> {
             return Err(ApiError::new(ErrorKind::NotSubmitted, message));
         }
         let mut read = pin!(read);
-        if let Ok(result) = timeout(RESERVATION_TIMEOUT, &mut read).await {
-            return Ok(result);
-        }
-        drop(reservation);
-        Ok(read.await)
+        let result = match timeout(RESERVATION_TIMEOUT, &mut read).await {
+            Ok(result) => result,
+            Err(_) => {
+                drop(reservation);
+                read.await
+            }
+        };
+        self.wait_for_large_step(measure_result(&result)).await;
+        Ok(result)
     }
 }

@@ -12,11 +12,14 @@ use std::cell::{Cell, RefCell};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Mutex, Notify, Semaphore};
 use tokio::time::Instant;
 
 /// A gap of this length between two requests may be a pause of the process.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(250);
+
+/// Handling this many bytes takes a few hundred microseconds.
+const LARGE_STEP_BYTES: usize = 256 << 10;
 
 /// The settings of the API. The clones of one value share one memory limit.
 #[derive(Clone, Debug)]
@@ -67,6 +70,7 @@ pub struct Server<B> {
     resumed_at: Cell<Instant>,
     is_shutting_down: Cell<bool>,
     shutdown: Notify,
+    large_step: Mutex<()>,
 }
 
 impl<B: Backend> Server<B> {
@@ -84,6 +88,7 @@ impl<B: Backend> Server<B> {
             resumed_at: Cell::new(Instant::now()),
             is_shutting_down: Cell::new(false),
             shutdown: Notify::new(),
+            large_step: Mutex::new(()),
         }
     }
 
@@ -115,6 +120,19 @@ impl<B: Backend> Server<B> {
             self.resumed_at.set(now);
         }
         now < self.resumed_at.get() + PAUSE_THRESHOLD
+    }
+
+    /// Waits before work on `size_bytes`, if that is large, until the thread has served its other connections. Large
+    /// steps then run one in each pass through the run queue, so a small request waits for one and not for all of them.
+    pub(crate) async fn wait_for_large_step(&self, size_bytes: usize) {
+        if size_bytes >= LARGE_STEP_BYTES {
+            // Boxed, because the size of this future is part of every connection.
+            Box::pin(async {
+                let _guard = self.large_step.lock().await;
+                tokio::task::yield_now().await;
+            })
+            .await;
+        }
     }
 
     pub(crate) fn generate_unique_id(&self) -> u128 {

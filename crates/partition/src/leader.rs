@@ -13,6 +13,7 @@ use crate::tables::DropProgress;
 use crate::tree::Tree;
 use crate::versions::ChangeTracker;
 use coppicedb_protocol::*;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// The period of recovery checks, expiry and other maintenance.
@@ -36,6 +37,8 @@ pub struct PartitionLeader {
     pub(crate) ownership_index: LogIndex,
     pub(crate) intents: Intents,
     pub(crate) queues: Queues,
+    /// Waiters of which one continues in each turn, so that large pages do not delay other requests.
+    pub(crate) paused_scans: VecDeque<Ticket>,
     pub(crate) changes: ChangeTracker,
     pub(crate) retry_records: RetentionLog,
     pub(crate) ledger_records: RetentionLog,
@@ -55,6 +58,7 @@ impl PartitionLeader {
             ownership_index: 0,
             intents: Intents::load(context.store, context.now),
             queues: Queues::default(),
+            paused_scans: VecDeque::new(),
             changes: ChangeTracker::new(),
             retry_records: RetentionLog::load(context.store, RETRY_RECORDS, config.retry_record_lifetime),
             ledger_records: RetentionLog::load(context.store, LEDGER_RECORDS, config.ledger_lifetime),
@@ -137,6 +141,9 @@ impl GroupLeader for PartitionLeader {
 
     fn handle_tick(&mut self, context: &mut LeaderContext<'_>) {
         self.handle_timeouts(context);
+        if let Some(ticket) = self.paused_scans.pop_front() {
+            self.retry_waiter(context, ticket);
+        }
         if context.now >= self.next_maintenance_at {
             self.next_maintenance_at = align_after(context.now, MAINTENANCE_INTERVAL);
             self.run_maintenance(context);
@@ -147,6 +154,9 @@ impl GroupLeader for PartitionLeader {
     }
 
     fn get_next_tick(&self) -> MonotonicTime {
+        if !self.paused_scans.is_empty() {
+            return MonotonicTime::default();
+        }
         let optional_ticks = [self.queues.get_next_timeout(), self.migrations.get_next_step()];
         optional_ticks.into_iter().flatten().fold(self.next_maintenance_at.min(self.shaper.get_next_step()), Ord::min)
     }

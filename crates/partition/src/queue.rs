@@ -52,7 +52,7 @@ pub(crate) struct Waiter {
     pub(crate) deadline: MonotonicTime,
     /// The attempt of a prepare.
     attempt: Option<Stamp>,
-    /// The items in whose queues it is. It is empty while the request waits for a migration or a prefetch.
+    /// The items in whose queues it is. It is empty while the request waits for a migration, a prefetch or a turn.
     pub(crate) keys: Keys,
     /// The deadline, or the earlier time at which it may have to give way.
     timeout_at: MonotonicTime,

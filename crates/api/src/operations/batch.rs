@@ -10,7 +10,7 @@ use super::decoding::{
     require_range,
 };
 use super::encoding::{begin_element, begin_member, write_item, write_member};
-use super::read::get_item_size;
+use super::read::{get_item_size, measure_items};
 use crate::Backend;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use coppicedb_model::{ExpressionNames, Item, Projection, TableId, WriteAction, WriteKind};
@@ -143,8 +143,9 @@ impl<B: Backend> Call<'_, B> {
         require_distinct_keys(keys.iter(), DUPLICATE_KEY_MESSAGE)?;
 
         let key_count = keys.len();
+        let measure_results = |results: &Vec<_>| results.iter().map(measure_items).sum();
         let reads = join_all(keys.into_iter().map(|key| self.read_keys(smallvec![key])));
-        let results = self.server.run_large_read(key_count, usize::MAX, reads).await?;
+        let results = self.server.run_large_read(key_count, usize::MAX, reads, measure_results).await?;
         check_results(&results, |kind| kind != ErrorKind::TableDropped)?;
         let (mut results, mut total_bytes) = (results.into_iter(), 0);
         begin_member(output, "Responses").push(b'{');

@@ -189,8 +189,11 @@ impl<B: Backend> Call<'_, B> {
     ) -> ApiResult {
         let max_limit = i64::from(i32::MAX);
         let max_item_count = require_range("Limit", input.limit.unwrap_or(max_limit), 1..=max_limit)? as u32;
+        let measure_page =
+            |page: &ApiResult<Page>| page.iter().flat_map(|page| &page.items).map(Item::get_size_bytes).sum();
         let read = read_page(&self.server.backend, range, direction, max_item_count);
-        let page = self.server.run_large_read(max_item_count as usize, MAX_PAGE_BYTES as usize, read).await??;
+        let page =
+            self.server.run_large_read(max_item_count as usize, MAX_PAGE_BYTES as usize, read, measure_page).await??;
         let size_bytes = page.items.iter().map(Item::get_size_bytes).sum();
         let is_match = |item: &&Item| expressions.filter.as_ref().is_none_or(|filter| filter.evaluate(Some(item)));
         let matching_items: Vec<_> = page.items.iter().filter(is_match).collect();

@@ -52,6 +52,10 @@ pub(super) fn get_item_size(item: Option<&Item>) -> usize {
     item.map_or(0, Item::get_size_bytes)
 }
 
+pub(super) fn measure_items(items: &ApiResult<ReadItems>) -> usize {
+    items.iter().flatten().flatten().map(Item::get_size_bytes).sum()
+}
+
 fn write_item_member(output: &mut Vec<u8>, item: Option<&Item>, projection: Option<&Projection>) {
     if let Some(item) = item {
         write_item(begin_member(output, "Item"), item, projection);
@@ -95,7 +99,7 @@ impl<B: Backend> Call<'_, B> {
         }
         require_distinct_keys(keys.iter(), DUPLICATE_ITEM_MESSAGE)?;
 
-        let items = self.server.run_large_read(keys.len(), usize::MAX, self.read_keys(keys)).await??;
+        let items = self.server.run_large_read(keys.len(), usize::MAX, self.read_keys(keys), measure_items).await??;
         let size_bytes = items.iter().flatten().map(Item::get_size_bytes).sum();
         require_range("total size_bytes of the items", size_bytes, 0..=MAX_TRANSACTION_BYTES)?;
         begin_member(output, "Responses").push(b'[');

@@ -40,6 +40,8 @@ enum Obstacle {
     Items(Keys),
     /// A key's migration is sealed, and its destination is about to take over.
     Migration,
+    /// A scan has read enough for one turn.
+    StepLimit,
     /// The request is refused, and was not executed.
     Refusal(GroupError),
 }

@@ -11,6 +11,15 @@ use bytes::Bytes;
 use coppicedb_model::{Direction, Item, Key, KeyRange, get_next_key};
 use coppicedb_protocol::*;
 
+/// Removes `key`, if there is one, and the keys after it in scan order from `range`.
+fn stop_before_key(range: &mut KeyRange, key: Option<&Key>, direction: Direction) {
+    match (key, direction) {
+        (Some(key), Direction::Forward) => range.end = key.clone(),
+        (Some(key), Direction::Backward) => range.start = get_next_key(key),
+        (None, _) => {}
+    }
+}
+
 impl PartitionLeader {
     fn get_read_version(&self, context: &LeaderContext<'_>) -> ReadVersion {
         let change_count = self.changes.get_change_count();
@@ -105,23 +114,26 @@ impl PartitionLeader {
         if !request.range.is_empty() {
             let mut readable = self.find_owned_range(context, request)?;
             let locked_key = self.intents.find_locked_key(&readable, request.direction, arrival_ordinal);
-            match (&locked_key, request.direction) {
-                (Some(key), Direction::Forward) => readable.end = key.clone(),
-                (Some(key), Direction::Backward) => readable.start = get_next_key(key),
-                (None, _) => {}
-            }
-            let mut first_key = None;
+            stop_before_key(&mut readable, locked_key.as_ref(), request.direction);
+            let (mut first_key, mut paused_key, mut step_bytes) = (None, None, 0);
             if !readable.is_empty() {
                 context.store.scan(ITEMS, &readable, request.direction, &mut |key, value| {
+                    // The next step must start at an owned key. A redirect would discard the items so far.
+                    if step_bytes >= self.config.chunk_size_bytes {
+                        paused_key = Some(Bytes::copy_from_slice(key));
+                        return false;
+                    }
                     first_key.get_or_insert_with(|| Bytes::copy_from_slice(key));
                     let item = Item::from_encoded(Bytes::copy_from_slice(value));
                     request.max_item_count = request.max_item_count.saturating_sub(1);
                     request.max_size_bytes = request.max_size_bytes.saturating_sub(item.get_size_bytes() as u32);
                     items.push(item);
                     is_limit_reached = request.max_item_count == 0 || request.max_size_bytes == 0;
+                    step_bytes += key.len() + value.len();
                     !is_limit_reached
                 });
             }
+            stop_before_key(&mut readable, paused_key.as_ref(), request.direction);
             if let Some(key) = first_key {
                 self.record_access(context, &key, Access::Read);
             }
@@ -129,6 +141,9 @@ impl PartitionLeader {
             match request.direction {
                 Direction::Forward => request.range.start = readable.end,
                 Direction::Backward => request.range.end = readable.start,
+            }
+            if paused_key.is_some() {
+                return Err(Obstacle::StepLimit);
             }
             if let Some(key) = locked_key.filter(|_| !is_limit_reached) {
                 return Err(Obstacle::Items([key].into()));

@@ -39,6 +39,9 @@ impl PartitionLeader {
     }
 
     fn wait_for_obstacle(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket, obstacle: Obstacle) {
+        if matches!(obstacle, Obstacle::StepLimit) {
+            self.paused_scans.push_back(ticket);
+        }
         let Obstacle::Items(keys) = obstacle else { return self.queues.leave_queues(ticket) };
         let mut has_joined = false;
         for key in keys {

@@ -144,8 +144,10 @@ fn test_waiting_scan_does_not_pass_intent_that_migration_brings() {
     cluster.start_migration(&last_key);
     cluster.run_for(Duration::from_millis(100));
     cluster.commit_key(first_attempt, &first_key);
+    cluster.run_for(Duration::from_millis(10));
     assert_eq!(cluster.take_reply(scan), None);
     cluster.commit_key(last_attempt, &last_key);
+    cluster.run_for(Duration::from_millis(10));
     let Some(Ok(GroupResponse::Page { items, .. })) = cluster.take_reply(scan) else { panic!("the scan has no page") };
     assert_eq!((items.len(), items.last()), (50, Some(&create_item(7))));
 }

@@ -57,6 +57,25 @@ fn test_read_and_scan_wait_for_pending_insert_across_failover() {
 }
 
 #[test]
+fn test_large_scan_lets_other_requests_pass() {
+    let mut cluster =
+        Cluster::with_config(coppicedb_partition::PartitionConfig { chunk_size_bytes: 100, ..Default::default() });
+    (0..20).for_each(|index| cluster.write_item(create_put(&create_key("player", index), index.into())));
+    for (direction, expected_golds) in
+        [(Direction::Forward, Vec::from_iter(0..15)), (Direction::Backward, (5..20).rev().collect())]
+    {
+        let request = ScanRequest { range: TABLE.get_range(), direction, max_item_count: 15, max_size_bytes: 1 << 20 };
+        let scan = cluster.submit_request(ROOT, GroupRequest::Scan(request));
+        assert_eq!(cluster.read_item(&create_key("player", 1)), Some(create_item(1)));
+        assert_eq!(cluster.take_reply(scan), None);
+        cluster.run_for(std::time::Duration::from_millis(100));
+        let items = expected_golds.into_iter().map(create_item).collect();
+        let expected = GroupResponse::Page { items, is_limit_reached: true, remainder: None };
+        assert_eq!(cluster.take_reply(scan), Some(Ok(expected)));
+    }
+}
+
+#[test]
 fn test_probe_fences_missing_prepare_and_finds_marker() {
     let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
     let late_attempt = cluster.issue_stamp();
