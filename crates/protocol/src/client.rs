@@ -109,6 +109,9 @@ pub enum TransactionResult {
     TokenMismatch,
 }
 
+/// DynamoDB's limit on the tags of one table.
+pub const MAX_TAG_COUNT: usize = 50;
+
 /// The properties of a table that its owner can change.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TableSettings {

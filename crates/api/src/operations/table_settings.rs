@@ -6,12 +6,11 @@ use super::table::MAX_KEY_NAME_LENGTH;
 use crate::Backend;
 use crate::error::{ApiError, ApiResult};
 use crate::table_cache::parse_table_name;
-use coppicedb_protocol::{CatalogRequest, TableChange};
+use coppicedb_protocol::{CatalogRequest, MAX_TAG_COUNT, TableChange};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 
-const MAX_TAG_COUNT: usize = 50;
 const MAX_TAG_KEY_LENGTH: usize = 128;
 const MAX_TAG_VALUE_LENGTH: usize = 256;
 

@@ -18,7 +18,6 @@ pub const LEDGER_TABLE_NAME: &str = "system:ledger";
 
 /// Every node holds the whole catalog.
 const MAX_TABLE_COUNT: usize = 10_000;
-const MAX_TAG_COUNT: usize = 50;
 
 /// An executed `Delete` whose reply waits briefly for the name to become free.
 pub(super) struct HeldDeletion {
