@@ -93,13 +93,12 @@ pub(crate) enum Message<R = GroupRequest> {
     Agent(Bytes),
 }
 
-/// Passes each message in `bytes` to `receive`, and returns their number.
-pub(crate) fn decode_messages(mut bytes: &[u8], mut receive: impl FnMut(Message)) -> Result<u64, DecodeError> {
-    let mut message_count = 0;
+/// Passes each message in `bytes` to `receive`.
+pub(crate) fn decode_messages(mut bytes: &[u8], mut receive: impl FnMut(Message)) -> Result<(), DecodeError> {
     while !bytes.is_empty() {
         let (message, remainder) = postcard::take_from_bytes(bytes)?;
         receive(message);
-        (bytes, message_count) = (remainder, message_count + 1);
+        bytes = remainder;
     }
-    Ok(message_count)
+    Ok(())
 }

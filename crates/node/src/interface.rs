@@ -89,14 +89,8 @@ pub enum NodeError {
 /// Counts of the traffic with peers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PeerCounters {
-    /// Frames that were sent.
-    pub sent_frame_count: u64,
-    /// Messages in those frames.
+    /// Messages in the frames that were sent.
     pub sent_message_count: u64,
-    /// Frames that were received and decoded.
-    pub received_frame_count: u64,
-    /// Messages in those frames.
-    pub received_message_count: u64,
     /// Frames that were malformed or had another format version.
     pub malformed_frame_count: u64,
 }

@@ -127,15 +127,12 @@ impl Node {
     /// Queues the messages of a frame from the node that listens at `from`. A malformed frame is dropped whole.
     pub fn handle_frame(&mut self, from: &PeerAddress, frame: &[u8]) {
         let input_count = self.inputs.len();
-        let message_count = Header::read_from(frame).and_then(|(header, messages)| {
+        let result = Header::read_from(frame).and_then(|(header, messages)| {
             self.inputs.push(Input::Header(from.clone(), header));
             decode_messages(messages, |message| self.inputs.push(Input::Message(message))).ok()
         });
-        let counters = &mut self.peers.counters;
-        if let Some(message_count) = message_count {
-            counters.received_frame_count += 1;
-            counters.received_message_count += message_count;
-        } else {
+        if result.is_none() {
+            let counters = &mut self.peers.counters;
             self.inputs.truncate(input_count);
             counters.malformed_frame_count += 1;
             if counters.malformed_frame_count.is_power_of_two() {

@@ -128,7 +128,6 @@ impl Peers {
         }
         for (receiver, address, mut frame) in self.closed_frames.drain(..) {
             Header { receiver, ..header }.write_to(&mut frame);
-            self.counters.sent_frame_count += 1;
             frames.push((address, frame));
         }
     }

@@ -84,7 +84,6 @@ mod tests {
                 caught_up_voters: Vec::new(),
                 last_index,
                 commit_index,
-                applied_index: commit_index,
                 awaited_nodes: Vec::new(),
             };
             let now = MonotonicTime::default() + Duration::from_secs(second);

@@ -40,8 +40,6 @@ pub struct GroupStatus {
     pub last_index: LogIndex,
     /// The highest index that is known to be committed.
     pub commit_index: LogIndex,
-    /// The highest index in the local store.
-    pub applied_index: LogIndex,
     /// The nodes whose reports a rejoining replica waits for, or whose log it then needs before it can elect a leader.
     pub awaited_nodes: Vec<NodeId>,
 }

@@ -363,7 +363,6 @@ impl Replica {
             learners: configuration.learners.iter().map(|id| id.get_node_id()).collect(),
             last_index: raft.raft_log.last_index(),
             commit_index: raft.raft_log.committed,
-            applied_index: raft.raft_log.applied,
             awaited_nodes: self.list_awaited_nodes(context),
         }
     }
