@@ -110,6 +110,11 @@ impl Backend for NodeBackend {
             || self.replies.borrow().len() >= MAX_OUTSTANDING_REQUEST_COUNT
     }
 
+    fn should_release_connection(&self) -> bool {
+        let count = &self.get_thread_state().release_count;
+        count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| count.checked_sub(1)).is_ok()
+    }
+
     async fn get_table_statistics(&self, table_id: TableId) -> TableStatistics {
         let map = self.shared.get_map();
         let Some(table) = map.tables.get(&table_id).filter(|_| map.groups.len() <= MAX_STATISTICS_GROUP_COUNT) else {

@@ -11,6 +11,7 @@
 
 mod api_thread;
 mod backend;
+mod balancer;
 mod console;
 mod core_loop;
 mod cycle_budget;
@@ -147,6 +148,7 @@ fn build_node_config(options: &NodeOptions, addresses: &NodeAddresses, memory_by
     config.thread_count = options.shared.get_thread_count(1);
     config.memory_bytes = memory_bytes;
     config.settings = options.shared.build_cluster_settings();
+    config.settings.groups_per_thread = std::env::var("GROUPS_PER_THREAD").map_or(2, |text| text.parse().unwrap());
     config.replica.rejoin_timeout = options.shared.rejoin_timeout.map(Duration::from_secs);
     config.router.is_gossip_frozen = options.shared.freeze_routes;
     if options.shared.fail_fast_conflicts {
@@ -156,7 +158,7 @@ fn build_node_config(options: &NodeOptions, addresses: &NodeAddresses, memory_by
 }
 
 /// The shared state, and the queue of new connections of each API thread.
-type StartedCore = (Arc<SharedState>, Vec<mpsc::UnboundedSender<api_thread::AcceptedConnection>>);
+type StartedCore = (Arc<SharedState>, Vec<mpsc::UnboundedSender<api_thread::ClientConnection>>);
 
 /// What the core thread is started with.
 struct CoreParts {

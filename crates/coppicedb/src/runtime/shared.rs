@@ -6,8 +6,9 @@ use coppicedb_controller::{AdminRequest, AdminResult};
 use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, MonotonicTime, NodeId};
 use coppicedb_storage::StorageEvent;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Instant;
+use tokio::runtime::RuntimeMetrics;
 use tokio::sync::oneshot;
 
 /// Names the API thread, and the slot in it, that waits for a response.
@@ -48,6 +49,11 @@ pub enum CoreInput {
 pub struct ApiThreadState {
     pub responses: Mailbox<(RequestToken, ClientResult)>,
     pub connection_count: AtomicUsize,
+    /// The number of connections that the thread should give to another, each after its next response.
+    pub release_count: AtomicUsize,
+    /// The thread was the busiest at the last measurement, so it gets no new connection.
+    pub is_too_busy: AtomicBool,
+    pub runtime: OnceLock<RuntimeMetrics>,
     /// Locked by another thread only to read it for `/metrics`.
     pub metrics: Mutex<RequestMetrics>,
 }
