@@ -39,7 +39,7 @@ impl Balancer {
             let utilization = (total - std::mem::replace(previous, total)).div_duration_f64(elapsed);
             loads.push(ThreadLoad { utilization, connection_count: thread.connection_count.load(Ordering::Relaxed) });
         }
-        let step = plan_step(&loads).filter(|_| std::env::var_os("NO_BALANCE").is_none());
+        let step = plan_step(&loads);
         self.idlest_index = step.as_ref().map_or(self.idlest_index, |step| step.destination_index);
         for (index, thread) in shared.api_threads.iter().enumerate() {
             let step = step.as_ref().filter(|step| step.source_index == index);

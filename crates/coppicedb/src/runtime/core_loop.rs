@@ -99,14 +99,9 @@ impl CoreLoop {
 
     /// Runs until a shutdown completes or the node fails.
     pub async fn run_turns(&mut self) -> Result<(), NodeError> {
-        let min_turn_interval = Duration::from_micros(std::env::var("TURN_US").map_or(0, |text| text.parse().unwrap()));
         while !(self.is_shutting_down && self.node.is_shutdown_complete()) {
             poll_fn(|context| self.poll_inputs(context)).await;
-            let started_at = std::time::Instant::now();
             self.run_turn()?;
-            if started_at.elapsed() > Duration::from_micros(30) {
-                thread::sleep(min_turn_interval.saturating_sub(started_at.elapsed()));
-            }
             // The runtime polls the sockets and runs this thread's HTTP connections before it resumes a yielded task.
             tokio::task::yield_now().await;
         }

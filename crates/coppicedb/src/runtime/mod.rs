@@ -148,7 +148,6 @@ fn build_node_config(options: &NodeOptions, addresses: &NodeAddresses, memory_by
     config.thread_count = options.shared.get_thread_count(1);
     config.memory_bytes = memory_bytes;
     config.settings = options.shared.build_cluster_settings();
-    config.settings.groups_per_thread = std::env::var("GROUPS_PER_THREAD").map_or(2, |text| text.parse().unwrap());
     config.replica.rejoin_timeout = options.shared.rejoin_timeout.map(Duration::from_secs);
     config.router.is_gossip_frozen = options.shared.freeze_routes;
     if options.shared.fail_fast_conflicts {
