@@ -7,7 +7,7 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{fs, io, mem};
 
 use bytes::Bytes;
@@ -16,12 +16,15 @@ use coppicedb_storage::{
     Engine, EngineReader, EngineStatus, OpenError, SpaceId, StorageConfig, StorageError, Visitor, WriteBuffer,
 };
 use rocksdb::perf::{PerfContext, PerfMetric};
-use rocksdb::{DB, ErrorKind, IngestExternalFileOptions, Options, ReadOptions, Snapshot, SstFileWriter, properties};
+use rocksdb::{
+    CompactionDecision, DB, ErrorKind, IngestExternalFileOptions, Options, ReadOptions, Snapshot, SstFileWriter,
+    properties,
+};
 use smallvec::SmallVec;
 
 use crate::file_system::{DirectoryLock, ignore_not_found, read_volume_usage};
 use crate::options::{BACKLOG_FACTOR, MAX_COMPACTION_TRIGGER, compute_compaction_trigger, create_options};
-use crate::pacing::{Pacer, STEP_BYTES};
+use crate::pacing::{CompactionPacer, Pacer, STEP_BYTES};
 use crate::range_compactor::RangeCompactor;
 use crate::read_monitor::{ReadMonitor, SLOW_GET_DURATION, SLOW_SEEK_DURATION};
 
@@ -61,6 +64,7 @@ pub(crate) struct RocksEngine {
     /// As of the last checkpoint, since measuring it visits every file.
     index_bytes: AtomicU64,
     last_checkpoint_at: Mutex<Instant>,
+    compaction_pacer: Arc<CompactionPacer>,
     /// The data directory's lock file. Dropped after `database`.
     lock: Arc<DirectoryLock>,
 }
@@ -70,7 +74,15 @@ impl RocksEngine {
         if let Ok(message) = fs::read_to_string(directory.join(DAMAGE_FILE_NAME)) {
             return Err(OpenError::Damaged(message));
         }
-        let options = create_options(config.write_buffer_bytes);
+        let mut options = create_options(config.write_buffer_bytes);
+        let compaction_pacer = Arc::new(CompactionPacer::new());
+        let pacer = Arc::clone(&compaction_pacer);
+        options.set_compaction_filter("pacer", move |_, key: &[u8], value: &[u8]| {
+            pacer.count_entry((key.len() + value.len()) as u64);
+            CompactionDecision::Keep
+        });
+        // With a filter, RocksDB would otherwise rewrite every file once a month.
+        options.set_periodic_compaction_seconds(0);
         let database = DB::open(&options, &directory).map_err(|error| {
             let message = format!("cannot open store_directory={}: {error}", directory.display());
             let is_file_missing = error.as_ref().contains("No such file or directory");
@@ -96,6 +108,7 @@ impl RocksEngine {
             read_monitor,
             index_bytes,
             last_checkpoint_at: Mutex::new(Instant::now()),
+            compaction_pacer,
             lock,
         };
         engine.measure_indexes();
@@ -212,6 +225,13 @@ impl RocksEngine {
         Ok(())
     }
 
+    fn limit_compaction_rate(&self, changes: &WriteBuffer, fill_time: Duration) {
+        let file_count =
+            self.database.property_int_value(&properties::num_files_at_level(0)).ok().flatten().unwrap_or(0);
+        let backlog = file_count as f64 / self.compaction_trigger.load(Ordering::Relaxed) as f64;
+        self.compaction_pacer.update_rate(changes.get_size_bytes(), fill_time, backlog);
+    }
+
     /// Compacts the large ranges that `changes` deleted. Otherwise only further writes would push the deletions down.
     fn reclaim_deleted_ranges(&self, changes: &WriteBuffer, is_space_low: bool) -> Result<(), StorageError> {
         let (mut ranges, mut deleted_bytes) = (Vec::new(), 0);
@@ -288,6 +308,7 @@ impl Engine for RocksEngine {
         remove_partial_file()?;
         result.map_err(|error| self.classify_error(error))?;
         self.measure_indexes();
+        self.limit_compaction_rate(changes, fill_time);
         self.reclaim_deleted_ranges(changes, usage.free_bytes < 2 * self.config.reserved_disk_bytes)
     }
 

@@ -7,8 +7,6 @@ const MIB: u64 = 1 << 20;
 pub(crate) const MAX_COMPACTION_TRIGGER: u64 = 8;
 /// Multiple of the compaction trigger at which the node sheds writes.
 pub(crate) const BACKLOG_FACTOR: u64 = 3;
-const MAX_COMPACTION_BYTES_PER_SECOND: i64 = 1 << 30;
-const RATE_LIMIT_PERIOD_US: i64 = 5_000;
 
 /// `checkpoint_bytes` is the usual size of a checkpoint.
 pub(crate) fn create_options(checkpoint_bytes: u64) -> Options {
@@ -40,8 +38,6 @@ pub(crate) fn create_options(checkpoint_bytes: u64) -> Options {
     options.set_avoid_unnecessary_blocking_io(true);
     // Spreads a compaction's writeback, so that a log sync does not queue behind a whole file.
     options.set_bytes_per_sync(MIB);
-    // RocksDB moves the limit between this and a twentieth of it, to just above what compaction needs.
-    options.set_auto_tuned_ratelimiter(MAX_COMPACTION_BYTES_PER_SECOND, RATE_LIMIT_PERIOD_US, 10);
     options.set_manifest_preallocation_size(64 << 10);
     options.set_log_level(LogLevel::Warn);
     options.set_keep_log_file_num(2);
