@@ -16,7 +16,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::{Instant, Sleep};
 
 /// Each of a connection's two buffers can keep this size without counting against the memory limit.
-const UNCOUNTED_BUFFER_BYTES: usize = MAX_HEAD_BYTES;
+pub(crate) const UNCOUNTED_BUFFER_BYTES: usize = MAX_HEAD_BYTES;
 /// How long input is discarded before a close. Unread input would reset the connection and lose the error response.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The kernel is asked for a request's age only if the previous one arrived longer ago than this. Otherwise the request
@@ -185,7 +185,7 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
                 let growth = self.grow_input(size_bytes, &mut input_reservation);
                 growth.map_err(|error| Termination::Reject(error.account_for_retry(is_retry)))?;
                 server.wait_for_large_step(self.input.len()).await;
-                self.read_input(started_at + server.config.transfer_timeout).await?;
+                self.read_input(started_at + server.config.transfer_timeout, is_retry).await?;
             }
             received_at = Instant::now();
         };
@@ -231,14 +231,14 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
         Ok(())
     }
 
-    async fn read_input(&mut self, deadline: Instant) -> Result<(), Termination> {
+    async fn read_input(&mut self, deadline: Instant, is_retry: bool) -> Result<(), Termination> {
         match self.timer.run_until(deadline, self.stream.read_buf(&mut self.input)).await {
             Some(Ok(1..)) => Ok(()),
             Some(_) => Err(Termination::Close),
             None => {
                 let timeout = self.server.config.transfer_timeout;
                 let message = format!("the request did not arrive within timeout={timeout:?}");
-                Err(Termination::Reject(ApiError::new(ErrorKind::Http(408), message)))
+                Err(Termination::Reject(ApiError::new(ErrorKind::Http(408), message).account_for_retry(is_retry)))
             }
         }
     }

@@ -103,11 +103,12 @@ impl ApiError {
 
     /// A refusal promises that no try of the call was applied. For a retried mutation only the backend can know that.
     pub fn account_for_retry(self, is_retried_mutation: bool) -> Self {
-        if self.kind == ErrorKind::NotSubmitted && is_retried_mutation {
-            Self::new(ErrorKind::Unknown, format!("{}; the outcome of earlier attempts is unknown", self.message))
-        } else {
-            self
-        }
+        let is_not_submitted = matches!(self.kind, ErrorKind::NotSubmitted | ErrorKind::Http(408));
+        if is_not_submitted && is_retried_mutation { self.into_unknown_outcome() } else { self }
+    }
+
+    pub fn into_unknown_outcome(self) -> Self {
+        Self::new(ErrorKind::Unknown, format!("{}; the outcome of earlier attempts is unknown", self.message))
     }
 
     /// Appends the response body.

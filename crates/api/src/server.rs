@@ -3,6 +3,7 @@
 //! Threads share only values that change rarely, so a small request takes no lock and writes no shared cache line.
 
 use crate::authentication::{Verifier, check_local_origin};
+use crate::connection::UNCOUNTED_BUFFER_BYTES;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::message::{JSON_CONTENT_TYPE, Request, ResponseBuffer};
 use crate::operations::execute_operation;
@@ -184,6 +185,14 @@ impl<B: Backend> Server<B> {
             return Err(ApiError::new(ErrorKind::NotSubmitted, "the node is overloaded"));
         }
         self.verify_signature(request)
+    }
+
+    /// Decides whether an item that was read is encoded. Any number of reads can be admitted before the first returns.
+    pub(crate) fn admit_response(&self, size_bytes: usize) -> ApiResult {
+        if size_bytes > UNCOUNTED_BUFFER_BYTES && self.is_buffer_limit_exceeded(2) {
+            return Err(ApiError::new(ErrorKind::NotSubmitted, "the node is overloaded"));
+        }
+        Ok(())
     }
 
     pub(crate) fn is_buffer_limit_exceeded(&self, limit_multiple: usize) -> bool {

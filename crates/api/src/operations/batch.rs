@@ -195,6 +195,7 @@ impl<B: Backend> Call<'_, B> {
         let input: BatchWriteItemInput = decode_input(self.request.body)?;
         let tables = input.request_items.0.into_elements("RequestItems", 1)?;
         require_distinct_tables(&tables)?;
+        self.writes_several_tables = tables.len() > 1;
         let (mut batches, mut writes) = (Vec::new(), Vec::new());
         for (reference, requests) in tables {
             let elements = requests.into_elements("the write requests of a table", 1)?;

@@ -48,13 +48,33 @@ pub(super) struct Call<'a, B> {
     pub server: &'a Server<B>,
     pub request: &'a Request<'a>,
     pub received_at: Instant,
+    /// Deleting one table of such a write leaves its effects on the others.
+    pub writes_several_tables: bool,
     is_cache_bypassed: bool,
     used_tables: SmallVec<[UsedTable; 2]>,
 }
 
 impl<'a, B: Backend> Call<'a, B> {
     pub fn new(server: &'a Server<B>, request: &'a Request<'a>, received_at: Instant) -> Self {
-        Self { server, request, received_at, is_cache_bypassed: false, used_tables: SmallVec::new() }
+        Self {
+            server,
+            request,
+            received_at,
+            writes_several_tables: false,
+            is_cache_bypassed: false,
+            used_tables: SmallVec::new(),
+        }
+    }
+
+    /// A table can be deleted or replaced after an earlier try was applied, so a retry cannot claim that none was.
+    pub fn account_for_deleted_table(&self, error: ApiError) -> ApiError {
+        let is_about_table =
+            matches!(error.kind, ErrorKind::ResourceNotFound | ErrorKind::TableDropped | ErrorKind::SchemaMismatch);
+        if is_about_table && self.writes_several_tables && self.request.get_try_number() > 1 {
+            error.into_unknown_outcome()
+        } else {
+            error
+        }
     }
 
     /// Prepares another execution that resolves names through the catalog. Returns false if this one did.

@@ -46,7 +46,7 @@ pub(crate) async fn execute_operation<B: Backend>(
         output.push(b'}');
         let is_stale = |kind| matches!(kind, ErrorKind::TableDropped | ErrorKind::SchemaMismatch);
         if !(result.as_ref().is_err_and(|error| is_stale(error.kind)) && call.bypass_table_cache()) {
-            return result;
+            return result.map_err(|error| call.account_for_deleted_table(error));
         }
         output.truncate(output_start);
     }

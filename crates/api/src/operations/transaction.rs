@@ -1,7 +1,7 @@
 //! TransactWriteItems.
 //!
 //! Invariant: the digest of a transaction covers its validated actions, whose encoding is canonical. It does not depend
-//! on JSON member order, whitespace, placeholder names or the spelling of numbers.
+//! on JSON member order, whitespace, placeholder names, the spelling of numbers or table ids.
 
 use super::call::{Call, Usage, require_distinct_keys};
 use super::decoding::{
@@ -17,6 +17,7 @@ use coppicedb_protocol::{
     encode_into,
 };
 use serde::Deserialize;
+use smallvec::SmallVec;
 
 pub(super) const MAX_ACTION_COUNT: usize = 100;
 pub(super) const MAX_TRANSACTION_BYTES: usize = 4 << 20;
@@ -75,13 +76,10 @@ fn build_ledger_key(token: Option<&str>, call: CallIdentity) -> Key {
     }
 }
 
-/// Uses the spare end of `buffer`.
-fn compute_digest(writes: &[ItemWrite], buffer: &mut Vec<u8>) -> u128 {
-    let start = buffer.len();
-    encode_into(writes, buffer);
-    let digest = xxhash_rust::xxh3::xxh3_128(&buffer[start..]);
-    buffer.truncate(start);
-    digest
+/// Appends the canonical form of an action. It names the table, whose id changes when it is created again.
+fn encode_action(table_name: &str, write: &ItemWrite, buffer: &mut Vec<u8>) {
+    let ItemWrite { key, action, returned_items } = write;
+    encode_into(&(table_name, key.slice(size_of::<TableId>()..), action, returned_items), buffer);
 }
 
 fn create_cancellation_error(rejections: &[Option<WriteRejection>]) -> ApiError {
@@ -113,9 +111,10 @@ impl<B: Backend> Call<'_, B> {
         let input: TransactWriteItemsInput<'_> = decode_input(self.request.body)?;
         let token = input.client_request_token.as_deref();
         token.map_or(Ok(()), |token| require_length("ClientRequestToken", token, 1..=MAX_TOKEN_LENGTH))?;
-        let writes = self.build_actions(input.transact_items.into_elements("TransactItems", 1)?).await?;
+        let (writes, digest) =
+            self.build_actions(input.transact_items.into_elements("TransactItems", 1)?, output).await?;
         let call = self.compute_identity();
-        let (ledger_key, digest) = (build_ledger_key(token, call), compute_digest(&writes, output));
+        let ledger_key = build_ledger_key(token, call);
 
         let transaction = WriteTransaction { ledger_key, digest, call, writes };
         match self.server.backend.execute_write(ClientRequest::Transaction(transaction), self.received_at).await? {
@@ -135,11 +134,19 @@ impl<B: Backend> Call<'_, B> {
         }
     }
 
-    async fn build_actions(&mut self, actions: Vec<TransactWriteItem<'_>>) -> ApiResult<Vec<ItemWrite>> {
+    /// Returns the writes and their digest, which is computed in the spare end of `buffer`.
+    async fn build_actions(
+        &mut self,
+        actions: Vec<TransactWriteItem<'_>>,
+        buffer: &mut Vec<u8>,
+    ) -> ApiResult<(Vec<ItemWrite>, u128)> {
+        let actions =
+            actions.into_iter().map(TransactWriteItem::into_action).collect::<ApiResult<SmallVec<[_; 8]>>>()?;
+        self.writes_several_tables = actions.iter().any(|(_, input)| *input.table_name != *actions[0].1.table_name);
+        let digest_start = buffer.len();
         let mut writes = Vec::with_capacity(actions.len());
         let mut total_bytes = 0;
-        for action in actions {
-            let (action_type, input) = action.into_action()?;
+        for (action_type, input) in actions {
             input.validate_as_action(action_type)?;
             let table = self.resolve_table(&input.table_name).await?;
             let write = input.build_write(action_type, &table)?;
@@ -147,9 +154,12 @@ impl<B: Backend> Call<'_, B> {
             total_bytes += size_bytes + write.action.condition.as_ref().map_or(0, Condition::get_size_bytes);
             require_range("size_bytes of the transaction", total_bytes, 0..=MAX_TRANSACTION_BYTES)?;
             self.record_usage(table.id, Usage::TransactionalWrite { size_bytes });
+            encode_action(&table.name, &write, buffer);
             writes.push(write);
         }
         require_distinct_keys(writes.iter().map(|write| &write.key), DUPLICATE_ITEM_MESSAGE)?;
-        Ok(writes)
+        let digest = xxhash_rust::xxh3::xxh3_128(&buffer[digest_start..]);
+        buffer.truncate(digest_start);
+        Ok((writes, digest))
     }
 }

@@ -1,7 +1,7 @@
 //! HTTP framing, limits, timeouts and shutdown.
 
 use crate::backend::MemoryBackend;
-use crate::client::{Fixture, TABLE, build_key, build_table_definition, encode_request, run_test};
+use crate::client::{Fixture, TABLE, build_key, build_table_definition, encode_request, format_sdk_headers, run_test};
 use coppicedb_api::{Server, ServerConfig};
 use serde_json::json;
 use std::io::Write;
@@ -203,5 +203,38 @@ fn test_shutdown_answers_the_request_in_flight() {
         let response = busy_connection.read_response().await.unwrap();
         assert_eq!((response.status, &*response.headers["connection"]), (200, "close"));
         assert!(busy_connection.read_response().await.is_none());
+    });
+}
+
+#[test]
+fn test_incomplete_retry_does_not_deny_earlier_attempts() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        for (attempt, expected_status) in [(1, 408), (2, 500)] {
+            let request = encode_request("PutItem", &format_sdk_headers("call", attempt), "{}");
+            assert_eq!(fixture.send_request(&request[..request.len() - 1]).await.status, expected_status);
+        }
+    });
+}
+
+#[test]
+fn test_simultaneous_reads_of_a_large_item_stay_within_the_memory_limit() {
+    run_test(async {
+        let mut config = ServerConfig::new(None);
+        config.max_buffered_bytes = 500_000;
+        let fixture = Fixture::new(config);
+        fixture.call_successfully("CreateTable", build_table_definition(TABLE)).await;
+        fixture.put_item(build_key("a", 1), json!({ "text": { "S": "x".repeat(300_000) } })).await;
+        fixture.latency.set(Duration::from_millis(100));
+        let request =
+            encode_request("GetItem", "", json!({ "TableName": TABLE, "Key": build_key("a", 1) }).to_string());
+        let (mut connections, mut served_count) = ([(); 20].map(|()| fixture.open_connection()), 0);
+        for connection in &mut connections {
+            connection.send_bytes(&request).await;
+        }
+        for connection in &mut connections {
+            served_count += usize::from(connection.read_head().await.unwrap().0 == 200);
+        }
+        assert_eq!(served_count, 4);
     });
 }

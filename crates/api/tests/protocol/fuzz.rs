@@ -108,16 +108,20 @@ fn test_mutated_bodies_get_a_client_error_or_succeed() {
 #[test]
 fn test_mutated_http_gets_a_response() {
     let (corpus, mut statuses) = (build_corpus(), BTreeSet::new());
-    let headers = "amz-sdk-request: attempt=2\r\nOrigin: http://localhost\r\nConnection: keep-alive\r\n";
     for seed in 0..SEED_COUNT {
+        let attempt = 1 + seed % 2;
+        let headers =
+            format!("amz-sdk-request: attempt={attempt}\r\nOrigin: http://localhost\r\nConnection: keep-alive\r\n");
         run_test(async {
             let (fixture, mut rng) = (Fixture::start_with_table().await, Rng::with_seed(seed));
             for (operation, input) in &corpus {
-                let mut request = encode_request(operation, headers, input.to_string());
+                let mut request = encode_request(operation, &headers, input.to_string());
                 (0..rng.u8(1..4)).for_each(|_| mutate_bytes(&mut rng, &mut request));
-                let status = fixture.send_request(&request).await.status;
-                assert!(status < 500, "seed={seed}, request={}", String::from_utf8_lossy(&request));
-                statuses.insert(status);
+                let response = fixture.send_request(&request).await;
+                if response.status >= 500 {
+                    response.assert_error("InternalServerError", "timeout=20s; the outcome of earlier attempts");
+                }
+                statuses.insert(response.status);
             }
         });
     }

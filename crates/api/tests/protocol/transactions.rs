@@ -1,6 +1,8 @@
 //! TransactWriteItems and TransactGetItems.
 
-use crate::client::{Fixture, TABLE, build_key, encode_request, format_sdk_headers, merge_objects, run_test};
+use crate::client::{
+    Fixture, TABLE, build_key, build_table_definition, encode_request, format_sdk_headers, merge_objects, run_test,
+};
 use serde_json::{Value, json};
 
 fn build_deposit(amount: &str) -> Value {
@@ -63,6 +65,35 @@ fn test_generated_token_is_shared_by_retries_only() {
             assert_eq!(get_balance(&fixture).await, expected_balance, "headers={headers:?}");
         }
     });
+}
+
+#[test]
+fn test_retry_is_not_refused_after_one_of_its_tables_is_deleted() {
+    let put = json!({ "TableName": "trades", "Item": build_key("a", 1) });
+    let batch_puts = json!([{ "PutRequest": { "Item": build_key("a", 1) } }]);
+    for (operation, input) in [
+        ("TransactWriteItems", json!({ "TransactItems": [{ "Put": put }, build_deposit("1")] })),
+        ("BatchWriteItem", json!({ "RequestItems": { "trades": batch_puts, TABLE: batch_puts } })),
+    ] {
+        run_test(async {
+            let fixture = Fixture::start_with_table().await;
+            let send_attempt = async |invocation_id, attempt| {
+                let headers = format_sdk_headers(invocation_id, attempt);
+                fixture.send_request(encode_request(operation, &headers, input.to_string())).await
+            };
+            fixture.call_successfully("CreateTable", build_table_definition("trades")).await;
+            assert_eq!(send_attempt("applied", 1).await.status, 200);
+            let expected_balance = get_balance(&fixture).await;
+
+            fixture.call_successfully("DeleteTable", json!({ "TableName": "trades" })).await;
+            send_attempt("applied", 2).await.assert_error("InternalServerError", "trades not found");
+            send_attempt("new", 1).await.assert_error("ResourceNotFoundException", "trades not found");
+
+            fixture.call_successfully("CreateTable", build_table_definition("trades")).await;
+            assert_eq!(send_attempt("applied", 3).await.status, 200, "operation={operation}");
+            assert_eq!(get_balance(&fixture).await, expected_balance);
+        });
+    }
 }
 
 #[test]
