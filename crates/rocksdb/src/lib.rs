@@ -11,6 +11,7 @@ mod read_monitor;
 
 use std::fs::{self, TryLockError};
 use std::io;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -43,11 +44,11 @@ pub fn open_disk(data_directory: &Path, runtime_directory: &Path, memory_budget_
     })
 }
 
-/// Creates the absolute `path` and its ancestors, and syncs the entry of each directory that it creates.
+/// Creates the absolute `path` and its ancestors for the owner only, and syncs the entry of each new directory.
 fn create_durable_directory(path: &Path) -> io::Result<()> {
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
     create_durable_directory(parent)?;
-    fs::create_dir_all(path)?;
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     fs::File::open(parent)?.sync_all()
 }
 

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -212,5 +213,15 @@ fn test_missing_or_truncated_file_is_damage() {
         inject_fault(&directories.write_table_file()).unwrap();
         let error = directories.open_storage().err();
         assert!(matches!(error, Some(OpenError::Damaged(_))), "index={index}, error={error:?}");
+    }
+}
+
+#[test]
+fn test_other_users_cannot_read_the_data() {
+    let directories = Directories::new();
+    directories.open_storage().unwrap();
+    for name in ["log", "store"] {
+        let mode = fs::metadata(directories.0.path().join(name)).unwrap().permissions().mode();
+        assert_eq!(mode & 0o077, 0, "name={name}");
     }
 }
