@@ -278,11 +278,11 @@ class Checker:
                 if is_settled or first_call.get_outcome() == "acknowledged":
                     is_held = error_type not in CONDITION_ERRORS
                     self.assert_promise("P9", "repetitions of an applied transaction", is_held, name)
-            if call.key_prefix is not None and call.get_outcome() == "acknowledged":
+            if call.key_prefix is not None and call.has_pages():
                 keys = [get_item_key(item) for item in get_returned_items(call)]
                 is_held = len(keys) == len(set(keys)) and all(key.startswith(call.key_prefix) for key in keys)
                 if call.operation == "Query":
-                    is_held &= keys == sorted(keys, reverse=not call.get_result().request["ScanIndexForward"])
+                    is_held &= keys == sorted(keys, reverse=not call.attempts[0].request["ScanIndexForward"])
                 self.assert_promise("P10", f"{call.operation} calls", is_held, name)
 
     def check_resolution(self) -> None:

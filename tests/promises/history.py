@@ -58,7 +58,7 @@ class History:
         for call in self.calls:
             if call.writes:
                 self.add_write_observations(call)
-            elif call.get_outcome() == "acknowledged" and (call.read_keys or call.key_prefix is not None):
+            elif call.has_pages() or (call.read_keys and call.get_outcome() == "acknowledged"):
                 self.add_read_observations(call)
 
     def add_mutations(self, call: Call) -> None:
@@ -81,6 +81,11 @@ class History:
     def add_read_observations(self, call: Call) -> None:
         items = {get_item_key(item): item for item in get_returned_items(call)}
         keys = set(call.read_keys if call.key_prefix is None else self.keys_by_prefix[call.key_prefix])
+        if call.get_outcome() != "acknowledged":
+            # The received pages of a Query cover the keys up to their last item. The order of a Scan is not known.
+            is_forward = call.attempts[0].request.get("ScanIndexForward")
+            is_ordered = call.operation == "Query" and bool(items)
+            keys = {key for key in keys if is_ordered and (key < max(items) if is_forward else key > min(items))}
         for request in call.get_result().response.get("UnprocessedKeys", {}).values():
             keys -= set(map(get_item_key, request["Keys"]))
         for key in keys | items.keys():

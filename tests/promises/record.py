@@ -82,6 +82,11 @@ class Call:
     def get_outcome(self) -> Outcome:
         return self.get_result().get_outcome()
 
+    def has_pages(self) -> bool:
+        """Returns whether this is a Query or Scan that received a page. A final Scan counts only if it is complete."""
+        attempts = [self.get_result()] if self.is_final else self.attempts
+        return self.key_prefix is not None and any(attempt.status == 200 for attempt in attempts)
+
     def get_end(self) -> float:
         return self.attempts[-1].end
 

@@ -8,6 +8,7 @@ from record import Attempt, Call, Json, Write
 from workload import encode_item, encode_key
 
 LIST_A, LIST_B, ACCOUNT, OBJECT = "e0-0/list-0", "e0-1/list-0", "e0-0/account", "e0-0/object-c"
+NEXT_LIST = "e0-0/list-1"
 THROTTLED = {"__type": "namespace#ThrottlingException"}
 TIMED_OUT = {"__type": "namespace#InternalServerError"}
 
@@ -90,10 +91,17 @@ class CheckerTest(unittest.TestCase):
         self.add_query()
         self.assert_violated({"P2"}, build_list(LIST_A, "1"))
 
-    def test_query_with_unsent_page_is_not_checked(self) -> None:
-        self.add_appends("1", LIST_A)
-        self.add_query().attempts.append(Attempt("node", self.now, "unsent", {"ExclusiveStartKey": {}}))
-        self.assert_violated(set(), build_list(LIST_A, "1"))
+    def add_query_with_unsent_page(self, *items: Json) -> None:
+        self.add_appends("1", LIST_A, NEXT_LIST)
+        self.add_query(*items).attempts.append(Attempt("node", self.now, "unsent", {"ExclusiveStartKey": {}}))
+
+    def test_keys_of_unsent_page_are_not_checked(self) -> None:
+        self.add_query_with_unsent_page(build_list(LIST_A, "1"))
+        self.assert_violated(set(), build_list(LIST_A, "1"), build_list(NEXT_LIST, "1"))
+
+    def test_item_missing_before_unsent_page_violates_p2(self) -> None:
+        self.add_query_with_unsent_page(build_list(NEXT_LIST, "1"))
+        self.assert_violated({"P2"}, build_list(LIST_A, "1"), build_list(NEXT_LIST, "1"))
 
     def add_stale_query_of_other_client(self, received_reading: float) -> None:
         self.add_appends("1", LIST_A)
