@@ -151,6 +151,11 @@ impl Cluster {
         result
     }
 
+    /// Forgets every timestamp that the clock has seen, as a restart of all nodes does.
+    pub fn reset_clock(&mut self) {
+        self.clock = HybridClock::new(Duration::from_secs(1), MonotonicTime(0));
+    }
+
     /// Replaces the group's leader with one that loads its state from the store.
     pub fn fail_over(&mut self, group_id: GroupId) {
         let (store, leader) = self.groups.get_mut(&group_id).unwrap();

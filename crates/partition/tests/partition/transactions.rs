@@ -247,3 +247,18 @@ fn test_deletion_waits_for_intents_and_then_frees_items() {
     cluster.advance_time(Duration::from_millis(300));
     assert_eq!(cluster.count_stored_items(ROOT), 0);
 }
+
+#[test]
+fn test_write_after_restart_is_stamped_above_commit_from_faster_clock() {
+    let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+    let attempt = cluster.prepare_write(create_put(&key, 1));
+    let timestamp = Timestamp(attempt.time.0 + Duration::from_secs(3_600).as_nanos() as u64);
+    let request = GroupRequest::Commit { attempt, keys: [key.clone()].into(), timestamp };
+    assert_eq!(cluster.execute_request(ROOT, request), Ok(GroupResponse::Done));
+    cluster.reset_clock();
+    cluster.fail_over(ROOT);
+    let ticket = cluster.submit_write(create_put(&key, 2));
+    let reply = cluster.take_reply(ticket);
+    let is_ordered = matches!(&reply, Some(Ok(GroupResponse::Write(Ok(receipt)))) if receipt.timestamp > timestamp);
+    assert!(is_ordered, "reply={reply:?}");
+}
