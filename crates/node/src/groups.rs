@@ -22,6 +22,8 @@ const HOLD_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_REPORTED_WAIT: Duration = Duration::from_millis(20);
 /// The most cached routes that are added to a redirect, beside those of the request's own keys.
 const MAX_ADDED_ROUTE_COUNT: usize = 128;
+/// A read result above this size is refused while its requester is backlogged. Gateways limit only their requests' size.
+const LARGE_READ_BYTES: usize = 8 << 10;
 const NEVER: MonotonicTime = MonotonicTime(u64::MAX);
 
 /// Where the reply to a request goes.
@@ -59,6 +61,8 @@ impl GroupContext<'_> {
     pub fn send_reply(&mut self, requester: Requester, mut result: GroupResult) {
         if let Err(GroupError::Redirect(routes)) = &mut result {
             self.routes.add_newer_routes(routes, MAX_ADDED_ROUTE_COUNT);
+        } else if count_read_bytes(&result) > LARGE_READ_BYTES && self.peers.is_backlogged(requester.node_id) {
+            result = Err(GroupError::Overloaded);
         }
         self.peers.send_message(self.map, requester.node_id, Message::Reply { try_id: requester.try_id, result });
     }
@@ -66,6 +70,14 @@ impl GroupContext<'_> {
     fn create_not_leader_error(&self, group_id: GroupId) -> GroupError {
         let leader = self.host.get_leader_node(group_id).filter(|&leader| leader != self.peers.node_id);
         GroupError::NotLeader { leader }
+    }
+}
+
+fn count_read_bytes(result: &GroupResult) -> usize {
+    match result {
+        Ok(GroupResponse::Items { items, .. }) => items.iter().flatten().map(|item| item.as_bytes().len()).sum(),
+        Ok(GroupResponse::Page { items, .. }) => items.iter().map(|item| item.as_bytes().len()).sum(),
+        _ => 0,
     }
 }
 

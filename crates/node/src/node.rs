@@ -147,6 +147,11 @@ impl Node {
         self.inputs.push(Input::Disconnect(address.clone()));
     }
 
+    /// Replaces the set of peers whose connections have a backlog. Their large reads are refused.
+    pub fn set_backlogged_peers(&mut self, addresses: Vec<PeerAddress>) {
+        self.peers.backlogged_addresses = addresses;
+    }
+
     /// Queues a client's request. It gets exactly one entry in [`Output::responses`], at the latest about half a second
     /// after `deadline`. No write of it is executed after `deadline`.
     pub fn submit_request(&mut self, token: u64, request: ClientRequest, deadline: MonotonicTime) {

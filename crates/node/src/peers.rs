@@ -15,6 +15,8 @@ use std::collections::VecDeque;
 
 /// A frame ends with the message that takes it beyond this size.
 const FRAME_SPLIT_BYTES: usize = 4 << 20;
+/// A peer is backlogged for the rest of a turn that has this many complete frames for it.
+const BACKLOG_FRAME_COUNT: usize = 2;
 const MAX_INITIAL_FRAME_BYTES: usize = 256 << 10;
 /// A peer's clock is assumed to run at most one part in this many slower than the local one.
 const DRIFT_DIVISOR: u64 = 128;
@@ -64,6 +66,7 @@ pub(crate) struct Peers {
     /// Messages from this node to itself. They are never encoded.
     pub loopback: VecDeque<Message>,
     pub counters: PeerCounters,
+    pub backlogged_addresses: Vec<PeerAddress>,
     peers: FxHashMap<NodeId, Peer>,
     /// The peers that have an open frame.
     pending_node_ids: Vec<NodeId>,
@@ -78,6 +81,7 @@ impl Peers {
             incarnation,
             loopback: VecDeque::new(),
             counters: PeerCounters::default(),
+            backlogged_addresses: Vec::new(),
             peers: FxHashMap::default(),
             pending_node_ids: Vec::new(),
             closed_frames: Vec::new(),
@@ -101,6 +105,12 @@ impl Peers {
             node_id
         };
         peers.map(forget_peer).collect()
+    }
+
+    /// Returns whether so many bytes wait for `node_id` that more would delay its Raft messages.
+    pub fn is_backlogged(&self, node_id: NodeId) -> bool {
+        self.closed_frames.iter().filter(|(receiver, ..)| *receiver == node_id).count() >= BACKLOG_FRAME_COUNT
+            || self.peers.get(&node_id).is_some_and(|peer| self.backlogged_addresses.contains(&peer.address))
     }
 
     /// Queues `message`, or drops it if the node's address is unknown.

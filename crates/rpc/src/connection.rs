@@ -51,6 +51,10 @@ impl Connection {
         Self { stream, input: Vec::new(), output, written_size_bytes: 0 }
     }
 
+    pub(crate) fn count_unwritten_bytes(&self) -> usize {
+        self.output.len() - self.written_size_bytes
+    }
+
     /// Passes each frame that has arrived to `handle_frame`. `context` is woken when there may be more.
     pub(crate) fn read_frames(
         &mut self,

@@ -23,6 +23,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 /// A peer that falls further behind is disconnected.
 const MAX_QUEUE_SIZE_BYTES: usize = 2 * MAX_FRAME_SIZE_BYTES;
+/// A peer with this many unwritten bytes is backlogged.
+const BACKLOG_SIZE_BYTES: usize = 8 << 20;
 /// Dials beyond a burst of `DIAL_BURST_COUNT` start this far apart.
 const DIAL_INTERVAL: Duration = Duration::from_millis(2);
 const DIAL_BURST_COUNT: u32 = 32;
@@ -109,6 +111,8 @@ pub struct Transport {
     ready_indexes: Vec<usize>,
     unflushed_indexes: Vec<usize>,
     disconnected_indexes: Vec<usize>,
+    /// Includes every backlogged peer.
+    backlogged_indexes: Vec<usize>,
     handshake_sender: mpsc::UnboundedSender<HandshakeResult>,
     handshake_receiver: mpsc::UnboundedReceiver<HandshakeResult>,
     accept_task: AbortHandle,
@@ -139,6 +143,7 @@ impl Transport {
             ready_indexes: Vec::new(),
             unflushed_indexes: Vec::new(),
             disconnected_indexes: Vec::new(),
+            backlogged_indexes: Vec::new(),
             handshake_sender,
             handshake_receiver,
             accept_task,
@@ -158,6 +163,13 @@ impl Transport {
         self.peers.iter().map(|peer| peer.connections.len()).sum()
     }
 
+    /// Returns the peers that take frames more slowly than they are sent. The sender should omit what it can.
+    pub fn list_backlogged_peers(&mut self) -> Vec<PeerAddress> {
+        let is_backlogged = |connection: &Connection| connection.count_unwritten_bytes() >= BACKLOG_SIZE_BYTES;
+        self.backlogged_indexes.retain(|&index| self.peers[index].connections.iter().any(is_backlogged));
+        self.backlogged_indexes.iter().map(|&index| self.peers[index].address.clone()).collect()
+    }
+
     /// Queues a frame until [`Self::flush_frames`], and dials the peer if there is no connection.
     pub fn send_frame(&mut self, address: &PeerAddress, payload: &[u8]) {
         let index = self.get_or_insert_peer(address);
@@ -169,6 +181,9 @@ impl Transport {
             return self.end_session(index);
         }
         append_frame(payload, output);
+        if output.len() >= BACKLOG_SIZE_BYTES && !self.backlogged_indexes.contains(&index) {
+            self.backlogged_indexes.push(index);
+        }
         self.counters.sent_frame_count += 1;
         self.counters.sent_bytes += size_bytes as u64;
     }

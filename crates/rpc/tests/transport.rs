@@ -153,3 +153,15 @@ async fn test_malformed_handshake_is_closed() {
         assert_eq!(stream.read(&mut [0; 1]).await.unwrap(), 0);
     }
 }
+
+#[tokio::test]
+async fn test_peer_is_backlogged_until_it_has_read_its_frames() {
+    let mut endpoints = create_pair([None, None]).await;
+    send_frame(&mut endpoints, 0, 1, b"first");
+    poll_until(&mut endpoints, |all| all[1].frames.len() == 1).await;
+    send_frame(&mut endpoints, 0, 1, &vec![0; MAX_FRAME_SIZE_BYTES]);
+    endpoints[0].transport.flush_frames();
+    assert_eq!(endpoints[0].transport.list_backlogged_peers(), [endpoints[1].address.clone()]);
+    poll_until(&mut endpoints, |all| all[1].frames.len() == 2).await;
+    assert_eq!(endpoints[0].transport.list_backlogged_peers(), []);
+}

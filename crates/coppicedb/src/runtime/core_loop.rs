@@ -161,6 +161,7 @@ impl CoreLoop {
 
     fn run_turn(&mut self) -> Result<(), NodeError> {
         let now = self.shared.read_clock();
+        self.node.set_backlogged_peers(self.transport.list_backlogged_peers());
         self.node.finish_turn(now, &mut self.output)?;
 
         // The disk write starts first, so that it overlaps with the socket writes.
