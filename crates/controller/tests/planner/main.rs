@@ -150,11 +150,11 @@ fn test_new_table_spreads_and_then_stays() {
         println!("{case}: {duration:?}, {leaf_count} leaves, {move_count} + {late_move_count} moves, {imbalance:.2}");
         assert!(late_move_count <= 3 + leaf_count / 100, "{case}: late_move_count={late_move_count}");
         if leaf_count < 100 {
-            // Three moves a minute are many for so few leaves, so they must not recur.
+            // Three moves a minute are many for so few leaves, so the same bound must hold for half an hour.
             model.run_for(Duration::from_secs(1_800));
             let late_move_count = model.migrated_leaf_count - move_count;
             println!("{case}: late_move_count={late_move_count} in 31 minutes");
-            assert!(late_move_count <= 31 * leaf_count / 100, "{case}: late_move_count={late_move_count}");
+            assert!(late_move_count <= 3 + leaf_count / 100, "{case}: late_move_count={late_move_count}");
         }
     });
 }

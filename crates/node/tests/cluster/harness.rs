@@ -35,6 +35,8 @@ pub struct Cluster {
     /// Frames on these links, from sender to receiver, collect in `held_frames`.
     pub blocked_links: BTreeSet<(usize, usize)>,
     pub held_frames: Vec<(usize, usize, Vec<u8>)>,
+    /// The most bytes that one turn has sent.
+    pub max_turn_bytes: usize,
     pub failures: Vec<(usize, NodeError)>,
     configs: Vec<NodeConfig>,
     processes: Vec<Option<Process>>,
@@ -62,6 +64,7 @@ impl Cluster {
             disks: (0..node_count as u64).map(|index| MemoryDisk::new(seed << 16 | index)).collect(),
             blocked_links: BTreeSet::new(),
             held_frames: Vec::new(),
+            max_turn_bytes: 0,
             failures: Vec::new(),
             configs: (0..node_count).map(create_config).collect(),
             processes: (0..node_count).map(|_| None).collect(),
@@ -84,6 +87,15 @@ impl Cluster {
         let (config, unix_time) = (self.configs[index].clone(), Duration::from_secs(1_000 * index as u64));
         let node = Node::open(config, storage, recovery, MonotonicTime(0), unix_time, self.allocate_id()).unwrap();
         self.processes[index] = Some(Process { node, log_worker, checkpoint_worker, started_at: self.now });
+    }
+
+    /// Starts a node with an empty disk and the settings of node 0.
+    pub fn add_node(&mut self) {
+        let (index, disk) = (self.processes.len(), MemoryDisk::new(self.allocate_id()));
+        self.configs.push(NodeConfig { peer_address: create_address(index), ..self.configs[0].clone() });
+        self.disks.push(disk);
+        self.processes.push(None);
+        self.start_node(index);
     }
 
     pub fn crash_node(&mut self, index: usize) {
@@ -232,6 +244,7 @@ impl Cluster {
             self.failures.push((index, error));
             return self.crash_node(index);
         }
+        self.max_turn_bytes = self.max_turn_bytes.max(output.frames.iter().map(|(_, frame)| frame.len()).sum());
         for (address, frame) in output.frames {
             let receiver = address.parse().unwrap();
             if self.blocked_links.contains(&(index, receiver)) {

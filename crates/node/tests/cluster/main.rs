@@ -1,10 +1,11 @@
 //! Tests of whole nodes in one process.
 
+mod control_plane;
 mod harness;
 mod heat;
 
 use coppicedb_controller::{AdminRequest, AdminResponse};
-use coppicedb_model::{Condition, Direction};
+use coppicedb_model::{Condition, Direction, Item, WriteKind};
 use coppicedb_node::NodeError;
 use coppicedb_protocol::*;
 use harness::*;
@@ -281,4 +282,27 @@ fn test_stale_cache_needs_one_redirect_after_ten_migrations() {
     }
     let histogram = cluster.get_node(STALE_GATEWAY).get_metrics().router.redirect_histogram;
     assert!(histogram[0] >= 1 && histogram[0] + histogram[1] == 2, "histogram={histogram:?}");
+}
+
+#[test]
+fn test_large_reads_do_not_fill_the_connection_to_a_peer() {
+    let mut cluster = Cluster::found_cluster(3, 23, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    let item = Item::from_json(&format!(r#"{{"id":{{"N":"0"}},"text":{{"S":"{}"}}}}"#, "x".repeat(400_000))).unwrap();
+    let mut write = table.create_write(0, 0);
+    write.action.kind = WriteKind::Put(item.clone());
+    cluster.execute_request(0, ClientRequest::Write(write, CallIdentity { id: 1, try_number: 1 })).unwrap();
+    table.put_items(&mut cluster, 0, 1..2, 0);
+    let leader = cluster.find_leader(table.0.root_group_id);
+    let (gateway, request) = ((leader + 1) % 3, ClientRequest::Read([table.build_key(0)].into()));
+
+    for token in (0..200).map(|_| cluster.submit_request(gateway, request.clone())).collect::<Vec<_>>() {
+        let expected_items = [Some(item.clone())].into();
+        assert!(cluster.wait_for_response(token) == Ok(ClientResponse::Items(expected_items)));
+    }
+    assert!(cluster.max_turn_bytes < 10 << 20, "max_turn_bytes={}", cluster.max_turn_bytes);
+
+    cluster.get_node(leader).set_backlogged_peers(vec![create_address(gateway)]);
+    assert!(matches!(cluster.execute_request(gateway, request), Err(ClientError::Refused(_))));
+    table.assert_values(&mut cluster, gateway, 1..2, 0);
 }

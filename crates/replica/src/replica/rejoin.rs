@@ -17,6 +17,10 @@ use crate::identity::{CommittedState, Configuration, LogPosition, ReplicaId};
 use crate::message::{Body, Report};
 use crate::records::Record;
 
+/// A replica that is a quorum alone waits this many election timeouts for a newer cluster map. A backup from before the
+/// cluster grew names no other node, so it learns of them only when they make contact.
+const SOLE_VOTER_TIMEOUT_COUNT: u32 = 2;
+
 pub(super) struct Rejoin {
     nonce: u64,
     reports: BTreeMap<ReplicaId, Report>,
@@ -160,6 +164,11 @@ impl Replica {
         self.iterate_unmet_floors(context, last).next().is_none()
     }
 
+    /// Returns whether this replica is a quorum of `configuration`, alone or together with removed nodes.
+    fn is_sole_voter(&self, context: &Context, configuration: &Configuration) -> bool {
+        configuration.has_quorum(|id| id == self.core.id || context.is_removed(id))
+    }
+
     fn list_awaited_members(&self, context: &Context) -> BTreeSet<ReplicaId> {
         let Some(rejoin) = &self.rejoin else { return BTreeSet::new() };
         let own_report = self.create_report();
@@ -168,7 +177,7 @@ impl Replica {
         for report in rejoin.reports.values().chain([&own_report]) {
             members.extend(report.additions.iter().filter(|(index, _)| *index > configuration.index).map(|(_, id)| id));
         }
-        if configuration.has_quorum(|id| id == self.core.id || context.is_removed(id)) {
+        if self.is_sole_voter(context, configuration) {
             // This replica and removed nodes can have committed a later configuration that no report shows.
             let placement = context.get_placement(self.core.group_id);
             members.extend(placement.iter().copied().map(ReplicaId::from_node));
@@ -184,7 +193,13 @@ impl Replica {
         let awaited = self.list_awaited_members(context);
         let Some(rejoin) = &self.rejoin else { return };
         let timeout_ticks = context.config.rejoin_timeout.map(|timeout| context.config.convert_to_ticks(timeout));
-        if awaited.is_empty() || timeout_ticks.is_some_and(|ticks| rejoin.elapsed_ticks > ticks) {
+        let min_ticks = match self.is_sole_voter(context, self.core.get_configuration()) {
+            true => context.config.convert_to_ticks(SOLE_VOTER_TIMEOUT_COUNT * context.config.election_timeout),
+            false => 0,
+        };
+        if (awaited.is_empty() && rejoin.elapsed_ticks >= min_ticks)
+            || timeout_ticks.is_some_and(|ticks| rejoin.elapsed_ticks > ticks)
+        {
             return self.finish_rejoin(context);
         }
         // The placement's nodes are not awaited, but they can show that the awaited members were replaced long ago.

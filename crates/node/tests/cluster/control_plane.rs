@@ -1,0 +1,95 @@
+//! What nodes do without a controller, or with an outdated cluster map.
+
+use crate::assert_committed;
+use crate::harness::*;
+use coppicedb_controller::{AdminRequest, AdminResponse, LEDGER_TABLE_NAME};
+use coppicedb_protocol::*;
+use std::time::Duration;
+
+const NODE_COUNT: usize = 15;
+
+fn list_member_indices(cluster: &Cluster, group_id: GroupId) -> Vec<usize> {
+    let members = cluster.iterate_nodes().filter(|(_, node)| node.get_replica_host().list_groups().contains(&group_id));
+    members.map(|(index, _)| index).collect()
+}
+
+/// Moves the only leaf of `table` to `group_id`.
+fn move_table(cluster: &mut Cluster, table: &str, group_id: GroupId) {
+    let find_leaf = |cluster: &mut Cluster| {
+        let result = cluster.execute_admin_request(0, AdminRequest::Tree { table: table.into() });
+        let Ok(AdminResponse::Tree(tree)) = result else { panic!("result={result:?}") };
+        tree.partitions.into_iter().find(|partition| partition.kind != PartitionKind::Forwarder)
+    };
+    if let Some(leaf) = find_leaf(cluster).filter(|leaf| leaf.group_id != group_id) {
+        let request = AdminRequest::Migrate { table: table.into(), partition_id: leaf.id, destination: Some(group_id) };
+        cluster.execute_admin_request(0, request).unwrap();
+    }
+    cluster.poll_until(|cluster| find_leaf(cluster).is_some_and(|leaf| leaf.group_id == group_id));
+}
+
+#[test]
+fn test_requests_splits_and_failover_continue_without_controller() {
+    let mut cluster = Cluster::found_cluster(NODE_COUNT, 30, |_, config| config.settings.split_limits.write_rate = 50);
+    let table = Table::create_table(&mut cluster);
+    let controller_indices = list_member_indices(&cluster, GroupId::CONTROLLER);
+    let map = cluster.get_node(0).get_map().clone();
+    let is_disjoint =
+        |id: &GroupId| list_member_indices(&cluster, *id).iter().all(|index| !controller_indices.contains(index));
+    let group_ids: Vec<_> = map.groups.keys().copied().filter(is_disjoint).collect();
+    // Transactions then span two groups that have no replica on the controller's nodes.
+    move_table(&mut cluster, TABLE_NAME, group_ids[0]);
+    move_table(&mut cluster, LEDGER_TABLE_NAME, group_ids[1]);
+    cluster.advance_time(Duration::from_secs(5));
+    let leader = cluster.find_leader(group_ids[0]);
+    let gateway = (0..NODE_COUNT).find(|index| *index != leader && !controller_indices.contains(index)).unwrap();
+
+    controller_indices.iter().for_each(|&index| cluster.crash_node(index));
+    // Longer than every timeout of the control plane.
+    cluster.advance_time(Duration::from_secs(60));
+    let map_version = cluster.get_node(gateway).get_map().version;
+    for round in 0..2 {
+        if round == 1 {
+            cluster.crash_node(leader);
+        }
+        let value = 100 + round;
+        let transaction =
+            table.create_transaction(value.into(), (0..8).map(|id| table.create_write(id, value)).collect());
+        assert_committed(&cluster.execute_request(gateway, transaction));
+        table.assert_values(&mut cluster, gateway, 0..8, value);
+
+        let (leaf_count, item_count) = (table.list_leaves(&mut cluster, gateway).len(), 10 + 90 * round);
+        for _ in 0..60 {
+            table.put_items(&mut cluster, gateway, 0..item_count, round);
+            cluster.advance_time(Duration::from_millis(50));
+        }
+        table.assert_values(&mut cluster, gateway, 0..item_count, round);
+        assert!(table.list_leaves(&mut cluster, gateway).len() > leaf_count, "round={round}");
+    }
+    let catalog_request = ClientRequest::Catalog(CatalogRequest::Describe { name: TABLE_NAME.into() });
+    assert!(cluster.execute_request(gateway, catalog_request).is_err());
+    assert_eq!(cluster.get_node(gateway).get_map().version, map_version);
+}
+
+#[test]
+fn test_backup_of_one_node_cluster_that_later_grew_serves_no_old_value() {
+    for seed in 40..45 {
+        let mut cluster = Cluster::found_cluster(1, seed, |_, _| {});
+        let table = Table::create_table(&mut cluster);
+        table.put_items(&mut cluster, 0, 0..8, 0);
+        cluster.advance_time(Duration::from_secs(1));
+        let backup = cluster.disks[0].create_image();
+        (0..2).for_each(|_| cluster.add_node());
+        cluster.advance_time(Duration::from_secs(10));
+        cluster.wait_for_replication();
+        table.put_items(&mut cluster, 1, 0..8, 1);
+
+        cluster.crash_node(0);
+        cluster.advance_time(Duration::from_secs(20 * (seed - 40)));
+        cluster.disks[0].restore_image(&backup);
+        cluster.start_node(0);
+        table.assert_values(&mut cluster, 0, 0..8, 1);
+        table.put_items(&mut cluster, 0, 0..8, 2);
+        cluster.wait_for_replication();
+        (0..3).for_each(|gateway| table.assert_values(&mut cluster, gateway, 0..8, 2));
+    }
+}
