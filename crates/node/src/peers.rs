@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 /// A frame ends with the message that takes it beyond this size.
 const FRAME_SPLIT_BYTES: usize = 4 << 20;
 /// A peer is backlogged for the rest of a turn that has this many complete frames for it.
-const BACKLOG_FRAME_COUNT: usize = 2;
+const BACKLOG_FRAME_COUNT: usize = 8;
 const MAX_INITIAL_FRAME_BYTES: usize = 256 << 10;
 /// A peer's clock is assumed to run at most one part in this many slower than the local one.
 const DRIFT_DIVISOR: u64 = 128;

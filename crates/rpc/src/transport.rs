@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 /// A peer that falls further behind is disconnected.
 const MAX_QUEUE_SIZE_BYTES: usize = 2 * MAX_FRAME_SIZE_BYTES;
 /// A peer with this many unwritten bytes is backlogged.
-const BACKLOG_SIZE_BYTES: usize = 8 << 20;
+const BACKLOG_SIZE_BYTES: usize = 32 << 20;
 /// Dials beyond a burst of `DIAL_BURST_COUNT` start this far apart.
 const DIAL_INTERVAL: Duration = Duration::from_millis(2);
 const DIAL_BURST_COUNT: u32 = 32;

@@ -300,7 +300,7 @@ fn test_large_reads_do_not_fill_the_connection_to_a_peer() {
         let expected_items = [Some(item.clone())].into();
         assert!(cluster.wait_for_response(token) == Ok(ClientResponse::Items(expected_items)));
     }
-    assert!(cluster.max_turn_bytes < 10 << 20, "max_turn_bytes={}", cluster.max_turn_bytes);
+    assert!(cluster.max_turn_bytes < 36 << 20, "max_turn_bytes={}", cluster.max_turn_bytes);
 
     cluster.get_node(leader).set_backlogged_peers(vec![create_address(gateway)]);
     assert!(matches!(cluster.execute_request(gateway, request), Err(ClientError::Refused(_))));
