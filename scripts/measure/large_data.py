@@ -74,9 +74,10 @@ def measure_restart(cluster: Cluster, node: Node) -> None:
 
 
 def measure_rebuild(cluster: Cluster, node: Node, write_rate: float) -> None:
-    start_time, duration_seconds = int(time.time()) + 25, cluster.options.rebuild_seconds
+    start_time, duration_seconds = int(time.time()) + 5, cluster.options.rebuild_seconds
     arguments = f"--write-rate={write_rate:.0f} --duration={duration_seconds} --start-at={start_time}"
-    bench = cluster.start_bench(f"purlane --tables=large --phases=run,verify {arguments}")
+    # A run on the large table would first read all of it. Both tables are in the same groups.
+    bench = cluster.start_bench(f"purlane --tables=small {arguments}")
     sleep_until(start_time + 5)
     node.kill_process()
     shutil.rmtree(node.data_directory)
@@ -101,7 +102,6 @@ def run_measurement() -> None:
     with start_cluster(options) as cluster:
         small_run = cluster.run_bench(f"purlane --tables=small --size={options.memory_mib // 4}MB {closed_loop}")
         print(f"{options.memory_mib // 4} MiB of data: {describe_run(small_run)}")
-        cluster.run_bench(f"purlane --tables=large --size={size_mib}MB --phases=create,fill")
         limiters = [PageCacheLimiter(node, options.page_cache_mib * MIB) for node in cluster.nodes]
 
         def evict_excess() -> None:
@@ -109,7 +109,7 @@ def run_measurement() -> None:
                 limiter.evict_excess()
 
         with run_periodically(evict_excess, EVICTION_INTERVAL_SECONDS):
-            large_run = cluster.run_bench(f"purlane --tables=large --phases=run,verify {closed_loop}")
+            large_run = cluster.run_bench(f"purlane --tables=large --size={size_mib}MB {closed_loop}")
             write_rate = large_run["item_writes_per_second"]
             print(f"{size_mib} MiB of data: {describe_run(large_run)}, verified {large_run['verified']}")
             print(f"  {write_rate / small_run['item_writes_per_second']:.0%} of the rate in memory")
