@@ -324,12 +324,14 @@ impl Engine for RocksEngine {
         let read_property = |name: &properties::PropName| {
             self.database.property_int_value(name).map(Option::unwrap_or_default).map_err(|e| self.classify_error(e))
         };
+        let level_zero_file_count = read_property(&properties::num_files_at_level(0))?;
+        let trigger = self.compaction_trigger.load(Ordering::Relaxed);
         Ok(EngineStatus {
             is_cold: self.read_monitor.is_cold(),
             index_bytes: self.index_bytes.load(Ordering::Relaxed),
             used_bytes: read_property(properties::TOTAL_SST_FILES_SIZE)?,
-            is_backlogged: read_property(&properties::num_files_at_level(0))?
-                >= BACKLOG_FACTOR * self.compaction_trigger.load(Ordering::Relaxed),
+            is_backlogged: level_zero_file_count >= BACKLOG_FACTOR * trigger,
+            is_near_backlog: level_zero_file_count >= (BACKLOG_FACTOR - 1) * trigger,
         })
     }
 }

@@ -90,6 +90,8 @@ pub struct EngineStatus {
     pub used_bytes: u64,
     /// Whether compaction is so far behind that writes should be shed.
     pub is_backlogged: bool,
+    /// Whether compaction is so far behind that bulk writes should wait.
+    pub is_near_backlog: bool,
     /// Whether reads often wait for the disk, so that they should be prefetched.
     pub is_cold: bool,
     /// Memory of the engine's indexes and filters, which grows with the data.

@@ -74,7 +74,8 @@ impl ReplicaHost {
         let Some(staged) = self.staged_snapshots.get_mut(&group_id) else { return };
         staged.idle_ticks = 0;
         let size_bytes = entries.iter().map(StoreEntry::get_size_bytes).sum::<usize>() + count_value_bytes(&changes);
-        if sequence == staged.chunk_count && !staged.is_complete && self.context.admit_bytes(size_bytes) {
+        let must_wait = !entries.is_empty() && self.context.storage.is_near_backlog();
+        if sequence == staged.chunk_count && !staged.is_complete && !must_wait && self.context.admit_bytes(size_bytes) {
             staged.store_id.apply_effects(&mut self.context.storage, &changes);
             staged.store_id.insert_entries(&mut self.context.storage, entries);
             (staged.chunk_count, staged.is_complete, staged.state) = (sequence + 1, is_last, state);

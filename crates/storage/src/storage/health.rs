@@ -68,6 +68,12 @@ impl Storage {
         }
     }
 
+    /// Returns whether bulk writes should wait, so that they do not cause the backlog at which client writes are shed.
+    pub fn is_near_backlog(&self) -> bool {
+        let is_buffer_filling = self.layers.active.get_size_bytes() as u64 > self.config.write_buffer_bytes / 4 * 3;
+        (self.pending_checkpoint.is_some() && is_buffer_filling) || self.engine_status.is_near_backlog
+    }
+
     /// Returns the counters and current sizes. Disk figures are as of the last tick.
     pub fn get_statistics(&self) -> StorageStatistics {
         StorageStatistics {

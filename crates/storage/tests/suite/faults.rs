@@ -201,6 +201,19 @@ fn test_cache_stays_coherent_across_many_range_deletions() {
 }
 
 #[test]
+fn test_bulk_writes_wait_before_client_writes_are_shed() {
+    let mut storage = open_storage(&MemoryDisk::new(1)).storage;
+    storage.begin_checkpoint(Bytes::new());
+    let mut states = Vec::new();
+    for key in 0..200u8 {
+        storage.put(SPACE, &[key], &[0; 10_000]);
+        states.push((storage.is_near_backlog(), storage.get_health().is_backlogged));
+    }
+    states.dedup();
+    assert_eq!(states, [(false, false), (true, false), (true, true)]);
+}
+
+#[test]
 fn test_log_with_random_damage_is_refused_or_yields_a_prefix() {
     let (mut damaged_count, mut truncated_count) = (0, 0);
     for seed in 0..2_000 {
