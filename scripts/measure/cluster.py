@@ -263,9 +263,9 @@ class Cluster:
     def run_bench(self, arguments: str) -> Summary:
         return self.finish_bench(self.start_bench(arguments))
 
-    def measure_peak_rate(self, duration_seconds: int = 10) -> float:
+    def measure_peak_rate(self, concurrency: int = 512) -> float:
         """Returns the requests per second of `purlane` in a closed loop. Creates its table if it is absent."""
-        summary = self.run_bench(f"purlane --concurrency=512 --warmup=5 --duration={duration_seconds}")
+        summary = self.run_bench(f"purlane --concurrency={concurrency} --warmup=5 --duration=10")
         return float(summary["requests_per_second"])
 
     def read_peak_rss_mib(self) -> int:

@@ -7,6 +7,7 @@ from cluster import Cluster, create_parser, print_timeline, select_seconds, star
 
 STEP_SECONDS = 10
 NORMAL_LOAD_FRACTION = 0.5
+ITEM_WRITES_PER_REQUEST = 0.48
 
 
 def measure_overload(cluster: Cluster, peak_rate: float, multiple: float) -> None:
@@ -15,7 +16,7 @@ def measure_overload(cluster: Cluster, peak_rate: float, multiple: float) -> Non
     rates = ",".join(f"{peak_rate * factor:.0f}" for factor in [NORMAL_LOAD_FRACTION, multiple, NORMAL_LOAD_FRACTION])
     summary = cluster.run_bench(
         f"purlane --rate={rates} --duration={STEP_SECONDS} --start-at={start_time} "
-        f"--concurrency={options.concurrency} --max-attempts={options.max_attempts}"
+        f"--concurrency={options.concurrency} --max-attempts={options.max_attempts} --max-backlog=0.1"
     )
     before, during, after = (
         select_seconds(summary, start_time + index * STEP_SECONDS, start_time + (index + 1) * STEP_SECONDS)
@@ -24,12 +25,14 @@ def measure_overload(cluster: Cluster, peak_rate: float, multiple: float) -> Non
     if options.timeline:
         print_timeline(summary, start_time)
     goodput = statistics.mean(second["answered_count"] for second in during)
+    write_goodput = statistics.mean(second["item_write_count"] for second in during)
     # Recovery ends with the first second that has no failure, and a median within twice the worst of the first step.
     max_median_ms = 2 * max(second["p50_ms"] for second in before[1:])
     is_recovered = [second["failed_count"] == 0 and second["p50_ms"] <= max_median_ms for second in after]
     recovery_seconds = is_recovered.index(True) if any(is_recovered) else f"over {STEP_SECONDS}"
     print(
         f"{multiple}x: goodput {goodput:.0f}/s ({goodput / peak_rate:.0%} of the peak), "
+        f"item writes {write_goodput / (ITEM_WRITES_PER_REQUEST * peak_rate):.0%} of the peak, "
         f"median {statistics.median(second['p50_ms'] for second in during):.0f} ms, "
         f"refused by the nodes {summary['errors']['error_response_count'] / STEP_SECONDS:.0f}/s, "
         f"never sent {summary['dropped_count'] / STEP_SECONDS:.0f}/s, recovery {recovery_seconds} s, "
@@ -46,7 +49,7 @@ def run_measurement() -> None:
     options = parser.parse_args()
     with start_cluster(options) as cluster:
         for multiple in options.multiples:
-            peak_rate = cluster.measure_peak_rate()
+            peak_rate = max(cluster.measure_peak_rate(concurrency) for concurrency in [512, 2048])
             print(f"peak: {peak_rate:.0f} requests/s")
             measure_overload(cluster, peak_rate, multiple)
 
