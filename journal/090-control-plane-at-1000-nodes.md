@@ -2,7 +2,7 @@
 
 ## Problem
 
-On the target machines a frame costs about 300 us of CPU to send and as much to receive, so one node handles about 3,300 a
+On the machines of entry 005, a frame costs about 300 us of CPU to send and as much to receive, so one node handles about 3,300 a
 second. `coppicedb-sim scale` charges that time. Every figure here is one run.
 
 With 1,000 nodes starting within 10 s, the founder received map pulls, greetings, reports and leader probes at several

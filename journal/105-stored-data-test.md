@@ -19,7 +19,7 @@ segments compress to about 100 KB. Generating and checking takes 5 to 12 s.
 
 | Mutation | Directory written by the mutated build | Committed directory |
 | --- | --- | --- |
-| Another seed for the hash of a ledger key | Passes | Fails: the repeated token is executed again |
+| Another seed for the hash of a ledger key | Passes | Fails: the repeated token is evaluated again, and canceled |
 | Another first byte for forwarder records | Passes | Fails: the tree differs |
 | The columns of intents and staged items swapped | Passes | Fails: the node panics on a malformed intent |
 
