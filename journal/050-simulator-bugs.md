@@ -34,4 +34,4 @@ A seed names a run only at the commit where it failed. Each bug therefore also h
 
 `TableDropped` says "nothing was applied", but a retry also gets it when an earlier try committed before the table was
 deleted. The API has no better answer for a name that no longer exists, so the client model treats it as a refusal only
-on a first try.
+on a first try. Entry 100 closes the gap for writes to several tables.

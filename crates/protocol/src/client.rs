@@ -238,7 +238,7 @@ pub enum ClientError {
     /// This or an earlier try of the call may have been applied. A later read reveals it.
     #[error("the outcome of the request is unknown: {0}")]
     Unknown(&'static str),
-    /// Nothing was applied, because a table id of the request was deleted. The caller resolves the name again.
+    /// This try was not applied, because a table id of the request was deleted. The caller resolves the name again.
     #[error("the table was deleted")]
     TableDropped,
 }
