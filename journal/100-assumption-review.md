@@ -44,9 +44,16 @@ single runs of a debug build on a busy machine.
 ## No mismatch found
 
 botocore's service model was compared by script: input members, error members and list limits. Five members for global
-tables get the general error for an unknown member. The rest was read against the libraries' known behaviour and not
-against their source: ingestion with range deletions and snapshots, log and directory syncs, HTTP framing, raw public
-keys in rustls, `tcpi_last_data_recv`, and the translation of Raft messages.
+tables and protection settings get the general error for an unknown member.
+
+RocksDB 11.8's source confirms that ingestion syncs the file and its directory, respects snapshots and leaves the file
+unchanged, that range deletions may be added in any order, and that skipped deletions are counted by default. A missing
+`CURRENT` file might have made it create an empty store and delete the tables; a new test shows that it does not.
+
+HTTP framing, log syncs, raw public keys in rustls, `tcpi_last_data_recv` and the translation of Raft messages were read
+against their known behaviour, and not against the source.
+
+After the fixes, simulator seeds 0..400 and `tests/promises/run --seed 4` passed.
 
 ## Checks that their authors changed
 

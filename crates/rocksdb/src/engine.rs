@@ -227,7 +227,7 @@ impl RocksEngine {
 
     fn limit_compaction_rate(&self, changes: &WriteBuffer, fill_time: Duration) {
         let file_count =
-            self.database.property_int_value(&properties::num_files_at_level(0)).ok().flatten().unwrap_or(0);
+            self.database.property_int_value(properties::num_files_at_level(0)).ok().flatten().unwrap_or(0);
         let backlog = file_count as f64 / self.compaction_trigger.load(Ordering::Relaxed) as f64;
         self.compaction_pacer.update_rate(changes.get_size_bytes(), fill_time, backlog);
     }

@@ -225,3 +225,12 @@ fn test_other_users_cannot_read_the_data() {
         assert_eq!(mode & 0o077, 0, "name={name}");
     }
 }
+
+#[test]
+fn test_store_without_its_current_file_is_damaged_and_keeps_its_tables() {
+    let directories = Directories::new();
+    let table_path = directories.write_table_file();
+    fs::remove_file(directories.0.path().join("store/CURRENT")).unwrap();
+    assert!(matches!(directories.open_storage(), Err(OpenError::Damaged(_))));
+    assert!(table_path.exists(), "table_path={table_path:?}");
+}
