@@ -1,6 +1,6 @@
 # Shed where the queue is
 
-All runs are `scripts/measure/overload.py` on a machine that others kept at a load average of 20-115. The closed-loop peak
+All runs are `scripts/measure/overload.py` on a shared machine with a load average of 20-115. The closed-loop peak
 of one build varied between 3,200 and 27,600 requests/s, so only large differences mean anything.
 
 ## Problem

@@ -27,8 +27,8 @@ turned prefetching on and off every 7 s. Two other clusters shared the cores.
 | On | 5,719, 5,182, 5,706, 5,824 | 15-17 |
 | Off | 1,514, 2,242, 2,247, 1,875 | 39-58 |
 
-The page cache was limited by evicting table files in turn, four times a second. The only memory cgroup within reach belonged to
-the machine's supervisor, so none was used. Eviction in turn is worse than the kernel's, but a file can exceed the limit between two
+The page cache was limited by evicting table files in turn, four times a second. No memory cgroup was available.
+Eviction in turn is worse than the kernel's, but a file can exceed the limit between two
 rounds, and the virtual disk has a cache of its own.
 
 ## Memory

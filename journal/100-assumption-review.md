@@ -2,8 +2,8 @@
 
 ## Problem
 
-The simulator does not run the API, the transport, RocksDB or the threads, and much changed after its campaigns. A reader
-who wrote none of it went through those parts, the router, the item queues, fan-out, prefetch and streamed snapshots,
+The simulator does not run the API, the transport, RocksDB or the threads, and much changed after its campaigns. An
+independent review went through those parts, the router, the item queues, fan-out, prefetch and streamed snapshots,
 and through the docs and options.
 
 ## Faults
@@ -55,7 +55,7 @@ against their known behaviour, and not against the source.
 
 After the fixes, simulator seeds 0..400 and `tests/promises/run --seed 4` passed.
 
-## Checks that their authors changed
+## Checks that were changed after they were written
 
 | Change | Verdict |
 | --- | --- |
