@@ -6,7 +6,7 @@ The simulator has no TCP, RocksDB or threads. Do founding, pacing and failover h
 
 ## Runs
 
-100 nodes in 3 zones ran on 6 cores that other work also used, each with `--threads 1 --memory 128MB --split-size 256KB
+100 nodes in 3 zones ran on 6 shared cores, each with `--threads 1 --memory 128MB --split-size 256KB
 --split-write-rate 20 --split-read-rate 60`. `coppice bench purlane` had 400 players and offered 400 requests/s for 60 s.
 Three times, 11 nodes of one zone got `kill -9` and started again after 5 s. The victims included two join addresses.
 
