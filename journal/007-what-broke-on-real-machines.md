@@ -40,3 +40,25 @@ unknown outcome, and waited 6 s to read it back. Unprocessed items are known not
 - One rehearsal reported thousands of missing wallets. The script had skipped the phase that writes them.
 - One rehearsal started new nodes while nodes of the previous cluster were still running elsewhere. A waiting node joins
   the first cluster that contacts it, so they joined the dying one. Stop every old node before reusing addresses.
+
+## 1,000 machines: partial connectivity
+
+The same scripts had just passed on 100 machines. On 1,000, founding took 6.6 s, the fill reached 265,000 writes/s after
+50 s, and 1,058 elections in all for 1,001 groups show that failure detection stayed calm. Then the fill's rate decayed.
+
+The network's own monitor listed five machines with missing links, and about twenty that many peers could not reach. Those
+machines still reached their followers and the controller, so every group looked healthy and no leadership moved. A
+gateway that cannot reach a leader has no other path. Each generator's set-up needs every one of its keys, so one
+unreachable group stops it, and 14 generators never wrote all their wallets. The others then met missing wallets, which the
+checker reports as violations. All 54 violations that name a player belong to nine of those 14 generators.
+
+The wrong assumption was that reachability is transitive. The simulator has one-way partitions, but it demands progress
+only after they heal. This is not fixed. Two remedies would work together:
+
+- A gateway that cannot reach a leader sends the request through one of its followers.
+- Gateways report unreachable nodes, and the controller moves leaderships away from one that many of them name.
+
+The load test should also stop everywhere when one fill fails, so that missing set-up data cannot look like lost data.
+
+Even with a whole network, the peak would have saturated these machines: 100 of them were 95% busy at the same rate
+for each, with more batching.
