@@ -13,6 +13,7 @@ A seed names a run only at the commit where it failed. Each bug therefore also h
 | 181 and 207 at f4361da | Contention bursts, with recovery slowed to 7 s | Livelock without any fault. The youngest of four transactions held one item and waited, rightly, for the rest. The three older ones kept giving way to it and taking turns on those other items. Only recovery ended it, after 250 ms with the default settings. | An older request wounds a younger holder (98ada4a). |
 | 126 and 16 more below 910, at c75123b | Contention bursts | An idle gateway refused writes. Sixteen transactions queued for one item, so their replies took over 200 ms. Admission took that for a congested group and lowered the group's limit towards one call. | The leader reports how long a request waited for an item, and admission leaves that time out. |
 | 1014 and 1127 at d8ae989 | Contention bursts | A gateway that had been paused for 7 or 8 s took the pause for latency, and limited its calls for twice that long afterwards. | The latency that extends a limit is capped at the try timeout. |
+| 7779 at bce7c9a | Contention bursts | A group refused every prepare. It had fenced an attempt while the clocks ran 26 hours ahead, and a fence does not raise the logged high-water mark. Power cuts of all nodes set the clocks back. When the fence expired, the attempt floor rose 26 hours above every clock: 5,071 prepares in 5 s got a conflict vote. Wound-wait and migrations, the first suspects, played no part. | The leader's clock observes the floor when the floor rises and when the leader loads it. Replies carry that clock, so the next attempt is above the floor. The seed still raises the same floor, which now refuses no prepare. |
 
 ## In the checks
 
@@ -29,6 +30,7 @@ A seed names a run only at the commit where it failed. Each bug therefore also h
 | d144ebf | 0..1500 | None |
 | a9fe857 | 0..5000 | 1562 |
 | d8ae989 | 0..2000 | 1014, 1127 and 1352. With the two changes above, those three pass; the others were not run again. |
+| bce7c9a | 0..10000 | 7779. With its fix, that seed and 0..1500 pass; the others were not run again. |
 
 ## Known gap
 

@@ -1,7 +1,8 @@
 //! The watermarks of a data group.
 //!
 //! Invariant: a later leader never issues a timestamp at or below one that this leader logged, and never counts more
-//! elapsed time than really passed.
+//! elapsed time than really passed. The leader's clock is never below the attempt floor. Replies carry that clock, so a
+//! coordinator whose prepare the floor refused stamps its next attempt above the floor.
 
 use crate::layout::RecordKind;
 use coppicedb_protocol::{GroupStore, LeaderContext, MonotonicTime, Timestamp};
@@ -27,7 +28,7 @@ pub(crate) struct GroupState {
 impl GroupState {
     pub(crate) fn load(context: &mut LeaderContext<'_>) -> Self {
         let record: StateRecord = RecordKind::GroupState.load_records(context.store).pop().unwrap_or_default();
-        context.clock.observe_timestamp(record.high_water);
+        context.clock.observe_timestamp(record.high_water.max(record.attempt_floor));
         Self { elapsed_ms_at_load: record.elapsed_ms, loaded_at: context.now, record }
     }
 
@@ -63,6 +64,8 @@ impl GroupState {
     }
 
     pub(crate) fn raise_attempt_floor(&mut self, context: &mut LeaderContext<'_>, floor: Timestamp) {
+        // The high-water mark does not cover fences or imported records, and a restart can set every clock back.
+        context.clock.observe_timestamp(floor);
         self.record.attempt_floor = self.record.attempt_floor.max(floor);
         self.save(context.store, context.now);
     }

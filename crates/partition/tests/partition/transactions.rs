@@ -104,6 +104,32 @@ fn test_attempt_floor_outlasts_expired_fence() {
 }
 
 #[test]
+fn test_clock_passes_attempt_floor_after_clock_reset() {
+    for is_restarted_after_expiry in [false, true] {
+        let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
+        let restart_cluster = |cluster: &mut Cluster| {
+            cluster.reset_clock();
+            cluster.fail_over(ROOT);
+            cluster.run_for(Duration::from_secs(1));
+        };
+        let skewed_attempt = Stamp { time: Timestamp(1 << 60), node_id: NodeId(2) };
+        assert!(!cluster.probe_key(skewed_attempt, &key));
+        restart_cluster(&mut cluster);
+        cluster.advance_time(Duration::from_secs(400));
+        cluster.run_for(Duration::from_secs(1));
+        if is_restarted_after_expiry {
+            restart_cluster(&mut cluster);
+        }
+        let new_attempt = cluster.issue_stamp();
+        let ticket = cluster.submit_prepare(new_attempt, create_put(&key, 1));
+        let vote = cluster.take_vote(ticket);
+        assert!(matches!(vote, Some(Vote::Yes(_))), "{vote:?}, is_restarted_after_expiry={is_restarted_after_expiry}");
+        let ticket = cluster.submit_prepare(skewed_attempt, create_put(&key, 2));
+        assert_eq!(cluster.take_vote(ticket), Some(Vote::Conflict));
+    }
+}
+
+#[test]
 fn test_first_verdict_wins() {
     let mut cluster = Cluster::new();
     let [aborted, committed, unknown] = [(); 3].map(|()| cluster.issue_stamp());
