@@ -6,8 +6,9 @@
 //! | `api-N` | Serves API connections; there are `--threads` minus one |
 //! | `log` | Writes and syncs the log |
 //! | `checkpoint` | Writes checkpoints, at a lower priority |
+//! | `prefault` | Faults in free memory while the process grows |
 //! | `prefetch` | Several threads that wait for reads from the disk, while the data exceeds the page cache |
-//! | main | Accepts API connections, reloads credentials and handles signals |
+//! | main | Accepts and balances API connections, reloads credentials and handles signals |
 
 mod api_thread;
 mod backend;
