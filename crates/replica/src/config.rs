@@ -25,6 +25,8 @@ pub struct ReplicaConfig {
     pub snapshot_chunk_bytes: usize,
     /// The rate of all outgoing snapshots of the node.
     pub snapshot_bytes_per_second: u64,
+    /// The rate at which the node sends old log entries to lagging followers, on top of twice their groups' write rate.
+    pub catch_up_bytes_per_second: u64,
     /// The time after which a rejoining replica stops waiting for unreachable members and trusts its disk.
     ///
     /// It restores availability without an operator when one machine reboots while another is down. It is off by
@@ -46,6 +48,7 @@ impl Default for ReplicaConfig {
             log_memory_bytes: 128 << 20,
             snapshot_chunk_bytes: 256 << 10,
             snapshot_bytes_per_second: 64 << 20,
+            catch_up_bytes_per_second: 10 << 20,
             rejoin_timeout: None,
         }
     }

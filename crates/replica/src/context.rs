@@ -67,6 +67,10 @@ pub(crate) struct Context {
     pub large_snapshot_count: usize,
     pub snapshot_budget_bytes: i64,
     pub optional_transfer_budget: u32,
+    /// The nodes whose catch-up this node has limited recently, each with the ticks until it counts as caught up.
+    pub catching_up_nodes: FxHashMap<NodeId, u32>,
+    /// The groups that had exhausted their catch-up limit, at the previous and at the current tick.
+    catching_up_group_counts: [usize; 2],
     backlog_budget_bytes: i64,
     synced_at_last_tick: LogSequence,
     stalled_ticks: u32,
@@ -97,6 +101,8 @@ impl Context {
             large_snapshot_count: 0,
             snapshot_budget_bytes: 0,
             optional_transfer_budget: 0,
+            catching_up_nodes: FxHashMap::default(),
+            catching_up_group_counts: [0; 2],
             backlog_budget_bytes: 0,
             synced_at_last_tick: NO_RECORD,
             stalled_ticks: 0,
@@ -171,6 +177,13 @@ impl Context {
         is_admitted
     }
 
+    /// Returns one group's part of `catch_up_bytes_per_second` for this tick. The groups that use it share it equally.
+    pub fn take_catch_up_share(&mut self, was_exhausted: bool) -> usize {
+        self.catching_up_group_counts[1] += usize::from(was_exhausted);
+        let tick_bytes = self.config.catch_up_bytes_per_second as f64 * self.config.heartbeat_interval.as_secs_f64();
+        (tick_bytes as usize / self.catching_up_group_counts[0].max(1)).max(1)
+    }
+
     pub fn handle_tick(&mut self) {
         self.storage.handle_tick();
         let synced = self.storage.get_synced_sequence();
@@ -187,5 +200,10 @@ impl Context {
         self.snapshot_budget_bytes = self.snapshot_budget_bytes.min(0) + tick_bytes as i64;
         self.backlog_budget_bytes = BACKLOG_BYTES_PER_TICK;
         self.optional_transfer_budget = OPTIONAL_TRANSFERS_PER_TICK;
+        self.catching_up_group_counts = [self.catching_up_group_counts[1], 0];
+        self.catching_up_nodes.retain(|_, remaining_ticks| {
+            *remaining_ticks -= 1;
+            *remaining_ticks > 0
+        });
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Invariant: every entry is appended to the write-ahead log before it enters this log, though it may not be synced.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
@@ -65,18 +66,48 @@ fn get_entry_bytes(entry: &Entry) -> usize {
     size_of::<Entry>() + entry.data.len()
 }
 
+/// The bytes that Raft may still read for messages that start at or before `last_index`.
+#[derive(Clone, Copy)]
+pub(crate) struct CatchUpLimit {
+    pub last_index: LogIndex,
+    pub remaining_bytes: usize,
+}
+
 pub(crate) struct MemoryLog {
     /// The position before the first entry.
     base: LogPosition,
     entries: VecDeque<Entry>,
     size_bytes: usize,
+    appended_bytes: usize,
+    /// Raft reads entries through a shared reference.
+    catch_up_limit: Cell<Option<CatchUpLimit>>,
     /// The applied configuration.
     pub configuration: Configuration,
 }
 
 impl MemoryLog {
     pub fn new(base: LogPosition, configuration: Configuration) -> Self {
-        Self { base, entries: VecDeque::new(), size_bytes: 0, configuration }
+        Self {
+            base,
+            entries: VecDeque::new(),
+            size_bytes: 0,
+            appended_bytes: 0,
+            catch_up_limit: Cell::new(None),
+            configuration,
+        }
+    }
+
+    pub fn set_catch_up_limit(&mut self, limit: Option<CatchUpLimit>) {
+        self.catch_up_limit.set(limit);
+    }
+
+    pub fn is_catch_up_limit_exhausted(&self) -> bool {
+        self.catch_up_limit.get().is_some_and(|limit| limit.remaining_bytes == 0)
+    }
+
+    /// Returns the size of the entries that were appended since the previous call.
+    pub fn take_appended_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.appended_bytes)
     }
 
     pub fn get_base_index(&self) -> LogIndex {
@@ -118,6 +149,7 @@ impl MemoryLog {
         let retained_count = (entry.index - self.base.index - 1) as usize;
         self.size_bytes -= self.entries.drain(retained_count..).map(|entry| get_entry_bytes(&entry)).sum::<usize>();
         self.size_bytes += get_entry_bytes(&entry);
+        self.appended_bytes += get_entry_bytes(&entry);
         self.entries.push_back(entry);
     }
 
@@ -149,18 +181,29 @@ impl raft::Storage for MemoryLog {
         low: u64,
         high: u64,
         max_size: impl Into<Option<u64>>,
-        _: GetEntriesContext,
+        context: GetEntriesContext,
     ) -> raft::Result<Vec<Entry>> {
         if low <= self.base.index {
             return Err(StorageError::Compacted.into());
         }
-        let max_bytes = max_size.into().unwrap_or(u64::MAX);
+        // Only a read for an append message can be postponed. The next tick sends that message again.
+        let limit = self.catch_up_limit.get().filter(|limit| context.can_async() && low <= limit.last_index);
+        let remaining_bytes = limit.map_or(u64::MAX, |limit| limit.remaining_bytes as u64);
+        if remaining_bytes == 0 {
+            return Err(StorageError::LogTemporarilyUnavailable.into());
+        }
+        let max_bytes = max_size.into().unwrap_or(u64::MAX).min(remaining_bytes);
         let mut size_bytes = 0;
         let entries = self.iterate_after(low - 1).take((high - low) as usize).take_while(|entry| {
             size_bytes += get_entry_bytes(entry) as u64;
             entry.index == low || size_bytes <= max_bytes
         });
-        Ok(entries.cloned().collect())
+        let entries: Vec<_> = entries.cloned().collect();
+        if let Some(mut limit) = limit {
+            limit.remaining_bytes = limit.remaining_bytes.saturating_sub(entries.iter().map(get_entry_bytes).sum());
+            self.catch_up_limit.set(Some(limit));
+        }
+        Ok(entries)
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {

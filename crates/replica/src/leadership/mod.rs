@@ -4,6 +4,7 @@
 //! that entry's commit index, so a replica with an entry also knows the configuration under which it commits.
 
 mod barrier;
+mod catch_up;
 mod fanout;
 mod membership;
 mod overlay;
@@ -191,6 +192,7 @@ impl Leadership {
             }
             send_heartbeat(core, context, member.id, compactable_index);
         }
+        self.tick_catch_up(core, context);
         self.send_entries(core, true);
         self.is_round_needed |= self.get_confirmed_round(core) < self.round;
         self.needs_reconciliation = true;

@@ -56,7 +56,8 @@ impl Leadership {
             let is_leaving = get_rank(core.id).is_none() && is_placement_covered(core.get_configuration(), placement);
             let is_preferred = get_rank(target) == Some(0) || (is_leaving && get_rank(target).is_some());
             // The wait limits the rate of a group's transfers, also when two nodes disagree about its placement.
-            let is_stable = successor.eligible_ticks >= Some(context.election_ticks);
+            let is_stable = successor.eligible_ticks >= Some(context.election_ticks)
+                && !context.catching_up_nodes.contains_key(&target.get_node_id());
             if !is_preferred || !is_stable || context.optional_transfer_budget == 0 {
                 return false;
             }

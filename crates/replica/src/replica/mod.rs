@@ -231,6 +231,12 @@ impl Replica {
             context.storage.evict_spaces(self.core.store_id.get_spaces());
             context.events.push_back(ReplicaEvent::LeadershipLost(group_id));
         }
+        if self.leadership.is_none() {
+            let log = self.core.raft.mut_store();
+            log.set_catch_up_limit(None);
+            log.take_appended_bytes();
+        }
+        let raft = &self.core.raft;
         if is_leader {
             let leadership = self.leadership.get_or_insert_with(|| Box::new(Leadership::new(&self.core, context)));
             leadership.update_barrier_progress(&self.core, &mut self.barrier_progress);

@@ -29,6 +29,7 @@ impl Run {
             max_uncommitted_entries: rng.u64(1..10),
             log_memory_bytes: 1 << rng.u32(14..22),
             snapshot_chunk_bytes: 1 << rng.u32(7..14),
+            catch_up_bytes_per_second: 1 << rng.u32(14..24),
             ..ReplicaConfig::default()
         };
         let cluster = Cluster::new(rng.u64(..), MACHINE_COUNT, config);

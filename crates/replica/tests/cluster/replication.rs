@@ -266,3 +266,42 @@ fn test_node_records_survive_log_replay_and_checkpoint() {
     assert_eq!(records, [Some(&Bytes::from("a")), None, Some(&Bytes::from("c"))]);
     assert_eq!(host.get_node_id(), node_id);
 }
+
+/// Returns a cluster whose machine 0 has restarted and lacks 300 entries, at the lowest catch-up rate.
+fn create_cluster_with_lagging_machine(group_ids: &[GroupId]) -> Cluster {
+    let mut cluster = Cluster::with_group(3, ReplicaConfig { catch_up_bytes_per_second: 0, ..Default::default() });
+    group_ids.iter().for_each(|&group_id| cluster.create_group(group_id, vec![0, 1, 2]));
+    cluster.wait_for_convergence();
+    cluster.kill_process(0);
+    write_many(&mut cluster, 300);
+    cluster.run_for(SECOND);
+    cluster.start_machine(0);
+    cluster.run_for(3 * SECOND);
+    assert!(!cluster.is_replicated());
+    cluster
+}
+
+#[test]
+fn test_limited_catch_up_gains_on_continuous_writes() {
+    let mut cluster = create_cluster_with_lagging_machine(&[]);
+    write_many(&mut cluster, 1000);
+    assert!(cluster.is_replicated());
+    cluster.verify_groups();
+}
+
+#[test]
+fn test_catch_up_is_unlimited_once_the_quorum_needs_the_follower() {
+    let mut cluster = create_cluster_with_lagging_machine(&[]);
+    let leader_index = cluster.find_leader(GROUP).unwrap();
+    cluster.kill_process(3 - leader_index);
+    assert!(cluster.write_durably(GROUP) < 3 * cluster.config.heartbeat_interval);
+}
+
+#[test]
+fn test_node_regains_no_leadership_while_it_catches_up_in_another_group() {
+    let idle_group_id = GroupId(1);
+    let mut cluster = create_cluster_with_lagging_machine(&[idle_group_id]);
+    assert_eq!(cluster.find_leader(idle_group_id), cluster.find_leader(GROUP));
+    write_many(&mut cluster, 1000);
+    cluster.wait_for_convergence();
+}
