@@ -29,3 +29,10 @@ Query, which was not measured by itself.
 In `purlane`, the kernel has 47% of the samples, and waking and sleeping alone about 18%. `memmove` has 5.7%, and no other
 function of ours over 2.5%. io_uring was not built: it would remove neither the TCP work nor the wake-ups of clients. Work
 stealing, delta logging and lazy applying on followers were not built either.
+
+## Side by side with PostgreSQL on an idle machine
+
+A later attempt started PostgreSQL there, with its installation readable by the `postgres` user and a world-writable data
+directory. `docs/performance.md` has the ratios. It also found the rate at which `purlane` is in limit for 60 s, which the
+earlier runs had only bounded from above: 9,000 item writes/s passed, and 12,000 had a write p99 of 23 ms with single writes
+of over 150 ms. Median latency was still 2.2 ms there, so stalls, not CPU, are the next thing to remove.
