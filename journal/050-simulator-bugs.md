@@ -31,6 +31,7 @@ A seed names a run only at the commit where it failed. Each bug therefore also h
 | a9fe857 | 0..5000 | 1562 |
 | d8ae989 | 0..2000 | 1014, 1127 and 1352. With the two changes above, those three pass; the others were not run again. |
 | bce7c9a | 0..10000 | 7779. With its fix, that seed and 0..1500 pass; the others were not run again. |
+| c5e0d44 | 0..10000 | None |
 
 ## Known gap
 
