@@ -68,3 +68,9 @@ recoveries, 1,712 shared writes and 30 rejoins; a restart resets these counters.
 
 It is one run at a low rate, with one power loss of all servers. The evidence for calls that timed out is small: 12 keys for P7 and
 3 for P6. No build without `fsync` was run as a control, and the power loss tears no 4 KiB block.
+
+## Repeated after the last change
+
+The same plan ran again at commit c5e0d44, on new machines. P1 to P11 held over 49,574 calls with 23,905 acknowledged writes.
+Both `purlane` runs verified, with 2,482 and 2,587 failed calls and a longest write gap of 8.0 s, and no server logged an error.
+The evidence on timeouts is thin: five keys for P7 and one read-back for P6.
