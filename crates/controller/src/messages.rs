@@ -106,6 +106,17 @@ pub(crate) enum PeerMessage {
     },
     /// A waiting node has noted the receiver among many others, and needs no further `Hello` for this long.
     DelayGreeting(Duration),
+    /// Asks for the envelope of the node that the sender reaches at `address`. Answered by `ProbeReply`.
+    Probe {
+        nonce: u64,
+        address: PeerAddress,
+    },
+    ProbeReply {
+        nonce: u64,
+        address: PeerAddress,
+    },
+    /// The sender is a cluster of one node, whose join addresses name no other.
+    Standalone,
 }
 
 /// A part of an admin request, for one node.

@@ -185,7 +185,8 @@ pub struct NodeOptions {
     /// Address at which other nodes reach this one [default: --peer-listen]
     #[arg(long, env = "COPPICE_ADVERTISE", value_name = "HOST:PORT", value_parser = parse_peer_address)]
     pub advertise: Option<PeerAddress>,
-    /// Peer addresses of some nodes of the cluster; may include this node
+    /// Peer addresses of some nodes of the cluster; may include this node. A cluster of one node grows only if this
+    /// names another
     #[arg(long, env = "COPPICE_JOIN", value_name = "HOST:PORT,...", value_delimiter = ',')]
     #[arg(value_parser = parse_peer_address)]
     pub join: Vec<PeerAddress>,

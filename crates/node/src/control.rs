@@ -57,6 +57,7 @@ impl Node {
             self.now,
             &LocalView { host: &self.host, groups: &self.groups, stalls: &self.stalls, now: self.now },
         );
+        self.host.allow_leading_alone(self.agent.can_lead_alone());
         for output in self.agent.take_outputs() {
             match output {
                 AgentOutput::Send { address, message } => self.peers.send_agent_message(address, message),

@@ -55,6 +55,7 @@ pub(crate) struct Context {
     pub has_begun_rejoin: bool,
     pub placements: FxHashMap<GroupId, Vec<NodeId>>,
     pub removed_nodes: BTreeSet<NodeId>,
+    pub can_lead_alone: bool,
     pub is_shutting_down: bool,
 
     pub outbox: Vec<(NodeId, ReplicaMessage)>,
@@ -92,6 +93,7 @@ impl Context {
             has_begun_rejoin: false,
             placements: FxHashMap::default(),
             removed_nodes: BTreeSet::new(),
+            can_lead_alone: true,
             is_shutting_down: false,
             outbox: Vec::new(),
             held_messages: VecDeque::new(),

@@ -109,5 +109,6 @@ pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, Nod
         nodes,
         groups,
         tables: tables.into_iter().collect(),
+        awaited_addresses: Vec::new(),
     }
 }

@@ -127,6 +127,9 @@ pub struct ClusterStatus {
     pub groups: Vec<GroupStatus>,
     /// The names of the tables that are not in deletion.
     pub tables: Vec<String>,
+    /// The peer addresses that must answer this node before it leads a group alone after a reboot.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub awaited_addresses: Vec<String>,
 }
 
 /// One node of a [`ClusterStatus`].

@@ -54,7 +54,7 @@ impl Agent {
     }
 
     pub(super) fn serve_map(&mut self, address: PeerAddress, known_version: u64) {
-        if known_version < self.copy.get_shared_version() {
+        if known_version < self.copy.get_shared_version() && !self.is_standalone() {
             self.send_message(address, PeerMessage::Map(self.copy.versioned.build_delta(known_version)));
         }
     }

@@ -5,6 +5,7 @@
 
 mod founding;
 mod gossip;
+mod isolation;
 mod map_copy;
 mod operations;
 mod reporting;
@@ -25,6 +26,7 @@ pub struct Agent {
     copy: map_copy::MapCopy,
     founding: founding::Founding,
     gossip: gossip::Gossip,
+    isolation: isolation::Isolation,
     reporting: reporting::Reporting,
     tasks: tasks::Tasks,
     /// Messages that the node sent to itself.
@@ -46,6 +48,7 @@ impl Agent {
             copy: stored.map(map_copy::MapCopy::from_stored).transpose()?.unwrap_or_default(),
             founding: founding::Founding::new(now, stored.is_none()),
             gossip: gossip::Gossip::default(),
+            isolation: isolation::Isolation::new(seed, stored.is_some()),
             reporting: reporting::Reporting::default(),
             tasks: tasks::Tasks::default(),
             loopback: Vec::new(),
@@ -118,6 +121,7 @@ impl Agent {
         }
         if now >= self.gossip.next_greeting_at {
             self.send_greetings(now);
+            self.send_probes();
         }
         if self.is_in_cluster() && now >= self.reporting.next_poll_at {
             self.poll_node(now, node);
@@ -149,7 +153,7 @@ impl Agent {
             sender_id: self.config.node.id,
             sender_address: self.config.node.peer_address.clone(),
             cluster_id: self.get_map().cluster_id,
-            map_version: self.copy.get_shared_version(),
+            map_version: if self.is_standalone() { 0 } else { self.copy.get_shared_version() },
             body,
         };
         if address == envelope.sender_address {
@@ -172,13 +176,22 @@ impl Agent {
         }
         match body {
             PeerMessage::Hello { needs_reply } => {
-                if needs_reply && self.is_in_cluster() {
+                if needs_reply && self.is_standalone() {
+                    self.refuse_waiting_node(address.clone());
+                } else if needs_reply && self.is_in_cluster() {
                     self.send_message(address.clone(), PeerMessage::Hello { needs_reply: false });
                 } else if needs_reply && let Some(delay) = self.founding.get_greeting_delay() {
                     self.send_message(address.clone(), PeerMessage::DelayGreeting(delay));
                 }
             }
             PeerMessage::DelayGreeting(delay) => self.delay_greeting(now, delay),
+            PeerMessage::Probe { nonce, address: probed_address } => {
+                self.send_message(address.clone(), PeerMessage::ProbeReply { nonce, address: probed_address });
+            }
+            PeerMessage::ProbeReply { nonce, address } => {
+                self.handle_probe_reply(sender_id, map_version, nonce, address);
+            }
+            PeerMessage::Standalone => self.log_refusal(&address),
             PeerMessage::PullMap { known_version } => self.serve_map(address.clone(), known_version),
             PeerMessage::Map(delta) => {
                 self.gossip.finish_pull(now);

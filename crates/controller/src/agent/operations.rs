@@ -231,7 +231,11 @@ impl Agent {
             ))),
             Operation::AwaitReplication { .. } => Ok(Step::Wait(operation, now + LOCAL_CHECK_INTERVAL)),
             Operation::Status(descriptions) => {
-                Ok(Step::Done(AdminResponse::Status(build_status(self.get_map(), &descriptions))))
+                let mut status = build_status(self.get_map(), &descriptions);
+                if status.unavailable_group_count > 0 {
+                    status.awaited_addresses = self.list_awaited_addresses().iter().map(ToString::to_string).collect();
+                }
+                Ok(Step::Done(AdminResponse::Status(status)))
             }
             Operation::Inspect(collector) => match collector.build_command()? {
                 Some((group_id, command)) => start_change(group_id, GroupRequest::Command(command), String::new()),

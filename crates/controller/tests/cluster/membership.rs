@@ -54,6 +54,9 @@ fn test_wiped_node_refuses_init_and_replaces_its_old_id() {
 #[test]
 fn test_cluster_grows_from_one_node() {
     let mut cluster = Cluster::found(3, 1);
+    cluster.stop_node(0);
+    cluster.nodes[0].config.join_addresses.push(harness::format_address(1));
+    cluster.start_node(0);
     for node_count in 2..=5 {
         cluster.add_node();
         wait_until_replicated(&mut cluster, node_count, 5 * SECOND);

@@ -114,7 +114,13 @@ pub fn format_status(status: &ClusterStatus) -> String {
     text += &format_table(header, rows);
     text += "\n";
     text += &format_unhealthy_groups(status);
-    if status.unavailable_group_count > 0 {
+    if !status.awaited_addresses.is_empty() {
+        text += &format!(
+            "WARNING: requests fail until the nodes at {} answer, because this node has rebooted and its data could be a \
+             backup from before they joined. Start them. If they never joined, restart this node without --join.\n",
+            status.awaited_addresses.join(", ")
+        );
+    } else if status.unavailable_group_count > 0 {
         text += &format!(
             "WARNING: requests fail for the keys of {}. A group needs a majority of its replicas, so start the nodes that \
              are down with their data; removing or emptying them restores no quorum.\n",

@@ -70,13 +70,27 @@ fn test_requests_splits_and_failover_continue_without_controller() {
     assert_eq!(cluster.get_node(gateway).get_map().version, map_version);
 }
 
+/// Founds a cluster of one node, whose join addresses name the first `address_count` nodes, and writes 0 to eight items.
+fn found_one_node_cluster(seed: u64, address_count: usize) -> (Cluster, Table) {
+    let mut cluster = Cluster::found_cluster(1, seed, |_, config| {
+        config.join_addresses = (0..address_count).map(create_address).collect();
+    });
+    let table = Table::create_table(&mut cluster);
+    table.put_items(&mut cluster, 0, 0..8, 0);
+    cluster.advance_time(Duration::from_secs(1));
+    (cluster, table)
+}
+
+fn reboot_node(cluster: &mut Cluster, index: usize) {
+    cluster.crash_node(index);
+    cluster.disks[index].lose_power();
+    cluster.start_node(index);
+}
+
 #[test]
 fn test_backup_of_one_node_cluster_that_later_grew_serves_no_old_value() {
-    for seed in 40..45 {
-        let mut cluster = Cluster::found_cluster(1, seed, |_, _| {});
-        let table = Table::create_table(&mut cluster);
-        table.put_items(&mut cluster, 0, 0..8, 0);
-        cluster.advance_time(Duration::from_secs(1));
+    for seed in 40..50 {
+        let (mut cluster, table) = found_one_node_cluster(seed, 2);
         let backup = cluster.disks[0].create_image();
         (0..2).for_each(|_| cluster.add_node());
         cluster.advance_time(Duration::from_secs(10));
@@ -84,12 +98,41 @@ fn test_backup_of_one_node_cluster_that_later_grew_serves_no_old_value() {
         table.put_items(&mut cluster, 1, 0..8, 1);
 
         cluster.crash_node(0);
-        cluster.advance_time(Duration::from_secs(20 * (seed - 40)));
+        cluster.advance_time(Duration::from_secs(20 * (seed % 5)));
         cluster.disks[0].restore_image(&backup);
         cluster.start_node(0);
+        if seed >= 45 {
+            cluster.isolate_node(0);
+            cluster.advance_time(Duration::from_secs(20));
+            let result = cluster.execute_request(0, ClientRequest::Read([table.build_key(0)].into()));
+            assert!(matches!(result, Err(ClientError::Refused(_))), "seed={seed}, result={result:?}");
+            let result = cluster.execute_admin_request(0, AdminRequest::Status);
+            let Ok(AdminResponse::Status(status)) = result else { panic!("result={result:?}") };
+            assert_eq!(status.awaited_addresses, ["1"]);
+            cluster.heal_network();
+        }
         table.assert_values(&mut cluster, 0, 0..8, 1);
         table.put_items(&mut cluster, 0, 0..8, 2);
         cluster.wait_for_replication();
         (0..3).for_each(|gateway| table.assert_values(&mut cluster, gateway, 0..8, 2));
     }
+}
+
+#[test]
+fn test_standalone_node_reboots_alone_and_admits_no_other_node() {
+    let (mut cluster, table) = found_one_node_cluster(50, 1);
+    reboot_node(&mut cluster, 0);
+    table.assert_values(&mut cluster, 0, 0..8, 0);
+    cluster.add_node();
+    cluster.advance_time(Duration::from_secs(10));
+    assert_eq!(cluster.get_node(1).get_map().cluster_id, 0);
+}
+
+#[test]
+fn test_rebooted_one_node_cluster_grows_once_its_join_addresses_answer() {
+    let (mut cluster, table) = found_one_node_cluster(51, 3);
+    reboot_node(&mut cluster, 0);
+    (0..2).for_each(|_| cluster.add_node());
+    cluster.wait_for_replication();
+    (0..3).for_each(|gateway| table.assert_values(&mut cluster, gateway, 0..8, 0));
 }

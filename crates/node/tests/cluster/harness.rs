@@ -249,7 +249,7 @@ impl Cluster {
             let receiver = address.parse().unwrap();
             if self.blocked_links.contains(&(index, receiver)) {
                 self.held_frames.push((index, receiver, frame));
-            } else {
+            } else if receiver < self.processes.len() {
                 self.schedule_event(NETWORK_DELAY, receiver, Event::Frame { sender: index, frame });
             }
         }

@@ -200,6 +200,11 @@ impl ReplicaHost {
         }
     }
 
+    /// Sets whether a replica that is a quorum alone may end its rejoin. It may by default.
+    pub fn allow_leading_alone(&mut self, is_allowed: bool) {
+        self.context.can_lead_alone = is_allowed;
+    }
+
     /// Hands off every leadership, and declines new ones.
     pub fn begin_shutdown(&mut self) {
         self.context.is_shutting_down = true;

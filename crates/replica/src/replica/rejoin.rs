@@ -17,8 +17,8 @@ use crate::identity::{CommittedState, Configuration, LogPosition, ReplicaId};
 use crate::message::{Body, Report};
 use crate::records::Record;
 
-/// A replica that is a quorum alone waits this many election timeouts for a newer cluster map. A backup from before the
-/// cluster grew names no other node, so it learns of them only when they make contact.
+/// A replica that is a quorum alone waits this many election timeouts, in which the nodes that have answered it can bring
+/// a cluster map with a newer placement.
 const SOLE_VOTER_TIMEOUT_COUNT: u32 = 2;
 
 pub(super) struct Rejoin {
@@ -193,12 +193,10 @@ impl Replica {
         let awaited = self.list_awaited_members(context);
         let Some(rejoin) = &self.rejoin else { return };
         let timeout_ticks = context.config.rejoin_timeout.map(|timeout| context.config.convert_to_ticks(timeout));
-        let min_ticks = match self.is_sole_voter(context, self.core.get_configuration()) {
-            true => context.config.convert_to_ticks(SOLE_VOTER_TIMEOUT_COUNT * context.config.election_timeout),
-            false => 0,
-        };
-        if (awaited.is_empty() && rejoin.elapsed_ticks >= min_ticks)
-            || timeout_ticks.is_some_and(|ticks| rejoin.elapsed_ticks > ticks)
+        let min_ticks = context.config.convert_to_ticks(SOLE_VOTER_TIMEOUT_COUNT * context.config.election_timeout);
+        let is_placement_known = !self.is_sole_voter(context, self.core.get_configuration())
+            || (context.can_lead_alone && rejoin.elapsed_ticks >= min_ticks);
+        if (awaited.is_empty() && is_placement_known) || timeout_ticks.is_some_and(|ticks| rejoin.elapsed_ticks > ticks)
         {
             return self.finish_rejoin(context);
         }

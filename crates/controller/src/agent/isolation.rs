@@ -1,0 +1,111 @@
+//! Keeps a node from leading alone with a backup from before its cluster grew.
+//!
+//! Such a disk equals that of a rebooted one-node cluster, so only the command line can tell them apart.
+//!
+//! Invariant: a cluster of one node admits another only after one of that node's join addresses has answered as another
+//! node. A restarted node that is the whole placement of a group trusts its disk only after each witness has answered
+//! without a newer map. The witnesses are the other nodes of its map or, if there are none, its join addresses.
+
+use super::Agent;
+use crate::messages::PeerMessage;
+use coppicedb_protocol::*;
+use std::collections::BTreeSet;
+
+pub(super) struct Isolation {
+    /// Identifies the probes of this process.
+    nonce: u64,
+    /// The stored map may predate a growth of the cluster.
+    is_map_unconfirmed: bool,
+    answered_addresses: BTreeSet<PeerAddress>,
+    has_other_join_node: bool,
+    has_logged_refusal: bool,
+}
+
+impl Isolation {
+    pub fn new(nonce: u64, has_stored_map: bool) -> Self {
+        Self {
+            nonce,
+            is_map_unconfirmed: has_stored_map,
+            answered_addresses: BTreeSet::new(),
+            has_other_join_node: false,
+            has_logged_refusal: false,
+        }
+    }
+}
+
+impl Agent {
+    /// Returns whether a replica that is a quorum alone may end its rejoin.
+    pub fn can_lead_alone(&self) -> bool {
+        !self.isolation.is_map_unconfirmed
+    }
+
+    fn iterate_other_nodes(&self) -> impl Iterator<Item = &NodeRecord> {
+        self.get_map().nodes.values().filter(|node| node.id != self.config.node.id && node.state != NodeState::Removed)
+    }
+
+    /// Returns whether the node is a cluster of its own that admits no other node.
+    pub(super) fn is_standalone(&self) -> bool {
+        !self.isolation.has_other_join_node && self.is_in_cluster() && self.iterate_other_nodes().next().is_none()
+    }
+
+    fn list_unanswered_witnesses(&self) -> Vec<PeerAddress> {
+        let mut addresses: Vec<_> = self.iterate_other_nodes().map(|node| node.peer_address.clone()).collect();
+        if addresses.is_empty() {
+            addresses.clone_from(&self.config.join_addresses);
+        }
+        addresses.retain(|address| {
+            *address != self.config.node.peer_address && !self.isolation.answered_addresses.contains(address)
+        });
+        addresses
+    }
+
+    /// Returns the addresses whose answers [`Self::can_lead_alone`] waits for.
+    pub(super) fn list_awaited_addresses(&self) -> Vec<PeerAddress> {
+        let map = self.get_map();
+        let is_removed = |node_id: &NodeId| map.nodes.get(node_id).is_some_and(|node| node.state == NodeState::Removed);
+        let is_placed_here_alone = |group: &GroupRecord| {
+            group.target_members.iter().filter(|node_id| !is_removed(node_id)).eq([&self.config.node.id])
+        };
+        if self.isolation.is_map_unconfirmed && map.groups.values().any(is_placed_here_alone) {
+            self.list_unanswered_witnesses()
+        } else {
+            Vec::new()
+        }
+    }
+
+    pub(super) fn send_probes(&mut self) {
+        let mut addresses = self.list_awaited_addresses();
+        self.isolation.is_map_unconfirmed = !addresses.is_empty();
+        if self.is_standalone() {
+            addresses = self.list_unanswered_witnesses();
+        }
+        for address in addresses {
+            self.send_message(address.clone(), PeerMessage::Probe { nonce: self.isolation.nonce, address });
+        }
+    }
+
+    pub(super) fn handle_probe_reply(&mut self, sender_id: NodeId, map_version: u64, nonce: u64, address: PeerAddress) {
+        if nonce == self.isolation.nonce && map_version <= self.get_map().version {
+            let is_other_node = sender_id != self.config.node.id;
+            self.isolation.has_other_join_node |= is_other_node && self.config.join_addresses.contains(&address);
+            self.isolation.answered_addresses.insert(address);
+        }
+    }
+
+    /// Tells the waiting node at `address` why it cannot join, unless a join address may yet answer.
+    pub(super) fn refuse_waiting_node(&mut self, address: PeerAddress) {
+        if self.list_unanswered_witnesses().is_empty() {
+            self.send_message(address, PeerMessage::Standalone);
+        }
+    }
+
+    pub(super) fn log_refusal(&mut self, address: &str) {
+        if !std::mem::replace(&mut self.isolation.has_logged_refusal, true) {
+            tracing::error!(
+                "the node at {address} is a cluster of its own, and admits no other node until it is restarted with \
+                 `--join {}`",
+                self.config.node.peer_address
+            );
+        }
+    }
+}
