@@ -43,6 +43,8 @@ pub struct HostedReplica {
     pub is_stalled: bool,
     /// The log index and value of the latest checksum of the replica's data.
     pub checksum: Option<(LogIndex, u64)>,
+    /// Whether a later checksum is in progress.
+    pub is_hashing: bool,
 }
 
 /// The space of a node's data disk. A capacity of 0 means that it is unknown.

@@ -126,8 +126,8 @@ pub(crate) enum Query {
     Reserve,
     /// Answered by `Description`.
     Describe,
-    /// Starts a checksum in each group that the node leads. Answered by `Description`.
-    StartChecksums,
+    /// Starts a checksum in each of these groups that the node leads. Answered by `Description`.
+    StartChecksums(Vec<GroupId>),
     /// Answered by `Removed` once the removal is durable.
     Remove(NodeId),
 }

@@ -38,6 +38,7 @@ impl LocalNode for LocalView<'_> {
                 awaited_nodes,
                 is_stalled: self.stalls.is_stalled(group_id),
                 checksum: self.host.get_latest_checksum(group_id),
+                is_hashing: self.host.is_hashing(group_id),
             })
         };
         self.host.list_groups().into_iter().filter_map(describe_replica).collect()

@@ -303,7 +303,7 @@ impl Injection {
         simulation.sleep_until(isolation_end).await;
         if is_engine_damaged {
             // The checksums read every value, so no damage stays hidden.
-            simulation.check_replicas().await?;
+            simulation.check_replicas(true).await?;
         }
         simulation.wait_until_replicated((fault == Fault::RestoreOldDisk).then_some(index)).await;
         simulation.get_world().machines[index].may_be_damaged = false;

@@ -153,12 +153,13 @@ impl Simulation {
         }
     }
 
-    /// Repeats `check-replicas` until every replica has answered.
-    pub async fn check_replicas(&self) -> Result<()> {
+    /// Repeats `check-replicas` until every replica has answered. Only a fault may cause a repetition.
+    pub async fn check_replicas(&self, may_have_faults: bool) -> Result<()> {
         loop {
             if let Some(AdminResponse::ReplicaCheck(check)) = self.send_admin_request(AdminRequest::CheckReplicas).await
             {
                 ensure!(check.mismatched_groups.is_empty(), "replicas differ: {check:?}");
+                ensure!(check.is_consistent || may_have_faults, "groups gave no checksum: {check:?}");
                 if check.is_consistent {
                     return Ok(());
                 }

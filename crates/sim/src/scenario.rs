@@ -31,7 +31,7 @@ pub(crate) async fn run_scenario(simulation: Simulation) -> Result<()> {
     simulation.run_phase("recovery", duration + PHASE_TIMEOUT, traffic).await?;
     simulation.run_phase("resolution", RESOLUTION_TIMEOUT, simulation.wait_until_resolved()).await?;
     simulation.run_phase("verification", PHASE_TIMEOUT, workloads.verify_results()).await?;
-    let checks = try_join(simulation.check_trees(), simulation.check_replicas());
+    let checks = try_join(simulation.check_trees(), simulation.check_replicas(false));
     simulation.run_phase("inspection", 2 * PHASE_TIMEOUT, checks).await?;
     let remaining_tasks = async {
         while simulation.get_world().running_check_count > 1 {

@@ -202,8 +202,8 @@ impl Agent {
                     Query::Reserve => Some(self.answer_reservation(now, &address)),
                     _ if !is_same_cluster => None,
                     Query::Describe => Some(self.describe_node(node)),
-                    Query::StartChecksums => {
-                        let groups = node.list_led_groups().into_iter();
+                    Query::StartChecksums(group_ids) => {
+                        let groups = node.list_led_groups().into_iter().filter(|group| group_ids.contains(&group.id));
                         self.outputs.extend(groups.map(|group| AgentOutput::StartChecksum(group.id)));
                         Some(self.describe_node(node))
                     }

@@ -45,7 +45,7 @@ pub(super) enum Operation {
         node_id: NodeId,
         unconfirmed_addresses: Vec<PeerAddress>,
     },
-    CompareChecksums(Option<ChecksumRun>, Descriptions),
+    CompareChecksums(ChecksumRun, Descriptions),
     AwaitChecksums(ChecksumRun),
 }
 
@@ -208,7 +208,7 @@ impl Agent {
                 self.start_probe(node_id, now + 2 * get_down_timeout(self.get_map()))
             }
             AdminRequest::CheckReplicas => {
-                self.query_members(Operation::CompareChecksums(None, Descriptions::new()), Query::StartChecksums)
+                self.advance_operation(now, Operation::AwaitChecksums(ChecksumRun::new(now)))
             }
         }
     }
@@ -265,15 +265,18 @@ impl Agent {
                  you repeat the command: {}",
                 unconfirmed_addresses.join(", ")
             )),
-            Operation::CompareChecksums(run, descriptions) => {
-                let run = run.unwrap_or_else(|| ChecksumRun::new(now, &descriptions));
+            Operation::CompareChecksums(mut run, descriptions) => {
                 Ok(match run.compare_checksums(now, self.get_map(), &descriptions) {
                     Some(check) => Step::Done(AdminResponse::ReplicaCheck(check)),
-                    None => Step::Wait(Operation::AwaitChecksums(run), now + CHECKSUM_POLL_INTERVAL),
+                    None if run.due_groups.is_empty() => {
+                        Step::Wait(Operation::AwaitChecksums(run), now + CHECKSUM_POLL_INTERVAL)
+                    }
+                    None => Step::Wait(Operation::AwaitChecksums(run), now),
                 })
             }
-            Operation::AwaitChecksums(run) => {
-                self.query_members(Operation::CompareChecksums(Some(run), Descriptions::new()), Query::Describe)
+            Operation::AwaitChecksums(mut run) => {
+                let query = Query::StartChecksums(std::mem::take(&mut run.due_groups));
+                self.query_members(Operation::CompareChecksums(run, Descriptions::new()), query)
             }
         }
     }

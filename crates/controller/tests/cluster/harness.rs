@@ -118,6 +118,7 @@ impl LocalNode for NodeView<'_> {
             group_id,
             awaited_nodes: Vec::new(),
             is_stalled: false,
+            is_hashing: false,
             checksum: Some((group.checksum_index, u64::from(group.damaged_node == Some(self.node_id)))),
         };
         self.groups.iter().filter(|(_, group)| group.voters.contains(&self.node_id)).map(describe).collect()

@@ -136,3 +136,35 @@ fn test_rebooted_one_node_cluster_grows_once_its_join_addresses_answer() {
     cluster.wait_for_replication();
     (0..3).for_each(|gateway| table.assert_values(&mut cluster, gateway, 0..8, 0));
 }
+
+#[test]
+fn test_check_replicas_succeeds_while_replicas_and_leaders_move() {
+    for seed in 60..70 {
+        let mut cluster = Cluster::found_cluster(4, seed, |_, _| {});
+        let table = Table::create_table(&mut cluster);
+        table.put_items(&mut cluster, 0, 0..8, 0);
+        let node_id = cluster.get_node(3).get_node_id();
+        match seed % 3 {
+            0 => reboot_node(&mut cluster, 3),
+            1 => cluster.add_node(),
+            _ => drop(cluster.execute_admin_request(0, AdminRequest::DrainNode { node_id }).unwrap()),
+        }
+        for _ in 0..5 {
+            cluster.advance_time(Duration::from_millis(seed - 60));
+            let result = cluster.execute_admin_request(0, AdminRequest::CheckReplicas);
+            let Ok(AdminResponse::ReplicaCheck(check)) = result else { panic!("result={result:?}") };
+            assert!(check.is_consistent, "seed={seed}, incomplete_groups={:?}", check.incomplete_groups);
+        }
+    }
+}
+
+#[test]
+fn test_check_replicas_succeeds_after_a_node_misses_a_query() {
+    let mut cluster = Cluster::found_cluster(3, 70, |_, _| {});
+    cluster.isolate_node(2);
+    let token = cluster.submit_admin_request(0, AdminRequest::CheckReplicas);
+    cluster.advance_time(Duration::from_millis(1_500));
+    cluster.heal_network();
+    let result = cluster.wait_for_admin_response(token);
+    assert!(matches!(&result, Ok(AdminResponse::ReplicaCheck(check)) if check.is_consistent), "result={result:?}");
+}

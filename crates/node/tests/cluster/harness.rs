@@ -152,8 +152,17 @@ impl Cluster {
     }
 
     pub fn execute_admin_request(&mut self, index: usize, request: AdminRequest) -> AdminResult {
+        let token = self.submit_admin_request(index, request);
+        self.wait_for_admin_response(token)
+    }
+
+    pub fn submit_admin_request(&mut self, index: usize, request: AdminRequest) -> u64 {
         let token = self.allocate_id();
         self.get_node(index).submit_admin_request(token, request);
+        token
+    }
+
+    pub fn wait_for_admin_response(&mut self, token: u64) -> AdminResult {
         self.wait_until(|cluster| cluster.admin_responses.contains_key(&token));
         self.admin_responses.remove(&token).unwrap()
     }

@@ -255,6 +255,11 @@ impl ReplicaHost {
         self.replicas.get_replica(group_id)?.checksums.get_latest()
     }
 
+    /// Returns whether the local replica is computing a checksum.
+    pub fn is_hashing(&self, group_id: GroupId) -> bool {
+        self.replicas.get_replica(group_id).is_some_and(|replica| replica.checksums.has_work())
+    }
+
     /// Returns the next event, in the order of occurrence.
     pub fn poll_event(&mut self) -> Option<ReplicaEvent> {
         self.context.events.pop_front()
