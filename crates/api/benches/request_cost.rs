@@ -66,6 +66,10 @@ impl Backend for ConstantBackend {
         TableStatistics::default()
     }
 
+    async fn fetch_agreed_unix_seconds(&self) -> Option<u64> {
+        None
+    }
+
     fn get_expiry_range(&self) -> Option<RangeInclusive<u64>> {
         None
     }

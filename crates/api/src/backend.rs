@@ -38,6 +38,9 @@ pub trait Backend: 'static {
     /// must cover all values. An overlap only duplicates work.
     fn get_expiry_range(&self) -> Option<RangeInclusive<u64>>;
 
+    /// Returns a Unix time that has passed even if one machine's wall clock is wrong, or `None` if none is known.
+    fn fetch_agreed_unix_seconds(&self) -> impl Future<Output = Option<u64>>;
+
     /// Serves every request other than `POST /`. A `GET` must have no side effect.
     fn serve_other(&self, request: OtherRequest<'_>) -> impl Future<Output = OtherResponse>;
 

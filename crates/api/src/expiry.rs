@@ -1,7 +1,8 @@
 //! Deletes expired items in the background, at a bounded rate.
 //!
 //! Invariant: each deletion is conditional on the item's expiry time, and is sent only after the catalog has
-//! confirmed the table's setting. A stale cluster map or a concurrent update therefore never loses an item.
+//! confirmed the table's setting and another machine the time. A stale cluster map, a concurrent update or one wrong
+//! clock therefore never loses an item.
 
 use crate::error::{ApiError, ApiResult};
 use crate::operations::{build_hash_range, read_page};
@@ -39,9 +40,8 @@ impl Pass {
     }
 }
 
-/// Returns the condition that is true for an item that has expired by now.
-fn build_expiry_condition(attribute: &str) -> ApiResult<Condition> {
-    let now = get_unix_seconds(SystemTime::now());
+/// Returns the condition that is true for an item that has expired by the Unix time `now`.
+fn build_expiry_condition(attribute: &str, now: u64) -> ApiResult<Condition> {
     let (oldest, latest) = (now.saturating_sub(MAX_AGE_SECONDS), now.saturating_sub(1));
     let values = parse_json(format!(r#"{{":oldest":{{"N":"{oldest}"}},":latest":{{"N":"{latest}"}}}}"#).as_bytes())?;
     let names = ExpressionNames::from_entries([("#expiry", attribute)]);
@@ -108,11 +108,16 @@ impl<B: Backend> Server<B> {
         pass: &mut Pass,
     ) -> ApiResult<usize> {
         let page = read_page(&self.backend, range, Direction::Forward, PAGE_ITEM_COUNT).await?;
-        let condition = build_expiry_condition(attribute)?;
-        let expired_items = page.items.iter().filter(|item| condition.evaluate(Some(item)));
-        let deletions = expired_items.map(|item| build_deletion(table, item, &condition));
-        let deletions = deletions.collect::<ApiResult<Vec<_>>>()?;
-        if !deletions.is_empty() && self.is_setting_current(table).await? {
+        let local_condition = build_expiry_condition(attribute, get_unix_seconds(SystemTime::now()))?;
+        let candidates: Vec<_> = page.items.iter().filter(|item| local_condition.evaluate(Some(item))).collect();
+        if !candidates.is_empty()
+            && let Some(agreed_time) = self.backend.fetch_agreed_unix_seconds().await
+            && self.is_setting_current(table).await?
+        {
+            let condition = build_expiry_condition(attribute, agreed_time)?;
+            let expired_items = candidates.into_iter().filter(|item| condition.evaluate(Some(item)));
+            let deletions = expired_items.map(|item| build_deletion(table, item, &condition));
+            let deletions = deletions.collect::<ApiResult<Vec<_>>>()?;
             // The next pass repeats a deletion that fails, so the results are not needed.
             join_all(deletions.into_iter().map(|write| {
                 let id = self.generate_unique_id();

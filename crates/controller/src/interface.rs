@@ -15,6 +15,8 @@ pub struct AgentConfig {
     pub join_addresses: Vec<PeerAddress>,
     /// The settings of the cluster if this node founds it.
     pub cluster_settings: ClusterSettings,
+    /// Reads the wall clock, which only time to live depends on.
+    pub read_unix_seconds: fn() -> u64,
 }
 
 /// A group that a node leads.

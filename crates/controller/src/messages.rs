@@ -130,6 +130,8 @@ pub(crate) enum Query {
     StartChecksums(Vec<GroupId>),
     /// Answered by `Removed` once the removal is durable.
     Remove(NodeId),
+    /// Answered by `Clock`.
+    ReadClock,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -144,6 +146,10 @@ pub(crate) enum Answer {
     InCluster,
     Description(NodeDescription),
     Removed,
+    Clock {
+        machine: String,
+        unix_seconds: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

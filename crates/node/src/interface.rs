@@ -37,6 +37,8 @@ pub struct NodeConfig {
     pub replica: ReplicaConfig,
     /// Timeouts and limits of routing.
     pub router: RouterConfig,
+    /// Reads the wall clock for time to live. By default it reads 0, so that nothing expires.
+    pub read_unix_seconds: fn() -> u64,
 }
 
 impl NodeConfig {
@@ -53,6 +55,7 @@ impl NodeConfig {
             partition: PartitionConfig::default(),
             replica: ReplicaConfig { log_memory_bytes: usize::MAX, ..ReplicaConfig::default() },
             router: RouterConfig::default(),
+            read_unix_seconds: || 0,
             peer_address,
         }
     }

@@ -99,6 +99,7 @@ impl Node {
             node: NodeRecord { id, peer_address, api_url, machine, zone, thread_count, state: NodeState::Up },
             join_addresses: config.join_addresses,
             cluster_settings: config.settings,
+            read_unix_seconds: config.read_unix_seconds,
         };
         let agent_record = host.get_node_record(AGENT_RECORD_KEY).map(|record| &record[..]);
         let mut node = Self {

@@ -22,6 +22,7 @@ pub struct MemoryBackend {
     pub interceptor: RefCell<Option<Interceptor>>,
     pub is_overloaded: Cell<bool>,
     pub latency: Cell<Duration>,
+    pub agreed_unix_seconds: Cell<Option<u64>>,
     pub expiry_range: RefCell<Option<RangeInclusive<u64>>>,
 }
 
@@ -186,6 +187,10 @@ impl Backend for MemoryBackend {
         let (items, range) = (self.items.borrow(), table_id.get_range());
         let sizes = items.range(range.start..range.end).map(|(_, item)| item.get_size_bytes() as u64);
         TableStatistics { item_count: sizes.clone().count() as u64, size_bytes: sizes.sum() }
+    }
+
+    async fn fetch_agreed_unix_seconds(&self) -> Option<u64> {
+        self.agreed_unix_seconds.get()
     }
 
     fn get_expiry_range(&self) -> Option<RangeInclusive<u64>> {

@@ -7,8 +7,12 @@ use serde_json::{Value, json};
 use std::time::{Duration, SystemTime};
 use tokio::time::timeout;
 
+fn get_unix_seconds() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs()
+}
+
 fn build_expiry(offset_seconds: i64) -> Value {
-    let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
+    let unix_seconds = get_unix_seconds() as i64;
     json!({ "expires": { "N": format!("{}.5", unix_seconds + offset_seconds) } })
 }
 
@@ -20,6 +24,7 @@ async fn set_time_to_live(fixture: &Fixture, is_enabled: bool) {
 async fn start_with_expired_items(item_count: usize) -> Fixture {
     let fixture = Fixture::start_with_table().await;
     fixture.expiry_range.replace(Some(0..=u64::MAX));
+    fixture.agreed_unix_seconds.set(Some(get_unix_seconds()));
     set_time_to_live(&fixture, true).await;
     for index in 0..item_count {
         fixture.put_item(build_key(&format!("player{index}"), 0), build_expiry(-60)).await;
@@ -84,5 +89,18 @@ fn test_stale_map_deletes_nothing_after_expiry_is_disabled() {
         fixture.freeze_map();
         set_time_to_live(&fixture, false).await;
         assert_eq!(run_expiry(&fixture, Duration::from_secs(60)).await, 1);
+    });
+}
+
+#[test]
+fn test_clock_that_is_ahead_of_the_other_machines_deletes_no_live_item() {
+    run_test(async {
+        let fixture = start_with_expired_items(1).await;
+        fixture.put_item(build_key("older", 0), build_expiry(-7_200)).await;
+        fixture.agreed_unix_seconds.set(None);
+        assert_eq!(run_expiry(&fixture, Duration::from_secs(60)).await, 2);
+        fixture.agreed_unix_seconds.set(Some(get_unix_seconds() - 3_600));
+        assert_eq!(run_expiry(&fixture, Duration::from_secs(60)).await, 1);
+        assert!(fixture.items.borrow().values().all(|item| item.to_json().contains("player0")));
     });
 }

@@ -46,6 +46,8 @@ pub enum AdminRequest {
     RemoveNode { node_id: NodeId },
     /// Compares the checksums of each group's replicas. Answered by `ReplicaCheck`.
     CheckReplicas,
+    /// Reads the wall clocks of up to three machines. Answered by `Time`.
+    Time,
 }
 
 /// The answer to an [`AdminRequest`]. It serializes as its content, so a client deserializes the content's type.
@@ -63,6 +65,7 @@ pub enum AdminResponse {
     Activity(Activity),
     TableSize(TableSize),
     ReplicaCheck(ReplicaCheck),
+    Time(AgreedTime),
 }
 
 /// Why an [`AdminRequest`] failed. The text is for the operator.
@@ -392,4 +395,11 @@ pub struct ReplicaChecksum {
     pub log_index: LogIndex,
     /// In hexadecimal.
     pub checksum: String,
+}
+
+/// A time that the wall clocks of two machines have reached, or that of the only machine of the cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct AgreedTime {
+    pub unix_seconds: u64,
 }

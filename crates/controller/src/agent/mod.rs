@@ -3,6 +3,7 @@
 //! Invariant: a node founds a cluster only for an `init` request. Until then, or until a member of a cluster contacts
 //! it, it has no map and serves nothing, so an emptied node cannot serve an empty database.
 
+mod clocks;
 mod founding;
 mod gossip;
 mod isolation;
@@ -207,6 +208,7 @@ impl Agent {
                         self.outputs.extend(groups.map(|group| AgentOutput::StartChecksum(group.id)));
                         Some(self.describe_node(node))
                     }
+                    Query::ReadClock => Some(self.read_clock()),
                     Query::Remove(node_id) => {
                         self.remove_node(now, node_id, address.clone(), call_id);
                         None

@@ -1,6 +1,7 @@
 //! The steps of each admin request.
 
 use super::Agent;
+use super::clocks::ClockReadings;
 use super::founding::Discovery;
 use super::tasks::{Reply, Target};
 use crate::admin::inspection::{Collector, InspectionPurpose};
@@ -47,6 +48,7 @@ pub(super) enum Operation {
     },
     CompareChecksums(ChecksumRun, Descriptions),
     AwaitChecksums(ChecksumRun),
+    ReadClocks(ClockReadings),
 }
 
 pub(super) enum Step {
@@ -72,6 +74,9 @@ impl Operation {
             (Self::Change { response, .. }, _, Reply::Group(reply)) => *response = Some(reply),
             (Self::Remove { unconfirmed_addresses, .. }, Target::Node(address, _), Reply::Node(Answer::Removed)) => {
                 unconfirmed_addresses.retain(|other| other != address);
+            }
+            (Self::ReadClocks(readings), _, Reply::Node(Answer::Clock { machine, unix_seconds })) => {
+                readings.insert(machine, unix_seconds);
             }
             _ => {}
         }
@@ -207,6 +212,7 @@ impl Agent {
             AdminRequest::RemoveNode { node_id } => {
                 self.start_probe(node_id, now + 2 * get_down_timeout(self.get_map()))
             }
+            AdminRequest::Time => Ok(Step::Call(Operation::ReadClocks(ClockReadings::new()), self.choose_clocks())),
             AdminRequest::CheckReplicas => {
                 self.advance_operation(now, Operation::AwaitChecksums(ChecksumRun::new(now)))
             }
@@ -274,6 +280,7 @@ impl Agent {
                     None => Step::Wait(Operation::AwaitChecksums(run), now),
                 })
             }
+            Operation::ReadClocks(readings) => Ok(Step::Done(AdminResponse::Time(self.agree_on_time(readings)?))),
             Operation::AwaitChecksums(mut run) => {
                 let query = Query::StartChecksums(std::mem::take(&mut run.due_groups));
                 self.query_members(Operation::CompareChecksums(run, Descriptions::new()), query)

@@ -183,3 +183,25 @@ fn test_check_replicas_names_mismatched_and_incomplete_groups() {
     assert_eq!(check["is_consistent"], false);
     assert_eq!(check["incomplete_groups"].as_array().unwrap().len(), cluster.groups.len());
 }
+
+#[test]
+fn test_time_needs_two_machines_and_ignores_one_wrong_clock() {
+    let mut cluster = Cluster::start(6, 4);
+    // Nodes 0 and 1 share the clock that is ahead.
+    for index in 0..2 {
+        cluster.stop_node(index);
+        let config = &mut cluster.nodes[index].config;
+        (config.node.machine, config.read_unix_seconds) = ("shared".into(), || 9_000);
+        cluster.start_node(index);
+    }
+    cluster.run_admin(0, AdminRequest::Init).unwrap();
+    let read_time = |cluster: &mut Cluster, index| run_json(cluster, index, json!({"operation": "time"}));
+    for index in 0..4 {
+        assert_eq!(read_time(&mut cluster, index), Ok(json!({"unix_seconds": 1_000})), "index={index}");
+    }
+    cluster.stop_node(2);
+    assert_eq!(read_time(&mut cluster, 0), Ok(json!({"unix_seconds": 1_000})));
+    cluster.stop_node(3);
+    assert!(matches!(read_time(&mut cluster, 0), Err(AdminError::Unavailable(_))));
+    assert_eq!(read_time(&mut Cluster::found(7, 1), 0), Ok(json!({"unix_seconds": 1_000})));
+}

@@ -197,8 +197,12 @@ impl Cluster {
             thread_count: 1,
             state: NodeState::Up,
         };
-        let config =
-            AgentConfig { node, join_addresses: vec![format_address(0)], cluster_settings: Default::default() };
+        let config = AgentConfig {
+            node,
+            join_addresses: vec![format_address(0)],
+            cluster_settings: Default::default(),
+            read_unix_seconds: || 1_000,
+        };
         self.nodes.push(Node { config, agent: None, stored: None, unsynced: None });
         self.wipe_node(index);
     }

@@ -136,6 +136,13 @@ impl Backend for NodeBackend {
         compute_hash_share(&node_ids.collect::<Vec<_>>(), self.shared.node_id)
     }
 
+    async fn fetch_agreed_unix_seconds(&self) -> Option<u64> {
+        match self.shared.call_core(|reply| CoreInput::Admin(AdminRequest::Time, reply)).await {
+            Some(Ok(AdminResponse::Time(time))) => Some(time.unix_seconds),
+            _ => None,
+        }
+    }
+
     async fn serve_other(&self, request: OtherRequest<'_>) -> OtherResponse {
         routes::serve_request(&self.shared, request).await
     }

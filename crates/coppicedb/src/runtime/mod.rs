@@ -146,6 +146,7 @@ fn build_node_config(options: &NodeOptions, addresses: &NodeAddresses, memory_by
     config.join_addresses = options.join.clone();
     config.machine = addresses.machine.clone();
     config.zone = options.zone.clone();
+    config.read_unix_seconds = || UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     config.thread_count = options.shared.get_thread_count(1);
     config.memory_bytes = memory_bytes;
     config.settings = options.shared.build_cluster_settings();
