@@ -122,6 +122,9 @@ impl Bench<'_> {
         if manifest.finished_run_count == 0 && self.start_phase(Phase::Fill) {
             self.fill_population(&population, manifest.shard_count == 0)?;
         }
+        if self.context.arguments.phases.iter().any(|phase| matches!(phase, Phase::Run | Phase::Verify)) {
+            self.wait_for_fill(&population.tables[0])?;
+        }
         if self.start_phase(Phase::Run) {
             self.run_load(Some(&population))?;
         }
@@ -171,18 +174,38 @@ impl Bench<'_> {
         Ok(verification)
     }
 
-    /// Balances must not change while they are summed. A process that was killed never finishes, so the wait ends at
-    /// `--setup-timeout`. A verify phase that runs alone assumes that all runs have ended.
+    /// An account that was never written would look like a lost one.
+    fn wait_for_fill(&self, table: &str) -> Result<()> {
+        let should_wait = self.context.arguments.process_count > 1;
+        let manifest =
+            self.poll_manifest(table, |manifest| !should_wait || manifest.unfilled_process_indexes.is_empty())?;
+        let indexes = manifest.unfilled_process_indexes;
+        ensure!(
+            indexes.is_empty(),
+            "the fill of table={table} is incomplete: {} processes have not finished it, among them process_indexes={:?}; \
+             nothing was run or verified, so repeat their fill phase",
+            indexes.len(),
+            &indexes[..indexes.len().min(20)]
+        );
+        Ok(())
+    }
+
+    /// Balances must not change while they are summed. A verify phase that runs alone assumes that all runs have ended.
     fn wait_for_other_processes(&self, table: &str) -> Result<Manifest> {
-        let context = &self.context;
-        let arguments = &context.arguments;
+        let arguments = &self.context.arguments;
         let should_wait = arguments.process_count > 1 && arguments.phases.contains(&Phase::Run);
-        let deadline = Instant::now() + arguments.setup_timeout;
+        self.poll_manifest(table, |manifest| !should_wait || manifest.open_run_count == 0)
+    }
+
+    /// A process that was killed never finishes, so the wait also ends at `--setup-timeout`.
+    fn poll_manifest(&self, table: &str, is_ready: impl Fn(&Manifest) -> bool + Sync) -> Result<Manifest> {
+        let context = &self.context;
+        let deadline = Instant::now() + context.arguments.setup_timeout;
         run_task(async || {
             let client = Client::new(context);
             loop {
                 let manifest = read_manifest(&client, table).await?;
-                if !should_wait || manifest.open_run_count == 0 || Instant::now() >= deadline {
+                if is_ready(&manifest) || Instant::now() >= deadline {
                     return Ok(manifest);
                 }
                 tokio::time::sleep(MANIFEST_POLL_INTERVAL).await;

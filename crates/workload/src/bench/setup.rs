@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use super::{Bench, Progress};
 use crate::arguments::{BenchArguments, Phase, Workload};
 use crate::client::Client;
-use crate::game::manifest::{Manifest, create_manifest, read_manifest, record_start, write_checkpoint};
+use crate::game::manifest::{Manifest, create_manifest, read_manifest, record_fill, record_start, write_checkpoint};
 use crate::game::{GameTraffic, Inventory, MEAN_ITEM_BYTES, Population, SLOTS_PER_PLAYER, Shard, create_accounts};
 use crate::schedule::get_unix_time;
 use crate::threads::{run_on_threads, run_task};
@@ -89,6 +89,7 @@ impl Bench<'_> {
         let arguments = &context.arguments;
         let table = &population.tables[0];
         run_task(async || record_start(&Client::new(context), table, arguments.get_shard_count(), false).await)?;
+        run_task(async || record_fill(&Client::new(context), table, false).await)?;
         let shards: Vec<Shard> = self.take_shards().into_iter().map(|(shard, _)| shard).collect();
         let total_item_count =
             shards.iter().map(|shard| shard.count_slots_before(population.get_slot_count()) as u64).sum();
@@ -119,6 +120,7 @@ impl Bench<'_> {
             }
         };
         self.inventories = run_on_threads(shards, fill_shard, poll_progress)?.into_iter().flatten().collect();
+        run_task(async || record_fill(&Client::new(context), table, true).await)?;
         if let Some(start_at) = arguments.start_at.filter(|_| arguments.phases.contains(&Phase::Run)) {
             let now = get_unix_time().as_secs();
             ensure!(now < u64::from(start_at), "the fill ended at unix_time={now}, after --start-at={start_at}");

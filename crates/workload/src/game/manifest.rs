@@ -3,6 +3,8 @@
 //! The manifest describes the population and counts runs. Each shard has a checkpoint with a digest of its slots.
 //! Invariant: a shard clears its digest before it writes and sets it afterwards, so a stored digest is never outdated.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context as _, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -15,6 +17,8 @@ pub(crate) struct Manifest {
     pub population: Population,
     /// The number of shards of the latest fill or run; zero before the first.
     pub shard_count: u32,
+    /// The processes of the latest fill that have not finished it.
+    pub unfilled_process_indexes: Vec<u64>,
     /// Processes that have started a run and not finished it.
     pub open_run_count: u64,
     pub finished_run_count: u64,
@@ -84,7 +88,12 @@ pub(crate) async fn read_manifest(client: &Client, table: &str) -> Result<Manife
     let item = read_item(client, table, "manifest").await?;
     let item = item.with_context(|| format!("table={table} has no population; run the `create` phase first"))?;
     let get_count = |name: &str| item[name]["N"].as_str().map_or(Ok(0), str::parse::<u64>);
+    let filled_indexes = item["filled_process_indexes"]["NS"].as_array().into_iter().flatten();
+    let filled_indexes: BTreeSet<u64> = filled_indexes.filter_map(|index| index.as_str()?.parse().ok()).collect();
     Ok(Manifest {
+        unfilled_process_indexes: (0..get_count("fill_process_count")?)
+            .filter(|i| !filled_indexes.contains(i))
+            .collect(),
         population: parse_document(&item)?,
         shard_count: get_count("shard_count")?.try_into()?,
         open_run_count: get_count("open_run_count")?,
@@ -98,6 +107,16 @@ pub(crate) async fn read_manifest(client: &Client, table: &str) -> Result<Manife
 pub(crate) async fn record_start(client: &Client, table: &str, shard_count: u32, is_run: bool) -> Result<()> {
     let values = json!({":shards": build_number(shard_count), ":opened": build_number(u8::from(is_run))});
     update_item(client, table, "manifest", "SET shard_count = :shards ADD open_run_count :opened", values).await
+}
+
+/// Records that a fill needs all of this benchmark's processes, and whether this one has finished its share.
+pub(crate) async fn record_fill(client: &Client, table: &str, is_finished: bool) -> Result<()> {
+    let arguments = &client.context.arguments;
+    let action = if is_finished { "ADD" } else { "DELETE" };
+    let expression = format!("SET fill_process_count = :count {action} filled_process_indexes :index");
+    let index = json!({"NS": [arguments.process_index.to_string()]});
+    let values = json!({":count": build_number(arguments.process_count), ":index": index});
+    update_item(client, table, "manifest", &expression, values).await
 }
 
 /// Records that no write of this process's run can still apply.

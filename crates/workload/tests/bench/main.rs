@@ -251,6 +251,18 @@ fn test_progress_reports_each_phase_and_second() {
 }
 
 #[test]
+fn test_unfinished_fill_of_one_process_stops_the_later_phases() {
+    let server = MockServer::start_server(Fault::None);
+    run_small_bench(&server, "purlane --phases create,fill --process-count 2 --process-index 0");
+    for phase in ["run", "verify"] {
+        let error = format!("{:#}", try_command(&server, &format!("purlane --phases {phase}")).unwrap_err());
+        assert!(error.contains("is incomplete") && error.contains("process_indexes=[1]"), "phase={phase}: {error}");
+    }
+    run_small_bench(&server, "purlane --phases fill --process-count 2 --process-index 1");
+    assert_verified(&run_small_bench(&server, "purlane --phases verify"));
+}
+
+#[test]
 fn test_invalid_flags_name_the_cause() {
     let server = MockServer::start_server(Fault::None);
     run_small_bench(&server, "purlane --phases create");
