@@ -74,8 +74,8 @@ pub trait LocalNode {
 #[allow(missing_docs)]
 pub enum AgentOutput {
     /// Delivers `message` to [`crate::Agent::handle_message`] on the node at `address`, whatever its cluster id. The
-    /// message may be lost. `address` is never the node's own.
-    Send { address: PeerAddress, message: Bytes },
+    /// message may be lost. `address` is never the node's own. With `needs_reply`, silence casts doubt on the path.
+    Send { address: PeerAddress, message: Bytes, needs_reply: bool },
     /// Sends an idempotent request to the leader of `group_id`. The node retries it for `timeout`, and passes the
     /// result to [`crate::Agent::handle_call_result`] exactly once.
     Call { call_id: u64, group_id: GroupId, request: GroupRequest, timeout: Duration },

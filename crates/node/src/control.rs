@@ -61,7 +61,9 @@ impl Node {
         self.host.allow_leading_alone(self.agent.can_lead_alone());
         for output in self.agent.take_outputs() {
             match output {
-                AgentOutput::Send { address, message } => self.peers.send_agent_message(address, message),
+                AgentOutput::Send { address, message, needs_reply } => {
+                    self.peers.send_agent_message(&self.map, address, message, needs_reply);
+                }
                 AgentOutput::Call { call_id, group_id, request, timeout } => {
                     self.start_call(CallOrigin::Agent { call_id }, group_id, request, Some(self.now + timeout));
                 }

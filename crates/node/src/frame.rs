@@ -8,9 +8,12 @@ use coppicedb_protocol::*;
 use coppicedb_replica::{ReplicaMessage, Witness};
 use coppicedb_router::{RouterMessage, TryId};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// Changes whenever the encoding of a header or of any message does; see `docs/formats.md`.
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
+/// The controller holds a watch for this long.
+const CONTROLLER_REPLY_DELAY: Duration = Duration::from_millis(500);
 const HEADER_FIELD_COUNT: usize = 7;
 pub(crate) const HEADER_BYTES: usize = 1 + 8 * HEADER_FIELD_COUNT;
 
@@ -91,6 +94,41 @@ pub(crate) enum Message<R = GroupRequest> {
     Router(RouterMessage),
     /// The only message that crosses cluster ids, since a node joins through it.
     Agent(Bytes),
+    Link(LinkMessage),
+}
+
+/// A message that finds or uses a path between two nodes.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum LinkMessage {
+    /// Asks a relay to pass a whole frame to the receiver that its header names.
+    Forward {
+        is_detour: bool,
+        frame: Bytes,
+    },
+    /// A frame of the node at `origin`. With `is_detour`, that node asks for the replies to take the same relay.
+    Forwarded {
+        origin: PeerAddress,
+        is_detour: bool,
+        frame: Bytes,
+    },
+    /// Frames that the sender was to forward to this node may have been lost.
+    ForwardFailed(NodeId),
+    /// Asks for a reply on the same path. It carries the sender's monotonic time.
+    Probe(MonotonicTime),
+    ProbeReply(MonotonicTime),
+    /// A direct probe has returned, so the receiver can end its detour too.
+    DetourEnded,
+}
+
+impl<R> Message<R> {
+    /// Returns the time for which a working receiver may send nothing back, unless it may never do so.
+    pub fn get_reply_delay(&self) -> Option<Duration> {
+        match self {
+            Self::Request { group_id: GroupId::CONTROLLER, .. } => Some(CONTROLLER_REPLY_DELAY),
+            Self::Request { .. } | Self::Replica(_) => Some(Duration::ZERO),
+            Self::Reply { .. } | Self::Router(_) | Self::Agent(_) | Self::Link(_) => None,
+        }
+    }
 }
 
 /// Passes each message in `bytes` to `receive`.

@@ -96,6 +96,10 @@ pub struct PeerCounters {
     pub sent_message_count: u64,
     /// Frames that were malformed or had another format version.
     pub malformed_frame_count: u64,
+    /// Frames of other nodes that this node passed on as a relay.
+    pub forwarded_frame_count: u64,
+    /// Times that the frames for an unreachable peer moved to a relay.
+    pub detour_count: u64,
 }
 
 /// Counters since the node was opened, and current sizes.
@@ -111,6 +115,8 @@ pub struct NodeMetrics {
     pub storage: StorageStatistics,
     /// Frames and messages.
     pub peers: PeerCounters,
+    /// Peers that are reached only through a relay.
+    pub relayed_peer_count: usize,
     /// Ranges in the route cache.
     pub route_count: usize,
     /// Requests to groups that await a reply or a retry.

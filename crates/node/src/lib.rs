@@ -4,13 +4,15 @@
 //! [`Node::finish_turn`], dispatches the [`Output`], and waits for an input or for [`Node::get_next_deadline`].
 //!
 //! The transport must deliver the frames of one connection in order and at most once. It may lose frames, and then
-//! reports a disconnect.
+//! reports a disconnect. The node itself relays frames for peers that cannot reach each other, so the frames between
+//! two nodes can overtake each other.
 
 mod barriers;
 mod control;
 mod frame;
 mod groups;
 mod interface;
+mod links;
 mod node;
 mod peers;
 mod stalls;

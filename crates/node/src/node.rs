@@ -5,11 +5,12 @@
 //! storage has failed. Only agent messages are accepted from another cluster.
 
 use crate::control::AGENT_RECORD_KEY;
-use crate::frame::{Deadline, Header, Message, decode_messages};
+use crate::frame::{Deadline, Header, LinkMessage, Message, decode_messages};
 use crate::groups::{GroupContext, IncomingRequest, LeadershipId, LedGroups, Requester};
+use crate::links::LinkEvent;
 use crate::peers::{Peers, RouterTransport};
 use crate::stalls::StallMonitor;
-use crate::{NodeConfig, NodeError, NodeMetrics, Output};
+use crate::{NodeConfig, NodeError, NodeMetrics, Output, PeerCounters};
 use coppicedb_controller::{AdminRequest, AdminResult, Agent, AgentConfig};
 use coppicedb_partition::PartitionLeader;
 use coppicedb_protocol::*;
@@ -27,7 +28,7 @@ const SHUTDOWN_COMMIT_TIMEOUT: Duration = Duration::from_millis(300);
 
 enum Input {
     /// Precedes the messages of its frame.
-    Header(PeerAddress, Header),
+    Header(PeerAddress, Header, Option<Relay>),
     Message(Message),
     Disconnect(PeerAddress),
     Request {
@@ -39,6 +40,13 @@ enum Input {
         token: u64,
         request: Box<AdminRequest>,
     },
+}
+
+/// The node that forwarded a frame.
+#[derive(Clone, Copy)]
+struct Relay {
+    node_id: NodeId,
+    is_detour: bool,
 }
 
 /// How the messages of a frame are treated.
@@ -128,11 +136,7 @@ impl Node {
     /// Queues the messages of a frame from the node that listens at `from`. A malformed frame is dropped whole.
     pub fn handle_frame(&mut self, from: &PeerAddress, frame: &[u8]) {
         let input_count = self.inputs.len();
-        let result = Header::read_from(frame).and_then(|(header, messages)| {
-            self.inputs.push(Input::Header(from.clone(), header));
-            decode_messages(messages, |message| self.inputs.push(Input::Message(message))).ok()
-        });
-        if result.is_none() {
+        if self.queue_frame(from, frame, None).is_none() {
             let counters = &mut self.peers.counters;
             self.inputs.truncate(input_count);
             counters.malformed_frame_count += 1;
@@ -191,6 +195,8 @@ impl Node {
         self.now = self.now.max(now);
         self.clock.advance_to(now);
         self.process_inputs();
+        self.peers.links.handle_tick(&self.map, self.now);
+        self.handle_link_events();
         self.run_groups(|groups, context| {
             groups.handle_events(context);
             groups.handle_prefetches(context);
@@ -252,7 +258,8 @@ impl Node {
             router: self.router.get_counters(),
             replica: self.host.get_statistics(),
             storage: self.host.get_storage().get_statistics(),
-            peers: self.peers.counters,
+            peers: PeerCounters { detour_count: self.peers.links.detour_count, ..self.peers.counters },
+            relayed_peer_count: self.peers.links.count_detours(),
             route_count: self.router.get_routes().get_route_count(),
             call_count: self.router.get_call_count(),
             led_group_count: self.groups.get_group_count(),
@@ -286,12 +293,38 @@ impl Node {
         action(&mut self.groups, &mut GroupContext { host, peers, clock, map, routes: router.get_routes(), now: *now });
     }
 
+    /// Queues the messages of `frame`, and after them those of the frames that it forwards. Returns `None` if any of
+    /// them is malformed.
+    fn queue_frame(&mut self, from: &PeerAddress, frame: &[u8], relay: Option<Relay>) -> Option<()> {
+        let (header, messages) = Header::read_from(frame)?;
+        self.inputs.push(Input::Header(from.clone(), header, relay));
+        let mut forwarded_frames = Vec::new();
+        let queue_message = |message| match message {
+            Message::Link(LinkMessage::Forwarded { origin, is_detour, frame }) if relay.is_none() => {
+                forwarded_frames.push((origin, frame, Relay { node_id: header.sender, is_detour }));
+            }
+            message => self.inputs.push(Input::Message(message)),
+        };
+        decode_messages(messages, queue_message).ok()?;
+        forwarded_frames
+            .into_iter()
+            .try_for_each(|(origin, frame, relay)| self.queue_frame(&origin, &frame, Some(relay)))
+    }
+
     fn process_inputs(&mut self) {
         let mut inputs = std::mem::take(&mut self.inputs);
-        let mut sender = Sender::Foreign;
+        let (mut sender, mut relay_id) = (Sender::Foreign, None);
         for input in inputs.drain(..) {
             match input {
-                Input::Header(address, header) => sender = self.handle_header(address, &header),
+                Input::Header(address, header, relay) => {
+                    (sender, relay_id) = (self.handle_header(address, &header), relay.map(|relay| relay.node_id));
+                    if let (Sender::Member(node_id), Some(Relay { node_id: relay, is_detour: true })) = (sender, relay)
+                    {
+                        self.peers.links.adopt_detour(node_id, relay, self.now);
+                        self.handle_link_events();
+                    }
+                }
+                Input::Message(Message::Link(message)) => self.handle_link_message(sender, relay_id, message),
                 Input::Message(message) => self.handle_message(sender, message),
                 Input::Disconnect(address) => self.handle_lost_address(&address),
                 Input::Request { token, request, deadline } => self.start_request(token, request, deadline),
@@ -344,16 +377,56 @@ impl Node {
                 let result = Err(GroupError::NotLeader { leader: self.host.get_leader_node(group_id) });
                 self.peers.send_message(&self.map, node_id, Message::Reply { try_id, result });
             }
-            (Sender::Misdirected(_) | Sender::Foreign, _) => {}
+            (Sender::Misdirected(_) | Sender::Foreign, _) | (_, Message::Link(_)) => {}
+        }
+    }
+
+    fn handle_link_message(&mut self, sender: Sender, relay: Option<NodeId>, message: LinkMessage) {
+        let Sender::Member(node_id) = sender else { return };
+        let Self { peers, map, now, .. } = self;
+        match (message, relay) {
+            (LinkMessage::Forward { is_detour, frame }, None) => peers.forward_frame(map, node_id, is_detour, frame),
+            (LinkMessage::ForwardFailed(receiver), None) => peers.links.observe_relay_loss(receiver, node_id, *now),
+            (LinkMessage::Probe(sent_at), _) => {
+                peers.send_link_message(map, node_id, relay, LinkMessage::ProbeReply(sent_at));
+            }
+            (LinkMessage::ProbeReply(sent_at), _) => {
+                if peers.links.observe_probe_reply(node_id, relay, *now - sent_at, *now) {
+                    peers.send_link_message(map, node_id, None, LinkMessage::DetourEnded);
+                }
+            }
+            (LinkMessage::DetourEnded, None) => drop(peers.links.restore_direct_path(node_id, *now)),
+            (LinkMessage::Forwarded { .. }, _) | (_, Some(_)) => {}
+        }
+        self.handle_link_events();
+    }
+
+    /// Runs before any further request is sent, so that a loss on an old path does not fail a try on the new one.
+    fn handle_link_events(&mut self) {
+        while let Some(event) = self.peers.links.events.pop() {
+            match event {
+                LinkEvent::SendProbe { node_id, relay } => {
+                    self.peers.send_link_message(&self.map, node_id, relay, LinkMessage::Probe(self.now));
+                }
+                LinkEvent::ReportLoss { origin, node_id } => {
+                    self.peers.send_link_message(&self.map, origin, None, LinkMessage::ForwardFailed(node_id));
+                }
+                LinkEvent::FramesLost(node_id) => {
+                    self.run_router(|router, context| router.handle_lost_frames(context, node_id));
+                }
+            }
         }
     }
 
     fn handle_lost_address(&mut self, address: &PeerAddress) {
-        for node_id in self.peers.observe_disconnect(address) {
+        for node_id in self.peers.observe_disconnect(address, self.now) {
             self.host.handle_peer_lost(node_id);
             self.run_router(|router, context| router.handle_disconnect(context, node_id));
         }
-        self.run_agent(|agent, now, _| agent.handle_peer_unreachable(now, address));
+        self.handle_link_events();
+        if !self.peers.has_detour(address) {
+            self.run_agent(|agent, now, _| agent.handle_peer_unreachable(now, address));
+        }
     }
 
     fn start_request(&mut self, token: u64, request: ClientRequest, deadline: MonotonicTime) {
@@ -430,7 +503,7 @@ impl Node {
             clock: self.clock.get_latest(),
             map_version: self.map.version,
         };
-        self.peers.flush_frames(header, &mut output.frames);
+        self.peers.flush_frames(&self.map, header, &mut output.frames);
         output.responses.append(&mut self.router.get_output_mut().responses);
         output.admin_responses.append(&mut self.admin_responses);
         let storage = self.host.get_storage_mut();

@@ -5,13 +5,16 @@
 //! A reading was taken before it was received, so transit time only makes the deadline earlier.
 
 use crate::PeerCounters;
-use crate::frame::{Deadline, HEADER_BYTES, Header, Message};
+use crate::frame::{Deadline, HEADER_BYTES, Header, LinkMessage, Message};
+use crate::links::Links;
 use bytes::Bytes;
 use coppicedb_protocol::*;
 use coppicedb_replica::ReplicaHost;
 use coppicedb_router::{Delivery, RouterMessage, Transport, TryId};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::time::Duration;
 
 /// A frame ends with the message that takes it beyond this size.
 const FRAME_SPLIT_BYTES: usize = 4 << 20;
@@ -39,23 +42,51 @@ impl ClockReading {
     }
 }
 
+/// How a frame reaches its receiver.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Path {
+    /// As [`Links`] chooses.
+    #[default]
+    Current,
+    Direct,
+    /// Through this relay, or else directly. Such a frame is not traffic that would keep a link probed.
+    Fixed(Option<NodeId>),
+}
+
+/// A frame whose header is still blank.
+#[derive(Default)]
+struct Frame {
+    bytes: Vec<u8>,
+    path: Path,
+    /// The least [`Message::get_reply_delay`] of its messages.
+    reply_delay: Option<Duration>,
+}
+
+impl Frame {
+    fn from_message(message: &Message, path: Path, reply_delay: Option<Duration>) -> Self {
+        let mut bytes = vec![0; HEADER_BYTES];
+        encode_into(message, &mut bytes);
+        Self { bytes, path, reply_delay }
+    }
+}
+
 struct Peer {
     address: PeerAddress,
     /// The connection to `address` was lost, so the next message looks the address up in the map.
     is_disconnected: bool,
     reading: Option<ClockReading>,
-    /// The open frame, or nothing.
-    frame: Vec<u8>,
+    /// The open frame, or an empty one.
+    frame: Frame,
     previous_frame_bytes: usize,
 }
 
 impl Peer {
     fn new(address: PeerAddress) -> Self {
-        Self { address, is_disconnected: false, reading: None, frame: Vec::new(), previous_frame_bytes: 0 }
+        Self { address, is_disconnected: false, reading: None, frame: Frame::default(), previous_frame_bytes: 0 }
     }
 
-    fn take_frame(&mut self, node_id: NodeId) -> (NodeId, PeerAddress, Vec<u8>) {
-        self.previous_frame_bytes = self.frame.len();
+    fn take_frame(&mut self, node_id: NodeId) -> (NodeId, PeerAddress, Frame) {
+        self.previous_frame_bytes = self.frame.bytes.len();
         (node_id, self.address.clone(), std::mem::take(&mut self.frame))
     }
 }
@@ -65,13 +96,13 @@ pub(crate) struct Peers {
     pub incarnation: u64,
     /// Messages from this node to itself. They are never encoded.
     pub loopback: VecDeque<Message>,
+    pub links: Links,
     pub counters: PeerCounters,
     pub backlogged_addresses: Vec<PeerAddress>,
     peers: FxHashMap<NodeId, Peer>,
     /// The peers that have an open frame.
     pending_node_ids: Vec<NodeId>,
-    /// Complete frames whose header is still blank.
-    closed_frames: Vec<(NodeId, PeerAddress, Vec<u8>)>,
+    closed_frames: Vec<(NodeId, PeerAddress, Frame)>,
 }
 
 impl Peers {
@@ -80,6 +111,7 @@ impl Peers {
             node_id,
             incarnation,
             loopback: VecDeque::new(),
+            links: Links::new(node_id, incarnation),
             counters: PeerCounters::default(),
             backlogged_addresses: Vec::new(),
             peers: FxHashMap::default(),
@@ -90,27 +122,39 @@ impl Peers {
 
     /// Records a frame that arrived no later than `now`. Returns whether the sender has restarted since its last one.
     pub fn observe_header(&mut self, address: PeerAddress, header: &Header, now: MonotonicTime) -> bool {
+        self.links.observe_frame(header.sender);
         let peer = self.peers.entry(header.sender).or_insert_with(|| Peer::new(address.clone()));
         (peer.address, peer.is_disconnected) = (address, false);
         let reading = ClockReading { incarnation: header.incarnation, remote_time: header.sent_at, received_at: now };
         peer.reading.replace(reading).is_some_and(|previous| previous.incarnation != header.incarnation)
     }
 
-    /// Returns the nodes at `address`, and forgets their clocks. A write that is sent to a dead node then cannot be
-    /// executed, so its loss leaves no doubt.
-    pub fn observe_disconnect(&mut self, address: &PeerAddress) -> Vec<NodeId> {
-        let peers = self.peers.iter_mut().filter(|(_, peer)| peer.address == *address);
-        let forget_peer = |(&node_id, peer): (&NodeId, &mut Peer)| {
-            (peer.is_disconnected, peer.reading) = (true, None);
-            node_id
-        };
-        peers.map(forget_peer).collect()
+    /// Returns the nodes whose frames used the connection to `address`, and forgets their clocks. A write that is sent
+    /// to a dead node then cannot be executed, so its loss leaves no doubt.
+    pub fn observe_disconnect(&mut self, address: &PeerAddress, now: MonotonicTime) -> Vec<NodeId> {
+        let mut lost_node_ids = Vec::new();
+        for (&node_id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.address == *address) {
+            if self.links.observe_disconnect(node_id, now) {
+                (peer.is_disconnected, peer.reading) = (true, None);
+                lost_node_ids.push(node_id);
+            }
+        }
+        lost_node_ids
+    }
+
+    /// Returns whether the frames for a node at `address` take a detour.
+    pub fn has_detour(&self, address: &PeerAddress) -> bool {
+        self.peers.iter().any(|(&id, peer)| peer.address == *address && self.links.get_detour(id).is_some())
     }
 
     /// Returns whether so many bytes wait for `node_id` that more would delay its Raft messages.
     pub fn is_backlogged(&self, node_id: NodeId) -> bool {
-        self.closed_frames.iter().filter(|(receiver, ..)| *receiver == node_id).count() >= BACKLOG_FRAME_COUNT
-            || self.peers.get(&node_id).is_some_and(|peer| self.backlogged_addresses.contains(&peer.address))
+        let next_hop = self.peers.get(&self.links.get_detour(node_id).unwrap_or(node_id));
+        let is_complete = |(receiver, _, frame): &&(NodeId, PeerAddress, Frame)| {
+            *receiver == node_id && frame.bytes.len() >= FRAME_SPLIT_BYTES
+        };
+        self.closed_frames.iter().filter(is_complete).count() >= BACKLOG_FRAME_COUNT
+            || next_hop.is_some_and(|peer| self.backlogged_addresses.contains(&peer.address))
     }
 
     /// Queues `message`, or drops it if the node's address is unknown.
@@ -118,60 +162,142 @@ impl Peers {
         if node_id == self.node_id {
             self.loopback.push_back(message);
         } else {
-            self.append_message(map, node_id, |_| message);
+            self.append_message(map, node_id, Path::Current, |_| message);
         }
     }
 
-    /// Queues a message for whichever node listens at `address`.
-    pub fn send_agent_message(&mut self, address: PeerAddress, message: Bytes) {
-        let mut frame = vec![0; HEADER_BYTES];
-        encode_into::<Message>(&Message::Agent(message), &mut frame);
+    /// Queues a message for whichever node listens at `address`. Only a node in the map can be reached by a detour.
+    pub fn send_agent_message(&mut self, map: &ClusterMap, address: PeerAddress, message: Bytes, needs_reply: bool) {
+        let nodes = map.nodes.values().filter(|node| node.peer_address == address && node.id != self.node_id);
+        let node_id = nodes.max_by_key(|node| (node.state == NodeState::Up, node.state != NodeState::Removed));
+        let node_id = node_id.map(|node| node.id);
+        if let Some(node_id) = node_id {
+            self.peers.entry(node_id).or_insert_with(|| Peer::new(address.clone()));
+        }
+        let path = if node_id.is_some() { Path::Current } else { Path::Fixed(None) };
+        let frame = Frame::from_message(&Message::Agent(message), path, needs_reply.then_some(Duration::ZERO));
         self.counters.sent_message_count += 1;
-        self.closed_frames.push((NodeId::default(), address, frame));
+        self.closed_frames.push((node_id.unwrap_or_default(), address, frame));
+    }
+
+    /// Queues `message` in a frame of its own, which goes through `relay` or else directly, whatever the current path.
+    pub fn send_link_message(
+        &mut self,
+        map: &ClusterMap,
+        node_id: NodeId,
+        relay: Option<NodeId>,
+        message: LinkMessage,
+    ) {
+        if let Some(peer) = find_peer(&mut self.peers, map, node_id) {
+            let frame = Frame::from_message(&Message::Link(message), Path::Fixed(relay), None);
+            self.counters.sent_message_count += 1;
+            self.closed_frames.push((node_id, peer.address.clone(), frame));
+        }
+    }
+
+    /// Passes a frame of `origin` on to its receiver, or tells `origin` that it is dropped. A relay therefore queues no
+    /// more for a peer than its backlog limit.
+    pub fn forward_frame(&mut self, map: &ClusterMap, origin: NodeId, is_detour: bool, frame: Bytes) {
+        let Some((Header { receiver, .. }, _)) = Header::read_from(&frame) else { return };
+        let Some(origin_address) = self.peers.get(&origin).map(|peer| peer.address.clone()) else { return };
+        let message = Message::<()>::Link(LinkMessage::Forwarded { origin: origin_address, is_detour, frame });
+        if receiver != self.node_id
+            && self.links.get_detour(receiver).is_none()
+            && !self.is_backlogged(receiver)
+            && self.append_message(map, receiver, Path::Direct, |_| message)
+        {
+            self.links.observe_forward(origin, receiver);
+            self.counters.forwarded_frame_count += 1;
+        } else {
+            self.send_link_message(map, origin, None, LinkMessage::ForwardFailed(receiver));
+        }
     }
 
     /// Completes the turn's frames with `header`, whose receiver is replaced.
-    pub fn flush_frames(&mut self, header: Header, frames: &mut Vec<(PeerAddress, Vec<u8>)>) {
-        for node_id in self.pending_node_ids.drain(..) {
-            let peer = self.peers.get_mut(&node_id).filter(|peer| !peer.frame.is_empty());
-            self.closed_frames.extend(peer.map(|peer| peer.take_frame(node_id)));
+    pub fn flush_frames(&mut self, map: &ClusterMap, header: Header, frames: &mut Vec<(PeerAddress, Vec<u8>)>) {
+        let now = header.sent_at;
+        // Frames that are relayed leave first, so that each joins the open frame of its relay.
+        let mut node_ids = std::mem::take(&mut self.pending_node_ids);
+        node_ids.retain(|&node_id| {
+            let peer = self.peers.get_mut(&node_id).filter(|peer| !peer.frame.bytes.is_empty());
+            let Some(peer) = peer else { return false };
+            let is_direct = peer.frame.path == Path::Direct || self.links.get_detour(node_id).is_none();
+            self.closed_frames.extend((!is_direct).then(|| peer.take_frame(node_id)));
+            is_direct
+        });
+        self.pending_node_ids = node_ids;
+        while !(self.closed_frames.is_empty() && self.pending_node_ids.is_empty()) {
+            if self.closed_frames.is_empty() {
+                self.close_frames();
+            }
+            let mut closed_frames = std::mem::take(&mut self.closed_frames);
+            for (receiver, address, Frame { mut bytes, path, reply_delay }) in closed_frames.drain(..) {
+                Header { receiver, ..header }.write_to(&mut bytes);
+                let relay = match path {
+                    Path::Current => self.links.observe_send(receiver, reply_delay, now),
+                    Path::Direct => self.links.observe_send(receiver, reply_delay, now).and(None),
+                    Path::Fixed(Some(relay)) if self.links.get_detour(relay).is_some() => continue,
+                    Path::Fixed(relay) => relay,
+                };
+                let Some(relay) = relay else {
+                    frames.push((address, bytes));
+                    continue;
+                };
+                let message = LinkMessage::Forward { is_detour: path == Path::Current, frame: bytes.into() };
+                self.append_message(map, relay, Path::Direct, |_| Message::<()>::Link(message));
+            }
+            closed_frames.append(&mut self.closed_frames);
+            self.closed_frames = closed_frames;
         }
-        for (receiver, address, mut frame) in self.closed_frames.drain(..) {
-            Header { receiver, ..header }.write_to(&mut frame);
-            frames.push((address, frame));
+    }
+
+    fn close_frames(&mut self) {
+        for node_id in self.pending_node_ids.drain(..) {
+            let peer = self.peers.get_mut(&node_id).filter(|peer| !peer.frame.bytes.is_empty());
+            self.closed_frames.extend(peer.map(|peer| peer.take_frame(node_id)));
         }
     }
 
     /// Encodes the message that `create_message` derives from the peer's clock. Returns whether there is an address.
+    /// One message with [`Path::Direct`] makes its whole frame direct.
     fn append_message<R: serde::Serialize>(
         &mut self,
         map: &ClusterMap,
         node_id: NodeId,
+        path: Path,
         create_message: impl FnOnce(Option<ClockReading>) -> Message<R>,
     ) -> bool {
-        let find_address = || map.nodes.get(&node_id).map(|node| node.peer_address.clone());
-        let peer = match self.peers.get_mut(&node_id) {
-            Some(peer) => peer,
-            None => {
-                let Some(address) = find_address() else { return false };
-                self.peers.entry(node_id).or_insert(Peer::new(address))
-            }
-        };
-        if peer.frame.is_empty() {
-            if let Some(address) = std::mem::take(&mut peer.is_disconnected).then(find_address).flatten() {
-                peer.address = address;
-            }
-            peer.frame.reserve((peer.previous_frame_bytes + 512).min(MAX_INITIAL_FRAME_BYTES));
-            peer.frame.resize(HEADER_BYTES, 0);
+        let Some(peer) = find_peer(&mut self.peers, map, node_id) else { return false };
+        let (message, frame) = (create_message(peer.reading), &mut peer.frame);
+        if frame.bytes.is_empty() {
+            frame.bytes.reserve((peer.previous_frame_bytes + 512).min(MAX_INITIAL_FRAME_BYTES));
+            frame.bytes.resize(HEADER_BYTES, 0);
             self.pending_node_ids.push(node_id);
         }
-        encode_into(&create_message(peer.reading), &mut peer.frame);
+        encode_into(&message, &mut frame.bytes);
+        frame.reply_delay = frame.reply_delay.into_iter().chain(message.get_reply_delay()).min();
+        if path == Path::Direct {
+            frame.path = path;
+        }
         self.counters.sent_message_count += 1;
-        if peer.frame.len() >= FRAME_SPLIT_BYTES {
+        if frame.bytes.len() >= FRAME_SPLIT_BYTES {
             self.closed_frames.push(peer.take_frame(node_id));
         }
         true
     }
+}
+
+/// Returns the state of `node_id`, unless its address is unknown.
+fn find_peer<'a>(peers: &'a mut FxHashMap<NodeId, Peer>, map: &ClusterMap, node_id: NodeId) -> Option<&'a mut Peer> {
+    let find_address = || map.nodes.get(&node_id).map(|node| node.peer_address.clone());
+    let peer = match peers.entry(node_id) {
+        Entry::Occupied(entry) => entry.into_mut(),
+        Entry::Vacant(entry) => entry.insert(Peer::new(find_address()?)),
+    };
+    if let Some(address) = std::mem::take(&mut peer.is_disconnected).then(find_address).flatten() {
+        peer.address = address;
+    }
+    Some(peer)
 }
 
 /// The router's view of the node.
@@ -199,7 +325,7 @@ impl Transport for RouterTransport<'_> {
         }
         let witness = if request.is_item_read() { self.host.get_witness(group_id) } else { None };
         let mut delivery = Delivery::Unaddressable;
-        self.peers.append_message(self.map, node_id, |reading| {
+        self.peers.append_message(self.map, node_id, Path::Current, |reading| {
             // A late catalog change could delete a table that was created after its timeout.
             let deadline = match request.is_client_write() || group_id == GroupId::CONTROLLER {
                 true => reading.map_or(Deadline::Expired, |reading| reading.convert_deadline(deadline)),

@@ -212,8 +212,7 @@ impl Calls {
     }
 
     /// Fails the tries that were sent to `node_id`.
-    pub fn handle_disconnect(&mut self, context: &RouterContext<'_>, node_id: NodeId) {
-        self.leaders.observe_disconnect(node_id, context.now);
+    pub fn abandon_tries(&mut self, context: &RouterContext<'_>, node_id: NodeId) {
         let tries = self.calls.iter().filter_map(|(index, call)| Some((index, call.current_try?)));
         let lost_tries: Vec<_> = tries.filter(|(_, lost_try)| lost_try.node_id == node_id).collect();
         for (index, lost_try) in lost_tries {

@@ -258,9 +258,15 @@ impl Router {
         self.calls.leaders.observe_frame(node_id);
     }
 
-    /// Treats every try that awaits a reply from `node_id` as lost.
+    /// Avoids `node_id` for a while, and treats every try that awaits its reply as lost.
     pub fn handle_disconnect(&mut self, context: &mut RouterContext<'_>, node_id: NodeId) {
-        self.calls.handle_disconnect(context, node_id);
+        self.calls.leaders.observe_disconnect(node_id, context.now);
+        self.handle_lost_frames(context, node_id);
+    }
+
+    /// Treats every try that awaits a reply from `node_id` as lost. Such a try may still be executed.
+    pub fn handle_lost_frames(&mut self, context: &mut RouterContext<'_>, node_id: NodeId) {
+        self.calls.abandon_tries(context, node_id);
         self.run_calls(context);
     }
 

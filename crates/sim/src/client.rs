@@ -75,8 +75,17 @@ impl Simulation {
     pub async fn send_request(&self, request: ClientRequest, deadline: Duration) -> Option<ClientResult> {
         let is_delayed = self.is_fault_phase() && self.fork_rng().u8(..20) == 0;
         self.sleep_randomly(if is_delayed { 1.0..500.0 } else { 0.05..1.0 }).await;
+        self.send_request_to(self.choose_gateway(), request, deadline).await
+    }
+
+    pub async fn send_request_to(
+        &self,
+        machine: usize,
+        request: ClientRequest,
+        deadline: Duration,
+    ) -> Option<ClientResult> {
         let (sender, receiver) = oneshot::channel();
-        let (machine, id) = (self.choose_gateway(), self.get_world().allocate_id());
+        let id = self.get_world().allocate_id();
         tracing::trace!(id, machine, ?deadline, ?request);
         self.get_world().push_input(machine, Input::Request { request, deadline, sender });
         let result = receiver.await.ok();

@@ -86,14 +86,14 @@ impl Fault {
     }
 }
 
-/// Returns when the fault phase has ended and every fault is undone. No data is lost unless `is_replicated` is set.
-pub(crate) async fn inject_faults(simulation: Simulation, is_replicated: bool) -> Result<()> {
+/// Starts faults until `end`, and returns when all are undone. No data is lost unless `is_replicated` is set.
+pub(crate) async fn inject_faults(simulation: Simulation, end: Duration, is_replicated: bool) -> Result<()> {
     let mut rng = simulation.fork_rng();
     let faults = simulation.profile.faults.iter().flat_map(|&fault| std::iter::repeat_n(fault, fault.get_weight()));
     let faults: Vec<_> = faults.collect();
     let is_repair_pending = Rc::new(Cell::new(!is_replicated));
     let mut tasks = Vec::new();
-    while simulation.is_fault_phase() {
+    while simulation.get_time() < end {
         let machine = simulation.get_world().choose_machine();
         if !is_repair_pending.get() {
             let machine = &mut simulation.get_world().machines[machine];
@@ -104,7 +104,8 @@ pub(crate) async fn inject_faults(simulation: Simulation, is_replicated: bool) -
         {
             let machine = simulation.get_world().choose_machine();
             let duration = choose_duration(&mut rng, 20.0..8e3);
-            let injection = Injection { simulation: simulation.clone(), rng: rng.fork(), machine, duration };
+            let injection =
+                Injection { simulation: simulation.clone(), rng: rng.fork(), machine, duration, phase_end: end };
             let is_repair_pending = Rc::clone(&is_repair_pending);
             tasks.push(simulation.spawn_task(async move {
                 injection.inject_fault(fault).await?;
@@ -123,6 +124,7 @@ struct Injection {
     rng: Rng,
     machine: MachineIndex,
     duration: Duration,
+    phase_end: Duration,
 }
 
 impl Injection {
@@ -341,7 +343,7 @@ impl Injection {
         let Some(node_id) = self.simulation.get_world().machines[self.machine].node_id else { return };
         let response = self.simulation.send_admin_request(AdminRequest::DrainNode { node_id }).await;
         // The drain may have started without a response. Retiring the machine is safe in either case.
-        while response.is_some() && self.simulation.is_fault_phase() {
+        while response.is_some() && self.simulation.get_time() < self.phase_end {
             self.simulation.sleep_for(Duration::from_millis(300)).await;
             if let Some(AdminResponse::Status(status)) = self.simulation.send_admin_request(AdminRequest::Status).await
                 && status.nodes.iter().any(|node| node.id == node_id && node.replica_count == 0)

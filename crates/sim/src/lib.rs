@@ -7,6 +7,7 @@ mod campaign;
 mod client;
 mod faults;
 mod operator;
+mod partial_partition;
 mod profile;
 mod scale;
 mod scenario;

@@ -1,4 +1,5 @@
-//! The phases of a run: founding, traffic under faults, recovery, and the checks of the idle cluster.
+//! The phases of a run: founding, traffic under faults, recovery, and the checks of the idle cluster. In one run of three,
+//! the traffic outlasts the recovery, and its end and all checks run under a partial partition.
 
 use std::time::Duration;
 
@@ -15,15 +16,22 @@ use crate::workloads::Workloads;
 const PHASE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The promised bound on the resolution of in-doubt transactions.
 const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(30);
+const PARTITIONED_TRAFFIC_DURATION: Duration = Duration::from_secs(5);
 const OWNERSHIP_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) async fn run_scenario(simulation: Simulation) -> Result<()> {
     let workloads = simulation.run_phase("founding", PHASE_TIMEOUT, simulation.found_cluster()).await?;
-    let duration = simulation.profile.fault_phase_duration;
-    simulation.get_world().fault_phase_end = simulation.get_time() + duration;
+    let (duration, is_partitioned) = (simulation.profile.fault_phase_duration, simulation.fork_rng().u8(..3) == 0);
+    let injection_end = simulation.get_time() + duration;
+    simulation.get_world().fault_phase_end = if is_partitioned { Duration::MAX } else { injection_end };
     let recovery = async {
-        inject_faults(simulation.clone(), true).await?;
+        inject_faults(simulation.clone(), injection_end, true).await?;
         simulation.wait_until_replicated(None).await;
+        if is_partitioned {
+            simulation.cut_links();
+            let traffic_end = simulation.get_time() + PARTITIONED_TRAFFIC_DURATION;
+            simulation.get_world().fault_phase_end = traffic_end;
+        }
         Ok(())
     };
     let operators = try_join_all((0..simulation.profile.operator_count).map(|_| simulation.reshape_trees()));
@@ -31,6 +39,10 @@ pub(crate) async fn run_scenario(simulation: Simulation) -> Result<()> {
     simulation.run_phase("recovery", duration + PHASE_TIMEOUT, traffic).await?;
     simulation.run_phase("resolution", RESOLUTION_TIMEOUT, simulation.wait_until_resolved()).await?;
     simulation.run_phase("verification", PHASE_TIMEOUT, workloads.verify_results()).await?;
+    if is_partitioned {
+        simulation.cut_links();
+        simulation.run_phase("gateways", PHASE_TIMEOUT, workloads.check_gateways()).await?;
+    }
     let checks = try_join(simulation.check_trees(), simulation.check_replicas(false));
     simulation.run_phase("inspection", 2 * PHASE_TIMEOUT, checks).await?;
     let remaining_tasks = async {
@@ -75,7 +87,7 @@ impl Simulation {
             }
             Ok(())
         };
-        try_join(initialization, inject_faults(self.clone(), false)).await?;
+        try_join(initialization, inject_faults(self.clone(), self.profile.founding_fault_duration, false)).await?;
         self.wait_until_replicated(None).await;
         Workloads::create_tables(self).await
     }

@@ -12,8 +12,9 @@ const SEEDS_PER_CORE: u64 = 200;
 /// Every machine with ten or more cores runs the same seeds, and so reaches the same result.
 const MAX_SEED_COUNT: u64 = 2_000;
 /// The rare faults and outcomes that the simulator counts itself.
-const BRANCH_NAMES: [&str; 14] = [
+const BRANCH_NAMES: [&str; 15] = [
     "damage detected",
+    "link cut for the rest of the run",
     "machine added",
     "machine destroyed",
     "machine drained",

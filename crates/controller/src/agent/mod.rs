@@ -160,7 +160,8 @@ impl Agent {
         if address == envelope.sender_address {
             self.loopback.push(envelope);
         } else {
-            self.outputs.push(AgentOutput::Send { address, message: encode(&envelope) });
+            let needs_reply = matches!(envelope.body, PeerMessage::Query { .. });
+            self.outputs.push(AgentOutput::Send { address, message: encode(&envelope), needs_reply });
         }
     }
 

@@ -445,7 +445,7 @@ impl Cluster {
         }
         for output in agent.take_outputs() {
             match output {
-                AgentOutput::Send { address, message } => {
+                AgentOutput::Send { address, message, .. } => {
                     self.traffic = (self.traffic.0 + 1, self.traffic.1 + message.len() as u64);
                     self.messages.push_back((address, message));
                 }

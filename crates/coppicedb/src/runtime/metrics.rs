@@ -159,6 +159,8 @@ fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
         ("cached_routes", metrics.route_count as u64, "Ranges in the route cache."),
         ("calls_in_flight", metrics.call_count as u64, "Requests to groups that await a reply or a retry."),
         ("peer_sent_messages_total", peers.sent_message_count, "Messages in the frames for other nodes."),
+        ("relayed_peers", metrics.relayed_peer_count as u64, "Peers that this node reaches only through a relay."),
+        ("peer_forwarded_frames_total", peers.forwarded_frame_count, "Frames of other nodes that this node relayed."),
         ("peer_malformed_frames_total", peers.malformed_frame_count, "Frames that could not be decoded."),
         ("splits_total", partition.split_count, "Splits in groups that this node led, promotions included."),
         ("promotions_total", partition.promotion_count, "Hash keys that got a range leaf."),

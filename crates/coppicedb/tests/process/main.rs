@@ -5,6 +5,7 @@ mod client;
 mod commands;
 mod failures;
 mod harness;
+mod partial_partition;
 mod security;
 mod stored_data;
 mod switches;

@@ -10,13 +10,14 @@ mod trades;
 
 use std::rc::Rc;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use coppicedb_model::{
     Condition, Item, Key, KeyAttribute, KeyRange, KeySchema, KeyType, TableId, Update, WriteAction, WriteKind,
     build_key,
 };
-use coppicedb_protocol::{ItemWrite, ReturnedItems};
-use futures::future::try_join4;
+use coppicedb_node::REQUEST_TIMEOUT;
+use coppicedb_protocol::{ClientRequest, ClientResponse, ItemWrite, ReturnedItems, TransactionResult};
+use futures::future::{try_join_all, try_join4};
 
 use self::bank::Bank;
 use self::queues::Queues;
@@ -139,5 +140,30 @@ impl Workloads {
         let (registers, bank) = (self.registers.verify_history(), self.bank.verify_accounts());
         try_join4(registers, bank, self.trades.verify_owners(), self.queues.verify_entries()).await?;
         contention::check_contention(&self.simulation, &self.table_ids).await
+    }
+
+    /// Requires that every gateway commits a transaction on all tables, and reads its items back.
+    pub async fn check_gateways(&self) -> Result<()> {
+        let simulation = &self.simulation;
+        let check_gateway = async |machine| {
+            let addresses = self.table_ids.map(|id| ItemAddress::new(id, u64::MAX - 1 - machine as u64, 0));
+            let send = |request| simulation.send_request_to(machine, request, simulation.get_time() + REQUEST_TIMEOUT);
+            require_success(&format!("a transaction through machine={machine}"), async || {
+                let writes = addresses.iter().map(|address| address.build_put(0, 0, None)).collect();
+                let result = send(ClientRequest::Transaction(simulation.build_transaction(writes))).await;
+                Ok(matches!(result, Some(Ok(ClientResponse::Transaction(TransactionResult::Committed(_)))))
+                    .then_some(()))
+            })
+            .await?;
+            let items = require_success(&format!("a read through machine={machine}"), async || {
+                let result = send(ClientRequest::Read(addresses.iter().map(ItemAddress::build_key).collect())).await;
+                Ok(if let Some(Ok(ClientResponse::Items(items))) = result { Some(items) } else { None })
+            })
+            .await?;
+            ensure!(items.iter().all(Option::is_some), "machine={machine} read items={items:?} after their commit");
+            Ok(())
+        };
+        let machines = simulation.get_world().list_machines();
+        try_join_all(machines.into_iter().map(check_gateway)).await.map(drop)
     }
 }

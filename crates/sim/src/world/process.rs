@@ -157,6 +157,8 @@ impl Process {
             ("transaction retried", router.transaction_retry_count),
             ("transaction recovered", router.recovery_count),
             ("request shed", router.shed_request_count),
+            ("detour started", metrics.peers.detour_count),
+            ("frame forwarded", metrics.peers.forwarded_frame_count),
             ("prefetch", metrics.storage.prefetch_count),
             ("checkpoint", metrics.storage.checkpoint_count),
         ]

@@ -1,0 +1,265 @@
+//! Chooses the path of the frames for each peer: the direct connection, or a detour through one relay.
+//!
+//! A peer that closes its connection, or leaves a request unanswered, is probed directly and then through possible
+//! relays. The first relay that returns a probe becomes the detour, until a direct probe returns.
+//!
+//! Invariants: a frame takes one path and is never sent again, so it arrives at most once. A relay forwards only on its
+//! direct connection, so no frame takes more than two hops. A peer without traffic is not probed.
+
+use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId, NodeState};
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::time::Duration;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// The time that a request or a probe has for its reply. On a large cluster, probes would add to an overload.
+const BASE_REPLY_TIMEOUT: Duration = Duration::from_millis(250);
+const REPLY_TIMEOUT_PER_NODE: Duration = Duration::from_micros(750);
+/// The interval between rounds of probes doubles up to this many reply timeouts.
+const MAX_PROBE_INTERVAL_FACTOR: u32 = 4;
+/// While a request is unanswered, this many rounds of probes are sent even without new traffic.
+const MIN_PROBE_ROUND_COUNT: u32 = 4;
+
+/// What the node must do for a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LinkEvent {
+    /// Sends a probe to `node_id`, directly or through `relay`.
+    SendProbe { node_id: NodeId, relay: Option<NodeId> },
+    /// Tells `origin` that frames which it relayed to `node_id` through this node may be lost.
+    ReportLoss { origin: NodeId, node_id: NodeId },
+    /// Frames for this node may have been lost, although it may be running.
+    FramesLost(NodeId),
+}
+
+#[derive(Default)]
+struct Link {
+    detour: Option<NodeId>,
+    /// When the oldest frame that awaits a reply is overdue.
+    reply_due_at: Option<MonotonicTime>,
+    /// The number of rounds of probes since the current path came into doubt.
+    probe_round_count: Option<u32>,
+    next_probe_at: MonotonicTime,
+    /// A frame was sent since the last round of probes.
+    has_traffic: bool,
+    /// Until then, a frame that took a detour is older than the last direct probe, and its detour is not adopted.
+    keeps_direct_until: MonotonicTime,
+    /// The nodes whose frames were forwarded on this link since its last failure.
+    origins: FxHashSet<NodeId>,
+}
+
+pub(crate) struct Links {
+    pub events: Vec<LinkEvent>,
+    /// The number of times that a peer's frames moved to a new detour.
+    pub detour_count: u64,
+    node_id: NodeId,
+    links: FxHashMap<NodeId, Link>,
+    reply_timeout: Duration,
+    next_check_at: MonotonicTime,
+    rng: fastrand::Rng,
+}
+
+impl Links {
+    pub fn new(node_id: NodeId, seed: u64) -> Self {
+        Self {
+            events: Vec::new(),
+            detour_count: 0,
+            node_id,
+            links: FxHashMap::default(),
+            reply_timeout: BASE_REPLY_TIMEOUT,
+            next_check_at: MonotonicTime::default(),
+            rng: fastrand::Rng::with_seed(seed),
+        }
+    }
+
+    pub fn get_detour(&self, node_id: NodeId) -> Option<NodeId> {
+        self.links.get(&node_id)?.detour
+    }
+
+    pub fn count_detours(&self) -> usize {
+        self.links.values().filter(|link| link.detour.is_some()).count()
+    }
+
+    /// Records a frame for `node_id`, and returns its detour. `reply_delay` is the time for which the receiver may hold
+    /// the reply by design, if one is expected.
+    pub fn observe_send(
+        &mut self,
+        node_id: NodeId,
+        reply_delay: Option<Duration>,
+        now: MonotonicTime,
+    ) -> Option<NodeId> {
+        let link = self.links.entry(node_id).or_default();
+        link.has_traffic = true;
+        if let Some(due) = reply_delay.map(|delay| now + delay + self.reply_timeout) {
+            link.reply_due_at = Some(link.reply_due_at.map_or(due, |previous| previous.min(due)));
+        }
+        link.detour
+    }
+
+    /// Records a frame from `node_id`, on any path. It does not show that frames for that node arrive.
+    pub fn observe_frame(&mut self, node_id: NodeId) {
+        if let Some(link) = self.links.get_mut(&node_id).filter(|link| link.probe_round_count.is_none()) {
+            link.reply_due_at = None;
+        }
+    }
+
+    /// Records that a frame of `origin` is forwarded to `node_id`.
+    pub fn observe_forward(&mut self, origin: NodeId, node_id: NodeId) {
+        self.links.entry(node_id).or_default().origins.insert(origin);
+    }
+
+    /// Adopts the detour that `node_id` has chosen. A node that only replies would otherwise not notice the failure.
+    pub fn adopt_detour(&mut self, node_id: NodeId, relay: NodeId, now: MonotonicTime) {
+        let is_relay_reachable = self.get_detour(relay).is_none();
+        let link = self.links.entry(node_id).or_default();
+        if now < link.keeps_direct_until || !is_relay_reachable {
+            return;
+        }
+        if link.detour.is_some() {
+            link.detour = Some(relay);
+        } else {
+            self.start_detour(node_id, relay, now);
+        }
+    }
+
+    /// Handles a probe that has returned through `relay`, or directly. Returns whether that ended a detour.
+    pub fn observe_probe_reply(
+        &mut self,
+        node_id: NodeId,
+        relay: Option<NodeId>,
+        round_trip: Duration,
+        now: MonotonicTime,
+    ) -> bool {
+        let is_relay_reachable = relay.is_none_or(|relay| self.get_detour(relay).is_none());
+        let link = self.links.entry(node_id).or_default();
+        match relay {
+            // A connection that is this slow would come into doubt again at once.
+            None if link.detour.is_some() && round_trip > self.reply_timeout => {}
+            None => return self.restore_direct_path(node_id, now),
+            Some(_) if link.probe_round_count.is_none() || !is_relay_reachable => {}
+            Some(_) if relay == link.detour => (link.probe_round_count, link.reply_due_at) = (None, None),
+            Some(relay) => self.start_detour(node_id, relay, now),
+        }
+        false
+    }
+
+    /// Records that the direct connection works in both directions. Returns whether that ended a detour.
+    pub fn restore_direct_path(&mut self, node_id: NodeId, now: MonotonicTime) -> bool {
+        let link = self.links.entry(node_id).or_default();
+        let (detour, was_in_doubt) = (link.detour.take(), link.probe_round_count.take().is_some());
+        (link.reply_due_at, link.keeps_direct_until) = (None, now + self.reply_timeout);
+        if detour.is_some() {
+            tracing::info!(peer = %node_id, "the direct connection to a peer works again");
+            self.events.extend(was_in_doubt.then_some(LinkEvent::FramesLost(node_id)));
+        }
+        detour.is_some()
+    }
+
+    /// Handles the end of the direct connection. Returns whether the node's frames used it.
+    pub fn observe_disconnect(&mut self, node_id: NodeId, now: MonotonicTime) -> bool {
+        let link = self.links.entry(node_id).or_default();
+        let is_direct = link.detour.is_none();
+        if is_direct {
+            link.begin_doubt(now);
+        }
+        self.fail_direct_path(node_id, now);
+        is_direct
+    }
+
+    /// Handles the report of `relay` that it may have lost frames for `node_id`.
+    pub fn observe_relay_loss(&mut self, node_id: NodeId, relay: NodeId, now: MonotonicTime) {
+        if let Some(link) = self.links.get_mut(&node_id).filter(|link| link.detour == Some(relay)) {
+            link.detour = None;
+            link.begin_doubt(now);
+            self.events.push(LinkEvent::FramesLost(node_id));
+        }
+    }
+
+    /// Sends the probes that are due. It needs no timer of its own, since a node has a turn at each heartbeat.
+    pub fn handle_tick(&mut self, map: &ClusterMap, now: MonotonicTime) {
+        if now < self.next_check_at {
+            return;
+        }
+        self.next_check_at = now + CHECK_INTERVAL;
+        self.reply_timeout = BASE_REPLY_TIMEOUT + REPLY_TIMEOUT_PER_NODE * map.nodes.len() as u32;
+        let mut due_node_ids = Vec::new();
+        for (&node_id, link) in &mut self.links {
+            if link.reply_due_at.is_some_and(|due| due <= now) {
+                link.begin_doubt(now);
+            }
+            let needs_probe = match link.probe_round_count {
+                Some(count) => link.has_traffic || (link.reply_due_at.is_some() && count < MIN_PROBE_ROUND_COUNT),
+                None => link.has_traffic && link.detour.is_some(),
+            };
+            due_node_ids.extend((needs_probe && link.next_probe_at <= now).then_some(node_id));
+        }
+        for node_id in due_node_ids {
+            self.send_probes(map, node_id, now);
+        }
+    }
+
+    /// The first round tries the current paths only, so that a peer which merely holds a request costs one probe.
+    fn send_probes(&mut self, map: &ClusterMap, node_id: NodeId, now: MonotonicTime) {
+        let link = self.links.entry(node_id).or_default();
+        let max_interval = self.reply_timeout * MAX_PROBE_INTERVAL_FACTOR;
+        let is_after_idle_time = now - link.next_probe_at > max_interval;
+        (link.has_traffic, link.next_probe_at) = (false, now + max_interval);
+        self.events.push(LinkEvent::SendProbe { node_id, relay: None });
+        let Some(round) = link.probe_round_count.map(|count| if is_after_idle_time { 0 } else { count }) else {
+            return;
+        };
+        link.probe_round_count = Some(round + 1);
+        link.next_probe_at = now + max_interval.min(self.reply_timeout * (1 << round.saturating_sub(2).min(8)));
+        let mut relays = Vec::from_iter(link.detour);
+        if round > 0 {
+            self.fail_direct_path(node_id, now);
+            relays.extend(self.choose_relays(map, node_id));
+        }
+        relays.sort_unstable();
+        relays.dedup();
+        self.events.extend(relays.into_iter().map(|relay| LinkEvent::SendProbe { node_id, relay: Some(relay) }));
+    }
+
+    /// Returns a node that shares a group with `node_id`, one that shares a group with this node, and any other. A node
+    /// that is still a leader reaches its followers, however few other nodes it reaches.
+    fn choose_relays(&mut self, map: &ClusterMap, node_id: NodeId) -> Vec<NodeId> {
+        let is_usable = |relay: &NodeId| {
+            ![node_id, self.node_id].contains(relay)
+                && map.nodes.get(relay).is_some_and(|node| node.state != NodeState::Removed)
+                && self.links.get(relay).is_none_or(|link| link.detour.is_none())
+        };
+        let list_group_peers = |member: NodeId| -> Vec<NodeId> {
+            let groups = map.groups.values().filter(|group| group.members.contains(&member));
+            groups.flat_map(|group| &group.members).copied().filter(is_usable).collect()
+        };
+        let all_nodes = map.nodes.keys().copied().filter(is_usable).collect();
+        let candidates = [list_group_peers(node_id), list_group_peers(self.node_id), all_nodes];
+        candidates.into_iter().filter_map(|node_ids| self.rng.choice(node_ids)).collect()
+    }
+
+    fn start_detour(&mut self, node_id: NodeId, relay: NodeId, now: MonotonicTime) {
+        tracing::info!(peer = %node_id, %relay, "relaying the frames for an unreachable peer");
+        let link = self.links.entry(node_id).or_default();
+        (link.detour, link.probe_round_count, link.reply_due_at) = (Some(relay), None, None);
+        link.next_probe_at = now + self.reply_timeout;
+        self.detour_count += 1;
+        self.events.push(LinkEvent::FramesLost(node_id));
+        self.fail_direct_path(node_id, now);
+    }
+
+    /// Reports the loss of the relayed frames, in either role, that used the direct connection to `node_id`.
+    fn fail_direct_path(&mut self, node_id: NodeId, now: MonotonicTime) {
+        let origins = std::mem::take(&mut self.links.entry(node_id).or_default().origins);
+        self.events.extend(origins.into_iter().map(|origin| LinkEvent::ReportLoss { origin, node_id }));
+        let relayed_links = self.links.iter().filter(|(_, link)| link.detour == Some(node_id));
+        for relayed_node_id in relayed_links.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.observe_relay_loss(relayed_node_id, node_id, now);
+        }
+    }
+}
+
+impl Link {
+    fn begin_doubt(&mut self, now: MonotonicTime) {
+        if self.probe_round_count.is_none() {
+            (self.probe_round_count, self.next_probe_at) = (Some(0), now);
+        }
+    }
+}
