@@ -97,18 +97,27 @@ pub(crate) enum Message<R = GroupRequest> {
     Link(LinkMessage),
 }
 
+/// Why a frame goes through a relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum RelayPurpose {
+    /// It tests that path. The relay does not count it as traffic, or probes of a dead node would cause each other.
+    Probe,
+    /// Its sender cannot reach its receiver, whose replies should take the same relay.
+    Detour,
+}
+
 /// A message that finds or uses a path between two nodes.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum LinkMessage {
     /// Asks a relay to pass a whole frame to the receiver that its header names.
     Forward {
-        is_detour: bool,
+        purpose: RelayPurpose,
         frame: Bytes,
     },
-    /// A frame of the node at `origin`. With `is_detour`, that node asks for the replies to take the same relay.
+    /// A frame of the node at `origin`.
     Forwarded {
         origin: PeerAddress,
-        is_detour: bool,
+        purpose: RelayPurpose,
         frame: Bytes,
     },
     /// Frames that the sender was to forward to this node may have been lost.

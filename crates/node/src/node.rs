@@ -5,7 +5,7 @@
 //! storage has failed. Only agent messages are accepted from another cluster.
 
 use crate::control::AGENT_RECORD_KEY;
-use crate::frame::{Deadline, Header, LinkMessage, Message, decode_messages};
+use crate::frame::{Deadline, Header, LinkMessage, Message, RelayPurpose, decode_messages};
 use crate::groups::{GroupContext, IncomingRequest, LeadershipId, LedGroups, Requester};
 use crate::links::LinkEvent;
 use crate::peers::{Peers, RouterTransport};
@@ -46,7 +46,7 @@ enum Input {
 #[derive(Clone, Copy)]
 struct Relay {
     node_id: NodeId,
-    is_detour: bool,
+    purpose: RelayPurpose,
 }
 
 /// How the messages of a frame are treated.
@@ -300,8 +300,8 @@ impl Node {
         self.inputs.push(Input::Header(from.clone(), header, relay));
         let mut forwarded_frames = Vec::new();
         let queue_message = |message| match message {
-            Message::Link(LinkMessage::Forwarded { origin, is_detour, frame }) if relay.is_none() => {
-                forwarded_frames.push((origin, frame, Relay { node_id: header.sender, is_detour }));
+            Message::Link(LinkMessage::Forwarded { origin, purpose, frame }) if relay.is_none() => {
+                forwarded_frames.push((origin, frame, Relay { node_id: header.sender, purpose }));
             }
             message => self.inputs.push(Input::Message(message)),
         };
@@ -318,7 +318,8 @@ impl Node {
             match input {
                 Input::Header(address, header, relay) => {
                     (sender, relay_id) = (self.handle_header(address, &header), relay.map(|relay| relay.node_id));
-                    if let (Sender::Member(node_id), Some(Relay { node_id: relay, is_detour: true })) = (sender, relay)
+                    if let (Sender::Member(node_id), Some(Relay { node_id: relay, purpose: RelayPurpose::Detour })) =
+                        (sender, relay)
                     {
                         self.peers.links.adopt_detour(node_id, relay, self.now);
                         self.handle_link_events();
@@ -385,7 +386,7 @@ impl Node {
         let Sender::Member(node_id) = sender else { return };
         let Self { peers, map, now, .. } = self;
         match (message, relay) {
-            (LinkMessage::Forward { is_detour, frame }, None) => peers.forward_frame(map, node_id, is_detour, frame),
+            (LinkMessage::Forward { purpose, frame }, None) => peers.forward_frame(map, node_id, purpose, frame),
             (LinkMessage::ForwardFailed(receiver), None) => peers.links.observe_relay_loss(receiver, node_id, *now),
             (LinkMessage::Probe(sent_at), _) => {
                 peers.send_link_message(map, node_id, relay, LinkMessage::ProbeReply(sent_at));

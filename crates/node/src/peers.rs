@@ -5,7 +5,7 @@
 //! A reading was taken before it was received, so transit time only makes the deadline earlier.
 
 use crate::PeerCounters;
-use crate::frame::{Deadline, HEADER_BYTES, Header, LinkMessage, Message};
+use crate::frame::{Deadline, HEADER_BYTES, Header, LinkMessage, Message, RelayPurpose};
 use crate::links::Links;
 use bytes::Bytes;
 use coppicedb_protocol::*;
@@ -197,15 +197,17 @@ impl Peers {
 
     /// Passes a frame of `origin` on to its receiver, or tells `origin` that it is dropped. A relay therefore queues no
     /// more for a peer than its backlog limit.
-    pub fn forward_frame(&mut self, map: &ClusterMap, origin: NodeId, is_detour: bool, frame: Bytes) {
+    pub fn forward_frame(&mut self, map: &ClusterMap, origin: NodeId, purpose: RelayPurpose, frame: Bytes) {
         let Some((Header { receiver, .. }, _)) = Header::read_from(&frame) else { return };
         let Some(origin_address) = self.peers.get(&origin).map(|peer| peer.address.clone()) else { return };
-        let message = Message::<()>::Link(LinkMessage::Forwarded { origin: origin_address, is_detour, frame });
-        if receiver != self.node_id
-            && self.links.get_detour(receiver).is_none()
-            && !self.is_backlogged(receiver)
-            && self.append_message(map, receiver, Path::Direct, |_| message)
-        {
+        let message = LinkMessage::Forwarded { origin: origin_address, purpose, frame };
+        let is_reachable =
+            receiver != self.node_id && self.links.get_detour(receiver).is_none() && !self.is_backlogged(receiver);
+        if purpose == RelayPurpose::Probe {
+            if is_reachable {
+                self.send_link_message(map, receiver, None, message);
+            }
+        } else if is_reachable && self.append_message(map, receiver, Path::Direct, |_| Message::<()>::Link(message)) {
             self.links.observe_forward(origin, receiver);
             self.counters.forwarded_frame_count += 1;
         } else {
@@ -243,8 +245,13 @@ impl Peers {
                     frames.push((address, bytes));
                     continue;
                 };
-                let message = LinkMessage::Forward { is_detour: path == Path::Current, frame: bytes.into() };
-                self.append_message(map, relay, Path::Direct, |_| Message::<()>::Link(message));
+                let purpose = if path == Path::Current { RelayPurpose::Detour } else { RelayPurpose::Probe };
+                let message = LinkMessage::Forward { purpose, frame: bytes.into() };
+                if purpose == RelayPurpose::Probe {
+                    self.send_link_message(map, relay, None, message);
+                } else {
+                    self.append_message(map, relay, Path::Direct, |_| Message::<()>::Link(message));
+                }
             }
             closed_frames.append(&mut self.closed_frames);
             self.closed_frames = closed_frames;
