@@ -509,7 +509,7 @@ impl Node {
         output.admin_responses.append(&mut self.admin_responses);
         let storage = self.host.get_storage_mut();
         output.log_jobs.extend(storage.take_log_job());
-        output.checkpoint_jobs.extend(storage.take_checkpoint_job());
+        output.checkpoint_jobs.extend(std::iter::from_fn(|| storage.take_checkpoint_job()));
         output.prefetch_jobs.extend(storage.take_prefetch_jobs());
     }
 }

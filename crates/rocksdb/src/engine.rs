@@ -3,37 +3,34 @@
 //! Invariant: a checkpoint is the ingestion of one table file that holds its changes and its metadata. RocksDB syncs
 //! the file and its directory, and then adds it in one synced manifest record, so power loss keeps all of it or none.
 
-use std::io::Read;
+use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
-use std::{fs, io, mem};
+use std::time::Instant;
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange};
 use coppicedb_storage::{
     Engine, EngineReader, EngineStatus, OpenError, SpaceId, StorageConfig, StorageError, Visitor, WriteBuffer,
+    WriteLoad,
 };
 use rocksdb::perf::{PerfContext, PerfMetric};
-use rocksdb::{
-    CompactionDecision, DB, ErrorKind, IngestExternalFileOptions, Options, ReadOptions, Snapshot, SstFileWriter,
-    properties,
-};
+use rocksdb::{DB, ErrorKind, IngestExternalFileOptions, Options, ReadOptions, Snapshot, SstFileWriter, properties};
 use smallvec::SmallVec;
 
 use crate::file_system::{DirectoryLock, ignore_not_found, read_volume_usage};
-use crate::options::{BACKLOG_FACTOR, MAX_COMPACTION_TRIGGER, compute_compaction_trigger, create_options};
-use crate::pacing::{CompactionPacer, Pacer, STEP_BYTES};
+use crate::options::{
+    BACKLOG_FACTOR, MAX_COMPACTION_TRIGGER, compute_compaction_trigger, compute_file_bytes, create_options,
+};
 use crate::range_compactor::RangeCompactor;
-use crate::read_monitor::{ReadMonitor, SLOW_GET_DURATION, SLOW_SEEK_DURATION};
+use crate::read_monitor::ReadMonitor;
+use crate::tables::{PARTIAL_FILE_NAME, TableFiles, create_env};
 
 /// The prefix of the reserved space, which sorts after every other key.
 const METADATA_KEY: [u8; 8] = u64::MAX.to_be_bytes();
 /// Records damage that was found while the node ran, so that the next start reports it instead of meeting it again.
 const DAMAGE_FILE_NAME: &str = "DAMAGED";
-/// The table file of the checkpoint that is being written.
-const PARTIAL_FILE_NAME: &str = "checkpoint.partial";
 
 type EncodedKey = SmallVec<[u8; 128]>;
 
@@ -63,8 +60,7 @@ pub(crate) struct RocksEngine {
     read_monitor: ReadMonitor,
     /// As of the last checkpoint, since measuring it visits every file.
     index_bytes: AtomicU64,
-    last_checkpoint_at: Mutex<Instant>,
-    compaction_pacer: Arc<CompactionPacer>,
+    table_files: Arc<TableFiles>,
     /// The data directory's lock file. Dropped after `database`.
     lock: Arc<DirectoryLock>,
 }
@@ -75,14 +71,10 @@ impl RocksEngine {
             return Err(OpenError::Damaged(message));
         }
         let mut options = create_options(config.write_buffer_bytes);
-        let compaction_pacer = Arc::new(CompactionPacer::new());
-        let pacer = Arc::clone(&compaction_pacer);
-        options.set_compaction_filter("pacer", move |_, key: &[u8], value: &[u8]| {
-            pacer.count_entry((key.len() + value.len()) as u64);
-            CompactionDecision::Keep
-        });
-        // With a filter, RocksDB would otherwise rewrite every file once a month.
-        options.set_periodic_compaction_seconds(0);
+        let file_bytes = compute_file_bytes(config.write_buffer_bytes);
+        let table_files = TableFiles::open(&directory, file_bytes, config.reserved_disk_bytes)
+            .map_err(|error| OpenError::Io(format!("cannot open store_directory={}: {error}", directory.display())))?;
+        options.set_env(&create_env(Arc::clone(&table_files)));
         let database = DB::open(&options, &directory).map_err(|error| {
             let message = format!("cannot open store_directory={}: {error}", directory.display());
             let is_file_missing = error.as_ref().contains("No such file or directory");
@@ -107,8 +99,7 @@ impl RocksEngine {
             compaction_trigger,
             read_monitor,
             index_bytes,
-            last_checkpoint_at: Mutex::new(Instant::now()),
-            compaction_pacer,
+            table_files,
             lock,
         };
         engine.measure_indexes();
@@ -137,7 +128,7 @@ impl RocksEngine {
     }
 
     fn read_value(&self, key: &[u8], options: &ReadOptions) -> Result<Option<Bytes>, StorageError> {
-        let result = self.read_monitor.time_read(SLOW_GET_DURATION, || self.database.get_pinned_opt(key, options));
+        let result = self.read_monitor.time_read(|| self.database.get_pinned_opt(key, options));
         Ok(result.map_err(|error| self.classify_error(error))?.map(|value| Bytes::copy_from_slice(&value)))
     }
 
@@ -155,7 +146,7 @@ impl RocksEngine {
         let mut iterator = self.database.raw_iterator_opt(options);
         let mut perf_context = PerfContext::default();
         perf_context.reset();
-        self.read_monitor.time_read(SLOW_SEEK_DURATION, || match direction {
+        self.read_monitor.time_read(|| match direction {
             Direction::Forward => iterator.seek(&start),
             Direction::Backward => iterator.seek_to_last(),
         });
@@ -177,13 +168,7 @@ impl RocksEngine {
         Ok(iterator.key().and_then(<[u8]>::first_chunk).map(|prefix| SpaceId(u64::from_be_bytes(*prefix))))
     }
 
-    fn write_table(
-        &self,
-        path: &Path,
-        changes: &WriteBuffer,
-        metadata: &[u8],
-        mut pacer: Pacer,
-    ) -> Result<(), rocksdb::Error> {
+    fn write_table(&self, path: &Path, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), rocksdb::Error> {
         let mut writer = SstFileWriter::create(&self.options);
         writer.open(path)?;
         // A range deletion does not affect the keys of its own file.
@@ -194,18 +179,13 @@ impl RocksEngine {
                     Some(value) => writer.put(encode_key(space, key), value)?,
                     None => writer.delete(encode_key(space, key))?,
                 }
-                pacer.wait_until_due(writer.file_size());
             }
         }
         writer.put(METADATA_KEY, metadata)?;
         writer.finish()
     }
 
-    fn ingest_table(&self, path: &Path, pacer: Pacer) -> Result<(), rocksdb::Error> {
-        // The writer evicted the file from the page cache, and every scan will read it on the core thread.
-        if let Err(error) = load_page_cache(path, pacer) {
-            tracing::warn!("cannot prefetch path={}: {error}", path.display());
-        }
+    fn ingest_table(&self, path: &Path) -> Result<(), rocksdb::Error> {
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         self.database.ingest_external_file_opts(&options, vec![path])
@@ -223,13 +203,6 @@ impl RocksEngine {
             self.compaction_trigger.store(trigger, Ordering::Relaxed);
         }
         Ok(())
-    }
-
-    fn limit_compaction_rate(&self, changes: &WriteBuffer, fill_time: Duration) {
-        let file_count =
-            self.database.property_int_value(properties::num_files_at_level(0)).ok().flatten().unwrap_or(0);
-        let backlog = file_count as f64 / self.compaction_trigger.load(Ordering::Relaxed) as f64;
-        self.compaction_pacer.update_rate(changes.get_size_bytes(), fill_time, backlog);
     }
 
     /// Compacts the large ranges that `changes` deleted. Otherwise only further writes would push the deletions down.
@@ -251,17 +224,6 @@ impl RocksEngine {
 
 fn estimate_range_bytes(database: &DB, start: &[u8], end: &[u8]) -> u64 {
     database.get_approximate_sizes(&[rocksdb::Range::new(start, end)]).iter().sum()
-}
-
-/// Reads `path` without copying it to user space.
-fn load_page_cache(path: &Path, mut pacer: Pacer) -> io::Result<()> {
-    let (file, mut sink) = (fs::File::open(path)?, fs::OpenOptions::new().write(true).open("/dev/null")?);
-    let mut size_bytes = 0;
-    while let step_bytes @ 1.. = io::copy(&mut (&file).take(STEP_BYTES), &mut sink)? {
-        size_bytes += step_bytes;
-        pacer.wait_until_due(size_bytes);
-    }
-    Ok(())
 }
 
 impl EngineReader for RocksEngine {
@@ -291,25 +253,21 @@ impl Engine for RocksEngine {
 
     fn write_checkpoint(&self, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), StorageError> {
         let path = self.directory.join(PARTIAL_FILE_NAME);
-        let remove_partial_file = || {
-            let operation = format!("cannot remove path={}", path.display());
-            ignore_not_found(fs::remove_file(&path)).map_err(|error| StorageError::from_io(&operation, &error))
-        };
-        // A crash can leave this name as a hard link to an ingested file, which the writer would truncate.
-        remove_partial_file()?;
         let usage = read_volume_usage(&self.lock.0).map_err(|error| StorageError::from_io("statvfs", &error))?;
         self.adjust_compaction(usage.free_bytes)?;
-        let now = Instant::now();
-        let fill_time = now - mem::replace(&mut *self.last_checkpoint_at.lock().expect("no holder panics"), now);
-        let start_pacer = || Pacer::start(changes.get_size_bytes(), fill_time);
-        let result = self
-            .write_table(&path, changes, metadata, start_pacer())
-            .and_then(|()| self.ingest_table(&path, start_pacer()));
-        remove_partial_file()?;
+        self.table_files.set_checkpoint_size(changes.count_live_bytes());
+        let result = self.write_table(&path, changes, metadata).and_then(|()| self.ingest_table(&path));
+        ignore_not_found(fs::remove_file(&path))
+            .map_err(|error| StorageError::from_io(&format!("cannot remove path={}", path.display()), &error))?;
         result.map_err(|error| self.classify_error(error))?;
         self.measure_indexes();
-        self.limit_compaction_rate(changes, fill_time);
         self.reclaim_deleted_ranges(changes, usage.free_bytes < 2 * self.config.reserved_disk_bytes)
+    }
+
+    fn report_load(&self, load: WriteLoad) {
+        let file_count = self.database.property_int_value(properties::num_files_at_level(0)).ok().flatten();
+        let backlog = file_count.unwrap_or(0) as f64 / self.compaction_trigger.load(Ordering::Relaxed) as f64;
+        self.table_files.pacing.update_rates(Instant::now(), load, backlog);
     }
 
     fn estimate_size_bytes(&self, start: (SpaceId, &[u8]), end: (SpaceId, &[u8])) -> u64 {

@@ -5,9 +5,9 @@ mod engine;
 mod file_system;
 mod marker;
 mod options;
-mod pacing;
 mod range_compactor;
 mod read_monitor;
+mod tables;
 
 use std::fs::{self, TryLockError};
 use std::io;

@@ -22,22 +22,20 @@ pub(crate) fn create_options(checkpoint_bytes: u64) -> Options {
     options.set_block_based_table_factory(&table_options);
     options.set_compression_type(DBCompressionType::None);
     // A compaction below level 0 must fit in the disk reserve: after ENOSPC, RocksDB needs twice its size free.
-    options.set_target_file_size_base((checkpoint_bytes / 4).max(2 * MIB));
+    options.set_target_file_size_base(compute_file_bytes(checkpoint_bytes));
     options.set_max_compaction_bytes((2 * checkpoint_bytes).max(8 * MIB));
     options.set_level_zero_file_num_compaction_trigger(MAX_COMPACTION_TRIGGER as i32);
     options.set_max_bytes_for_level_base(MAX_COMPACTION_TRIGGER * checkpoint_bytes);
-    // The node sheds load itself. RocksDB would block the checkpoint thread, which also prewrites the log.
+    // The node sheds load itself. RocksDB would block the checkpoint thread.
     options.set_level_zero_slowdown_writes_trigger(1 << 20);
     options.set_level_zero_stop_writes_trigger(1 << 20);
     // No write uses the memtable, but RocksDB waits for this much free space before it resumes after ENOSPC.
     options.set_write_buffer_size(MIB as usize);
-    // Each input file of a compaction has a buffer of this size.
-    options.set_compaction_readahead_size((checkpoint_bytes / 128).clamp(MIB / 4, 2 * MIB) as usize);
+    // A sync of the log waits behind a read of this size.
+    options.set_compaction_readahead_size(MIB as usize / 4);
     options.set_max_background_jobs(3);
     options.set_max_file_opening_threads(2);
     options.set_avoid_unnecessary_blocking_io(true);
-    // Spreads a compaction's writeback, so that a log sync does not queue behind a whole file.
-    options.set_bytes_per_sync(MIB);
     options.set_manifest_preallocation_size(64 << 10);
     options.set_log_level(LogLevel::Warn);
     options.set_keep_log_file_num(2);
@@ -45,6 +43,11 @@ pub(crate) fn create_options(checkpoint_bytes: u64) -> Options {
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);
     options
+}
+
+/// Returns the size of the files that a compaction writes.
+pub(crate) fn compute_file_bytes(checkpoint_bytes: u64) -> u64 {
+    (checkpoint_bytes / 4).max(2 * MIB)
 }
 
 /// Returns how many checkpoints accumulate in level 0 before a compaction, and fit in the level below.

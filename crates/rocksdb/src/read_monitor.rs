@@ -1,12 +1,11 @@
-//! Tells from their durations whether the engine's reads wait for the disk. The page cache cannot be asked directly.
+//! Tells whether the engine's reads wait for the disk.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
-/// Several times the duration of a point read from the page cache, and below that of most disks.
-pub(crate) const SLOW_GET_DURATION: Duration = Duration::from_micros(100);
-/// A seek reads one block of every sorted run.
-pub(crate) const SLOW_SEEK_DURATION: Duration = Duration::from_micros(500);
+/// A shorter read cannot have waited for a disk. A longer one can also have been preempted.
+const SLOW_READ_DURATION: Duration = Duration::from_micros(40);
 /// The moving average covers about this many reads.
 const SAMPLE_COUNT: u32 = 512;
 const FRACTION_SCALE: u32 = 1 << 20;
@@ -20,10 +19,10 @@ pub(crate) struct ReadMonitor {
 }
 
 impl ReadMonitor {
-    pub fn time_read<T>(&self, slow_duration: Duration, read: impl FnOnce() -> T) -> T {
+    pub fn time_read<T>(&self, read: impl FnOnce() -> T) -> T {
         let started_at = Instant::now();
         let result = read();
-        self.record_read(started_at.elapsed() > slow_duration);
+        self.record_read(started_at.elapsed() > SLOW_READ_DURATION && has_read_from_disk());
         result
     }
 
@@ -36,6 +35,18 @@ impl ReadMonitor {
         let fraction = fraction - fraction / SAMPLE_COUNT + u32::from(is_slow) * (FRACTION_SCALE / SAMPLE_COUNT);
         self.slow_fraction.store(fraction, Ordering::Relaxed);
     }
+}
+
+/// Returns whether the calling thread has read from a disk since its previous call.
+fn has_read_from_disk() -> bool {
+    thread_local!(static BLOCK_COUNT: Cell<i64> = const { Cell::new(0) });
+    // SAFETY: `rusage` is plain data, and the call only fills it.
+    let block_count = unsafe {
+        let mut usage = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_THREAD, &mut usage);
+        usage.ru_inblock
+    };
+    BLOCK_COUNT.replace(block_count) != block_count
 }
 
 #[cfg(test)]

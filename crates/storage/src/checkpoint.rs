@@ -78,7 +78,8 @@ pub(crate) enum CheckpointTask {
     MaintainSegments,
 }
 
-/// Executes [`CheckpointJob`]s, one at a time.
+/// Executes [`CheckpointJob`]s. Clones can run them side by side.
+#[derive(Clone)]
 pub struct CheckpointWorker {
     pub(crate) engine: Arc<dyn Engine>,
     pub(crate) pool: Arc<SegmentPool>,

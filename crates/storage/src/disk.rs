@@ -98,12 +98,23 @@ pub struct EngineStatus {
     pub index_bytes: u64,
 }
 
+/// What an engine needs to pace its background work.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WriteLoad {
+    /// Bytes written to the log since it was opened.
+    pub log_bytes: u64,
+    /// Grows from 0 when a checkpoint begins to 1 when the next one is due.
+    pub checkpoint_backlog: f64,
+}
+
 /// A sorted store that changes only by whole checkpoints.
 pub trait Engine: EngineReader {
     /// Returns the `metadata` of the last checkpoint.
     fn read_metadata(&self) -> Result<Option<Bytes>, StorageError>;
     /// Applies `changes` and stores `metadata`, atomically and durably. Repeating a failed call is harmless.
     fn write_checkpoint(&self, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), StorageError>;
+    /// Is called on every tick. Must not block.
+    fn report_load(&self, _: WriteLoad) {}
     /// Estimates the disk space of the keys from `start` to `end`. Must not block.
     fn estimate_size_bytes(&self, start: (SpaceId, &[u8]), end: (SpaceId, &[u8])) -> u64;
     /// Returns a reader that no later checkpoint affects.

@@ -24,7 +24,9 @@ mod write_buffer;
 
 pub use checkpoint::{CheckpointId, CheckpointJob, CheckpointWorker};
 pub use config::StorageConfig;
-pub use disk::{BLOCK_BYTES, Disk, DiskUsage, Engine, EngineReader, EngineStatus, File, FileSystem, MarkerStore};
+pub use disk::{
+    BLOCK_BYTES, Disk, DiskUsage, Engine, EngineReader, EngineStatus, File, FileSystem, MarkerStore, WriteLoad,
+};
 pub use error::{OpenError, StorageError};
 pub use log::{LogJob, LogSequence, LogWorker, MAX_RECORD_BYTES};
 pub use snapshot::{SnapshotCursor, SnapshotEntry, StoreSnapshot};

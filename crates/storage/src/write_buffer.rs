@@ -232,6 +232,12 @@ impl WriteBuffer {
         self.size_bytes
     }
 
+    /// Returns the size of the keys and their last values. Visits every entry.
+    pub fn count_live_bytes(&self) -> u64 {
+        let entries = self.spaces.values().flat_map(|buffer| buffer.iterate_entries());
+        entries.map(|(key, value)| (key.len() + value.map_or(0, Bytes::len)) as u64).sum()
+    }
+
     /// Returns whether the buffer changes nothing.
     pub fn is_empty(&self) -> bool {
         self.spaces.values().all(|buffer| buffer.index_bytes == 0) && self.dropped_spaces.is_empty()

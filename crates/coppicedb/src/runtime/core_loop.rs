@@ -34,12 +34,14 @@ impl StorageThreads {
     pub fn spawn_threads(
         shared: &Arc<SharedState>,
         mut log_worker: LogWorker,
-        mut checkpoint_worker: CheckpointWorker,
+        checkpoint_worker: CheckpointWorker,
     ) -> io::Result<Self> {
         let (log_jobs, receiver) = crossbeam_channel::unbounded();
         spawn_worker("log", shared, receiver, shorten_time_slice, move |job| log_worker.run(job))?;
         let (checkpoint_jobs, receiver) = crossbeam_channel::unbounded();
-        spawn_worker("checkpoint", shared, receiver, lower_thread_priority, move |job| checkpoint_worker.run(job))?;
+        for mut worker in [checkpoint_worker.clone(), checkpoint_worker] {
+            spawn_worker("checkpoint", shared, receiver.clone(), lower_thread_priority, move |job| worker.run(job))?;
+        }
         let (prefetch_jobs, receiver) = crossbeam_channel::unbounded();
         for _ in 0..PREFETCH_THREAD_COUNT {
             spawn_worker("prefetch", shared, receiver.clone(), || {}, PrefetchJob::run)?;

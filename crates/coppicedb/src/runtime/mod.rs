@@ -5,7 +5,7 @@
 //! | `core` | Owns the node and the peer sockets, and serves a share of the API connections |
 //! | `api-N` | Serves API connections; there are `--threads` minus one |
 //! | `log` | Writes and syncs the log |
-//! | `checkpoint` | Writes checkpoints, at a lower priority |
+//! | `checkpoint` | Two threads that write checkpoints and prewrite log segments, at a lower priority |
 //! | `prefault` | Faults in free memory while the process grows |
 //! | `prefetch` | Several threads that wait for reads from the disk, while the data exceeds the page cache |
 //! | main | Accepts and balances API connections, reloads credentials and handles signals |

@@ -172,6 +172,9 @@ impl ReplicaHost {
                 staged.checkpoint_id = checkpoint_id;
             }
         }
+        if self.staged_snapshots.values().any(|staged| staged.is_complete) {
+            self.context.storage.expedite_checkpoint();
+        }
         let durable_id = self.context.storage.get_durable_checkpoint();
         let is_durable =
             |_: &GroupId, staged: &mut StagedSnapshot| staged.checkpoint_id.is_some_and(|id| id <= durable_id);

@@ -44,7 +44,7 @@ pub(crate) struct Process {
     log_worker: LogWorker,
     checkpoint_worker: CheckpointWorker,
     log_job: Option<LogJob>,
-    checkpoint_job: Option<CheckpointJob>,
+    checkpoint_jobs: Vec<CheckpointJob>,
     /// Results that reach the node later than they were read, so that writes and checkpoints can come between.
     prefetch_events: Vec<StorageEvent>,
     /// The world's time at which the process's monotonic clock read zero.
@@ -74,7 +74,7 @@ impl Process {
             log_worker,
             checkpoint_worker,
             log_job: None,
-            checkpoint_job: None,
+            checkpoint_jobs: Vec::new(),
             prefetch_events: Vec::new(),
             clock_origin: now,
             clock_rate,
@@ -123,7 +123,7 @@ impl Process {
     fn run_job(&mut self, worker: Worker) -> Option<StorageEvent> {
         match worker {
             Worker::Log => self.log_job.take().map(|job| self.log_worker.run(job)),
-            Worker::Checkpoint => self.checkpoint_job.take().map(|job| self.checkpoint_worker.run(job)),
+            Worker::Checkpoint => self.checkpoint_jobs.pop().map(|job| self.checkpoint_worker.run(job)),
             Worker::Prefetch => self.prefetch_events.pop(),
         }
     }
@@ -131,7 +131,7 @@ impl Process {
     /// Runs the jobs that were in progress when the process stopped, as far as the disk allows.
     pub(super) fn run_pending_jobs(&mut self) {
         self.run_job(Worker::Log);
-        self.run_job(Worker::Checkpoint);
+        while self.run_job(Worker::Checkpoint).is_some() {}
     }
 
     pub(super) fn list_counters(&self) -> Vec<(&'static str, u64)> {
@@ -222,7 +222,8 @@ impl World {
             workers.push(Worker::Log);
         }
         for job in output.checkpoint_jobs {
-            assert!(process.checkpoint_job.replace(job).is_none(), "the checkpoint worker already has a job");
+            process.checkpoint_jobs.push(job);
+            assert!(process.checkpoint_jobs.len() <= 2, "the checkpoint workers have more than two jobs");
             workers.push(Worker::Checkpoint);
         }
         for job in output.prefetch_jobs {

@@ -60,7 +60,8 @@ impl Storage {
         StorageHealth {
             is_full: self.disk_usage.free_bytes < reserved_bytes
                 || self.log_worker.is_out_of_space
-                || self.checkpoint_worker.is_out_of_space,
+                || self.checkpoint_worker.is_out_of_space
+                || self.maintenance_worker.is_out_of_space,
             is_backlogged: is_checkpoint_behind
                 || unsynced_bytes > self.config.max_unsynced_bytes
                 || self.engine_status.is_backlogged,

@@ -23,7 +23,7 @@ use crate::log::{LogProgress, SegmentPool};
 use crate::store::Layers;
 use crate::{
     CheckpointId, CheckpointJob, DiskUsage, Engine, EngineStatus, LogJob, LogSequence, StorageConfig, StorageError,
-    WriteBuffer,
+    WriteBuffer, WriteLoad,
 };
 
 /// A batch buffer with a larger capacity is freed instead of reused.
@@ -85,6 +85,10 @@ pub struct Storage {
     /// A checkpointed buffer that the checkpoint worker has yet to free.
     released_buffer: Option<WriteBuffer>,
     checkpoint_worker: WorkerState,
+    /// Prewrites log segments and frees buffers, also while a checkpoint is being written.
+    maintenance_worker: WorkerState,
+    /// A caller has waited for a checkpoint since the last tick.
+    is_checkpoint_awaited: bool,
 
     disk_usage: DiskUsage,
     engine_status: EngineStatus,
@@ -173,25 +177,28 @@ impl Storage {
         self.durable_checkpoint
     }
 
-    /// Returns the next job for the checkpoint worker, which also prewrites log segments, unless a job is in flight.
+    /// Lets the running checkpoint proceed at full speed during the next tick. Otherwise the engine spreads it over time.
+    pub fn expedite_checkpoint(&mut self) {
+        self.is_checkpoint_awaited = true;
+    }
+
+    /// Returns the next job for a checkpoint worker. At most two are in flight: a checkpoint, which takes seconds, and
+    /// the maintenance of log segments and buffers.
     pub fn take_checkpoint_job(&mut self) -> Option<CheckpointJob> {
-        if !self.is_available(self.checkpoint_worker) {
-            return None;
+        if self.is_available(self.maintenance_worker) {
+            let task = self.released_buffer.take().map(CheckpointTask::Release);
+            let task = task.or_else(|| self.pool.needs_maintenance().then_some(CheckpointTask::MaintainSegments));
+            self.maintenance_worker.is_busy = task.is_some();
+            self.maintenance_worker.is_out_of_space &= task.is_some();
+            if task.is_some() {
+                return task.map(CheckpointJob);
+            }
         }
-        let task = if let Some(buffer) = self.released_buffer.take() {
-            CheckpointTask::Release(buffer)
-        } else if let Some(checkpoint) = &self.pending_checkpoint
-            && checkpoint.sequence <= self.get_synced_sequence()
-        {
-            CheckpointTask::Write(self.layers.frozen.clone(), checkpoint.clone())
-        } else if self.pool.needs_maintenance() {
-            CheckpointTask::MaintainSegments
-        } else {
-            self.checkpoint_worker.is_out_of_space &= self.pending_checkpoint.is_some();
-            return None;
-        };
+        let checkpoint = self.pending_checkpoint.as_ref().filter(|checkpoint| {
+            self.is_available(self.checkpoint_worker) && checkpoint.sequence <= self.get_synced_sequence()
+        })?;
         self.checkpoint_worker.is_busy = true;
-        Some(CheckpointJob(task))
+        Some(CheckpointJob(CheckpointTask::Write(self.layers.frozen.clone(), checkpoint.clone())))
     }
 
     /// Applies the outcome of a job.
@@ -212,7 +219,7 @@ impl Storage {
                 }
                 self.refresh_status();
             }
-            EventKind::MaintenanceFinished(result) => self.checkpoint_worker = self.classify_result(&result),
+            EventKind::MaintenanceFinished(result) => self.maintenance_worker = self.classify_result(&result),
             EventKind::Prefetched(job) => self.finish_prefetch(*job),
         }
     }
@@ -222,6 +229,11 @@ impl Storage {
         self.uncheckpointed_tick_count += 1;
         self.log_worker.is_paused = false;
         self.checkpoint_worker.is_paused = false;
+        self.maintenance_worker.is_paused = false;
+        let buffer_backlog = self.layers.active.get_size_bytes() as f64 / self.config.write_buffer_bytes as f64;
+        let log_backlog = self.uncheckpointed_log_bytes as f64 / self.config.checkpoint_log_bytes as f64;
+        let checkpoint_backlog = buffer_backlog.max(log_backlog).max(mem::take(&mut self.is_checkpoint_awaited).into());
+        self.engine.report_load(WriteLoad { log_bytes: self.log_progress.written_bytes, checkpoint_backlog });
         self.refresh_status();
     }
 

@@ -106,6 +106,8 @@ impl Storage {
             deleted_bytes: 0,
             released_buffer: None,
             checkpoint_worker: WorkerState::default(),
+            maintenance_worker: WorkerState::default(),
+            is_checkpoint_awaited: false,
             disk_usage: Default::default(),
             engine_status: Default::default(),
             counters: Default::default(),

@@ -1,0 +1,98 @@
+// Forwards the creation, writing and deletion of table files to `adapter.rs`. RocksDB's C interface cannot replace the
+// file system. Every other file, and every read, uses RocksDB's own implementation.
+
+#include <rocksdb/env.h>
+#include <rocksdb/file_system.h>
+
+#include <cerrno>
+#include <system_error>
+#include <utility>
+
+using namespace rocksdb;
+
+// The definition of RocksDB's `db/c.cc`, whose `rocksdb_env_destroy` frees it.
+struct rocksdb_env_t {
+    Env* rep;
+    bool is_default;
+};
+
+// Equal to `Callbacks` in `adapter.rs`. An `int` result is zero or an error number.
+struct Callbacks {
+    bool (*is_table)(const char* path);
+    int (*create_file)(const void* files, const char* path, void** writer);
+    int (*delete_file)(const void* files, const char* path);
+    void (*release_files)(const void* files);
+    int (*append_data)(void* writer, const char* data, size_t size_bytes);
+    int (*finish_file)(void* writer);
+    void (*release_writer)(void* writer);
+};
+
+namespace {
+
+// RocksDB resumes a compaction only after a retryable `NoSpace`.
+IOStatus convert_error(int error_number, const std::string& path) {
+    if (error_number == 0) return IOStatus::OK();
+    const std::string message = std::generic_category().message(error_number);
+    if (error_number == ENOENT) return IOStatus::PathNotFound(path, message);
+    if (error_number != ENOSPC) return IOStatus::IOError(path, message);
+    IOStatus status = IOStatus::NoSpace(path, message);
+    status.SetRetryable(true);
+    return status;
+}
+
+class TableWriter final : public FSWritableFile {
+  public:
+    TableWriter(Callbacks callbacks, void* writer, std::string path)
+        : callbacks_(callbacks), writer_(writer), path_(std::move(path)) {}
+    ~TableWriter() override { callbacks_.release_writer(writer_); }
+
+    using FSWritableFile::Append;
+    IOStatus Append(const Slice& data, const IOOptions&, IODebugContext*) override {
+        size_bytes_ += data.size();
+        return convert_error(callbacks_.append_data(writer_, data.data(), data.size()), path_);
+    }
+    // No table is read before it has been synced or closed.
+    IOStatus Flush(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
+    IOStatus Sync(const IOOptions&, IODebugContext*) override {
+        return convert_error(callbacks_.finish_file(writer_), path_);
+    }
+    IOStatus Close(const IOOptions& options, IODebugContext* context) override { return Sync(options, context); }
+    uint64_t GetFileSize(const IOOptions&, IODebugContext*) override { return size_bytes_; }
+
+  private:
+    Callbacks callbacks_;
+    void* writer_;
+    std::string path_;
+    uint64_t size_bytes_ = 0;
+};
+
+class TableFileSystem final : public FileSystemWrapper {
+  public:
+    TableFileSystem(Callbacks callbacks, const void* files)
+        : FileSystemWrapper(FileSystem::Default()), callbacks_(callbacks), files_(files) {}
+    ~TableFileSystem() override { callbacks_.release_files(files_); }
+
+    const char* Name() const override { return "TableFileSystem"; }
+    IOStatus NewWritableFile(const std::string& path, const FileOptions& options, std::unique_ptr<FSWritableFile>* file,
+                             IODebugContext* context) override {
+        if (!callbacks_.is_table(path.c_str())) return target()->NewWritableFile(path, options, file, context);
+        void* writer = nullptr;
+        const int error_number = callbacks_.create_file(files_, path.c_str(), &writer);
+        if (error_number == 0) *file = std::make_unique<TableWriter>(callbacks_, writer, path);
+        return convert_error(error_number, path);
+    }
+    IOStatus DeleteFile(const std::string& path, const IOOptions& options, IODebugContext* context) override {
+        if (!callbacks_.is_table(path.c_str())) return target()->DeleteFile(path, options, context);
+        return convert_error(callbacks_.delete_file(files_, path.c_str()), path);
+    }
+
+  private:
+    Callbacks callbacks_;
+    const void* files_;
+};
+
+}  // namespace
+
+extern "C" rocksdb_env_t* coppicedb_create_env(const Callbacks* callbacks, const void* files) {
+    return new rocksdb_env_t{NewCompositeEnv(std::make_shared<TableFileSystem>(*callbacks, files)).release(), false};
+}

@@ -1,0 +1,79 @@
+//! The Rust side of `adapter.cc`.
+//!
+//! Invariant: the C++ side passes only pointers that it received from here, uses a writer on one thread at a time, and
+//! releases each pointer once. That is the safety condition of every callback.
+
+use std::ffi::{CStr, OsStr, c_char, c_int, c_void};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::{io, slice};
+
+use librocksdb_sys::rocksdb_env_t;
+use rocksdb::Env;
+
+use super::writer::TableWriter;
+use super::{FileKind, TableFiles};
+
+#[repr(C)]
+struct Callbacks {
+    is_table: unsafe extern "C" fn(*const c_char) -> bool,
+    create_file: unsafe extern "C" fn(*const c_void, *const c_char, *mut *mut c_void) -> c_int,
+    delete_file: unsafe extern "C" fn(*const c_void, *const c_char) -> c_int,
+    release_files: unsafe extern "C" fn(*const c_void),
+    append_data: unsafe extern "C" fn(*mut c_void, *const u8, usize) -> c_int,
+    finish_file: unsafe extern "C" fn(*mut c_void) -> c_int,
+    release_writer: unsafe extern "C" fn(*mut c_void),
+}
+
+unsafe extern "C" {
+    fn coppicedb_create_env(callbacks: &Callbacks, files: *const c_void) -> *mut rocksdb_env_t;
+}
+
+/// Returns an environment that writes and deletes table files through `files`.
+pub(crate) fn create_env(files: Arc<TableFiles>) -> Env {
+    let callbacks =
+        Callbacks { is_table, create_file, delete_file, release_files, append_data, finish_file, release_writer };
+    // SAFETY: the adapter copies `callbacks` and returns a new environment, which nothing else frees.
+    unsafe { Env::from_raw(coppicedb_create_env(&callbacks, Box::into_raw(Box::new(files)).cast())) }
+}
+
+fn convert_result(result: io::Result<()>) -> c_int {
+    result.map_or_else(|error| error.raw_os_error().unwrap_or(libc::EIO), |()| 0)
+}
+
+unsafe fn borrow_path<'a>(path: *const c_char) -> &'a Path {
+    Path::new(OsStr::from_bytes(unsafe { CStr::from_ptr(path) }.to_bytes()))
+}
+
+unsafe extern "C" fn is_table(path: *const c_char) -> bool {
+    FileKind::from_path(unsafe { borrow_path(path) }).is_some()
+}
+
+unsafe extern "C" fn create_file(files: *const c_void, path: *const c_char, output: *mut *mut c_void) -> c_int {
+    let (files, path, output) = unsafe { (&*files.cast::<Arc<TableFiles>>(), borrow_path(path), &mut *output) };
+    let result = TableWriter::create(Arc::clone(files), path);
+    convert_result(result.map(|writer| *output = Box::into_raw(Box::new(writer)).cast()))
+}
+
+unsafe extern "C" fn delete_file(files: *const c_void, path: *const c_char) -> c_int {
+    let (files, path) = unsafe { (&*files.cast::<Arc<TableFiles>>(), borrow_path(path)) };
+    convert_result(files.spares.retire_file(path))
+}
+
+unsafe extern "C" fn release_files(files: *const c_void) {
+    drop(unsafe { Box::from_raw(files.cast::<Arc<TableFiles>>().cast_mut()) });
+}
+
+unsafe extern "C" fn append_data(writer: *mut c_void, data: *const u8, size_bytes: usize) -> c_int {
+    let (writer, data) = unsafe { (&mut *writer.cast::<TableWriter>(), slice::from_raw_parts(data, size_bytes)) };
+    convert_result(writer.append_data(data))
+}
+
+unsafe extern "C" fn finish_file(writer: *mut c_void) -> c_int {
+    convert_result(unsafe { &mut *writer.cast::<TableWriter>() }.finish_file())
+}
+
+unsafe extern "C" fn release_writer(writer: *mut c_void) {
+    drop(unsafe { Box::from_raw(writer.cast::<TableWriter>()) });
+}

@@ -1,0 +1,116 @@
+//! Sets the rates of checkpoints, compactions and deletions.
+//!
+//! Each runs at about the rate of the log while it keeps up, and exponentially faster as it falls behind, so it settles
+//! at the rate that it needs. Nothing is limited while the log is idle.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use coppicedb_storage::WriteLoad;
+use parking_lot::Mutex;
+
+use super::FileKind;
+
+const MIB: f64 = (1 << 20) as f64;
+/// A log that is written more slowly is idle.
+const IDLE_BYTES_PER_SECOND: f64 = MIB / 8.0;
+const MIN_BYTES_PER_SECOND: f64 = 32.0 * MIB;
+const DELETION_BYTES_PER_SECOND: f64 = 256.0 * MIB;
+/// The rate grows by this factor for each unit of lag.
+const LAG_FACTOR: f64 = 16.0;
+const MAX_LAG: f64 = 2.0;
+/// The time constants of the two moving averages of the log's rate.
+const RECENT_SECONDS: f64 = 0.5;
+const SUSTAINED_SECONDS: f64 = 5.0;
+
+struct State {
+    reported_at: Instant,
+    log_bytes: u64,
+    recent_rate: f64,
+    sustained_rate: f64,
+    /// For each [`FileKind`]; zero or less while it keeps up.
+    lags: [f64; 2],
+    /// For each [`FileKind`], when its last step was due.
+    due_times: [Instant; 2],
+}
+
+impl State {
+    fn compute_rate(&self, kind: FileKind) -> f64 {
+        if self.recent_rate < IDLE_BYTES_PER_SECOND {
+            return f64::INFINITY;
+        }
+        self.recent_rate.max(MIN_BYTES_PER_SECOND) * LAG_FACTOR.powf(self.lags[kind as usize].clamp(0.0, MAX_LAG))
+    }
+}
+
+pub(crate) struct Pacing(Mutex<State>);
+
+impl Pacing {
+    pub fn new() -> Self {
+        let (reported_at, (log_bytes, recent_rate, sustained_rate, lags)) = (Instant::now(), Default::default());
+        let due_times = [reported_at; 2];
+        Self(Mutex::new(State { reported_at, log_bytes, recent_rate, sustained_rate, lags, due_times }))
+    }
+
+    /// `compaction_backlog` is the number of level 0 files over the number that starts a compaction.
+    pub fn update_rates(&self, now: Instant, load: WriteLoad, compaction_backlog: f64) {
+        let state = &mut *self.0.lock();
+        let seconds = (now - state.reported_at).as_secs_f64().max(0.001);
+        let rate = (load.log_bytes - state.log_bytes) as f64 / seconds;
+        for (average, period) in
+            [(&mut state.recent_rate, RECENT_SECONDS), (&mut state.sustained_rate, SUSTAINED_SECONDS)]
+        {
+            *average += (rate - *average) * (1.0 - (-seconds / period).exp());
+        }
+        (state.reported_at, state.log_bytes) = (now, load.log_bytes);
+        state.lags = [2.0 * load.checkpoint_backlog - 1.0, compaction_backlog - 1.0];
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.0.lock().recent_rate < IDLE_BYTES_PER_SECOND
+    }
+
+    /// Returns the log's bytes per second over the last seconds, or zero if it is idle.
+    pub(super) fn get_sustained_rate(&self) -> f64 {
+        let state = self.0.lock();
+        if state.recent_rate < IDLE_BYTES_PER_SECOND { 0.0 } else { state.sustained_rate }
+    }
+
+    /// Sleeps until the next step of `kind` is due. All compactions share one rate.
+    pub(super) fn wait_after_write(&self, kind: FileKind, size_bytes: u64) {
+        let (now, mut state) = (Instant::now(), self.0.lock());
+        let step_time = Duration::from_secs_f64(size_bytes as f64 / state.compute_rate(kind));
+        // RocksDB fills a buffer of several steps at once, so the next step can make up for one late one.
+        let due_at = (state.due_times[kind as usize] + step_time).max(now - step_time);
+        state.due_times[kind as usize] = due_at;
+        drop(state);
+        thread::sleep(due_at - now);
+    }
+
+    pub(super) fn wait_after_deletion(&self, size_bytes: u64) {
+        if !self.is_idle() {
+            thread::sleep(Duration::from_secs_f64(size_bytes as f64 / DELETION_BYTES_PER_SECOND));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_rates_follow_the_log_and_grow_with_the_backlog() {
+        let (pacing, mut now, mut log_bytes) = (Pacing::new(), Instant::now(), 0);
+        let mut measure_rates = |log_mib_per_second: u64, checkpoint_backlog, compaction_backlog| {
+            for _ in 0..20 {
+                (now, log_bytes) = (now + Duration::from_secs(1), log_bytes + (log_mib_per_second << 20));
+                pacing.update_rates(now, WriteLoad { log_bytes, checkpoint_backlog }, compaction_backlog);
+            }
+            [FileKind::Checkpoint, FileKind::Compaction].map(|kind| (pacing.0.lock().compute_rate(kind) / MIB).round())
+        };
+        assert_eq!(measure_rates(1, 0.1, 0.5), [32.0, 32.0]);
+        assert_eq!(measure_rates(50, 0.5, 1.0), [50.0, 50.0]);
+        assert_eq!(measure_rates(50, 1.0, 1.5), [800.0, 200.0]);
+        assert_eq!(measure_rates(0, 0.0, 1.0), [f64::INFINITY; 2]);
+    }
+}
