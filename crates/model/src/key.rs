@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// Part of the storage format: another seed would move every key.
 const HASH_SEED: u64 = 0x636f_7070_6963_6531;
-const POSITION_BYTES: usize = 12;
+/// The size of a [`KeyPosition`] at the start of a key.
+pub const POSITION_BYTES: usize = 12;
 const HEADER_BYTES: usize = POSITION_BYTES + 2;
 
 /// An encoded item key, or a range boundary. A boundary can be any byte string that starts with a table id.
@@ -55,7 +56,13 @@ impl KeyPosition {
 
     /// Returns the boundary that precedes every key at this position.
     pub fn to_boundary(self) -> Key {
-        [&self.table_id.0.to_be_bytes()[..], &self.hash.to_be_bytes()].concat().into()
+        Bytes::copy_from_slice(&self.to_bytes())
+    }
+
+    /// Like [`Self::to_boundary`], without an allocation.
+    pub fn to_bytes(self) -> [u8; POSITION_BYTES] {
+        let bytes = (u128::from(self.table_id.0) << 64 | u128::from(self.hash)).to_be_bytes();
+        *bytes.last_chunk().expect("a position is shorter than 16 bytes")
     }
 }
 

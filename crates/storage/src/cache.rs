@@ -1,19 +1,21 @@
-//! A byte-bounded cache of values, with CLOCK eviction.
+//! A byte-bounded cache of values and key lists, with CLOCK eviction.
 //!
-//! Invariant: a value that the cache returns is the store's current one, because every write passes through it.
+//! Invariant: a value that the cache returns is the store's current one, and a key list lacks no key of its range,
+//! because every write passes through the cache. A list can name a key of a deleted range, which then has no value.
 //! Only spaces that are read are cached, so a follower's writes cost no lookup and take no memory from the leaders.
 //! A range deletion cannot enumerate a hash table, so it is recorded with an epoch and checked at lookup.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use coppicedb_model::KeyRange;
+use coppicedb_model::{KeyPosition, KeyRange};
 use hashbrown::HashTable;
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::SpaceId;
 use crate::arena::InlineKey;
+use crate::key_list::{KeyList, find_shared_position};
 use crate::write_buffer::get_entry_bytes;
 
 /// The index is preallocated for entries of this size, because growing it stalls the core thread.
@@ -32,8 +34,20 @@ fn widen_hash(hash: u32) -> u64 {
     u64::from(hash).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SlotKind {
+    Value,
+    /// Its key is the position that the listed keys share.
+    KeyList,
+}
+
+/// Identifies a slot.
+#[derive(Clone, Copy)]
+struct SlotKey<'a>(SlotKind, SpaceId, &'a [u8]);
+
 struct Slot {
     hash: u32,
+    kind: SlotKind,
     space: SpaceId,
     key: InlineKey,
     value: Bytes,
@@ -55,6 +69,7 @@ struct SpaceState {
     first_epoch: u64,
     /// Each range invalidates the entries of earlier epochs that it contains.
     deleted_ranges: VecDeque<(u64, KeyRange)>,
+    has_key_lists: bool,
 }
 
 pub(crate) struct ItemCache {
@@ -96,62 +111,65 @@ impl ItemCache {
         self.evict_excess();
     }
 
-    pub fn get(&mut self, space: SpaceId, key: &[u8]) -> Option<Bytes> {
-        let Some(index) = self.find_index(space, key) else {
-            self.register_space(space);
-            return None;
-        };
-        let slot = self.slots[index].as_mut()?;
-        let is_valid = slot.epoch == self.epoch
-            || self.spaces.get(&space).is_some_and(|state| {
-                let mut later_ranges = state.deleted_ranges.iter().rev().take_while(|(epoch, _)| *epoch > slot.epoch);
-                slot.epoch >= state.first_epoch && !later_ranges.any(|(_, range)| range.contains(key))
-            });
-        if !is_valid {
-            self.remove_slot(index);
-            return None;
+    /// Returns `None` if the cache does not know, and `Some(None)` if `key` is absent.
+    pub fn get(&mut self, space: SpaceId, key: &[u8]) -> Option<Option<Bytes>> {
+        if let Some(slot) = self.find_valid_slot(SlotKey(SlotKind::Value, space, key)) {
+            slot.is_referenced = true;
+            return Some(Some(slot.value.clone()));
         }
-        slot.epoch = self.epoch;
+        let has_key_lists = self.register_space(space).has_key_lists;
+        (has_key_lists && self.find_key_list(space, key)?.is_absent(key)).then_some(None)
+    }
+
+    /// Returns all entries of `range` in ascending order, if a key list covers it and every value is cached.
+    pub fn get_range(&mut self, space: SpaceId, range: &KeyRange) -> Option<Vec<(Bytes, Bytes)>> {
+        let position = find_shared_position(range)?.to_bytes();
+        let slot = self.find_valid_slot(SlotKey(SlotKind::KeyList, space, &position))?;
         slot.is_referenced = true;
-        Some(slot.value.clone())
+        let list = KeyList(slot.value.clone());
+        list.list_keys(range)?.map(|key| Some((list.0.slice_ref(key), self.get(space, key)??))).collect()
     }
 
-    /// Adds `key`, which must not be cached. `value` must not be a slice of a larger allocation.
+    /// Sets the value of `key`. `value` must not be a slice of a larger allocation.
     pub fn insert(&mut self, space: SpaceId, key: &[u8], value: Bytes) {
-        let (hash, epoch) = (self.compute_hash(space, key), self.epoch);
         self.register_space(space);
-        let slot = Slot { hash, space, key: InlineKey::from_slice(key), value, epoch, is_referenced: false };
-        self.size_bytes += slot.get_size_bytes();
-        let index = self.free_indexes.pop().unwrap_or_else(|| {
-            self.slots.push(None);
-            (self.slots.len() - 1) as u32
-        });
-        self.slots[index as usize] = Some(slot);
-        self.table
-            .insert_unique(widen_hash(hash), TableEntry { hash, slot_index: index }, |entry| widen_hash(entry.hash));
-        self.evict_excess();
+        self.store_slot(SlotKey(SlotKind::Value, space, key), value);
     }
 
-    /// Records a put. An uncached key is added only while there is room, so a write that nobody reads evicts nothing.
+    /// Adds all `entries` of `range`, whose keys share a position. They are in ascending order.
+    pub fn insert_range(&mut self, space: SpaceId, range: &KeyRange, entries: Vec<(InlineKey, Bytes)>) {
+        self.register_space(space).has_key_lists = true;
+        let list = KeyList::new(range, entries.iter().map(|(key, _)| &key[..]));
+        entries.into_iter().for_each(|(key, value)| self.store_slot(SlotKey(SlotKind::Value, space, &key), value));
+        self.store_slot(SlotKey(SlotKind::KeyList, space, &KeyPosition::from_key(&range.start).to_bytes()), list.0);
+    }
+
+    /// Records a put. An uncached key outside the key lists is added only while there is room, so a write that nobody
+    /// reads evicts nothing.
     pub fn update(&mut self, space: SpaceId, key: &[u8], value: &[u8]) {
         if !self.spaces.contains_key(&space) {
             return;
         }
-        if let Some(slot) = self.find_index(space, key).and_then(|index| self.slots[index].as_mut()) {
-            self.size_bytes -= slot.get_size_bytes();
-            (slot.value, slot.epoch) = (Bytes::copy_from_slice(value), self.epoch);
-            self.size_bytes += slot.get_size_bytes();
-            self.evict_excess();
-        } else if self.size_bytes + value.len() < self.capacity_bytes / 8 * 7 {
+        let slot_key = SlotKey(SlotKind::Value, space, key);
+        if self.find_valid_slot(slot_key).is_some()
+            || self.update_key_list(space, key, true)
+            || self.size_bytes + value.len() < self.capacity_bytes / 8 * 7
+        {
+            self.store_slot(slot_key, Bytes::copy_from_slice(value));
+        }
+    }
+
+    /// Records a put of a key that was absent. It is cached only if it enters a key list.
+    pub fn record_new_key(&mut self, space: SpaceId, key: &[u8], value: &[u8]) {
+        if self.update_key_list(space, key, true) {
             self.insert(space, key, Bytes::copy_from_slice(value));
         }
     }
 
     pub fn delete(&mut self, space: SpaceId, key: &[u8]) {
-        if self.spaces.contains_key(&space)
-            && let Some(index) = self.find_index(space, key)
-        {
-            self.remove_slot(index);
+        if self.spaces.contains_key(&space) {
+            self.remove_key(SlotKey(SlotKind::Value, space, key));
+            self.update_key_list(space, key, false);
         }
     }
 
@@ -173,21 +191,83 @@ impl ItemCache {
         self.spaces.retain(|space, _| !spaces.contains(space));
     }
 
-    fn register_space(&mut self, space: SpaceId) {
-        self.spaces.entry(space).or_insert_with(|| SpaceState { first_epoch: self.epoch, ..SpaceState::default() });
+    fn register_space(&mut self, space: SpaceId) -> &mut SpaceState {
+        self.spaces.entry(space).or_insert_with(|| SpaceState { first_epoch: self.epoch, ..SpaceState::default() })
     }
 
-    fn compute_hash(&self, space: SpaceId, key: &[u8]) -> u32 {
-        xxh3_64_with_seed(key, self.seed ^ space.0) as u32
+    fn find_key_list(&mut self, space: SpaceId, key: &[u8]) -> Option<KeyList> {
+        self.spaces.get(&space).filter(|state| state.has_key_lists)?;
+        let slot = self.find_valid_slot(SlotKey(SlotKind::KeyList, space, &KeyPosition::from_key(key).to_bytes()))?;
+        Some(KeyList(slot.value.clone()))
     }
 
-    fn find_index(&self, space: SpaceId, key: &[u8]) -> Option<usize> {
-        let hash = self.compute_hash(space, key);
+    /// Adds `key` to the list that covers it, or removes it. Returns whether that changed a list.
+    fn update_key_list(&mut self, space: SpaceId, key: &[u8], is_present: bool) -> bool {
+        let Some(list) = self.find_key_list(space, key).and_then(|list| list.change_key(key, is_present)) else {
+            return false;
+        };
+        let slot_key = SlotKey(SlotKind::KeyList, space, &KeyPosition::from_key(key).to_bytes());
+        if is_present && list.is_too_long() {
+            self.remove_key(slot_key);
+        } else {
+            self.store_slot(slot_key, list.0);
+        }
+        true
+    }
+
+    fn compute_hash(&self, SlotKey(kind, space, key): SlotKey<'_>) -> u32 {
+        (xxh3_64_with_seed(key, self.seed ^ space.0) as u32).wrapping_add(kind as u32)
+    }
+
+    fn find_index(&self, slot_key @ SlotKey(kind, space, key): SlotKey<'_>) -> Option<usize> {
+        let hash = self.compute_hash(slot_key);
         let is_match = |entry: &TableEntry| {
             let slot = &self.slots[entry.slot_index as usize];
-            entry.hash == hash && slot.as_ref().is_some_and(|slot| slot.space == space && *slot.key == *key)
+            entry.hash == hash
+                && slot.as_ref().is_some_and(|slot| (slot.kind, slot.space) == (kind, space) && *slot.key == *key)
         };
         self.table.find(widen_hash(hash), is_match).map(|entry| entry.slot_index as usize)
+    }
+
+    /// Removes the slot if a deletion has invalidated it.
+    fn find_valid_slot(&mut self, slot_key @ SlotKey(_, space, key): SlotKey<'_>) -> Option<&mut Slot> {
+        let index = self.find_index(slot_key)?;
+        let slot_epoch = std::mem::replace(&mut self.slots[index].as_mut()?.epoch, self.epoch);
+        let is_valid = slot_epoch == self.epoch
+            || self.spaces.get(&space).is_some_and(|state| {
+                let mut later_ranges = state.deleted_ranges.iter().rev().take_while(|(epoch, _)| *epoch > slot_epoch);
+                slot_epoch >= state.first_epoch && !later_ranges.any(|(_, range)| range.contains(key))
+            });
+        if !is_valid {
+            self.remove_slot(index);
+        }
+        self.slots[index].as_mut()
+    }
+
+    fn store_slot(&mut self, slot_key @ SlotKey(kind, space, key): SlotKey<'_>, value: Bytes) {
+        let epoch = self.epoch;
+        if let Some(slot) = self.find_index(slot_key).and_then(|index| self.slots[index].as_mut()) {
+            self.size_bytes -= slot.get_size_bytes();
+            (slot.value, slot.epoch) = (value, epoch);
+            self.size_bytes += slot.get_size_bytes();
+        } else {
+            let hash = self.compute_hash(slot_key);
+            let slot = Slot { hash, kind, space, key: InlineKey::from_slice(key), value, epoch, is_referenced: false };
+            self.size_bytes += slot.get_size_bytes();
+            let slot_index = self.free_indexes.pop().unwrap_or_else(|| {
+                self.slots.push(None);
+                (self.slots.len() - 1) as u32
+            });
+            self.slots[slot_index as usize] = Some(slot);
+            self.table.insert_unique(widen_hash(hash), TableEntry { hash, slot_index }, |entry| widen_hash(entry.hash));
+        }
+        self.evict_excess();
+    }
+
+    fn remove_key(&mut self, slot_key: SlotKey<'_>) {
+        if let Some(index) = self.find_index(slot_key) {
+            self.remove_slot(index);
+        }
     }
 
     fn remove_slot(&mut self, index: usize) {

@@ -13,6 +13,7 @@ mod checkpoint;
 mod config;
 mod disk;
 mod error;
+mod key_list;
 mod log;
 mod marker;
 pub mod memory;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use coppicedb_model::{Direction, KeyRange};
+use coppicedb_model::{Direction, KeyRange, POSITION_BYTES};
 
 use crate::{SnapshotCursor, SpaceId, Storage, StoreSnapshot};
 
@@ -14,9 +14,11 @@ const SPACE_COUNT: u64 = 4;
 #[derive(Clone, Debug, Default)]
 pub struct StoreModel(BTreeMap<(SpaceId, Bytes), Bytes>);
 
-/// Keys are few and are prefixes of each other, so operations collide and meet at range boundaries.
+/// Keys are few and are prefixes of each other, so operations collide and meet at range boundaries. Half of them
+/// share a position, as the items of one hash key do.
 fn generate_key(rng: &mut fastrand::Rng) -> Bytes {
-    (0..rng.usize(..4)).map(|_| [0, 1, 0xff][rng.usize(..3)]).collect()
+    let position = std::iter::repeat_n(1, if rng.bool() { POSITION_BYTES } else { 0 });
+    position.chain((0..rng.usize(..4)).map(|_| [0, 1, 0xff][rng.usize(..3)])).collect()
 }
 
 fn generate_range(rng: &mut fastrand::Rng) -> KeyRange {

@@ -194,6 +194,7 @@ fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
         ("store_engine_reads_total", storage.engine_read_count, "Point reads that reached RocksDB."),
         ("store_prefetches_total", storage.prefetch_count, "Reads that another thread fetched from the disk."),
         ("store_scans_total", storage.scan_count, "Range reads of the store."),
+        ("store_cached_scans_total", storage.cached_scan_count, "Range reads that the item cache answered."),
         ("cache_bytes", storage.cache_bytes, "Memory of the item cache."),
         ("write_buffer_bytes", storage.write_buffer_bytes, "Memory of the write buffers."),
         ("disk_used_bytes", storage.used_disk_bytes, "Disk space of the log and the store."),

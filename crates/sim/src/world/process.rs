@@ -160,6 +160,7 @@ impl Process {
             ("detour started", metrics.peers.detour_count),
             ("frame forwarded", metrics.peers.forwarded_frame_count),
             ("prefetch", metrics.storage.prefetch_count),
+            ("scan from the cache", metrics.storage.cached_scan_count),
             ("checkpoint", metrics.storage.checkpoint_count),
         ]
     }

@@ -8,8 +8,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange, get_next_key};
 
+use crate::arena::InlineKey;
+use crate::key_list::{MAX_KEY_COUNT, find_shared_position};
 use crate::store::Layers;
 use crate::{SpaceId, Storage, StoreSnapshot, Visitor};
+
+/// A scan that returns more is not cached.
+const MAX_CACHED_SCAN_BYTES: usize = 512 << 10;
 
 impl Storage {
     /// Returns the value of `key`. After an engine error the result is meaningless and [`Self::get_failure`] is set.
@@ -17,7 +22,7 @@ impl Storage {
         self.counters.get_count += 1;
         if let Some(value) = self.cache.get(space, key) {
             self.counters.cache_hit_count += 1;
-            return Some(value);
+            return value;
         }
         let value = match self.layers.get_buffered(space, key) {
             Some(value) => Bytes::copy_from_slice(value?),
@@ -44,8 +49,37 @@ impl Storage {
     }
 
     /// Visits the entries of `range` in order until `visit` returns false. Errors are latched as in [`Self::get`].
+    /// A short range within one hash key is cached once it has been read to its end.
     pub fn scan(&mut self, space: SpaceId, range: &KeyRange, direction: Direction, visit: &mut Visitor<'_>) {
         self.counters.scan_count += 1;
+        if range.is_empty() || find_shared_position(range).is_none() {
+            return self.scan_layers(space, range, direction, visit);
+        }
+        if let Some(mut entries) = self.cache.get_range(space, range) {
+            self.counters.cached_scan_count += 1;
+            reverse_if_backward(&mut entries, direction);
+            entries.iter().all(|(key, value)| visit(key, value));
+            return;
+        }
+        let (mut entries, mut size_bytes) = (Some(Vec::new()), 0);
+        self.scan_layers(space, range, direction, &mut |key, value| {
+            let should_continue = visit(key, value);
+            size_bytes += value.len();
+            entries.take_if(|entries| {
+                !should_continue || entries.len() == MAX_KEY_COUNT || size_bytes > MAX_CACHED_SCAN_BYTES
+            });
+            entries
+                .iter_mut()
+                .for_each(|entries| entries.push((InlineKey::from_slice(key), Bytes::copy_from_slice(value))));
+            should_continue
+        });
+        if let Some(mut entries) = entries {
+            reverse_if_backward(&mut entries, direction);
+            self.cache.insert_range(space, range, entries);
+        }
+    }
+
+    fn scan_layers(&mut self, space: SpaceId, range: &KeyRange, direction: Direction, visit: &mut Visitor<'_>) {
         let mut empty_range = None;
         let skipped_count = self.layers.scan(space, range, direction, &mut |key, value| {
             empty_range.get_or_insert_with(|| match direction {
@@ -82,6 +116,7 @@ impl Storage {
     /// Sets `key`, which must be absent, to `value`. If it is deleted before the next checkpoint, the engine never
     /// sees it.
     pub fn insert_new(&mut self, space: SpaceId, key: &[u8], value: &[u8]) {
+        self.cache.record_new_key(space, key, value);
         self.layers.active.insert_new(space, key, value);
     }
 
@@ -135,5 +170,11 @@ impl Storage {
             failure: Arc::clone(&self.layers.failure),
         };
         StoreSnapshot { layers, spaces }
+    }
+}
+
+fn reverse_if_backward<T>(entries: &mut [T], direction: Direction) {
+    if direction == Direction::Backward {
+        entries.reverse();
     }
 }

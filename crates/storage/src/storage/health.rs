@@ -33,6 +33,8 @@ pub struct StorageStatistics {
     pub engine_read_count: u64,
     /// Range reads.
     pub scan_count: u64,
+    /// Range reads that the item cache answered.
+    pub cached_scan_count: u64,
     /// Runs of deleted keys that a scan replaced with a range deletion.
     pub collapsed_range_count: u64,
     /// Reads that were passed to another thread.

@@ -107,7 +107,9 @@ impl Storage {
 
     /// Like [`Self::prefetch_values`], for the entries of a scan.
     pub fn prefetch_range(&mut self, space: SpaceId, extent: impl FnOnce() -> ScanExtent, tag: PrefetchTag) -> bool {
-        let extent = self.should_prefetch().then(extent).and_then(|extent| {
+        let extent =
+            self.should_prefetch().then(extent).filter(|extent| self.cache.get_range(space, &extent.range).is_none());
+        let extent = extent.and_then(|extent| {
             let range = self.layers.frozen.trim_range(space, self.layers.active.trim_range(space, extent.range)?)?;
             Some(ScanExtent { range, ..extent })
         });
