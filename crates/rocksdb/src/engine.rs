@@ -21,7 +21,8 @@ use smallvec::SmallVec;
 
 use crate::file_system::{DirectoryLock, ignore_not_found, read_volume_usage};
 use crate::options::{
-    BACKLOG_FACTOR, MAX_COMPACTION_TRIGGER, compute_compaction_trigger, compute_file_bytes, create_options,
+    BACKLOG_FACTOR, MAX_COMPACTION_TRIGGER, PREFIX_BYTES, compute_base_level_bytes, compute_compaction_trigger,
+    compute_file_bytes, create_options,
 };
 use crate::range_compactor::RangeCompactor;
 use crate::read_monitor::ReadMonitor;
@@ -139,9 +140,12 @@ impl RocksEngine {
         direction: Direction,
         visit: &mut Visitor<'_>,
     ) -> Result<usize, StorageError> {
-        let start = encode_key(space, &range.start);
+        let (start, end) = (encode_key(space, &range.start), encode_key(space, &range.end));
+        // A forward scan of one hash key skips the files whose filters lack it.
+        let has_one_prefix = start.get(..PREFIX_BYTES).is_some_and(|prefix| end.starts_with(prefix));
+        options.set_prefix_same_as_start(has_one_prefix && direction == Direction::Forward);
         options.set_iterate_lower_bound(&start[..]);
-        options.set_iterate_upper_bound(&encode_key(space, &range.end)[..]);
+        options.set_iterate_upper_bound(&end[..]);
         options.set_background_purge_on_iterator_cleanup(true);
         let mut iterator = self.database.raw_iterator_opt(options);
         let mut perf_context = PerfContext::default();
@@ -195,8 +199,8 @@ impl RocksEngine {
     fn adjust_compaction(&self, free_bytes: u64) -> Result<(), StorageError> {
         let trigger = compute_compaction_trigger(self.config.write_buffer_bytes, free_bytes);
         if trigger != self.compaction_trigger.load(Ordering::Relaxed) {
-            let [file_count, base_bytes] =
-                [trigger, trigger * self.config.write_buffer_bytes].map(|value| value.to_string());
+            let [file_count, base_bytes] = [trigger, compute_base_level_bytes(self.config.write_buffer_bytes, trigger)]
+                .map(|value| value.to_string());
             let options =
                 [("level0_file_num_compaction_trigger", &*file_count), ("max_bytes_for_level_base", &base_bytes)];
             self.database.set_options(&options).map_err(|error| self.classify_error(error))?;

@@ -1,12 +1,18 @@
 //! RocksDB's settings. `journal/017-engine-settings.md` has the measurements behind them.
 
+use coppicedb_model::POSITION_BYTES;
+use coppicedb_storage::SpaceId;
 use rocksdb::{BlockBasedOptions, DBCompressionType, LogLevel, Options};
 
 const MIB: u64 = 1 << 20;
 /// Level 0 files, one for each checkpoint, at which a compaction starts on a volume with ample free space.
-pub(crate) const MAX_COMPACTION_TRIGGER: u64 = 8;
+pub(crate) const MAX_COMPACTION_TRIGGER: u64 = 12;
 /// Multiple of the compaction trigger at which the node sheds writes.
 pub(crate) const BACKLOG_FACTOR: u64 = 3;
+/// The level below level 0 holds up to this many times as much. A further level would not write less before that.
+const BASE_LEVEL_FACTOR: u64 = 2;
+/// The filters also hold this prefix of each key, which the items of one hash key share.
+pub(crate) const PREFIX_BYTES: usize = size_of::<SpaceId>() + POSITION_BYTES;
 
 /// `checkpoint_bytes` is the usual size of a checkpoint.
 pub(crate) fn create_options(checkpoint_bytes: u64) -> Options {
@@ -17,7 +23,9 @@ pub(crate) fn create_options(checkpoint_bytes: u64) -> Options {
     // item cache shrinks to make room for them.
     table_options.disable_cache();
 
-    let mut options = Options::default();
+    // Only an iterator that asks for it uses the prefix.
+    let prefix_options = format!("prefix_extractor=rocksdb.CappedPrefix.{PREFIX_BYTES};prefix_seek_opt_in_only=true");
+    let mut options = Options::default().get_options_from_string(prefix_options).expect("RocksDB has these options");
     options.create_if_missing(true);
     options.set_block_based_table_factory(&table_options);
     options.set_compression_type(DBCompressionType::None);
@@ -25,7 +33,7 @@ pub(crate) fn create_options(checkpoint_bytes: u64) -> Options {
     options.set_target_file_size_base(compute_file_bytes(checkpoint_bytes));
     options.set_max_compaction_bytes((2 * checkpoint_bytes).max(8 * MIB));
     options.set_level_zero_file_num_compaction_trigger(MAX_COMPACTION_TRIGGER as i32);
-    options.set_max_bytes_for_level_base(MAX_COMPACTION_TRIGGER * checkpoint_bytes);
+    options.set_max_bytes_for_level_base(compute_base_level_bytes(checkpoint_bytes, MAX_COMPACTION_TRIGGER));
     // The node sheds load itself. RocksDB would block the checkpoint thread.
     options.set_level_zero_slowdown_writes_trigger(1 << 20);
     options.set_level_zero_stop_writes_trigger(1 << 20);
@@ -50,9 +58,14 @@ pub(crate) fn compute_file_bytes(checkpoint_bytes: u64) -> u64 {
     (checkpoint_bytes / 4).max(2 * MIB)
 }
 
-/// Returns how many checkpoints accumulate in level 0 before a compaction, and fit in the level below.
+/// Returns the capacity of the level below level 0.
+pub(crate) fn compute_base_level_bytes(checkpoint_bytes: u64, compaction_trigger: u64) -> u64 {
+    BASE_LEVEL_FACTOR * compaction_trigger * checkpoint_bytes
+}
+
+/// Returns how many checkpoints accumulate in level 0 before a compaction.
 ///
 /// That compaction needs free space for both levels, so they shrink as the volume fills.
 pub(crate) fn compute_compaction_trigger(checkpoint_bytes: u64, free_bytes: u64) -> u64 {
-    (free_bytes / ((BACKLOG_FACTOR + 1) * checkpoint_bytes)).clamp(1, MAX_COMPACTION_TRIGGER)
+    (free_bytes / ((BACKLOG_FACTOR + BASE_LEVEL_FACTOR) * checkpoint_bytes)).clamp(1, MAX_COMPACTION_TRIGGER)
 }
