@@ -31,7 +31,7 @@ struct Process {
     opened: Opened,
     store: StoreModel,
     log_job: Option<LogJob>,
-    checkpoint_job: Option<CheckpointJob>,
+    checkpoint_jobs: Vec<CheckpointJob>,
     events: Vec<StorageEvent>,
     snapshot: Option<(StoreSnapshot, Range<SpaceId>, StoreModel)>,
     /// The record count when the marker was enabled.
@@ -71,7 +71,7 @@ impl Machine {
             opened,
             store: checkpoint.store,
             log_job: None,
-            checkpoint_job: None,
+            checkpoint_jobs: Vec::new(),
             events: Vec::new(),
             snapshot: None,
             marker_record_count: None,
@@ -100,11 +100,11 @@ impl Machine {
             }
             55..65 => {
                 process.log_job = process.log_job.take().or(storage.take_log_job());
-                process.checkpoint_job = process.checkpoint_job.take().or(storage.take_checkpoint_job());
+                process.checkpoint_jobs.extend(storage.take_checkpoint_job());
             }
             65..72 => process.events.extend(process.log_job.take().map(|job| process.opened.log_worker.run(job))),
             72..79 => {
-                let job = process.checkpoint_job.take();
+                let job = process.checkpoint_jobs.pop();
                 process.events.extend(job.map(|job| process.opened.checkpoint_worker.run(job)));
             }
             79..90 if !process.events.is_empty() => {

@@ -15,7 +15,7 @@ struct Process {
     log_worker: LogWorker,
     checkpoint_worker: CheckpointWorker,
     log_job: Option<(MonotonicTime, LogJob)>,
-    checkpoint_job: Option<(MonotonicTime, CheckpointJob)>,
+    checkpoint_jobs: Vec<(MonotonicTime, CheckpointJob)>,
     inbox: Vec<(NodeId, Option<ReplicaMessage>)>,
     operations: Vec<PendingOperation>,
 }
@@ -64,9 +64,9 @@ impl Machine {
             host.get_storage_mut().handle_event(log_worker.run(job));
             self.node_id = host.get_node_id();
         }
-        let (log_job, checkpoint_job, inbox, operations) = Default::default();
+        let (log_job, checkpoint_jobs, inbox, operations) = Default::default();
         self.process =
-            Some(Process { host, log_worker, checkpoint_worker, log_job, checkpoint_job, inbox, operations });
+            Some(Process { host, log_worker, checkpoint_worker, log_job, checkpoint_jobs, inbox, operations });
     }
 
     /// Jobs in flight are cut off at a random operation.
@@ -76,7 +76,7 @@ impl Machine {
         if let Some((_, job)) = process.log_job {
             process.log_worker.run(job);
         }
-        if let Some((_, job)) = process.checkpoint_job {
+        for (_, job) in process.checkpoint_jobs {
             process.checkpoint_worker.run(job);
         }
     }
@@ -108,7 +108,7 @@ impl Machine {
             host.get_storage_mut().handle_event(process.log_worker.run(job));
             has_input = true;
         }
-        if let Some((_, job)) = process.checkpoint_job.take_if(|job| is_finished(job.0)) {
+        for (_, job) in process.checkpoint_jobs.extract_if(.., |job| is_finished(job.0)) {
             host.get_storage_mut().handle_event(process.checkpoint_worker.run(job));
             has_input = true;
         }
@@ -125,8 +125,8 @@ impl Machine {
         if let Some(job) = host.get_storage_mut().take_log_job() {
             process.log_job = Some((now + self.max_sync_latency.mul_f64(rng.f64()), job));
         }
-        if let Some(job) = host.get_storage_mut().take_checkpoint_job() {
-            process.checkpoint_job = Some((now + self.max_sync_latency.mul_f64(10.0 * rng.f64()), job));
+        while let Some(job) = host.get_storage_mut().take_checkpoint_job() {
+            process.checkpoint_jobs.push((now + self.max_sync_latency.mul_f64(10.0 * rng.f64()), job));
         }
 
         let mut changed_groups = Vec::new();
