@@ -19,6 +19,7 @@ pub(crate) enum RecordKey {
     Node(NodeId),
     Group(GroupId),
     Table(TableId),
+    DeletedTable(TableId),
 }
 
 /// A record, or its tombstone if the value is `None`.
@@ -27,6 +28,7 @@ pub(crate) enum Record {
     Node(NodeId, Option<NodeRecord>),
     Group(GroupId, Option<GroupRecord>),
     Table(TableId, Option<Arc<TableRecord>>),
+    DeletedTable(TableId, Option<Arc<str>>),
 }
 
 impl Record {
@@ -35,6 +37,7 @@ impl Record {
             RecordKey::Node(id) => Self::Node(id, map.nodes.get(&id).cloned()),
             RecordKey::Group(id) => Self::Group(id, map.groups.get(&id).cloned()),
             RecordKey::Table(id) => Self::Table(id, map.tables.get(&id).cloned()),
+            RecordKey::DeletedTable(id) => Self::DeletedTable(id, map.deleted_tables.get(&id).cloned()),
         }
     }
 
@@ -43,6 +46,7 @@ impl Record {
             Self::Node(id, _) => RecordKey::Node(*id),
             Self::Group(id, _) => RecordKey::Group(*id),
             Self::Table(id, _) => RecordKey::Table(*id),
+            Self::DeletedTable(id, _) => RecordKey::DeletedTable(*id),
         }
     }
 
@@ -60,6 +64,7 @@ impl Record {
             Self::Node(id, node) => write_entry(&mut map.nodes, id, node),
             Self::Group(id, group) => write_entry(&mut map.groups, id, group),
             Self::Table(id, table) => write_entry(&mut map.tables, id, table),
+            Self::DeletedTable(id, name) => write_entry(&mut map.deleted_tables, id, name),
         }
     }
 }
@@ -67,7 +72,8 @@ impl Record {
 pub(crate) fn list_record_keys(map: &ClusterMap) -> impl Iterator<Item = RecordKey> + '_ {
     let nodes = map.nodes.keys().copied().map(RecordKey::Node);
     let groups = map.groups.keys().copied().map(RecordKey::Group);
-    nodes.chain(groups).chain(map.tables.keys().copied().map(RecordKey::Table))
+    let tables = map.tables.keys().copied().map(RecordKey::Table);
+    nodes.chain(groups).chain(tables).chain(map.deleted_tables.keys().copied().map(RecordKey::DeletedTable))
 }
 
 /// The fields of the map that are not records. Every delta has them.

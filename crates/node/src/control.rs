@@ -118,7 +118,7 @@ impl Node {
         self.respond(token, response.map(ClientResponse::Catalog).ok_or(error));
     }
 
-    fn respond(&mut self, token: u64, result: ClientResult) {
+    pub(crate) fn respond(&mut self, token: u64, result: ClientResult) {
         self.router.get_output_mut().responses.push((token, result));
     }
 }

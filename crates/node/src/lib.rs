@@ -15,6 +15,7 @@ mod interface;
 mod links;
 mod node;
 mod peers;
+mod retries;
 mod stalls;
 
 pub use interface::*;

@@ -9,6 +9,7 @@ use crate::frame::{Deadline, Header, LinkMessage, Message, RelayPurpose, decode_
 use crate::groups::{GroupContext, IncomingRequest, LeadershipId, LedGroups, Requester};
 use crate::links::LinkEvent;
 use crate::peers::{Peers, RouterTransport};
+use crate::retries::RetryLookup;
 use crate::stalls::StallMonitor;
 use crate::{NodeConfig, NodeError, NodeMetrics, Output, PeerCounters};
 use coppicedb_controller::{AdminRequest, AdminResult, Agent, AgentConfig};
@@ -64,6 +65,7 @@ pub(crate) enum CallOrigin {
     Leader { id: LeadershipId, call_id: u64 },
     Agent { call_id: u64 },
     Catalog { token: u64, is_read: bool },
+    RetryLookup { index: usize },
 }
 
 /// One node of a cluster.
@@ -77,6 +79,7 @@ pub struct Node {
     pub(crate) peers: Peers,
     pub(crate) stalls: StallMonitor,
     pub(crate) call_origins: Slab<CallOrigin>,
+    pub(crate) retry_lookups: Slab<RetryLookup>,
     pub(crate) unsynced_agent_record: Option<LogSequence>,
     pub(crate) admin_responses: Vec<(u64, AdminResult)>,
     clock: HybridClock,
@@ -120,6 +123,7 @@ impl Node {
             peers: Peers::new(id, rng.u64(..)),
             stalls: StallMonitor::default(),
             call_origins: Slab::new(),
+            retry_lookups: Slab::new(),
             unsynced_agent_record: None,
             admin_responses: Vec::new(),
             clock: HybridClock::new(unix_time, now),
@@ -435,11 +439,19 @@ impl Node {
             self.router.refuse_request(token, &request, "the node is shutting down");
         } else if self.map.cluster_id == 0 {
             self.router.refuse_request(token, &request, "the node has not joined a cluster");
-        } else if let ClientRequest::Catalog(request) = request {
-            self.start_catalog_request(token, request, deadline);
         } else {
-            self.run_router(|router, context| router.submit_request(context, token, request, deadline));
+            match request {
+                ClientRequest::Catalog(request) => self.start_catalog_request(token, request, deadline),
+                ClientRequest::Write(write, call) if call.try_number > 1 => {
+                    self.start_retry(token, write, call, deadline)
+                }
+                request => self.route_request(token, request, deadline),
+            }
         }
+    }
+
+    pub(crate) fn route_request(&mut self, token: u64, request: ClientRequest, deadline: MonotonicTime) {
+        self.run_router(|router, context| router.submit_request(context, token, request, deadline));
     }
 
     /// Passes work between the node's components until none is left.
@@ -491,6 +503,7 @@ impl Node {
                 self.run_agent(|agent, now, _| agent.handle_call_result(now, call_id, result))
             }
             CallOrigin::Catalog { token, is_read } => self.finish_catalog_request(token, is_read, result),
+            CallOrigin::RetryLookup { index } => self.finish_lookup_call(index, result),
         }
     }
 

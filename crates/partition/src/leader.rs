@@ -120,6 +120,10 @@ impl GroupLeader for PartitionLeader {
                 let inspection = self.inspect_group(context, &request);
                 context.reply_durably(ticket, Ok(GroupResponse::Inspection(inspection)));
             }
+            GroupRequest::FindWrite { call_id } => {
+                let result = self.find_write_result(context.store, call_id);
+                context.reply_durably(ticket, Ok(result.map_or(GroupResponse::Done, GroupResponse::Write)));
+            }
             GroupRequest::Internal(payload) => self.handle_migration_request(context, ticket, &payload),
             request => {
                 let operation = Operation::new(request, deadline, self.intents.get_next_ordinal());

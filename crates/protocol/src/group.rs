@@ -158,6 +158,8 @@ pub enum GroupRequest {
     /// Makes the attempt's prepares that wait in a queue vote [`Vote::Conflict`]. It never touches an intent, so it is
     /// safe at any time. Answered by `Done`.
     Withdraw { attempt: Stamp, keys: Keys },
+    /// Asks for the retry record of a plain write, whatever its table. Answered by `Write`, or by `Done` if there is none.
+    FindWrite { call_id: u128 },
 }
 
 impl GroupRequest {

@@ -122,6 +122,8 @@ pub struct ClusterMap {
     pub groups: BTreeMap<GroupId, GroupRecord>,
     /// All tables, the ledger included.
     pub tables: BTreeMap<TableId, Arc<TableRecord>>,
+    /// The names of the tables that were deleted so recently that an SDK may still retry a write to them.
+    pub deleted_tables: BTreeMap<TableId, Arc<str>>,
 }
 
 impl ClusterMap {
@@ -133,6 +135,12 @@ impl ClusterMap {
     /// Returns whether the deletion of a table is complete. Until then, transactions on it may need to be resolved.
     pub fn is_table_deleted(&self, table_id: TableId) -> bool {
         table_id < self.next_table_id && !self.tables.contains_key(&table_id)
+    }
+
+    /// Returns whether an earlier try of a write to this table may have gone to another table with its name.
+    pub fn has_recent_predecessor(&self, table_id: TableId) -> bool {
+        let has_predecessor = |table: &Arc<TableRecord>| self.deleted_tables.values().any(|name| **name == table.name);
+        !self.deleted_tables.is_empty() && self.tables.get(&table_id).is_some_and(has_predecessor)
     }
 
     /// Returns the split thresholds of a table.

@@ -62,6 +62,7 @@ impl Resolver<'_> {
             GroupRequest::Validate { .. }
             | GroupRequest::Command(_)
             | GroupRequest::Inspect(_)
+            | GroupRequest::FindWrite { .. }
             | GroupRequest::Internal(_) => {}
         }
         targets

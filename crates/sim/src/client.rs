@@ -42,6 +42,13 @@ pub(crate) enum WriteOutcome {
     Unknown,
 }
 
+/// An acknowledged first try of a plain write.
+pub(crate) struct FirstTry {
+    call_id: u128,
+    response: ClientResponse,
+    record_expires_at: Duration,
+}
+
 fn convert_result(result: Option<ClientResult>, try_number: u32) -> Result<WriteOutcome> {
     Ok(match result {
         Some(Ok(ClientResponse::Write(Ok(receipt)))) => {
@@ -154,6 +161,24 @@ impl Simulation {
     pub async fn write_item(&self, write: ItemWrite) -> Result<WriteOutcome> {
         let call = CallIdentity { id: self.fork_rng().u128(..), try_number: 1 };
         self.execute_call(ClientRequest::Write(write, call)).await
+    }
+
+    pub async fn send_first_try(&self, write: ItemWrite) -> Option<FirstTry> {
+        let call = CallIdentity { id: self.fork_rng().u128(..), try_number: 1 };
+        let record_expires_at = self.compute_expiry(self.profile.partition.retry_record_lifetime);
+        let response = self.send_request(ClientRequest::Write(write, call), self.choose_deadline()).await?.ok()?;
+        Some(FirstTry { call_id: call.id, response, record_expires_at })
+    }
+
+    /// Sends the second try to the table that has replaced that of the first.
+    pub async fn retry_on_new_table(self, first_try: FirstTry, write: ItemWrite) -> Result<()> {
+        let FirstTry { call_id, response: expected, record_expires_at } = first_try;
+        let request = ClientRequest::Write(write, CallIdentity { id: call_id, try_number: 2 });
+        if let Some(Ok(response)) = self.send_request(request, self.choose_deadline().min(record_expires_at)).await {
+            self.count_branch("write retried on a new table");
+            ensure!(response == expected, "a retry on a new table got response={response:?}, expected={expected:?}");
+        }
+        Ok(())
     }
 
     pub fn build_transaction(&self, writes: Vec<ItemWrite>) -> WriteTransaction {

@@ -27,6 +27,7 @@ const BRANCH_NAMES: [&str; 15] = [
     "table deleted",
     "token reused",
     "write acknowledged to a retry",
+    "write retried on a new table",
     "write timed out",
 ];
 

@@ -8,16 +8,19 @@ use super::state::{read_call_response, write_call_response};
 use super::{Controller, HOLD_TIMEOUT, reply_confirmed};
 use crate::messages::ControllerResponse;
 use crate::topology::{list_active_data_groups, list_named_nodes};
-use crate::versioned_map::RecordKey;
+use crate::versioned_map::{Record, RecordKey};
 use coppicedb_model::{KeyAttribute, KeySchema, KeyType, TableId};
 use coppicedb_protocol::*;
-use std::{ops::Bound, sync::Arc};
+use std::{ops::Bound, sync::Arc, time::Duration};
 
 /// The name of [`TableId::LEDGER`] in admin requests. It is not a valid name for a user's table.
 pub const LEDGER_TABLE_NAME: &str = "system:ledger";
 
 /// Every node holds the whole catalog.
 const MAX_TABLE_COUNT: usize = 10_000;
+
+/// The five minutes of an SDK's retries, with a margin for a request's deadline and for the drift of clocks.
+const DELETED_NAME_LIFETIME: Duration = Duration::from_secs(310);
 
 /// An executed `Delete` whose reply waits briefly for the name to become free.
 pub(super) struct HeldDeletion {
@@ -176,7 +179,7 @@ impl Controller {
         reply_confirmed(context, ticket, &ControllerResponse::Catalog { response, map_version });
     }
 
-    pub(super) fn finish_deletions(&mut self) {
+    pub(super) fn finish_deletions(&mut self, now: MonotonicTime) {
         let map = self.state.get_map();
         let mut tables: Vec<_> = map.tables.values().filter(|table| table.is_deleting).cloned().collect();
         if tables.is_empty() {
@@ -188,6 +191,15 @@ impl Controller {
             .retain(|table| self.state.get_written().get_record_version(RecordKey::Table(table.id)) <= logged_version);
         for table in tables {
             self.state.remove_table(&table);
+            self.deletion_times.push_back((now, table.id));
+        }
+    }
+
+    pub(super) fn expire_deleted_names(&mut self, now: MonotonicTime) {
+        while let Some((_, table_id)) =
+            self.deletion_times.pop_front_if(|(time, _)| now - *time >= DELETED_NAME_LIFETIME)
+        {
+            self.state.put_record(Record::DeletedTable(table_id, None));
         }
     }
 

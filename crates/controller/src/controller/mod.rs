@@ -12,6 +12,7 @@ pub use catalog::LEDGER_TABLE_NAME;
 use crate::messages::{ControllerRequest, ControllerResponse, Update, Watch};
 use crate::planner::{LoadBalancer, Observations, PlacementMove, plan_placement};
 use crate::topology::{MIN_REPORT_INTERVAL, get_batch_interval, get_extra_report_interval, get_report_interval};
+use coppicedb_model::TableId;
 use coppicedb_protocol::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use state::MapState;
@@ -37,6 +38,8 @@ pub struct Controller {
     awaited_nodes: FxHashSet<NodeId>,
     watches: VecDeque<(MonotonicTime, Ticket, Watch)>,
     deletions: Vec<catalog::HeldDeletion>,
+    /// When this leader first saw each of the map's deleted tables, oldest first.
+    deletion_times: VecDeque<(MonotonicTime, TableId)>,
     is_fully_replicated: bool,
     /// Something has changed that can affect placement or a deletion.
     has_changed: bool,
@@ -47,8 +50,10 @@ pub struct Controller {
 impl Controller {
     /// Reads the controller's state. The first leader finds an empty store, and takes the map of its founding node.
     pub fn load(context: &mut LeaderContext<'_>) -> Self {
+        let state = MapState::load(context.store, context.map);
         Self {
-            state: MapState::load(context.store, context.map),
+            deletion_times: state.get_map().deleted_tables.keys().map(|&table_id| (context.now, table_id)).collect(),
+            state,
             observations: Observations::default(),
             group_reports: FxHashMap::default(),
             unsent_creations: FxHashMap::default(),
@@ -74,7 +79,8 @@ impl Controller {
         self.detect_failures(now);
         self.last_round_at = now;
         self.create_ledger_if_due();
-        self.finish_deletions();
+        self.finish_deletions(now);
+        self.expire_deleted_names(now);
 
         let has_changed = std::mem::take(&mut self.has_changed) || self.state.has_pending_changes();
         if has_changed || now - self.last_placement_at >= IDLE_PLACEMENT_INTERVAL {

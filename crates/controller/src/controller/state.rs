@@ -142,6 +142,7 @@ impl MapState {
     pub fn remove_table(&mut self, table: &TableRecord) {
         self.table_ids.remove(&table.name);
         self.put_record(Record::Table(table.id, None));
+        self.put_record(Record::DeletedTable(table.id, Some(table.name.as_str().into())));
     }
 }
 

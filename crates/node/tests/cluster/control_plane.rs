@@ -168,3 +168,29 @@ fn test_check_replicas_succeeds_after_a_node_misses_a_query() {
     let result = cluster.wait_for_admin_response(token);
     assert!(matches!(&result, Ok(AdminResponse::ReplicaCheck(check)) if check.is_consistent), "result={result:?}");
 }
+
+#[test]
+fn test_retry_does_not_apply_again_to_a_table_that_was_created_again() {
+    let mut cluster = Cluster::found_cluster(3, 80, |_, _| {});
+    let send_try = |cluster: &mut Cluster, table: &Table, id: u32, try_number| {
+        let call = CallIdentity { id: id.into(), try_number };
+        cluster.execute_request(1, ClientRequest::Write(table.create_write(id, 7), call)).unwrap()
+    };
+    let old_table = Table::create_table(&mut cluster);
+    old_table.split_and_migrate(&mut cluster, 0);
+    let responses: Vec<_> = (0..8).map(|id| send_try(&mut cluster, &old_table, id, 1)).collect();
+    let deletion = CatalogRequest::Delete { name: TABLE_NAME.into(), call_id: 1 };
+    cluster.execute_request(0, ClientRequest::Catalog(deletion)).unwrap();
+    cluster.advance_time(Duration::from_secs(1));
+    let table = Table::create_table(&mut cluster);
+    (0..3).for_each(|index| reboot_node(&mut cluster, index));
+    cluster.advance_time(Duration::from_secs(290));
+
+    assert_eq!((0..8).map(|id| send_try(&mut cluster, &table, id, 2)).collect::<Vec<_>>(), responses);
+    assert_eq!(table.read_items(&mut cluster, 0, 0..8), vec![None; 8]);
+    // The first try of this call never arrived.
+    send_try(&mut cluster, &table, 8, 2);
+    table.assert_values(&mut cluster, 0, 8..9, 7);
+    cluster.advance_time(Duration::from_secs(30));
+    assert!(cluster.get_node(1).get_map().deleted_tables.is_empty());
+}

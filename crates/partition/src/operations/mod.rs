@@ -96,7 +96,10 @@ impl PartitionLeader {
             GroupRequest::Decide { attempt, ledger_key, proposal } => {
                 self.try_decide(context, *attempt, ledger_key, *proposal)
             }
-            GroupRequest::Command(_) | GroupRequest::Inspect(_) | GroupRequest::Internal(_) => {
+            GroupRequest::Command(_)
+            | GroupRequest::Inspect(_)
+            | GroupRequest::Internal(_)
+            | GroupRequest::FindWrite { .. } => {
                 unreachable!("handle_request answers the requests that address no key")
             }
         }

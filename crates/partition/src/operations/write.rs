@@ -23,11 +23,18 @@ impl PartitionLeader {
             && self.intents.can_share_item(&write.key, &write.action, read_item(store, &write.key).as_ref())
     }
 
+    pub(crate) fn find_write_result(&self, store: &mut dyn GroupStore, call_id: u128) -> Option<WriteResult> {
+        match self.retry_records.find_record(store, RecordId::from_write_call(call_id))? {
+            Retained::Write(result) => Some(result),
+            _ => None,
+        }
+    }
+
     pub(super) fn try_write(&mut self, context: &mut LeaderContext<'_>, write: &ItemWrite, call_id: u128) -> TryResult {
         let ItemWrite { key, returned_items, .. } = write;
         self.check_ownership(context, [key], Purpose::Access)?;
         let record_id = RecordId::from_write_call(call_id);
-        if let Some(Retained::Write(result)) = self.retry_records.find_record(context.store, record_id) {
+        if let Some(result) = self.find_write_result(context.store, call_id) {
             context.counters.repeated_write_count += 1;
             return Ok((GroupResponse::Write(result), get_durable_barrier(context)));
         }
