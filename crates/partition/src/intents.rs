@@ -2,19 +2,23 @@
 //!
 //! Invariant: the intents on one item commute, so each can commit or abort whatever the others do.
 
-use crate::layout::{INTENTS, STAGED_ITEMS};
+use crate::intent_log::{Event, IntentLog, Pin, Slot};
+use crate::layout::STAGED_ITEMS;
 use crate::tree::Usage;
 use bytes::Bytes;
 use coppicedb_model::{Direction, Escrow, Item, Key, KeyRange, WriteAction};
-use coppicedb_protocol::{Effect, GroupStore, MonotonicTime, Stamp, Timestamp, decode_stored, encode};
+use coppicedb_protocol::{Effect, GroupStore, MonotonicTime, Stamp, Timestamp};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, hash_map::Entry};
 use std::ops::Bound::{Excluded, Included};
+use std::time::Duration;
 
 /// The escrow id of an action that is admitted and has no intent yet. Intents use their ordinals.
 const CANDIDATE_ID: u64 = u64::MAX;
+/// Old intents are saved again once the log has this many more bundles than intents.
+const MAX_EXCESS_BUNDLE_COUNT: usize = 32;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum IntentState {
@@ -40,8 +44,9 @@ pub(crate) struct IntentRecord {
 
 pub(crate) struct Intent {
     pub(crate) record: IntentRecord,
-    /// The key in the store, which is never reused.
-    pub(crate) slot: Bytes,
+    /// Also the key of its staged item.
+    slot: Slot,
+    pin: Pin,
     /// When this leader created or loaded the intent.
     pub(crate) created_at: MonotonicTime,
     /// When this leader last asked for its recovery, or `created_at`.
@@ -53,8 +58,29 @@ impl Intent {
         matches!(self.record.state, IntentState::Committed)
     }
 
-    pub(crate) fn save(&self, store: &mut dyn GroupStore) {
-        store.write(Effect::Put { column: INTENTS, key: self.slot.clone(), value: encode(&self.record) });
+    fn save(&mut self, store: &mut dyn GroupStore, log: &mut IntentLog) {
+        let pin = log.save_intent(store, self.slot, &self.record);
+        log.release_pin(std::mem::replace(&mut self.pin, pin));
+    }
+}
+
+/// The intents and markers of each attempt.
+#[derive(Default)]
+struct IntentTable(FxHashMap<Stamp, Vec<Intent>>);
+
+impl IntentTable {
+    fn find_intent(&mut self, attempt: Stamp, key: &Key) -> Option<&mut Intent> {
+        self.0.get_mut(&attempt)?.iter_mut().find(|intent| intent.record.key == *key)
+    }
+
+    fn take_intent(&mut self, attempt: Stamp, key: &Key) -> Option<Intent> {
+        let Entry::Occupied(mut entry) = self.0.entry(attempt) else { return None };
+        let index = entry.get().iter().position(|intent| intent.record.key == *key)?;
+        let intent = entry.get_mut().swap_remove(index);
+        if entry.get().is_empty() {
+            entry.remove();
+        }
+        Some(intent)
     }
 }
 
@@ -85,7 +111,8 @@ struct ItemLock {
 
 #[derive(Default)]
 pub(crate) struct Intents {
-    intents: FxHashMap<(Stamp, Key), Intent>,
+    table: IntentTable,
+    log: IntentLog,
     locks: BTreeMap<Key, ItemLock>,
     next_ordinal: u64,
     /// Intents below this ordinal may have been prepared in another group, at any earlier time.
@@ -93,25 +120,35 @@ pub(crate) struct Intents {
 }
 
 impl Intents {
-    pub(crate) fn load(store: &mut dyn GroupStore, now: MonotonicTime) -> Self {
-        let mut intents = Self::default();
-        store.scan(INTENTS, &KeyRange::ALL, Direction::Forward, &mut |slot, value| {
-            intents.register_intent(decode_stored(value), Bytes::copy_from_slice(slot), now);
-            true
-        });
+    /// The release of a marker is not logged, so one can reappear here. Recovery releases it again, unless the group no
+    /// longer owns its key.
+    pub(crate) fn load(store: &mut dyn GroupStore, now: MonotonicTime, is_owned: impl Fn(&Key) -> bool) -> Self {
+        let (log, records) = IntentLog::load(store);
+        let mut intents = Self { log, ..Self::default() };
+        for (slot, (record, pin)) in records {
+            if is_owned(&record.key) || !matches!(record.state, IntentState::Committed) {
+                intents.register_intent(record, slot, pin, now);
+            } else {
+                intents.log.release_pin(pin);
+            }
+        }
         intents
     }
 
-    fn register_intent(&mut self, record: IntentRecord, slot: Bytes, now: MonotonicTime) {
-        let intent = Intent { record, slot, created_at: now, checked_at: now };
+    fn register_intent(&mut self, record: IntentRecord, slot: Slot, pin: Pin, now: MonotonicTime) {
+        let intent = Intent { record, slot, pin, created_at: now, checked_at: now };
         let IntentRecord { attempt, priority, ref key, .. } = intent.record;
         if !intent.is_marker() {
             let holder = Holder { attempt, next_wound_at: now, priority, ordinal: self.next_ordinal };
             self.locks.entry(key.clone()).or_default().holders.push(holder);
         }
         self.next_ordinal += 1;
-        let previous = self.intents.insert((attempt, key.clone()), intent);
-        assert!(previous.is_none(), "attempt={attempt:?} was prepared twice on one key");
+        let siblings = self.table.0.entry(attempt).or_default();
+        assert!(
+            siblings.iter().all(|other| other.record.key != *key),
+            "attempt={attempt:?} was prepared twice on one key"
+        );
+        siblings.push(intent);
     }
 
     /// Logs an intent. If its item has other intents, the caller has checked [`Self::can_share_item`].
@@ -122,12 +159,12 @@ impl Intents {
         record: IntentRecord,
         staged_item: Option<Bytes>,
     ) {
-        let slot: Bytes = [store.get_term().to_be_bytes(), self.next_ordinal.to_be_bytes()].concat().into();
-        store.write(Effect::Insert { column: INTENTS, key: slot.clone(), value: encode(&record) });
+        let slot = Slot(store.get_term(), self.next_ordinal);
+        let pin = self.log.save_intent(store, slot, &record);
         if let Some(value) = staged_item {
-            store.write(Effect::Insert { column: STAGED_ITEMS, key: slot.clone(), value });
+            store.write(Effect::Insert { column: STAGED_ITEMS, key: slot.to_key(), value });
         }
-        self.register_intent(record, slot, now);
+        self.register_intent(record, slot, pin, now);
     }
 
     /// Returns whether `action` commutes with every intent on the locked item `key`, whose value is `current`.
@@ -136,8 +173,8 @@ impl Intents {
         if matches!(lock.sharing, Sharing::Undetermined) {
             let mut escrow = Box::<Escrow>::default();
             let is_shared = lock.holders.iter().all(|holder| {
-                let state = &self.intents[&(holder.attempt, key.clone())].record.state;
-                matches!(state, IntentState::Action(action) if escrow.try_admit(holder.ordinal, action, current))
+                let state = self.table.find_intent(holder.attempt, key).map(|intent| &intent.record.state);
+                matches!(state, Some(IntentState::Action(action)) if escrow.try_admit(holder.ordinal, action, current))
             });
             lock.sharing = if is_shared { Sharing::Shared(escrow) } else { Sharing::Exclusive };
         }
@@ -157,12 +194,37 @@ impl Intents {
         assert!(escrow.try_admit(self.next_ordinal, action, current), "key={key:?} no longer admits the action");
     }
 
-    pub(crate) fn get_intent(&mut self, attempt: Stamp, key: &Key) -> Option<&mut Intent> {
-        self.intents.get_mut(&(attempt, key.clone()))
+    pub(crate) fn get_intent(&mut self, attempt: Stamp, key: &Key) -> Option<&IntentRecord> {
+        self.table.find_intent(attempt, key).map(|intent| &intent.record)
     }
 
-    /// Ends the attempt's lock on `key`. Its record stays.
-    pub(crate) fn unlock_item(&mut self, attempt: Stamp, key: &Key) {
+    /// Logs the decision to commit in the attempt's ledger intent.
+    pub(crate) fn set_verdict(&mut self, store: &mut dyn GroupStore, attempt: Stamp, key: &Key, timestamp: Timestamp) {
+        if let Some(intent) = self.table.find_intent(attempt, key)
+            && let IntentState::Ledger { verdict, .. } = &mut intent.record.state
+        {
+            *verdict = Some(timestamp);
+            intent.save(store, &mut self.log);
+        }
+    }
+
+    /// Turns an intent into a marker and unlocks its item. Returns what the caller must apply, and the intent's slot.
+    pub(crate) fn commit_intent(
+        &mut self,
+        store: &mut dyn GroupStore,
+        now: MonotonicTime,
+        attempt: Stamp,
+        key: &Key,
+    ) -> Option<(IntentState, Slot)> {
+        let intent = self.table.find_intent(attempt, key).filter(|intent| !intent.is_marker())?;
+        let (state, slot) = (std::mem::replace(&mut intent.record.state, IntentState::Committed), intent.slot);
+        intent.checked_at = now;
+        self.log.append_event(store, Event::Committed(slot));
+        self.unlock_item(attempt, key);
+        Some((state, slot))
+    }
+
+    fn unlock_item(&mut self, attempt: Stamp, key: &Key) {
         let Some(lock) = self.locks.get_mut(key) else { return };
         let Some(index) = lock.holders.iter().position(|holder| holder.attempt == attempt) else { return };
         let holder = lock.holders.remove(index);
@@ -175,15 +237,41 @@ impl Intents {
 
     /// Deletes an intent or a marker, with its staged item.
     pub(crate) fn remove_intent(&mut self, store: &mut dyn GroupStore, attempt: Stamp, key: &Key) -> Option<Intent> {
-        let intent = self.intents.remove(&(attempt, key.clone()))?;
-        store.write(Effect::Delete { column: INTENTS, key: intent.slot.clone() });
+        let intent = self.table.take_intent(attempt, key)?;
+        self.log.append_event(store, Event::Removed(intent.slot));
+        self.log.release_pin(intent.pin);
         if matches!(intent.record.state, IntentState::StagedPut { .. }) {
-            store.write(Effect::Delete { column: STAGED_ITEMS, key: intent.slot.clone() });
+            store.write(Effect::Delete { column: STAGED_ITEMS, key: intent.slot.to_key() });
         }
         if !intent.is_marker() {
             self.unlock_item(attempt, key);
         }
         Some(intent)
+    }
+
+    /// Drops every marker of an attempt whose ledger key is committed. It writes nothing.
+    pub(crate) fn release_markers(&mut self, attempt: Stamp) {
+        let Entry::Occupied(mut entry) = self.table.0.entry(attempt) else { return };
+        for marker in entry.get_mut().extract_if(.., |intent| intent.is_marker()) {
+            self.log.release_pin(marker.pin);
+        }
+        if entry.get().is_empty() {
+            entry.remove();
+        }
+    }
+
+    /// Deletes the events that are no longer needed. If intents older than `max_age` keep many, it first saves those
+    /// again, and returns their number.
+    pub(crate) fn trim_log(&mut self, store: &mut dyn GroupStore, now: MonotonicTime, max_age: Duration) -> u64 {
+        self.log.delete_unpinned_bundles(store);
+        let mut saved_count = 0;
+        if self.log.get_bundle_count() > MAX_EXCESS_BUNDLE_COUNT + self.iter().count() {
+            for intent in self.table.0.values_mut().flatten().filter(|intent| now - intent.created_at >= max_age) {
+                intent.save(store, &mut self.log);
+                saved_count += 1;
+            }
+        }
+        saved_count
     }
 
     /// Deletes the intents and markers of `range`, and returns them with their staged items.
@@ -192,9 +280,10 @@ impl Intents {
         store: &mut dyn GroupStore,
         range: &KeyRange,
     ) -> Vec<(IntentRecord, Option<Bytes>)> {
-        let selected = self.intents.iter().filter(|((_, key), _)| range.contains(key));
-        let selected: Vec<_> =
-            selected.map(|(id, intent)| (id.clone(), store.get(STAGED_ITEMS, &intent.slot))).collect();
+        let selected = self.iter().filter(|intent| range.contains(&intent.record.key)).map(|intent| {
+            ((intent.record.attempt, intent.record.key.clone()), store.get(STAGED_ITEMS, &intent.slot.to_key()))
+        });
+        let selected: Vec<_> = selected.collect();
         let remove = |((attempt, key), item)| Some((self.remove_intent(store, attempt, &key)?.record, item));
         selected.into_iter().filter_map(remove).collect()
     }
@@ -230,10 +319,10 @@ impl Intents {
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Intent> {
-        self.intents.values()
+        self.table.0.values().flatten()
     }
 
     pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Intent> {
-        self.intents.values_mut()
+        self.table.0.values_mut().flatten()
     }
 }

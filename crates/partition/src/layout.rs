@@ -9,16 +9,18 @@ use serde::{Serialize, de::DeserializeOwned};
 const METADATA: Column = Column(0);
 /// Encoded items by key. It also has staged and not yet deleted ranges of migrations, which the group does not own.
 pub const ITEMS: Column = Column(1);
-/// Intents and outcome markers by slot.
-pub(crate) const INTENTS: Column = Column(2);
+/// Intents and outcome markers by slot, as version 1 of the format stored them. A new leader moves them to the log.
+pub(crate) const SINGLE_INTENTS: Column = Column(2);
 /// The items of prepared puts, by the slot of their intent.
 pub(crate) const STAGED_ITEMS: Column = Column(3);
-/// Retry records and fences by sequence number.
+/// Bundles of retry records and fences, by the sequence number of their last record.
 pub(crate) const RETRY_RECORDS: Column = Column(4);
-/// Committed tokens by sequence number.
+/// Bundles of committed tokens, likewise.
 pub(crate) const LEDGER_RECORDS: Column = Column(5);
 /// The index blocks of the two columns above.
 pub(crate) const RETENTION_INDEX: Column = Column(6);
+/// The changes of intents and outcome markers; see [`crate::intent_log`].
+pub(crate) const INTENT_LOG: Column = Column(7);
 
 /// The first byte of a key in the metadata column.
 #[derive(Clone, Copy)]

@@ -51,12 +51,13 @@ pub struct PartitionLeader {
 impl PartitionLeader {
     /// Derives the leader's state from the store, to which every entry of earlier terms has been applied.
     pub fn load(context: &mut LeaderContext<'_>, group_id: GroupId, config: PartitionConfig) -> Self {
+        let tree = Tree::load(context.store, group_id, context.now);
         Self {
             group_id,
             state: GroupState::load(context),
-            tree: Tree::load(context.store, group_id, context.now),
             ownership_index: 0,
-            intents: Intents::load(context.store, context.now),
+            intents: Intents::load(context.store, context.now, |key| tree.leaves.get(key).is_some()),
+            tree,
             queues: Queues::default(),
             paused_scans: VecDeque::new(),
             changes: ChangeTracker::new(),
@@ -72,6 +73,8 @@ impl PartitionLeader {
 
     fn run_maintenance(&mut self, context: &mut LeaderContext<'_>) {
         self.request_recoveries(context);
+        context.counters.relogged_intent_count +=
+            self.intents.trim_log(context.store, context.now, self.config.recovery_delay);
         self.drop_deleted_tables(context);
         let elapsed_ms = self.state.get_elapsed_ms(context.now);
         for log in [&mut self.retry_records, &mut self.ledger_records] {

@@ -5,6 +5,7 @@
 
 mod config;
 mod inspection;
+mod intent_log;
 mod intents;
 mod layout;
 mod leader;

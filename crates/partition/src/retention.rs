@@ -1,15 +1,15 @@
 //! Records that are kept for a fixed time: retry records, fences and committed tokens.
 //!
-//! Records are stored under ascending sequence numbers, so they expire by one range delete and never by a delete each.
-//! The leader finds them through an index in memory. It logs that index in blocks, so that a new leader reads 8 bytes
-//! for each record and not the records.
+//! Records have ascending sequence numbers, and those of one Raft entry share a bundle. They expire by one range delete
+//! and never by a delete each. The leader finds them through an index in memory. It logs that index in blocks, so that
+//! a new leader reads 8 bytes for each record and not the records.
 //!
 //! Invariant: a record is found until it is dropped, and the caller raises the attempt floor above every dropped one.
 
 use crate::layout::RETENTION_INDEX;
 use bytes::Bytes;
 use coppicedb_model::{Direction, KeyPosition, KeyRange};
-use coppicedb_protocol::{Column, Effect, GroupStore, Stamp, Timestamp, WriteResult, decode_stored, encode};
+use coppicedb_protocol::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -138,6 +138,13 @@ fn decode_sequence(key: &[u8]) -> u64 {
     u64::from_be_bytes(key.try_into().expect("a sequence number has 8 bytes"))
 }
 
+/// Returns the records of a bundle whose sequence numbers are at least `min_sequence`, each with its number.
+fn decode_bundle(key: &[u8], value: &[u8], min_sequence: u64) -> impl Iterator<Item = (u64, Record)> + use<> {
+    let records: Vec<Record> = iterate_stored(value).collect();
+    let first_sequence = decode_sequence(key) + 1 - records.len() as u64;
+    (first_sequence..).zip(records).filter(move |(sequence, _)| *sequence >= min_sequence)
+}
+
 impl RetentionLog {
     pub(crate) fn load(store: &mut dyn GroupStore, column: Column, lifetime: Duration) -> Self {
         let mut log = Self {
@@ -162,8 +169,10 @@ impl RetentionLog {
             true
         });
         store.scan(column, &log.get_range_from(log.open_block.end_sequence), Direction::Forward, &mut |key, value| {
-            log.open_block.end_sequence = decode_sequence(key);
-            log.add_to_open_block(&decode_stored(value));
+            for (sequence, record) in decode_bundle(key, value, log.open_block.end_sequence) {
+                log.open_block.end_sequence = sequence;
+                log.add_to_open_block(&record);
+            }
             true
         });
         log
@@ -199,8 +208,8 @@ impl RetentionLog {
     }
 
     fn append_record(&mut self, store: &mut dyn GroupStore, record: &Record) {
-        let key = encode_sequence(self.open_block.end_sequence);
-        store.write(Effect::Insert { column: self.column, key, value: encode(record) });
+        let key = self.open_block.end_sequence.to_be_bytes();
+        store.append_record(self.column, &key, &mut |value| encode_into(record, value));
         self.add_to_open_block(record);
         if self.open_index_keys.len() >= BLOCK_RECORD_COUNT * size_of::<u64>() {
             self.close_block(store);
@@ -222,14 +231,28 @@ impl RetentionLog {
     }
 
     pub(crate) fn find_record(&self, store: &mut dyn GroupStore, id: RecordId) -> Option<Retained> {
-        self.read_latest_record(store, id).map(|(_, content)| content)
+        self.read_latest_record(store, id, &mut Vec::new()).map(|(_, content)| content.clone())
     }
 
-    fn read_latest_record(&self, store: &mut dyn GroupStore, id: RecordId) -> Option<Record> {
+    /// `bundle` holds the numbered records that the previous call read, if any.
+    fn read_latest_record<'b>(
+        &self,
+        store: &mut dyn GroupStore,
+        id: RecordId,
+        bundle: &'b mut Vec<(u64, Record)>,
+    ) -> Option<&'b Record> {
         let index_key = id.get_index_key();
-        let sequence = self.shards[index_key as usize % SHARD_COUNT].get(&index_key)?;
-        let (header, content): Record = decode_stored(&store.get(self.column, &sequence.to_be_bytes())?);
-        (header.id == id).then_some((header, content))
+        let sequence = self.shards[index_key as usize % SHARD_COUNT].get(&index_key).copied();
+        // A bundle stays in the store until its last record has expired.
+        let sequence = sequence.filter(|sequence| *sequence >= self.first_sequence)?;
+        let find_index = |bundle: &[(u64, Record)]| bundle.binary_search_by_key(&sequence, |entry| entry.0).ok();
+        if find_index(bundle).is_none() {
+            store.scan(self.column, &self.get_range_from(sequence), Direction::Forward, &mut |key, value| {
+                *bundle = decode_bundle(key, value, sequence).collect();
+                false
+            });
+        }
+        Some(&bundle[find_index(bundle)?].1).filter(|(header, _)| header.id == id)
     }
 
     /// Drops expired records when a step is due. It then returns the attempt floor, which the caller logs together
@@ -282,18 +305,20 @@ impl RetentionLog {
             return records;
         }
         store.scan(self.column, &self.get_range_from(cursor.next_sequence), Direction::Forward, &mut |key, value| {
-            let RecordHeader { position, expiry_ms, .. } = decode_stored(value);
-            let is_selected = (first..last).contains(&position) || (position == last && is_last_included);
-            if is_selected {
-                let (header, content): Record = decode_stored(value);
-                match expiry_ms.checked_sub(elapsed_ms) {
-                    Some(_) if !cursor.register_record(&header, &content) => {}
-                    Some(expiry_ms) => records.push((RecordHeader { expiry_ms, ..header }, content)),
-                    None => cursor.floor = cursor.floor.max(content.get_floor()),
+            for (_, (header, content)) in decode_bundle(key, value, cursor.next_sequence) {
+                let RecordHeader { position, expiry_ms, .. } = header;
+                let mut size_bytes = SKIPPED_RECORD_BYTES;
+                if (first..last).contains(&position) || (position == last && is_last_included) {
+                    size_bytes = get_encoded_bytes(&(&header, &content));
+                    match expiry_ms.checked_sub(elapsed_ms) {
+                        Some(_) if !cursor.register_record(&header, &content) => {}
+                        Some(expiry_ms) => records.push((RecordHeader { expiry_ms, ..header }, content)),
+                        None => cursor.floor = cursor.floor.max(content.get_floor()),
+                    }
                 }
+                *budget_bytes = budget_bytes.saturating_sub(size_bytes);
             }
             cursor.next_sequence = decode_sequence(key) + 1;
-            *budget_bytes = budget_bytes.saturating_sub(if is_selected { value.len() } else { SKIPPED_RECORD_BYTES });
             *budget_bytes > 0
         });
         records
@@ -302,8 +327,9 @@ impl RetentionLog {
     /// Skips the records that the log still has from an earlier stay of their range. Otherwise their number would grow
     /// exponentially while a range moves back and forth.
     pub(crate) fn import_records(&mut self, store: &mut dyn GroupStore, elapsed_ms: u64, records: Vec<Record>) {
+        let mut bundle = Vec::new();
         for (header, content) in records {
-            let latest = self.read_latest_record(store, header.id);
+            let latest = self.read_latest_record(store, header.id, &mut bundle);
             if latest.is_some_and(|latest| latest.0.position == header.position && latest.1 == content) {
                 continue;
             }

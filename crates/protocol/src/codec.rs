@@ -13,10 +13,15 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
     postcard::to_io(value, buffer).expect("encoding to memory cannot fail");
 }
 
+/// Returns the size of the encoding of `value`.
+pub fn get_encoded_bytes<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("computing an encoded size cannot fail")
+}
+
 /// Returns the encoding of `value` in an allocation of its exact size.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    let size_bytes = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
-    let mut buffer = Vec::with_capacity(size_bytes.expect("computing an encoded size cannot fail"));
+    let mut buffer = Vec::with_capacity(get_encoded_bytes(value));
     encode_into(value, &mut buffer);
     buffer.into()
 }
@@ -26,10 +31,25 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
     postcard::from_bytes(bytes)
 }
 
+/// Decodes the records of a bundle; see [`crate::GroupStore::append_record`].
+///
+/// # Panics
+/// If a record is malformed, which is a bug.
+pub fn iterate_stored<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || (!bytes.is_empty()).then(|| take_stored(&mut bytes)))
+}
+
 /// Decodes a record that this program stored under a checksum.
 ///
 /// # Panics
 /// If the record is malformed, which is a bug.
-pub fn decode_stored<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> T {
-    decode(bytes).unwrap_or_else(|error| panic!("stored {} is malformed: {error}", std::any::type_name::<T>()))
+pub fn decode_stored<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> T {
+    take_stored(&mut bytes)
+}
+
+fn take_stored<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> T {
+    let (value, remainder) = postcard::take_from_bytes(bytes)
+        .unwrap_or_else(|error| panic!("stored {} is malformed: {error}", std::any::type_name::<T>()));
+    *bytes = remainder;
+    value
 }

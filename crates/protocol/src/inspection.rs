@@ -68,6 +68,8 @@ pub struct PartitionCounters {
     pub queued_request_count: u64,
     /// Prepares and reads that gave way to a younger transaction.
     pub give_way_count: u64,
+    /// Old intents that were logged again, so that the intent log could shrink.
+    pub relogged_intent_count: u64,
     /// Intents whose coordinator was told that they block an older transaction.
     pub wound_count: u64,
     /// Intents and plain writes that shared an item with other intents.

@@ -71,6 +71,18 @@ pub trait GroupStore {
     /// Adds `effect` to the open batch.
     fn write(&mut self, effect: Effect);
 
+    /// Adds the record that `encode` appends to its argument. `key` must be above every key of `column`.
+    ///
+    /// Consecutive records of a column in one batch can share a *bundle*: one value that holds them all, under the key
+    /// of the last. Returns whether the record has joined the previous one's bundle. A bundle that has been read or
+    /// deleted takes no further record.
+    fn append_record(&mut self, column: Column, key: &[u8], encode: &mut dyn FnMut(&mut Vec<u8>)) -> bool {
+        let mut value = Vec::new();
+        encode(&mut value);
+        self.write(Effect::Insert { column, key: Bytes::copy_from_slice(key), value: value.into() });
+        false
+    }
+
     /// Returns the highest index among the uncommitted entries whose writes or deletes were seen by `get` or `scan`
     /// since the last call, or 0.
     fn take_read_dependency(&mut self) -> LogIndex;

@@ -10,7 +10,7 @@ use crate::storage::EventKind;
 use crate::{Engine, LogSequence, OpenError, StorageEvent, WriteBuffer};
 
 /// Version of everything in a data directory, including the records that higher layers store; see `docs/formats.md`.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 /// Counts checkpoints, and survives restarts. Zero is the empty checkpoint of a new disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,6 +38,11 @@ impl CheckpointMetadata {
         output.put_slice(&self.state);
         output.put_u64_le(xxh3_64(&output));
         output
+    }
+
+    /// Returns whether the valid metadata `encoded` has the version that this release writes.
+    pub fn has_current_format(encoded: &[u8]) -> bool {
+        encoded.starts_with(&FORMAT_VERSION.to_le_bytes())
     }
 
     pub fn decode(mut input: Bytes) -> Result<Self, OpenError> {

@@ -33,19 +33,18 @@ impl PartitionLeader {
     }
 
     fn commit_intent(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, key: &Key, timestamp: Timestamp) {
-        let Some(intent) = self.intents.get_intent(attempt, key).filter(|intent| !intent.is_marker()) else { return };
-        if let IntentState::Ledger { digest, .. } = intent.record.state {
+        if let Some(&IntentRecord { state: IntentState::Ledger { digest, .. }, .. }) =
+            self.intents.get_intent(attempt, key)
+        {
             self.intents.remove_intent(context.store, attempt, key);
             let (id, token) = (RecordId::from_ledger_key(key), Retained::Token { digest, attempt, timestamp });
             self.ledger_records.insert_record(context.store, self.state.get_elapsed_ms(context.now), id, key, token);
             return self.queues.mark_changed(key);
         }
-        let state = std::mem::replace(&mut intent.record.state, IntentState::Committed);
-        intent.save(context.store);
-        let source_key = intent.slot.clone();
-        intent.checked_at = context.now;
+        let Some((state, slot)) = self.intents.commit_intent(context.store, context.now, attempt, key) else { return };
         match state {
             IntentState::StagedPut { old, new } => {
+                let source_key = slot.to_key();
                 let effect = Effect::Move { source_column: STAGED_ITEMS, source_key, column: ITEMS, key: key.clone() };
                 self.write_item(context, key, effect, old, new);
             }
@@ -56,7 +55,6 @@ impl PartitionLeader {
             }
             IntentState::Ledger { .. } | IntentState::Committed => unreachable!("both states have returned above"),
         }
-        self.intents.unlock_item(attempt, key);
         self.queues.mark_changed(key);
     }
 
@@ -74,6 +72,7 @@ impl PartitionLeader {
 
     pub(super) fn try_release(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, keys: &Keys) -> TryResult {
         self.try_withdraw(context, attempt, keys)?;
+        self.intents.release_markers(attempt);
         for key in keys {
             self.release_intent(context, attempt, key);
         }
@@ -104,7 +103,7 @@ impl PartitionLeader {
                 highest_vote = None;
                 break;
             };
-            highest_vote = highest_vote.max(Some(intent.record.vote));
+            highest_vote = highest_vote.max(Some(intent.vote));
         }
         Ok((GroupResponse::Probed(highest_vote), get_durable_barrier(context)))
     }
@@ -129,15 +128,14 @@ impl PartitionLeader {
         proposal: Option<Verdict>,
     ) -> AttemptStatus {
         if let Some(intent) = self.intents.get_intent(attempt, ledger_key)
-            && let IntentState::Ledger { keys, verdict, .. } = &mut intent.record.state
+            && let IntentState::Ledger { keys, verdict, .. } = &intent.state
         {
             let keys = keys.clone();
             match (*verdict, proposal) {
                 (Some(timestamp), _) => return AttemptStatus::Committing { timestamp, keys },
                 (None, None) => return AttemptStatus::Undecided { keys },
                 (None, Some(Verdict::Commit(timestamp))) => {
-                    *verdict = Some(timestamp);
-                    intent.save(context.store);
+                    self.intents.set_verdict(context.store, attempt, ledger_key, timestamp);
                     return AttemptStatus::Committing { timestamp, keys };
                 }
                 (None, Some(Verdict::Abort)) => self.release_intent(context, attempt, ledger_key),

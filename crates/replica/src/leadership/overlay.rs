@@ -19,6 +19,8 @@ use crate::spaces::StoreId;
 
 /// Estimated memory of an effect beside its keys and value.
 const EFFECT_OVERHEAD_BYTES: usize = 32;
+/// A bundle of this size takes no further record, which bounds the cost of finding one in it.
+const MAX_BUNDLE_BYTES: usize = 16 << 10;
 
 /// `value` is `None` for a deletion.
 struct Version {
@@ -31,15 +33,12 @@ struct ColumnOverlay {
     versions: BTreeMap<Bytes, Version>,
     /// In ascending order of index.
     deleted_ranges: Vec<(KeyRange, LogIndex)>,
+    /// The bundle that takes further records. It is empty, or part of the open batch and not yet among its effects.
+    bundle_key: Vec<u8>,
+    bundle_value: Vec<u8>,
 }
 
 impl ColumnOverlay {
-    fn remove_version(&mut self, key: &Bytes, index: LogIndex) {
-        if self.versions.get(key).is_some_and(|version| version.index == index) {
-            self.versions.remove(key);
-        }
-    }
-
     fn find_range_deletion(&self, key: &[u8]) -> Option<LogIndex> {
         self.deleted_ranges.iter().rfind(|(range, _)| range.contains(key)).map(|(_, index)| *index)
     }
@@ -63,7 +62,7 @@ pub(crate) struct Overlay {
 
 impl Overlay {
     pub fn has_open_batch(&self) -> bool {
-        !self.open_batch.effects.is_empty()
+        self.open_batch.size_bytes > 0
     }
 
     pub fn get_open_bytes(&self) -> usize {
@@ -76,6 +75,7 @@ impl Overlay {
 
     /// Encodes the open batch as the entry `index`, and keeps its effects so that applying it needs no decoding.
     pub fn seal_batch(&mut self, index: LogIndex) -> Entry {
+        (0..Column::COUNT).for_each(|column| self.close_bundle(Column(column), index));
         let Batch { effects, size_bytes } = mem::take(&mut self.open_batch);
         self.open_batch.effects.reserve(effects.len());
         let payload = Payload::Effects(effects);
@@ -90,27 +90,28 @@ impl Overlay {
     pub fn take_batch(&mut self, index: LogIndex) -> Option<Vec<Effect>> {
         let (_, batch) = self.proposed_batches.pop_front_if(|(batch_index, _)| *batch_index == index)?;
         self.size_bytes -= batch.size_bytes;
-        if self.size_bytes == 0 {
-            self.columns = Default::default();
-            return Some(batch.effects);
-        }
-        for effect in &batch.effects {
-            match effect {
-                Effect::Put { column, key, .. }
-                | Effect::Insert { column, key, .. }
-                | Effect::Delete { column, key } => {
-                    self.get_column(*column).remove_version(key, index);
-                }
-                Effect::DeleteRange { column, .. } => {
-                    self.get_column(*column).deleted_ranges.retain(|(_, range_index)| *range_index != index);
-                }
-                Effect::Move { source_column, source_key, column, key } => {
-                    self.get_column(*source_column).remove_version(source_key, index);
-                    self.get_column(*column).remove_version(key, index);
-                }
-            }
+        for column in &mut self.columns {
+            column.versions.retain(|_, version| version.index > index);
+            column.deleted_ranges.retain(|(_, range_index)| *range_index > index);
         }
         Some(batch.effects)
+    }
+
+    /// Turns the column's open bundle into an effect of the open batch, which is the entry `index`.
+    fn close_bundle(&mut self, column: Column, index: LogIndex) {
+        let ColumnOverlay { versions, bundle_key, bundle_value, .. } = self.get_column(column);
+        if !bundle_value.is_empty() {
+            let (key, value) = (Bytes::copy_from_slice(bundle_key), Bytes::copy_from_slice(bundle_value));
+            bundle_value.clear();
+            bundle_value.shrink_to(2 * MAX_BUNDLE_BYTES);
+            versions.insert(key.clone(), Version { value: Some(value.clone()), index });
+            self.open_batch.effects.push(Effect::Insert { column, key, value });
+        }
+    }
+
+    fn add_open_bytes(&mut self, size_bytes: usize) {
+        self.size_bytes += size_bytes;
+        self.open_batch.size_bytes += size_bytes;
     }
 
     fn get_column(&mut self, column: Column) -> &mut ColumnOverlay {
@@ -143,6 +144,7 @@ impl<'a> LeaderStore<'a> {
         key: &[u8],
         read_storage: impl FnOnce(&mut Storage, SpaceId, &[u8]) -> Option<Bytes>,
     ) -> (Option<Bytes>, LogIndex) {
+        self.close_bundle_at(column, key);
         let overlay = self.overlay.get_column(column);
         if let Some(version) = overlay.versions.get(key) {
             (version.value.clone(), version.index)
@@ -153,7 +155,15 @@ impl<'a> LeaderStore<'a> {
         }
     }
 
+    fn close_bundle_at(&mut self, column: Column, key: &[u8]) {
+        let overlay = self.overlay.get_column(column);
+        if !overlay.bundle_value.is_empty() && overlay.bundle_key == key {
+            self.overlay.close_bundle(column, self.open_index);
+        }
+    }
+
     fn set_version(&mut self, column: Column, key: &Bytes, value: Option<Bytes>) {
+        self.close_bundle_at(column, key);
         self.overlay.get_column(column).versions.insert(key.clone(), Version { value, index: self.open_index });
     }
 }
@@ -175,6 +185,7 @@ impl GroupStore for LeaderStore<'_> {
         if range.is_empty() {
             return;
         }
+        self.overlay.close_bundle(column, self.open_index);
         let overlay = &self.overlay.columns[usize::from(column.0)];
         let range_deletion = overlay.deleted_ranges.iter().rfind(|(deleted, _)| deleted.overlaps(range));
         let mut merge = Merge::new(overlay, range, direction, visitor);
@@ -216,6 +227,7 @@ impl GroupStore for LeaderStore<'_> {
                 key.len()
             }
             Effect::DeleteRange { column, range } => {
+                self.overlay.close_bundle(*column, self.open_index);
                 let overlay = self.overlay.get_column(*column);
                 overlay.versions.retain(|key, _| !range.contains(key));
                 overlay.deleted_ranges.push((range.clone(), self.open_index));
@@ -229,9 +241,21 @@ impl GroupStore for LeaderStore<'_> {
                 source_key.len() + key.len()
             }
         } + EFFECT_OVERHEAD_BYTES;
-        self.overlay.size_bytes += size_bytes;
-        self.overlay.open_batch.size_bytes += size_bytes;
+        self.overlay.add_open_bytes(size_bytes);
         self.overlay.open_batch.effects.push(effect);
+    }
+
+    fn append_record(&mut self, column: Column, key: &[u8], encode: &mut dyn FnMut(&mut Vec<u8>)) -> bool {
+        if self.overlay.get_column(column).bundle_value.len() >= MAX_BUNDLE_BYTES {
+            self.overlay.close_bundle(column, self.open_index);
+        }
+        let ColumnOverlay { bundle_key, bundle_value, .. } = self.overlay.get_column(column);
+        let previous_bytes = bundle_value.len();
+        key.clone_into(bundle_key);
+        encode(bundle_value);
+        let record_bytes = bundle_value.len() - previous_bytes;
+        self.overlay.add_open_bytes(record_bytes);
+        previous_bytes > 0
     }
 
     fn take_read_dependency(&mut self) -> LogIndex {

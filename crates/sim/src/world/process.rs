@@ -145,6 +145,7 @@ impl Process {
             ("migration aborted", partition.aborted_migration_count),
             ("request queued", partition.queued_request_count),
             ("request gave way", partition.give_way_count),
+            ("old intent logged again", partition.relogged_intent_count),
             ("holder wounded", partition.wound_count),
             ("item shared in escrow", partition.shared_write_count),
             ("write answered from its retry record", partition.repeated_write_count),

@@ -50,7 +50,14 @@ impl Storage {
         let files = file_system.list_files().and_then(|files| file_system.sync_directory().map(|()| files));
         let files = BTreeMap::from_iter(files.map_err(|error| StorageError::from_io("cannot list the log", &error))?);
         let checkpoint = match engine.read_metadata()? {
-            Some(metadata) => CheckpointMetadata::decode(metadata)?,
+            Some(metadata) => {
+                let checkpoint = CheckpointMetadata::decode(metadata.clone())?;
+                // Log records have no version, so an older release must refuse the disk before the first new one.
+                if !CheckpointMetadata::has_current_format(&metadata) {
+                    engine.write_checkpoint(&WriteBuffer::default(), &checkpoint.encode())?;
+                }
+                checkpoint
+            }
             None if files.is_empty() => {
                 let checkpoint =
                     CheckpointMetadata { disk_identity: file_system.generate_nonce(), ..Default::default() };

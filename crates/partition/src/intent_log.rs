@@ -1,0 +1,134 @@
+//! The stored form of a group's intents: a log of events, which a new leader replays.
+//!
+//! All events of one Raft entry share a bundle, so a replica writes one key for them and later deletes one.
+//!
+//! Invariant: bundles are deleted in order, and only when no remaining intent is saved in them. The stored events of an
+//! intent are therefore a suffix of its history, and those of a remaining intent include its last `Saved`.
+
+use crate::intents::{IntentRecord, IntentState};
+use crate::layout::{INTENT_LOG, SINGLE_INTENTS};
+use bytes::Bytes;
+use coppicedb_model::{Direction, KeyRange};
+use coppicedb_protocol::{Effect, GroupStore, Term, decode_stored, encode_into, iterate_stored};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+
+/// Identifies an intent or an event by its leader's term and a counter. It is never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Slot(pub(crate) Term, pub(crate) u64);
+
+impl Slot {
+    fn from_key(key: &[u8]) -> Self {
+        let number = u128::from_be_bytes(key.try_into().expect("a slot has 16 bytes"));
+        Self((number >> u64::BITS) as u64, number as u64)
+    }
+
+    fn to_array(self) -> [u8; 16] {
+        (u128::from(self.0) << u64::BITS | u128::from(self.1)).to_be_bytes()
+    }
+
+    pub(crate) fn to_key(self) -> Bytes {
+        Bytes::copy_from_slice(&self.to_array())
+    }
+}
+
+/// `R` is an [`IntentRecord`], or a reference to one while encoding.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Event<R> {
+    Saved(Slot, R),
+    /// The intent has become an outcome marker.
+    Committed(Slot),
+    Removed(Slot),
+}
+
+/// Keeps the bundle of a `Saved` event, and all later ones, until it is passed to [`IntentLog::release_pin`].
+#[derive(Clone, Copy)]
+pub(crate) struct Pin {
+    bundle_number: u64,
+}
+
+struct Bundle {
+    last_event: Slot,
+    pin_count: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct IntentLog {
+    bundles: VecDeque<Bundle>,
+    first_bundle_number: u64,
+    event_count: u64,
+}
+
+impl IntentLog {
+    /// Returns the log and the intents that remain after its events.
+    pub(crate) fn load(store: &mut dyn GroupStore) -> (Self, BTreeMap<Slot, (IntentRecord, Pin)>) {
+        let (mut log, mut intents) = (Self::default(), BTreeMap::new());
+        store.scan(INTENT_LOG, &KeyRange::ALL, Direction::Forward, &mut |key, value| {
+            log.bundles.push_back(Bundle { last_event: Slot::from_key(key), pin_count: 0 });
+            for event in iterate_stored::<Event<IntentRecord>>(value) {
+                let replaced = match event {
+                    Event::Saved(slot, record) => intents.insert(slot, (record, log.pin_last_bundle())),
+                    Event::Removed(slot) => intents.remove(&slot),
+                    Event::Committed(slot) => {
+                        intents.entry(slot).and_modify(|(record, _)| record.state = IntentState::Committed);
+                        None
+                    }
+                };
+                if let Some((_, pin)) = replaced {
+                    log.release_pin(pin);
+                }
+            }
+            true
+        });
+        let mut single_intents = Vec::new();
+        store.scan(SINGLE_INTENTS, &KeyRange::ALL, Direction::Forward, &mut |key, value| {
+            single_intents.push((Slot::from_key(key), decode_stored(value)));
+            true
+        });
+        for (slot, record) in single_intents {
+            store.write(Effect::Delete { column: SINGLE_INTENTS, key: slot.to_key() });
+            let pin = log.save_intent(store, slot, &record);
+            intents.insert(slot, (record, pin));
+        }
+        (log, intents)
+    }
+
+    pub(crate) fn get_bundle_count(&self) -> usize {
+        self.bundles.len()
+    }
+
+    pub(crate) fn append_event(&mut self, store: &mut dyn GroupStore, event: Event<&IntentRecord>) {
+        let last_event = Slot(store.get_term(), self.event_count);
+        self.event_count += 1;
+        let has_joined =
+            store.append_record(INTENT_LOG, &last_event.to_array(), &mut |value| encode_into(&event, value));
+        match self.bundles.back_mut().filter(|_| has_joined) {
+            Some(bundle) => bundle.last_event = last_event,
+            None => {
+                self.delete_unpinned_bundles(store);
+                self.bundles.push_back(Bundle { last_event, pin_count: 0 });
+            }
+        }
+    }
+
+    pub(crate) fn save_intent(&mut self, store: &mut dyn GroupStore, slot: Slot, record: &IntentRecord) -> Pin {
+        self.append_event(store, Event::Saved(slot, record));
+        self.pin_last_bundle()
+    }
+
+    fn pin_last_bundle(&mut self) -> Pin {
+        self.bundles.back_mut().expect("the event is in a bundle").pin_count += 1;
+        Pin { bundle_number: self.first_bundle_number + self.bundles.len() as u64 - 1 }
+    }
+
+    pub(crate) fn release_pin(&mut self, pin: Pin) {
+        self.bundles[(pin.bundle_number - self.first_bundle_number) as usize].pin_count -= 1;
+    }
+
+    pub(crate) fn delete_unpinned_bundles(&mut self, store: &mut dyn GroupStore) {
+        while let Some(bundle) = self.bundles.pop_front_if(|bundle| bundle.pin_count == 0) {
+            store.write(Effect::Delete { column: INTENT_LOG, key: bundle.last_event.to_key() });
+            self.first_bundle_number += 1;
+        }
+    }
+}
