@@ -64,10 +64,22 @@ fn test_engine_that_lost_a_checkpoint_is_damage() {
 #[test]
 fn test_newer_format_is_refused() {
     let disk = MemoryDisk::new(1);
-    let version = 2u32.to_le_bytes();
+    let version = u32::MAX.to_le_bytes();
     let metadata = [&version[..], &xxhash_rust::xxh3::xxh3_64(&version).to_le_bytes()].concat();
     disk.write_checkpoint(&WriteBuffer::default(), &metadata).unwrap();
-    assert!(matches!(get_open_error(&disk), Some(OpenError::NewerFormat { format_version: 2, .. })));
+    assert!(matches!(get_open_error(&disk), Some(OpenError::NewerFormat { format_version: u32::MAX, .. })));
+}
+
+#[test]
+fn test_older_format_is_raised_at_open() {
+    let disk = MemoryDisk::new(1);
+    drop(open_storage(&disk));
+    let expected = disk.read_metadata().unwrap().unwrap();
+    let content = [&1u32.to_le_bytes()[..], &expected[4..expected.len() - 8]].concat();
+    let metadata = [&content[..], &xxhash_rust::xxh3::xxh3_64(&content).to_le_bytes()].concat();
+    disk.write_checkpoint(&WriteBuffer::default(), &metadata).unwrap();
+    drop(open_storage(&disk));
+    assert_eq!(disk.read_metadata().unwrap().unwrap(), expected);
 }
 
 #[test]
