@@ -35,7 +35,7 @@ impl Migrations {
         let outgoing = RecordKind::OutgoingMigration.load_records(store).into_iter();
         let incoming = RecordKind::IncomingMigration.load_records(store).into_iter();
         Self {
-            outgoing: outgoing.map(|record| Outgoing::from_record(record, now)).collect(),
+            outgoing: outgoing.map(|record| Outgoing::from_record(record, Some(now))).collect(),
             incoming: incoming.map(|record| Incoming::from_record(record, now)).collect(),
             calls: BTreeMap::new(),
             next_ordinal: 0,

@@ -76,11 +76,11 @@ pub(super) struct Outgoing {
 impl Outgoing {
     pub(super) fn from_record(
         SealedRecord { id, route, handoff }: SealedRecord,
-        now: MonotonicTime,
+        next_step_at: Option<MonotonicTime>,
     ) -> (MigrationId, Self) {
         let Route { range, group_id: destination, generation } = route;
         let (phase, pending_step) = (Phase::Sealed { generation }, Some(Step::Activate(handoff)));
-        (id, Self { range, destination, phase, pending_step, pending_since: None, next_step_at: Some(now) })
+        (id, Self { range, destination, phase, pending_step, pending_since: None, next_step_at })
     }
 
     pub(super) fn is_sealed(&self) -> bool {
@@ -244,9 +244,8 @@ impl PartitionLeader {
         self.tree.add_departure(context.store, route.clone());
         let record = SealedRecord { id, route, handoff };
         RecordKind::OutgoingMigration.put_record(context.store, &encode(&id), &record);
-        self.migrations.outgoing.extend([Outgoing::from_record(record, context.now)]);
+        self.migrations.outgoing.extend([Outgoing::from_record(record, None)]);
         self.retry_waiters_in(context, &range);
-        self.migrations.outgoing.entry(id).and_modify(|outgoing| outgoing.next_step_at = None);
         self.advance_outgoing(context, id);
     }
 
