@@ -3,7 +3,8 @@
 `step` and `reads` offer `purlane` at once to a table of one leaf; `reads` leaves only the read limit in force. `viral`
 and `ascending` run `coppice bench viral` on a table that already serves. The target is that no splittable leaf stays
 over its limit for 3 s, and that in 10 s no node leads more than 1.5 times the mean load. The hot end of
-ascending keys is one leaf, so it is exempt from both.
+ascending keys is one leaf, so it is exempt from both. `steady` is the control of `viral`: the same run without the viral
+hash key.
 """
 
 import argparse
@@ -26,6 +27,7 @@ from cluster import (
 
 WRITE_LIMIT, READ_LIMIT = 500, 1500
 PLAYER_COUNT = 400
+WORKLOADS = {"viral": "viral", "ascending": "viral --variant ascending"}
 # A split shows estimated rates at first, so a state counts only once it has lasted this long.
 CONFIRMATION_SECONDS = 1.0
 
@@ -78,8 +80,8 @@ def count_migrations(tree: Summary) -> dict[int, int]:
 def measure_run(options: argparse.Namespace) -> Summary:
     table_name, traffic = create_table_name(), options.traffic
     is_step = traffic in ("step", "reads")
-    workload = "purlane" if is_step else "viral --variant ascending" if traffic == "ascending" else "viral"
-    flags = f"--tables={table_name} --rate={options.rate}"
+    workload = WORKLOADS.get(traffic, "purlane")
+    flags = f"--tables={table_name} --rate={options.rate} --round-trip-ms={options.round_trip_ms}"
     with start_cluster(options, topology=Topology(node_count=5)) as cluster:
         cluster.fill_single_leaf(table_name, PLAYER_COUNT)
         if not is_step:
@@ -122,7 +124,8 @@ def measure_run(options: argparse.Namespace) -> Summary:
 def main() -> None:
     parser = create_parser(__doc__, memory_mib=1024)
     add_endpoints_argument(parser)
-    parser.add_argument("--traffic", choices=["step", "reads", "viral", "ascending"], default="step", help="see above")
+    parser.add_argument("--traffic", choices=["step", "reads", "steady", *WORKLOADS], default="step", help="see above")
+    parser.add_argument("--round-trip-ms", type=float, default=0, help="of --endpoints; raises the latency limits")
     parser.add_argument("--rate", type=int, default=10_000, help="requests per second")
     parser.add_argument("--duration", type=int, default=20, help="seconds of traffic")
     print_runs(parser, measure_run)
