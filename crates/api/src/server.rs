@@ -187,7 +187,7 @@ impl<B: Backend> Server<B> {
         self.verify_signature(request)
     }
 
-    /// Decides whether an item that was read is encoded. Any number of reads can be admitted before the first returns.
+    /// Decides whether the items of a result are encoded. Any number of requests can be admitted before the first returns.
     pub(crate) fn admit_response(&self, size_bytes: usize) -> ApiResult {
         if size_bytes > UNCOUNTED_BUFFER_BYTES && self.is_buffer_limit_exceeded(2) {
             return Err(ApiError::new(ErrorKind::NotSubmitted, "the node is overloaded"));

@@ -83,6 +83,7 @@ impl Node {
             self.run_agent(|agent, now, _| agent.handle_persisted(now));
         }
         if self.now >= self.agent.get_next_tick() {
+            self.groups.account_for_records(&mut self.host);
             self.stalls.check_groups(self.now, &self.host, &self.map);
             self.run_agent(|agent, now, node| agent.handle_tick(now, node));
         }

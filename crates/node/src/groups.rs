@@ -22,8 +22,10 @@ const HOLD_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_REPORTED_WAIT: Duration = Duration::from_millis(20);
 /// The most cached routes that are added to a redirect, beside those of the request's own keys.
 const MAX_ADDED_ROUTE_COUNT: usize = 128;
-/// A read result above this size is refused while its requester is backlogged. Gateways limit only their requests' size.
-const LARGE_READ_BYTES: usize = 8 << 10;
+/// A reply with more item bytes is withheld while its requester is backlogged. Gateways limit only their requests' size.
+const LARGE_REPLY_BYTES: usize = 8 << 10;
+/// The mean memory of a retry record or a token in its index, whose hash tables grow by doubling.
+const INDEXED_RECORD_BYTES: u64 = 32;
 const NEVER: MonotonicTime = MonotonicTime(u64::MAX);
 
 /// Where the reply to a request goes.
@@ -61,8 +63,12 @@ impl GroupContext<'_> {
     pub fn send_reply(&mut self, requester: Requester, mut result: GroupResult) {
         if let Err(GroupError::Redirect(routes)) = &mut result {
             self.routes.add_newer_routes(routes, MAX_ADDED_ROUTE_COUNT);
-        } else if count_read_bytes(&result) > LARGE_READ_BYTES && self.peers.is_backlogged(requester.node_id) {
-            result = Err(GroupError::Overloaded);
+        } else if result.as_ref().is_ok_and(|response| response.count_item_bytes() > LARGE_REPLY_BYTES)
+            && self.peers.is_backlogged(requester.node_id)
+        {
+            // A write was executed, so its reply counts as lost. The gateway then gets the result through a retry.
+            let is_write = matches!(result, Ok(GroupResponse::Write(_) | GroupResponse::Vote(_)));
+            result = Err(if is_write { GroupError::Unknown } else { GroupError::Overloaded });
         }
         self.peers.send_message(self.map, requester.node_id, Message::Reply { try_id: requester.try_id, result });
     }
@@ -70,14 +76,6 @@ impl GroupContext<'_> {
     fn create_not_leader_error(&self, group_id: GroupId) -> GroupError {
         let leader = self.host.get_leader_node(group_id).filter(|&leader| leader != self.peers.node_id);
         GroupError::NotLeader { leader }
-    }
-}
-
-fn count_read_bytes(result: &GroupResult) -> usize {
-    match result {
-        Ok(GroupResponse::Items { items, .. }) => items.iter().flatten().map(|item| item.as_bytes().len()).sum(),
-        Ok(GroupResponse::Page { items, .. }) => items.iter().map(|item| item.as_bytes().len()).sum(),
-        _ => 0,
     }
 }
 
@@ -199,13 +197,24 @@ pub(crate) struct LedGroups {
     held_requests: BTreeMap<GroupId, (MonotonicTime, Vec<IncomingRequest>)>,
     /// No later than the next tick of any leadership.
     next_tick: MonotonicTime,
+    /// Client writes are refused while the leaderships index more records than this.
+    max_record_count: usize,
+    has_excess_records: bool,
     shared: Shared,
 }
 
 impl LedGroups {
-    pub fn new(config: PartitionConfig, rng: fastrand::Rng) -> Self {
+    pub fn new(config: PartitionConfig, max_index_bytes: u64, rng: fastrand::Rng) -> Self {
         let shared = Shared { rng, counters: PartitionCounters::default(), outputs: Vec::new(), tasks: Tasks::new() };
-        Self { config, leaderships: FxHashMap::default(), held_requests: BTreeMap::new(), next_tick: NEVER, shared }
+        Self {
+            config,
+            leaderships: FxHashMap::default(),
+            held_requests: BTreeMap::new(),
+            next_tick: NEVER,
+            max_record_count: (max_index_bytes / INDEXED_RECORD_BYTES) as usize,
+            has_excess_records: false,
+            shared,
+        }
     }
 
     pub fn get_counters(&self) -> &PartitionCounters {
@@ -228,6 +237,17 @@ impl LedGroups {
             Logic::Controller(_) => None,
             Logic::Partition(partition) => Some((group_id, leadership.pending.id.term, partition.as_ref())),
         })
+    }
+
+    /// Takes the memory of the indexes of retry records and tokens from the item cache. A record is never dropped early.
+    pub fn account_for_records(&mut self, host: &mut ReplicaHost) {
+        let indexes = self.iterate_partition_leaders().flat_map(|(_, _, partition)| partition.measure_record_indexes());
+        let (record_count, size_bytes) = indexes.fold((0, 0), |sum, index| (sum.0 + index.0, sum.1 + index.1));
+        host.get_storage_mut().lend_cache_memory(size_bytes as u64);
+        let had_excess = std::mem::replace(&mut self.has_excess_records, record_count > self.max_record_count);
+        if self.has_excess_records && !had_excess {
+            tracing::warn!(record_count, "refusing writes until retry records expire; raise --memory or add nodes");
+        }
     }
 
     pub fn pop_task(&mut self) -> Option<(LeadershipId, LeaderOutput)> {
@@ -316,7 +336,7 @@ impl LedGroups {
 
     fn execute_request(&mut self, context: &mut GroupContext<'_>, group_id: GroupId, incoming: IncomingRequest) {
         let IncomingRequest { requester, request, deadline, witness } = incoming;
-        if let Some(error) = find_refusal(context, group_id, &request, deadline) {
+        if let Some(error) = find_refusal(context, group_id, &request, deadline, self.has_excess_records) {
             return context.send_reply(requester, Err(error));
         }
         let is_confirmed = witness.is_some_and(|witness| context.host.is_confirmed_by(group_id, witness));
@@ -387,6 +407,7 @@ fn find_refusal(
     group_id: GroupId,
     request: &GroupRequest,
     deadline: MonotonicTime,
+    has_excess_records: bool,
 ) -> Option<GroupError> {
     if context.now >= deadline {
         return Some(GroupError::Expired);
@@ -395,7 +416,8 @@ fn find_refusal(
     if health.is_full {
         return Some(GroupError::DiskFull);
     }
-    (health.is_backlogged || context.host.is_backlogged(group_id)).then_some(GroupError::Overloaded)
+    (health.is_backlogged || has_excess_records || context.host.is_backlogged(group_id))
+        .then_some(GroupError::Overloaded)
 }
 
 /// Gives a replica the placement in the map. Followers need it too, to order their campaigns and to rejoin.

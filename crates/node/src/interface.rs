@@ -27,7 +27,7 @@ pub struct NodeConfig {
     /// The node's share of groups is proportional to this.
     pub thread_count: u32,
     /// The node's memory budget. The Raft logs and the requests in flight each get at most an eighth, whatever
-    /// `replica` and `router` allow.
+    /// `replica` and `router` allow. The indexes of retry records take up to a quarter, from the item cache.
     pub memory_bytes: u64,
     /// The settings of the cluster if this node founds it.
     pub settings: ClusterSettings,

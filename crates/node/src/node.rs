@@ -118,7 +118,7 @@ impl Node {
             map: Arc::default(),
             agent: Agent::new(agent_config, agent_record, rng.u64(..), now)?,
             host,
-            groups: LedGroups::new(config.partition, rng.fork()),
+            groups: LedGroups::new(config.partition, config.memory_bytes / 4, rng.fork()),
             router: Router::new(&router, id, rng.u64(..)),
             peers: Peers::new(id, rng.u64(..)),
             stalls: StallMonitor::default(),

@@ -178,6 +178,12 @@ impl RetentionLog {
         log
     }
 
+    /// Returns the number of records in the index, and its memory. A slot of a hash table has one control byte.
+    pub(crate) fn measure_index(&self) -> (usize, usize) {
+        let slot_count: usize = self.shards.iter().map(|shard| shard.capacity() * 8 / 7).sum();
+        (self.shards.iter().map(FxHashMap::len).sum(), slot_count * (size_of::<(u64, u64)>() + 1))
+    }
+
     fn get_range_from(&self, sequence: u64) -> KeyRange {
         KeyRange { start: encode_sequence(sequence), end: KeyRange::ALL.end }
     }

@@ -203,6 +203,25 @@ pub enum GroupResponse {
     Internal(Bytes),
 }
 
+impl GroupResponse {
+    /// Returns the encoded size of the items in the response.
+    pub fn count_item_bytes(&self) -> usize {
+        fn sum_sizes<'a>(items: impl IntoIterator<Item = &'a Item>) -> usize {
+            items.into_iter().map(|item| item.as_bytes().len()).sum()
+        }
+        match self {
+            Self::Items { items, .. } => sum_sizes(items.iter().flatten()),
+            Self::Page { items, .. } => sum_sizes(items),
+            Self::Write(Ok(receipt)) => sum_sizes(receipt.old_item.iter().chain(&receipt.new_item)),
+            Self::Write(Err(rejection)) => sum_sizes(&rejection.item),
+            Self::Vote(Vote::No(rejections)) => {
+                sum_sizes(rejections.iter().flatten().flat_map(|rejection| &rejection.item))
+            }
+            _ => 0,
+        }
+    }
+}
+
 /// Why a [`GroupRequest`] has no answer. Every variant but `Unknown` means that it was not executed and never will be.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum GroupError {

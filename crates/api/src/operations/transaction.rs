@@ -123,6 +123,8 @@ impl<B: Backend> Call<'_, B> {
                 Ok(())
             }
             ClientResponse::Transaction(TransactionResult::Canceled(rejections)) => {
+                let items = rejections.iter().flatten().flat_map(|rejection| &rejection.item);
+                self.server.admit_response(items.map(|item| item.get_size_bytes()).sum())?;
                 Err(create_cancellation_error(&rejections))
             }
             ClientResponse::Transaction(TransactionResult::TokenMismatch) => {

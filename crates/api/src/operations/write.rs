@@ -145,7 +145,16 @@ fn create_rejection_error(rejection: WriteRejection) -> ApiError {
 impl<B: Backend> Call<'_, B> {
     pub async fn submit_write(&self, write: ItemWrite, identity: CallIdentity) -> ApiResult<WriteReceipt> {
         match self.server.backend.execute_write(ClientRequest::Write(write, identity), self.received_at).await? {
-            ClientResponse::Write(result) => result.map_err(create_rejection_error),
+            ClientResponse::Write(result) => {
+                let item = match &result {
+                    Ok(receipt) => receipt.old_item.as_ref().or(receipt.new_item.as_ref()),
+                    Err(rejection) => rejection.item.as_ref(),
+                };
+                // The write was executed, so it cannot be refused. A retry gets its recorded result.
+                let admission = self.server.admit_response(item.map_or(0, Item::get_size_bytes));
+                admission.map_err(|error| ApiError::new(ErrorKind::Unknown, error.message))?;
+                result.map_err(create_rejection_error)
+            }
             _ => Err(ApiError::from_unexpected_response()),
         }
     }

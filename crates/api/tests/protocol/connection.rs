@@ -238,3 +238,41 @@ fn test_simultaneous_reads_of_a_large_item_stay_within_the_memory_limit() {
         assert_eq!(served_count, 4);
     });
 }
+
+#[test]
+fn test_large_items_in_responses_to_writes_stay_within_the_memory_limit() {
+    let update = json!({ "TableName": TABLE, "Key": build_key("a", 1), "ReturnValues": "ALL_NEW" });
+    let failing_delete = json!({
+        "TableName": TABLE,
+        "Key": build_key("a", 1),
+        "ConditionExpression": "attribute_exists(absent_name)",
+        "ReturnValuesOnConditionCheckFailure": "ALL_OLD",
+    });
+    let transaction = json!({ "TransactItems": [{ "Delete": failing_delete }] });
+    // A plain write was executed, so only a retry can get its result. A canceled transaction can be refused.
+    for (operation, input, expected_status) in
+        [("UpdateItem", update, 500), ("DeleteItem", failing_delete, 500), ("TransactWriteItems", transaction, 400)]
+    {
+        run_test(async {
+            let mut config = ServerConfig::new(None);
+            config.max_buffered_bytes = 500_000;
+            let fixture = Fixture::new(config);
+            fixture.call_successfully("CreateTable", build_table_definition(TABLE)).await;
+            fixture.put_item(build_key("a", 1), json!({ "text": { "S": "x".repeat(300_000) } })).await;
+            fixture.latency.set(Duration::from_millis(100));
+            let mut connections = [(); 20].map(|()| fixture.open_connection());
+            for connection in &mut connections {
+                connection.send_bytes(&encode_request(operation, "", input.to_string())).await;
+            }
+            let mut small_count = 0;
+            for connection in &mut connections {
+                let (status, headers) = connection.read_head().await.unwrap();
+                if headers["content-length"].len() < 4 {
+                    assert_eq!(status, expected_status, "operation={operation}");
+                    small_count += 1;
+                }
+            }
+            assert_eq!(small_count, 16, "operation={operation}");
+        });
+    }
+}

@@ -3,6 +3,7 @@
 mod control_plane;
 mod harness;
 mod heat;
+mod memory;
 
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_model::{Condition, Direction, Item, WriteKind};

@@ -1,0 +1,63 @@
+//! What keeps a node within its memory budget.
+
+use crate::harness::*;
+use coppicedb_model::{Condition, Item, WriteKind};
+use coppicedb_protocol::*;
+use std::time::Duration;
+
+#[test]
+fn test_items_in_replies_to_writes_do_not_fill_the_connection_to_a_peer() {
+    let mut cluster = Cluster::found_cluster(3, 90, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    let item = Item::from_json(&format!(r#"{{"id":{{"N":"0"}},"text":{{"S":"{}"}}}}"#, "x".repeat(400_000))).unwrap();
+    let mut write = table.create_write(0, 0);
+    write.action.kind = WriteKind::Put(item.clone());
+    cluster.execute_request(0, ClientRequest::Write(write, CallIdentity { id: 1, try_number: 1 })).unwrap();
+    let leader = cluster.find_leader(table.0.root_group_id);
+    let gateway = (leader + 1) % 3;
+    let mut write = table.create_write(0, 0);
+    write.action.condition = Some(Condition::parse("attribute_not_exists(id)", "{}").unwrap());
+    write.returned_items.old_on_failure = true;
+
+    // Each repetition is answered from one retry record, so the log does not limit them.
+    let request = ClientRequest::Write(write.clone(), CallIdentity { id: 2, try_number: 1 });
+    for token in (0..200).map(|_| cluster.submit_request(gateway, request.clone())).collect::<Vec<_>>() {
+        let Ok(ClientResponse::Write(Err(rejection))) = cluster.wait_for_response(token) else {
+            panic!("no rejection")
+        };
+        assert!(rejection.item.as_ref() == Some(&item));
+    }
+    let requests: Vec<_> = (10..210).map(|token| table.create_transaction(token, vec![write.clone()])).collect();
+    for token in requests.into_iter().map(|request| cluster.submit_request(gateway, request)).collect::<Vec<_>>() {
+        let result = cluster.wait_for_response(token);
+        assert!(matches!(result, Ok(ClientResponse::Transaction(TransactionResult::Canceled(_)))));
+    }
+    assert!(cluster.max_turn_bytes < 36 << 20, "max_turn_bytes={}", cluster.max_turn_bytes);
+}
+
+#[test]
+fn test_retry_records_shrink_the_cache_and_then_limit_writes_until_they_expire() {
+    const MEMORY_BYTES: u64 = 1 << 20;
+    let mut cluster = Cluster::found_cluster(1, 91, |_, config| {
+        config.memory_bytes = MEMORY_BYTES;
+        config.partition.retry_record_lifetime = Duration::from_secs(20);
+    });
+    let table = Table::create_table(&mut cluster);
+    let mut write_count = 0;
+    let error = loop {
+        let token = table.submit_put(&mut cluster, 0, 0, write_count);
+        match cluster.wait_for_response(token) {
+            Ok(_) => write_count += 1,
+            Err(error) => break error,
+        }
+        assert!(write_count < 20_000, "no write was refused");
+    };
+    assert!(matches!(error, ClientError::Refused(_)) && write_count > 8_000, "{error}, write_count={write_count}");
+    table.assert_values(&mut cluster, 0, 0..1, write_count - 1);
+    let metrics = cluster.get_node(0).get_metrics();
+    assert!((16 * u64::from(write_count)..MEMORY_BYTES / 2).contains(&metrics.storage.lent_cache_bytes), "{metrics:?}");
+
+    cluster.advance_time(Duration::from_secs(30));
+    table.put_items(&mut cluster, 0, 0..1, 0);
+    assert!(cluster.get_node(0).get_metrics().storage.lent_cache_bytes < 1_000);
+}
