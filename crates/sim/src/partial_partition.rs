@@ -8,7 +8,7 @@ use crate::simulation::Simulation;
 use crate::world::MachineIndex;
 
 /// Later than the end of any run.
-const END: Duration = Duration::from_secs(1 << 20);
+pub(crate) const NEVER: Duration = Duration::from_secs(1 << 20);
 
 fn is_connected_in_two_hops(machines: &[MachineIndex], cuts: &[[MachineIndex; 2]]) -> bool {
     let is_linked = |a, b| !cuts.contains(&[a, b]) && !cuts.contains(&[b, a]);
@@ -26,7 +26,7 @@ impl Simulation {
         for &[sender, receiver] in &pairs {
             let link = &mut world.network.links[sender][receiver];
             link.blocked_until = Duration::ZERO;
-            if std::mem::take(&mut link.stalled_until) == END {
+            if std::mem::take(&mut link.stalled_until) == NEVER {
                 world.fail_link(sender, receiver, true);
             }
         }
@@ -42,7 +42,7 @@ impl Simulation {
             for (sender, receiver) in [(a, b), (b, a)].into_iter().take(rng.usize(1..=2)) {
                 tracing::info!(sender, receiver, is_silent, "link cut");
                 let link = &mut world.network.links[sender][receiver];
-                *(if is_silent { &mut link.stalled_until } else { &mut link.blocked_until }) = END;
+                *(if is_silent { &mut link.stalled_until } else { &mut link.blocked_until }) = NEVER;
             }
             world.add_count("link cut for the rest of the run", 1);
         }

@@ -21,6 +21,7 @@ use self::monitor::Monitor;
 use self::traffic::{SMALL_LEAF_TABLE_NAME, Traffic};
 use crate::SeedReport;
 use crate::operator::POLL_INTERVAL;
+use crate::partial_partition::NEVER;
 use crate::profile::{Hardware, Profile};
 use crate::simulation::{Simulation, run_simulation};
 use crate::world::{Input, MachineIndex, Termination};
@@ -39,6 +40,8 @@ pub enum Phase {
     Inspection,
     /// Stops all replicas of the controller.
     ControllerDown,
+    /// Cuts the links from 2% of the machines to half of the others, for the rest of the run.
+    PartialPartition,
     /// Destroys 1% of the machines, all in one zone.
     MachineLoss,
     /// Cuts the power of one zone, and restores it.
@@ -153,6 +156,15 @@ impl Scenario {
             Phase::Inspection => return self.run_phase("inspection", self.inspect_cluster()).await,
             Phase::ControllerDown => {
                 self.interrupt_machines("controller down", self.find_controllers()?, Termination::Crash).await
+            }
+            Phase::PartialPartition => {
+                let (mut rng, mut world) = (self.simulation.fork_rng(), self.simulation.get_world());
+                for machine in rng.choose_multiple(machines.iter().copied(), machines.len().div_ceil(50)) {
+                    for &peer in machines.iter().filter(|_| rng.bool()) {
+                        world.network.links[machine][peer].stalled_until = NEVER;
+                        world.network.links[peer][machine].stalled_until = NEVER;
+                    }
+                }
             }
             Phase::ZoneLoss => self.interrupt_machines("zone down", first_zone.collect(), Termination::PowerLoss).await,
             Phase::MachineLoss => {

@@ -106,7 +106,7 @@ fn format_state(world: &World) -> String {
     let leaf_counts: Vec<u32> = iterate_nodes(world).map(count_leaves).collect();
     format!(
         "version={} nodes={} down={down_count} groups={}/{} elections={} transfers={} snapshots={} leaves={} \
-         nodes_with_leaves={} migrations={} routes={} connections={}",
+         nodes_with_leaves={} migrations={} routes={} connections={} detours={}",
         map.version,
         map.nodes.len(),
         map.groups.values().filter(|group| group.is_active).count(),
@@ -119,6 +119,7 @@ fn format_state(world: &World) -> String {
         sum_metric(|metrics| metrics.partition.migration_count),
         format_spread(metrics.iter().map(|metrics| metrics.route_count as f64)),
         format_spread((0..world.machines.len()).map(|index| world.network.count_connections(index) as f64)),
+        sum_metric(|metrics| metrics.relayed_peer_count as u64),
     )
 }
 

@@ -67,7 +67,7 @@ impl World {
         let pairs = [(sender, receiver), (receiver, sender)];
         if percent > 0 && pairs.iter().all(|&(a, b)| links[a][b].connection.is_none()) && self.rng.u8(..100) < percent {
             let end = self.now + choose_duration(&mut self.rng, SLOW_CONNECTION_DELAY_MS);
-            pairs.into_iter().for_each(|(a, b)| links[a][b].stalled_until = end);
+            pairs.into_iter().for_each(|(a, b)| links[a][b].stalled_until = links[a][b].stalled_until.max(end));
         }
     }
 
