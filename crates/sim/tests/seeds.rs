@@ -12,7 +12,7 @@ const SEEDS_PER_CORE: u64 = 200;
 /// Every machine with ten or more cores runs the same seeds, and so reaches the same result.
 const MAX_SEED_COUNT: u64 = 2_000;
 /// The rare faults and outcomes that the simulator counts itself.
-const BRANCH_NAMES: [&str; 15] = [
+const BRANCH_NAMES: &[&str] = &[
     "damage detected",
     "link cut for the rest of the run",
     "machine added",
@@ -45,7 +45,7 @@ fn run_seeds(seeds: impl Iterator<Item = u64> + Send) -> CampaignReport {
 fn test_fixed_seeds_pass_and_reach_every_counted_branch() {
     let counters = run_seeds(0..MAX_SEED_COUNT.min(SEEDS_PER_CORE * count_cores().get() as u64)).counters;
     // The nodes' counters are always present. The simulator's own appear once their branch has run.
-    for name in counters.keys().copied().chain(BRANCH_NAMES) {
+    for name in counters.keys().copied().chain(BRANCH_NAMES.iter().copied()) {
         assert!(counters.get(name).is_some_and(|&count| count > 0), "no seed reached the branch name={name:?}");
     }
 }
