@@ -43,7 +43,7 @@ pub struct PartitionConfig {
     pub merge_delay: Duration,
     /// The most requests that wait for one item.
     pub max_queue_length: usize,
-    /// The bytes that one step of a migration, a size survey or a page reads.
+    /// The bytes that one step of a size survey or a page reads. A migration at the default rate reads a quarter of it.
     pub chunk_size_bytes: usize,
 }
 

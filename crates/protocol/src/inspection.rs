@@ -64,6 +64,8 @@ pub struct PartitionCounters {
     pub migration_count: u64,
     /// Outgoing migrations that were aborted.
     pub aborted_migration_count: u64,
+    /// Seals that waited for another round trip, because the handoff would have been large.
+    pub deferred_seal_count: u64,
     /// Requests that waited in an item's queue.
     pub queued_request_count: u64,
     /// Prepares and reads that gave way to a younger transaction.

@@ -26,12 +26,6 @@ pub(super) struct Chunk {
     pub(super) ledger_records: Vec<Record>,
 }
 
-impl Chunk {
-    pub(super) fn is_empty(&self) -> bool {
-        self.items.is_empty() && self.retry_records.is_empty() && self.ledger_records.is_empty()
-    }
-}
-
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct MovedLeaf {
     pub(super) record: LeafRecord,

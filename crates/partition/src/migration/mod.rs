@@ -1,7 +1,7 @@
 //! Moves a range of leaves to another group while it keeps serving.
 //!
 //! The destination reserves the range. The source sends its items, then its retry records, then the items that have
-//! changed meanwhile, until what is left fits one chunk. One entry in the source's log seals the migration: the leaves
+//! changed meanwhile, until what is left is small. One entry in the source's log seals the migration: the leaves
 //! become forwarders, and the rest is logged as a handoff. The destination activates the range from that handoff, and
 //! only then does the source delete its copy and redirect the requests that it has held.
 //!

@@ -4,6 +4,9 @@
 //! sent again. Only the first pass is rate-limited, and the range's growth is exempt, so a range that is written faster
 //! than the limit still converges. A chunk grows with the writes of the previous round trip, so on an overloaded leader,
 //! whose round trips are long, the copy takes precedence over the writes that cause the overload.
+//!
+//! Requests wait behind a chunk in the connection and the log, and for the handoff from the seal until the activation,
+//! so both are kept small. See `journal/150-migration-chunks.md`.
 
 use super::messages::{Chunk, Handoff, MigrationId, MovedLeaf, Reply, Step};
 use crate::layout::{ITEMS, RecordKind};
@@ -22,8 +25,14 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// A chunk exceeds its usual size by this multiple of the bytes that were written during the last round trip.
 const CATCH_UP_FACTOR: usize = 4;
-/// A chunk is at most this multiple of its usual size.
+/// A chunk usually holds what the rate limit allows in this fraction of a second.
+const CHUNKS_PER_SECOND: u64 = 512;
+/// The usual size of a chunk is between this fraction of the configured size and all of it.
+const MIN_CHUNK_DIVISOR: usize = 4;
+/// A chunk is at most this multiple of the configured size.
 const MAX_CHUNK_GROWTH: usize = 32;
+/// A large last chunk is sent like any other this many times, so that the handoff has only one round trip's writes.
+const MAX_DEFERRED_SEAL_COUNT: u32 = 3;
 
 /// Stored from the seal until the activation.
 #[derive(Serialize, Deserialize)]
@@ -35,7 +44,9 @@ pub(super) struct SealedRecord {
 
 #[derive(Default)]
 struct CopyProgress {
-    next_sequence: u64,
+    /// The next chunk. It takes several steps to fill if most retry records belong to other ranges.
+    chunk: Chunk,
+    deferred_seal_count: u32,
     /// The first key that the first pass has not sent.
     item_cursor: Key,
     /// Keys behind the cursor that were written after they were last sent.
@@ -48,6 +59,14 @@ struct CopyProgress {
     grown_bytes: i64,
     /// The rate limit allows the next chunk at this time.
     resume_at: MonotonicTime,
+}
+
+/// What happens to the next chunk after a step of the copy.
+enum ChunkState {
+    Open,
+    Full,
+    /// It holds everything that the destination lacks, and is sent in the handoff.
+    Last,
 }
 
 enum Phase {
@@ -154,14 +173,17 @@ impl PartitionLeader {
             if outgoing.pending_step.is_none()
                 && context.store.prepare_scan_step(ITEMS, &unsent, self.config.chunk_size_bytes)
             {
-                let (chunk, is_last) = self.read_chunk(context, &outgoing.range, copy);
-                if is_last {
-                    let floor = copy.retry_cursor.floor.max(copy.ledger_cursor.floor);
-                    return self.seal_migration(context, id, outgoing, chunk, floor);
-                }
-                if !chunk.is_empty() {
-                    copy.next_sequence += 1;
-                    outgoing.pending_step = Some(Step::Stage(chunk));
+                match self.advance_copy(context, &outgoing.range, copy) {
+                    ChunkState::Open => {}
+                    ChunkState::Full => {
+                        let next_chunk = Chunk { sequence: copy.chunk.sequence + 1, ..Chunk::default() };
+                        outgoing.pending_step = Some(Step::Stage(std::mem::replace(&mut copy.chunk, next_chunk)));
+                    }
+                    ChunkState::Last => {
+                        let floor = copy.retry_cursor.floor.max(copy.ledger_cursor.floor);
+                        let last_chunk = std::mem::take(&mut copy.chunk);
+                        return self.seal_migration(context, id, outgoing, last_chunk, floor);
+                    }
                 }
             }
         }
@@ -175,13 +197,35 @@ impl PartitionLeader {
         self.migrations.outgoing.insert(id, outgoing);
     }
 
-    /// Returns the next chunk, and whether the destination has all items and records once it has that chunk.
-    fn read_chunk(&self, context: &mut LeaderContext<'_>, range: &KeyRange, copy: &mut CopyProgress) -> (Chunk, bool) {
-        let mut chunk = Chunk { sequence: copy.next_sequence, ..Chunk::default() };
-        let usual_bytes = self.config.chunk_size_bytes;
+    fn advance_copy(&self, context: &mut LeaderContext<'_>, range: &KeyRange, copy: &mut CopyProgress) -> ChunkState {
+        let configured_bytes = self.config.chunk_size_bytes;
+        let usual_bytes = ((context.map.settings.migration_rate / CHUNKS_PER_SECOND) as usize)
+            .clamp(configured_bytes.div_ceil(MIN_CHUNK_DIVISOR), configured_bytes);
+        let is_complete = self.fill_chunk(context, range, copy, usual_bytes);
+        let size_bytes = get_encoded_bytes(&copy.chunk);
+        if !is_complete {
+            return if size_bytes < usual_bytes / 2 { ChunkState::Open } else { ChunkState::Full };
+        }
+        if size_bytes > usual_bytes / 2 && copy.deferred_seal_count < MAX_DEFERRED_SEAL_COUNT {
+            copy.deferred_seal_count += 1;
+            context.counters.deferred_seal_count += 1;
+            return ChunkState::Full;
+        }
+        ChunkState::Last
+    }
+
+    /// Adds to the next chunk, and returns whether the destination has all items and records once it has that chunk.
+    fn fill_chunk(
+        &self,
+        context: &mut LeaderContext<'_>,
+        range: &KeyRange,
+        copy: &mut CopyProgress,
+        usual_bytes: usize,
+    ) -> bool {
+        let chunk = &mut copy.chunk;
         let grown_bytes = usize::try_from(std::mem::take(&mut copy.grown_bytes)).unwrap_or(0);
         let catch_up_bytes = CATCH_UP_FACTOR * std::mem::take(&mut copy.written_bytes) + grown_bytes;
-        let mut budget_bytes = (usual_bytes + catch_up_bytes).min(usual_bytes * MAX_CHUNK_GROWTH);
+        let mut budget_bytes = (usual_bytes + catch_up_bytes).min(self.config.chunk_size_bytes * MAX_CHUNK_GROWTH);
         if copy.item_cursor < range.end {
             let unsent =
                 KeyRange { start: std::mem::replace(&mut copy.item_cursor, range.end.clone()), end: range.end.clone() };
@@ -201,12 +245,14 @@ impl PartitionLeader {
         }
         let elapsed_ms = self.state.get_elapsed_ms(context.now);
         let store = &mut *context.store;
-        chunk.retry_records =
-            self.retry_records.export_records(store, elapsed_ms, range, &mut copy.retry_cursor, &mut budget_bytes);
-        chunk.ledger_records =
-            self.ledger_records.export_records(store, elapsed_ms, range, &mut copy.ledger_cursor, &mut budget_bytes);
+        for (log, cursor, records) in [
+            (&self.retry_records, &mut copy.retry_cursor, &mut chunk.retry_records),
+            (&self.ledger_records, &mut copy.ledger_cursor, &mut chunk.ledger_records),
+        ] {
+            records.extend(log.export_records(store, elapsed_ms, range, cursor, &mut budget_bytes));
+        }
         if budget_bytes == 0 {
-            return (chunk, false);
+            return false;
         }
         while budget_bytes > 0
             && let Some(key) = copy.changed_keys.pop_first()
@@ -215,7 +261,7 @@ impl PartitionLeader {
             budget_bytes = budget_bytes.saturating_sub(key.len() + value.as_ref().map_or(0, Bytes::len));
             chunk.items.push((key, value));
         }
-        (chunk, copy.changed_keys.is_empty())
+        copy.changed_keys.is_empty()
     }
 
     /// The commit point. `floor` covers the expired records that were not sent.

@@ -173,3 +173,38 @@ fn test_source_redirects_while_destination_resolves_intents_on_deleted_table() {
     cluster.run_for(Duration::from_millis(500));
     assert_eq!(get_drop_version(&mut cluster), 2);
 }
+
+#[test]
+fn test_handoff_is_small_after_burst_of_writes() {
+    for step_count in 1..30 {
+        let (mut cluster, key) = (create_filled_cluster(200), create_key("player", 0));
+        cluster.start_migration(&key);
+        for _ in 0..step_count {
+            cluster.deliver_call();
+            cluster.advance_time(Duration::from_millis(2));
+        }
+        let writes = (0..200).map(|index| create_put(&create_key("player", index), 1));
+        let _: Vec<_> = writes.map(|write| cluster.submit_write(write)).collect();
+        let steps = cluster.run_for(Duration::from_millis(300));
+        assert_eq!(cluster.counters.migration_count, 1, "step_count={step_count}");
+        let handoff_bytes = steps.last().map_or(0, |(_, request)| encode(request).len());
+        assert!(handoff_bytes < 2_000, "step_count={step_count}, handoff_bytes={handoff_bytes}");
+    }
+}
+
+#[test]
+fn test_records_of_other_ranges_cost_few_round_trips() {
+    let mut cluster = create_filled_cluster(2);
+    let (key, other_key) = (create_key("player", 0), create_key("other", 0));
+    cluster.write_item(create_put(&other_key, 0));
+    let partition_id = cluster.list_leaves(ROOT, TABLE)[0].id;
+    cluster.send_command(ROOT, GroupCommand::Split { partition_id });
+    cluster.run_for(Duration::from_millis(100));
+    for index in 0..5_000 {
+        cluster.write_item(create_put(if index % 100 == 0 { &key } else { &other_key }, 0));
+    }
+    cluster.start_migration(&key);
+    let step_count = cluster.run_for(Duration::from_millis(300)).len();
+    assert_eq!([&key, &other_key].map(|key| cluster.find_owner(key)), [OTHER, ROOT]);
+    assert!(step_count <= 6, "step_count={step_count}");
+}
