@@ -1,4 +1,4 @@
-//! A blocking client of a node's `/admin` and `/health` routes.
+//! A blocking client of a node's API port, for the commands.
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
@@ -14,6 +14,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// `check-replicas` reads all data before it answers.
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(3600);
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_IDLE_CONNECTION_COUNT: usize = 8;
 const SIGNING_REGION: &str = "us-east-1";
 
 #[derive(Args, Clone, Debug)]
@@ -41,6 +42,10 @@ pub struct AdminClient {
 }
 
 impl AdminClient {
+    pub fn from_options(options: &ClientOptions) -> Result<Self> {
+        Self::new(&options.endpoint, options.credentials_file.as_deref(), options.ca_file.as_deref())
+    }
+
     pub fn new(endpoint: &str, credentials_file: Option<&Path>, ca_file: Option<&Path>) -> Result<Self> {
         let describe_endpoint = || format!("--endpoint {endpoint} must be a URL such as http://127.0.0.1:8000");
         let uri: Uri = endpoint.parse().with_context(describe_endpoint)?;
@@ -53,7 +58,7 @@ impl AdminClient {
         let config = ureq::Agent::config_builder()
             .proxy(None)
             .max_redirects(0)
-            .max_idle_connections(0)
+            .max_idle_connections_per_host(MAX_IDLE_CONNECTION_COUNT)
             .http_status_as_error(false)
             .timeout_connect(Some(CONNECT_TIMEOUT))
             .timeout_global(Some(ADMIN_TIMEOUT))
@@ -70,7 +75,7 @@ impl AdminClient {
 
     /// Returns the node's health, whether or not it is ready.
     pub fn fetch_health(&self) -> Result<Health> {
-        let request = self.agent.get(format!("{}/health", self.base_url));
+        let request = self.agent.get(format!("{}/health", self.base_url)).header("connection", "close");
         let (status, body) =
             self.read_response(request.config().timeout_global(Some(HEALTH_TIMEOUT)).build().call())?;
         serde_json::from_str(&body).map_err(|_| self.describe_failure(status, &body))
@@ -85,19 +90,37 @@ impl AdminClient {
         let mut fields: serde_json::Map<_, _> = serde_json::from_value(serde_json::to_value(request)?)?;
         let operation: String = serde_json::from_value(fields.remove("operation").unwrap_or_default())?;
         let (path, body) = (format!("/admin/{operation}"), serde_json::to_vec(&fields)?);
-        let mut post = self.agent.post(format!("{}{path}", self.base_url)).header("host", &self.host);
-        if let Some(access_key) = &self.access_key {
-            let mut signer = Signer::new(access_key.clone(), SIGNING_REGION);
-            let headers = signer.sign_request("POST", &path, &[("host", &self.host)], &body, SystemTime::now());
-            post = post.header("x-amz-date", headers.timestamp).header("authorization", headers.authorization);
-        }
-        match self.read_response(post.content_type("application/json").send(&body))? {
+        match self.send_post(&path, &[("connection", "close"), ("content-type", "application/json")], &body)? {
             (200, body) => Ok(body),
             (403, body) if self.access_key.is_none() => {
                 bail!("{}; pass --credentials-file", self.describe_failure(403, &body))
             }
             (status, body) => Err(self.describe_failure(status, &body)),
         }
+    }
+
+    /// Sends one try of a DynamoDB call, on a connection that it keeps. Returns the status and the body.
+    pub fn call_operation(&self, operation: &str, body: &str, call_id: u64, try_number: u32) -> Result<(u16, String)> {
+        let headers = [
+            ("content-type", "application/x-amz-json-1.0"),
+            ("x-amz-target", &format!("DynamoDB_20120810.{operation}")),
+            ("amz-sdk-invocation-id", &call_id.to_string()),
+            ("amz-sdk-request", &format!("attempt={try_number}")),
+        ];
+        self.send_post("/", &headers, body.as_bytes())
+    }
+
+    fn send_post(&self, path: &str, headers: &[(&str, &str)], body: &[u8]) -> Result<(u16, String)> {
+        let mut headers = [&[("host", &*self.host)], headers].concat();
+        let post = self.agent.post(format!("{}{path}", self.base_url));
+        let mut post = headers.iter().fold(post, |post, &(name, value)| post.header(name, value));
+        if let Some(access_key) = &self.access_key {
+            headers.retain(|(name, _)| matches!(*name, "host" | "x-amz-target"));
+            let mut signer = Signer::new(access_key.clone(), SIGNING_REGION);
+            let signature = signer.sign_request("POST", path, &headers, body, SystemTime::now());
+            post = post.header("x-amz-date", signature.timestamp).header("authorization", signature.authorization);
+        }
+        self.read_response(post.send(body))
     }
 
     fn read_response(&self, result: Result<Response<ureq::Body>, ureq::Error>) -> Result<(u16, String)> {

@@ -16,7 +16,9 @@ mod links;
 mod node;
 mod peers;
 mod retries;
+mod salvage;
 mod stalls;
 
 pub use interface::*;
 pub use node::Node;
+pub use salvage::Salvage;

@@ -5,8 +5,8 @@ use coppicedb_model::{Direction, KeyRange};
 use coppicedb_protocol::{Column, Effect, GroupStore, decode_stored, encode};
 use serde::{Serialize, de::DeserializeOwned};
 
-/// Records that start with a [`RecordKind`].
-const METADATA: Column = Column(0);
+/// Records that start with a `RecordKind`.
+pub const METADATA: Column = Column(0);
 /// Encoded items by key. It also has staged and not yet deleted ranges of migrations, which the group does not own.
 pub const ITEMS: Column = Column(1);
 /// Intents and outcome markers by slot, as version 1 of the format stored them. A new leader moves them to the log.

@@ -23,7 +23,7 @@ mod status;
 
 pub use checksum::ChecksumState;
 pub use config::ReplicaConfig;
-pub use host::{ReplicaEvent, ReplicaHost};
+pub use host::{ReplicaEvent, ReplicaHost, SalvagedStore};
 pub use identity::ReplicaId;
 pub use leadership::{BarrierToken, LeaderStore, Witness};
 pub use message::ReplicaMessage;

@@ -116,7 +116,7 @@ impl Agent {
         let own_id = self.config.node.id;
         let is_removed = |map: &ClusterMap| map.nodes.get(&own_id).is_some_and(|n| n.state == NodeState::Removed);
         if is_removed(&map) && !is_removed(&copy.published) {
-            tracing::error!(node_id = %own_id, "this node was removed; empty its data directory to join as a new node");
+            tracing::error!(node_id = %own_id, "this node was removed; once `coppice status` shows no unavailable group, empty its data directory to join as a new node");
         }
         copy.published = map.clone();
         self.outputs.push(AgentOutput::PublishMap(map));

@@ -155,6 +155,27 @@ impl Agent {
         Ok(Step::Call(Operation::Probe { node_id, deadline, descriptions: Descriptions::new() }, vec![target]))
     }
 
+    fn describe_removal(&self, node_id: NodeId, unconfirmed_addresses: &[PeerAddress]) -> String {
+        let map = self.get_map();
+        let is_removed = |id: &&NodeId| map.nodes.get(id).is_some_and(|node| node.state == NodeState::Removed);
+        let has_lost_majority = |group: &&GroupRecord| {
+            group.is_active && group.members.iter().filter(is_removed).count() * 2 >= group.members.len()
+        };
+        let mut message = format!("node {node_id} is removed");
+        if let group_count @ 1.. = map.groups.values().filter(has_lost_majority).count() {
+            message += &format!(
+                "; WARNING: {group_count} groups need a removed node for their majority, so keep its data and start it \
+                 again, or copy what is left to a new cluster with `coppice salvage`"
+            );
+        }
+        if !unconfirmed_addresses.is_empty() {
+            message +=
+                "; these nodes did not confirm it, and learn it from the controller or when you repeat the command: ";
+            message += &unconfirmed_addresses.join(", ");
+        }
+        message
+    }
+
     pub(super) fn start_operation(&mut self, now: MonotonicTime, request: AdminRequest) -> StepResult {
         if !matches!(request, AdminRequest::Init | AdminRequest::Health) && !self.is_in_cluster() {
             let message = "this node is not in a cluster yet: run `coppice init`, or check its --join addresses";
@@ -263,14 +284,9 @@ impl Agent {
                 let targets = targets.collect();
                 Ok(Step::Call(Operation::Remove { node_id, unconfirmed_addresses }, targets))
             }
-            Operation::Remove { node_id, unconfirmed_addresses } if unconfirmed_addresses.is_empty() => {
-                confirm_change(format!("node {node_id} is removed"))
+            Operation::Remove { node_id, unconfirmed_addresses } => {
+                confirm_change(self.describe_removal(node_id, &unconfirmed_addresses))
             }
-            Operation::Remove { node_id, unconfirmed_addresses } => confirm_change(format!(
-                "node {node_id} is removed; these nodes did not confirm it, and learn it from the controller or when \
-                 you repeat the command: {}",
-                unconfirmed_addresses.join(", ")
-            )),
             Operation::CompareChecksums(mut run, descriptions) => {
                 Ok(match run.compare_checksums(now, self.get_map(), &descriptions) {
                     Some(check) => Step::Done(AdminResponse::ReplicaCheck(check)),

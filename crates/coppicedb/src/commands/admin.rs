@@ -98,7 +98,7 @@ pub fn run_admin_command(command: AdminCommand, options: &ClientOptions) -> Resu
 }
 
 pub fn found_cluster(options: &ClientOptions) -> Result<()> {
-    let client = create_client(options)?;
+    let client = AdminClient::from_options(options)?;
     let deadline = Instant::now() + NODE_START_TIMEOUT;
     while client.fetch_health().is_err() && Instant::now() < deadline {
         std::thread::sleep(POLL_INTERVAL);
@@ -112,7 +112,7 @@ pub fn print_response<T: DeserializeOwned>(
     request: &AdminRequest,
     format_response: impl FnOnce(&T) -> String,
 ) -> Result<T> {
-    let json = create_client(options)?.fetch_json(request)?;
+    let json = AdminClient::from_options(options)?.fetch_json(request)?;
     let response = serde_json::from_str(&json)?;
     let text = if options.json { json } else { format_response(&response) };
     writeln!(stdout(), "{}", text.trim_end())?;
@@ -121,8 +121,4 @@ pub fn print_response<T: DeserializeOwned>(
 
 fn print_confirmation(options: &ClientOptions, request: &AdminRequest) -> Result<()> {
     print_response(options, request, |confirmation: &Confirmation| confirmation.message.clone()).map(drop)
-}
-
-fn create_client(options: &ClientOptions) -> Result<AdminClient> {
-    AdminClient::new(&options.endpoint, options.credentials_file.as_deref(), options.ca_file.as_deref())
 }

@@ -4,6 +4,7 @@ mod admin;
 mod cluster;
 mod demo;
 mod keygen;
+mod salvage;
 
 use crate::admin_client::ClientOptions;
 use crate::options::NodeOptions;
@@ -78,6 +79,9 @@ pub enum Command {
         #[command(flatten)]
         client: ClientOptions,
     },
+    /// After the permanent loss of a majority, copy the tables of stopped nodes to a new cluster; recent writes can be lost
+    #[command(after_help = "Example:\n  coppice salvage --data-dir /var/lib/coppice --endpoint http://new1:8000")]
+    Salvage(salvage::SalvageOptions),
     /// Run a workload against any DynamoDB endpoint, and verify the answers
     #[command(after_help = "Examples:
   coppice bench purlane --rate 2000
@@ -103,6 +107,7 @@ pub fn run_command(command: Command) -> Result<()> {
             admin::print_response(&client, &AdminRequest::HotKeys { table, limit }, report::format_hot_keys).map(drop)
         }
         Command::Admin { command, client } => admin::run_admin_command(command, &client),
+        Command::Salvage(options) => salvage::run_salvage(&options),
         Command::Bench(arguments) => {
             ensure!(coppicedb_workload::run_bench(*arguments)?.is_clean(), "the check of the answers failed");
             Ok(())

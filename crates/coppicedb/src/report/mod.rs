@@ -123,7 +123,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
     } else if status.unavailable_group_count > 0 {
         text += &format!(
             "WARNING: requests fail for the keys of {}. A group needs a majority of its replicas, so start the nodes that \
-             are down with their data; removing or emptying them restores no quorum.\n",
+             are down with their data; removing or emptying them restores no quorum. If their data is lost, see `coppice salvage --help`.\n",
             format_count(status.unavailable_group_count, "unavailable group", "unavailable groups")
         );
     }

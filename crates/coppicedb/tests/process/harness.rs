@@ -228,11 +228,15 @@ impl Cluster {
 
     /// Runs a stopped node's `command`, and waits until it has joined.
     pub fn restart_node(&mut self, index: usize) {
+        self.spawn_node(index);
+        wait_until("the node is ready", || matches!(send_get(&self.nodes[index].api_url, "/health"), Some((200, _))));
+    }
+
+    pub fn spawn_node(&mut self, index: usize) {
         let node = &mut self.nodes[index];
         let mut command = Command::new(&node.command[0]);
         command.args(&node.command[1..]).env_clear();
         node.process = Some(self.sandbox.spawn_logged(command, &node.log_file));
-        wait_until("the node is ready", || matches!(send_get(&node.api_url, "/health"), Some((200, _))));
     }
 
     /// Returns a client that fails over between all nodes.

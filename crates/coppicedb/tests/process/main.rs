@@ -6,6 +6,7 @@ mod commands;
 mod failures;
 mod harness;
 mod partial_partition;
+mod salvage;
 mod security;
 mod stored_data;
 mod switches;

@@ -4,6 +4,7 @@ mod control_plane;
 mod harness;
 mod heat;
 mod memory;
+mod salvage;
 
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_model::{Condition, Direction, Item, WriteKind};

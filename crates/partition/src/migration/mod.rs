@@ -15,6 +15,7 @@ mod source;
 
 use crate::layout::RecordKind;
 use crate::leader::PartitionLeader;
+use crate::tree::Tree;
 use coppicedb_model::{Key, KeyRange};
 use coppicedb_protocol::*;
 use destination::Incoming;
@@ -28,6 +29,30 @@ pub(crate) struct Migrations {
     /// Each migration has at most one call in flight.
     calls: BTreeMap<u64, MigrationId>,
     next_ordinal: u64,
+}
+
+/// What a group stores of a range. A greater value is a better copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RangeCopy {
+    /// The range has migrated away.
+    Absent,
+    /// The items that an incoming migration has brought so far.
+    Staged,
+    /// The items of a leaf with this generation, which a migration may have sealed.
+    Complete(u64),
+}
+
+/// Returns what a group stores of each range that it knows. The range of a sealed migration is also listed as absent.
+pub fn list_stored_ranges(store: &mut dyn GroupStore) -> Vec<(KeyRange, RangeCopy)> {
+    let tree = Tree::load(store, GroupId::default(), MonotonicTime::default());
+    let Migrations { outgoing, incoming, .. } = Migrations::load(store, MonotonicTime::default());
+    let leaves = tree.leaves.iter().map(|(range, leaf)| (range, RangeCopy::Complete(leaf.record.generation)));
+    let sealed = outgoing
+        .values()
+        .filter_map(|sealed| Some((&sealed.range, RangeCopy::Complete(sealed.get_sealed_generation()?))));
+    let staged = incoming.values().map(|migration| (migration.get_range(), RangeCopy::Staged));
+    let departures = tree.list_departures().map(|range| (range, RangeCopy::Absent));
+    leaves.chain(sealed).chain(staged).chain(departures).map(|(range, copy)| (range.clone(), copy)).collect()
 }
 
 impl Migrations {

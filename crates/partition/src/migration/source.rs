@@ -102,6 +102,11 @@ impl Outgoing {
         (id, Self { range, destination, phase, pending_step, pending_since: None, next_step_at })
     }
 
+    /// Returns the highest generation of the leaves that a seal has retired.
+    pub(super) fn get_sealed_generation(&self) -> Option<u64> {
+        if let Phase::Sealed { generation } = self.phase { Some(generation - 1) } else { None }
+    }
+
     pub(super) fn is_sealed(&self) -> bool {
         matches!(self.phase, Phase::Sealed { .. })
     }

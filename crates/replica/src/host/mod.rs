@@ -4,6 +4,7 @@
 
 mod dispatch;
 mod leader;
+mod salvage;
 mod staging;
 
 use std::cmp::Reverse;
@@ -14,6 +15,7 @@ use coppicedb_protocol::{GroupId, LogIndex, MonotonicTime, NodeId, encode};
 use coppicedb_storage::{CheckpointId, LogSequence, Recovery, Storage};
 use rustc_hash::FxHashMap;
 
+pub use self::salvage::SalvagedStore;
 use self::staging::StagedSnapshot;
 use crate::context::Context;
 use crate::identity::{CommittedState, Configuration, LogPosition, ReplicaId};

@@ -1,0 +1,180 @@
+//! `coppice salvage`: copies the tables in the data directories of stopped nodes to another cluster.
+//!
+//! Invariant: it changes no replica of the old cluster and no table that exists in the new one, so it can be repeated.
+
+use crate::admin_client::{AdminClient, ClientOptions};
+use anyhow::{Context, Result, bail, ensure};
+use coppicedb_node::{Node, NodeConfig, Salvage};
+use coppicedb_protocol::{MonotonicTime, TableRecord};
+use coppicedb_storage::{Opened, Storage, StorageConfig};
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{mem, thread};
+
+const MEMORY_BYTES: u64 = 64 << 20;
+const WRITER_COUNT: usize = 8;
+const MAX_BATCH_ITEM_COUNT: usize = 25;
+/// A batch ends with the item that brings its JSON to this size.
+const MAX_BATCH_BYTES: usize = 1 << 20;
+const RETRY_TIMEOUT: Duration = Duration::from_secs(600);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct SalvageOptions {
+    /// Data directory of a stopped node of the old cluster, or a copy of it; repeat it for each node that is left
+    #[arg(long, env = "COPPICE_DATA_DIR", value_name = "DIR", required = true)]
+    data_dir: Vec<PathBuf>,
+    /// Copy the rest although some key ranges have no complete replica in the directories
+    #[arg(long, env = "COPPICE_ALLOW_MISSING_RANGES")]
+    allow_missing_ranges: bool,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+/// The items of one table, each as the JSON of a write request.
+#[derive(Default)]
+struct Batch {
+    table_name: String,
+    requests: Vec<String>,
+    size_bytes: usize,
+}
+
+pub fn run_salvage(options: &SalvageOptions) -> Result<()> {
+    let runtime_directory = tempfile::tempdir()?;
+    let nodes = options.data_dir.iter().map(|directory| {
+        open_node(directory, runtime_directory.path()).with_context(|| format!("cannot read {}", directory.display()))
+    });
+    let nodes = nodes.collect::<Result<Vec<_>>>()?;
+    let cluster_id = nodes[0].get_map().cluster_id;
+    ensure!(
+        cluster_id != 0 && nodes.iter().all(|node| node.get_map().cluster_id == cluster_id),
+        "each --data-dir must be that of a node of one cluster"
+    );
+    let salvage = Salvage::new(nodes)?;
+    let incomplete_tables = salvage.iterate_tables().filter(|table| !salvage.is_table_complete(table));
+    let incomplete_tables: Vec<_> = incomplete_tables.map(|table| &table.name).collect();
+    let missing_groups: Vec<_> = salvage.list_missing_groups().iter().map(|group_id| group_id.0).collect();
+    ensure!(
+        options.allow_missing_ranges || (incomplete_tables.is_empty() && missing_groups.is_empty()),
+        "the directories have no replica of groups={missing_groups:?}, and lack key ranges of \
+         tables={incomplete_tables:?}; add another --data-dir, or pass --allow-missing-ranges"
+    );
+
+    let client = AdminClient::from_options(&options.client)?;
+    salvage.iterate_tables().try_for_each(|table| create_table(&client, table))?;
+    let item_counts = copy_items(&salvage, &client)?;
+    salvage.iterate_tables().try_for_each(|table| copy_settings(&client, table))?;
+    if options.client.json {
+        println!("{}", json!({ "item_counts": item_counts, "incomplete_tables": incomplete_tables }));
+        return Ok(());
+    }
+    for (name, item_count) in &item_counts {
+        let remark = if incomplete_tables.contains(&name) { "; SOME KEY RANGES ARE MISSING" } else { "" };
+        println!("Copied {name}: {}{remark}", crate::report::format_count(*item_count, "item", "items"));
+    }
+    println!(
+        "WARNING: the last writes before the loss can be missing, and the last transactions can be partly applied."
+    );
+    Ok(())
+}
+
+fn open_node(data_directory: &Path, runtime_directory: &Path) -> Result<Node> {
+    ensure!(data_directory.join("store").is_dir(), "it is not the --data-dir of a node");
+    let disk = coppicedb_rocksdb::open_disk(data_directory, runtime_directory, MEMORY_BYTES)?;
+    let Opened { storage, recovery, .. } = Storage::open(disk, StorageConfig::from_memory_budget(MEMORY_BYTES))?;
+    Ok(Node::open(NodeConfig::new("".into()), storage, recovery, MonotonicTime::default(), Duration::ZERO, 0)?)
+}
+
+/// Repeats a request that the cluster refuses, or executes only in part.
+fn call_until_done(client: &AdminClient, operation: &str, body: &str) -> Result<()> {
+    let (deadline, invocation_id) = (Instant::now() + RETRY_TIMEOUT, getrandom::u64()?);
+    for try_number in 1.. {
+        let (status, text) = client.call_operation(operation, body, invocation_id, try_number)?;
+        let response: Value = serde_json::from_str(&text).unwrap_or_default();
+        if status == 200 && response["UnprocessedItems"].as_object().is_none_or(|tables| tables.is_empty()) {
+            break;
+        }
+        let is_throttled = response["__type"].as_str().is_some_and(|name| name.ends_with("#ThrottlingException"));
+        if !(matches!(status, 200 | 500) || is_throttled) || Instant::now() >= deadline {
+            bail!("{operation} failed with status={status}: {}", response["message"]);
+        }
+        thread::sleep(RETRY_DELAY);
+    }
+    Ok(())
+}
+
+fn create_table(client: &AdminClient, table: &TableRecord) -> Result<()> {
+    let keys = [(Some(&table.key_schema.hash_key), "HASH"), (table.key_schema.sort_key.as_ref(), "RANGE")];
+    let (key_schema, definitions): (Vec<_>, Vec<_>) = (keys.into_iter().filter_map(|(key, role)| Some((key?, role))))
+        .map(|(key, role)| {
+            let definition = json!({ "AttributeName": key.name, "AttributeType": key.key_type.get_type_name() });
+            (json!({ "AttributeName": key.name, "KeyType": role }), definition)
+        })
+        .unzip();
+    let tags: Vec<_> = table.settings.tags.iter().map(|(key, value)| json!({ "Key": key, "Value": value })).collect();
+    let input = json!({
+        "TableName": table.name,
+        "KeySchema": key_schema,
+        "AttributeDefinitions": definitions,
+        "BillingMode": "PAY_PER_REQUEST",
+        "Tags": tags,
+    });
+    call_until_done(client, "CreateTable", &input.to_string())
+        .with_context(|| format!("cannot create table {}; --endpoint must name a cluster without it", table.name))
+}
+
+/// Runs last, so that the tables of a salvage that failed can be deleted.
+fn copy_settings(client: &AdminClient, table: &TableRecord) -> Result<()> {
+    if let Some(attribute) = &table.settings.time_to_live_attribute {
+        let specification = json!({ "Enabled": true, "AttributeName": attribute });
+        let input = json!({ "TableName": table.name, "TimeToLiveSpecification": specification });
+        call_until_done(client, "UpdateTimeToLive", &input.to_string())?;
+    }
+    if table.settings.is_deletion_protected {
+        let input = json!({ "TableName": table.name, "DeletionProtectionEnabled": true });
+        call_until_done(client, "UpdateTable", &input.to_string())?;
+    }
+    Ok(())
+}
+
+/// Returns the number of items of each table.
+fn copy_items(salvage: &Salvage, client: &AdminClient) -> Result<BTreeMap<String, u64>> {
+    let mut item_counts: BTreeMap<_, _> = salvage.iterate_tables().map(|table| (table.name.clone(), 0)).collect();
+    thread::scope(|scope| {
+        let (sender, receiver) = crossbeam_channel::bounded::<Batch>(WRITER_COUNT);
+        let write_batch = |Batch { table_name, requests, .. }| {
+            let body = format!(r#"{{"RequestItems":{{{}:[{}]}}}}"#, json!(table_name), requests.join(","));
+            call_until_done(client, "BatchWriteItem", &body)
+        };
+        let spawn_writer =
+            |receiver: crossbeam_channel::Receiver<_>| scope.spawn(move || receiver.iter().try_for_each(write_batch));
+        let writers: Vec<_> = std::iter::repeat_n(receiver, WRITER_COUNT).map(spawn_writer).collect();
+
+        let mut batch = Batch::default();
+        // A writer ends early only after an error.
+        let send_batch = |batch: Batch| {
+            batch.requests.is_empty()
+                || (!writers.iter().any(|writer| writer.is_finished()) && sender.send(batch).is_ok())
+        };
+        let read_result = salvage.visit_items(|table, item| {
+            let is_full = batch.requests.len() == MAX_BATCH_ITEM_COUNT || batch.size_bytes >= MAX_BATCH_BYTES;
+            if (is_full || batch.table_name != table.name)
+                && !send_batch(mem::replace(&mut batch, Batch { table_name: table.name.clone(), ..Batch::default() }))
+            {
+                return false;
+            }
+            let request = format!(r#"{{"PutRequest":{{"Item":{}}}}}"#, item.to_json());
+            batch.size_bytes += request.len();
+            batch.requests.push(request);
+            item_counts.get_mut(&table.name).into_iter().for_each(|item_count| *item_count += 1);
+            true
+        });
+        send_batch(batch);
+        drop(sender);
+        writers.into_iter().try_for_each(|writer| writer.join().expect("a panic ends the process"))?;
+        anyhow::Ok(read_result?)
+    })?;
+    Ok(item_counts)
+}
