@@ -6,7 +6,7 @@
 use bytes::{Buf, BufMut, Bytes};
 use coppicedb_protocol::*;
 use coppicedb_replica::{ReplicaMessage, Witness};
-use coppicedb_router::{RouterMessage, TryId};
+use coppicedb_router::{RouterMessage, TryId, is_paced};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -14,6 +14,9 @@ use std::time::Duration;
 const FORMAT_VERSION: u8 = 2;
 /// The controller holds a watch for this long.
 const CONTROLLER_REPLY_DELAY: Duration = Duration::from_millis(500);
+const MAX_BACKGROUND_DELAY: Duration = Duration::from_millis(10);
+/// Half of the age at which a marker is recovered.
+const MAX_RELEASE_DELAY: Duration = Duration::from_millis(500);
 const HEADER_FIELD_COUNT: usize = 7;
 pub(crate) const HEADER_BYTES: usize = 1 + 8 * HEADER_FIELD_COUNT;
 
@@ -127,6 +130,23 @@ pub(crate) enum LinkMessage {
     ProbeReply(MonotonicTime),
     /// A direct probe has returned, so the receiver can end its detour too.
     DetourEnded,
+}
+
+impl Message {
+    /// Returns how long the message may wait for another one to the same node, so that it needs no frame of its own.
+    pub fn get_max_delay(&self, map: &ClusterMap) -> Duration {
+        match self {
+            Self::Router(RouterMessage::ReleaseMarkers(..)) => MAX_RELEASE_DELAY,
+            Self::Reply { result: Ok(GroupResponse::Done), .. } => get_background_delay(map),
+            _ => Duration::ZERO,
+        }
+    }
+}
+
+/// Returns how long a request or a reply may wait if neither a client nor an item waits for it. In a cluster so large
+/// that gateways pace their calls, it would rarely meet another message, and would occupy its group's window.
+pub(crate) fn get_background_delay(map: &ClusterMap) -> Duration {
+    if is_paced(map) { Duration::ZERO } else { MAX_BACKGROUND_DELAY }
 }
 
 impl<R> Message<R> {

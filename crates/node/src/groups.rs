@@ -285,6 +285,12 @@ impl LedGroups {
         }
     }
 
+    pub fn release_markers(&mut self, group_id: GroupId, attempt: Stamp) {
+        if let Some(Leadership { logic: Logic::Partition(partition), .. }) = self.leaderships.get_mut(&group_id) {
+            partition.release_markers(attempt);
+        }
+    }
+
     pub fn handle_prefetches(&mut self, context: &mut GroupContext<'_>) {
         while let Some((group_id, ticket)) = context.host.pop_finished_prefetch() {
             self.run_leader(context, group_id, |leader, context| leader.handle_prefetch(context, ticket));

@@ -16,7 +16,7 @@ use coppicedb_controller::{AdminRequest, AdminResult, Agent, AgentConfig};
 use coppicedb_partition::PartitionLeader;
 use coppicedb_protocol::*;
 use coppicedb_replica::{ReplicaHost, ReplicaMessage};
-use coppicedb_router::{Router, RouterContext};
+use coppicedb_router::{Router, RouterContext, RouterMessage};
 use coppicedb_storage::{LogSequence, Recovery, Storage, StorageEvent};
 use slab::Slab;
 use std::sync::Arc;
@@ -197,6 +197,7 @@ impl Node {
     pub fn finish_turn(&mut self, now: MonotonicTime, output: &mut Output) -> Result<(), NodeError> {
         self.check_storage()?;
         self.now = self.now.max(now);
+        self.peers.now = self.now;
         self.clock.advance_to(now);
         self.process_inputs();
         self.peers.links.handle_tick(&self.map, self.now);
@@ -225,8 +226,12 @@ impl Node {
         if !self.inputs.is_empty() {
             return self.now;
         }
-        let deadline =
-            self.host.get_next_deadline().min(self.groups.get_next_deadline()).min(self.agent.get_next_tick());
+        let deadline = self
+            .host
+            .get_next_deadline()
+            .min(self.groups.get_next_deadline())
+            .min(self.agent.get_next_tick())
+            .min(self.peers.get_next_flush());
         self.router.get_next_deadline().map_or(deadline, |router_deadline| router_deadline.min(deadline))
     }
 
@@ -372,6 +377,9 @@ impl Node {
                 self.run_router(|router, context| router.handle_reply(context, try_id, result));
             }
             (Sender::Member(node_id), Message::Replica(message)) => self.host.handle_message(node_id, message),
+            (Sender::Member(_), Message::Router(RouterMessage::ReleaseMarkers(group_id, attempt))) => {
+                self.groups.release_markers(group_id, attempt);
+            }
             (Sender::Member(node_id), Message::Router(message)) => {
                 self.run_router(|router, context| router.handle_message(context, node_id, message));
             }

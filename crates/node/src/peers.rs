@@ -5,15 +5,15 @@
 //! A reading was taken before it was received, so transit time only makes the deadline earlier.
 
 use crate::PeerCounters;
-use crate::frame::{Deadline, HEADER_BYTES, Header, LinkMessage, Message, RelayPurpose};
+use crate::frame::{Deadline, HEADER_BYTES, Header, LinkMessage, Message, RelayPurpose, get_background_delay};
 use crate::links::Links;
 use bytes::Bytes;
 use coppicedb_protocol::*;
 use coppicedb_replica::ReplicaHost;
 use coppicedb_router::{Delivery, RouterMessage, Transport, TryId};
 use rustc_hash::FxHashMap;
-use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// A frame ends with the message that takes it beyond this size.
@@ -60,13 +60,17 @@ struct Frame {
     path: Path,
     /// The least [`Message::get_reply_delay`] of its messages.
     reply_delay: Option<Duration>,
+    /// It leaves at the end of this turn.
+    is_urgent: bool,
+    /// When it leaves at the latest, if it was opened by a message that can wait.
+    flush_at: Option<MonotonicTime>,
 }
 
 impl Frame {
     fn from_message(message: &Message, path: Path, reply_delay: Option<Duration>) -> Self {
         let mut bytes = vec![0; HEADER_BYTES];
         encode_into(message, &mut bytes);
-        Self { bytes, path, reply_delay }
+        Self { bytes, path, reply_delay, ..Self::default() }
     }
 }
 
@@ -100,8 +104,12 @@ pub(crate) struct Peers {
     pub counters: PeerCounters,
     pub backlogged_addresses: Vec<PeerAddress>,
     peers: FxHashMap<NodeId, Peer>,
-    /// The peers that have an open frame.
+    /// The peers that have an urgent open frame.
     pending_node_ids: Vec<NodeId>,
+    /// The open frames that have a `flush_at`.
+    flush_timers: BTreeSet<(MonotonicTime, NodeId)>,
+    /// The time of the current turn.
+    pub now: MonotonicTime,
     closed_frames: Vec<(NodeId, PeerAddress, Frame)>,
 }
 
@@ -116,6 +124,8 @@ impl Peers {
             backlogged_addresses: Vec::new(),
             peers: FxHashMap::default(),
             pending_node_ids: Vec::new(),
+            flush_timers: BTreeSet::new(),
+            now: MonotonicTime::default(),
             closed_frames: Vec::new(),
         }
     }
@@ -162,8 +172,13 @@ impl Peers {
         if node_id == self.node_id {
             self.loopback.push_back(message);
         } else {
-            self.append_message(map, node_id, Path::Current, |_| message);
+            self.append_message(map, node_id, Path::Current, message.get_max_delay(map), |_| message);
         }
+    }
+
+    /// Returns the time at which a frame of messages that can wait must leave.
+    pub fn get_next_flush(&self) -> MonotonicTime {
+        self.flush_timers.first().map_or(MonotonicTime(u64::MAX), |timer| timer.0)
     }
 
     /// Queues a message for whichever node listens at `address`. Only a node in the map can be reached by a detour.
@@ -207,7 +222,9 @@ impl Peers {
             if is_reachable {
                 self.send_link_message(map, receiver, None, message);
             }
-        } else if is_reachable && self.append_message(map, receiver, Path::Direct, |_| Message::<()>::Link(message)) {
+        } else if is_reachable
+            && self.append_message(map, receiver, Path::Direct, Duration::ZERO, |_| Message::<()>::Link(message))
+        {
             self.links.observe_forward(origin, receiver);
             self.counters.forwarded_frame_count += 1;
         } else {
@@ -218,6 +235,7 @@ impl Peers {
     /// Completes the turn's frames with `header`, whose receiver is replaced.
     pub fn flush_frames(&mut self, map: &ClusterMap, header: Header, frames: &mut Vec<(PeerAddress, Vec<u8>)>) {
         let now = header.sent_at;
+        self.pending_node_ids.extend(self.flush_timers.iter().take_while(|timer| timer.0 <= now).map(|timer| timer.1));
         // Frames that are relayed leave first, so that each joins the open frame of its relay.
         let mut node_ids = std::mem::take(&mut self.pending_node_ids);
         node_ids.retain(|&node_id| {
@@ -233,7 +251,10 @@ impl Peers {
                 self.close_frames();
             }
             let mut closed_frames = std::mem::take(&mut self.closed_frames);
-            for (receiver, address, Frame { mut bytes, path, reply_delay }) in closed_frames.drain(..) {
+            for (receiver, address, Frame { mut bytes, path, reply_delay, flush_at, .. }) in closed_frames.drain(..) {
+                if let Some(flush_at) = flush_at {
+                    self.flush_timers.remove(&(flush_at, receiver));
+                }
                 Header { receiver, ..header }.write_to(&mut bytes);
                 let relay = match path {
                     Path::Current => self.links.observe_send(receiver, reply_delay, now),
@@ -250,7 +271,7 @@ impl Peers {
                 if purpose == RelayPurpose::Probe {
                     self.send_link_message(map, relay, None, message);
                 } else {
-                    self.append_message(map, relay, Path::Direct, |_| Message::<()>::Link(message));
+                    self.append_message(map, relay, Path::Direct, Duration::ZERO, |_| Message::<()>::Link(message));
                 }
             }
             closed_frames.append(&mut self.closed_frames);
@@ -266,12 +287,13 @@ impl Peers {
     }
 
     /// Encodes the message that `create_message` derives from the peer's clock. Returns whether there is an address.
-    /// One message with [`Path::Direct`] makes its whole frame direct.
+    /// One message with [`Path::Direct`] makes its whole frame direct. The frame leaves within `max_delay`.
     fn append_message<R: serde::Serialize>(
         &mut self,
         map: &ClusterMap,
         node_id: NodeId,
         path: Path,
+        max_delay: Duration,
         create_message: impl FnOnce(Option<ClockReading>) -> Message<R>,
     ) -> bool {
         let Some(peer) = find_peer(&mut self.peers, map, node_id) else { return false };
@@ -279,7 +301,14 @@ impl Peers {
         if frame.bytes.is_empty() {
             frame.bytes.reserve((peer.previous_frame_bytes + 512).min(MAX_INITIAL_FRAME_BYTES));
             frame.bytes.resize(HEADER_BYTES, 0);
-            self.pending_node_ids.push(node_id);
+        }
+        if max_delay.is_zero() {
+            self.pending_node_ids.extend((!std::mem::replace(&mut frame.is_urgent, true)).then_some(node_id));
+        } else if !frame.is_urgent && frame.flush_at.is_none_or(|flush_at| self.now + max_delay < flush_at) {
+            if let Some(flush_at) = frame.flush_at.replace(self.now + max_delay) {
+                self.flush_timers.remove(&(flush_at, node_id));
+            }
+            self.flush_timers.insert((self.now + max_delay, node_id));
         }
         encode_into(&message, &mut frame.bytes);
         frame.reply_delay = frame.reply_delay.into_iter().chain(message.get_reply_delay()).min();
@@ -332,7 +361,8 @@ impl Transport for RouterTransport<'_> {
         }
         let witness = if request.is_item_read() { self.host.get_witness(group_id) } else { None };
         let mut delivery = Delivery::Unaddressable;
-        self.peers.append_message(self.map, node_id, Path::Current, |reading| {
+        let max_delay = if request.is_ledger_commit() { get_background_delay(self.map) } else { Duration::ZERO };
+        self.peers.append_message(self.map, node_id, Path::Current, max_delay, |reading| {
             // A late catalog change could delete a table that was created after its timeout.
             let deadline = match request.is_client_write() || group_id == GroupId::CONTROLLER {
                 true => reading.map_or(Deadline::Expired, |reading| reading.convert_deadline(deadline)),

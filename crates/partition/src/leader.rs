@@ -71,6 +71,11 @@ impl PartitionLeader {
         }
     }
 
+    /// Drops the outcome markers of an attempt whose ledger key is committed.
+    pub fn release_markers(&mut self, attempt: Stamp) {
+        self.intents.release_markers(attempt);
+    }
+
     fn run_maintenance(&mut self, context: &mut LeaderContext<'_>) {
         self.request_recoveries(context);
         context.counters.relogged_intent_count +=

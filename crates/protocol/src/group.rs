@@ -5,7 +5,7 @@
 
 use crate::*;
 use bytes::Bytes;
-use coppicedb_model::{Item, Key, KeyRange};
+use coppicedb_model::{Item, Key, KeyRange, TableId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -167,6 +167,11 @@ impl GroupRequest {
     /// clock. These are also the requests that are refused while the disk is full or backlogged.
     pub fn is_client_write(&self) -> bool {
         matches!(self, Self::Write { .. } | Self::Prepare(_))
+    }
+
+    /// Returns whether the request commits a ledger key, for which neither a client nor an item waits.
+    pub fn is_ledger_commit(&self) -> bool {
+        matches!(self, Self::Commit { keys, .. } if keys.iter().all(|key| TableId::from_key(key) == TableId::LEDGER))
     }
 
     /// Returns whether the request only reads items, so that a witness can confirm the leadership for it.

@@ -68,6 +68,9 @@ pub enum RouterMessage {
     AttemptRunning(Stamp),
     /// Tells an attempt's coordinator that one of its intents blocks an older transaction.
     Wound(Stamp),
+    /// Tells a group's leader that the attempt's ledger key is committed. It has no reply, and can wait for other
+    /// traffic: recovery releases the markers that stay.
+    ReleaseMarkers(GroupId, Stamp),
 }
 
 /// What became of a request that was passed to [`Transport::send_request`].

@@ -20,5 +20,6 @@ mod router;
 mod scan;
 
 pub use interface::*;
+pub use pacing::is_paced;
 pub use route_cache::RouteCache;
 pub use router::Router;

@@ -38,6 +38,8 @@ pub(crate) enum Transition {
     Respond(ClientResult),
     /// Answers the client that the transaction committed at the timestamp, and finishes it in the background.
     Commit(Timestamp, Resolution),
+    /// Ends the resolution of an attempt whose ledger key is committed, and tells the owners of these data keys.
+    ReleaseMarkers(Keys),
     /// Ends without an answer.
     Finish,
 }

@@ -42,7 +42,8 @@ pub(crate) fn get_backoff_factor(map: &ClusterMap) -> u32 {
     (map.nodes.len() / NODES_PER_BACKOFF_STEP).max(1) as u32
 }
 
-pub(crate) fn is_paced(map: &ClusterMap) -> bool {
+/// Returns whether the cluster is so large that a gateway limits its calls to each group.
+pub fn is_paced(map: &ClusterMap) -> bool {
     map.nodes.len() > MAX_UNPACED_NODE_COUNT
 }
 

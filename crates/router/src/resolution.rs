@@ -68,7 +68,7 @@ impl Resolution {
             }
             (GroupRequest::Commit { attempt, keys, timestamp }, Ok(_) | Err(GroupError::TableDropped)) => {
                 if keys.first() == Some(&self.ledger_key) {
-                    return self.release_keys(step);
+                    return Transition::ReleaseMarkers(std::mem::take(&mut self.keys));
                 }
                 self.pending_key_count -= keys.len();
                 if self.pending_key_count == 0 {

@@ -247,6 +247,8 @@ impl Router {
                 return self.attempt_checks.retain(|check| check.attempt != attempt);
             }
             RouterMessage::Wound(attempt) => return self.handle_wound(context, attempt),
+            // The node passes it to the group's leader.
+            RouterMessage::ReleaseMarkers(..) => None,
         };
         if let Some(reply) = reply {
             context.transport.send_message(sender, reply);
@@ -437,12 +439,24 @@ impl Router {
                 let response = ClientResponse::Transaction(TransactionResult::Committed(timestamp));
                 self.respond(token, Ok(response), redirect_count);
             }
-            Transition::Finish => {
-                if let Operation::Resolution(resolution) = self.slots.remove(index).operation
-                    && self.recoveries.get(&resolution.attempt) == Some(&index)
-                {
-                    self.recoveries.remove(&resolution.attempt);
-                }
+            Transition::ReleaseMarkers(keys) => self.finish_resolution(context, index, keys),
+            Transition::Finish => self.finish_resolution(context, index, Keys::new()),
+        }
+    }
+
+    fn finish_resolution(&mut self, context: &mut RouterContext<'_>, index: usize, marker_keys: Keys) {
+        let Operation::Resolution(Resolution { attempt, .. }) = self.slots.remove(index).operation else { return };
+        if self.recoveries.get(&attempt) == Some(&index) {
+            self.recoveries.remove(&attempt);
+        }
+        let resolver = Resolver { routes: &self.calls.routes, map: context.map };
+        let targets = resolver.resolve_request(&GroupRequest::Release { attempt, keys: marker_keys });
+        for (index, target) in targets.iter().enumerate() {
+            if let Target::Group(group_id) = *target
+                && !targets[..index].contains(target)
+                && let Some(node_id) = self.calls.leaders.choose_node(context, group_id)
+            {
+                context.transport.send_message(node_id, RouterMessage::ReleaseMarkers(group_id, attempt));
             }
         }
     }

@@ -224,9 +224,13 @@ impl Fixture {
         assert_eq!(self.answer_request(2, Err(GroupError::Unknown)), create_commit(create_key(2, 0)));
         assert_eq!(self.transport.requests.len(), 1, "the ledger key waits for every data key");
         assert_eq!(self.answer_request(2, Ok(GroupResponse::Done)), create_commit(create_key(2, 0)));
-        assert_eq!(self.transport.requests.len(), 1, "the markers wait for the ledger key");
+        let is_release =
+            |(_, message): &mut (NodeId, RouterMessage)| matches!(message, RouterMessage::ReleaseMarkers(..));
+        assert_eq!(self.transport.requests.len(), 1, "only the ledger key's commit is in flight");
+        assert!(!self.transport.messages.iter_mut().any(is_release), "the markers wait for the ledger key");
         assert_eq!(self.answer_request(LEDGER_GROUP, Ok(GroupResponse::Done)), create_commit(create_ledger_key()));
-        assert_eq!(self.take_released_keys(), [create_key(1, 0), create_key(2, 0)]);
+        let releases: Vec<_> = self.transport.messages.extract_if(.., is_release).map(|(_, message)| message).collect();
+        assert_eq!(releases, [1, 2].map(|group| RouterMessage::ReleaseMarkers(GroupId(group), attempt)));
         assert_eq!(self.router.get_call_count(), 0);
     }
 }
