@@ -27,10 +27,12 @@ pub(crate) struct Request<'a> {
     pub target: &'a [u8],
     /// `X-Amz-Date`.
     pub timestamp: &'a [u8],
-    /// `amz-sdk-invocation-id`.
+    /// `amz-sdk-invocation-id`, or the `aws-sdk-invocation-id` of the SDKs for PHP and Android.
     pub invocation_id: &'a [u8],
     /// `amz-sdk-request`.
     pub retry_state: &'a [u8],
+    /// `aws-sdk-retry` or `amz-sdk-retry`, which the SDKs without `amz-sdk-request` send.
+    pub legacy_retry_state: &'a [u8],
     pub expects_continue: bool,
     pub is_keep_alive: bool,
     /// The length of the head plus the declared length of the body.
@@ -63,9 +65,15 @@ impl<'a> Request<'a> {
         for &Header { name, value } in request.headers {
             let is_named = |expected: &str| name.eq_ignore_ascii_case(expected);
             match name.len() {
-                4 if is_named("host") => request.host = value,
+                4 if is_named("host") => {
+                    if !std::mem::replace(&mut request.host, value).is_empty() {
+                        return reject(400, "a request must have a single Host header".into());
+                    }
+                }
                 6 if is_named("origin") => request.origin = Some(value),
-                6 if is_named("expect") => request.expects_continue = value.eq_ignore_ascii_case(b"100-continue"),
+                6 if is_named("expect") => {
+                    request.expects_continue = head.version == Some(1) && value.eq_ignore_ascii_case(b"100-continue");
+                }
                 10 if is_named("x-amz-date") => request.timestamp = value,
                 10 if is_named("connection") => {
                     let mut options = value.split(|&byte| byte == b',');
@@ -73,6 +81,7 @@ impl<'a> Request<'a> {
                 }
                 12 if is_named("x-amz-target") => request.target = value,
                 13 if is_named("authorization") => request.authorization = Some(value),
+                13 if is_named("aws-sdk-retry") || is_named("amz-sdk-retry") => request.legacy_retry_state = value,
                 14 if is_named("content-length") => match (content_length, parse_decimal(value)) {
                     (None, Some(length)) => content_length = Some(length),
                     _ => {
@@ -84,7 +93,9 @@ impl<'a> Request<'a> {
                 17 if is_named("transfer-encoding") => {
                     return reject(411, "Transfer-Encoding is not supported; send Content-Length".into());
                 }
-                21 if is_named("amz-sdk-invocation-id") => request.invocation_id = value,
+                21 if is_named("amz-sdk-invocation-id") || is_named("aws-sdk-invocation-id") => {
+                    request.invocation_id = value
+                }
                 _ => {}
             }
         }
@@ -97,10 +108,13 @@ impl<'a> Request<'a> {
         Ok(Some(request))
     }
 
-    /// Returns the attempt number in `amz-sdk-request: attempt=2; max=4`, from 1.
+    /// Returns the attempt number in `amz-sdk-request: attempt=2; max=4`, from 1. A legacy header has the form
+    /// `RETRY_COUNT/DELAY`.
     pub fn get_try_number(&self) -> u32 {
         let mut fields = self.retry_state.split(|&byte| byte == b';');
         let attempt = fields.find_map(|field| parse_decimal(field.trim_ascii().strip_prefix(b"attempt=")?));
+        let retry_count = || parse_decimal(self.legacy_retry_state.split(|&byte| byte == b'/').next()?);
+        let attempt = attempt.or_else(|| Some(retry_count()?.saturating_add(1)));
         attempt.map_or(1, |attempt| u32::try_from(attempt).unwrap_or(u32::MAX).max(1))
     }
 }

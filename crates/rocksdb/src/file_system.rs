@@ -56,7 +56,9 @@ impl FileSystem for LogDirectory {
         // EINVAL means that the file system has no direct I/O. The syncs make buffered writes equally durable.
         #[cfg(target_os = "linux")]
         match rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT) {
-            Ok(()) | Err(rustix::io::Errno::INVAL) => {}
+            Ok(()) => {}
+            // A failed sync can leave clean pages that the disk lacks, and recovery must not read those.
+            Err(rustix::io::Errno::INVAL) => rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?,
             Err(error) => return Err(error.into()),
         }
         Ok(Box::new(SegmentFile(file)))

@@ -35,6 +35,8 @@ pub fn open_disk(data_directory: &Path, runtime_directory: &Path, memory_budget_
     create_durable_directory(&log_directory).map_err(describe_error)?;
     create_durable_directory(&store_directory).map_err(describe_error)?;
     let lock = Arc::new(lock_directory(&data_directory).map_err(describe_error)?);
+    // An earlier process can have been killed between the creation of the two directories and the sync of their entries.
+    fs::File::open(&data_directory).and_then(|directory| directory.sync_all()).map_err(describe_error)?;
     let usage = read_volume_usage(&lock.0).map_err(describe_error)?;
     let config = StorageConfig::from_memory_budget(memory_budget_bytes).limit_to_volume(usage.total_bytes);
     Ok(Disk {

@@ -3,6 +3,7 @@
 use crate::backend::MemoryBackend;
 use crate::client::{Fixture, TABLE, build_key, build_table_definition, encode_request, format_sdk_headers, run_test};
 use coppicedb_api::{Server, ServerConfig};
+use coppicedb_protocol::ClientRequest;
 use serde_json::json;
 use std::io::Write;
 use std::time::Duration;
@@ -45,6 +46,7 @@ fn test_invalid_http_is_refused_and_closes_the_connection() {
             ("Content-Length: 99999999999999999999999\r\n".into(), 400),
             ("Transfer-Encoding: chunked\r\n".into(), 411),
             ("no colon\r\n".into(), 400),
+            ("Host: localhost\r\n".into(), 400),
             ("a: b\r\n".repeat(65), 431),
             (format!("a: {}\r\n", "b".repeat(100_000)), 431),
         ] {
@@ -273,6 +275,30 @@ fn test_large_items_in_responses_to_writes_stay_within_the_memory_limit() {
                 }
             }
             assert_eq!(small_count, 16, "operation={operation}");
+        });
+    }
+}
+
+#[test]
+fn test_retry_headers_of_every_sdk_identify_the_call_and_its_attempt() {
+    // The SDKs for PHP and Android, and older ones for Java. They count retries, from 0.
+    for (id_header, retry_header) in
+        [("aws-sdk-invocation-id", "aws-sdk-retry"), ("amz-sdk-invocation-id", "amz-sdk-retry")]
+    {
+        run_test(async {
+            let fixture = Fixture::start_with_table().await;
+            let mut connection = fixture.open_connection();
+            let body = json!({ "TableName": TABLE, "Item": build_key("a", 1) }).to_string();
+            for retry_state in ["0/0", "2/150/480"] {
+                let headers = format!("{id_header}: 5d41402a\r\n{retry_header}: {retry_state}\r\n");
+                connection.send_bytes(encode_request("PutItem", &headers, &body)).await;
+                assert_eq!(connection.read_response().await.unwrap().status, 200);
+            }
+            let [.., ClientRequest::Write(_, first), ClientRequest::Write(_, second)] = fixture.requests.borrow()[..]
+            else {
+                panic!("two writes were expected")
+            };
+            assert_eq!((first.id, first.try_number, second.try_number), (second.id, 1, 3), "id_header={id_header}");
         });
     }
 }

@@ -43,7 +43,8 @@ fn write_private_file(path: &Path, text: &str) -> Result<()> {
         path.parent().map(fs::create_dir_all).transpose()?;
         let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(path)?;
         file.write_all(text.as_bytes())?;
-        file.sync_all()
+        file.sync_all()?;
+        fs::File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }
