@@ -27,7 +27,7 @@ segments compress to about 100 KB. Generating and checking takes 5 to 12 s.
 
 | Code | Why |
 | --- | --- |
-| The cluster harnesses of `tests/clients`, `scripts/measure` and `tests/promises` | The first runs `coppice cluster`, and the second runs single nodes with pinning, skew and proxies. They share a polling loop and one line of a credentials file. The third is independent on purpose. |
+| The cluster harnesses of `tests/clients`, `scripts/measure` and `tests/promises` | The first runs `coppice cluster`, and the second runs single nodes with pinning, skew and proxies. They share a polling loop and one line of a credentials file. The third is independent on purpose. They now share `node_process.py` (entry 170). |
 | The controller tests' store, beside `MemoryGroupStore` | It commits a step later and discards writes when the leader changes. |
 | SigV4 in Rust, in the console and in `tests/promises` | One for each language. All Rust clients use `coppicedb_api::Signer`. |
 | Two size parsers | Each is one call of `parse-size`, and only the node's refuses zero. |

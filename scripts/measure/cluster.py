@@ -10,7 +10,6 @@ import sys
 import tempfile
 import threading
 import time
-import urllib.request
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -18,8 +17,16 @@ from pathlib import Path
 from typing import Any
 
 from client import ACCESS_KEY_ID, SECRET_ACCESS_KEY
+from node_process import (
+    PEER_PORT_OFFSET,
+    build_address_flags,
+    found_cluster,
+    wait_until_replicated,
+    write_credentials_file,
+)
+from node_process import Node as Node
+from node_process import wait_until as wait_until
 
-PEER_PORT_OFFSET = 5050
 PROXY_PORT_OFFSET = 5060
 UNLIMITED = ["--split-size=1024GB", "--split-write-rate=100000000", "--split-read-rate=100000000"]
 MIB = 1 << 20
@@ -76,16 +83,6 @@ def skew_command(offset_ms: float) -> list[str]:
     return ["env", f"LD_PRELOAD={library}", f"FAKETIME=+{offset_ms / 1000}", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
 
 
-def wait_until(condition: Callable[[], object], description: str, timeout_seconds: float = 120) -> float:
-    """Polls `condition` until it returns a true value, and returns the seconds that this took."""
-    started_at = time.monotonic()
-    while not condition():
-        if time.monotonic() - started_at > timeout_seconds:
-            raise TimeoutError(f"{description} did not happen within timeout_seconds={timeout_seconds}")
-        time.sleep(0.02)
-    return time.monotonic() - started_at
-
-
 def sleep_until(unix_time: float) -> None:
     time.sleep(max(0, unix_time - time.time()))
 
@@ -123,56 +120,13 @@ class Topology:
 DEFAULT_TOPOLOGY = Topology()
 
 
-class Node:
-    """One node process."""
-
-    def __init__(self, command: list[str], endpoint: str, data_directory: Path) -> None:
-        self.command, self.endpoint, self.data_directory = command, endpoint, data_directory
-        self.start_process()
-
-    def start_process(self) -> None:
-        with self.data_directory.with_suffix(".log").open("a") as log_file:
-            self.process = subprocess.Popen(self.command, stdout=log_file, stderr=log_file)
-
-    def kill_process(self) -> None:
-        self.process.kill()
-        self.process.wait()
-
-    def pause_process(self) -> None:
-        self.process.send_signal(signal.SIGSTOP)
-
-    def resume_process(self) -> None:
-        self.process.send_signal(signal.SIGCONT)
-
-    def read_health(self) -> dict[str, Any]:
-        """Returns the body of /health, or an empty one unless the node is ready."""
-        try:
-            with urllib.request.urlopen(f"{self.endpoint}/health", timeout=5) as response:
-                return dict(json.load(response))
-        except OSError:
-            return {}
-
-    def read_metric(self, name: str) -> float:
-        """Returns the sum of the series `coppice_<name>`."""
-        with urllib.request.urlopen(f"{self.endpoint}/metrics", timeout=10) as response:
-            lines = response.read().decode().splitlines()
-        prefixes = (f"coppice_{name} ", f"coppice_{name}{{")
-        return sum(float(line.split()[-1]) for line in lines if line.startswith(prefixes))
-
-    def read_peak_rss_mib(self) -> int:
-        status = Path(f"/proc/{self.process.pid}/status").read_text()
-        return int(status.split("VmHWM:")[1].split()[0]) // 1024
-
-
 class Cluster:
     """Nodes that verify signatures, or the running cluster of --endpoints."""
 
     def __init__(self, options: argparse.Namespace, directory: Path) -> None:
         self.options, self.directory = options, directory
         self.credentials_file = directory / "credentials"
-        self.credentials_file.write_text(
-            f"[default]\naws_access_key_id = {ACCESS_KEY_ID}\naws_secret_access_key = {SECRET_ACCESS_KEY}\n"
-        )
+        write_credentials_file(self.credentials_file, ACCESS_KEY_ID, SECRET_ACCESS_KEY)
         self.runtime_directory = Path("/dev/shm") / directory.name
         self.nodes: list[Node] = []
         self.auxiliary_processes: list[subprocess.Popen[str]] = []
@@ -194,10 +148,7 @@ class Cluster:
                 "--data-dir": data_directory,
                 "--runtime-dir": self.runtime_directory,
                 "--credentials-file": self.credentials_file,
-                "--listen": f"127.0.0.1:{port}",
-                "--peer-listen": f"127.0.0.1:{port + PEER_PORT_OFFSET}",
-                "--advertise": f"127.0.0.1:{port + advertised_offset}",
-                "--join": ",".join(f"127.0.0.1:{port + advertised_offset}" for port in ports),
+                **build_address_flags(ports, index, advertised_offset=advertised_offset),
                 "--threads": 2,
                 "--memory": f"{self.options.memory_mib}MB",
             }
@@ -206,11 +157,9 @@ class Cluster:
             command = pin_command(self.options.server_cores) + skew_command(topology.skew_ms * index / (len(ports) - 1))
             command += [self.options.binary, "node", *node_arguments]
             command += topology.last_node_arguments if port == ports[-1] else ()
-            command += [f"{name}={value}" for name, value in flags.items()]
-            self.nodes.append(Node(command, f"http://127.0.0.1:{port}", data_directory))
+            self.nodes.append(Node(command, flags, data_directory.with_suffix(".log")))
         self.endpoints = [node.endpoint for node in self.nodes]
-        wait_until(lambda: self.run_command("init").returncode == 0, "founding the cluster")
-        self.wait_until_replicated()
+        found_cluster(self.options.binary, self.nodes, self.credentials_file)
         wait_until(
             lambda: sum(node["leader_count"] > 0 for node in self.query_json("status")["nodes"]) == len(ports),
             "a leader on every node",
@@ -238,10 +187,7 @@ class Cluster:
         self.run_bench(f"purlane --tables={table_name} --phases=fill --concurrency=8")
 
     def wait_until_replicated(self, timeout_seconds: float = 120) -> float:
-        def is_replicated() -> bool:
-            return all(node.read_health().get("is_fully_replicated") for node in self.nodes)
-
-        return wait_until(is_replicated, "full replication", timeout_seconds)
+        return wait_until_replicated(self.nodes, timeout_seconds)
 
     def start_bench(self, arguments: str) -> subprocess.Popen[str]:
         """Starts `coppice bench` with the space-separated `arguments`."""

@@ -1,31 +1,21 @@
 """A temporary three-node cluster on loopback that verifies signatures and splits leaves at a small size."""
 
 import json
-import os
 import random
 import socket
 import subprocess
-import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from node_process import PEER_PORT_OFFSET, Node, build_address_flags, found_cluster, write_credentials_file
+
 NODE_COUNT = 3
 PORT_RANGE = range(9400, 9500)
-PEER_PORT_OFFSET = 5050
 SPLIT_SIZE = "64KB"
 ACCESS_KEY_ID = "CLIENTTESTS"
 SECRET_ACCESS_KEY = "dummy/secret+for=tests"
-
-
-def wait_until(condition: Callable[[], object], description: str, timeout_seconds: float = 120) -> None:
-    """Polls `condition` until it returns a true value."""
-    deadline = time.monotonic() + timeout_seconds
-    while not condition():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"{description} did not happen within timeout_seconds={timeout_seconds}")
-        time.sleep(0.05)
 
 
 def find_first_port() -> int:
@@ -60,29 +50,25 @@ class Cluster:
 
 @contextmanager
 def start_cluster(binary: str, directory: Path) -> Iterator[Cluster]:
-    """Runs `coppice cluster` with its files in `directory`, and stops it on exit."""
+    """Runs the nodes with their files in `directory`, and stops them on exit."""
     credentials_file = directory / "credentials"
-    credentials_file.write_text(
-        f"[default]\naws_access_key_id = {ACCESS_KEY_ID}\naws_secret_access_key = {SECRET_ACCESS_KEY}\n"
-    )
-    options = {
-        "--data-dir": directory / "data",
-        "--runtime-dir": directory / "runtime",
-        "--credentials-file": credentials_file,
-        "--nodes": NODE_COUNT,
-        "--port": find_first_port(),
-        "--threads": 2,
-        "--split-size": SPLIT_SIZE,
-    }
-    environment = {name: value for name, value in os.environ.items() if not name.startswith("COPPICE_")}
-    command = [binary, "cluster", *(f"{name}={value}" for name, value in options.items())]
-    description_file = directory / "data" / "cluster.json"
-    with subprocess.Popen(command, env=environment) as process:
-        try:
-            wait_until(lambda: description_file.exists() or process.poll() is not None, "the start of the cluster")
-            if process.returncode is not None:
-                raise RuntimeError(f"command={command} exited with status={process.returncode}")
-            nodes = json.loads(description_file.read_text())["nodes"]
-            yield Cluster(binary, credentials_file, [node["api_url"] for node in nodes])
-        finally:
-            process.terminate()
+    write_credentials_file(credentials_file, ACCESS_KEY_ID, SECRET_ACCESS_KEY)
+    first_port = find_first_port()
+    nodes = []
+    for index in range(NODE_COUNT):
+        flags = {
+            "--data-dir": directory / f"node-{index}",
+            "--runtime-dir": directory / "runtime",
+            "--credentials-file": credentials_file,
+            **build_address_flags(range(first_port, first_port + NODE_COUNT), index),
+            "--threads": 2,
+            "--memory": "512MB",
+            "--split-size": SPLIT_SIZE,
+        }
+        nodes.append(Node([binary, "node"], flags, directory / f"node-{index}.log"))
+    try:
+        found_cluster(binary, nodes, credentials_file)
+        yield Cluster(binary, credentials_file, [node.endpoint for node in nodes])
+    finally:
+        for node in nodes:
+            node.kill_process()

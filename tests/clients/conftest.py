@@ -4,6 +4,7 @@ import os
 import tempfile
 import uuid
 from collections.abc import Iterator
+from contextlib import ExitStack
 from pathlib import Path
 
 import boto3
@@ -18,11 +19,14 @@ from tables import build_definition
 def cluster() -> Iterator[Cluster]:
     with (
         tempfile.TemporaryDirectory(prefix="coppice-clients-") as directory,
-        start_cluster(os.environ["COPPICE_BINARY"], Path(directory)) as cluster,
         pytest.MonkeyPatch.context() as patch,
+        ExitStack() as stack,
     ):
-        for name in [name for name in os.environ if name.startswith("AWS_") or name.lower().endswith("_proxy")]:
-            patch.delenv(name)
+        binary = os.environ["COPPICE_BINARY"]
+        for name in list(os.environ):
+            if name.startswith(("AWS_", "COPPICE_")) or name.lower().endswith("_proxy"):
+                patch.delenv(name)
+        cluster = stack.enter_context(start_cluster(binary, Path(directory)))
         patch.setenv("AWS_ENDPOINT_URL", cluster.endpoints[0])
         patch.setenv("AWS_SHARED_CREDENTIALS_FILE", str(cluster.credentials_file))
         patch.setenv("AWS_CONFIG_FILE", os.devnull)

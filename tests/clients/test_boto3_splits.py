@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from cluster import wait_until
+from node_process import wait_until
 from tables import build_item, put_items
 
 # Each round more than doubles the size of the table, which no leaf survives without a split.

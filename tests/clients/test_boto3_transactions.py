@@ -3,7 +3,7 @@
 import random
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import wait_until
+from node_process import wait_until
 from tables import build_definition, build_item, expect_error, put_items
 
 

@@ -158,7 +158,7 @@ class Faults:
 
 def run_faults(cluster: Cluster, directory: Path, arguments: argparse.Namespace) -> bool:
     """Returns whether purlane verified its table."""
-    flags = [f"--endpoints={','.join(node.url for node in cluster.nodes)}"]
+    flags = [f"--endpoints={','.join(node.endpoint for node in cluster.nodes)}"]
     flags += [f"--credentials-file={cluster.credentials_file}"]
     client = [sys.executable, str(Path(__file__).with_name("client.py")), *flags, f"--output-directory={directory}"]
     bench = [str(cluster.binary), "bench", "purlane", *flags, "--players=30", "--threads=1"]

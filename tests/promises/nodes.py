@@ -6,10 +6,10 @@ import shutil
 import signal
 import subprocess
 import time
-import urllib.request
 from collections import Counter
 from pathlib import Path
 
+import node_process
 from proxy import Network
 from record import Call, Json
 from sdk import Endpoints, Sdk, Signer, VectorClock
@@ -27,63 +27,41 @@ class FaultTestError(Exception):
     """The cluster did not behave as documented."""
 
 
-class Node:
+class Node(node_process.Node):
     def __init__(self, binary: Path, directory: Path, runtime_directory: Path, port: int, index: int) -> None:
         self.index = index
-        self.url = f"http://127.0.0.1:{port + index}"
         self.disk_directory = directory / f"disk-{index}"
-        self.data_directory = self.disk_directory / "data"
         self.runtime_directory = runtime_directory / str(index)
-        self.log_file = directory / f"node-{index}.log"
-        self.process: subprocess.Popen[bytes] | None = None
         # A node that finds damage while it runs exits, and its next start quarantines the data.
         self.is_damaged = False
         self.counters: Counter[str] = Counter()
-        proxies = [f"127.0.0.1:{port + PROXY_PORT_OFFSET + other}" for other in range(NODE_COUNT)]
+        ports = range(port, port + NODE_COUNT)
         flags = {
-            "data-dir": self.data_directory,
-            "runtime-dir": self.runtime_directory,
-            "listen": f"127.0.0.1:{port + index}",
-            "peer-listen": f"127.0.0.1:{port + PEER_PORT_OFFSET + index}",
-            "advertise": proxies[index],
-            "join": ",".join(proxies),
-            "machine": f"machine-{index}",
-            "threads": 1,
-            "memory": "128MB",
-            "split-size": "256KB",
-            "split-write-rate": 40,
-            "split-read-rate": 120,
-            "migration-rate": "512KB",
-            "credentials-file": directory / "credentials",
-            "cluster-key-file": directory / "cluster.key",
+            "--data-dir": self.disk_directory / "data",
+            "--runtime-dir": self.runtime_directory,
+            **node_process.build_address_flags(ports, index, PEER_PORT_OFFSET, PROXY_PORT_OFFSET),
+            "--machine": f"machine-{index}",
+            "--threads": 1,
+            "--memory": "128MB",
+            "--split-size": "256KB",
+            "--split-write-rate": 40,
+            "--split-read-rate": 120,
+            "--migration-rate": "512KB",
+            "--credentials-file": directory / "credentials",
+            "--cluster-key-file": directory / "cluster.key",
         }
-        self.command = [str(binary), "node", *(f"--{name}={value}" for name, value in flags.items())]
+        super().__init__([str(binary), "node"], flags, directory / f"node-{index}.log")
         self.disk_directory.mkdir()
 
-    def start_process(self) -> None:
-        self.runtime_directory.mkdir(mode=0o700, exist_ok=True)
-        with self.log_file.open("ab") as log:
-            self.process = subprocess.Popen(self.command, stdout=log, stderr=log)
-
-    def send_signal(self, signal_number: int) -> None:
-        if self.process:
-            self.process.send_signal(signal_number)
-
     def check_process(self) -> None:
-        if self.process and self.process.poll() is not None:
+        if self.is_started and self.process.poll() is not None:
             if not self.is_damaged:
                 raise FaultTestError(f"node={self.index} exited with status={self.process.returncode}")
             self.start_process()
 
-    def reap_process(self) -> None:
-        if self.process:
-            self.process.wait()
-            self.process = None
-
     def add_counters(self) -> None:
         """Adds the counters of the current process to `counters`. Call it once, before the process ends."""
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with contextlib.suppress(OSError), opener.open(f"{self.url}/metrics", timeout=2) as response:
+        with contextlib.suppress(OSError), node_process.OPENER.open(f"{self.endpoint}/metrics", timeout=2) as response:
             for name, _, value in (line.partition(" ") for line in response.read().decode().splitlines()):
                 if name in COUNTER_NAMES:
                     self.counters[name] += int(value)
@@ -107,10 +85,10 @@ class Cluster:
         self.binary = binary
         self.credentials_file = directory / "credentials"
         self.nodes = [Node(binary, directory, runtime_directory, port, index) for index in range(NODE_COUNT)]
-        self.network = Network(lambda: [process.pid if (process := node.process) else None for node in self.nodes])
+        self.network = Network(lambda: [node.process.pid if node.is_started else None for node in self.nodes])
         for index in range(NODE_COUNT):
             self.network.start_proxy(index, port + PROXY_PORT_OFFSET + index, port + PEER_PORT_OFFSET + index)
-        endpoints = Endpoints([node.url for node in self.nodes])
+        endpoints = Endpoints([node.endpoint for node in self.nodes])
         self.sdk = Sdk(endpoints, Signer(self.credentials_file), VectorClock("faults"), "faults", lambda _: None)
 
     def mount_disks(self) -> None:
@@ -124,10 +102,7 @@ class Cluster:
             subprocess.run(["umount", node.disk_directory], check=True)
 
     def found_cluster(self) -> None:
-        self.start_nodes(self.nodes)
-        time.sleep(2)
-        flags = [f"--endpoint={self.nodes[0].url}", f"--credentials-file={self.credentials_file}"]
-        subprocess.run([self.binary, "init", *flags], check=True, stdout=subprocess.DEVNULL)
+        node_process.found_cluster(self.binary, self.nodes, self.credentials_file)
         self.wait_until_healthy()
 
     def start_nodes(self, nodes: list[Node]) -> None:

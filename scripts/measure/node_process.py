@@ -1,0 +1,114 @@
+"""Starts `coppice node` processes on loopback and founds their cluster, through the command line and HTTP only.
+
+The measurements, tests/clients and tests/promises share this module; the two test directories link to it.
+"""
+
+import json
+import signal
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+PEER_PORT_OFFSET = 5050
+
+# No proxy of the environment may receive requests for loopback.
+OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def wait_until(condition: Callable[[], object], description: str, timeout_seconds: float = 120) -> float:
+    """Polls `condition` until it returns a true value, and returns the seconds that this took."""
+    started_at = time.monotonic()
+    while not condition():
+        if time.monotonic() - started_at > timeout_seconds:
+            raise TimeoutError(f"{description} did not happen within timeout_seconds={timeout_seconds}")
+        time.sleep(0.02)
+    return time.monotonic() - started_at
+
+
+def write_credentials_file(path: Path, access_key_id: str, secret_access_key: str) -> None:
+    path.write_text(f"[default]\naws_access_key_id = {access_key_id}\naws_secret_access_key = {secret_access_key}\n")
+
+
+def build_address_flags(
+    ports: range, index: int, peer_offset: int = PEER_PORT_OFFSET, advertised_offset: int = PEER_PORT_OFFSET
+) -> dict[str, object]:
+    """Returns the addresses of the node with the API port `ports[index]`. The offsets differ behind a proxy."""
+    return {
+        "--listen": f"127.0.0.1:{ports[index]}",
+        "--peer-listen": f"127.0.0.1:{ports[index] + peer_offset}",
+        "--advertise": f"127.0.0.1:{ports[index] + advertised_offset}",
+        "--join": ",".join(f"127.0.0.1:{port + advertised_offset}" for port in ports),
+    }
+
+
+class Node:
+    """One node. `program` is its command line up to `flags`."""
+
+    def __init__(self, program: Sequence[str], flags: Mapping[str, object], log_file: Path) -> None:
+        self.command = [*program, *(f"{name}={value}" for name, value in flags.items())]
+        self.endpoint = f"http://{flags['--listen']}"
+        self.data_directory = Path(str(flags["--data-dir"]))
+        self.log_file = log_file
+        self.is_started = False
+
+    def start_process(self) -> None:
+        with self.log_file.open("ab") as log:
+            self.process = subprocess.Popen(self.command, stdout=log, stderr=log)
+        self.is_started = True
+
+    def send_signal(self, signal_number: int) -> None:
+        if self.is_started:
+            self.process.send_signal(signal_number)
+
+    def reap_process(self) -> None:
+        if self.is_started:
+            self.process.wait()
+            self.is_started = False
+
+    def kill_process(self) -> None:
+        self.send_signal(signal.SIGKILL)
+        self.reap_process()
+
+    def pause_process(self) -> None:
+        self.send_signal(signal.SIGSTOP)
+
+    def resume_process(self) -> None:
+        self.send_signal(signal.SIGCONT)
+
+    def read_health(self) -> dict[str, Any]:
+        """Returns the body of /health, or an empty one unless the node is ready."""
+        try:
+            with OPENER.open(f"{self.endpoint}/health", timeout=5) as response:
+                return dict(json.load(response))
+        except OSError:
+            return {}
+
+    def read_metric(self, name: str) -> float:
+        """Returns the sum of the series `coppice_<name>`."""
+        with OPENER.open(f"{self.endpoint}/metrics", timeout=10) as response:
+            lines = response.read().decode().splitlines()
+        prefixes = (f"coppice_{name} ", f"coppice_{name}{{")
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(prefixes))
+
+    def read_peak_rss_mib(self) -> int:
+        status = Path(f"/proc/{self.process.pid}/status").read_text()
+        return int(status.split("VmHWM:")[1].split()[0]) // 1024
+
+
+def wait_until_replicated(nodes: Sequence[Node], timeout_seconds: float = 120) -> float:
+    def is_replicated() -> bool:
+        return all(node.read_health().get("is_fully_replicated") for node in nodes)
+
+    return wait_until(is_replicated, "full replication", timeout_seconds)
+
+
+def found_cluster(binary: str | Path, nodes: Sequence[Node], credentials_file: Path) -> None:
+    """Starts `nodes`, runs `coppice init`, and returns once every node has joined and every group has its replicas."""
+    for node in nodes:
+        node.start_process()
+    flags = [f"--endpoint={nodes[0].endpoint}", f"--credentials-file={credentials_file}"]
+    subprocess.run([binary, "init", *flags], check=True, stdout=subprocess.DEVNULL)
+    wait_until_replicated(nodes)

@@ -1,0 +1,1 @@
+../../scripts/measure/node_process.py
