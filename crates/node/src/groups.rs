@@ -45,7 +45,7 @@ pub(crate) struct IncomingRequest {
 /// One Raft term in which this node leads one group.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct LeadershipId {
-    group_id: GroupId,
+    pub group_id: GroupId,
     term: Term,
 }
 

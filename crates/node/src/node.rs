@@ -496,7 +496,13 @@ impl Node {
             LeaderOutput::Recover { attempt, ledger_key, keys } => {
                 self.run_router(|router, context| router.check_attempt(context, attempt, ledger_key, keys));
             }
-            LeaderOutput::Wound(attempt) => self.run_router(|router, context| router.wound_attempt(context, attempt)),
+            LeaderOutput::Wound(attempt) => {
+                self.peers.send_message(&self.map, attempt.node_id, Message::Router(RouterMessage::Wound(attempt)));
+            }
+            LeaderOutput::AskVotes { attempt, keys } => {
+                let message = RouterMessage::AskVotes { group_id: id.group_id, attempt, keys };
+                self.peers.send_message(&self.map, attempt.node_id, Message::Router(message));
+            }
             LeaderOutput::PublishRoute(route) => self.router.insert_route(route, &self.map),
             LeaderOutput::Reply { .. } => unreachable!("replies are sent when their barrier passes"),
         }

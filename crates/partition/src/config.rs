@@ -9,7 +9,7 @@ pub struct ConflictRule {
     pub raises_timestamps: bool,
     /// Queue a prepare behind an intent, instead of refusing it.
     pub queues_prepares: bool,
-    /// Let commuting updates hold one item together.
+    /// Let commuting updates, or ordered puts, hold one item together.
     pub shares_commuting_updates: bool,
 }
 

@@ -1,13 +1,16 @@
 //! Intents and outcome markers, and the lock that intents put on an item.
 //!
-//! Invariant: the intents on one item commute, so each can commit or abort whatever the others do.
+//! Invariant: each intent on an item can commit or abort whatever the others do. Either they commute, or they are
+//! *ordered puts*: a put can follow earlier puts whose transactions have prepared every data key, if its condition holds
+//! for all their outcomes. Those transactions acquire no further lock and their timestamps are known, so the order of
+//! the votes is a serial order that respects real time. A put that commits supersedes the earlier ones.
 
 use crate::intent_log::{Event, IntentLog, Pin, Slot};
 use crate::layout::STAGED_ITEMS;
 use crate::tree::Usage;
 use bytes::Bytes;
-use coppicedb_model::{Direction, Escrow, Item, Key, KeyRange, WriteAction};
-use coppicedb_protocol::{Effect, GroupStore, MonotonicTime, Stamp, Timestamp};
+use coppicedb_model::{Direction, Escrow, Item, Key, KeyRange, WriteAction, WriteKind};
+use coppicedb_protocol::{Effect, GroupStore, Keys, MonotonicTime, Stamp, Timestamp};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -19,6 +22,8 @@ use std::time::Duration;
 const CANDIDATE_ID: u64 = u64::MAX;
 /// Old intents are saved again once the log has this many more bundles than intents.
 const MAX_EXCESS_BUNDLE_COUNT: usize = 32;
+/// Bounds the evaluations of an ordered put's condition.
+const MAX_ORDERED_PUT_COUNT: usize = 64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum IntentState {
@@ -30,6 +35,14 @@ pub(crate) enum IntentState {
     Ledger { digest: u128, keys: Vec<Key>, verdict: Option<Timestamp> },
     /// An outcome marker: the intent has been applied, and the ledger entry may not be committed yet.
     Committed,
+    /// A staged put that follows others, so that the value it replaces is unknown.
+    OrderedPut { new: Usage },
+}
+
+impl IntentState {
+    fn has_staged_item(&self) -> bool {
+        matches!(self, Self::StagedPut { .. } | Self::OrderedPut { .. })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,6 +104,10 @@ pub(crate) struct Holder {
     priority: Stamp,
     /// The order of creation on this leader.
     ordinal: u64,
+    /// The item of a put, unless an earlier leader prepared it.
+    staged_item: Option<Item>,
+    /// Every data key of its transaction is prepared, and the clock has passed their votes.
+    is_fully_prepared: bool,
 }
 
 /// Whether the holders of an item admit others. It is worked out when a second action arrives.
@@ -127,7 +144,7 @@ impl Intents {
         let mut intents = Self { log, ..Self::default() };
         for (slot, (record, pin)) in records {
             if is_owned(&record.key) || !matches!(record.state, IntentState::Committed) {
-                intents.register_intent(record, slot, pin, now);
+                intents.register_intent(record, slot, pin, None, now);
             } else {
                 intents.log.release_pin(pin);
             }
@@ -135,12 +152,29 @@ impl Intents {
         intents
     }
 
-    fn register_intent(&mut self, record: IntentRecord, slot: Slot, pin: Pin, now: MonotonicTime) {
+    fn register_intent(
+        &mut self,
+        record: IntentRecord,
+        slot: Slot,
+        pin: Pin,
+        staged_item: Option<Item>,
+        now: MonotonicTime,
+    ) {
         let intent = Intent { record, slot, pin, created_at: now, checked_at: now };
         let IntentRecord { attempt, priority, ref key, .. } = intent.record;
         if !intent.is_marker() {
-            let holder = Holder { attempt, next_wound_at: now, priority, ordinal: self.next_ordinal };
-            self.locks.entry(key.clone()).or_default().holders.push(holder);
+            let (lock, ordinal) = (self.locks.entry(key.clone()).or_default(), self.next_ordinal);
+            lock.holders.push(Holder {
+                attempt,
+                next_wound_at: now,
+                priority,
+                ordinal,
+                staged_item,
+                is_fully_prepared: false,
+            });
+            if intent.record.state.has_staged_item() {
+                lock.sharing = Sharing::Exclusive;
+            }
         }
         self.next_ordinal += 1;
         let siblings = self.table.0.entry(attempt).or_default();
@@ -151,7 +185,8 @@ impl Intents {
         siblings.push(intent);
     }
 
-    /// Logs an intent. If its item has other intents, the caller has checked [`Self::can_share_item`].
+    /// Logs an intent. If its item has other intents, the caller has checked [`Self::can_share_item`] or
+    /// [`Self::can_order_put`].
     pub(crate) fn add_intent(
         &mut self,
         store: &mut dyn GroupStore,
@@ -161,10 +196,10 @@ impl Intents {
     ) {
         let slot = Slot(store.get_term(), self.next_ordinal);
         let pin = self.log.save_intent(store, slot, &record);
-        if let Some(value) = staged_item {
+        if let Some(value) = staged_item.clone() {
             store.write(Effect::Insert { column: STAGED_ITEMS, key: slot.to_key(), value });
         }
-        self.register_intent(record, slot, pin, now);
+        self.register_intent(record, slot, pin, staged_item.map(Item::from_encoded), now);
     }
 
     /// Returns whether `action` commutes with every intent on the locked item `key`, whose value is `current`.
@@ -184,6 +219,42 @@ impl Intents {
             escrow.release(CANDIDATE_ID);
         }
         is_admitted
+    }
+
+    /// Returns whether the put `action` can follow every intent on the locked item `key`, whose value is `current`.
+    pub(crate) fn can_order_put(&self, key: &Key, action: &WriteAction, current: Option<&Item>) -> bool {
+        let holders = &self.locks[key].holders;
+        let is_valid = |item| action.evaluate(item).is_ok();
+        holders.len() < MAX_ORDERED_PUT_COUNT
+            && holders.iter().all(|holder| holder.is_fully_prepared && holder.staged_item.is_some())
+            && is_valid(current)
+            && holders.iter().all(|holder| is_valid(holder.staged_item.as_ref()))
+    }
+
+    /// Lets puts follow those of `attempt`, if it has prepared `keys` here. All its other data keys must be prepared.
+    /// Returns whether it has.
+    pub(crate) fn mark_fully_prepared(&mut self, attempt: Stamp, keys: &Keys) -> bool {
+        let is_prepared = keys.iter().all(|key| self.table.find_intent(attempt, key).is_some());
+        for key in keys.iter().filter(|_| is_prepared) {
+            let holders = self.locks.get_mut(key).into_iter().flat_map(|lock| &mut lock.holders);
+            holders.filter(|holder| holder.attempt == attempt).for_each(|holder| holder.is_fully_prepared = true);
+        }
+        is_prepared
+    }
+
+    /// Makes the prepared puts of `key` with a vote below `vote` change nothing, and returns their number.
+    pub(crate) fn supersede_puts(&mut self, store: &mut dyn GroupStore, key: &Key, vote: Timestamp) -> u64 {
+        let mut superseded_count = 0;
+        for holder in self.locks.get(key).into_iter().flat_map(|lock| &lock.holders) {
+            let intent = self.table.find_intent(holder.attempt, key).expect("a holder has an intent");
+            if intent.record.vote < vote && intent.record.state.has_staged_item() {
+                store.write(Effect::Delete { column: STAGED_ITEMS, key: intent.slot.to_key() });
+                intent.record.state = IntentState::Action(WriteAction { kind: WriteKind::Check, condition: None });
+                intent.save(store, &mut self.log);
+                superseded_count += 1;
+            }
+        }
+        superseded_count
     }
 
     /// Reserves escrow for the intent that is added next, after [`Self::can_share_item`] returned true.
@@ -240,7 +311,7 @@ impl Intents {
         let intent = self.table.take_intent(attempt, key)?;
         self.log.append_event(store, Event::Removed(intent.slot));
         self.log.release_pin(intent.pin);
-        if matches!(intent.record.state, IntentState::StagedPut { .. }) {
+        if intent.record.state.has_staged_item() {
             store.write(Effect::Delete { column: STAGED_ITEMS, key: intent.slot.to_key() });
         }
         if !intent.is_marker() {

@@ -160,6 +160,10 @@ pub enum GroupRequest {
     Withdraw { attempt: Stamp, keys: Keys },
     /// Asks for the retry record of a plain write, whatever its table. Answered by `Write`, or by `Done` if there is none.
     FindWrite { call_id: u128 },
+    /// States that every data key of the attempt but `keys` is prepared, and that `timestamp` is their highest vote.
+    /// Once `keys` are prepared too, later puts need not wait for the attempt's puts. It goes to one group and is never
+    /// split. Answered by `Done`.
+    OtherVotes { attempt: Stamp, keys: Keys, timestamp: Timestamp },
 }
 
 impl GroupRequest {

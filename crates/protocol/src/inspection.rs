@@ -72,6 +72,10 @@ pub struct PartitionCounters {
     pub give_way_count: u64,
     /// Old intents that were logged again, so that the intent log could shrink.
     pub relogged_intent_count: u64,
+    /// Puts that were prepared while earlier puts held their item.
+    pub ordered_put_count: u64,
+    /// Prepared puts that were discarded because a later one committed first.
+    pub superseded_put_count: u64,
     /// Intents whose coordinator was told that they block an older transaction.
     pub wound_count: u64,
     /// Intents and plain writes that shared an item with other intents.

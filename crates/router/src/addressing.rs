@@ -60,6 +60,7 @@ impl Resolver<'_> {
             }
             GroupRequest::Decide { ledger_key, .. } => targets.push(resolve_key(ledger_key)),
             GroupRequest::Validate { .. }
+            | GroupRequest::OtherVotes { .. }
             | GroupRequest::Command(_)
             | GroupRequest::Inspect(_)
             | GroupRequest::FindWrite { .. }

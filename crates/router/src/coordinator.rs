@@ -48,6 +48,8 @@ pub(crate) struct Coordinator {
     timestamp: Timestamp,
     /// Empty until a participant votes no, and then one entry for each write.
     rejections: Vec<Option<WriteRejection>>,
+    /// The groups that await [`GroupRequest::OtherVotes`], each with the keys of its queued prepare.
+    vote_queries: Vec<(GroupId, Keys)>,
 }
 
 impl Coordinator {
@@ -67,6 +69,7 @@ impl Coordinator {
             is_wounded: false,
             timestamp: Timestamp::default(),
             rejections: Vec::new(),
+            vote_queries: Vec::new(),
         };
         coordinator.start_attempt(step, priority, None);
         coordinator
@@ -99,7 +102,23 @@ impl Coordinator {
     pub fn handle_wound(&mut self, step: &mut Step<'_>) {
         self.is_wounded = true;
         let keys = self.select_keys(|state| state == KeyState::Pending);
-        step.send_detached(GroupRequest::Withdraw { attempt: self.attempt, keys });
+        step.send_detached(None, GroupRequest::Withdraw { attempt: self.attempt, keys });
+    }
+
+    /// Tells `group_id` when every data key but `keys` is prepared.
+    pub fn handle_vote_query(&mut self, step: &mut Step<'_>, group_id: GroupId, keys: Keys) {
+        self.vote_queries.push((group_id, keys));
+        self.answer_vote_queries(step);
+    }
+
+    fn answer_vote_queries(&mut self, step: &mut Step<'_>) {
+        let writes = self.transaction.writes.iter().zip(&self.key_states);
+        let open_keys = writes.filter(|(_, state)| **state != KeyState::Prepared).map(|(write, _)| &write.key);
+        // A prepare has its keys in the order of the transaction.
+        for (group_id, keys) in self.vote_queries.extract_if(.., |(_, keys)| open_keys.clone().eq(keys.iter())) {
+            let request = GroupRequest::OtherVotes { attempt: self.attempt, keys, timestamp: self.timestamp };
+            step.send_detached(Some(group_id), request);
+        }
     }
 
     /// Reports the cancellation with the reasons that have arrived.
@@ -117,6 +136,7 @@ impl Coordinator {
         self.is_wounded = false;
         self.timestamp = Timestamp::default();
         self.rejections.clear();
+        self.vote_queries.clear();
         let keys = writes.iter().map(|write| write.key.clone()).collect();
         let prepare = Prepare {
             attempt,
@@ -136,6 +156,7 @@ impl Coordinator {
                 self.record_result(prepare, KeyState::Prepared);
                 if !prepare.writes.is_empty() {
                     self.timestamp = self.timestamp.max(timestamp);
+                    self.answer_vote_queries(step);
                 }
             }
             Vote::No(rejections) => {

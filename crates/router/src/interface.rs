@@ -71,6 +71,8 @@ pub enum RouterMessage {
     /// Tells a group's leader that the attempt's ledger key is committed. It has no reply, and can wait for other
     /// traffic: recovery releases the markers that stay.
     ReleaseMarkers(GroupId, Stamp),
+    /// Asks an attempt's coordinator to send [`GroupRequest::OtherVotes`] for `keys` to the group.
+    AskVotes { group_id: GroupId, attempt: Stamp, keys: Keys },
 }
 
 /// What became of a request that was passed to [`Transport::send_request`].

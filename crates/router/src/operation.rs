@@ -79,12 +79,12 @@ impl Step<'_> {
 
     /// Releases `keys` in the background.
     pub fn release_keys(&mut self, attempt: Stamp, keys: Keys) {
-        self.send_detached(GroupRequest::Release { attempt, keys });
+        self.send_detached(None, GroupRequest::Release { attempt, keys });
     }
 
-    /// Sends `request` to the owners of its keys, and ignores the result.
-    pub fn send_detached(&mut self, request: GroupRequest) {
-        self.calls.start_call(Owner::Detached, None, request, None, self.now + BACKGROUND_TIMEOUT);
+    /// Sends `request` to `group_id` or else to the owners of its keys, and ignores the result.
+    pub fn send_detached(&mut self, group_id: Option<GroupId>, request: GroupRequest) {
+        self.calls.start_call(Owner::Detached, group_id, request, None, self.now + BACKGROUND_TIMEOUT);
     }
 
     fn get_owner(&self) -> Owner {

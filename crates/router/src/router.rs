@@ -195,11 +195,6 @@ impl Router {
         self.attempt_checks.push_back(AttemptCheck { due, attempt, ledger_key, keys });
     }
 
-    /// Tells the coordinator of `attempt` that it blocks an older transaction.
-    pub fn wound_attempt(&mut self, context: &mut RouterContext<'_>, attempt: Stamp) {
-        context.transport.send_message(attempt.node_id, RouterMessage::Wound(attempt));
-    }
-
     /// Resolves an attempt that holds intents or outcome markers on `keys`, unless that is already in progress.
     pub fn recover_attempt(&mut self, context: &mut RouterContext<'_>, attempt: Stamp, ledger_key: Key, keys: Keys) {
         if let Some(&index) = self.recoveries.get(&attempt) {
@@ -246,7 +241,12 @@ impl Router {
             RouterMessage::AttemptRunning(attempt) => {
                 return self.attempt_checks.retain(|check| check.attempt != attempt);
             }
-            RouterMessage::Wound(attempt) => return self.handle_wound(context, attempt),
+            RouterMessage::Wound(attempt) => return self.run_coordinator(context, attempt, Coordinator::handle_wound),
+            RouterMessage::AskVotes { group_id, attempt, keys } => {
+                return self.run_coordinator(context, attempt, |coordinator, step| {
+                    coordinator.handle_vote_query(step, group_id, keys);
+                });
+            }
             // The node passes it to the group's leader.
             RouterMessage::ReleaseMarkers(..) => None,
         };
@@ -365,11 +365,17 @@ impl Router {
         })
     }
 
-    fn handle_wound(&mut self, context: &mut RouterContext<'_>, attempt: Stamp) {
+    /// Runs `handler` if a coordinator still collects the votes of `attempt`.
+    fn run_coordinator(
+        &mut self,
+        context: &mut RouterContext<'_>,
+        attempt: Stamp,
+        handler: impl FnOnce(&mut Coordinator, &mut Step<'_>),
+    ) {
         let Some(&index) = self.coordinators.get(&attempt) else { return };
         self.step_operation(context, index, self.slots[index].phase, |operation, step| {
             if let Operation::Transaction(coordinator) = operation {
-                coordinator.handle_wound(step);
+                handler(coordinator, step);
             }
             Transition::Continue
         });

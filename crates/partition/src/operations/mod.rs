@@ -26,11 +26,22 @@ pub(crate) struct Operation {
     scanned_items: Vec<Item>,
     /// The highest uncommitted entry that earlier tries have read.
     read_dependency: LogIndex,
+    has_asked_votes: bool,
+    /// The only data keys of a prepare's attempt that were not prepared, once its coordinator has named them.
+    last_keys: Option<Keys>,
 }
 
 impl Operation {
     pub(crate) fn new(request: GroupRequest, deadline: MonotonicTime, arrival_ordinal: u64) -> Self {
-        Self { request, deadline, arrival_ordinal, scanned_items: Vec::new(), read_dependency: 0 }
+        Self {
+            request,
+            deadline,
+            arrival_ordinal,
+            scanned_items: Vec::new(),
+            read_dependency: 0,
+            has_asked_votes: false,
+            last_keys: None,
+        }
     }
 }
 
@@ -88,7 +99,19 @@ impl PartitionLeader {
                 self.try_scan(context, request, *arrival_ordinal, scanned_items, read_dependency)
             }
             GroupRequest::Write { write, call_id } => self.try_write(context, write, *call_id),
-            GroupRequest::Prepare(prepare) => self.try_prepare(context, ticket, prepare),
+            GroupRequest::Prepare(prepare) => {
+                let result = self.try_prepare(context, ticket, prepare);
+                match (&result, &operation.last_keys) {
+                    (Ok(_), Some(keys)) => drop(self.intents.mark_fully_prepared(prepare.attempt, keys)),
+                    (Err(Obstacle::Items(keys)), _) => self.ask_other_votes(context, operation, keys),
+                    _ => {}
+                }
+                result
+            }
+            GroupRequest::OtherVotes { attempt, keys, timestamp } => {
+                self.handle_other_votes(context, *attempt, keys, *timestamp);
+                Ok((GroupResponse::Done, Barrier::default()))
+            }
             GroupRequest::Commit { attempt, keys, timestamp } => self.try_commit(context, *attempt, keys, *timestamp),
             GroupRequest::Release { attempt, keys } => self.try_release(context, *attempt, keys),
             GroupRequest::Withdraw { attempt, keys } => self.try_withdraw(context, *attempt, keys),

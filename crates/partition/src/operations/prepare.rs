@@ -4,7 +4,7 @@
 //! Any vote but yes is final although it is not logged, because a prepare that was executed is never sent again.
 
 use super::write::evaluate_write;
-use super::{Obstacle, Purpose, TryResult, get_durable_barrier, read_item};
+use super::{Obstacle, Operation, Purpose, TryResult, get_durable_barrier, read_item};
 use crate::intents::{IntentRecord, IntentState};
 use crate::leader::PartitionLeader;
 use crate::retention::{RecordId, Retained};
@@ -98,9 +98,56 @@ impl PartitionLeader {
         let is_blocked = |(key, write): &(&Key, Option<&ItemWrite>)| {
             self.queues.has_earlier_waiter(key, prepare.priority, ticket)
                 || self.queues.is_held(key)
-                || (self.intents.is_locked(key) && !write.is_some_and(|write| self.can_share_item(store, write)))
+                || (self.intents.is_locked(key) && !write.is_some_and(|write| self.can_join_holders(store, write)))
         };
         data_keys.chain(ledger_key).filter(is_blocked).map(|(key, _)| key.clone()).collect()
+    }
+
+    fn can_join_holders(&mut self, store: &mut dyn GroupStore, write: &ItemWrite) -> bool {
+        match write.action.kind {
+            WriteKind::Put(_) => {
+                self.intents.can_order_put(&write.key, &write.action, read_item(store, &write.key).as_ref())
+            }
+            _ => self.can_share_item(store, write),
+        }
+    }
+
+    /// Asks the coordinator of a prepare that has to wait for its other votes, so that its puts can be followed.
+    pub(super) fn ask_other_votes(
+        &self,
+        context: &mut LeaderContext<'_>,
+        operation: &mut Operation,
+        blocking_keys: &Keys,
+    ) {
+        let is_blocked_put =
+            |write: &ItemWrite| matches!(write.action.kind, WriteKind::Put(_)) && blocking_keys.contains(&write.key);
+        if let GroupRequest::Prepare(Prepare { attempt, writes, .. }) = &operation.request
+            && self.config.conflict_rule.shares_commuting_updates
+            && !operation.has_asked_votes
+            && writes.iter().any(is_blocked_put)
+        {
+            operation.has_asked_votes = true;
+            let keys = writes.iter().map(|write| write.key.clone()).collect();
+            context.outputs.push((Barrier::default(), LeaderOutput::AskVotes { attempt: *attempt, keys }));
+        }
+    }
+
+    pub(super) fn handle_other_votes(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        attempt: Stamp,
+        keys: &Keys,
+        timestamp: Timestamp,
+    ) {
+        context.clock.observe_timestamp(timestamp);
+        if self.intents.mark_fully_prepared(attempt, keys) {
+            return keys.iter().for_each(|key| self.queues.mark_changed(key));
+        }
+        for ticket in self.queues.list_prepares(attempt) {
+            if let Some(operation) = self.queues.get_waiter(ticket).and_then(|waiter| waiter.operation.as_mut()) {
+                operation.last_keys = Some(keys.clone());
+            }
+        }
     }
 
     /// Logs the intents, and returns the vote's timestamp. `current_items` has the value of each written key.
@@ -117,16 +164,22 @@ impl PartitionLeader {
             |key, state| IntentRecord { key, attempt, priority, ledger_key: ledger_key.clone(), vote, state };
         for (ItemWrite { key, action, .. }, current) in prepare.writes.drain(..).zip(current_items) {
             self.changes.record_change(&key, attempt.time);
-            if self.intents.is_locked(&key) {
-                context.counters.shared_write_count += 1;
-                self.intents.reserve_share(&key, &action, current.as_ref());
-            }
+            let is_locked = self.intents.is_locked(&key);
             let (state, staged_item) = match action.kind {
                 WriteKind::Put(item) => {
+                    context.counters.ordered_put_count += u64::from(is_locked);
                     let (old, new) = (Usage::from_item(current.as_ref()), Usage::from_item(Some(&item)));
-                    (IntentState::StagedPut { old, new }, Some(item.into_bytes()))
+                    let state =
+                        if is_locked { IntentState::OrderedPut { new } } else { IntentState::StagedPut { old, new } };
+                    (state, Some(item.into_bytes()))
                 }
-                _ => (IntentState::Action(action), None),
+                _ => {
+                    if is_locked {
+                        context.counters.shared_write_count += 1;
+                        self.intents.reserve_share(&key, &action, current.as_ref());
+                    }
+                    (IntentState::Action(action), None)
+                }
             };
             self.intents.add_intent(context.store, context.now, build_record(key, state), staged_item);
         }

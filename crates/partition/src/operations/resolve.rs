@@ -8,6 +8,7 @@ use crate::intents::{IntentRecord, IntentState};
 use crate::layout::{ITEMS, STAGED_ITEMS};
 use crate::leader::PartitionLeader;
 use crate::retention::{RecordId, Retained};
+use crate::tree::Usage;
 use coppicedb_model::Key;
 use coppicedb_protocol::*;
 use std::collections::BTreeMap;
@@ -33,20 +34,22 @@ impl PartitionLeader {
     }
 
     fn commit_intent(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, key: &Key, timestamp: Timestamp) {
-        if let Some(&IntentRecord { state: IntentState::Ledger { digest, .. }, .. }) =
-            self.intents.get_intent(attempt, key)
-        {
+        let Some(&IntentRecord { ref state, vote, .. }) = self.intents.get_intent(attempt, key) else { return };
+        if let IntentState::Ledger { digest, .. } = *state {
             self.intents.remove_intent(context.store, attempt, key);
             let (id, token) = (RecordId::from_ledger_key(key), Retained::Token { digest, attempt, timestamp });
             self.ledger_records.insert_record(context.store, self.state.get_elapsed_ms(context.now), id, key, token);
             return self.queues.mark_changed(key);
         }
         let Some((state, slot)) = self.intents.commit_intent(context.store, context.now, attempt, key) else { return };
+        let move_item =
+            || Effect::Move { source_column: STAGED_ITEMS, source_key: slot.to_key(), column: ITEMS, key: key.clone() };
         match state {
-            IntentState::StagedPut { old, new } => {
-                let source_key = slot.to_key();
-                let effect = Effect::Move { source_column: STAGED_ITEMS, source_key, column: ITEMS, key: key.clone() };
-                self.write_item(context, key, effect, old, new);
+            IntentState::StagedPut { old, new } => self.write_item(context, key, move_item(), old, new),
+            IntentState::OrderedPut { new } => {
+                context.counters.superseded_put_count += self.intents.supersede_puts(context.store, key, vote);
+                let old = Usage::from_item(read_item(context.store, key).as_ref());
+                self.write_item(context, key, move_item(), old, new);
             }
             IntentState::Action(action) => {
                 let current = read_item(context.store, key);

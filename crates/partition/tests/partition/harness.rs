@@ -30,6 +30,7 @@ pub struct Cluster {
     pub counters: PartitionCounters,
     pub recoveries: Vec<Stamp>,
     pub wounds: Vec<Stamp>,
+    pub vote_queries: Vec<Stamp>,
     /// Calls that are not delivered yet: source, call id, destination and request.
     pub calls: VecDeque<(GroupId, u64, GroupId, GroupRequest)>,
     config: PartitionConfig,
@@ -55,6 +56,11 @@ fn create_write(key: &Key, kind: WriteKind, condition: Option<Condition>) -> Ite
 
 pub fn create_put(key: &Key, gold: i64) -> ItemWrite {
     create_write(key, WriteKind::Put(create_item(gold)), None)
+}
+
+pub fn create_conditional_put(key: &Key, gold: i64, min_gold: i64) -> ItemWrite {
+    let condition = Condition::parse("gold >= :n", &format!(r#"{{":n":{{"N":"{min_gold}"}}}}"#)).unwrap();
+    create_write(key, WriteKind::Put(create_item(gold)), Some(condition))
 }
 
 pub fn create_delete(key: &Key) -> ItemWrite {
@@ -102,6 +108,7 @@ impl Cluster {
             counters: PartitionCounters::default(),
             recoveries: Vec::new(),
             wounds: Vec::new(),
+            vote_queries: Vec::new(),
             calls: VecDeque::new(),
             config,
             replies: BTreeMap::new(),
@@ -143,6 +150,7 @@ impl Cluster {
                 }
                 LeaderOutput::Recover { attempt, .. } => self.recoveries.push(attempt),
                 LeaderOutput::Wound(attempt) => self.wounds.push(attempt),
+                LeaderOutput::AskVotes { attempt, .. } => self.vote_queries.push(attempt),
                 LeaderOutput::PublishRoute(route) => {
                     self.routes.0.replace_range(route.range, (route.group_id, route.generation))
                 }

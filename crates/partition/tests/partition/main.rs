@@ -2,6 +2,7 @@
 
 mod harness;
 mod migration;
+mod ordered_puts;
 mod queues;
 mod shape;
 mod transactions;

@@ -230,3 +230,16 @@ fn test_coordinator_confirms_only_its_running_attempt() {
     deliver_message(&mut fixture, RouterMessage::CheckAttempt(attempt));
     assert_eq!(fixture.transport.messages, []);
 }
+
+#[test]
+fn test_vote_query_is_answered_once_every_other_data_key_is_prepared() {
+    let mut fixture = start_transaction(1);
+    let GroupRequest::Prepare(Prepare { attempt, .. }) = fixture.take_request(2).request else { panic!() };
+    let keys: Keys = [create_key(2, 0)].into();
+    let message = RouterMessage::AskVotes { group_id: GroupId(2), attempt, keys: keys.clone() };
+    fixture.run_router(|router, context| router.handle_message(context, NodeId(1), message));
+    fixture.answer_prepare(LEDGER_GROUP, Ok(Vote::Yes(Timestamp(99))));
+    assert!(fixture.transport.requests.iter().all(|sent| sent.group_id != GroupId(2)));
+    fixture.answer_prepare(1, YES);
+    assert_eq!(fixture.take_request(2).request, GroupRequest::OtherVotes { attempt, keys, timestamp: Timestamp(10) });
+}

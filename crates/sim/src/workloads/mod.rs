@@ -2,7 +2,7 @@
 
 mod bank;
 mod contention;
-
+mod overwrites;
 mod queues;
 mod registers;
 mod replay;
@@ -17,9 +17,10 @@ use coppicedb_model::{
 };
 use coppicedb_node::REQUEST_TIMEOUT;
 use coppicedb_protocol::{ClientRequest, ClientResponse, ItemWrite, ReturnedItems, TransactionResult};
-use futures::future::{try_join_all, try_join4};
+use futures::future::{try_join_all, try_join4, try_join5};
 
 use self::bank::Bank;
+use self::overwrites::Overwrites;
 use self::queues::Queues;
 use self::registers::Registers;
 use self::trades::Trades;
@@ -112,6 +113,7 @@ pub(crate) struct Workloads {
     bank: Rc<Bank>,
     trades: Trades,
     queues: Queues,
+    overwrites: Rc<Overwrites>,
 }
 
 impl Workloads {
@@ -126,19 +128,23 @@ impl Workloads {
             bank: Rc::new(Bank::new(simulation.clone(), table_ids[1])),
             trades: Trades::new(simulation.clone(), table_ids[2]),
             queues: Queues::new(simulation.clone(), table_ids[3]),
+            overwrites: Rc::new(Overwrites::new(simulation.clone(), [table_ids[2], table_ids[1]])),
         })
     }
 
     /// Returns when the fault phase has ended and every call has an outcome.
     pub async fn run_traffic(&self) -> Result<()> {
         let (registers, bank) = (self.registers.run_traffic(), self.bank.run_traffic());
-        try_join4(registers, bank, self.trades.run_traffic(), self.queues.run_traffic()).await.map(drop)
+        try_join5(registers, bank, self.trades.run_traffic(), self.queues.run_traffic(), self.overwrites.run_traffic())
+            .await
+            .map(drop)
     }
 
     /// Reads everything, checks it against the recorded calls, and requires that new writes succeed.
     pub async fn verify_results(&self) -> Result<()> {
         let (registers, bank) = (self.registers.verify_history(), self.bank.verify_accounts());
         try_join4(registers, bank, self.trades.verify_owners(), self.queues.verify_entries()).await?;
+        self.overwrites.verify_revisions().await?;
         contention::check_contention(&self.simulation, &self.table_ids).await
     }
 

@@ -147,6 +147,8 @@ impl Process {
             ("request queued", partition.queued_request_count),
             ("request gave way", partition.give_way_count),
             ("old intent logged again", partition.relogged_intent_count),
+            ("put ordered behind another", partition.ordered_put_count),
+            ("put superseded", partition.superseded_put_count),
             ("holder wounded", partition.wound_count),
             ("item shared in escrow", partition.shared_write_count),
             ("write answered from its retry record", partition.repeated_write_count),
