@@ -1,6 +1,7 @@
 //! The `coppice` program: a CoppiceDB node, and the commands that start, inspect and operate a cluster.
 
 mod admin_client;
+mod allocator;
 mod commands;
 mod local_cluster;
 mod options;
@@ -12,7 +13,7 @@ use clap::Parser;
 use std::process::ExitCode;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 fn main() -> ExitCode {
     process::install_panic_hook();

@@ -2,6 +2,8 @@
 //!
 //! No turn waits for more input. Batches grow by themselves, because inputs accumulate while a turn runs.
 
+use super::job_queue::JobQueue;
+use super::pacer;
 use super::metrics::{CoreMetrics, DurationHistogram};
 use super::shared::{CoreInput, RequestToken, SharedState};
 use crate::process::{lower_thread_priority, shorten_time_slice};
@@ -10,7 +12,6 @@ use coppicedb_node::{Node, NodeError, Output};
 use coppicedb_protocol::{ClientResult, MonotonicTime};
 use coppicedb_rpc::{Event, Transport};
 use coppicedb_storage::{CheckpointJob, CheckpointWorker, LogJob, LogWorker, PrefetchJob, StorageEvent};
-use crossbeam_channel::{Receiver, Sender};
 use slab::Slab;
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -25,9 +26,9 @@ const PREFETCH_THREAD_COUNT: usize = 16;
 
 /// The queues of the threads that use the disk.
 pub struct StorageThreads {
-    log_jobs: Sender<LogJob>,
-    checkpoint_jobs: Sender<CheckpointJob>,
-    prefetch_jobs: Sender<PrefetchJob>,
+    log_jobs: Arc<JobQueue<LogJob>>,
+    checkpoint_jobs: Arc<JobQueue<CheckpointJob>>,
+    prefetch_jobs: Arc<JobQueue<PrefetchJob>>,
 }
 
 impl StorageThreads {
@@ -36,15 +37,13 @@ impl StorageThreads {
         mut log_worker: LogWorker,
         checkpoint_worker: CheckpointWorker,
     ) -> io::Result<Self> {
-        let (log_jobs, receiver) = crossbeam_channel::unbounded();
-        spawn_worker("log", shared, receiver, shorten_time_slice, move |job| log_worker.run(job))?;
-        let (checkpoint_jobs, receiver) = crossbeam_channel::unbounded();
+        let (log_jobs, checkpoint_jobs, prefetch_jobs) = Default::default();
+        spawn_worker("log", shared, &log_jobs, shorten_time_slice, move |job| log_worker.run(job))?;
         for mut worker in [checkpoint_worker.clone(), checkpoint_worker] {
-            spawn_worker("checkpoint", shared, receiver.clone(), lower_thread_priority, move |job| worker.run(job))?;
+            spawn_worker("checkpoint", shared, &checkpoint_jobs, lower_thread_priority, move |job| worker.run(job))?;
         }
-        let (prefetch_jobs, receiver) = crossbeam_channel::unbounded();
         for _ in 0..PREFETCH_THREAD_COUNT {
-            spawn_worker("prefetch", shared, receiver.clone(), || {}, PrefetchJob::run)?;
+            spawn_worker("prefetch", shared, &prefetch_jobs, || {}, PrefetchJob::run)?;
         }
         Ok(Self { log_jobs, checkpoint_jobs, prefetch_jobs })
     }
@@ -53,15 +52,15 @@ impl StorageThreads {
 fn spawn_worker<Job: Send + 'static>(
     name: &str,
     shared: &Arc<SharedState>,
-    receiver: Receiver<Job>,
+    jobs: &Arc<JobQueue<Job>>,
     prepare_thread: fn(),
     mut run_job: impl FnMut(Job) -> StorageEvent + Send + 'static,
 ) -> io::Result<()> {
-    let shared = Arc::clone(shared);
+    let (shared, jobs) = (Arc::clone(shared), Arc::clone(jobs));
     thread::Builder::new().name(name.into()).spawn(move || {
         prepare_thread();
-        for job in receiver {
-            shared.core_inputs.send_item(CoreInput::Storage(run_job(job)));
+        loop {
+            shared.core_inputs.send_item(CoreInput::Storage(run_job(jobs.wait_for_job())));
         }
     })?;
     Ok(())
@@ -103,9 +102,13 @@ impl CoreLoop {
     pub async fn run_turns(&mut self) -> Result<(), NodeError> {
         while !(self.is_shutting_down && self.node.is_shutdown_complete()) {
             poll_fn(|context| self.poll_inputs(context)).await;
+            let started_at = std::time::Instant::now();
             self.run_turn()?;
             // The runtime polls the sockets and runs this thread's HTTP connections before it resumes a yielded task.
             tokio::task::yield_now().await;
+            if pacer::wait_for_interval(started_at, &self.shared.api_threads[0].waited_ns) {
+                tokio::task::yield_now().await;
+            }
         }
         Ok(())
     }
@@ -143,7 +146,7 @@ impl CoreLoop {
 
     fn handle_input(&mut self, input: CoreInput) {
         match input {
-            CoreInput::Request { token, request, deadline } => self.node.submit_request(token.0, request, deadline),
+            CoreInput::Request { token, request, deadline } => { pacer::IN_FLIGHT_COUNT.fetch_add(1, Ordering::Relaxed); self.node.submit_request(token.0, request, deadline) }
             CoreInput::Admin(request, reply) => {
                 self.node.submit_admin_request(self.admin_replies.insert(reply) as u64, request);
             }
@@ -167,21 +170,16 @@ impl CoreLoop {
         self.node.finish_turn(now, &mut self.output)?;
 
         // The disk write starts first, so that it overlaps with the socket writes.
-        for job in self.output.log_jobs.drain(..) {
-            self.storage_threads.log_jobs.send(job).expect("the log thread outlives the core loop");
-        }
-        for job in self.output.checkpoint_jobs.drain(..) {
-            self.storage_threads.checkpoint_jobs.send(job).expect("the checkpoint thread outlives the core loop");
-        }
-        for job in self.output.prefetch_jobs.drain(..) {
-            self.storage_threads.prefetch_jobs.send(job).expect("the prefetch threads outlive the core loop");
-        }
+        self.storage_threads.log_jobs.send_jobs(&mut self.output.log_jobs);
+        self.storage_threads.checkpoint_jobs.send_jobs(&mut self.output.checkpoint_jobs);
+        self.storage_threads.prefetch_jobs.send_jobs(&mut self.output.prefetch_jobs);
         // A client that is told of a new table must find it in the map on its next request.
         self.shared.publish_map(self.node.get_map());
         let is_overloaded = self.node.is_overloaded();
         if self.shared.is_overloaded.load(Ordering::Relaxed) != is_overloaded {
             self.shared.is_overloaded.store(is_overloaded, Ordering::Relaxed);
         }
+        pacer::IN_FLIGHT_COUNT.fetch_sub(self.output.responses.len() as u64, Ordering::Relaxed);
         for (token, result) in self.output.responses.drain(..) {
             self.responses[RequestToken(token).get_thread_index()].push((RequestToken(token), result));
         }
