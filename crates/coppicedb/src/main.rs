@@ -1,7 +1,6 @@
 //! The `coppice` program: a CoppiceDB node, and the commands that start, inspect and operate a cluster.
 
 mod admin_client;
-mod allocator;
 mod commands;
 mod local_cluster;
 mod options;
@@ -13,7 +12,7 @@ use clap::Parser;
 use std::process::ExitCode;
 
 #[global_allocator]
-static ALLOCATOR: allocator::Allocator = allocator::Allocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     process::install_panic_hook();

@@ -94,12 +94,7 @@ fn configure_socket(socket: &TcpStream) -> io::Result<()> {
 
 /// Connects to `hello.destination` and exchanges hellos.
 pub(crate) async fn dial_peer(hello: Hello, tls: Option<TlsEndpoints>) -> io::Result<Handshake> {
-    let socket = tokio::net::TcpSocket::new_v4()?;
-    if let Ok(name) = std::env::var("PEER_CONGESTION") {
-        socket2::SockRef::from(&socket).set_tcp_congestion(name.as_bytes())?;
-    }
-    let address = hello.destination.parse().map_err(io::Error::other)?;
-    let socket = tokio::time::timeout(CONNECT_TIMEOUT, socket.connect(address)).await??;
+    let socket = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(&*hello.destination)).await??;
     configure_socket(&socket)?;
     let ip_address = socket.peer_addr()?.ip();
     let handshake = async {

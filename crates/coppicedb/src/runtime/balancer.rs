@@ -36,8 +36,7 @@ impl Balancer {
         let mut loads = Vec::new();
         for (thread, previous) in shared.api_threads.iter().zip(&mut self.busy_durations) {
             let total = thread.runtime.get().map_or(Duration::ZERO, |metrics| metrics.worker_total_busy_duration(0));
-            let total = total.saturating_sub(Duration::from_nanos(thread.waited_ns.load(Ordering::Relaxed)));
-            let utilization = total.saturating_sub(std::mem::replace(previous, total)).div_duration_f64(elapsed);
+            let utilization = (total - std::mem::replace(previous, total)).div_duration_f64(elapsed);
             loads.push(ThreadLoad { utilization, connection_count: thread.connection_count.load(Ordering::Relaxed) });
         }
         let step = plan_step(&loads);
@@ -64,12 +63,6 @@ struct Step {
 
 /// The first of `loads` is the core thread's.
 fn plan_step(loads: &[ThreadLoad]) -> Option<Step> {
-    let limit = super::pacer::get_setting(4) as f64 / 100.0;
-    if limit > 0.0 && loads[0].utilization < limit {
-        let source_index = (1..loads.len()).rfind(|&index| loads[index].connection_count > 0)?;
-        let connection_count = loads[source_index].connection_count.div_ceil(8);
-        return (loads[0].utilization < limit - 0.1).then_some(Step { source_index, destination_index: 0, connection_count });
-    }
     let get_score = |index: usize| loads[index].utilization + if index == 0 { CORE_THREAD_BIAS } else { 0.0 };
     let compare = |left: &usize, right: &usize| get_score(*left).total_cmp(&get_score(*right));
     let source_index = (0..loads.len()).filter(|&index| loads[index].connection_count > 0).max_by(compare)?;

@@ -3,7 +3,6 @@
 //! No turn waits for more input. Batches grow by themselves, because inputs accumulate while a turn runs.
 
 use super::job_queue::JobQueue;
-use super::pacer;
 use super::metrics::{CoreMetrics, DurationHistogram};
 use super::shared::{CoreInput, RequestToken, SharedState};
 use crate::process::{lower_thread_priority, shorten_time_slice};
@@ -102,13 +101,9 @@ impl CoreLoop {
     pub async fn run_turns(&mut self) -> Result<(), NodeError> {
         while !(self.is_shutting_down && self.node.is_shutdown_complete()) {
             poll_fn(|context| self.poll_inputs(context)).await;
-            let started_at = std::time::Instant::now();
             self.run_turn()?;
             // The runtime polls the sockets and runs this thread's HTTP connections before it resumes a yielded task.
             tokio::task::yield_now().await;
-            if pacer::wait_for_interval(started_at, &self.shared.api_threads[0].waited_ns) {
-                tokio::task::yield_now().await;
-            }
         }
         Ok(())
     }
@@ -146,7 +141,7 @@ impl CoreLoop {
 
     fn handle_input(&mut self, input: CoreInput) {
         match input {
-            CoreInput::Request { token, request, deadline } => { pacer::IN_FLIGHT_COUNT.fetch_add(1, Ordering::Relaxed); self.node.submit_request(token.0, request, deadline) }
+            CoreInput::Request { token, request, deadline } => self.node.submit_request(token.0, request, deadline),
             CoreInput::Admin(request, reply) => {
                 self.node.submit_admin_request(self.admin_replies.insert(reply) as u64, request);
             }
@@ -179,7 +174,6 @@ impl CoreLoop {
         if self.shared.is_overloaded.load(Ordering::Relaxed) != is_overloaded {
             self.shared.is_overloaded.store(is_overloaded, Ordering::Relaxed);
         }
-        pacer::IN_FLIGHT_COUNT.fetch_sub(self.output.responses.len() as u64, Ordering::Relaxed);
         for (token, result) in self.output.responses.drain(..) {
             self.responses[RequestToken(token).get_thread_index()].push((RequestToken(token), result));
         }

@@ -27,14 +27,6 @@ impl<Job> JobQueue<Job> {
     }
 
     pub fn wait_for_job(&self) -> Job {
-        if super::pacer::get_setting(3) == 0 {
-            for step in 0..=10 {
-                if let Some(job) = self.jobs.lock().unwrap().pop_front() {
-                    return job;
-                }
-                if step <= 6 { (0..1 << step).for_each(|_| std::hint::spin_loop()) } else { std::thread::yield_now() }
-            }
-        }
         let jobs = self.jobs.lock().expect("a panic ends the process");
         let mut jobs = self.has_job.wait_while(jobs, |jobs| jobs.is_empty()).expect("a panic ends the process");
         jobs.pop_front().expect("the queue is not empty")

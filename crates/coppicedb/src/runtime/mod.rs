@@ -19,7 +19,6 @@ mod cycle_budget;
 mod data_directory;
 mod job_queue;
 mod keys;
-mod pacer;
 mod mailbox;
 mod memory;
 mod metrics;
@@ -59,7 +58,6 @@ const MIN_API_BUFFER_BYTES: u64 = 24 << 20;
 /// Runs a node until a signal or a failure. The caller then ends the process without waiting for its threads, which
 /// loses nothing: whatever was acknowledged is already durable.
 pub fn run_node(options: &NodeOptions) -> Result<()> {
-    pacer::watch_settings();
     let addresses = options.resolve_addresses()?;
     let credentials = options.shared.credentials_file.as_deref().map(keys::load_credentials).transpose()?;
     let cluster_key = options.shared.cluster_key_file.as_deref().map(keys::load_cluster_key).transpose()?;
@@ -197,7 +195,6 @@ impl CoreParts {
                 api_thread.spawn_tasks();
             } else {
                 spawn_runtime_thread(format!("api-{thread_index}"), async move || {
-                    PACED.set(Some((Arc::clone(&api_thread.shared), thread_index)));
                     api_thread.spawn_tasks();
                     std::future::pending().await
                 })?;
@@ -207,16 +204,8 @@ impl CoreParts {
     }
 }
 
-thread_local! {
-    static PACED: std::cell::RefCell<Option<(Arc<SharedState>, usize)>> = const { std::cell::RefCell::new(None) };
-}
-
 fn create_runtime() -> io::Result<LocalRuntime> {
-    Builder::new_current_thread().on_thread_unpark(|| pacer::CYCLE_STARTED_AT.set(Instant::now())).on_thread_park(|| PACED.with_borrow(|paced| {
-        if let Some((shared, index)) = paced && pacer::get_setting(2) == 1 {
-            pacer::wait_for_interval(pacer::CYCLE_STARTED_AT.get(), &shared.api_threads[*index].waited_ns);
-        }
-    })).enable_all().build_local(Default::default())
+    Builder::new_current_thread().enable_all().build_local(Default::default())
 }
 
 /// Runs `run_task` on a new thread with a runtime of its own.
@@ -238,9 +227,6 @@ fn describe_bind_error(flag: &str, address: SocketAddr) -> String {
 fn bind_socket(flag: &str, address: SocketAddr) -> Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
-    if let Ok(name) = std::env::var(if flag == "--listen" { "API_CONGESTION" } else { "PEER_CONGESTION" }) {
-        socket2::SockRef::from(&socket).set_tcp_congestion(name.as_bytes())?;
-    }
     socket.bind(address).with_context(|| describe_bind_error(flag, address))?;
     Ok(socket)
 }

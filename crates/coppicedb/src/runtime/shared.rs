@@ -53,7 +53,6 @@ pub struct ApiThreadState {
     pub release_count: AtomicUsize,
     /// The thread was the busiest at the last measurement, so it gets no new connection.
     pub is_too_busy: AtomicBool,
-    pub waited_ns: AtomicU64,
     pub runtime: OnceLock<RuntimeMetrics>,
     /// Locked by another thread only to read it for `/metrics`.
     pub metrics: Mutex<RequestMetrics>,
