@@ -156,7 +156,10 @@ impl Acceptor {
             while self.senders.len() > 1 {
                 tokio::select! {
                     _ = interval.tick() => balancer.balance_threads(&self.shared),
-                    Some(connection) = released_connections.recv() => self.send_connection(balancer.idlest_index, connection),
+                    Some(connection) = released_connections.recv() => {
+                        self.shared.moved_connection_count.fetch_add(1, Ordering::Relaxed);
+                        self.send_connection(balancer.choose_destination(), connection);
+                    }
                 }
             }
         };

@@ -142,8 +142,10 @@ fn write_request_metrics(writer: &mut MetricsWriter, shared: &SharedState) {
     }
     writer.start_family("request_errors_total", "counter", "Error responses by type.");
     total.error_counts.iter().for_each(|(name, count)| writer.write_sample("", &[("type", name)], count));
+    let move_count = shared.moved_connection_count.load(Ordering::Relaxed);
     writer.write_values(&[
         ("api_connections", connection_count, "Open client connections."),
+        ("api_connection_moves_total", move_count, "Client connections that moved to another thread."),
         ("overloaded", shared.is_overloaded.load(Ordering::Relaxed).into(), "1 while new requests are refused."),
     ]);
 }

@@ -51,7 +51,7 @@ pub struct ApiThreadState {
     pub connection_count: AtomicUsize,
     /// The number of connections that the thread should give to another, each after its next response.
     pub release_count: AtomicUsize,
-    /// The thread was the busiest at the last measurement, so it gets no new connection.
+    /// The thread was busier than the others at the last measurement, so it gets no new connection.
     pub is_too_busy: AtomicBool,
     pub runtime: OnceLock<RuntimeMetrics>,
     /// Locked by another thread only to read it for `/metrics`.
@@ -65,6 +65,7 @@ pub struct SharedState {
     /// The first one is the core thread.
     pub api_threads: Vec<ApiThreadState>,
     pub is_overloaded: AtomicBool,
+    pub moved_connection_count: AtomicU64,
     pub started_at: Instant,
     map: Mutex<Arc<ClusterMap>>,
     map_version: AtomicU64,
@@ -77,6 +78,7 @@ impl SharedState {
             core_inputs: Box::default(),
             api_threads: (0..api_thread_count).map(|_| ApiThreadState::default()).collect(),
             is_overloaded: AtomicBool::new(false),
+            moved_connection_count: AtomicU64::new(0),
             started_at,
             map_version: AtomicU64::new(map.version),
             map: Mutex::new(map),

@@ -21,6 +21,16 @@ pub fn send_post(url: &str, path: &str, body: &Value) -> Option<Value> {
     serde_json::from_slice(&response.body_mut().read_to_vec().ok()?).ok()
 }
 
+/// Returns the parameters of CreateTable for a table whose only key is the number `id`.
+pub fn build_table_definition(name: &str) -> Value {
+    json!({
+        "TableName": name,
+        "BillingMode": "PAY_PER_REQUEST",
+        "KeySchema": [{"AttributeName": "id", "KeyType": "HASH"}],
+        "AttributeDefinitions": [{"AttributeName": "id", "AttributeType": "N"}],
+    })
+}
+
 pub struct Client {
     urls: Vec<String>,
     url_index: usize,
@@ -91,14 +101,8 @@ impl Client {
         panic!("timeout in operation={operation}; last error={:?}", self.retried_errors.last())
     }
 
-    /// Creates a table whose only key is the number `id`.
+    /// Creates the table of [`build_table_definition`].
     pub fn create_table(&mut self, name: &str) {
-        let request = json!({
-            "TableName": name,
-            "BillingMode": "PAY_PER_REQUEST",
-            "KeySchema": [{"AttributeName": "id", "KeyType": "HASH"}],
-            "AttributeDefinitions": [{"AttributeName": "id", "AttributeType": "N"}],
-        });
-        self.call_operation("CreateTable", &request).unwrap();
+        self.call_operation("CreateTable", &build_table_definition(name)).unwrap();
     }
 }

@@ -10,6 +10,7 @@ use std::process::{Child, Command, ExitStatus, Output};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 use tempfile::TempDir;
+use tokio_rustls::rustls::pki_types::CertificateDer;
 
 /// Only a broken cluster reaches it, however slow the machine is.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
@@ -26,7 +27,11 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
 
 /// Returns the value of an unlabelled metric of the node at `url`.
 pub fn fetch_metric(url: &str, name: &str) -> f64 {
-    let (_, text) = send_get(url, "/metrics").unwrap();
+    find_metric(&send_get(url, "/metrics").unwrap().1, name)
+}
+
+/// Returns the value of an unlabelled metric in the `text` of `/metrics`.
+pub fn find_metric(text: &str, name: &str) -> f64 {
     let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
     value.unwrap_or_else(|| panic!("no metric has name={name}")).parse().unwrap()
 }
@@ -82,6 +87,14 @@ impl Sandbox {
 
     pub fn get_path(&self, name: &str) -> PathBuf {
         self.directory.path().join(name)
+    }
+
+    /// Writes `certificate.pem` and `key.pem` for `localhost`, and returns the certificate.
+    pub fn write_certificate(&self) -> CertificateDer<'static> {
+        let certified_key = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+        fs::write(self.get_path("certificate.pem"), certified_key.cert.pem()).unwrap();
+        fs::write(self.get_path("key.pem"), certified_key.signing_key.serialize_pem()).unwrap();
+        certified_key.cert.into()
     }
 
     /// Has the effect of a reboot on nodes that are stopped.

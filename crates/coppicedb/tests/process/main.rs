@@ -3,6 +3,7 @@
 mod bank;
 mod client;
 mod commands;
+mod connections;
 mod failures;
 mod harness;
 mod partial_partition;

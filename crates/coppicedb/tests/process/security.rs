@@ -82,9 +82,7 @@ fn test_node_with_other_cluster_key_cannot_join() {
 #[test]
 fn test_api_port_serves_tls() {
     let sandbox = Sandbox::new();
-    let certified_key = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
-    fs::write(sandbox.get_path("certificate.pem"), certified_key.cert.pem()).unwrap();
-    fs::write(sandbox.get_path("key.pem"), certified_key.signing_key.serialize_pem()).unwrap();
+    sandbox.write_certificate();
     let _node = sandbox.spawn_node(0, "--tls-cert-file certificate.pem --tls-key-file key.pem");
     let endpoint = format!("--endpoint https://localhost:{}", sandbox.first_port);
     sandbox.expect_success(&format!("init {endpoint} --ca-file certificate.pem"));

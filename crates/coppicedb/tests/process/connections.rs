@@ -1,0 +1,131 @@
+//! Client connections that move between the threads of a node.
+
+use crate::harness::{Sandbox, TIMEOUT, find_metric, wait_until};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::{fs, net::TcpStream, sync::Arc};
+use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+
+const CONNECTION_COUNT: usize = 8;
+
+trait Stream: Read + Write {}
+impl<T: Read + Write> Stream for T {}
+
+/// One socket. Unlike an HTTP client, it cannot hide a closed connection by opening another.
+struct Connection(BufReader<Box<dyn Stream>>);
+
+impl Connection {
+    fn open(port: u16, tls_config: Option<&Arc<ClientConfig>>) -> Self {
+        let socket = TcpStream::connect(("127.0.0.1", port)).unwrap();
+        socket.set_nodelay(true).and_then(|()| socket.set_read_timeout(Some(TIMEOUT))).unwrap();
+        Self(BufReader::new(match tls_config {
+            Some(config) => {
+                let session = ClientConnection::new(Arc::clone(config), "localhost".try_into().unwrap()).unwrap();
+                Box::new(StreamOwned::new(session, socket))
+            }
+            None => Box::new(socket),
+        }))
+    }
+
+    fn send_text(&mut self, text: &str) {
+        self.0.get_mut().write_all(text.as_bytes()).unwrap();
+    }
+
+    /// Returns the body of the next response, which must be a success.
+    fn read_body(&mut self) -> String {
+        let head: Vec<_> = self.0.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
+        let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")).expect("no response");
+        let mut body = String::new();
+        self.0.by_ref().take(length.parse().unwrap()).read_to_string(&mut body).unwrap();
+        assert_eq!(head[0], "HTTP/1.1 200 OK", "body={body}");
+        body
+    }
+
+    fn fetch_metric(&mut self, name: &str) -> f64 {
+        self.send_text("GET /metrics HTTP/1.1\r\nhost: localhost\r\n\r\n");
+        find_metric(&self.read_body(), name)
+    }
+
+    /// Adds 3 to the counter of the item `id`. The second of the three requests overlaps the first response.
+    fn increment_counter(&mut self, id: usize, previous_count: usize) {
+        let parameters = json!({
+            "TableName": "counters",
+            "Key": {"id": {"N": id.to_string()}},
+            "UpdateExpression": "ADD n :one",
+            "ExpressionAttributeValues": {":one": {"N": "1"}},
+            "ReturnValues": "UPDATED_NEW",
+        });
+        let request = format_request("UpdateItem", &parameters);
+        let (start, end) = request.split_at(request.len() / 2);
+        for (index, text) in [&format!("{request}{start}"), end, &request].into_iter().enumerate() {
+            self.send_text(text);
+            let expected_body = json!({"Attributes": {"n": {"N": (previous_count + index + 1).to_string()}}});
+            assert_eq!(self.read_body(), expected_body.to_string(), "id={id}");
+        }
+    }
+}
+
+fn format_request(operation: &str, parameters: &Value) -> String {
+    let (target, body) = (format!("DynamoDB_20120810.{operation}"), parameters.to_string());
+    format!(
+        "POST / HTTP/1.1\r\nhost: localhost\r\nx-amz-target: {target}\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    )
+}
+
+/// A node spreads new connections over its threads, and moves them to the core thread while its load is light.
+fn check_moving_connections(uses_tls: bool) {
+    let sandbox = Sandbox::new();
+    let port = sandbox.first_port;
+    let tls_config = uses_tls.then(|| {
+        let mut roots = RootCertStore::empty();
+        roots.add(sandbox.write_certificate()).unwrap();
+        let builder = ClientConfig::builder_with_provider(coppicedb_rpc::create_crypto_provider());
+        Arc::new(
+            builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots).with_no_client_auth(),
+        )
+    });
+    let (node_arguments, init_arguments) = match uses_tls {
+        true => {
+            ("--tls-cert-file certificate.pem --tls-key-file key.pem", "--ca-file certificate.pem --endpoint https")
+        }
+        false => ("", "--endpoint http"),
+    };
+    let common = format!("node --data-dir node --listen 127.0.0.1:{port} --threads 4 --memory 128MB");
+    let mut node = sandbox.spawn_command(&format!("{common} {node_arguments}"));
+    sandbox.expect_success(&format!("init {init_arguments}://localhost:{port}"));
+    let mut connections: Vec<_> = (0..CONNECTION_COUNT).map(|_| Connection::open(port, tls_config.as_ref())).collect();
+    connections[0].send_text(&format_request("CreateTable", &crate::client::build_table_definition("counters")));
+    connections[0].read_body();
+
+    let initial_move_count = connections[0].fetch_metric("coppice_api_connection_moves_total");
+    let mut counts = (0..).step_by(3);
+    let mut increment_counters = |connections: &mut [Connection]| {
+        let count = counts.next().unwrap();
+        connections.iter_mut().enumerate().for_each(|(id, connection)| connection.increment_counter(id, count));
+    };
+    wait_until("half of the connections have moved", || {
+        increment_counters(&mut connections);
+        let move_count = connections[0].fetch_metric("coppice_api_connection_moves_total") - initial_move_count;
+        move_count >= (CONNECTION_COUNT / 2) as f64
+    });
+    increment_counters(&mut connections);
+    wait_until("each connection is counted once", || {
+        connections[0].fetch_metric("coppice_api_connections") == CONNECTION_COUNT as f64
+    });
+
+    assert!(node.signal_and_wait(Signal::INT).success());
+    let log = fs::read_to_string(sandbox.get_path("commands.log")).unwrap();
+    assert!(!log.contains("connections that did not finish"), "the shutdown did not reach a moved connection");
+}
+
+#[test]
+fn test_moved_connections_answer_each_request_once() {
+    check_moving_connections(false);
+}
+
+#[test]
+fn test_moved_tls_connections_answer_each_request_once() {
+    check_moving_connections(true);
+}
