@@ -33,6 +33,8 @@ single runs of a debug build on a busy machine.
 
 ## Left as it is
 
+Entry 170 later closed all of these but the authentication error.
+
 - The wait of a sole voter is a mitigation. A restored one-node backup that no peer reaches in 2 s cannot be told from a
   rebooted one-node cluster. It costs such a cluster 2 s after a reboot.
 - An authentication error says nothing about earlier attempts. SDKs correct their clocks only after that error type.
