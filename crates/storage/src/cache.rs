@@ -20,6 +20,7 @@ use crate::write_buffer::get_entry_bytes;
 
 /// The index is preallocated for entries of this size, because growing it stalls the core thread.
 const PREALLOCATED_ENTRY_BYTES: usize = 1024;
+const PAGE_BYTES: usize = 4096;
 /// Range deletions remembered for a space. Entries last read before the oldest of them are invalid.
 const MAX_DELETED_RANGES: usize = 32;
 
@@ -44,6 +45,18 @@ enum SlotKind {
 /// Identifies a slot.
 #[derive(Clone, Copy)]
 struct SlotKey<'a>(SlotKind, SpaceId, &'a [u8]);
+
+/// Returns an empty table whose memory has been written. Its buckets are accessed at random, so the first reads of a new
+/// leader would otherwise fault in all of it within one turn.
+fn create_resident_table(entry_count: usize) -> HashTable<TableEntry> {
+    let mut table = HashTable::with_capacity(entry_count);
+    // The low bits of a hash select the bucket, and there are 8 buckets for 7 entries of capacity.
+    for bucket_index in (0..table.capacity() / 7 * 8).step_by(PAGE_BYTES / size_of::<TableEntry>()) {
+        table.insert_unique(bucket_index as u64, TableEntry { hash: 0, slot_index: 0 }, |_| 0);
+    }
+    table.clear();
+    table
+}
 
 struct Slot {
     hash: u32,
@@ -90,7 +103,7 @@ impl ItemCache {
     pub fn new(capacity_bytes: usize, seed: u64) -> Self {
         let entry_count = capacity_bytes / PREALLOCATED_ENTRY_BYTES;
         Self {
-            table: HashTable::with_capacity(entry_count),
+            table: create_resident_table(entry_count),
             slots: Vec::with_capacity(entry_count),
             free_indexes: Vec::new(),
             clock_index: 0,
