@@ -9,23 +9,28 @@ use std::{io, thread, time::Duration};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_HEADROOM_BYTES: u64 = 96 << 20;
-/// The headroom is at most this fraction of the memory budget.
+/// The headroom is about this fraction of the memory budget.
 const BUDGET_DIVISOR: u64 = 32;
 const STEP_BYTES: usize = 2 << 20;
+/// The allocator gives each size class whole chunks of this size, and takes any free one that it has used before.
+const ALLOCATOR_CHUNK_BYTES: usize = 32 << 20;
 
 /// Makes the allocator keep freed memory, which the next write buffer needs again, and starts a thread that faults in
 /// free memory while the process grows.
 pub fn retain_and_prefault_memory(budget_bytes: u64) -> io::Result<()> {
     // SAFETY: the option exists in the linked version, and no other thread sets options.
     unsafe { libmimalloc_sys::mi_option_set_default(libmimalloc_sys::mi_option_purge_delay, -1) };
-    let headroom_bytes = (budget_bytes / BUDGET_DIVISOR).min(MAX_HEADROOM_BYTES) as usize;
+    let mut headroom_bytes = (budget_bytes / BUDGET_DIVISOR).min(MAX_HEADROOM_BYTES) as usize;
+    if headroom_bytes >= ALLOCATOR_CHUNK_BYTES / 2 {
+        headroom_bytes = headroom_bytes.next_multiple_of(ALLOCATOR_CHUNK_BYTES);
+    }
     let run_thread = move || {
         lower_thread_priority();
-        let mut previous_count = count_page_faults();
+        let (mut previous_count, mut populated_end) = (count_page_faults(), 0);
         loop {
             thread::sleep(CHECK_INTERVAL);
             if count_page_faults() != previous_count {
-                prefault_free_memory(headroom_bytes);
+                populated_end = populated_end.max(prefault_free_memory(headroom_bytes, populated_end));
                 previous_count = count_page_faults();
             }
         }
@@ -43,13 +48,18 @@ fn count_page_faults() -> i64 {
 }
 
 /// Faults in the memory that the allocator would hand out next. It is freed first, so that other threads do not have to
-/// allocate beyond it meanwhile.
-fn prefault_free_memory(size_bytes: usize) {
-    let block = std::hint::black_box(Vec::<u8>::with_capacity(size_bytes));
-    let address = block.as_ptr().addr();
+/// allocate beyond it meanwhile. Returns the address of its end.
+fn prefault_free_memory(size_bytes: usize, populated_end: usize) -> usize {
+    // The block's header must not extend it into a further chunk, which would then be used without being populated.
+    let block = std::hint::black_box(Vec::<u8>::with_capacity(size_bytes.saturating_sub(STEP_BYTES / 2)));
+    let address = block.as_ptr().addr() / STEP_BYTES * STEP_BYTES;
     drop(block);
-    for start in (address.next_multiple_of(STEP_BYTES)..address + size_bytes).step_by(STEP_BYTES) {
+    // A burst of allocations passes `populated_end`, and leaves chunks behind that are only partly faulted in.
+    let is_gap = (address.saturating_sub(2 * size_bytes)..address).contains(&populated_end);
+    let first_address = if is_gap { populated_end } else { address };
+    for start in (first_address..address + size_bytes).step_by(STEP_BYTES) {
         // SAFETY: populating changes no content, and fails for an address that is not mapped.
         unsafe { madvise(std::ptr::without_provenance_mut(start), STEP_BYTES, Advice::LinuxPopulateWrite) }.ok();
     }
+    (address + size_bytes).next_multiple_of(STEP_BYTES)
 }
