@@ -3,8 +3,8 @@
 `step` and `reads` offer `purlane` at once to a table of one leaf; `reads` leaves only the read limit in force. `viral`
 and `ascending` run `coppice bench viral` on a table that already serves. The target is that no splittable leaf stays
 over its limit for 3 s, and that in 10 s no node leads more than 1.5 times the mean load. The hot end of
-ascending keys is one leaf, so it is exempt from both. `steady` is the control of `viral`: the same run without the viral
-hash key.
+ascending keys is one leaf, so it is exempt from both. `steady` is the control of `viral`: the same run without the
+viral hash key.
 """
 
 import argparse
