@@ -107,6 +107,8 @@ pub(crate) enum RelayPurpose {
     Probe,
     /// Its sender cannot reach its receiver, whose replies should take the same relay.
     Detour,
+    /// It shares frames with others in the grid.
+    Grid,
 }
 
 /// A message that finds or uses a path between two nodes.
@@ -130,6 +132,8 @@ pub(crate) enum LinkMessage {
     ProbeReply(MonotonicTime),
     /// A direct probe has returned, so the receiver can end its detour too.
     DetourEnded,
+    /// A frame of the receiver that the sender, its grid relay, did not forward.
+    Returned(Bytes),
 }
 
 impl Message {
@@ -154,7 +158,9 @@ impl<R> Message<R> {
     pub fn get_reply_delay(&self) -> Option<Duration> {
         match self {
             Self::Request { group_id: GroupId::CONTROLLER, .. } => Some(CONTROLLER_REPLY_DELAY),
-            Self::Request { .. } | Self::Replica(_) => Some(Duration::ZERO),
+            Self::Request { .. }
+            | Self::Replica(_)
+            | Self::Link(LinkMessage::Forward { .. } | LinkMessage::Forwarded { .. }) => Some(Duration::ZERO),
             Self::Reply { .. } | Self::Router(_) | Self::Agent(_) | Self::Link(_) => None,
         }
     }

@@ -37,6 +37,8 @@ pub struct NodeConfig {
     pub replica: ReplicaConfig,
     /// Timeouts and limits of routing.
     pub router: RouterConfig,
+    /// When frames are held or sent through the grid.
+    pub batching: BatchingConfig,
     /// Reads the wall clock for time to live. By default it reads 0, so that nothing expires.
     pub read_unix_seconds: fn() -> u64,
 }
@@ -55,8 +57,33 @@ impl NodeConfig {
             partition: PartitionConfig::default(),
             replica: ReplicaConfig { log_memory_bytes: usize::MAX, ..ReplicaConfig::default() },
             router: RouterConfig::default(),
+            batching: BatchingConfig::default(),
             read_unix_seconds: || 0,
             peer_address,
+        }
+    }
+}
+
+/// The thresholds above which a node trades latency for fewer frames.
+#[derive(Clone, Copy, Debug)]
+pub struct BatchingConfig {
+    /// In a smaller cluster, each turn already has many messages for each peer.
+    pub min_node_count: usize,
+    /// Frames are held only while their median queueing delay is at least this.
+    pub min_queueing_delay: Duration,
+    /// The longest time between two batches.
+    pub max_hold: Duration,
+    /// A batch uses the grid if it has this many frames for each column.
+    pub grid_frames_per_column: f64,
+}
+
+impl Default for BatchingConfig {
+    fn default() -> Self {
+        Self {
+            min_node_count: 9,
+            min_queueing_delay: Duration::from_millis(1),
+            max_hold: Duration::from_millis(30),
+            grid_frames_per_column: 1.25,
         }
     }
 }
@@ -100,6 +127,12 @@ pub struct PeerCounters {
     pub forwarded_frame_count: u64,
     /// Times that the frames for an unreachable peer moved to a relay.
     pub detour_count: u64,
+    /// Turns that left frames for a later batch.
+    pub holding_turn_count: u64,
+    /// Frames that this node sent through the grid.
+    pub grid_frame_count: u64,
+    /// Those that their relay returned.
+    pub returned_frame_count: u64,
 }
 
 /// Counters since the node was opened, and current sizes.
@@ -115,6 +148,8 @@ pub struct NodeMetrics {
     pub storage: StorageStatistics,
     /// Frames and messages.
     pub peers: PeerCounters,
+    /// The median time that frames from peers spend in queues.
+    pub queueing_delay: Duration,
     /// Peers that are reached only through a relay.
     pub relayed_peer_count: usize,
     /// Ranges in the route cache.

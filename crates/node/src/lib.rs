@@ -8,8 +8,10 @@
 //! two nodes can overtake each other.
 
 mod barriers;
+mod batching;
 mod control;
 mod frame;
+mod grid;
 mod groups;
 mod interface;
 mod links;

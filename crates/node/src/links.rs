@@ -19,6 +19,11 @@ const MAX_PROBE_INTERVAL_FACTOR: u32 = 4;
 /// While a request is unanswered, this many rounds of probes are sent even without new traffic.
 const MIN_PROBE_ROUND_COUNT: u32 = 4;
 
+/// No try waits longer for its reply, so the loss of an older frame does not matter.
+const GRID_FRAME_LIFETIME: Duration = Duration::from_secs(3);
+/// After a loss in the grid, a peer's frames go directly for this long.
+const GRID_AVOIDANCE: Duration = Duration::from_secs(60);
+
 /// What the node must do for a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LinkEvent {
@@ -42,6 +47,9 @@ struct Link {
     has_traffic: bool,
     /// Until then, a frame that took a detour is older than the last direct probe, and its detour is not adopted.
     keeps_direct_until: MonotonicTime,
+    /// The relays of the latest frames that were sent and received through the grid, and when.
+    grid_relays: [Option<(NodeId, MonotonicTime)>; 2],
+    avoids_grid_until: MonotonicTime,
     /// The nodes whose frames were forwarded on this link since its last failure.
     origins: FxHashSet<NodeId>,
 }
@@ -99,6 +107,27 @@ impl Links {
         if let Some(link) = self.links.get_mut(&node_id).filter(|link| link.probe_round_count.is_none()) {
             link.reply_due_at = None;
         }
+    }
+
+    /// Returns whether a frame for `node_id` may go through its grid relay, and records that it does.
+    pub fn use_grid_relay(&mut self, node_id: NodeId, relay: NodeId, now: MonotonicTime) -> bool {
+        let is_relay_usable = self.links.get(&relay).is_none_or(Link::is_direct);
+        let link = self.links.entry(node_id).or_default();
+        let is_usable = is_relay_usable && link.is_direct() && now >= link.avoids_grid_until;
+        if is_usable {
+            link.grid_relays[0] = Some((relay, now));
+        }
+        is_usable
+    }
+
+    /// Keeps the frames for `node_id` off the grid for a while.
+    pub fn avoid_grid(&mut self, node_id: NodeId, now: MonotonicTime) {
+        self.links.entry(node_id).or_default().avoids_grid_until = now + GRID_AVOIDANCE;
+    }
+
+    /// Records that a frame of `node_id` came through `relay`, which is not its detour.
+    pub fn observe_grid_frame(&mut self, node_id: NodeId, relay: NodeId, now: MonotonicTime) {
+        self.links.entry(node_id).or_default().grid_relays[1] = Some((relay, now));
     }
 
     /// Records that a frame of `origin` is forwarded to `node_id`.
@@ -166,11 +195,12 @@ impl Links {
 
     /// Handles the report of `relay` that it may have lost frames for `node_id`.
     pub fn observe_relay_loss(&mut self, node_id: NodeId, relay: NodeId, now: MonotonicTime) {
-        if let Some(link) = self.links.get_mut(&node_id).filter(|link| link.detour == Some(relay)) {
-            link.detour = None;
+        let Some(link) = self.links.get_mut(&node_id).filter(|link| link.uses_relay(relay, now)) else { return };
+        if link.detour.take_if(|detour| *detour == relay).is_some() {
             link.begin_doubt(now);
-            self.events.push(LinkEvent::FramesLost(node_id));
         }
+        (link.grid_relays, link.avoids_grid_until) = (Default::default(), now + GRID_AVOIDANCE);
+        self.events.push(LinkEvent::FramesLost(node_id));
     }
 
     /// Sends the probes that are due. It needs no timer of its own, since a node has a turn at each heartbeat.
@@ -249,7 +279,7 @@ impl Links {
     fn fail_direct_path(&mut self, node_id: NodeId, now: MonotonicTime) {
         let origins = std::mem::take(&mut self.links.entry(node_id).or_default().origins);
         self.events.extend(origins.into_iter().map(|origin| LinkEvent::ReportLoss { origin, node_id }));
-        let relayed_links = self.links.iter().filter(|(_, link)| link.detour == Some(node_id));
+        let relayed_links = self.links.iter().filter(|(_, link)| link.uses_relay(node_id, now));
         for relayed_node_id in relayed_links.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.observe_relay_loss(relayed_node_id, node_id, now);
         }
@@ -257,6 +287,16 @@ impl Links {
 }
 
 impl Link {
+    fn is_direct(&self) -> bool {
+        self.detour.is_none() && self.probe_round_count.is_none()
+    }
+
+    fn uses_relay(&self, relay: NodeId, now: MonotonicTime) -> bool {
+        let is_recent_use =
+            |&(id, used_at): &(NodeId, MonotonicTime)| id == relay && now - used_at < GRID_FRAME_LIFETIME;
+        self.detour == Some(relay) || self.grid_relays.iter().flatten().any(is_recent_use)
+    }
+
     fn begin_doubt(&mut self, now: MonotonicTime) {
         if self.probe_round_count.is_none() {
             (self.probe_round_count, self.next_probe_at) = (Some(0), now);

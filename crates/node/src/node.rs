@@ -120,7 +120,7 @@ impl Node {
             host,
             groups: LedGroups::new(config.partition, config.memory_bytes / 4, rng.fork()),
             router: Router::new(&router, id, rng.u64(..)),
-            peers: Peers::new(id, rng.u64(..)),
+            peers: Peers::new(id, rng.u64(..), config.batching),
             stalls: StallMonitor::default(),
             call_origins: Slab::new(),
             retry_lookups: Slab::new(),
@@ -268,6 +268,7 @@ impl Node {
             replica: self.host.get_statistics(),
             storage: self.host.get_storage().get_statistics(),
             peers: PeerCounters { detour_count: self.peers.links.detour_count, ..self.peers.counters },
+            queueing_delay: self.peers.batching.get_queueing_delay(),
             relayed_peer_count: self.peers.links.count_detours(),
             route_count: self.router.get_routes().get_route_count(),
             call_count: self.router.get_call_count(),
@@ -326,13 +327,8 @@ impl Node {
         for input in inputs.drain(..) {
             match input {
                 Input::Header(address, header, relay) => {
-                    (sender, relay_id) = (self.handle_header(address, &header), relay.map(|relay| relay.node_id));
-                    if let (Sender::Member(node_id), Some(Relay { node_id: relay, purpose: RelayPurpose::Detour })) =
-                        (sender, relay)
-                    {
-                        self.peers.links.adopt_detour(node_id, relay, self.now);
-                        self.handle_link_events();
-                    }
+                    (sender, relay_id) =
+                        (self.handle_header(address, &header, relay), relay.map(|relay| relay.node_id));
                 }
                 Input::Message(Message::Link(message)) => self.handle_link_message(sender, relay_id, message),
                 Input::Message(message) => self.handle_message(sender, message),
@@ -346,20 +342,29 @@ impl Node {
         self.inputs = inputs;
     }
 
-    fn handle_header(&mut self, address: PeerAddress, header: &Header) -> Sender {
+    fn handle_header(&mut self, address: PeerAddress, header: &Header, relay: Option<Relay>) -> Sender {
         let node_id = header.sender;
         if header.cluster_id == 0 || header.cluster_id != self.map.cluster_id || node_id == self.get_node_id() {
             return Sender::Foreign;
         }
         self.clock.observe_timestamp(header.clock);
-        if self.peers.observe_header(address, header, self.now) {
+        if self.peers.observe_header(address, header, relay.is_none(), self.now) {
             self.run_router(|router, context| router.handle_disconnect(context, node_id));
         }
         self.router.observe_frame(node_id);
         if header.map_version > self.map.version {
             self.run_agent(|agent, now, _| agent.observe_map_version(now, node_id, header.map_version));
         }
-        if header.receiver == self.get_node_id() { Sender::Member(node_id) } else { Sender::Misdirected(node_id) }
+        if header.receiver != self.get_node_id() {
+            return Sender::Misdirected(node_id);
+        }
+        match relay.map(|relay| (relay.node_id, relay.purpose)) {
+            Some((relay, RelayPurpose::Detour)) => self.peers.links.adopt_detour(node_id, relay, self.now),
+            Some((relay, RelayPurpose::Grid)) => self.peers.links.observe_grid_frame(node_id, relay, self.now),
+            Some((_, RelayPurpose::Probe)) | None => {}
+        }
+        self.handle_link_events();
+        Sender::Member(node_id)
     }
 
     fn handle_message(&mut self, sender: Sender, message: Message) {
@@ -400,6 +405,7 @@ impl Node {
         match (message, relay) {
             (LinkMessage::Forward { purpose, frame }, None) => peers.forward_frame(map, node_id, purpose, frame),
             (LinkMessage::ForwardFailed(receiver), None) => peers.links.observe_relay_loss(receiver, node_id, *now),
+            (LinkMessage::Returned(frame), _) => peers.resend_frame(frame),
             (LinkMessage::Probe(sent_at), _) => {
                 peers.send_link_message(map, node_id, relay, LinkMessage::ProbeReply(sent_at));
             }

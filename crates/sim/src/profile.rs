@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use coppicedb_node::BatchingConfig;
 use coppicedb_partition::{ConflictRule, PartitionConfig};
 use coppicedb_protocol::{ClusterSettings, SplitLimits};
 use coppicedb_replica::ReplicaConfig;
@@ -68,6 +69,7 @@ pub(crate) struct Profile {
     pub partition: PartitionConfig,
     pub replica: ReplicaConfig,
     pub router: RouterConfig,
+    pub batching: BatchingConfig,
     pub storage: StorageConfig,
 }
 
@@ -108,6 +110,12 @@ impl Profile {
                 cache_bytes: choose_magnitude(rng, 1e3..1e6) as u64,
                 max_skipped_key_count: 2,
                 reserved_disk_bytes: 1 << 20,
+            },
+            batching: BatchingConfig {
+                min_node_count: rng.usize(..2 * MAX_MACHINE_COUNT),
+                min_queueing_delay: choose_duration(rng, 0.01..1.0),
+                max_hold: choose_duration(rng, 0.5..5.0),
+                grid_frames_per_column: rng.f64() / 2.0,
             },
             faults,
         }

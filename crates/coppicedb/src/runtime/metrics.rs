@@ -164,6 +164,8 @@ fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
         ("peer_sent_messages_total", peers.sent_message_count, "Messages in the frames for other nodes."),
         ("relayed_peers", metrics.relayed_peer_count as u64, "Peers that this node reaches only through a relay."),
         ("peer_forwarded_frames_total", peers.forwarded_frame_count, "Frames of other nodes that this node relayed."),
+        ("peer_grid_frames_total", peers.grid_frame_count, "Frames that went through a relay to save frames."),
+        ("peer_queueing_microseconds", metrics.queueing_delay.as_micros() as u64, "Median queueing delay of frames."),
         ("peer_malformed_frames_total", peers.malformed_frame_count, "Frames that could not be decoded."),
         ("splits_total", partition.split_count, "Splits in groups that this node led, promotions included."),
         ("promotions_total", partition.promotion_count, "Hash keys that got a range leaf."),

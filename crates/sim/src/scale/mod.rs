@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use coppicedb_controller::{AdminRequest, AdminResponse};
+use coppicedb_node::BatchingConfig;
 use coppicedb_partition::PartitionConfig;
 use coppicedb_protocol::{ClusterSettings, GroupId};
 use coppicedb_replica::ReplicaConfig;
@@ -119,6 +120,7 @@ fn build_profile(options: &ScaleOptions, rng: &mut Rng) -> Profile {
         partition: PartitionConfig::default(),
         replica: ReplicaConfig::default(),
         router: RouterConfig::default(),
+        batching: BatchingConfig::default(),
         storage: StorageConfig { segment_bytes: 256 << 10, ..StorageConfig::from_memory_budget(64 << 20) },
         ..Profile::generate(rng)
     }

@@ -135,6 +135,7 @@ impl World {
             partition: self.profile.partition.clone(),
             replica: self.profile.replica.clone(),
             router: self.profile.router.clone(),
+            batching: self.profile.batching,
             ..NodeConfig::new(build_address(index))
         }
     }

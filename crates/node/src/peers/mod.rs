@@ -4,9 +4,13 @@
 //! gateway's own deadline passes, provided that both clocks run and their rates differ by less than the drift margin.
 //! A reading was taken before it was received, so transit time only makes the deadline earlier.
 
-use crate::PeerCounters;
-use crate::frame::{Deadline, HEADER_BYTES, Header, LinkMessage, Message, RelayPurpose, get_background_delay};
+mod relaying;
+
+use crate::batching::{Batching, TransitBaseline};
+use crate::frame::{Deadline, HEADER_BYTES, Header, LinkMessage, Message, get_background_delay};
+use crate::grid::Grid;
 use crate::links::Links;
+use crate::{BatchingConfig, PeerCounters};
 use bytes::Bytes;
 use coppicedb_protocol::*;
 use coppicedb_replica::ReplicaHost;
@@ -49,6 +53,8 @@ enum Path {
     #[default]
     Current,
     Direct,
+    /// Through this neighbour in the grid.
+    Grid(NodeId),
     /// Through this relay, or else directly. Such a frame is not traffic that would keep a link probed.
     Fixed(Option<NodeId>),
 }
@@ -60,7 +66,10 @@ struct Frame {
     path: Path,
     /// The least [`Message::get_reply_delay`] of its messages.
     reply_delay: Option<Duration>,
-    /// It leaves at the end of this turn.
+    message_count: usize,
+    /// It is never held or sent through the grid, since every request of a group waits for its Raft messages.
+    has_replica_message: bool,
+    /// It leaves with the next batch.
     is_urgent: bool,
     /// When it leaves at the latest, if it was opened by a message that can wait.
     flush_at: Option<MonotonicTime>,
@@ -79,6 +88,7 @@ struct Peer {
     /// The connection to `address` was lost, so the next message looks the address up in the map.
     is_disconnected: bool,
     reading: Option<ClockReading>,
+    baseline: Option<TransitBaseline>,
     /// The open frame, or an empty one.
     frame: Frame,
     previous_frame_bytes: usize,
@@ -86,7 +96,14 @@ struct Peer {
 
 impl Peer {
     fn new(address: PeerAddress) -> Self {
-        Self { address, is_disconnected: false, reading: None, frame: Frame::default(), previous_frame_bytes: 0 }
+        Self {
+            address,
+            is_disconnected: false,
+            reading: None,
+            baseline: None,
+            frame: Frame::default(),
+            previous_frame_bytes: 0,
+        }
     }
 
     fn take_frame(&mut self, node_id: NodeId) -> (NodeId, PeerAddress, Frame) {
@@ -101,8 +118,10 @@ pub(crate) struct Peers {
     /// Messages from this node to itself. They are never encoded.
     pub loopback: VecDeque<Message>,
     pub links: Links,
+    pub batching: Batching,
     pub counters: PeerCounters,
     pub backlogged_addresses: Vec<PeerAddress>,
+    grid: Grid,
     peers: FxHashMap<NodeId, Peer>,
     /// The peers that have an urgent open frame.
     pending_node_ids: Vec<NodeId>,
@@ -114,8 +133,10 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub fn new(node_id: NodeId, incarnation: u64) -> Self {
+    pub fn new(node_id: NodeId, incarnation: u64, batching: BatchingConfig) -> Self {
         Self {
+            batching: Batching::new(batching),
+            grid: Grid::default(),
             node_id,
             incarnation,
             loopback: VecDeque::new(),
@@ -131,12 +152,23 @@ impl Peers {
     }
 
     /// Records a frame that arrived no later than `now`. Returns whether the sender has restarted since its last one.
-    pub fn observe_header(&mut self, address: PeerAddress, header: &Header, now: MonotonicTime) -> bool {
+    pub fn observe_header(
+        &mut self,
+        address: PeerAddress,
+        header: &Header,
+        is_direct: bool,
+        now: MonotonicTime,
+    ) -> bool {
         self.links.observe_frame(header.sender);
         let peer = self.peers.entry(header.sender).or_insert_with(|| Peer::new(address.clone()));
         (peer.address, peer.is_disconnected) = (address, false);
         let reading = ClockReading { incarnation: header.incarnation, remote_time: header.sent_at, received_at: now };
-        peer.reading.replace(reading).is_some_and(|previous| previous.incarnation != header.incarnation)
+        let previous_incarnation = peer.reading.replace(reading).map(|previous| previous.incarnation);
+        peer.baseline.take_if(|_| previous_incarnation != Some(header.incarnation));
+        if is_direct {
+            peer.baseline = Some(self.batching.observe_frame(peer.baseline, header.sent_at, now));
+        }
+        previous_incarnation.is_some_and(|incarnation| incarnation != header.incarnation)
     }
 
     /// Returns the nodes whose frames used the connection to `address`, and forgets their clocks. A write that is sent
@@ -176,11 +208,6 @@ impl Peers {
         }
     }
 
-    /// Returns the time at which a frame of messages that can wait must leave.
-    pub fn get_next_flush(&self) -> MonotonicTime {
-        self.flush_timers.first().map_or(MonotonicTime(u64::MAX), |timer| timer.0)
-    }
-
     /// Queues a message for whichever node listens at `address`. Only a node in the map can be reached by a detour.
     pub fn send_agent_message(&mut self, map: &ClusterMap, address: PeerAddress, message: Bytes, needs_reply: bool) {
         let nodes = map.nodes.values().filter(|node| node.peer_address == address && node.id != self.node_id);
@@ -210,82 +237,6 @@ impl Peers {
         }
     }
 
-    /// Passes a frame of `origin` on to its receiver, or tells `origin` that it is dropped. A relay therefore queues no
-    /// more for a peer than its backlog limit.
-    pub fn forward_frame(&mut self, map: &ClusterMap, origin: NodeId, purpose: RelayPurpose, frame: Bytes) {
-        let Some((Header { receiver, .. }, _)) = Header::read_from(&frame) else { return };
-        let Some(origin_address) = self.peers.get(&origin).map(|peer| peer.address.clone()) else { return };
-        let message = LinkMessage::Forwarded { origin: origin_address, purpose, frame };
-        let is_reachable =
-            receiver != self.node_id && self.links.get_detour(receiver).is_none() && !self.is_backlogged(receiver);
-        if purpose == RelayPurpose::Probe {
-            if is_reachable {
-                self.send_link_message(map, receiver, None, message);
-            }
-        } else if is_reachable
-            && self.append_message(map, receiver, Path::Direct, Duration::ZERO, |_| Message::<()>::Link(message))
-        {
-            self.links.observe_forward(origin, receiver);
-            self.counters.forwarded_frame_count += 1;
-        } else {
-            self.send_link_message(map, origin, None, LinkMessage::ForwardFailed(receiver));
-        }
-    }
-
-    /// Completes the turn's frames with `header`, whose receiver is replaced.
-    pub fn flush_frames(&mut self, map: &ClusterMap, header: Header, frames: &mut Vec<(PeerAddress, Vec<u8>)>) {
-        let now = header.sent_at;
-        self.pending_node_ids.extend(self.flush_timers.iter().take_while(|timer| timer.0 <= now).map(|timer| timer.1));
-        // Frames that are relayed leave first, so that each joins the open frame of its relay.
-        let mut node_ids = std::mem::take(&mut self.pending_node_ids);
-        node_ids.retain(|&node_id| {
-            let peer = self.peers.get_mut(&node_id).filter(|peer| !peer.frame.bytes.is_empty());
-            let Some(peer) = peer else { return false };
-            let is_direct = peer.frame.path == Path::Direct || self.links.get_detour(node_id).is_none();
-            self.closed_frames.extend((!is_direct).then(|| peer.take_frame(node_id)));
-            is_direct
-        });
-        self.pending_node_ids = node_ids;
-        while !(self.closed_frames.is_empty() && self.pending_node_ids.is_empty()) {
-            if self.closed_frames.is_empty() {
-                self.close_frames();
-            }
-            let mut closed_frames = std::mem::take(&mut self.closed_frames);
-            for (receiver, address, Frame { mut bytes, path, reply_delay, flush_at, .. }) in closed_frames.drain(..) {
-                if let Some(flush_at) = flush_at {
-                    self.flush_timers.remove(&(flush_at, receiver));
-                }
-                Header { receiver, ..header }.write_to(&mut bytes);
-                let relay = match path {
-                    Path::Current => self.links.observe_send(receiver, reply_delay, now),
-                    Path::Direct => self.links.observe_send(receiver, reply_delay, now).and(None),
-                    Path::Fixed(Some(relay)) if self.links.get_detour(relay).is_some() => continue,
-                    Path::Fixed(relay) => relay,
-                };
-                let Some(relay) = relay else {
-                    frames.push((address, bytes));
-                    continue;
-                };
-                let purpose = if path == Path::Current { RelayPurpose::Detour } else { RelayPurpose::Probe };
-                let message = LinkMessage::Forward { purpose, frame: bytes.into() };
-                if purpose == RelayPurpose::Probe {
-                    self.send_link_message(map, relay, None, message);
-                } else {
-                    self.append_message(map, relay, Path::Direct, Duration::ZERO, |_| Message::<()>::Link(message));
-                }
-            }
-            closed_frames.append(&mut self.closed_frames);
-            self.closed_frames = closed_frames;
-        }
-    }
-
-    fn close_frames(&mut self) {
-        for node_id in self.pending_node_ids.drain(..) {
-            let peer = self.peers.get_mut(&node_id).filter(|peer| !peer.frame.bytes.is_empty());
-            self.closed_frames.extend(peer.map(|peer| peer.take_frame(node_id)));
-        }
-    }
-
     /// Encodes the message that `create_message` derives from the peer's clock. Returns whether there is an address.
     /// One message with [`Path::Direct`] makes its whole frame direct. The frame leaves within `max_delay`.
     fn append_message<R: serde::Serialize>(
@@ -312,6 +263,8 @@ impl Peers {
         }
         encode_into(&message, &mut frame.bytes);
         frame.reply_delay = frame.reply_delay.into_iter().chain(message.get_reply_delay()).min();
+        frame.message_count += 1;
+        frame.has_replica_message |= matches!(message, Message::Replica(_));
         if path == Path::Direct {
             frame.path = path;
         }

@@ -1,0 +1,116 @@
+//! Decides when frames leave, so that an overloaded cluster sends fewer and fuller ones.
+//!
+//! A frame costs far more than its messages. With many peers a turn rarely has two messages for one of them, so frames
+//! are held for a multiple of the time that they would spend in queues anyway (journal/161-batching-between-machines.md).
+//!
+//! Invariant: only latency depends on these choices. Without queueing, no frame is held.
+
+use crate::BatchingConfig;
+use coppicedb_protocol::MonotonicTime;
+use std::time::Duration;
+
+/// Frames are held for this multiple of the median queueing delay.
+const HOLD_FACTOR: f64 = 2.0;
+/// Each sample moves the median by this factor.
+const MEDIAN_STEP: f64 = 1.01;
+const MIN_MEDIAN_NS: f64 = 1e4;
+/// A peer's least transit time rises by one part in this many of the elapsed time, since the two clocks drift apart.
+const DRIFT_DIVISOR: f64 = 5_000.0;
+/// It also approaches the observed transit times within this long, in case a clock drifts faster or stands still.
+const BASELINE_LIFETIME_NS: f64 = 10e9;
+/// Frames with more messages than this on average gain less from the grid than their forwarding costs.
+const MAX_GRID_MESSAGES_PER_FRAME: f64 = 2.5;
+
+/// The least recent difference between the local clock at a frame's arrival and the clock of one process in its header.
+#[derive(Clone, Copy)]
+pub(crate) struct TransitBaseline {
+    offset_ns: i64,
+    observed_at: MonotonicTime,
+}
+
+pub(crate) struct Batching {
+    config: BatchingConfig,
+    median_delay_ns: f64,
+    next_batch_at: MonotonicTime,
+}
+
+impl Batching {
+    pub fn new(config: BatchingConfig) -> Self {
+        Self { config, median_delay_ns: MIN_MEDIAN_NS, next_batch_at: MonotonicTime::default() }
+    }
+
+    /// Records a direct frame, and returns the new baseline of its sender.
+    pub fn observe_frame(
+        &mut self,
+        baseline: Option<TransitBaseline>,
+        sent_at: MonotonicTime,
+        now: MonotonicTime,
+    ) -> TransitBaseline {
+        let offset_ns = now.0.wrapping_sub(sent_at.0) as i64;
+        let Some(baseline) = baseline else { return TransitBaseline { offset_ns, observed_at: now } };
+        let elapsed_ns = (now - baseline.observed_at).as_nanos() as f64;
+        let excess_ns = offset_ns.wrapping_sub(baseline.offset_ns) as f64 - elapsed_ns / DRIFT_DIVISOR;
+        let delay_ns = excess_ns.max(0.0) * (1.0 - elapsed_ns / BASELINE_LIFETIME_NS).max(0.0);
+        let step = if delay_ns > self.median_delay_ns { MEDIAN_STEP } else { 1.0 / MEDIAN_STEP };
+        self.median_delay_ns = (self.median_delay_ns * step).max(MIN_MEDIAN_NS);
+        TransitBaseline { offset_ns: offset_ns.wrapping_sub(delay_ns as i64), observed_at: now }
+    }
+
+    /// Returns the median time that recent frames took beyond the fastest of their sender.
+    pub fn get_queueing_delay(&self) -> Duration {
+        Duration::from_nanos(self.median_delay_ns as u64)
+    }
+
+    pub fn is_enabled(&self, node_count: usize) -> bool {
+        node_count >= self.config.min_node_count
+    }
+
+    pub fn get_next_batch(&self) -> MonotonicTime {
+        self.next_batch_at
+    }
+
+    /// Returns whether the held frames leave now.
+    pub fn start_batch(&mut self, node_count: usize, now: MonotonicTime) -> bool {
+        if now < self.next_batch_at {
+            return false;
+        }
+        let delay = self.get_queueing_delay();
+        if self.is_enabled(node_count) && delay >= self.config.min_queueing_delay {
+            self.next_batch_at = now + delay.mul_f64(HOLD_FACTOR).min(self.config.max_hold);
+        }
+        true
+    }
+
+    /// Returns whether so many small frames would fit into fewer on the rows and columns of a grid.
+    pub fn is_grid_cheaper(&self, frame_count: usize, message_count: usize, grid_width: usize) -> bool {
+        frame_count as f64 >= self.config.grid_frames_per_column * grid_width as f64
+            && message_count as f64 <= MAX_GRID_MESSAGES_PER_FRAME * frame_count as f64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the time until the next batch, after 60 s of frames that queue for up to `max_delay_ns`.
+    fn measure_hold(max_delay_ns: u64, node_count: usize) -> Duration {
+        let (mut batching, mut rng) = (Batching::new(BatchingConfig::default()), fastrand::Rng::with_seed(1));
+        let (mut baseline, mut now) = (None, MonotonicTime::default());
+        for local_ns in (0..60_000_000_000u64).step_by(20_000_000) {
+            // The sender's clock is far ahead, and 100 ppm slower.
+            let sent_at = MonotonicTime((1 << 50) + local_ns - local_ns / 10_000);
+            now = MonotonicTime(local_ns + 3_000_000 + rng.u64(..=max_delay_ns));
+            baseline = Some(batching.observe_frame(baseline, sent_at, now));
+        }
+        assert!(batching.start_batch(node_count, now));
+        batching.get_next_batch() - now
+    }
+
+    #[test]
+    fn test_frames_are_held_only_with_queueing_and_many_nodes() {
+        assert_eq!(measure_hold(500_000, 100), Duration::ZERO);
+        assert_eq!(measure_hold(10_000_000, 3), Duration::ZERO);
+        let hold = measure_hold(10_000_000, 100);
+        assert!((7..=12).contains(&hold.as_millis()), "hold={hold:?}");
+    }
+}

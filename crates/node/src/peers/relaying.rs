@@ -1,0 +1,155 @@
+//! Completes a turn's frames, and passes on those of other nodes.
+//!
+//! Invariant: a frame that a relay returns has not been forwarded, so its sender may send it on another path.
+
+use super::{Frame, Path, Peers};
+use crate::frame::{Header, LinkMessage, Message, RelayPurpose};
+use bytes::Bytes;
+use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId, PeerAddress};
+use std::time::Duration;
+
+/// A larger frame costs more to copy through a relay than to send alone.
+const MAX_GRID_FRAME_BYTES: usize = 32 << 10;
+
+impl Frame {
+    fn is_fit_for_grid(&self) -> bool {
+        self.path == Path::Current && !self.has_replica_message && (1..MAX_GRID_FRAME_BYTES).contains(&self.bytes.len())
+    }
+}
+
+impl Peers {
+    /// Passes a frame of `origin` on to its receiver, or returns it. A relay therefore queues no more for a peer than
+    /// its backlog limit.
+    pub fn forward_frame(&mut self, map: &ClusterMap, origin: NodeId, purpose: RelayPurpose, frame: Bytes) {
+        let Some((Header { receiver, .. }, _)) = Header::read_from(&frame) else { return };
+        let Some(origin_address) = self.peers.get(&origin).map(|peer| peer.address.clone()) else { return };
+        let message = LinkMessage::Forwarded { origin: origin_address, purpose, frame: frame.clone() };
+        let is_reachable =
+            receiver != self.node_id && self.links.get_detour(receiver).is_none() && !self.is_backlogged(receiver);
+        if purpose == RelayPurpose::Probe {
+            if is_reachable {
+                self.send_link_message(map, receiver, None, message);
+            }
+        } else if is_reachable && self.append_link_message(map, receiver, message) {
+            self.links.observe_forward(origin, receiver);
+            self.counters.forwarded_frame_count += 1;
+        } else if purpose == RelayPurpose::Grid && !self.is_backlogged(origin) {
+            self.send_message(map, origin, Message::Link(LinkMessage::Returned(frame)));
+        } else {
+            self.send_link_message(map, origin, None, LinkMessage::ForwardFailed(receiver));
+        }
+    }
+
+    /// Sends a frame that its grid relay could not forward on the current path.
+    pub fn resend_frame(&mut self, bytes: Bytes) {
+        let Some((Header { receiver, incarnation, .. }, _)) = Header::read_from(&bytes) else { return };
+        if let Some(peer) = self.peers.get(&receiver).filter(|_| incarnation == self.incarnation) {
+            self.links.avoid_grid(receiver, self.now);
+            self.counters.returned_frame_count += 1;
+            self.closed_frames.push((
+                receiver,
+                peer.address.clone(),
+                Frame { bytes: bytes.into(), ..Frame::default() },
+            ));
+        }
+    }
+
+    /// Completes the frames that are due with `header`, whose receiver is replaced.
+    pub fn flush_frames(&mut self, map: &ClusterMap, header: Header, frames: &mut Vec<(PeerAddress, Vec<u8>)>) {
+        while let Some(&(_, node_id)) = self.flush_timers.first().filter(|timer| timer.0 <= self.now) {
+            self.flush_timers.pop_first();
+            let peer = self.peers.get_mut(&node_id).filter(|peer| !peer.frame.is_urgent);
+            if let Some(peer) = peer.filter(|peer| !peer.frame.bytes.is_empty()) {
+                peer.frame.is_urgent = true;
+                self.pending_node_ids.push(node_id);
+            }
+        }
+        let is_batch_due = !self.pending_node_ids.is_empty() && self.batching.start_batch(map.nodes.len(), self.now);
+        let uses_grid = is_batch_due && self.should_use_grid(map);
+        // Frames that are relayed close first, so that each joins the open frame of its relay.
+        self.close_relayed_frames(uses_grid);
+        self.write_frames(map, header, frames);
+        self.pending_node_ids.retain(|&node_id| {
+            let Some(peer) = self.peers.get_mut(&node_id).filter(|peer| !peer.frame.bytes.is_empty()) else {
+                return false;
+            };
+            let is_due = is_batch_due || peer.frame.has_replica_message;
+            self.closed_frames.extend(is_due.then(|| peer.take_frame(node_id)));
+            !is_due
+        });
+        self.counters.holding_turn_count += u64::from(!self.pending_node_ids.is_empty());
+        self.write_frames(map, header, frames);
+    }
+
+    /// Returns the time at which a frame that waits for more messages must leave.
+    pub fn get_next_flush(&self) -> MonotonicTime {
+        let next_batch = (!self.pending_node_ids.is_empty()).then(|| self.batching.get_next_batch());
+        let next_timer = self.flush_timers.first().map(|timer| timer.0);
+        next_batch.into_iter().chain(next_timer).min().unwrap_or(MonotonicTime(u64::MAX))
+    }
+
+    fn should_use_grid(&mut self, map: &ClusterMap) -> bool {
+        if !self.batching.is_enabled(map.nodes.len()) {
+            return false;
+        }
+        self.grid.apply_map(map, self.node_id, self.now);
+        let node_ids = self.pending_node_ids.iter().filter(|&&node_id| self.grid.get_relay(node_id).is_some());
+        let frames = node_ids.filter_map(|node_id| self.peers.get(node_id)).map(|peer| &peer.frame);
+        let frames = frames.filter(|frame| frame.is_fit_for_grid());
+        let (frame_count, message_count) =
+            frames.fold((0, 0), |sums, frame| (sums.0 + 1, sums.1 + frame.message_count));
+        self.batching.is_grid_cheaper(frame_count, message_count, self.grid.get_width())
+    }
+
+    fn close_relayed_frames(&mut self, uses_grid: bool) {
+        self.pending_node_ids.retain(|&node_id| {
+            let Some(peer) = self.peers.get_mut(&node_id).filter(|peer| !peer.frame.bytes.is_empty()) else {
+                return false;
+            };
+            let grid_relay = self.grid.get_relay(node_id).filter(|_| uses_grid && peer.frame.is_fit_for_grid());
+            if let Some(relay) = grid_relay.filter(|&relay| self.links.use_grid_relay(node_id, relay, self.now)) {
+                peer.frame.path = Path::Grid(relay);
+                self.counters.grid_frame_count += 1;
+            } else if peer.frame.path == Path::Direct || self.links.get_detour(node_id).is_none() {
+                return true;
+            }
+            self.closed_frames.push(peer.take_frame(node_id));
+            false
+        });
+    }
+
+    /// Moves each closed frame to `frames`, or into a frame for its relay.
+    fn write_frames(&mut self, map: &ClusterMap, header: Header, frames: &mut Vec<(PeerAddress, Vec<u8>)>) {
+        let mut index = 0;
+        while let Some((receiver, address, frame)) = self.closed_frames.get_mut(index) {
+            index += 1;
+            let (receiver, Frame { mut bytes, path, reply_delay, flush_at, .. }) = (*receiver, std::mem::take(frame));
+            if let Some(flush_at) = flush_at {
+                self.flush_timers.remove(&(flush_at, receiver));
+            }
+            Header { receiver, ..header }.write_to(&mut bytes);
+            let is_traffic = !matches!(path, Path::Fixed(_));
+            let detour = is_traffic.then(|| self.links.observe_send(receiver, reply_delay, self.now)).flatten();
+            let (relay, purpose) = match (path, detour) {
+                (Path::Current, Some(relay)) => (relay, RelayPurpose::Detour),
+                (Path::Grid(relay), _) => (relay, RelayPurpose::Grid),
+                (Path::Fixed(Some(relay)), _) => (relay, RelayPurpose::Probe),
+                (Path::Current | Path::Direct | Path::Fixed(None), _) => {
+                    frames.push((address.clone(), bytes));
+                    continue;
+                }
+            };
+            let message = LinkMessage::Forward { purpose, frame: bytes.into() };
+            if purpose != RelayPurpose::Probe {
+                self.append_link_message(map, relay, message);
+            } else if self.links.get_detour(relay).is_none() {
+                self.send_link_message(map, relay, None, message);
+            }
+        }
+        self.closed_frames.clear();
+    }
+
+    fn append_link_message(&mut self, map: &ClusterMap, node_id: NodeId, message: LinkMessage) -> bool {
+        self.append_message(map, node_id, Path::Direct, Duration::ZERO, |_| Message::<()>::Link(message))
+    }
+}
