@@ -65,6 +65,11 @@ impl Batching {
         node_count >= self.config.min_node_count
     }
 
+    /// Returns whether the cluster is too large for a connection between every two nodes.
+    pub fn is_sparse(&self, node_count: usize) -> bool {
+        node_count > self.config.max_mesh_node_count
+    }
+
     pub fn get_next_batch(&self) -> MonotonicTime {
         self.next_batch_at
     }

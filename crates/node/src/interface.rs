@@ -75,6 +75,8 @@ pub struct BatchingConfig {
     pub max_hold: Duration,
     /// A batch uses the grid if it has this many frames for each column.
     pub grid_frames_per_column: f64,
+    /// In a larger cluster, a frame goes through the grid unless a direct connection is already open.
+    pub max_mesh_node_count: usize,
 }
 
 impl Default for BatchingConfig {
@@ -84,6 +86,7 @@ impl Default for BatchingConfig {
             min_queueing_delay: Duration::from_millis(1),
             max_hold: Duration::from_millis(30),
             grid_frames_per_column: 1.25,
+            max_mesh_node_count: 200,
         }
     }
 }

@@ -38,6 +38,8 @@ pub(crate) enum LinkEvent {
 #[derive(Default)]
 struct Link {
     detour: Option<NodeId>,
+    /// A frame has arrived on the direct connection since it last closed.
+    is_connected: bool,
     /// When the oldest frame that awaits a reply is overdue.
     reply_due_at: Option<MonotonicTime>,
     /// The number of rounds of probes since the current path came into doubt.
@@ -103,10 +105,16 @@ impl Links {
     }
 
     /// Records a frame from `node_id`, on any path. It does not show that frames for that node arrive.
-    pub fn observe_frame(&mut self, node_id: NodeId) {
-        if let Some(link) = self.links.get_mut(&node_id).filter(|link| link.probe_round_count.is_none()) {
+    pub fn observe_frame(&mut self, node_id: NodeId, is_direct: bool) {
+        let link = self.links.entry(node_id).or_default();
+        link.is_connected |= is_direct;
+        if link.probe_round_count.is_none() {
             link.reply_due_at = None;
         }
+    }
+
+    pub fn is_connected(&self, node_id: NodeId) -> bool {
+        self.links.get(&node_id).is_some_and(|link| link.is_connected)
     }
 
     /// Returns whether a frame for `node_id` may go through its grid relay, and records that it does.
@@ -185,6 +193,7 @@ impl Links {
     /// Handles the end of the direct connection. Returns whether the node's frames used it.
     pub fn observe_disconnect(&mut self, node_id: NodeId, now: MonotonicTime) -> bool {
         let link = self.links.entry(node_id).or_default();
+        link.is_connected = false;
         let is_direct = link.detour.is_none();
         if is_direct {
             link.begin_doubt(now);
@@ -248,21 +257,22 @@ impl Links {
         self.events.extend(relays.into_iter().map(|relay| LinkEvent::SendProbe { node_id, relay: Some(relay) }));
     }
 
-    /// Returns a node that shares a group with `node_id`, one that shares a group with this node, and any other. A node
-    /// that is still a leader reaches its followers, however few other nodes it reaches.
+    /// Returns a node that shares a group with `node_id`, and two to which this node is connected. A node that is still
+    /// a leader reaches its followers, however few other nodes it reaches. Other choices would open connections, whose
+    /// handshakes make an overloaded cluster probe even more.
     fn choose_relays(&mut self, map: &ClusterMap, node_id: NodeId) -> Vec<NodeId> {
         let is_usable = |relay: &NodeId| {
             ![node_id, self.node_id].contains(relay)
                 && map.nodes.get(relay).is_some_and(|node| node.state != NodeState::Removed)
                 && self.links.get(relay).is_none_or(|link| link.detour.is_none())
         };
-        let list_group_peers = |member: NodeId| -> Vec<NodeId> {
-            let groups = map.groups.values().filter(|group| group.members.contains(&member));
-            groups.flat_map(|group| &group.members).copied().filter(is_usable).collect()
-        };
-        let all_nodes = map.nodes.keys().copied().filter(is_usable).collect();
-        let candidates = [list_group_peers(node_id), list_group_peers(self.node_id), all_nodes];
-        candidates.into_iter().filter_map(|node_ids| self.rng.choice(node_ids)).collect()
+        let groups = map.groups.values().filter(|group| group.members.contains(&node_id));
+        let group_peers: Vec<_> = groups.flat_map(|group| &group.members).copied().filter(is_usable).collect();
+        let connected_links = self.links.iter().filter(|(_, link)| link.is_connected && link.is_direct());
+        let connected_peers: Vec<_> = connected_links.map(|(&id, _)| id).filter(is_usable).collect();
+        let mut relays = self.rng.choose_multiple(connected_peers, 2);
+        relays.extend(self.rng.choice(group_peers));
+        relays
     }
 
     fn start_detour(&mut self, node_id: NodeId, relay: NodeId, now: MonotonicTime) {

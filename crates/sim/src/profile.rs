@@ -116,6 +116,7 @@ impl Profile {
                 min_queueing_delay: choose_duration(rng, 0.01..1.0),
                 max_hold: choose_duration(rng, 0.5..5.0),
                 grid_frames_per_column: rng.f64() / 2.0,
+                max_mesh_node_count: rng.usize(..MAX_MACHINE_COUNT),
             },
             faults,
         }

@@ -159,7 +159,7 @@ impl Peers {
         is_direct: bool,
         now: MonotonicTime,
     ) -> bool {
-        self.links.observe_frame(header.sender);
+        self.links.observe_frame(header.sender, is_direct);
         let peer = self.peers.entry(header.sender).or_insert_with(|| Peer::new(address.clone()));
         (peer.address, peer.is_disconnected) = (address, false);
         let reading = ClockReading { incarnation: header.incarnation, remote_time: header.sent_at, received_at: now };

@@ -12,8 +12,12 @@ use std::time::Duration;
 const MAX_GRID_FRAME_BYTES: usize = 32 << 10;
 
 impl Frame {
-    fn is_fit_for_grid(&self) -> bool {
-        self.path == Path::Current && !self.has_replica_message && (1..MAX_GRID_FRAME_BYTES).contains(&self.bytes.len())
+    fn is_relayable(&self) -> bool {
+        self.path == Path::Current && !self.has_replica_message
+    }
+
+    fn is_small_and_relayable(&self) -> bool {
+        self.is_relayable() && (1..MAX_GRID_FRAME_BYTES).contains(&self.bytes.len())
     }
 }
 
@@ -67,7 +71,7 @@ impl Peers {
         let is_batch_due = !self.pending_node_ids.is_empty() && self.batching.start_batch(map.nodes.len(), self.now);
         let uses_grid = is_batch_due && self.should_use_grid(map);
         // Frames that are relayed close first, so that each joins the open frame of its relay.
-        self.close_relayed_frames(uses_grid);
+        self.close_relayed_frames(uses_grid, is_batch_due && self.batching.is_sparse(map.nodes.len()));
         self.write_frames(map, header, frames);
         self.pending_node_ids.retain(|&node_id| {
             let Some(peer) = self.peers.get_mut(&node_id).filter(|peer| !peer.frame.bytes.is_empty()) else {
@@ -95,18 +99,21 @@ impl Peers {
         self.grid.apply_map(map, self.node_id, self.now);
         let node_ids = self.pending_node_ids.iter().filter(|&&node_id| self.grid.get_relay(node_id).is_some());
         let frames = node_ids.filter_map(|node_id| self.peers.get(node_id)).map(|peer| &peer.frame);
-        let frames = frames.filter(|frame| frame.is_fit_for_grid());
+        let frames = frames.filter(|frame| frame.is_small_and_relayable());
         let (frame_count, message_count) =
             frames.fold((0, 0), |sums, frame| (sums.0 + 1, sums.1 + frame.message_count));
         self.batching.is_grid_cheaper(frame_count, message_count, self.grid.get_width())
     }
 
-    fn close_relayed_frames(&mut self, uses_grid: bool) {
+    /// With `avoids_dials`, a frame for a node without a connection takes the grid at any load and size.
+    fn close_relayed_frames(&mut self, uses_grid: bool, avoids_dials: bool) {
         self.pending_node_ids.retain(|&node_id| {
             let Some(peer) = self.peers.get_mut(&node_id).filter(|peer| !peer.frame.bytes.is_empty()) else {
                 return false;
             };
-            let grid_relay = self.grid.get_relay(node_id).filter(|_| uses_grid && peer.frame.is_fit_for_grid());
+            let prefers_grid = (uses_grid && peer.frame.is_small_and_relayable())
+                || (avoids_dials && peer.frame.is_relayable() && !self.links.is_connected(node_id));
+            let grid_relay = prefers_grid.then(|| self.grid.get_relay(node_id)).flatten();
             if let Some(relay) = grid_relay.filter(|&relay| self.links.use_grid_relay(node_id, relay, self.now)) {
                 peer.frame.path = Path::Grid(relay);
                 self.counters.grid_frame_count += 1;
@@ -128,7 +135,8 @@ impl Peers {
                 self.flush_timers.remove(&(flush_at, receiver));
             }
             Header { receiver, ..header }.write_to(&mut bytes);
-            let is_traffic = !matches!(path, Path::Fixed(_));
+            // Each hop of the grid is watched by its own sender.
+            let is_traffic = matches!(path, Path::Current | Path::Direct);
             let detour = is_traffic.then(|| self.links.observe_send(receiver, reply_delay, self.now)).flatten();
             let (relay, purpose) = match (path, detour) {
                 (Path::Current, Some(relay)) => (relay, RelayPurpose::Detour),
