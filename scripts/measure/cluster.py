@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import re
 import secrets
 import shutil
 import signal
@@ -71,6 +72,14 @@ def select_leaves(tree: Summary) -> list[Summary]:
 def pin_command(cores: str) -> list[str]:
     """Returns the prefix of a command that runs on `cores`, or on any core if that is empty."""
     return ["taskset", "-c", cores] if cores else []
+
+
+def select_node_cores(cores: str, index: int, node_count: int) -> str:
+    """Returns the share of one node if `cores` is one range with two for each, as `coppice cluster` divides it."""
+    bounds = re.fullmatch(r"(\d+)-(\d+)", cores)
+    if bounds is None or int(bounds[2]) - int(bounds[1]) + 1 != 2 * node_count:
+        return cores
+    return f"{int(bounds[1]) + 2 * index},{int(bounds[1]) + 2 * index + 1}"
 
 
 def skew_command(offset_ms: float) -> list[str]:
@@ -154,7 +163,8 @@ class Cluster:
             }
             if topology.round_trip_ms:
                 self.start_proxy(port, topology.round_trip_ms)
-            command = pin_command(self.options.server_cores) + skew_command(topology.skew_ms * index / (len(ports) - 1))
+            command = pin_command(select_node_cores(self.options.server_cores, index, len(ports)))
+            command += skew_command(topology.skew_ms * index / (len(ports) - 1))
             command += [self.options.binary, "node", *node_arguments]
             command += topology.last_node_arguments if port == ports[-1] else ()
             self.nodes.append(Node(command, flags, data_directory.with_suffix(".log")))

@@ -4,10 +4,12 @@
 //! rebuilt from their peers and never serve a new, empty database.
 
 use crate::admin_client::AdminClient;
+use crate::affinity::{choose_node_cpus, confine_thread};
 use crate::options::{SharedOptions, derive_peer_port, format_absolute_path};
 use anyhow::{Context, Result, bail, ensure};
 use coppicedb_controller::{AdminRequest, ClusterStatus};
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use rustix::thread::CpuSet;
 use serde::{Deserialize, Serialize};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -40,6 +42,8 @@ pub struct LocalNode {
     pub log_file: String,
     #[serde(skip)]
     pub client: AdminClient,
+    #[serde(skip)]
+    cpus: Option<CpuSet>,
     /// `None` once the process has ended.
     #[serde(skip)]
     child: Option<Child>,
@@ -55,8 +59,13 @@ impl LocalNode {
         for (name, _) in std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"COPPICE_")) {
             command.env_remove(name);
         }
-        // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
-        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::INT))?)) };
+        let cpus = self.cpus;
+        let prepare_process = move || {
+            confine_thread(cpus.as_ref());
+            Ok(set_parent_process_death_signal(Some(Signal::INT))?)
+        };
+        // SAFETY: the closure only makes system calls, and neither allocates nor takes a lock.
+        unsafe { command.pre_exec(prepare_process) };
         let child = command.spawn().with_context(|| format!("cannot start {}", self.command[0]))?;
         self.pid = child.id();
         self.child = Some(child);
@@ -145,6 +154,7 @@ impl LocalCluster {
                 command: command.map(String::from).chain(shared_arguments.iter().cloned()).collect(),
                 log_file: format!("{data_dir}.log"),
                 data_dir,
+                cpus: choose_node_cpus(index, node_count, options.get_thread_count(node_count)),
                 child: None,
             };
             node.start_process()?;

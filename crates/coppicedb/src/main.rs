@@ -1,6 +1,7 @@
 //! The `coppice` program: a CoppiceDB node, and the commands that start, inspect and operate a cluster.
 
 mod admin_client;
+mod affinity;
 mod commands;
 mod local_cluster;
 mod options;

@@ -25,6 +25,7 @@ mod metrics;
 mod routes;
 mod shared;
 
+use crate::affinity::{confine_thread, reserve_core_cpu};
 use crate::options::{NodeAddresses, NodeOptions};
 use anyhow::{Context, Result};
 use api_thread::{Acceptor, ApiThread};
@@ -74,11 +75,12 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     let peer_socket = bind_socket("--peer-listen", addresses.peer_listen)?;
     let runtime_directory = options.shared.runtime_dir.clone();
     let runtime_directory = runtime_directory.unwrap_or_else(coppicedb_rocksdb::get_default_runtime_directory);
+    let config = build_node_config(options, &addresses, memory_bytes);
+    let core_cpu = reserve_core_cpu(config.thread_count, options.listen.port());
     memory::retain_and_prefault_memory(memory_bytes)?;
     // The other eighths are for HTTP buffers, requests in flight and Raft entries.
     let opened = data_directory::open_storage(&options.data_dir, &runtime_directory, memory_bytes / 8 * 5)?;
 
-    let config = build_node_config(options, &addresses, memory_bytes);
     let parts = CoreParts { config, opened, peer_socket, cluster_key, server_config, tls_acceptor };
     let (started_sender, started_receiver) = oneshot::channel();
     let (exit_sender, exit_receiver) = oneshot::channel();
@@ -90,6 +92,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
             }
             Err(error) => return drop(started_sender.send(Err(error))),
         };
+        confine_thread(core_cpu.as_ref());
         exit_sender.send(core_loop.run_turns().await).ok();
         // Dropping the node would close the store, which only delays the exit.
         std::future::pending().await
