@@ -1,15 +1,7 @@
-"""Runs `purlane` on more data than the nodes' memory, then restarts one node and rebuilds another under load.
+"""Runs `purlane` on more data than the nodes' memory, then restarts one node and rebuilds another under load."""
 
-The page cache is limited without privileges: table files are evicted in turn while a node has too much of them cached.
-"""
-
-import os
 import shutil
-import subprocess
 import time
-from collections import deque
-from contextlib import suppress
-from pathlib import Path
 
 from cluster import (
     MIB,
@@ -17,43 +9,12 @@ from cluster import (
     Node,
     Summary,
     create_parser,
-    run_periodically,
     select_seconds,
     sleep_until,
     start_cluster,
     wait_until,
 )
-
-EVICTION_INTERVAL_SECONDS = 0.25
-
-
-class PageCacheLimiter:
-    """Keeps the cached part of one node's table files below `limit_bytes`."""
-
-    def __init__(self, node: Node, limit_bytes: int) -> None:
-        self.directory, self.limit_bytes = node.data_directory / "store", limit_bytes
-        self.eviction_order: deque[str] = deque()
-
-    def read_cached_sizes(self) -> dict[str, int]:
-        paths: list[Path] = []
-        with suppress(FileNotFoundError):
-            paths = sorted(self.directory.glob("*.sst"))
-        command = ["fincore", "--bytes", "--raw", "--noheadings", "--output=RES,FILE", *map(str, paths)]
-        # Compaction removes files at any time, so the exit status means nothing.
-        lines = subprocess.run(command, capture_output=True, text=True, check=False).stdout.splitlines()
-        return {path: int(size_bytes) for size_bytes, path in map(str.split, lines)}
-
-    def evict_excess(self) -> None:
-        cached_sizes = self.read_cached_sizes()
-        self.eviction_order = deque(path for path in self.eviction_order if path in cached_sizes)
-        self.eviction_order.extend(sorted(cached_sizes.keys() - set(self.eviction_order)))
-        excess_bytes = sum(cached_sizes.values()) - self.limit_bytes
-        while excess_bytes > 0:
-            path = self.eviction_order[0]
-            self.eviction_order.rotate(-1)
-            excess_bytes -= cached_sizes[path]
-            with suppress(FileNotFoundError), open(path, "rb") as file:
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+from page_cache import PageCacheLimiter, limit_page_cache
 
 
 def describe_run(summary: Summary) -> str:
@@ -102,13 +63,7 @@ def run_measurement() -> None:
     with start_cluster(options) as cluster:
         small_run = cluster.run_bench(f"purlane --tables=small --size={options.memory_mib // 4}MB {closed_loop}")
         print(f"{options.memory_mib // 4} MiB of data: {describe_run(small_run)}")
-        limiters = [PageCacheLimiter(node, options.page_cache_mib * MIB) for node in cluster.nodes]
-
-        def evict_excess() -> None:
-            for limiter in limiters:
-                limiter.evict_excess()
-
-        with run_periodically(evict_excess, EVICTION_INTERVAL_SECONDS):
+        with limit_page_cache(cluster, options.page_cache_mib):
             large_run = cluster.run_bench(f"purlane --tables=large --size={size_mib}MB {closed_loop}")
             write_rate = large_run["item_writes_per_second"]
             print(f"{size_mib} MiB of data: {describe_run(large_run)}, verified {large_run['verified']}")
