@@ -57,7 +57,7 @@ impl NodeBackend {
             self.shared.core_inputs.send_batch(&mut self.unsent_requests.borrow_mut());
             self.cycle_budget.borrow_mut().end_cycle();
             self.exchange_waker.set(Some(context.waker().clone()));
-            self.get_thread_state().responses.receive_batch(&mut responses, Some(context.waker()));
+            self.get_thread_state().responses.receive_batch(&mut responses, context.waker());
             if !responses.is_empty() {
                 let mut replies = self.replies.borrow_mut();
                 for (token, result) in responses.drain(..) {
