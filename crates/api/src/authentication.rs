@@ -6,7 +6,7 @@
 use crate::CredentialStore;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::message::Request;
-use crate::sigv4::{self, ALGORITHM, SCOPE_SUFFIX, SignedRequest, SigningKey};
+use crate::sigv4::{self, ALGORITHM, HexDigest, SCOPE_SUFFIX, SignedRequest, SigningKey};
 use rustc_hash::FxHashMap;
 use std::{net::IpAddr, sync::Arc, time::SystemTime};
 
@@ -127,7 +127,7 @@ impl Verifier {
         self.store.get_credentials().find_key(key_id).map(drop).ok_or_else(|| create_unknown_key_error(key_id))
     }
 
-    pub fn verify_request(&mut self, request: &Request<'_>, now: SystemTime) -> ApiResult {
+    pub fn verify_request(&mut self, request: &Request<'_>, body_digest: HexDigest, now: SystemTime) -> ApiResult {
         let authorization = Authorization::from_request(request, now)?;
         let Authorization { credential, signed_headers, signature } = authorization;
         let (key_id, scope) = authorization.split_credential();
@@ -142,7 +142,7 @@ impl Verifier {
             headers: request.headers.iter().map(|header| (header.name, header.value)),
             signed_headers: signed_headers.as_bytes(),
             timestamp: request.timestamp,
-            body: request.body,
+            body_digest,
         };
         let mut check_signature = |key: &SigningKey| {
             let expected_signature = key.compute_signature(&signed_request, &mut self.buffer);

@@ -9,6 +9,7 @@ use crate::{Backend, Server};
 use std::future::poll_fn;
 use std::mem::MaybeUninit;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::Poll;
 use std::time::Duration;
@@ -25,18 +26,18 @@ const MAX_UNMEASURED_AGE: Duration = Duration::from_secs(1);
 const DISCARD_STEP_BYTES: usize = 1 << 20;
 
 /// Bytes that are counted in a shared total until this value is dropped.
-struct Reservation<'a> {
+pub(crate) struct Reservation<'a> {
     total_bytes: &'a AtomicUsize,
     size_bytes: usize,
 }
 
 impl<'a> Reservation<'a> {
-    fn new(total_bytes: &'a AtomicUsize) -> Self {
+    pub fn new(total_bytes: &'a AtomicUsize) -> Self {
         Self { total_bytes, size_bytes: 0 }
     }
 
     /// Counts a buffer of `size_bytes`, which must not shrink. Returns whether the total is within `limit_bytes`.
-    fn grow_to(&mut self, size_bytes: usize, limit_bytes: usize) -> bool {
+    pub fn grow_to(&mut self, size_bytes: usize, limit_bytes: usize) -> bool {
         if size_bytes <= UNCOUNTED_BUFFER_BYTES {
             return true;
         }
@@ -92,7 +93,8 @@ struct Connection<'a, B, S> {
     server: &'a Server<B>,
     stream: S,
     timer: DeadlineTimer,
-    input: Vec<u8>,
+    /// Another thread shares it only while it processes a large body.
+    input: Arc<Vec<u8>>,
     response: ResponseBuffer,
     previous_received_at: Option<Instant>,
 }
@@ -127,7 +129,7 @@ impl<B: Backend> Server<B> {
         get_input_age: impl Fn() -> Duration,
     ) -> Option<S> {
         let timer = DeadlineTimer(Box::pin(tokio::time::sleep(self.config.transfer_timeout)));
-        let input = Vec::with_capacity(UNCOUNTED_BUFFER_BYTES);
+        let input = Arc::new(Vec::with_capacity(UNCOUNTED_BUFFER_BYTES));
         let response = ResponseBuffer::default();
         let mut connection = Connection { server: self, stream, timer, input, response, previous_received_at: None };
         let mut shutdown = pin!(self.wait_for_shutdown());
@@ -152,7 +154,7 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
     /// Returns whether the first bytes of a request have arrived.
     async fn wait_for_request(&mut self, timeout: Duration, shutdown: Pin<&mut impl Future<Output = ()>>) -> bool {
         if self.input.is_empty() {
-            let read = pin!(self.stream.read_buf(&mut self.input));
+            let read = pin!(self.stream.read_buf(Arc::make_mut(&mut self.input)));
             self.timer.run_until(Instant::now() + timeout, futures_util::future::select(read, shutdown)).await;
         }
         !self.input.is_empty()
@@ -210,9 +212,10 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
         write_message(&mut self.stream, &mut self.timer, server, message).await?;
 
         let request_bytes = request.size_bytes;
-        self.input.drain(..request_bytes);
-        self.input.extend(pipelined_byte);
-        self.input.shrink_to(UNCOUNTED_BUFFER_BYTES);
+        let input = Arc::make_mut(&mut self.input);
+        input.drain(..request_bytes);
+        input.extend(pipelined_byte);
+        input.shrink_to(UNCOUNTED_BUFFER_BYTES);
         self.response.limit_capacity(UNCOUNTED_BUFFER_BYTES);
         if is_keep_alive { Ok(()) } else { Err(Termination::Close) }
     }
@@ -226,13 +229,14 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
                 let message = format!("buffered requests and responses exceed limit_bytes={limit_bytes}");
                 return Err(ApiError::new(ErrorKind::NotSubmitted, message));
             }
-            self.input.reserve_exact(capacity - self.input.len());
+            let input = Arc::make_mut(&mut self.input);
+            input.reserve_exact(capacity - input.len());
         }
         Ok(())
     }
 
     async fn read_input(&mut self, deadline: Instant, is_retry: bool) -> Result<(), Termination> {
-        match self.timer.run_until(deadline, self.stream.read_buf(&mut self.input)).await {
+        match self.timer.run_until(deadline, self.stream.read_buf(Arc::make_mut(&mut self.input))).await {
             Some(Ok(1..)) => Ok(()),
             Some(_) => Err(Termination::Close),
             None => {
@@ -244,7 +248,7 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
     }
 
     async fn close_stream(mut self, termination: Termination) {
-        self.input = Vec::new();
+        self.input = Arc::default();
         let close = async {
             let Termination::Reject(error) = termination else { return self.stream.shutdown().await };
             self.server.write_error(&error, &mut self.response);

@@ -5,7 +5,7 @@
 
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use httparse::{Header, Status};
-use std::mem::MaybeUninit;
+use std::{mem::MaybeUninit, sync::Arc};
 
 pub(crate) const MAX_HEAD_BYTES: usize = 16 << 10;
 pub(crate) const MAX_BODY_BYTES: usize = 16 << 20;
@@ -39,11 +39,13 @@ pub(crate) struct Request<'a> {
     pub size_bytes: usize,
     /// Empty until the input holds `size_bytes`.
     pub body: &'a [u8],
+    /// The buffer that the request starts, which another thread can share. Every parsed request has it.
+    pub input: Option<&'a Arc<Vec<u8>>>,
 }
 
 impl<'a> Request<'a> {
     /// Parses the request at the start of `input`. Returns `None` while its head is incomplete.
-    pub fn parse(input: &'a [u8], headers: &'a mut [MaybeUninit<Header<'a>>]) -> ApiResult<Option<Self>> {
+    pub fn parse(input: &'a Arc<Vec<u8>>, headers: &'a mut [MaybeUninit<Header<'a>>]) -> ApiResult<Option<Self>> {
         let reject = |status, message: String| Err(ApiError::new(ErrorKind::Http(status), message));
         let mut head = httparse::Request::new(&mut []);
         let head_bytes = match head.parse_with_uninit_headers(&input[..input.len().min(MAX_HEAD_BYTES)], headers) {
@@ -59,6 +61,7 @@ impl<'a> Request<'a> {
             path_and_query: head.path.unwrap_or_default(),
             is_keep_alive: head.version == Some(1),
             headers: head.headers,
+            input: Some(input),
             ..Self::default()
         };
         let mut content_length = None;

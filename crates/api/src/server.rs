@@ -3,10 +3,11 @@
 //! Threads share only values that change rarely, so a small request takes no lock and writes no shared cache line.
 
 use crate::authentication::{Verifier, check_local_origin};
-use crate::connection::UNCOUNTED_BUFFER_BYTES;
 use crate::error::{ApiError, ApiResult, ErrorKind};
+use crate::large_requests::WRITE_CAPACITY_BYTES;
 use crate::message::{JSON_CONTENT_TYPE, Request, ResponseBuffer};
 use crate::operations::execute_operation;
+use crate::sigv4::compute_digest;
 use crate::table_cache::TableCache;
 use crate::{Backend, CredentialStore, Operation, OtherRequest};
 use std::cell::{Cell, RefCell};
@@ -18,9 +19,6 @@ use tokio::time::Instant;
 
 /// A gap of this length between two requests may be a pause of the process.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(250);
-
-/// Handling this many bytes takes a few hundred microseconds.
-const LARGE_STEP_BYTES: usize = 256 << 10;
 
 /// The settings of the API. The clones of one value share one memory limit.
 #[derive(Clone, Debug)]
@@ -40,6 +38,7 @@ pub struct ServerConfig {
     pub expiry_interval: Duration,
     pub(crate) buffered_bytes: Arc<AtomicUsize>,
     pub(crate) read_capacity: Arc<OnceLock<Semaphore>>,
+    pub(crate) write_capacity: Arc<Semaphore>,
 }
 
 impl ServerConfig {
@@ -54,6 +53,7 @@ impl ServerConfig {
             expiry_interval: Duration::from_secs(5),
             buffered_bytes: Arc::default(),
             read_capacity: Arc::default(),
+            write_capacity: Arc::new(Semaphore::new(WRITE_CAPACITY_BYTES)),
         }
     }
 }
@@ -71,7 +71,8 @@ pub struct Server<B> {
     resumed_at: Cell<Instant>,
     is_shutting_down: Cell<bool>,
     shutdown: Notify,
-    large_step: Mutex<()>,
+    pub(crate) large_step: Mutex<()>,
+    pub(crate) large_body: Mutex<()>,
 }
 
 impl<B: Backend> Server<B> {
@@ -90,6 +91,7 @@ impl<B: Backend> Server<B> {
             is_shutting_down: Cell::new(false),
             shutdown: Notify::new(),
             large_step: Mutex::new(()),
+            large_body: Mutex::new(()),
         }
     }
 
@@ -123,19 +125,6 @@ impl<B: Backend> Server<B> {
         now < self.resumed_at.get() + PAUSE_THRESHOLD
     }
 
-    /// Waits before work on `size_bytes`, if that is large, until the thread has served its other connections. Large
-    /// steps then run one in each pass through the run queue, so a small request waits for one and not for all of them.
-    pub(crate) async fn wait_for_large_step(&self, size_bytes: usize) {
-        if size_bytes >= LARGE_STEP_BYTES {
-            // Boxed, because the size of this future is part of every connection.
-            Box::pin(async {
-                let _guard = self.large_step.lock().await;
-                tokio::task::yield_now().await;
-            })
-            .await;
-        }
-    }
-
     pub(crate) fn generate_unique_id(&self) -> u128 {
         xxhash_rust::xxh3::xxh3_128(&self.id_counter.replace(self.id_counter.get().wrapping_add(1)).to_le_bytes())
     }
@@ -159,7 +148,7 @@ impl<B: Backend> Server<B> {
             Ok(operation) => operation,
             Err(error) => return self.write_error(&error, response),
         };
-        let result = match self.admit_request(operation, request) {
+        let result = match self.admit_request(operation, request).await {
             Ok(()) => execute_operation(self, operation, request, received_at, response.start_body()).await,
             refusal => refusal,
         };
@@ -178,21 +167,13 @@ impl<B: Backend> Server<B> {
     }
 
     /// Decides whether a request is decoded. Load is shed before the signature is verified, which costs more.
-    fn admit_request(&self, operation: Operation, request: &Request<'_>) -> ApiResult {
+    async fn admit_request(&self, operation: Operation, request: &Request<'_>) -> ApiResult {
         // Operations on one item are refused later, so that unread large responses do not starve them.
         let limit_multiple = if operation.is_multi_item_read() { 1 } else { 2 };
         if self.backend.is_overloaded() || self.is_buffer_limit_exceeded(limit_multiple) {
             return Err(ApiError::new(ErrorKind::NotSubmitted, "the node is overloaded"));
         }
-        self.verify_signature(request)
-    }
-
-    /// Decides whether the items of a result are encoded. Any number of requests can be admitted before the first returns.
-    pub(crate) fn admit_response(&self, size_bytes: usize) -> ApiResult {
-        if size_bytes > UNCOUNTED_BUFFER_BYTES && self.is_buffer_limit_exceeded(2) {
-            return Err(ApiError::new(ErrorKind::NotSubmitted, "the node is overloaded"));
-        }
-        Ok(())
+        self.verify_signature(request).await
     }
 
     pub(crate) fn is_buffer_limit_exceeded(&self, limit_multiple: usize) -> bool {
@@ -208,15 +189,16 @@ impl<B: Backend> Server<B> {
         }
     }
 
-    fn verify_signature(&self, request: &Request<'_>) -> ApiResult {
+    async fn verify_signature(&self, request: &Request<'_>) -> ApiResult {
         let Some(verifier) = &self.verifier else { return Ok(()) };
-        verifier.borrow_mut().verify_request(request, SystemTime::now())
+        let body_digest = self.process_body(request, compute_digest).await;
+        verifier.borrow_mut().verify_request(request, body_digest, SystemTime::now())
     }
 
     async fn handle_other_request(&self, request: &Request<'_>, response: &mut ResponseBuffer) {
         let (path, query) = request.path_and_query.split_once('?').unwrap_or((request.path_and_query, ""));
         let method = if request.method == "HEAD" { "GET" } else { request.method };
-        let authentication = self.verify_signature(request).map_err(|error| error.message);
+        let authentication = self.verify_signature(request).await.map_err(|error| error.message);
         let reply = self.backend.serve_other(OtherRequest { method, path, query, body: request.body, authentication });
         let reply = reply.await;
         response.start_body().extend_from_slice(&reply.body);

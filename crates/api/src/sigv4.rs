@@ -12,16 +12,22 @@ pub(crate) const SCOPE_SUFFIX: &str = "/dynamodb/aws4_request";
 const ESCAPED_PATH_BYTES: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 
+/// A SHA-256 digest as hexadecimal digits.
+pub(crate) type HexDigest = [u8; 64];
 type HmacSha256 = Hmac<Sha256>;
 
 fn create_hmac(key: &[u8]) -> HmacSha256 {
     HmacSha256::new_from_slice(key).expect("HMAC accepts a key of any length")
 }
 
-fn encode_hex(digest: &[u8]) -> [u8; 64] {
+fn encode_hex(digest: &[u8]) -> HexDigest {
     let mut digits = [0; 64];
     let _ = hex_simd::encode(digest, hex_simd::Out::from_slice(&mut digits), hex_simd::AsciiCase::Lower);
     digits
+}
+
+pub(crate) fn compute_digest(bytes: &[u8]) -> HexDigest {
+    encode_hex(&Sha256::digest(bytes))
 }
 
 /// The parts of a request that a signature covers.
@@ -33,7 +39,7 @@ pub(crate) struct SignedRequest<'a, Headers> {
     /// The lowercase names of the covered headers, sorted and separated by semicolons.
     pub signed_headers: &'a [u8],
     pub timestamp: &'a [u8],
-    pub body: &'a [u8],
+    pub body_digest: HexDigest,
 }
 
 impl<'a, Headers: Iterator<Item = (&'a str, &'a [u8])> + Clone> SignedRequest<'a, Headers> {
@@ -60,7 +66,7 @@ impl<'a, Headers: Iterator<Item = (&'a str, &'a [u8])> + Clone> SignedRequest<'a
             }
             output.push(b'\n');
         }
-        for part in [b"\n", self.signed_headers, b"\n", &encode_hex(&Sha256::digest(self.body))] {
+        for part in [b"\n", self.signed_headers, b"\n", &self.body_digest] {
             output.extend_from_slice(part);
         }
     }
@@ -101,10 +107,10 @@ impl SigningKey {
         &self,
         request: &SignedRequest<'a, impl Iterator<Item = (&'a str, &'a [u8])> + Clone>,
         buffer: &mut Vec<u8>,
-    ) -> [u8; 64] {
+    ) -> HexDigest {
         buffer.clear();
         request.write_canonical_form(buffer);
-        let request_digest = encode_hex(&Sha256::digest(&buffer));
+        let request_digest = compute_digest(buffer);
         buffer.clear();
         for line in [ALGORITHM.as_bytes(), request.timestamp, self.scope.as_bytes()] {
             buffer.extend_from_slice(line);
@@ -199,7 +205,7 @@ impl Signer {
             headers: headers.map(|(name, value)| (name, value.as_bytes())),
             signed_headers: self.signed_headers.as_bytes(),
             timestamp: self.timestamp.as_bytes(),
-            body,
+            body_digest: compute_digest(body),
         };
         let signature = self.signing_key.compute_signature(&request, &mut self.buffer);
         self.authorization.clear();

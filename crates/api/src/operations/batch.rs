@@ -192,7 +192,7 @@ impl<B: Backend> Call<'_, B> {
     }
 
     pub async fn write_batch(&mut self, output: &mut Vec<u8>) -> ApiResult {
-        let input: BatchWriteItemInput = decode_input(self.request.body)?;
+        let input: BatchWriteItemInput = self.server.process_body(self.request, |body| decode_input(body)).await?;
         let tables = input.request_items.0.into_elements("RequestItems", 1)?;
         require_distinct_tables(&tables)?;
         self.writes_several_tables = tables.len() > 1;

@@ -79,7 +79,7 @@ impl<B: Backend> Call<'_, B> {
         let table = self.resolve_table(&input.table_name).await?;
         let items = self.read_keys(smallvec![table.build_lookup_key(&input.key)?]).await?;
         let (item, is_consistent) = (items[0].as_ref(), input.consistent_read == Some(true));
-        self.server.admit_response(get_item_size(item))?;
+        self.server.admit_response(get_item_size(item)).await?;
         write_item_member(output, item, projection.as_ref());
         self.record_usage(table.id, Usage::Read { size_bytes: get_item_size(item), is_consistent });
         self.write_capacity(input.return_consumed_capacity, output);

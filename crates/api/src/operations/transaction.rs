@@ -8,10 +8,10 @@ use super::decoding::{
     BoundedList, ReturnConsumedCapacity, ReturnItemCollectionMetrics, Text, decode_input, require_length, require_range,
 };
 use super::encoding::{begin_element, begin_member, write_member};
-use super::write::{ActionType, WriteInput};
+use super::write::{ActionType, WriteInput, get_payload_size};
 use crate::Backend;
 use crate::error::{ApiError, ApiResult, ErrorKind};
-use coppicedb_model::{Condition, Key, TableId, WriteFailure, WriteKind, build_key};
+use coppicedb_model::{Condition, Key, TableId, WriteFailure, build_key};
 use coppicedb_protocol::{
     CallIdentity, ClientRequest, ClientResponse, ItemWrite, TransactionResult, WriteRejection, WriteTransaction,
     encode_into,
@@ -56,15 +56,6 @@ impl<'a> TransactWriteItem<'a> {
                 "each element of TransactItems must have exactly one of ConditionCheck, Put, Update and Delete",
             )),
         }
-    }
-}
-
-/// Returns the bytes of data that an action sends.
-fn get_payload_size(write: &ItemWrite) -> usize {
-    match &write.action.kind {
-        WriteKind::Put(item) => item.get_size_bytes(),
-        WriteKind::Update(update) => update.get_size_bytes(),
-        WriteKind::Delete | WriteKind::Check => 0,
     }
 }
 
@@ -117,14 +108,14 @@ impl<B: Backend> Call<'_, B> {
         let ledger_key = build_ledger_key(token, call);
 
         let transaction = WriteTransaction { ledger_key, digest, call, writes };
-        match self.server.backend.execute_write(ClientRequest::Transaction(transaction), self.received_at).await? {
+        match self.execute_write(self.request.body.len(), ClientRequest::Transaction(transaction)).await? {
             ClientResponse::Transaction(TransactionResult::Committed(_)) => {
                 self.write_capacity_list(input.return_consumed_capacity, output);
                 Ok(())
             }
             ClientResponse::Transaction(TransactionResult::Canceled(rejections)) => {
                 let items = rejections.iter().flatten().flat_map(|rejection| &rejection.item);
-                self.server.admit_response(items.map(|item| item.get_size_bytes()).sum())?;
+                self.server.admit_response(items.map(|item| item.get_size_bytes()).sum()).await?;
                 Err(create_cancellation_error(&rejections))
             }
             ClientResponse::Transaction(TransactionResult::TokenMismatch) => {

@@ -12,7 +12,7 @@ use coppicedb_model::{
     ExpressionBinder, ExpressionNames, ExpressionValues, Item, WriteAction, WriteFailure, WriteKind,
 };
 use coppicedb_protocol::{
-    CallIdentity, ClientRequest, ClientResponse, ItemWrite, ReturnedItems, WriteReceipt, WriteRejection,
+    CallIdentity, ClientRequest, ClientResponse, ClientResult, ItemWrite, ReturnedItems, WriteReceipt, WriteRejection,
 };
 use serde::Deserialize;
 
@@ -130,6 +130,15 @@ impl WriteInput<'_> {
     }
 }
 
+/// Returns the bytes of data that an action sends.
+pub(super) fn get_payload_size(write: &ItemWrite) -> usize {
+    match &write.action.kind {
+        WriteKind::Put(item) => item.get_size_bytes(),
+        WriteKind::Update(update) => update.get_size_bytes(),
+        WriteKind::Delete | WriteKind::Check => 0,
+    }
+}
+
 fn create_rejection_error(rejection: WriteRejection) -> ApiError {
     let kind = match rejection.failure {
         WriteFailure::ConditionFailed => ErrorKind::ConditionalCheckFailed,
@@ -143,15 +152,21 @@ fn create_rejection_error(rejection: WriteRejection) -> ApiError {
 }
 
 impl<B: Backend> Call<'_, B> {
+    /// Executes a write or a transaction that sends `size_bytes` of data.
+    pub async fn execute_write(&self, size_bytes: usize, write: ClientRequest) -> ClientResult {
+        let submit = async || self.server.backend.execute_write(write, self.received_at).await;
+        self.server.run_write(self.request, self.received_at, size_bytes, submit).await
+    }
+
     pub async fn submit_write(&self, write: ItemWrite, identity: CallIdentity) -> ApiResult<WriteReceipt> {
-        match self.server.backend.execute_write(ClientRequest::Write(write, identity), self.received_at).await? {
+        match self.execute_write(get_payload_size(&write), ClientRequest::Write(write, identity)).await? {
             ClientResponse::Write(result) => {
                 let item = match &result {
                     Ok(receipt) => receipt.old_item.as_ref().or(receipt.new_item.as_ref()),
                     Err(rejection) => rejection.item.as_ref(),
                 };
                 // The write was executed, so it cannot be refused. A retry gets its recorded result.
-                let admission = self.server.admit_response(item.map_or(0, Item::get_size_bytes));
+                let admission = self.server.admit_response(item.map_or(0, Item::get_size_bytes)).await;
                 admission.map_err(|error| ApiError::new(ErrorKind::Unknown, error.message))?;
                 result.map_err(create_rejection_error)
             }

@@ -25,13 +25,24 @@ fn start_server() -> (Fixture, NamedTempFile, Arc<CredentialStore>) {
     (Fixture::new(ServerConfig::new(Some(store.clone()))), file, store)
 }
 
-fn encode_signed(mut signer: Signer, method: &str, path: &str, headers: &[(&str, &str)], time: SystemTime) -> String {
-    let signature = signer.sign_request(method, path, headers, b"{ }", time);
+fn encode_signed(signer: Signer, method: &str, path: &str, headers: &[(&str, &str)], time: SystemTime) -> String {
+    encode_signed_body(signer, method, path, headers, "{ }", time)
+}
+
+fn encode_signed_body(
+    mut signer: Signer,
+    method: &str,
+    path: &str,
+    headers: &[(&str, &str)],
+    body: &str,
+    time: SystemTime,
+) -> String {
+    let signature = signer.sign_request(method, path, headers, body.as_bytes(), time);
     let lines: String = headers.iter().map(|(name, value)| format!("{}: {value}\r\n", name.to_uppercase())).collect();
-    let (timestamp, authorization) = (signature.timestamp, signature.authorization);
+    let (timestamp, authorization, length) = (signature.timestamp, signature.authorization, body.len());
     format!(
         "{method} {path} HTTP/1.1\r\n{lines}X-Amz-Date: {timestamp}\r\nAuthorization: {authorization}\r\n\
-         Content-Length: 3\r\n\r\n{{ }}"
+         Content-Length: {length}\r\n\r\n{body}"
     )
 }
 
@@ -54,6 +65,17 @@ fn test_large_body_is_refused_on_its_head_unless_key_and_date_are_valid() {
             let response = fixture.send_request(request.replace("Length: 3", "Length: 1000000")).await;
             assert_eq!(response.get_error_name(), expected_name);
         }
+    });
+}
+
+#[test]
+fn test_signature_covers_the_last_bytes_of_a_large_body() {
+    run_test(async {
+        let (fixture, _file, _) = start_server();
+        let (signer, body) = (create_signer("KEY", "secret"), format!("{{{}}}", " ".repeat(1_000_000)));
+        let request = encode_signed_body(signer, "POST", "/", &[TARGET, HOST], &body, SystemTime::now());
+        assert_eq!(fixture.send_request(&request).await.status, 200);
+        fixture.send_request(request.replace(" }", "} ")).await.assert_error("InvalidSignatureException", "not match");
     });
 }
 

@@ -1,8 +1,12 @@
 //! BatchGetItem and BatchWriteItem, above all when only a part of a batch succeeds.
 
-use crate::client::{Fixture, TABLE, build_key, build_table_definition, encode_request, format_sdk_headers, run_test};
+use crate::client::{
+    Fixture, TABLE, build_key, build_table_definition, encode_request, format_sdk_headers, merge_objects, run_test,
+};
 use coppicedb_protocol::{ClientError, ClientRequest};
 use serde_json::{Value, json};
+use std::time::Duration;
+use tokio::time::Instant;
 
 fn build_puts(count: usize) -> Vec<Value> {
     (0..count).map(|index| json!({ "PutRequest": { "Item": build_key("a", index) } })).collect()
@@ -115,5 +119,31 @@ fn test_batch_read_returns_at_most_16_megabytes() {
             fixture.call_successfully("BatchGetItem", json!({ "RequestItems": { TABLE: { "Keys": keys } } })).await;
         assert_eq!(body["Responses"][TABLE].as_array().unwrap().len(), 41);
         assert_eq!(body["UnprocessedKeys"], json!({ TABLE: { "Keys": keys[41..] } }));
+    });
+}
+
+#[test]
+fn test_large_writes_wait_for_capacity_and_small_ones_do_not() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let build_put = |sort_key, size_bytes| {
+            let item = merge_objects(build_key("a", sort_key), json!({ "text": { "S": "x".repeat(size_bytes) } }));
+            json!({ "PutRequest": { "Item": item } })
+        };
+        let write_batch = async |size_bytes| {
+            let started_at = Instant::now();
+            let puts: Vec<_> = (0..20).map(|sort_key| build_put(sort_key, size_bytes)).collect();
+            let response =
+                fixture.call_successfully("BatchWriteItem", json!({ "RequestItems": { TABLE: puts } })).await;
+            assert_eq!(response, json!({ "UnprocessedItems": {} }));
+            started_at.elapsed().as_millis()
+        };
+        // Five large writes fit at a time. A slow one gives its capacity back after 100 ms.
+        for (latency_ms, expected_ms) in [(10, 40), (1_000, 1_300)] {
+            fixture.latency.set(Duration::from_millis(latency_ms));
+            assert_eq!(tokio::join!(write_batch(400_000), write_batch(2_000)), (expected_ms, latency_ms.into()));
+        }
+        let durations = futures_util::future::join_all((0..7).map(|_| write_batch(400_000))).await;
+        assert_eq!(durations.into_iter().max(), Some(3_000), "no write waits for more than 2 s");
     });
 }

@@ -141,10 +141,9 @@ impl CoreLoop {
             CoreInput::Admin(request, reply) => {
                 self.node.submit_admin_request(self.admin_replies.insert(reply) as u64, request);
             }
-            CoreInput::Metrics(reply) => drop(reply.send(CoreMetrics {
-                node: self.node.get_metrics(),
-                turn_durations: self.turn_durations.clone(),
-            })),
+            CoreInput::Metrics(reply) => drop(
+                reply.send(CoreMetrics { node: self.node.get_metrics(), turn_durations: self.turn_durations.clone() }),
+            ),
             CoreInput::Storage(event) => self.node.handle_storage_event(event),
             CoreInput::Frame(frame) => self.node.handle_received_frame(frame),
             CoreInput::Disconnect(address) => self.node.handle_disconnect(&address),

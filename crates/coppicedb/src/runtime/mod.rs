@@ -28,6 +28,7 @@ mod shared;
 
 use crate::affinity::{confine_thread, reserve_core_cpu};
 use crate::options::{NodeAddresses, NodeOptions};
+use crate::process::lower_thread_priority;
 use anyhow::{Context, Result};
 use api_thread::{Acceptor, ApiThread};
 use coppicedb_api::ServerConfig;
@@ -223,7 +224,8 @@ impl CoreParts {
 }
 
 fn create_runtime() -> io::Result<LocalRuntime> {
-    Builder::new_current_thread().enable_all().build_local(Default::default())
+    // The threads of the blocking pool hash and decode large request bodies.
+    Builder::new_current_thread().on_thread_start(lower_thread_priority).enable_all().build_local(Default::default())
 }
 
 /// Runs `run_task` on a new thread with a runtime of its own.

@@ -3,8 +3,8 @@
 use super::mailbox::Mailbox;
 use super::metrics::{CoreMetrics, RequestMetrics};
 use coppicedb_controller::{AdminRequest, AdminResult};
-use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, MonotonicTime, NodeId, PeerAddress};
 use coppicedb_node::ReceivedFrame;
+use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, MonotonicTime, NodeId, PeerAddress};
 use coppicedb_rpc::TransportCounters;
 use coppicedb_storage::StorageEvent;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};

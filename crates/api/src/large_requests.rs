@@ -1,0 +1,134 @@
+//! Keeps large requests from delaying small ones, and bounds their memory.
+//!
+//! | Shared resource | Rule for large requests |
+//! | --- | --- |
+//! | The API thread | One large step runs in each pass, and another thread hashes and decodes a large body |
+//! | Turns, peer connections and logs | Few bytes of large writes are in the cluster at once; the others wait here |
+//! | Memory | A multi-item read reserves the largest result that it could have |
+//!
+//! Requests wait for capacity in arrival order. One that is slow gives its reservation back, so that an unavailable
+//! group does not block the requests for the others.
+
+use crate::connection::{Reservation, UNCOUNTED_BUFFER_BYTES};
+use crate::error::{ApiError, ApiResult, ErrorKind};
+use crate::message::Request;
+use crate::{Backend, Server};
+use coppicedb_model::MAX_ITEM_BYTES;
+use std::{pin::pin, time::Duration};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, timeout, timeout_at};
+
+/// Handling this many bytes takes a few hundred microseconds.
+const LARGE_STEP_BYTES: usize = 256 << 10;
+/// A smaller body is hashed and decoded in about a millisecond, on the API thread.
+const LARGE_BODY_BYTES: usize = 512 << 10;
+/// The size of the writes of large requests that a node submits at once.
+pub(crate) const WRITE_CAPACITY_BYTES: usize = 2 << 20;
+const WAIT_TIMEOUT: Duration = Duration::from_secs(2);
+const READ_RESERVATION_TIMEOUT: Duration = Duration::from_millis(500);
+const WRITE_RESERVATION_TIMEOUT: Duration = Duration::from_millis(100);
+/// The reservations of reads share this fraction of [`crate::ServerConfig::max_buffered_bytes`]. A result exists in several
+/// copies on its way from the leader.
+const CAPACITY_DIVISOR: usize = 4;
+
+impl<B: Backend> Server<B> {
+    /// Waits before work on `size_bytes`, if that is large, until the thread has served its other connections. Large
+    /// steps then run one in each pass through the run queue, so a small request waits for one and not for all of them.
+    pub(crate) async fn wait_for_large_step(&self, size_bytes: usize) {
+        if size_bytes >= LARGE_STEP_BYTES {
+            // Boxed, because the size of this future is part of every connection.
+            Box::pin(async {
+                let _guard = self.large_step.lock().await;
+                tokio::task::yield_now().await;
+            })
+            .await;
+        }
+    }
+
+    /// Returns when the caller may encode the items of a result, which have `size_bytes`. Any number of requests can be
+    /// admitted before the first returns, so this can still refuse one.
+    pub(crate) async fn admit_response(&self, size_bytes: usize) -> ApiResult {
+        if size_bytes > UNCOUNTED_BUFFER_BYTES {
+            if self.is_buffer_limit_exceeded(2) {
+                return Err(ApiError::new(ErrorKind::NotSubmitted, "the node is overloaded"));
+            }
+            let mut reservation = Reservation::new(&self.config.buffered_bytes);
+            reservation.grow_to(size_bytes, usize::MAX);
+            self.wait_for_large_step(size_bytes).await;
+        }
+        Ok(())
+    }
+
+    /// Applies `process` to the body of `request`. Large bodies take turns on another thread.
+    pub(crate) async fn process_body<T: Send + 'static>(&self, request: &Request<'_>, process: fn(&[u8]) -> T) -> T {
+        if request.body.len() < LARGE_BODY_BYTES {
+            return process(request.body);
+        }
+        let (input, range) =
+            (request.input.cloned().unwrap_or_default(), request.size_bytes - request.body.len()..request.size_bytes);
+        Box::pin(async {
+            let _guard = self.large_body.lock().await;
+            let task = tokio::task::spawn_blocking(move || process(&input[range]));
+            task.await.expect("a panic ends the process")
+        })
+        .await
+    }
+
+    /// Runs the future of `submit`, which writes `size_bytes` of `request`. If that request is large, the write first
+    /// waits for capacity, until at most [`WAIT_TIMEOUT`] after `received_at`. Only the backend can then refuse it.
+    pub(crate) async fn run_write<T>(
+        &self,
+        request: &Request<'_>,
+        received_at: Instant,
+        size_bytes: usize,
+        submit: impl AsyncFnOnce() -> T,
+    ) -> T {
+        if request.body.len() < LARGE_STEP_BYTES {
+            return submit().await;
+        }
+        Box::pin(async {
+            let acquire = self.config.write_capacity.acquire_many(size_bytes.min(WRITE_CAPACITY_BYTES) as u32);
+            let reservation = timeout_at(received_at + WAIT_TIMEOUT, acquire).await.ok().and_then(Result::ok);
+            run_with_reservation(reservation, WRITE_RESERVATION_TIMEOUT, submit()).await
+        })
+        .await
+    }
+
+    /// Runs `read`, whose result has at most `item_count` items and about `max_size_bytes`, and returns when the caller
+    /// may encode that result. `measure_result` returns its actual size.
+    pub(crate) async fn run_large_read<T>(
+        &self,
+        item_count: usize,
+        max_size_bytes: usize,
+        read: impl Future<Output = T>,
+        measure_result: impl FnOnce(&T) -> usize,
+    ) -> ApiResult<T> {
+        let capacity_bytes = (self.config.max_buffered_bytes / CAPACITY_DIVISOR).min(u32::MAX as usize);
+        let size_bytes = item_count.saturating_mul(MAX_ITEM_BYTES).min(max_size_bytes).min(capacity_bytes) as u32;
+        let semaphore = self.config.read_capacity.get_or_init(|| Semaphore::new(capacity_bytes));
+        let reservation = timeout(WAIT_TIMEOUT, semaphore.acquire_many(size_bytes)).await.ok().and_then(Result::ok);
+        // Responses can have accumulated during the wait.
+        if reservation.is_none() || self.is_buffer_limit_exceeded(1) {
+            let message = format!("the node is overloaded: multi-item reads exceed limit_bytes={capacity_bytes}");
+            return Err(ApiError::new(ErrorKind::NotSubmitted, message));
+        }
+        let result = run_with_reservation(reservation, READ_RESERVATION_TIMEOUT, read).await;
+        self.wait_for_large_step(measure_result(&result)).await;
+        Ok(result)
+    }
+}
+
+/// Runs `future` to its end, and holds `reservation` meanwhile for at most `max_duration`.
+async fn run_with_reservation<T>(
+    reservation: Option<SemaphorePermit<'_>>,
+    max_duration: Duration,
+    future: impl Future<Output = T>,
+) -> T {
+    let mut future = pin!(future);
+    let result = timeout(max_duration, &mut future).await;
+    drop(reservation);
+    match result {
+        Ok(output) => output,
+        Err(_) => future.await,
+    }
+}
