@@ -2,7 +2,6 @@
 
 import argparse
 import json
-import re
 import secrets
 import shutil
 import signal
@@ -74,12 +73,16 @@ def pin_command(cores: str) -> list[str]:
     return ["taskset", "-c", cores] if cores else []
 
 
+def parse_cores(cores: str) -> list[int]:
+    """Returns the cores in a list such as 0-3,8."""
+    ranges = [part.split("-") for part in cores.split(",") if part]
+    return [core for bounds in ranges for core in range(int(bounds[0]), int(bounds[-1]) + 1)]
+
+
 def select_node_cores(cores: str, index: int, node_count: int) -> str:
-    """Returns the share of one node if `cores` is one range with two for each, as `coppice cluster` divides it."""
-    bounds = re.fullmatch(r"(\d+)-(\d+)", cores)
-    if bounds is None or int(bounds[2]) - int(bounds[1]) + 1 != 2 * node_count:
-        return cores
-    return f"{int(bounds[1]) + 2 * index},{int(bounds[1]) + 2 * index + 1}"
+    """Returns the share of one node if `cores` has two for each, as `coppice cluster` divides them."""
+    numbers = parse_cores(cores)
+    return f"{numbers[2 * index]},{numbers[2 * index + 1]}" if len(numbers) == 2 * node_count else cores
 
 
 def skew_command(offset_ms: float) -> list[str]:

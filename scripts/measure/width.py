@@ -13,7 +13,7 @@ import boto3
 from botocore import xform_name
 
 from client import ACCESS_KEY_ID, REGION, SECRET_ACCESS_KEY, Document, RawClient, create_table
-from cluster import Cluster, create_parser, start_cluster
+from cluster import Cluster, create_parser, parse_cores, start_cluster
 
 TABLE = "width"
 ITEM_SIZES = {"100 B": 100, "4 KB": 4_000, "400 KB": 400_000}
@@ -30,6 +30,10 @@ def build_key(hash_key: str, index: int) -> Document:
 
 def build_item(hash_key: str, index: int, size_bytes: int) -> Document:
     return {**build_key(hash_key, index), "text": {"S": os.urandom((size_bytes - 20) // 2).hex()}}
+
+
+def build_wide_item(index: int) -> Document:
+    return {**build_key("wide", index), **{f"a{number}": {"N": str(number)} for number in range(25_000)}}
 
 
 def build_query(hash_key: str, **parameters: object) -> Request:
@@ -75,11 +79,10 @@ def list_requests(endpoint: str) -> Iterator[tuple[str, Request]]:
         yield f"BatchGetItem, 100 of {name}", ("BatchGetItem", {"RequestItems": {TABLE: {"Keys": keys}}})
         yield f"TransactWriteItems, {count} of {name}", ("TransactWriteItems", {"TransactItems": puts})
         yield f"TransactGetItems, {count} of {name}", ("TransactGetItems", {"TransactItems": gets})
-    wide_item = {**build_key("wide", 0), **{f"a{index}": {"N": str(index)} for index in range(30_000)}}
     key = {"TableName": TABLE, "Key": build_key("wide", 0)}
-    yield "PutItem, 30,000 attributes", ("PutItem", {"TableName": TABLE, "Item": wide_item})
-    yield "GetItem, 30,000 attributes", ("GetItem", key)
-    yield "UpdateItem, 30,000 attributes", ("UpdateItem", {**key, **increment})
+    yield "PutItem, 25,000 attributes", ("PutItem", {"TableName": TABLE, "Item": build_wide_item(0)})
+    yield "GetItem, 25,000 attributes", ("GetItem", key)
+    yield "UpdateItem, 25,000 attributes", ("UpdateItem", {**key, **increment})
     yield "DeleteItem", ("DeleteItem", key)
     yield "Scan, 1 MB", ("Scan", {"TableName": TABLE})
     yield "DescribeTable", ("DescribeTable", {"TableName": TABLE})
@@ -172,15 +175,21 @@ def measure_interference(cluster: Cluster) -> None:
         "GetItem of 400 KB": ("GetItem", {"TableName": TABLE, "Key": large_keys[0]}),
         "BatchGetItem of 10 MB": ("BatchGetItem", {"RequestItems": {TABLE: {"Keys": large_keys}}}),
         "BatchWriteItem of 10 MB": build_batch(large_items),
+        "BatchWriteItem of 15 MB in small attributes": build_batch(map(build_wide_item, range(25))),
     }
+    # The timed client has a core of its own. Among 512 sending threads, it would wait up to a second for one.
+    cores = parse_cores(cluster.options.client_cores) or sorted(os.sched_getaffinity(0))
+    load_cores = cores[1:] or cores
+    os.sched_setaffinity(0, cores[:1])
     client = RawClient(endpoint)
     small_request = client.sign_request("GetItem", {"TableName": TABLE, "Key": build_key("small", 0)})
     for name, request in loads.items():
         for connection_count in [32, 512]:
             start_time, latencies, refused_count = time.time() + 2, [], 0
             load = partial(repeat_request, endpoint, request, connection_count // LOAD_PROCESS_COUNT, start_time)
-            with ProcessPoolExecutor(LOAD_PROCESS_COUNT, multiprocessing.get_context("fork")) as processes:
-                results = [processes.submit(load) for _ in range(LOAD_PROCESS_COUNT)]
+            context = multiprocessing.get_context("fork")
+            with ProcessPoolExecutor(LOAD_PROCESS_COUNT, context, partial(os.sched_setaffinity, 0, load_cores)) as pool:
+                results = [pool.submit(load) for _ in range(LOAD_PROCESS_COUNT)]
                 time.sleep(max(0, start_time - time.time()))
                 while time.time() < start_time + LOAD_SECONDS:
                     refused_count += client.send_signed_request(*small_request)[0] != 200

@@ -68,11 +68,8 @@ impl<'a> Request<'a> {
         for &Header { name, value } in request.headers {
             let is_named = |expected: &str| name.eq_ignore_ascii_case(expected);
             match name.len() {
-                4 if is_named("host") => {
-                    if !std::mem::replace(&mut request.host, value).is_empty() {
-                        return reject(400, "a request must have a single Host header".into());
-                    }
-                }
+                4 if is_named("host") && request.host.is_empty() => request.host = value,
+                4 if is_named("host") => return reject(400, "a request must have a single Host header".into()),
                 6 if is_named("origin") => request.origin = Some(value),
                 6 if is_named("expect") => {
                     request.expects_continue = head.version == Some(1) && value.eq_ignore_ascii_case(b"100-continue");

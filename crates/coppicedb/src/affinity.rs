@@ -21,6 +21,11 @@ pub fn confine_thread(cpus: Option<&CpuSet>) {
     cpus.map(|cpus| sched_setaffinity(None, cpus));
 }
 
+/// Gives the calling thread the CPUs of the main thread. One that the core thread spawns would share its reserved CPU.
+pub fn leave_reserved_cpu() {
+    confine_thread(sched_getaffinity(Some(rustix::process::getpid())).ok().as_ref());
+}
+
 /// Returns the CPUs of the node `index` of `node_count`, or `None` if the nodes should share all.
 pub fn choose_node_cpus(index: usize, node_count: usize, thread_count: u32) -> Option<CpuSet> {
     select_share(&list_allowed_cpus(), index, node_count, thread_count).map(build_cpu_set)

@@ -26,7 +26,7 @@ mod peer_loop;
 mod routes;
 mod shared;
 
-use crate::affinity::{confine_thread, reserve_core_cpu};
+use crate::affinity::{confine_thread, leave_reserved_cpu, reserve_core_cpu};
 use crate::options::{NodeAddresses, NodeOptions};
 use crate::process::lower_thread_priority;
 use anyhow::{Context, Result};
@@ -225,7 +225,11 @@ impl CoreParts {
 
 fn create_runtime() -> io::Result<LocalRuntime> {
     // The threads of the blocking pool hash and decode large request bodies.
-    Builder::new_current_thread().on_thread_start(lower_thread_priority).enable_all().build_local(Default::default())
+    let prepare_thread = || {
+        lower_thread_priority();
+        leave_reserved_cpu();
+    };
+    Builder::new_current_thread().on_thread_start(prepare_thread).enable_all().build_local(Default::default())
 }
 
 /// Runs `run_task` on a new thread with a runtime of its own.
