@@ -1,4 +1,4 @@
-"""Limits the page cache without privileges: table files are evicted in turn while a node has too much of them cached."""
+"""Limits the page cache without privileges, by evicting table files in turn while a node has too much cached."""
 
 import os
 import subprocess

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::SpaceId;
 use crate::arena::InlineKey;
-use crate::key_list::{KeyList, find_shared_position};
+use crate::key_list::{KeyList, RangeEntries, find_shared_position};
 use crate::write_buffer::get_entry_bytes;
 
 /// The index is preallocated for entries of this size, because growing it stalls the core thread.
@@ -150,7 +150,7 @@ impl ItemCache {
     }
 
     /// Adds all `entries` of `range`, whose keys share a position. They are in ascending order.
-    pub fn insert_range(&mut self, space: SpaceId, range: &KeyRange, entries: Vec<(InlineKey, Bytes)>) {
+    pub fn insert_range(&mut self, space: SpaceId, range: &KeyRange, entries: RangeEntries) {
         self.register_space(space).has_key_lists = true;
         let list = KeyList::new(range, entries.iter().map(|(key, _)| &key[..]));
         entries.into_iter().for_each(|(key, value)| self.store_slot(SlotKey(SlotKind::Value, space, &key), value));

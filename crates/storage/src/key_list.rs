@@ -4,16 +4,56 @@
 //! keys in ascending order, each after its length.
 
 use bytes::{BufMut, Bytes};
-use coppicedb_model::{KeyPosition, KeyRange};
+use coppicedb_model::{Direction, KeyPosition, KeyRange};
+
+use crate::arena::InlineKey;
 
 /// A range with more keys is not listed, which bounds the cost of a write to it.
-pub(crate) const MAX_KEY_COUNT: usize = 256;
+const MAX_KEY_COUNT: usize = 256;
+/// A range with more bytes of values is not cached.
+const MAX_VALUE_BYTES: usize = 512 << 10;
+
+pub(crate) type RangeEntries = Vec<(InlineKey, Bytes)>;
+
+/// Copies the entries that a scan visits, for as long as they can be cached.
+pub(crate) struct RangeCopy {
+    /// `None` once the scan has exceeded a limit or stopped early.
+    entries: Option<RangeEntries>,
+    value_bytes: usize,
+}
+
+impl RangeCopy {
+    pub fn new(range: &KeyRange) -> Self {
+        Self { entries: find_shared_position(range).map(|_| Vec::new()), value_bytes: 0 }
+    }
+
+    /// Adds an entry, and returns the visitor's result `should_continue`.
+    pub fn add_entry(&mut self, key: &[u8], value: &[u8], should_continue: bool) -> bool {
+        self.value_bytes += value.len();
+        let is_abandoned = !should_continue || self.value_bytes > MAX_VALUE_BYTES;
+        self.entries.take_if(|entries| is_abandoned || entries.len() == MAX_KEY_COUNT);
+        if let Some(entries) = &mut self.entries {
+            entries.push((InlineKey::from_slice(key), Bytes::copy_from_slice(value)));
+        }
+        should_continue
+    }
+
+    /// Returns all entries of the range in ascending order, after a scan in `direction`.
+    pub fn into_entries(self, direction: Direction) -> Option<RangeEntries> {
+        let mut entries = self.entries?;
+        if direction == Direction::Backward {
+            entries.reverse();
+        }
+        Some(entries)
+    }
+}
 
 pub(crate) struct KeyList(pub Bytes);
 
 /// Returns the position that all keys of `range` share, if there is one.
 pub(crate) fn find_shared_position(range: &KeyRange) -> Option<KeyPosition> {
-    Some(KeyPosition::from_key(&range.start)).filter(|position| *position == KeyPosition::from_key(&range.end))
+    let position = KeyPosition::from_key(&range.start);
+    (position == KeyPosition::from_key(&range.end) && !range.is_empty()).then_some(position)
 }
 
 fn append_key(output: &mut Vec<u8>, key: &[u8]) {

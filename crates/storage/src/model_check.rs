@@ -21,7 +21,8 @@ fn generate_key(rng: &mut fastrand::Rng) -> Bytes {
     position.chain((0..rng.usize(..4)).map(|_| [0, 1, 0xff][rng.usize(..3)])).collect()
 }
 
-fn generate_range(rng: &mut fastrand::Rng) -> KeyRange {
+/// Returns a random, possibly empty range of the keys that the workload uses.
+pub fn generate_range(rng: &mut fastrand::Rng) -> KeyRange {
     KeyRange { start: generate_key(rng), end: if rng.u8(..4) == 0 { KeyRange::ALL.end } else { generate_key(rng) } }
 }
 

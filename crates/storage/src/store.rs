@@ -38,11 +38,23 @@ impl Layers {
         let mut scan_engine = |range: &KeyRange, visit: &mut Visitor<'_>| {
             skipped_count += self.latch_error(self.engine.scan(space, range, direction, visit));
         };
+        self.scan_buffers(space, range, direction, &mut scan_engine, visit);
+        skipped_count
+    }
+
+    /// Like [`Self::scan`], with `scan_base` in place of the engine.
+    pub fn scan_buffers(
+        &self,
+        space: SpaceId,
+        range: &KeyRange,
+        direction: Direction,
+        scan_base: &mut dyn FnMut(&KeyRange, &mut Visitor<'_>),
+        visit: &mut Visitor<'_>,
+    ) {
         let mut scan_frozen = |range: &KeyRange, visit: &mut Visitor<'_>| {
-            self.frozen.scan(space, range, direction, &mut scan_engine, visit);
+            self.frozen.scan(space, range, direction, scan_base, visit);
         };
         self.active.scan(space, range, direction, &mut scan_frozen, visit);
-        skipped_count
     }
 
     /// Returns the lowest of `spaces` that any layer mentions. It can be empty.

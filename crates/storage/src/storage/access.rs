@@ -8,13 +8,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange, get_next_key};
 
-use crate::arena::InlineKey;
-use crate::key_list::{MAX_KEY_COUNT, find_shared_position};
+use crate::key_list::RangeCopy;
 use crate::store::Layers;
 use crate::{SpaceId, Storage, StoreSnapshot, Visitor};
-
-/// A scan that returns more is not cached.
-const MAX_CACHED_SCAN_BYTES: usize = 512 << 10;
 
 impl Storage {
     /// Returns the value of `key`. After an engine error the result is meaningless and [`Self::get_failure`] is set.
@@ -39,6 +35,9 @@ impl Storage {
     }
 
     fn get_checkpointed(&mut self, space: SpaceId, key: &[u8]) -> Option<Bytes> {
+        if self.prefetches.is_absent(space, key) {
+            return None;
+        }
         self.counters.engine_read_count += 1;
         self.layers.get_checkpointed(space, key)
     }
@@ -52,29 +51,17 @@ impl Storage {
     /// A short range within one hash key is cached once it has been read to its end.
     pub fn scan(&mut self, space: SpaceId, range: &KeyRange, direction: Direction, visit: &mut Visitor<'_>) {
         self.counters.scan_count += 1;
-        if range.is_empty() || find_shared_position(range).is_none() {
-            return self.scan_layers(space, range, direction, visit);
-        }
-        if let Some(mut entries) = self.cache.get_range(space, range) {
+        if let Some(entries) = self.cache.get_range(space, range) {
             self.counters.cached_scan_count += 1;
-            reverse_if_backward(&mut entries, direction);
-            entries.iter().all(|(key, value)| visit(key, value));
+            match direction {
+                Direction::Forward => entries.iter().all(|(key, value)| visit(key, value)),
+                Direction::Backward => entries.iter().rev().all(|(key, value)| visit(key, value)),
+            };
             return;
         }
-        let (mut entries, mut size_bytes) = (Some(Vec::new()), 0);
-        self.scan_layers(space, range, direction, &mut |key, value| {
-            let should_continue = visit(key, value);
-            size_bytes += value.len();
-            entries.take_if(|entries| {
-                !should_continue || entries.len() == MAX_KEY_COUNT || size_bytes > MAX_CACHED_SCAN_BYTES
-            });
-            entries
-                .iter_mut()
-                .for_each(|entries| entries.push((InlineKey::from_slice(key), Bytes::copy_from_slice(value))));
-            should_continue
-        });
-        if let Some(mut entries) = entries {
-            reverse_if_backward(&mut entries, direction);
+        let mut copy = RangeCopy::new(range);
+        self.scan_layers(space, range, direction, &mut |key, value| copy.add_entry(key, value, visit(key, value)));
+        if let Some(entries) = copy.into_entries(direction) {
             self.cache.insert_range(space, range, entries);
         }
     }
@@ -170,11 +157,5 @@ impl Storage {
             failure: Arc::clone(&self.layers.failure),
         };
         StoreSnapshot { layers, spaces }
-    }
-}
-
-fn reverse_if_backward<T>(entries: &mut [T], direction: Direction) {
-    if direction == Direction::Backward {
-        entries.reverse();
     }
 }

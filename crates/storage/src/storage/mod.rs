@@ -217,6 +217,7 @@ impl Storage {
                     self.next_batch.first_needed_frame_number = checkpoint.position.frame_number;
                     self.is_batch_required = true;
                     self.counters.checkpoint_count += 1;
+                    self.prefetches.absent_keys.clear();
                 }
                 self.refresh_status();
             }

@@ -1,23 +1,27 @@
 //! Reads from the engine on other threads before a caller needs the data, while the engine's reads wait for the disk.
 //!
-//! Invariant: a prefetch changes only how long a later read takes. Its value enters the item cache only if no
-//! checkpoint has finished since the job was created and no write buffer has the key, so no write has replaced it.
-//! Its errors are dropped, because the later read meets them again.
+//! Invariant: a prefetch changes only how long a later read takes. Its result is kept only if no checkpoint has
+//! finished since the job was created, and only below the write buffers, so no write has replaced it.
+//! A failed prefetch keeps nothing, and the later read meets the error again.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange};
 
 use super::EventKind;
-use crate::{Engine, SpaceId, Storage, StorageEvent};
+use crate::arena::InlineKey;
+use crate::key_list::{RangeCopy, RangeEntries};
+use crate::{Engine, SpaceId, Storage, StorageEvent, Visitor};
 
 /// With this many jobs outstanding, callers read for themselves.
 const MAX_PENDING_JOB_COUNT: usize = 4_096;
 /// A long scan is prefetched in windows of this many of its steps.
 const WINDOW_STEP_COUNT: usize = 8;
 const MAX_WINDOW_COUNT: usize = 32;
+/// The absent keys are forgotten at this count. Each is needed only until its request runs.
+const MAX_ABSENT_KEY_COUNT: usize = 1_024;
 
 /// Tells the caller what a finished prefetch was for.
 pub type PrefetchTag = (u64, u64);
@@ -35,8 +39,8 @@ pub struct ScanExtent {
 enum Target {
     /// The job fills in the values.
     Values(Vec<(Bytes, Option<Bytes>)>),
-    /// The job sets the end of the range to the key at which it met a limit.
-    Range(ScanExtent),
+    /// The job sets the end of the range to the key at which it met a limit, and copies a range that can be cached.
+    Range(ScanExtent, Option<RangeEntries>),
 }
 
 /// A blocking read. Any number of them can run at once, on any threads and in any order.
@@ -54,17 +58,19 @@ impl PrefetchJob {
     pub fn run(mut self) -> StorageEvent {
         match &mut self.target {
             Target::Values(entries) => {
-                entries.iter_mut().for_each(|(key, value)| *value = self.engine.get(self.space, key).ok().flatten());
+                entries.retain_mut(|(key, value)| self.engine.get(self.space, key).map(|found| *value = found).is_ok());
             }
-            Target::Range(extent) => {
+            Target::Range(extent, entries) => {
+                let mut copy = RangeCopy::new(&extent.range);
                 let (mut entry_count, mut size_bytes, mut last_key) = (0, 0, None);
                 let mut visit = |key: &[u8], value: &[u8]| {
                     (entry_count, size_bytes) = (entry_count + 1, size_bytes + value.len());
                     let is_complete = entry_count >= extent.max_entry_count || size_bytes >= extent.max_size_bytes;
                     last_key = is_complete.then(|| Bytes::copy_from_slice(key));
-                    !is_complete
+                    copy.add_entry(key, value, !is_complete)
                 };
-                self.engine.scan(self.space, &extent.range, extent.direction, &mut visit).ok();
+                let result = self.engine.scan(self.space, &extent.range, extent.direction, &mut visit);
+                *entries = result.ok().and(copy.into_entries(extent.direction));
                 extent.range.end = last_key.unwrap_or_else(|| extent.range.end.clone());
             }
         }
@@ -86,6 +92,14 @@ pub(super) struct Prefetches {
     pending_job_count: usize,
     finished_tags: VecDeque<PrefetchTag>,
     windows: VecDeque<Window>,
+    /// Keys that the engine lacks, until the next checkpoint.
+    pub absent_keys: BTreeSet<(SpaceId, InlineKey)>,
+}
+
+impl Prefetches {
+    pub fn is_absent(&self, space: SpaceId, key: &[u8]) -> bool {
+        !self.absent_keys.is_empty() && self.absent_keys.contains(&(space, InlineKey::from_slice(key)))
+    }
 }
 
 impl Storage {
@@ -113,7 +127,7 @@ impl Storage {
             let range = self.layers.frozen.trim_range(space, self.layers.active.trim_range(space, extent.range)?)?;
             Some(ScanExtent { range, ..extent })
         });
-        extent.map(|extent| self.add_prefetch_job(space, Target::Range(extent), Some(tag))).is_some()
+        extent.map(|extent| self.add_prefetch_job(space, Target::Range(extent, None), Some(tag))).is_some()
     }
 
     /// Returns whether the next step of a long forward scan, about `step_bytes` from the start of `range`, should run
@@ -136,7 +150,7 @@ impl Storage {
         windows.push_back(Window { space, start: range.start.clone(), last_key: None });
         let (range, max_size_bytes) = (range.clone(), step_bytes.saturating_mul(WINDOW_STEP_COUNT));
         let extent = ScanExtent { range, direction: Direction::Forward, max_entry_count: usize::MAX, max_size_bytes };
-        self.add_prefetch_job(space, Target::Range(extent), None);
+        self.add_prefetch_job(space, Target::Range(extent, None), None);
         false
     }
 
@@ -153,20 +167,42 @@ impl Storage {
     pub(super) fn finish_prefetch(&mut self, job: PrefetchJob) {
         self.prefetches.pending_job_count -= 1;
         self.prefetches.finished_tags.extend(job.tag);
+        let is_current = job.checkpoint_count == self.counters.checkpoint_count;
         match job.target {
-            Target::Values(entries) if job.checkpoint_count == self.counters.checkpoint_count => {
-                for (key, value) in entries {
-                    if let Some(value) = value.filter(|_| !self.is_in_memory(job.space, &key)) {
-                        self.cache.insert(job.space, &key, value);
-                    }
-                }
-            }
-            Target::Range(ScanExtent { range, .. }) if job.tag.is_none() => {
+            Target::Values(entries) if is_current => self.keep_values(job.space, entries),
+            Target::Range(ScanExtent { range, .. }, _) if job.tag.is_none() => {
                 let is_match = |window: &&mut Window| window.space == job.space && window.start == range.start;
                 let windows = self.prefetches.windows.iter_mut();
                 windows.filter(is_match).for_each(|window| window.last_key = Some(range.end.clone()));
             }
-            Target::Values(_) | Target::Range(_) => {}
+            Target::Range(extent, Some(entries)) if is_current => self.keep_range(job.space, &extent.range, &entries),
+            Target::Values(_) | Target::Range(..) => {}
+        }
+    }
+
+    fn keep_values(&mut self, space: SpaceId, entries: Vec<(Bytes, Option<Bytes>)>) {
+        if self.prefetches.absent_keys.len() >= MAX_ABSENT_KEY_COUNT {
+            self.prefetches.absent_keys.clear();
+        }
+        for (key, value) in entries {
+            match value {
+                Some(value) if !self.is_in_memory(space, &key) => self.cache.insert(space, &key, value),
+                Some(_) => {}
+                None => _ = self.prefetches.absent_keys.insert((space, InlineKey::from_slice(&key))),
+            }
+        }
+    }
+
+    /// Caches `range` as the write buffers show it on top of the engine's `entries`.
+    fn keep_range(&mut self, space: SpaceId, range: &KeyRange, entries: &RangeEntries) {
+        let mut scan_base = |part: &KeyRange, visit: &mut Visitor<'_>| {
+            entries.iter().filter(|(key, _)| part.contains(key)).all(|(key, value)| visit(key, value));
+        };
+        let mut copy = RangeCopy::new(range);
+        let mut visit = |key: &[u8], value: &[u8]| copy.add_entry(key, value, true);
+        self.layers.scan_buffers(space, range, Direction::Forward, &mut scan_base, &mut visit);
+        if let Some(entries) = copy.into_entries(Direction::Forward) {
+            self.cache.insert_range(space, range, entries);
         }
     }
 
@@ -175,7 +211,9 @@ impl Storage {
     }
 
     fn is_in_memory(&mut self, space: SpaceId, key: &[u8]) -> bool {
-        self.cache.get(space, key).is_some() || self.layers.get_buffered(space, key).is_some()
+        self.cache.get(space, key).is_some()
+            || self.layers.get_buffered(space, key).is_some()
+            || self.prefetches.is_absent(space, key)
     }
 
     fn add_prefetch_job(&mut self, space: SpaceId, target: Target, tag: Option<PrefetchTag>) {

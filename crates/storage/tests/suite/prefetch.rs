@@ -1,10 +1,10 @@
 //! Reads that other threads make ahead of the caller.
 
 use bytes::Bytes;
-use coppicedb_model::KeyRange;
+use coppicedb_model::{Direction, KeyRange};
 use coppicedb_storage::memory::MemoryDisk;
-use coppicedb_storage::model_check::StoreModel;
-use coppicedb_storage::{Opened, SpaceId, Storage, StorageConfig};
+use coppicedb_storage::model_check::{StoreModel, generate_range};
+use coppicedb_storage::{Opened, ScanExtent, SpaceId, Storage, StorageConfig};
 
 use crate::{complete_checkpoint, create_config};
 
@@ -18,7 +18,7 @@ fn open_cold_storage() -> Opened {
 fn test_late_prefetch_never_returns_a_replaced_value() {
     let (mut rng, mut model, mut opened) = (fastrand::Rng::with_seed(1), StoreModel::default(), open_cold_storage());
     let mut events = Vec::new();
-    for _ in 0..50_000 {
+    for _ in 0..400_000 {
         match rng.u8(..32) {
             0 => complete_checkpoint(&mut opened, "state"),
             1..8 => model.apply_random_write(&mut opened.storage, &mut rng),
@@ -27,7 +27,17 @@ fn test_late_prefetch_never_returns_a_replaced_value() {
                 opened.storage.prefetch_values(SpaceId(rng.u64(..4)), &mut [&key].into_iter(), (0, 0));
                 events.extend(opened.storage.take_prefetch_jobs().map(|job| job.run()));
             }
-            16..20 if !events.is_empty() => opened.storage.handle_event(events.swap_remove(rng.usize(..events.len()))),
+            20..24 => {
+                let (range, direction) =
+                    (generate_range(&mut rng), [Direction::Forward, Direction::Backward][rng.usize(..2)]);
+                let extent =
+                    ScanExtent { range, direction, max_entry_count: rng.usize(1..30), max_size_bytes: 1 << 20 };
+                opened.storage.prefetch_range(SpaceId(rng.u64(..4)), || extent, (0, 0));
+                events.extend(opened.storage.take_prefetch_jobs().map(|job| job.run()));
+            }
+            16..20 | 24..28 if !events.is_empty() => {
+                opened.storage.handle_event(events.swap_remove(rng.usize(..events.len())))
+            }
             _ => model.check_random_reads(&mut opened.storage, &mut rng),
         }
     }
@@ -50,4 +60,31 @@ fn test_long_scan_waits_once_for_each_window() {
         jobs.into_iter().for_each(|job| opened.storage.handle_event(job.run()));
         assert!(opened.storage.prepare_scan_step(SpaceId(1), &range, 100));
     }
+}
+
+#[test]
+fn test_prefetched_range_and_absent_key_are_not_read_again() {
+    let mut opened = open_cold_storage();
+    opened.storage.put(SpaceId(1), &[7; 14], b"checkpointed");
+    complete_checkpoint(&mut opened, "state");
+    let (storage, range) = (&mut opened.storage, KeyRange::from_prefix(&[7; 13]));
+    let extent =
+        ScanExtent { range: range.clone(), direction: Direction::Forward, max_entry_count: 9, max_size_bytes: 99 };
+    assert!(storage.prefetch_range(SpaceId(1), || extent, (0, 0)));
+    assert!(storage.prefetch_values(SpaceId(1), &mut [&Bytes::from("absent")].into_iter(), (0, 1)));
+    let events: Vec<_> = storage.take_prefetch_jobs().map(|job| job.run()).collect();
+    storage.put(SpaceId(1), &[7; 15], b"buffered");
+    events.into_iter().for_each(|event| storage.handle_event(event));
+
+    let mut values = Vec::new();
+    storage.scan(SpaceId(1), &range, Direction::Forward, &mut |_, value| {
+        values.push(value.to_vec());
+        true
+    });
+    assert_eq!(
+        (values, storage.get(SpaceId(1), b"absent")),
+        (vec![b"checkpointed".to_vec(), b"buffered".to_vec()], None)
+    );
+    let statistics = storage.get_statistics();
+    assert_eq!((statistics.cached_scan_count, statistics.engine_read_count), (1, 0));
 }
