@@ -18,10 +18,10 @@ impl<Job> Default for JobQueue<Job> {
 }
 
 impl<Job> JobQueue<Job> {
-    /// Moves all of `jobs` into the queue.
+    /// Moves all of `jobs` into the queue. Wakes one worker, which wakes the next, so the caller pays for one wake-up.
     pub fn send_jobs(&self, jobs: &mut Vec<Job>) {
-        for job in jobs.drain(..) {
-            self.jobs.lock().expect("a panic ends the process").push_back(job);
+        if !jobs.is_empty() {
+            self.jobs.lock().expect("a panic ends the process").extend(jobs.drain(..));
             self.has_job.notify_one();
         }
     }
@@ -29,6 +29,11 @@ impl<Job> JobQueue<Job> {
     pub fn wait_for_job(&self) -> Job {
         let jobs = self.jobs.lock().expect("a panic ends the process");
         let mut jobs = self.has_job.wait_while(jobs, |jobs| jobs.is_empty()).expect("a panic ends the process");
-        jobs.pop_front().expect("the queue is not empty")
+        let (job, has_next_job) = (jobs.pop_front().expect("the queue is not empty"), !jobs.is_empty());
+        drop(jobs);
+        if has_next_job {
+            self.has_job.notify_one();
+        }
+        job
     }
 }
