@@ -5,6 +5,7 @@ a paused node wait for their timeout, so a probe client on another node measures
 """
 
 import itertools
+import math
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
@@ -25,12 +26,12 @@ LOAD_FRACTION = 0.7
 OUTAGE_SECONDS = 8
 RETURN_SECONDS = 14
 PROBE_TABLE_COUNT = 12
+PHASES = ["before", "outage", "return"]
 
-Fault = tuple[str, Callable[[Node], None], Callable[[Node], None]]
-FAULTS: list[Fault] = [
-    ("crash", Node.kill_process, Node.start_process),
-    ("silence", Node.pause_process, Node.resume_process),
-]
+FAULTS: dict[str, tuple[Callable[[Node], None], Callable[[Node], None]]] = {
+    "crash": (Node.kill_process, Node.start_process),
+    "silence": (Node.pause_process, Node.resume_process),
+}
 
 
 class WriteProbe:
@@ -49,12 +50,12 @@ class WriteProbe:
             self.error_count += 1
 
     def find_longest_gap_ms(self, start_time: float, end_time: float) -> float:
-        pairs = itertools.pairwise([*self.acknowledgment_times, float("inf")])
+        pairs = itertools.pairwise([*self.acknowledgment_times, math.inf])
         return 1000 * max(later - earlier for earlier, later in pairs if later > start_time and earlier < end_time)
 
 
-def measure_fault(cluster: Cluster, rate: float, fault: Fault) -> None:
-    name, begin_fault, end_fault = fault
+def measure_fault(cluster: Cluster, rate: float, name: str) -> None:
+    begin_fault, end_fault = FAULTS[name]
     start_time = int(time.time()) + 4
     fault_time = start_time + 5
     return_time = fault_time + OUTAGE_SECONDS
@@ -81,11 +82,15 @@ def measure_fault(cluster: Cluster, rate: float, fault: Fault) -> None:
         f"failed tries {summary['errors']['by_type']}, probe errors {sum(probe.error_count for probe in probes)}, "
         f"verified {summary['verified']}"
     )
-    phases = {"before": (start_time + 1, fault_time - 1), "outage": (fault_time, return_time - 1)}
-    for phase, interval in {**phases, "return": (return_time, end_time - 1)}.items():
+    # A failed call counts in the phase in which it ended. The last phase includes the calls that outlast the load.
+    boundaries = [start_time, fault_time, return_time, math.inf]
+    for phase, (phase_start, phase_end) in zip(PHASES, itertools.pairwise(boundaries), strict=True):
+        failed_count = sum(second["failed_count"] for second in select_seconds(summary, phase_start, phase_end))
+        interval = (max(phase_start, start_time + 1), min(phase_end, end_time) - 1)
         seconds = select_seconds(summary, *interval)
         print(
-            f"  {phase}: longest write gap {max(probe.find_longest_gap_ms(*interval) for probe in probes):.0f} ms, "
+            f"  {phase}: failed calls {failed_count}, "
+            f"longest write gap {max(probe.find_longest_gap_ms(*interval) for probe in probes):.0f} ms, "
             f"worst second's p50 {max(second['p50_ms'] for second in seconds):.1f} ms "
             f"and p99 {max(second['p99_ms'] for second in seconds):.0f} ms"
         )
@@ -97,17 +102,21 @@ def run_measurement() -> None:
     parser.add_argument("--preload-seconds", type=int, default=0, help="time of the same load before the first fault")
     parser.add_argument("--repeat-count", type=int, default=1, help="number of faults of each kind")
     parser.add_argument("--timeline", action="store_true", help="print every second")
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS), help="the kinds of fault")
+    parser.add_argument("--rate", type=float, help="requests per second, instead of 70%% of the measured peak")
     options = parser.parse_args()
     with start_cluster(options) as cluster:
         # The roots of the tables are spread over the groups, so that some of them lose their leader.
         for index in range(PROBE_TABLE_COUNT):
             create_table(RawClient(cluster.nodes[0].endpoint), f"probe-{index}")
+        # The table spreads over the nodes during this run, which therefore understates the peak.
         rate = LOAD_FRACTION * cluster.measure_peak_rate()
-        print(f"load: {rate:.0f} requests/s")
         if options.preload_seconds:
             cluster.run_bench(f"purlane --rate={rate:.0f} --duration={options.preload_seconds}")
-        for fault in FAULTS * options.repeat_count:
-            measure_fault(cluster, rate, fault)
+        for name in options.faults * options.repeat_count:
+            rate = options.rate or LOAD_FRACTION * cluster.measure_peak_rate()
+            print(f"load: {rate:.0f} requests/s")
+            measure_fault(cluster, rate, name)
         print(f"peak RSS {cluster.read_peak_rss_mib()} of {options.memory_mib} MiB")
 
 

@@ -134,6 +134,13 @@ impl LoadBalancer {
     }
 }
 
+/// Returns the node that leads the group or is about to. Leaves must not move for an imbalance that a transfer ends.
+fn find_planned_leader<'a>(map: &ClusterMap, record: &'a GroupRecord) -> Option<&'a NodeId> {
+    let is_up = |node_id| map.nodes.get(node_id).is_some_and(|node| node.state == NodeState::Up);
+    let preferred_leader = record.target_members.first();
+    preferred_leader.filter(|node_id| record.members.contains(node_id) && is_up(node_id)).or(record.members.first())
+}
+
 impl<'a> Round<'a> {
     fn new(map: &ClusterMap, observations: &'a Observations) -> Self {
         let up_nodes = map.nodes.values().filter(|node| node.state == NodeState::Up);
@@ -142,9 +149,10 @@ impl<'a> Round<'a> {
         let mut groups = Vec::new();
         for record in list_active_data_groups(map) {
             let find_node = |node_id: &NodeId| nodes.binary_search_by_key(node_id, |node| node.id).ok();
-            let leader = record.members.first().and_then(find_node);
+            let leader = find_planned_leader(map, record).and_then(find_node);
             let Some((observation, leader)) = observations.groups.get(&record.id).zip(leader) else { continue };
-            let members: Vec<usize> = record.members.iter().filter_map(find_node).collect();
+            let mut members: Vec<usize> = record.members.iter().filter_map(find_node).collect();
+            members.sort_by_key(|&member| member != leader);
             let can_receive = observation.is_healthy
                 && members.len() == record.members.len()
                 && record.members.iter().all(|&node_id| !observations.get_disk(node_id).is_nearly_full());

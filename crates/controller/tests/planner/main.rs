@@ -111,6 +111,31 @@ fn test_node_is_replaced_only_once_it_is_lost() {
 }
 
 #[test]
+fn test_returning_node_gets_its_own_groups_back_and_no_leaf_moves() {
+    check_models(&[3, 5, 100], 1, |model, case| {
+        fill_groups(model, Leaf::new(400.0, LEAF_BYTES), 10);
+        let expected_groups = model.map.groups.clone();
+        let node_id = model.map.groups[&GroupId(1)].members[0];
+        let elect_survivors = |model: &mut Model| {
+            for group in model.map.groups.values_mut().skip(1) {
+                group.members.sort_by_key(|&member| member == node_id);
+            }
+        };
+        model.set_state(node_id, NodeState::Down, false);
+        elect_survivors(model);
+        model.converge_placement();
+        elect_survivors(model);
+        model.set_state(node_id, NodeState::Up, false);
+        model.run_for(Duration::from_secs(10));
+        assert_eq!(model.migrated_leaf_count, 0, "{case}");
+        model.converge_placement();
+        for group in model.list_data_groups() {
+            assert_eq!(group.members[0], expected_groups[&group.id].members[0], "{case}: {group:?}");
+        }
+    });
+}
+
+#[test]
 fn test_zone_spread_returns_after_zone_loss() {
     check_models(&[6, 99, 999], 3, |model, case| {
         let zone_nodes: Vec<_> = model.map.nodes.values().filter(|node| node.zone == "zone1").map(|n| n.id).collect();

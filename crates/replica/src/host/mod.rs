@@ -348,11 +348,12 @@ impl ReplicaHost {
     }
 
     /// Shrinks the largest logs first, since a follower that loses any entry it needs has no use for the others.
-    /// Entries that a live follower or a running snapshot needs go last.
+    /// A follower's log serves only a later leadership, so it goes before a leader's. Entries that a live follower or a
+    /// running snapshot needs go last.
     fn shrink_logs(&mut self, mut excess_bytes: usize) {
         let get_log_bytes = |replica: &Replica| replica.core.get_log().get_size_bytes();
         let mut replicas: Vec<_> = self.replicas.by_group.values_mut().collect();
-        replicas.sort_by_key(|replica| Reverse(get_log_bytes(replica)));
+        replicas.sort_by_key(|replica| (replica.leadership.is_some(), Reverse(get_log_bytes(replica))));
         for spares_live_members in [true, false] {
             for replica in &mut replicas {
                 let leadership = replica.leadership.as_ref().filter(|_| spares_live_members);
