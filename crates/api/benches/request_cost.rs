@@ -58,7 +58,7 @@ impl Backend for ConstantBackend {
         })
     }
 
-    fn is_overloaded(&self) -> bool {
+    fn is_overloaded(&self, _: bool) -> bool {
         false
     }
 

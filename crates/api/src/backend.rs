@@ -23,8 +23,8 @@ pub trait Backend: 'static {
     fn execute_write(&self, request: ClientRequest, received_at: Instant) -> impl Future<Output = ClientResult>;
 
     /// Returns whether new requests are refused. Called once for every request, before authentication and parsing.
-    /// An implementation may count the calls, to limit the requests that it admits at once.
-    fn is_overloaded(&self) -> bool;
+    /// An implementation may favor a retry, whose call has already waited.
+    fn is_overloaded(&self, is_retry: bool) -> bool;
 
     /// Returns whether a connection that has just become idle should leave this thread. Called after every response.
     fn should_release_connection(&self) -> bool {

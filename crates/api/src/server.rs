@@ -170,7 +170,7 @@ impl<B: Backend> Server<B> {
     async fn admit_request(&self, operation: Operation, request: &Request<'_>) -> ApiResult {
         // Operations on one item are refused later, so that unread large responses do not starve them.
         let limit_multiple = if operation.is_multi_item_read() { 1 } else { 2 };
-        if self.backend.is_overloaded() || self.is_buffer_limit_exceeded(limit_multiple) {
+        if self.backend.is_overloaded(request.get_try_number() > 1) || self.is_buffer_limit_exceeded(limit_multiple) {
             return Err(ApiError::new(ErrorKind::NotSubmitted, "the node is overloaded"));
         }
         self.verify_signature(request).await

@@ -4,8 +4,13 @@
 //! the capacity, and its requests wait for a new leader instead of failing. A group that does answer, but only slowly,
 //! has a standing queue: more requests would add latency and no throughput, so they are refused. The limit for such a
 //! group halves with each slow round trip, down to one call, because a thousand gateways may share that queue.
+//!
+//! A group that has had no leader for longer than an election takes keeps only a few calls, which notice its return.
+//! Others would hold their clients' connections until the deadline, and those clients would get to no other key
+//! (journal/143-unavailable-groups.md).
 
-use crate::RouterConfig;
+use crate::pacing::is_paced;
+use crate::{RouterConfig, RouterContext};
 use coppicedb_protocol::{GroupError, GroupId, GroupRequest, GroupResult, MonotonicTime};
 use rustc_hash::FxHashMap;
 use std::time::Duration;
@@ -16,11 +21,38 @@ const REQUEST_OVERHEAD_BYTES: u64 = 8 << 10;
 const DETECTION_INTERVAL: Duration = Duration::from_millis(100);
 /// The limit of a congested group ends this long after its last slow reply, plus twice that reply's latency.
 const CONGESTION_INTERVAL: Duration = Duration::from_millis(500);
+/// In a cluster without pacing, congestion starts only when a new call would wait for this many times the congestion
+/// latency. A failover causes shorter queues, which drain by themselves (journal/141-shedding-after-a-failover.md).
+const TOLERATED_LATENCY_FACTOR: u32 = 4;
+/// A group is unavailable once tries have found no leader for this long. A silent leader is replaced sooner.
+const UNAVAILABILITY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A try that found no leader is forgotten after this long, so a pause of this process is no outage.
+const OUTAGE_EVIDENCE_INTERVAL: Duration = Duration::from_millis(1_500);
+const MAX_UNAVAILABLE_CALL_COUNT: u32 = 2;
+
+/// The times of the first and of the latest try that found no leader, since a leader last answered.
+#[derive(Clone, Copy)]
+struct Outage {
+    started_at: MonotonicTime,
+    observed_at: MonotonicTime,
+}
+
+impl Outage {
+    fn is_current(self, now: MonotonicTime) -> bool {
+        now < self.observed_at + OUTAGE_EVIDENCE_INTERVAL
+    }
+
+    fn has_timed_out(self) -> bool {
+        self.observed_at - self.started_at >= UNAVAILABILITY_TIMEOUT
+    }
+}
 
 #[derive(Clone, Copy, Default)]
 struct Congestion {
     /// When the first of the present run of slow replies arrived, or when the limit was last lowered.
     slow_since: Option<MonotonicTime>,
+    /// The group's `reply_count` at that time.
+    first_reply_count: u64,
     congested_until: MonotonicTime,
     /// The limit on the group's calls until `congested_until`.
     max_call_count: u32,
@@ -32,6 +64,27 @@ struct GroupUsage {
     size_bytes: u64,
     /// Of reads, and of writes. Fast reads must not hide a slow log.
     congestion: [Congestion; 2],
+    reply_count: u64,
+    outage: Option<Outage>,
+}
+
+impl GroupUsage {
+    fn find_refusal(&self, free_bytes: u64, is_write: bool, now: MonotonicTime) -> Option<Refusal> {
+        let Congestion { congested_until, max_call_count, .. } = self.congestion[usize::from(is_write)];
+        let is_unavailable = self.outage.is_some_and(|outage| outage.has_timed_out() && outage.is_current(now));
+        if is_unavailable && self.call_count >= MAX_UNAVAILABLE_CALL_COUNT {
+            return Some(Refusal::Unavailable);
+        }
+        let is_congested = now < congested_until && self.call_count >= max_call_count;
+        (is_congested || self.size_bytes >= free_bytes).then_some(Refusal::Overloaded)
+    }
+}
+
+/// Why a request may not start.
+#[derive(Clone, Copy)]
+pub(crate) enum Refusal {
+    Overloaded,
+    Unavailable,
 }
 
 pub(crate) struct Admission {
@@ -40,8 +93,8 @@ pub(crate) struct Admission {
     /// A longer latency measures a pause of this process, not a queue.
     try_timeout: Duration,
     size_bytes: u64,
-    /// The latest end of any group's congestion.
-    congested_until: MonotonicTime,
+    /// The latest end of any group's congestion or unavailability.
+    limited_until: MonotonicTime,
     groups: FxHashMap<GroupId, GroupUsage>,
 }
 
@@ -60,22 +113,50 @@ impl Admission {
             congestion_latency,
             try_timeout: config.try_timeout,
             size_bytes: 0,
-            congested_until: MonotonicTime::default(),
+            limited_until: MonotonicTime::default(),
             groups: FxHashMap::default(),
         }
     }
 
-    /// Returns whether a request that needs `group_ids` may start. They are evaluated only under load.
-    pub fn is_admitted(&self, group_ids: impl Iterator<Item = GroupId>, is_write: bool, now: MonotonicTime) -> bool {
+    /// Returns why a request that needs `group_ids` may not start. They are evaluated only while some limit is near.
+    pub fn find_refusal(
+        &self,
+        group_ids: impl Iterator<Item = GroupId>,
+        is_write: bool,
+        now: MonotonicTime,
+    ) -> Option<Refusal> {
         let free_bytes = self.max_size_bytes.saturating_sub(self.size_bytes);
-        if self.size_bytes < free_bytes && now >= self.congested_until {
-            return true;
+        if free_bytes == 0 {
+            return Some(Refusal::Overloaded);
         }
-        free_bytes > 0
-            && group_ids.filter_map(|group_id| self.groups.get(&group_id)).all(|group| {
-                let Congestion { congested_until, max_call_count, .. } = group.congestion[usize::from(is_write)];
-                group.size_bytes < free_bytes && (now >= congested_until || group.call_count < max_call_count)
-            })
+        if self.size_bytes < free_bytes && now >= self.limited_until {
+            return None;
+        }
+        let mut groups = group_ids.filter_map(|group_id| self.groups.get(&group_id));
+        groups.find_map(|group| group.find_refusal(free_bytes, is_write, now))
+    }
+
+    /// Records that a try found no leader, or that the leader is silent and the other members are being asked.
+    pub fn observe_missing_leader(&mut self, group_id: GroupId, now: MonotonicTime) {
+        let outage = &mut self.groups.entry(group_id).or_default().outage;
+        let started_at = outage.filter(|outage| outage.is_current(now)).map_or(now, |outage| outage.started_at);
+        if outage.insert(Outage { started_at, observed_at: now }).has_timed_out() {
+            self.limited_until = self.limited_until.max(now + OUTAGE_EVIDENCE_INTERVAL);
+        }
+    }
+
+    /// Records that the group's leader has answered.
+    pub fn observe_answer(&mut self, group_id: GroupId) {
+        if let Some(group) = self.groups.get_mut(&group_id) {
+            (group.reply_count, group.outage) = (group.reply_count + 1, None);
+        }
+    }
+
+    /// Records that a member follows a leader. Requests that the leader has not answered then merely wait there.
+    pub fn end_outage(&mut self, group_id: GroupId) {
+        if let Some(group) = self.groups.get_mut(&group_id) {
+            group.outage = None;
+        }
     }
 
     /// Returns the number of calls to a group that are in flight or wait for a retry.
@@ -118,29 +199,40 @@ impl Admission {
     /// Records the reply to a client's request that was sent at `sent_at`.
     pub fn observe_reply(
         &mut self,
+        context: &RouterContext<'_>,
         group_id: GroupId,
         is_write: bool,
         result: &GroupResult,
         sent_at: MonotonicTime,
-        now: MonotonicTime,
     ) {
+        let now = context.now;
         let group = self.groups.entry(group_id).or_default();
         let congestion = &mut group.congestion[usize::from(is_write)];
-        let latency = now - sent_at;
-        if !matches!(result, Err(GroupError::Overloaded)) && latency <= self.congestion_latency {
+        let (latency, is_refused) = (now - sent_at, matches!(result, Err(GroupError::Overloaded)));
+        if !is_refused && latency <= self.congestion_latency {
             congestion.slow_since = None;
             congestion.max_call_count = congestion.max_call_count.saturating_add(1);
             return;
         }
+        if congestion.slow_since.is_none() {
+            congestion.first_reply_count = group.reply_count;
+        }
         // The replies that a stall has delayed arrive together, and their requests were sent before the first of them.
         let slow_since = *congestion.slow_since.get_or_insert(now);
         let is_congested = now < congestion.congested_until;
+        if !(is_congested || is_refused || is_paced(context.map)) {
+            let reply_count = (group.reply_count - congestion.first_reply_count).max(1);
+            let queue_duration = (now - slow_since).mul_f64(f64::from(group.call_count) / reply_count as f64);
+            if latency.max(queue_duration) <= self.congestion_latency * TOLERATED_LATENCY_FACTOR {
+                return;
+            }
+        }
         if sent_at >= slow_since || (!is_congested && now - slow_since >= DETECTION_INTERVAL) {
             let previous_limit = if is_congested { congestion.max_call_count } else { u32::MAX };
             congestion.max_call_count = (previous_limit.min(group.call_count) / 2).max(1);
-            congestion.slow_since = Some(now);
+            (congestion.slow_since, congestion.first_reply_count) = (Some(now), group.reply_count);
             congestion.congested_until = now + CONGESTION_INTERVAL + 2 * latency.min(self.try_timeout);
-            self.congested_until = self.congested_until.max(congestion.congested_until);
+            self.limited_until = self.limited_until.max(congestion.congested_until);
         }
     }
 }

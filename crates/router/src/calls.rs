@@ -197,12 +197,13 @@ impl Calls {
         let call = &mut self.calls[index];
         call.current_try = None;
         if is_client_request(&call.request) {
-            self.admission.observe_reply(group_id, call.request.is_client_write(), &result, sent_at, context.now);
+            self.admission.observe_reply(context, group_id, call.request.is_client_write(), &result, sent_at);
         }
         let latency = is_client_request(&call.request).then(|| context.now - sent_at);
         self.pacing.observe_reply(group_id, latency, context.map, context.now);
         if !matches!(result, Err(GroupError::NotLeader { .. } | GroupError::Expired | GroupError::Unknown)) {
             self.leaders.observe_reply(group_id, node_id, context.now);
+            self.admission.observe_answer(group_id);
         }
         match result {
             Ok(response) => self.complete_call(index, Ok(response)),
@@ -216,6 +217,7 @@ impl Calls {
         let tries = self.calls.iter().filter_map(|(index, call)| Some((index, call.current_try?)));
         let lost_tries: Vec<_> = tries.filter(|(_, lost_try)| lost_try.node_id == node_id).collect();
         for (index, lost_try) in lost_tries {
+            self.admission.observe_missing_leader(lost_try.group_id, context.now);
             self.abandon_try(context, index, lost_try);
         }
     }
@@ -294,7 +296,9 @@ impl Calls {
         {
             self.abandon_try(context, index, current_try);
         } else {
-            self.leaders.probe_if_silent(context, group_id, node_id, sent_at);
+            if self.leaders.probe_if_silent(context, group_id, node_id, sent_at) {
+                self.admission.observe_missing_leader(group_id, context.now);
+            }
             self.schedule_check(try_id, context.now);
         }
     }
@@ -336,6 +340,7 @@ impl Calls {
                 let leader = leader.filter(|&leader| leader != node_id);
                 if !leader.is_some_and(|leader| self.leaders.observe_leader(group_id, leader, context.now)) {
                     self.leaders.reject_node(context, group_id, node_id);
+                    self.admission.observe_missing_leader(group_id, context.now);
                 }
                 self.retry_call(context, index, error, self.leaders.has_other_leader(group_id, node_id));
             }

@@ -143,6 +143,8 @@ pub struct RouterCounters {
     pub recovery_count: u64,
     /// Client requests that admission control refused.
     pub shed_request_count: u64,
+    /// Client requests that were refused at once, because one of their groups has had no leader for some time.
+    pub unavailable_request_count: u64,
 }
 
 impl RouterCounters {

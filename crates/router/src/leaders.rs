@@ -88,21 +88,24 @@ impl Leaders {
 
     /// Asks the other members for the leader if `node_id` has answered nothing for a while since `sent_at`. A request
     /// that merely queues, or whose connection is slow to open, is not disturbed: the members name the same node.
+    /// Returns whether it asked any.
     pub fn probe_if_silent(
         &mut self,
         context: &mut RouterContext<'_>,
         group_id: GroupId,
         node_id: NodeId,
         sent_at: MonotonicTime,
-    ) {
-        let hint = self.hints.entry(group_id).or_default();
+    ) -> bool {
+        let (hint, mut has_probed) = (self.hints.entry(group_id).or_default(), false);
         let timeout = if group_id == GroupId::CONTROLLER { CONTROLLER_SILENCE_TIMEOUT } else { SILENCE_TIMEOUT };
         if context.now - hint.replied_at.max(sent_at) >= timeout && context.now >= hint.next_probe_at {
             hint.next_probe_at = context.now + PROBE_INTERVAL * get_backoff_factor(context.map);
             for member in list_members(context.map, group_id).into_iter().filter(|&member| member != node_id) {
                 context.transport.send_message(member, RouterMessage::GetLeader(group_id));
+                has_probed = true;
             }
         }
+        has_probed
     }
 
     /// Makes the member after `previous` the candidate.

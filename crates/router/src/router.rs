@@ -4,6 +4,7 @@
 //! could proceed without a message or a timer.
 
 use crate::addressing::{Resolver, Target};
+use crate::admission::Refusal;
 use crate::calls::{Calls, Completion, Owner};
 use crate::coordinator::Coordinator;
 use crate::gossip::Gossip;
@@ -123,8 +124,13 @@ impl Router {
         deadline: MonotonicTime,
     ) {
         let is_write = matches!(request, ClientRequest::Write(..) | ClientRequest::Transaction(_));
-        if !self.calls.admission.is_admitted(self.iterate_groups(context.map, &request), is_write, context.now) {
-            return self.shed_request(token, &request);
+        match self.calls.admission.find_refusal(self.iterate_groups(context.map, &request), is_write, context.now) {
+            Some(Refusal::Overloaded) => return self.shed_request(token, &request),
+            Some(Refusal::Unavailable) => {
+                self.counters.unavailable_request_count += 1;
+                return self.refuse_request(token, &request, "a replica group of the request's keys has no leader");
+            }
+            None => {}
         }
         match request {
             ClientRequest::Write(write, CallIdentity { id, try_number }) => {
@@ -232,7 +238,9 @@ impl Router {
             }
             RouterMessage::Waited(try_id, wait) => return self.calls.discount_wait(try_id, wait),
             RouterMessage::Leader(group_id, leader) => {
-                self.calls.leaders.observe_leader(group_id, leader, context.now);
+                if self.calls.leaders.observe_leader(group_id, leader, context.now) {
+                    self.calls.admission.end_outage(group_id);
+                }
                 return;
             }
             RouterMessage::CheckAttempt(attempt) => {

@@ -100,6 +100,11 @@ pub struct BenchArguments {
     /// The most requests in flight in this process [default: 64 in a closed loop, 2048 in an open loop].
     #[arg(long, env = "COPPICE_BENCH_CONCURRENCY", value_parser = value_parser!(u32).range(1..=1_000_000))]
     pub concurrency: Option<u32>,
+    /// Open loop: opens connections up to --concurrency as soon as requests need them, instead of gradually.
+    // It lets the generator offer a multiple of the peak rate. It is off because the connections that a short stall
+    // opens prolong that stall; turn it on to measure overload (journal/142-overload.md).
+    #[arg(long, env = "COPPICE_BENCH_CONNECT_AT_ONCE")]
+    pub connect_at_once: bool,
     /// Threads per process [default: a quarter of the cores, at most 8; 1 with several processes].
     #[arg(long, env = "COPPICE_BENCH_THREADS", value_parser = value_parser!(u32).range(1..=1024))]
     pub threads: Option<u32>,

@@ -12,6 +12,7 @@ use anyhow::Result;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, sleep_until};
 
+use crate::arguments::BenchArguments;
 use crate::client::Exchange;
 use crate::report::{Completion, Recorder};
 use crate::schedule::Schedule;
@@ -41,6 +42,16 @@ pub(crate) struct LoadShare {
     pub thread_count: u32,
     pub concurrency: u32,
     pub max_backlog: Duration,
+    /// The limit on requests in flight at the start of an open loop. It grows to `concurrency`.
+    pub initial_concurrency: u32,
+}
+
+impl LoadShare {
+    pub fn new(arguments: &BenchArguments, thread_count: u32, concurrency: u32) -> Self {
+        let initial_concurrency =
+            if arguments.connect_at_once { concurrency } else { concurrency.min(INITIAL_TASK_LIMIT) };
+        Self { thread_count, concurrency, max_backlog: arguments.max_backlog, initial_concurrency }
+    }
 }
 
 struct Driver<T> {
@@ -125,7 +136,7 @@ impl<T: Traffic> Driver<T> {
         let timer = ArrivalTimer::new()?;
         let mut rng = fastrand::Rng::new();
         let mut step_start = Instant::now();
-        let mut task_limit = INITIAL_TASK_LIMIT.min(self.share.concurrency);
+        let mut task_limit = self.share.initial_concurrency;
         for (index, &total_rate) in self.schedule.rates.iter().flatten().enumerate() {
             self.traffic.set_total_rate(total_rate);
             let mean_gap_seconds = f64::from(self.share.thread_count) / total_rate;

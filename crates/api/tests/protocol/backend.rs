@@ -179,7 +179,7 @@ impl Backend for MemoryBackend {
         })
     }
 
-    fn is_overloaded(&self) -> bool {
+    fn is_overloaded(&self, _: bool) -> bool {
         self.is_overloaded.get()
     }
 

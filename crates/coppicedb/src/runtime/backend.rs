@@ -1,6 +1,6 @@
 //! The node as one API thread sees it: requests go to the core thread in batches, and responses return in batches.
 
-use super::cycle_budget::CycleBudget;
+use super::request_limit::RequestLimit;
 use super::routes;
 use super::shared::{ApiThreadState, CoreInput, RequestToken, SharedState};
 use coppicedb_api::{Backend, Operation, OtherRequest, OtherResponse, TableStatistics};
@@ -17,8 +17,6 @@ use tokio::{sync::oneshot, time::Instant};
 
 /// A batch is sent when it has this many requests, or else when the thread has no other connection to serve.
 const MAX_BATCH_REQUEST_COUNT: usize = 32;
-/// A thread refuses new HTTP requests while it has this many item operations outstanding.
-const MAX_OUTSTANDING_REQUEST_COUNT: usize = 16_384;
 /// `DescribeTable` asks every group for its share of a table, so on a larger cluster it reports zeros.
 const MAX_STATISTICS_GROUP_COUNT: usize = 128;
 const STATISTICS_TIMEOUT: Duration = Duration::from_millis(500);
@@ -29,8 +27,9 @@ pub struct NodeBackend {
     unsent_requests: RefCell<Vec<CoreInput>>,
     /// Wakes [`Self::exchange_batches`].
     exchange_waker: Cell<Option<Waker>>,
-    replies: RefCell<Slab<oneshot::Sender<ClientResult>>>,
-    cycle_budget: RefCell<CycleBudget>,
+    /// The outstanding item operations, with the times at which they started.
+    replies: RefCell<Slab<(oneshot::Sender<ClientResult>, MonotonicTime)>>,
+    request_limit: RefCell<RequestLimit>,
 }
 
 impl NodeBackend {
@@ -41,7 +40,7 @@ impl NodeBackend {
             unsent_requests: RefCell::default(),
             exchange_waker: Cell::new(None),
             replies: RefCell::default(),
-            cycle_budget: RefCell::default(),
+            request_limit: RefCell::default(),
         }
     }
 
@@ -55,13 +54,17 @@ impl NodeBackend {
         let mut responses = Vec::new();
         poll_fn(|context| {
             self.shared.core_inputs.send_batch(&mut self.unsent_requests.borrow_mut());
-            self.cycle_budget.borrow_mut().end_cycle();
             self.exchange_waker.set(Some(context.waker().clone()));
             self.get_thread_state().responses.receive_batch(&mut responses, context.waker());
             if !responses.is_empty() {
-                let mut replies = self.replies.borrow_mut();
+                let (mut replies, mut request_limit) = (self.replies.borrow_mut(), self.request_limit.borrow_mut());
+                let now = self.shared.read_clock();
                 for (token, result) in responses.drain(..) {
-                    replies.remove(token.get_slot_index()).send(result).ok();
+                    let (reply, started_at) = replies.remove(token.get_slot_index());
+                    if result.is_ok() {
+                        request_limit.record_latency(now, now - started_at);
+                    }
+                    reply.send(result).ok();
                 }
                 context.waker().wake_by_ref();
             }
@@ -72,7 +75,7 @@ impl NodeBackend {
 
     fn submit_request(&self, request: ClientRequest, started_at: MonotonicTime) -> impl Future<Output = ClientResult> {
         let (sender, receiver) = oneshot::channel();
-        let token = RequestToken::new(self.thread_index, self.replies.borrow_mut().insert(sender));
+        let token = RequestToken::new(self.thread_index, self.replies.borrow_mut().insert((sender, started_at)));
         let mut requests = self.unsent_requests.borrow_mut();
         requests.push(CoreInput::Request { token, request, deadline: started_at + REQUEST_TIMEOUT });
         // On the core thread, the core loop is itself queued behind the connections that are ready.
@@ -103,11 +106,9 @@ impl Backend for NodeBackend {
         self.submit_request(request, MonotonicTime::default() + time_since_start)
     }
 
-    fn is_overloaded(&self) -> bool {
-        let request_cycle_end = || self.exchange_waker.take().into_iter().for_each(Waker::wake);
-        !self.cycle_budget.borrow_mut().admit_request(|| self.shared.read_clock(), request_cycle_end)
-            || self.shared.is_overloaded.load(Ordering::Relaxed)
-            || self.replies.borrow().len() >= MAX_OUTSTANDING_REQUEST_COUNT
+    fn is_overloaded(&self, is_retry: bool) -> bool {
+        self.shared.is_overloaded.load(Ordering::Relaxed)
+            || !self.request_limit.borrow_mut().admit_request(self.replies.borrow().len(), is_retry)
     }
 
     fn should_release_connection(&self) -> bool {

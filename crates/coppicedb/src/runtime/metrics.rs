@@ -179,6 +179,7 @@ fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
         ("transaction_retries_total", router.transaction_retry_count, "Transaction attempts after the first."),
         ("transaction_recoveries_total", router.recovery_count, "Recoveries of in-doubt transactions."),
         ("shed_requests_total", router.shed_request_count, "Requests that admission control refused."),
+        ("unavailable_requests_total", router.unavailable_request_count, "Requests refused for a leaderless group."),
         ("proposed_entries_total", replica.proposed_entry_count, "Raft entries that this node proposed."),
         ("late_quorums_total", replica.late_quorum_count, "Entries and rounds repeated for the other followers."),
         ("confirmation_rounds_total", replica.confirmation_round_count, "Rounds of leadership confirmation."),

@@ -15,7 +15,6 @@ mod backend;
 mod balancer;
 mod console;
 mod core_loop;
-mod cycle_budget;
 mod data_directory;
 mod job_queue;
 mod keys;
@@ -23,6 +22,7 @@ mod mailbox;
 mod memory;
 mod metrics;
 mod peer_loop;
+mod request_limit;
 mod routes;
 mod shared;
 

@@ -139,6 +139,55 @@ fn test_dead_group_takes_at_most_half_of_the_capacity() {
 }
 
 #[test]
+fn test_group_without_leader_refuses_at_once_until_a_leader_answers() {
+    let mut fixture = Fixture::new();
+    let run_without_leader = |fixture: &mut Fixture, duration_ms| {
+        for _ in 0..duration_ms {
+            for sent in std::mem::take(&mut fixture.transport.requests) {
+                fixture.deliver_reply(&sent, Err(NO_LEADER));
+            }
+            fixture.advance_time(1);
+        }
+    };
+    fixture.submit_write(1, 1);
+    run_without_leader(&mut fixture, 1_900);
+    (0..10).for_each(|_| fixture.submit_write(1, 1));
+    assert_eq!(fixture.take_response(), None, "requests wait for an election");
+
+    run_without_leader(&mut fixture, 300);
+    fixture.submit_write(1, 1);
+    assert!(matches!(fixture.take_response(), Some(Err(ClientError::Refused(_)))));
+    fixture.submit_write(1, 2);
+    assert!(matches!(fixture.take_response(), Some(Err(ClientError::Unknown(_)))));
+    fixture.submit_write(2, 1);
+    fixture.answer_request(2, WRITTEN);
+    assert!(matches!(fixture.take_response(), Some(Ok(_))));
+
+    fixture.advance_time(100);
+    fixture.answer_request(1, WRITTEN);
+    assert!(matches!(fixture.take_response(), Some(Ok(_))));
+    fixture.submit_write(1, 1);
+    assert_eq!((fixture.take_response(), fixture.router.get_counters().unavailable_request_count), (None, 2));
+}
+
+#[test]
+fn test_silent_group_is_unavailable_only_if_no_member_names_a_leader() {
+    for has_leader in [true, false] {
+        let mut fixture = Fixture::new();
+        (0..2).for_each(|_| fixture.submit_write(1, 1));
+        for _ in 0..30 {
+            fixture.advance_time(100);
+            let message = RouterMessage::Leader(GroupId(1), NodeId(1));
+            if has_leader {
+                fixture.run_router(|router, context| router.handle_message(context, NodeId(2), message));
+            }
+        }
+        fixture.submit_write(1, 1);
+        assert_eq!(fixture.take_response().is_none(), has_leader);
+    }
+}
+
+#[test]
 fn test_goodput_holds_at_five_times_the_capacity() {
     const CAPACITY_PER_MS: usize = 4;
     const DURATION_MS: usize = 10_000;
@@ -157,6 +206,20 @@ fn test_goodput_holds_at_five_times_the_capacity() {
         fixture.advance_time(1);
     }
     assert_eq!(success_count, CAPACITY_PER_MS * DURATION_MS, "max_queue_length={max_queue_length}");
+}
+
+#[test]
+fn test_bounded_queue_of_a_small_cluster_is_not_shed() {
+    const QUEUE_DURATION_MS: usize = 500;
+    let mut fixture = Fixture::new();
+    for time_ms in 0..5_000 {
+        fixture.submit_write(1, 1);
+        if time_ms >= QUEUE_DURATION_MS {
+            fixture.answer_request(1, WRITTEN);
+        }
+        fixture.advance_time(1);
+    }
+    assert_eq!(fixture.router.get_counters().shed_request_count, 0);
 }
 
 #[test]

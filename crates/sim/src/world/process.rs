@@ -161,6 +161,7 @@ impl Process {
             ("transaction retried", router.transaction_retry_count),
             ("transaction recovered", router.recovery_count),
             ("request shed", router.shed_request_count),
+            ("request refused for a leaderless group", router.unavailable_request_count),
             ("detour started", metrics.peers.detour_count),
             ("frame forwarded", metrics.peers.forwarded_frame_count),
             ("frames held", metrics.peers.holding_turn_count),

@@ -149,7 +149,7 @@ impl Run {
         let thread_count = arguments.get_thread_count();
         let thread = Shard { index: inventory.shard.index % thread_count, count: thread_count };
         let concurrency = thread.list_members(arguments.get_concurrency()).count() as u32;
-        let share = LoadShare { thread_count: inventory.shard.count, concurrency, max_backlog: arguments.max_backlog };
+        let share = LoadShare::new(arguments, inventory.shard.count, concurrency);
         // The traffic counts a stall from its creation.
         tokio::time::sleep_until(self.schedule.start.checked_sub(THREAD_DELAY).unwrap_or(self.schedule.start).into())
             .await;
@@ -170,19 +170,14 @@ impl Run {
     async fn run_history(&self, table: String) -> Result<HistorySummary> {
         let arguments = &self.context.arguments;
         let traffic = HistoryTraffic::new(&self.context, table, self.has_game_ended.clone());
-        let max_backlog = arguments.max_backlog;
         if arguments.workload == Workload::History {
-            let share = LoadShare {
-                thread_count: arguments.process_count,
-                concurrency: arguments.get_concurrency(),
-                max_backlog,
-            };
+            let share = LoadShare::new(arguments, arguments.process_count, arguments.get_concurrency());
             drive_traffic(&traffic, &self.schedule, share, Recorder::new(&self.measurements)).await?;
         } else {
             // These requests are kept out of the workload's measurements.
             let rates = vec![Some(arguments.history_rate); self.schedule.rates.len()];
             let schedule = Schedule { rates, ..self.schedule.clone() };
-            let share = LoadShare { thread_count: 1, concurrency: HISTORY_CONCURRENCY, max_backlog };
+            let share = LoadShare::new(arguments, 1, HISTORY_CONCURRENCY);
             drive_traffic(&traffic, &schedule, share, Recorder::new(&Measurements::new(&schedule, 0.0))).await?;
         }
         traffic.finish_history().await
