@@ -86,7 +86,7 @@ def measure_run(options: argparse.Namespace) -> Summary:
         cluster.fill_single_leaf(table_name, PLAYER_COUNT)
         if not is_step:
             cluster.query_json("admin", "set-limits", table_name)
-            cluster.run_bench(f"purlane {flags} --duration=8 --phases=run")
+            cluster.run_bench(f"purlane {flags} --duration={options.warmup} --phases=run")
         start_time = int(time.time()) + 5
         flags += f" --duration={options.duration} --phases=run,verify --start-at={start_time}"
         bench = cluster.start_bench(f"{workload} {flags}")
@@ -128,6 +128,7 @@ def main() -> None:
     parser.add_argument("--round-trip-ms", type=float, default=0, help="of --endpoints; raises the latency limits")
     parser.add_argument("--rate", type=int, default=10_000, help="requests per second")
     parser.add_argument("--duration", type=int, default=20, help="seconds of traffic")
+    parser.add_argument("--warmup", type=int, default=8, help="seconds of earlier traffic; 300 fill the retry records")
     print_runs(parser, measure_run)
 
 
