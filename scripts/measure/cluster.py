@@ -222,9 +222,9 @@ class Cluster:
     def run_bench(self, arguments: str) -> Summary:
         return self.finish_bench(self.start_bench(arguments))
 
-    def measure_peak_rate(self, concurrency: int = 512) -> float:
+    def measure_peak_rate(self, concurrency: int = 512, table_name: str = "purlane") -> float:
         """Returns the requests per second of `purlane` in a closed loop. Creates its table if it is absent."""
-        summary = self.run_bench(f"purlane --concurrency={concurrency} --warmup=5 --duration=10")
+        summary = self.run_bench(f"purlane --tables={table_name} --concurrency={concurrency} --warmup=5 --duration=10")
         return float(summary["requests_per_second"])
 
     def read_peak_rss_mib(self) -> int:

@@ -4,7 +4,7 @@
 and `ascending` run `coppice bench viral` on a table that already serves. The target is that no splittable leaf stays
 over its limit for 3 s, and that in 10 s no node leads more than 1.5 times the mean load. The hot end of
 ascending keys is one leaf, so it is exempt from both. `steady` is the control of `viral`: the same run without the
-viral hash key.
+viral hash key, and then a closed loop that finds the peak rate.
 """
 
 import argparse
@@ -102,6 +102,7 @@ def measure_run(options: argparse.Namespace) -> Summary:
             time.sleep(0.2)
         tree = cluster.query_json("tree", table_name)
         summary = cluster.finish_bench(bench)
+        peak_rate = round(cluster.measure_peak_rate(256, table_name)) if traffic == "steady" else None
     split_seconds = find_longest_period([(entry.seconds, entry.is_over_limit) for entry in observations], is_step)
     spread_seconds = find_longest_period([(entry.seconds, entry.is_uneven) for entry in observations], is_step)
     step, leaves = summary["steps"][0], select_leaves(tree)
@@ -112,6 +113,7 @@ def measure_run(options: argparse.Namespace) -> Summary:
         "range_leaf_count": sum(leaf["kind"] == "range" for leaf in leaves),
         "leaves_by_migration_count": count_migrations(tree),
         "item_writes_per_second": round(step["item_writes_per_second"]),
+        "peak_requests_per_second": peak_rate,
         "p99_ms": {name: latencies["p99_ms"] for name, latencies in step["classes"].items()},
         "p99_ms_by_second": [round(second["p99_ms"]) for second in summary["timeline"]],
         "other_players_within_limits": step["other_players_within_limits"],

@@ -1,8 +1,8 @@
 """Writes to a 64 MB leaf while it splits and migrates.
 
 A leaf just over 64 MB takes 500 item writes/s of `purlane`. Its limits are restored, so that it splits. Its children
-are then migrated one at a time, for 20 s and until each has left the first group. The target is no refusal and no write
-over 50 ms.
+are then migrated one at a time, for 20 s and until each has left the first group, so they move several times unless
+--migration-rate slows them. The target is no refusal and no write over 50 ms.
 """
 
 import argparse
@@ -45,7 +45,8 @@ def migrate_leaves(cluster: Cluster, table_name: str, first_group: int) -> int:
 
 def measure_run(options: argparse.Namespace) -> Summary:
     table_name = create_table_name()
-    with start_cluster(options, [f"--migration-rate={options.migration_rate}"], Topology(node_count=5)) as cluster:
+    node_arguments = [f"--migration-rate={options.migration_rate}"] if options.migration_rate else []
+    with start_cluster(options, node_arguments, Topology(node_count=5)) as cluster:
         cluster.fill_single_leaf(table_name, PLAYER_COUNT)
         start_time = int(time.time()) + 5
         command = f"purlane --tables={table_name} --writes-only --write-rate=500 --phases=run,verify"
@@ -77,7 +78,7 @@ def measure_run(options: argparse.Namespace) -> Summary:
 def main() -> None:
     parser = create_parser(__doc__, memory_mib=1024)
     add_endpoints_argument(parser)
-    parser.add_argument("--migration-rate", default="3600KB", help="of the temporary cluster: the leaf in about 20 s")
+    parser.add_argument("--migration-rate", help="of the temporary cluster; 3600KB moves the leaf once in about 20 s")
     print_runs(parser, measure_run)
 
 

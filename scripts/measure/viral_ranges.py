@@ -1,12 +1,13 @@
 """Leaves, routes and memory while many hash keys go viral one after another.
 
 One range a minute for an hour is compressed into runs of a few seconds, with the default merge delay and record
-lifetimes. The items of each range stay in the table. The target is that leaves, routes and memory stop growing, and
-that the leaves merge once the table is idle.
+lifetimes. The items of each range stay in the table. The target is that memory stops growing, and that leaves and
+routes grow only with the data.
 """
 
 import argparse
 import time
+from collections import Counter
 
 from cluster import Cluster, Summary, create_parser, create_table_name, print_runs, start_cluster
 
@@ -28,16 +29,17 @@ def measure_run(options: argparse.Namespace) -> Summary:
     command = f"viral --tables={table_name} --rate={options.rate} --duration={options.duration}"
     with start_cluster(options) as cluster:
         cluster.run_bench(f"purlane --tables={table_name} --players=400 --phases=create,fill")
-        started_at, error_count = time.monotonic(), 0
+        started_at, errors = time.monotonic(), Counter[str]()
         for range_count in range(1, options.ranges + 1):
-            summary = cluster.run_bench(f"{command} --phases=run" + (",verify" if range_count == options.ranges else ""))
-            error_count += sum(summary["errors"]["by_type"].values())
+            phases = "run,verify" if range_count == options.ranges else "run"
+            summary = cluster.run_bench(f"{command} --phases={phases}")
+            errors.update(summary["errors"]["by_type"])
             if range_count % max(1, options.ranges // SAMPLE_COUNT) == 0:
                 samples[str(range_count)] = sample_cluster(cluster, table_name)
         seconds = round(time.monotonic() - started_at)
         time.sleep(options.idle_seconds)
         samples["idle"] = sample_cluster(cluster, table_name)
-    return {"seconds": seconds, "by_range_count": samples, "error_count": error_count, "verified": summary["verified"]}
+    return {"seconds": seconds, "by_range_count": samples, "errors": errors, "verified": summary["verified"]}
 
 
 def main() -> None:
@@ -45,7 +47,7 @@ def main() -> None:
     parser.add_argument("--ranges", type=int, default=60, help="the number of viral hash keys")
     parser.add_argument("--duration", type=int, default=6, help="seconds of each")
     parser.add_argument("--rate", type=int, default=5_000, help="requests per second")
-    parser.add_argument("--idle-seconds", type=int, default=180, help="the wait before the last sample")
+    parser.add_argument("--idle-seconds", type=int, default=420, help="the wait before the last sample")
     print_runs(parser, measure_run)
 
 
