@@ -1,5 +1,6 @@
 """Times every operation at small and large sizes, through raw HTTP and boto3, and the commands of the CLI."""
 
+import gc
 import multiprocessing
 import os
 import resource
@@ -143,9 +144,10 @@ def measure_queue(cluster: Cluster) -> None:
     time_head(f"{deleted_count} checkpointed deletes")
 
 
-def repeat_request(endpoint: str, request: Request, connection_count: int, start_time: float) -> int:
-    """Sends `request` in a closed loop for LOAD_SECONDS, and returns the number of successes."""
-    signed_request = RawClient(endpoint).sign_request(*request)
+def repeat_request(
+    endpoint: str, signed_request: tuple[bytes, dict[str, str]], connection_count: int, start_time: float
+) -> int:
+    """Sends `signed_request` in a closed loop for LOAD_SECONDS, and returns the number of successes."""
 
     def run_connection(_: int) -> int:
         client, success_count = RawClient(endpoint), 0
@@ -183,10 +185,12 @@ def measure_interference(cluster: Cluster) -> None:
     os.sched_setaffinity(0, cores[:1])
     client = RawClient(endpoint)
     small_request = client.sign_request("GetItem", {"TableName": TABLE, "Key": build_key("small", 0)})
+    gc.freeze()  # A collection of the large requests would pause the timed client.
     for name, request in loads.items():
+        signed = client.sign_request(*request)
         for connection_count in [32, 512]:
             start_time, latencies, refused_count = time.time() + 2, [], 0
-            load = partial(repeat_request, endpoint, request, connection_count // LOAD_PROCESS_COUNT, start_time)
+            load = partial(repeat_request, endpoint, signed, connection_count // LOAD_PROCESS_COUNT, start_time)
             context = multiprocessing.get_context("fork")
             with ProcessPoolExecutor(LOAD_PROCESS_COUNT, context, partial(os.sched_setaffinity, 0, load_cores)) as pool:
                 results = [pool.submit(load) for _ in range(LOAD_PROCESS_COUNT)]
