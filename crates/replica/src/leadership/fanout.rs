@@ -1,8 +1,8 @@
 //! Chooses the followers that get an entry or a confirmation round at once.
 //!
 //! A message costs far more than its content, so a leader sends first to just enough voters for a quorum: those that
-//! answered last. The others get the entries with the next heartbeat, and after each of their own responses. If the
-//! quorum is late, the leader sends to every member, and the voters that answer become its first choice. Only latency
+//! answered last. The others get the entries with the next heartbeat, after each of their own responses, and when
+//! many bytes have accumulated. If the quorum is late, the leader sends to every member, and the voters that answer become its first choice. Only latency
 //! depends on these choices (journal/005-messages-per-operation.md).
 
 use std::cmp::Reverse;
@@ -23,6 +23,8 @@ const MIN_DELAY: Duration = Duration::from_millis(2);
 const MAX_DELAY: Duration = Duration::from_millis(10);
 /// The weight of the previous value in the average latency.
 const LATENCY_SMOOTHING: u32 = 15;
+/// A larger backlog would arrive as a burst that delays the follower's turn and its next sync.
+const MAX_WITHHELD_BYTES: usize = 64 << 10;
 
 /// Times one log index or round at a time, to detect a late quorum.
 #[derive(Default)]
@@ -72,8 +74,10 @@ impl Leadership {
         voters.iter().map(|member| member.id).collect()
     }
 
-    pub(super) fn send_entries(&self, core: &mut Core, is_for_all: bool) {
+    pub(super) fn send_entries(&mut self, core: &mut Core, is_for_all: bool) {
+        let is_for_all = is_for_all || self.withheld_bytes >= MAX_WITHHELD_BYTES;
         if is_for_all || self.entry_timer.is_late || !core.get_configuration().learners.is_empty() {
+            self.withheld_bytes = 0;
             for member in &self.members {
                 if core
                     .raft

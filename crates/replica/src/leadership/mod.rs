@@ -60,6 +60,8 @@ pub(crate) struct Leadership {
     /// The last confirmation round that was sent.
     round: u64,
     is_round_needed: bool,
+    /// The size of the entries that were proposed since every member was last sent its entries.
+    withheld_bytes: usize,
     entry_timer: QuorumTimer,
     round_timer: QuorumTimer,
 
@@ -80,6 +82,7 @@ impl Leadership {
             batch_deadline: None,
             round: 0,
             is_round_needed: false,
+            withheld_bytes: 0,
             entry_timer: QuorumTimer::default(),
             round_timer: QuorumTimer::default(),
             needs_reconciliation: true,
@@ -252,6 +255,7 @@ impl Leadership {
         if self.overlay.has_open_batch() && self.can_propose(core) {
             let index = core.raft.raft_log.last_index() + 1;
             let entry = self.overlay.seal_batch(index);
+            self.withheld_bytes += entry.data.len();
             append_entry(core, context, entry);
             self.send_entries(core, false);
             (self.is_batch_urgent, self.batch_deadline) = (false, None);
