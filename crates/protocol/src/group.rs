@@ -6,7 +6,7 @@
 use crate::*;
 use bytes::Bytes;
 use coppicedb_model::{Item, Key, KeyRange, TableId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use smallvec::SmallVec;
 
 /// The keys of one request.
@@ -196,6 +196,7 @@ pub enum GroupResponse {
     Validated(bool),
     /// `remainder` is the part of the range that is left to scan although no limit was reached.
     Page {
+        #[serde(deserialize_with = "decode_page_items")]
         items: Vec<Item>,
         is_limit_reached: bool,
         remainder: Option<KeyRange>,
@@ -229,6 +230,13 @@ impl GroupResponse {
             _ => 0,
         }
     }
+}
+
+/// Copies the items into one allocation, since they are dropped together and by another thread.
+fn decode_page_items<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Item>, D::Error> {
+    let encoded_items = Vec::<&[u8]>::deserialize(deserializer)?;
+    let mut buffer = Bytes::from(encoded_items.concat());
+    Ok(encoded_items.iter().map(|encoded| Item::from_encoded(buffer.split_to(encoded.len()))).collect())
 }
 
 /// Why a [`GroupRequest`] has no answer. Every variant but `Unknown` means that it was not executed and never will be.

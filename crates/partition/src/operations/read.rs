@@ -7,9 +7,12 @@ use super::{Obstacle, Purpose, TryResult, get_durable_barrier, read_item};
 use crate::layout::ITEMS;
 use crate::leader::PartitionLeader;
 use crate::shape::Access;
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use coppicedb_model::{Direction, Item, Key, KeyRange, get_next_key};
 use coppicedb_protocol::*;
+
+/// The items of a page share allocations of this size.
+const PAGE_CHUNK_BYTES: usize = 32 << 10;
 
 /// Removes `key`, if there is one, and the keys after it in scan order from `range`.
 fn stop_before_key(range: &mut KeyRange, key: Option<&Key>, direction: Direction) {
@@ -117,6 +120,7 @@ impl PartitionLeader {
             stop_before_key(&mut readable, locked_key.as_ref(), request.direction);
             let (mut first_key, mut paused_key, mut step_bytes) = (None, None, 0);
             if !readable.is_empty() {
+                let mut chunk = BytesMut::new();
                 context.store.scan(ITEMS, &readable, request.direction, &mut |key, value| {
                     // The next step must start at an owned key. A redirect would discard the items so far.
                     if step_bytes >= self.config.chunk_size_bytes {
@@ -124,7 +128,11 @@ impl PartitionLeader {
                         return false;
                     }
                     first_key.get_or_insert_with(|| Bytes::copy_from_slice(key));
-                    let item = Item::from_encoded(Bytes::copy_from_slice(value));
+                    if chunk.capacity() < value.len() {
+                        chunk = BytesMut::with_capacity(value.len().max(PAGE_CHUNK_BYTES));
+                    }
+                    chunk.extend_from_slice(value);
+                    let item = Item::from_encoded(chunk.split().freeze());
                     request.max_item_count = request.max_item_count.saturating_sub(1);
                     request.max_size_bytes = request.max_size_bytes.saturating_sub(item.get_size_bytes() as u32);
                     items.push(item);
