@@ -288,3 +288,40 @@ fn test_write_after_restart_is_stamped_above_commit_from_faster_clock() {
     let is_ordered = matches!(&reply, Some(Ok(GroupResponse::Write(Ok(receipt)))) if receipt.timestamp > timestamp);
     assert!(is_ordered, "reply={reply:?}");
 }
+
+#[test]
+fn test_intent_in_doubt_does_not_keep_later_events() {
+    let (mut cluster, key, other_key) = (Cluster::new(), create_key("bank", 1), create_key("bank", 2));
+    let attempt = cluster.prepare_write(create_put(&key, 7));
+    for _ in 0..200 {
+        let other_attempt = cluster.prepare_write(create_put(&other_key, 1));
+        cluster.commit_key(other_attempt, &other_key);
+        cluster.release_key(other_attempt, &other_key);
+    }
+    assert!(cluster.count_stored_records() > 400);
+    cluster.advance_time(Duration::from_millis(1_300));
+    assert!(cluster.count_stored_records() < 20, "record_count={}", cluster.count_stored_records());
+    cluster.fail_over(ROOT);
+    cluster.commit_key(attempt, &key);
+    assert_eq!(cluster.read_item(&key), Some(create_item(7)));
+}
+
+#[test]
+fn test_released_marker_reappears_only_on_an_owned_key() {
+    for is_migrated in [false, true] {
+        let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+        // The intent of a key that stays keeps the marker's events in the log.
+        let holder = cluster.prepare_write(create_put(&create_ledger_key("other"), 0));
+        let attempt = cluster.prepare_write(create_put(&key, 7));
+        cluster.commit_key(attempt, &key);
+        cluster.release_key(attempt, &key);
+        if is_migrated {
+            cluster.start_migration(&key);
+            cluster.run_for(Duration::from_millis(200));
+        }
+        cluster.fail_over(ROOT);
+        assert_eq!(cluster.read_item(&key), Some(create_item(7)));
+        cluster.advance_time(Duration::from_millis(1_200));
+        assert_eq!(cluster.recoveries, if is_migrated { vec![holder] } else { vec![holder, attempt] });
+    }
+}
