@@ -17,7 +17,7 @@ pub(crate) const PREFIX_BYTES: usize = size_of::<SpaceId>() + POSITION_BYTES;
 /// `checkpoint_bytes` is the usual size of a checkpoint.
 pub(crate) fn create_options(checkpoint_bytes: u64) -> Options {
     let mut table_options = BlockBasedOptions::default();
-    table_options.set_block_size(16 << 10);
+    table_options.set_block_size(8 << 10);
     table_options.set_bloom_filter(10.0, false);
     // The item cache is in front and the page cache is behind. Indexes and filters stay in memory, and the
     // item cache shrinks to make room for them.
