@@ -21,12 +21,12 @@ use smallvec::SmallVec;
 
 use crate::file_system::{DirectoryLock, ignore_not_found, read_volume_usage};
 use crate::options::{
-    BACKLOG_FACTOR, MAX_COMPACTION_TRIGGER, PREFIX_BYTES, compute_base_level_bytes, compute_compaction_trigger,
-    compute_file_bytes, create_options,
+    MAX_COMPACTION_TRIGGER, PREFIX_BYTES, compute_base_level_bytes, compute_compaction_trigger, compute_file_bytes,
+    create_options,
 };
 use crate::range_compactor::RangeCompactor;
 use crate::read_monitor::ReadMonitor;
-use crate::tables::{PARTIAL_FILE_NAME, TableFiles, create_env};
+use crate::tables::{PARTIAL_FILE_NAME, THROTTLE_BACKLOG, TableFiles, create_env};
 
 /// The prefix of the reserved space, which sorts after every other key.
 const METADATA_KEY: [u8; 8] = u64::MAX.to_be_bytes();
@@ -209,6 +209,12 @@ impl RocksEngine {
         Ok(())
     }
 
+    /// Returns the number of level 0 files over the number that starts a compaction.
+    fn measure_compaction_backlog(&self) -> f64 {
+        let file_count = self.database.property_int_value(properties::num_files_at_level(0)).ok().flatten();
+        file_count.unwrap_or(0) as f64 / self.compaction_trigger.load(Ordering::Relaxed) as f64
+    }
+
     /// Compacts the large ranges that `changes` deleted. Otherwise only further writes would push the deletions down.
     fn reclaim_deleted_ranges(&self, changes: &WriteBuffer, is_space_low: bool) -> Result<(), StorageError> {
         let (mut ranges, mut deleted_bytes) = (Vec::new(), 0);
@@ -269,9 +275,7 @@ impl Engine for RocksEngine {
     }
 
     fn report_load(&self, load: WriteLoad) {
-        let file_count = self.database.property_int_value(properties::num_files_at_level(0)).ok().flatten();
-        let backlog = file_count.unwrap_or(0) as f64 / self.compaction_trigger.load(Ordering::Relaxed) as f64;
-        self.table_files.pacing.update_rates(Instant::now(), load, backlog);
+        self.table_files.pacing.update_rates(Instant::now(), load, self.measure_compaction_backlog());
     }
 
     fn estimate_size_bytes(&self, start: (SpaceId, &[u8]), end: (SpaceId, &[u8])) -> u64 {
@@ -283,17 +287,13 @@ impl Engine for RocksEngine {
     }
 
     fn get_status(&self) -> Result<EngineStatus, StorageError> {
-        let read_property = |name: &properties::PropName| {
-            self.database.property_int_value(name).map(Option::unwrap_or_default).map_err(|e| self.classify_error(e))
-        };
-        let level_zero_file_count = read_property(&properties::num_files_at_level(0))?;
-        let trigger = self.compaction_trigger.load(Ordering::Relaxed);
+        let used_bytes = self.database.property_int_value(properties::TOTAL_SST_FILES_SIZE);
         Ok(EngineStatus {
             is_cold: self.read_monitor.is_cold(),
             index_bytes: self.index_bytes.load(Ordering::Relaxed),
-            used_bytes: read_property(properties::TOTAL_SST_FILES_SIZE)?,
-            is_backlogged: level_zero_file_count >= BACKLOG_FACTOR * trigger,
-            is_near_backlog: level_zero_file_count >= (BACKLOG_FACTOR - 1) * trigger,
+            used_bytes: used_bytes.map_err(|error| self.classify_error(error))?.unwrap_or(0),
+            is_backlogged: self.table_files.pacing.is_backlogged(),
+            is_near_backlog: self.measure_compaction_backlog() >= THROTTLE_BACKLOG,
         })
     }
 }

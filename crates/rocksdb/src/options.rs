@@ -7,8 +7,8 @@ use rocksdb::{BlockBasedOptions, DBCompressionType, LogLevel, Options};
 const MIB: u64 = 1 << 20;
 /// Level 0 files, one for each checkpoint, at which a compaction starts on a volume with ample free space.
 pub(crate) const MAX_COMPACTION_TRIGGER: u64 = 12;
-/// Multiple of the compaction trigger at which the node sheds writes.
-pub(crate) const BACKLOG_FACTOR: u64 = 3;
+/// Level 0 grows to about this multiple of the compaction trigger while the node sheds writes.
+const BACKLOG_FACTOR: u64 = 3;
 /// The level below level 0 holds up to this many times as much. A further level would not write less before that.
 const BASE_LEVEL_FACTOR: u64 = 2;
 /// The filters also hold this prefix of each key, which the items of one hash key share.

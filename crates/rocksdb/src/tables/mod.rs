@@ -16,6 +16,7 @@ use std::{fs, io, thread};
 
 pub(crate) use adapter::create_env;
 use pacing::Pacing;
+pub(crate) use pacing::THROTTLE_BACKLOG;
 use spares::SpareFiles;
 
 use crate::file_system::read_volume_usage;

@@ -1,10 +1,11 @@
 //! Sets the rates of checkpoints, compactions and deletions.
 //!
 //! Each runs at about the rate of the log while it keeps up, and exponentially faster as it falls behind, so it settles
-//! at the rate that it needs. Nothing is limited while the log is idle.
+//! at the rate that it needs. Nothing is limited while the log is idle. If compaction falls behind at any rate, client
+//! writes are admitted in proportion to its progress, because one compaction can last too long to stop them for it.
 
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{mem, thread};
 
 use coppicedb_storage::WriteLoad;
 use parking_lot::Mutex;
@@ -19,6 +20,13 @@ const DELETION_BYTES_PER_SECOND: f64 = 256.0 * MIB;
 /// The rate grows by this factor for each unit of lag.
 const LAG_FACTOR: f64 = 16.0;
 const MAX_LAG: f64 = 2.0;
+/// From this compaction backlog on, a byte of the log needs `MIN_CREDIT_PRICE` bytes of compaction.
+pub(crate) const THROTTLE_BACKLOG: f64 = 2.0;
+const MIN_CREDIT_PRICE: f64 = 2.0;
+/// The price grows by this factor for each further unit of backlog, so it settles at the write amplification.
+const PRICE_FACTOR: f64 = 8.0;
+/// Limits both the credit and the debt.
+const MAX_CREDIT_BYTES: f64 = 32.0 * MIB;
 /// The time constants of the two moving averages of the log's rate.
 const RECENT_SECONDS: f64 = 0.5;
 const SUSTAINED_SECONDS: f64 = 5.0;
@@ -26,6 +34,10 @@ const SUSTAINED_SECONDS: f64 = 5.0;
 struct State {
     reported_at: Instant,
     log_bytes: u64,
+    /// Written by compactions since `reported_at`.
+    compacted_bytes: u64,
+    /// The bytes that the log may grow by before client writes are shed.
+    credit_bytes: f64,
     recent_rate: f64,
     sustained_rate: f64,
     /// For each [`FileKind`]; zero or less while it keeps up.
@@ -47,16 +59,32 @@ pub(crate) struct Pacing(Mutex<State>);
 
 impl Pacing {
     pub fn new() -> Self {
-        let (reported_at, (log_bytes, recent_rate, sustained_rate, lags)) = (Instant::now(), Default::default());
-        let due_times = [reported_at; 2];
-        Self(Mutex::new(State { reported_at, log_bytes, recent_rate, sustained_rate, lags, due_times }))
+        let now = Instant::now();
+        Self(Mutex::new(State {
+            reported_at: now,
+            log_bytes: 0,
+            compacted_bytes: 0,
+            credit_bytes: 0.0,
+            recent_rate: 0.0,
+            sustained_rate: 0.0,
+            lags: [0.0; 2],
+            due_times: [now; 2],
+        }))
     }
 
     /// `compaction_backlog` is the number of level 0 files over the number that starts a compaction.
     pub fn update_rates(&self, now: Instant, load: WriteLoad, compaction_backlog: f64) {
         let state = &mut *self.0.lock();
         let seconds = (now - state.reported_at).as_secs_f64().max(0.001);
-        let rate = (load.log_bytes - state.log_bytes) as f64 / seconds;
+        let logged_bytes = (load.log_bytes - state.log_bytes) as f64;
+        let price = MIN_CREDIT_PRICE * PRICE_FACTOR.powf(compaction_backlog - THROTTLE_BACKLOG);
+        let credit_bytes = state.credit_bytes + mem::take(&mut state.compacted_bytes) as f64 / price - logged_bytes;
+        state.credit_bytes = if compaction_backlog < THROTTLE_BACKLOG {
+            MAX_CREDIT_BYTES
+        } else {
+            credit_bytes.clamp(-MAX_CREDIT_BYTES, MAX_CREDIT_BYTES)
+        };
+        let rate = logged_bytes / seconds;
         for (average, period) in
             [(&mut state.recent_rate, RECENT_SECONDS), (&mut state.sustained_rate, SUSTAINED_SECONDS)]
         {
@@ -64,6 +92,11 @@ impl Pacing {
         }
         (state.reported_at, state.log_bytes) = (now, load.log_bytes);
         state.lags = [2.0 * load.checkpoint_backlog - 1.0, compaction_backlog - 1.0];
+    }
+
+    /// Returns whether client writes are ahead of compaction's progress.
+    pub fn is_backlogged(&self) -> bool {
+        self.0.lock().credit_bytes < 0.0
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -83,6 +116,9 @@ impl Pacing {
         // RocksDB fills a buffer of several steps at once, so the next step can make up for one late one.
         let due_at = (state.due_times[kind as usize] + step_time).max(now - step_time);
         state.due_times[kind as usize] = due_at;
+        if matches!(kind, FileKind::Compaction) {
+            state.compacted_bytes += size_bytes;
+        }
         drop(state);
         thread::sleep(due_at - now);
     }
@@ -112,5 +148,25 @@ mod tests {
         assert_eq!(measure_rates(50, 0.5, 1.0), [50.0, 50.0]);
         assert_eq!(measure_rates(50, 1.0, 1.5), [800.0, 200.0]);
         assert_eq!(measure_rates(0, 0.0, 1.0), [f64::INFINITY; 2]);
+    }
+
+    #[test]
+    fn test_writes_are_admitted_in_proportion_to_compaction() {
+        for (compaction_backlog, compacted_mib, expected_mib) in
+            [(1.9, 0, 1_000), (2.0, 0, 33), (2.0, 1, 533), (3.0, 1, 95)]
+        {
+            let (pacing, now, mut log_mib) = (Pacing::new(), Instant::now(), 0);
+            pacing.update_rates(now, WriteLoad::default(), 0.0);
+            for _ in 0..1_000 {
+                log_mib += u64::from(!pacing.is_backlogged());
+                pacing.0.lock().compacted_bytes = compacted_mib << 20;
+                pacing.update_rates(
+                    now,
+                    WriteLoad { log_bytes: log_mib << 20, checkpoint_backlog: 0.0 },
+                    compaction_backlog,
+                );
+            }
+            assert!(log_mib.abs_diff(expected_mib) <= 1, "compaction_backlog={compaction_backlog}, log_mib={log_mib}");
+        }
     }
 }

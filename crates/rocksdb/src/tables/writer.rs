@@ -56,9 +56,11 @@ impl TableWriter {
 
     fn write_buffer(&mut self) -> io::Result<()> {
         self.file.write_all_at(&self.buffer, self.offset)?;
-        let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        // Waits for the previous step, and starts this one.
+        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
+        let (start, size_bytes) = (self.offset.saturating_sub(STEP_BYTES as u64) as i64, 2 * STEP_BYTES as i64);
         // SAFETY: the call has no pointer argument. It consumes a writeback error, which must therefore be returned.
-        if unsafe { libc::sync_file_range(self.file.as_raw_fd(), self.offset as i64, STEP_BYTES as i64, flags) } != 0 {
+        if unsafe { libc::sync_file_range(self.file.as_raw_fd(), start, size_bytes, flags) } != 0 {
             return Err(io::Error::last_os_error());
         }
         self.offset += self.buffer.len() as u64;
