@@ -108,7 +108,7 @@ pub(crate) enum RelayPurpose {
     /// Its sender cannot reach its receiver, whose replies should take the same relay.
     Detour,
     /// It shares frames with others in the grid.
-    Grid,
+    Grid { needs_reply: bool },
 }
 
 /// A message that finds or uses a path between two nodes.
@@ -132,8 +132,6 @@ pub(crate) enum LinkMessage {
     ProbeReply(MonotonicTime),
     /// A direct probe has returned, so the receiver can end its detour too.
     DetourEnded,
-    /// A frame of the receiver that the sender, its grid relay, did not forward.
-    Returned(Bytes),
 }
 
 impl Message {
@@ -158,9 +156,10 @@ impl<R> Message<R> {
     pub fn get_reply_delay(&self) -> Option<Duration> {
         match self {
             Self::Request { group_id: GroupId::CONTROLLER, .. } => Some(CONTROLLER_REPLY_DELAY),
-            Self::Request { .. }
-            | Self::Replica(_)
-            | Self::Link(LinkMessage::Forward { .. } | LinkMessage::Forwarded { .. }) => Some(Duration::ZERO),
+            Self::Request { .. } | Self::Replica(_) => Some(Duration::ZERO),
+            Self::Link(LinkMessage::Forward { purpose, .. } | LinkMessage::Forwarded { purpose, .. }) => {
+                (*purpose == RelayPurpose::Grid { needs_reply: true }).then_some(Duration::ZERO)
+            }
             Self::Reply { .. } | Self::Router(_) | Self::Agent(_) | Self::Link(_) => None,
         }
     }

@@ -1,9 +1,10 @@
 //! Arranges the nodes in a square grid, so that the frames for many peers can share a few connections.
 //!
-//! A frame goes along its sender's row to its receiver's column, and then along that column. Each node computes the
-//! grid from its own map, and needs no agreement with the others: any node forwards to any other.
+//! Two nodes in different rows and columns have two common neighbours, the other corners of their rectangle. Both
+//! prefer the same one, so a reply returns on the connections of its request. Each node computes the grid from its own
+//! map, and needs no agreement with the others: any node forwards to any other.
 
-use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId, NodeRecord, NodeState};
+use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId, NodeState};
 use rustc_hash::FxHashMap;
 use std::time::Duration;
 
@@ -12,29 +13,37 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Grid {
-    /// The relay for each node outside this node's row and column.
-    relays: FxHashMap<NodeId, NodeId>,
+    /// The corners that are up for each node outside this node's row and column, the preferred one first.
+    relays: FxHashMap<NodeId, [Option<NodeId>; 2]>,
     width: usize,
     map_version: u64,
     next_refresh_at: MonotonicTime,
 }
 
 impl Grid {
-    /// Rows follow zones and machines, so a frame leaves its zone at most once unless its row spans two.
+    /// Rows follow zones and machines, so one of a frame's two hops usually stays in a zone. A node that is down keeps
+    /// its position, since a shift would give every node new neighbours.
     pub fn apply_map(&mut self, map: &ClusterMap, local_id: NodeId, now: MonotonicTime) {
         if map.version == self.map_version || now < self.next_refresh_at {
             return;
         }
         (self.map_version, self.next_refresh_at) = (map.version, now + REFRESH_INTERVAL);
-        let mut nodes: Vec<_> = map.nodes.values().filter(|node| node.state == NodeState::Up).collect();
+        let mut nodes: Vec<_> = map.nodes.values().filter(|node| node.state != NodeState::Removed).collect();
         nodes.sort_unstable_by_key(|node| (&node.zone, &node.machine, node.id));
-        self.width = nodes.len().saturating_sub(1).isqrt() + 1;
+        let width = nodes.len().saturating_sub(1).isqrt() + 1;
+        self.width = width;
         self.relays.clear();
-        let is_local_row = |row: &&[&NodeRecord]| row.iter().any(|node| node.id == local_id);
-        let Some(local_row) = nodes.chunks(self.width).find(is_local_row) else { return };
-        for row in nodes.chunks(self.width).filter(|row| !is_local_row(row)) {
-            let pairs = row.iter().zip(local_row).map(|(node, relay)| (node.id, relay.id));
-            self.relays.extend(pairs.filter(|&(_, relay)| relay != local_id));
+        let Some(local_index) = nodes.iter().position(|node| node.id == local_id) else { return };
+        let find_corner = |row_index: usize, column_index: usize| {
+            let node = nodes.get(row_index - row_index % width + column_index % width)?;
+            (node.state == NodeState::Up).then_some(node.id)
+        };
+        for (index, node) in nodes.iter().enumerate() {
+            if index / width != local_index / width && index % width != local_index % width {
+                let mut relays = [find_corner(local_index, index), find_corner(index, local_index)];
+                relays.rotate_left(usize::from((index < local_index) == ((index + local_index) % 2 == 0)));
+                self.relays.insert(node.id, relays);
+            }
         }
     }
 
@@ -42,7 +51,43 @@ impl Grid {
         self.width
     }
 
-    pub fn get_relay(&self, node_id: NodeId) -> Option<NodeId> {
-        self.relays.get(&node_id).copied()
+    pub fn list_relays(&self, node_id: NodeId) -> impl Iterator<Item = NodeId> {
+        self.relays.get(&node_id).into_iter().flatten().flatten().copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coppicedb_protocol::NodeRecord;
+
+    #[test]
+    fn test_two_nodes_prefer_the_same_common_neighbour() {
+        let create_node = |id| NodeRecord {
+            id,
+            peer_address: "".into(),
+            api_url: String::new(),
+            machine: String::new(),
+            zone: String::new(),
+            thread_count: 1,
+            state: NodeState::Up,
+        };
+        let nodes = (0..47).map(NodeId).map(|id| (id, create_node(id))).collect();
+        let map = ClusterMap { version: 1, nodes, ..ClusterMap::default() };
+        let mut grids: Vec<Grid> = map.nodes.keys().map(|_| Grid::default()).collect();
+        grids.iter_mut().zip(map.nodes.keys()).for_each(|(grid, &id)| grid.apply_map(&map, id, MonotonicTime(0)));
+        let get_relay = |from: NodeId, to: NodeId| grids[from.0 as usize].list_relays(to).next();
+        for &from in map.nodes.keys() {
+            let (neighbours, others): (Vec<_>, Vec<_>) =
+                map.nodes.keys().partition(|&&to| get_relay(from, to).is_none());
+            assert!(neighbours.len() <= 13, "from={from}, neighbours={neighbours:?}");
+            for to in others {
+                let relay = get_relay(from, to).unwrap();
+                assert_eq!(
+                    [get_relay(to, from), get_relay(from, relay), get_relay(relay, to)],
+                    [Some(relay), None, None]
+                );
+            }
+        }
     }
 }

@@ -134,8 +134,6 @@ pub struct PeerCounters {
     pub holding_turn_count: u64,
     /// Frames that this node sent through the grid.
     pub grid_frame_count: u64,
-    /// Those that their relay returned.
-    pub returned_frame_count: u64,
 }
 
 /// Counters since the node was opened, and current sizes.

@@ -3,9 +3,10 @@
 //! A peer that closes its connection, or leaves a request unanswered, is probed directly and then through possible
 //! relays. The first relay that returns a probe becomes the detour, until a direct probe returns.
 //!
-//! Invariants: a frame takes one path and is never sent again, so it arrives at most once. A relay forwards only on its
-//! direct connection, so no frame takes more than two hops. A peer without traffic is not probed.
+//! Invariants: a frame takes one path and is never sent again, so it arrives at most once. A detour uses only direct
+//! connections and a hop of the grid at most a detour, so no frame takes more than four. A peer without traffic is not probed.
 
+use crate::frame::RelayPurpose;
 use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId, NodeState};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::time::Duration;
@@ -21,8 +22,13 @@ const MIN_PROBE_ROUND_COUNT: u32 = 4;
 
 /// No try waits longer for its reply, so the loss of an older frame does not matter.
 const GRID_FRAME_LIFETIME: Duration = Duration::from_secs(3);
-/// After a loss in the grid, a peer's frames go directly for this long.
-const GRID_AVOIDANCE: Duration = Duration::from_secs(60);
+/// A relay of the grid that has lost a peer's frames gets no more of them for this long.
+const GRID_AVOIDANCE: Duration = Duration::from_secs(10);
+/// The reply timeout grows by this multiple of the recent round trips of probes, which shrinks by `ROUND_TRIP_DECAY` at
+/// each check. An overloaded peer then does not look unreachable.
+const ROUND_TRIP_FACTOR: u32 = 4;
+const ROUND_TRIP_DECAY: f64 = 0.995;
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 
 /// What the node must do for a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +46,8 @@ struct Link {
     detour: Option<NodeId>,
     /// A frame has arrived on the direct connection since it last closed.
     is_connected: bool,
+    /// The peer's latest frame came through the grid, so the peer does not watch this link for its replies.
+    is_unwatched: bool,
     /// When the oldest frame that awaits a reply is overdue.
     reply_due_at: Option<MonotonicTime>,
     /// The number of rounds of probes since the current path came into doubt.
@@ -49,9 +57,10 @@ struct Link {
     has_traffic: bool,
     /// Until then, a frame that took a detour is older than the last direct probe, and its detour is not adopted.
     keeps_direct_until: MonotonicTime,
-    /// The relays of the latest frames that were sent and received through the grid, and when.
-    grid_relays: [Option<(NodeId, MonotonicTime)>; 2],
-    avoids_grid_until: MonotonicTime,
+    /// The relay of the latest frame that was sent through the grid, and when.
+    grid_relay: Option<(NodeId, MonotonicTime)>,
+    /// The last relay of the grid that lost frames, and when.
+    failed_grid_relay: Option<(NodeId, MonotonicTime)>,
     /// The nodes whose frames were forwarded on this link since its last failure.
     origins: FxHashSet<NodeId>,
 }
@@ -63,6 +72,7 @@ pub(crate) struct Links {
     node_id: NodeId,
     links: FxHashMap<NodeId, Link>,
     reply_timeout: Duration,
+    average_round_trip: Duration,
     next_check_at: MonotonicTime,
     rng: fastrand::Rng,
 }
@@ -75,6 +85,7 @@ impl Links {
             node_id,
             links: FxHashMap::default(),
             reply_timeout: BASE_REPLY_TIMEOUT,
+            average_round_trip: Duration::ZERO,
             next_check_at: MonotonicTime::default(),
             rng: fastrand::Rng::with_seed(seed),
         }
@@ -98,17 +109,19 @@ impl Links {
     ) -> Option<NodeId> {
         let link = self.links.entry(node_id).or_default();
         link.has_traffic = true;
+        let reply_delay = reply_delay.or(link.is_unwatched.then_some(Duration::ZERO));
         if let Some(due) = reply_delay.map(|delay| now + delay + self.reply_timeout) {
             link.reply_due_at = Some(link.reply_due_at.map_or(due, |previous| previous.min(due)));
         }
         link.detour
     }
 
-    /// Records a frame from `node_id`, on any path. It does not show that frames for that node arrive.
-    pub fn observe_frame(&mut self, node_id: NodeId, is_direct: bool) {
+    /// Records a frame from `node_id`. It does not show that frames for that node arrive.
+    pub fn observe_frame(&mut self, node_id: NodeId, purpose: Option<RelayPurpose>) {
         let link = self.links.entry(node_id).or_default();
-        link.is_connected |= is_direct;
-        if link.probe_round_count.is_none() {
+        link.is_connected |= purpose.is_none();
+        link.is_unwatched = matches!(purpose, Some(RelayPurpose::Grid { .. }));
+        if link.probe_round_count.is_none() && !link.is_unwatched {
             link.reply_due_at = None;
         }
     }
@@ -117,25 +130,23 @@ impl Links {
         self.links.get(&node_id).is_some_and(|link| link.is_connected)
     }
 
-    /// Returns whether a frame for `node_id` may go through its grid relay, and records that it does.
-    pub fn use_grid_relay(&mut self, node_id: NodeId, relay: NodeId, now: MonotonicTime) -> bool {
-        let is_relay_usable = self.links.get(&relay).is_none_or(Link::is_direct);
-        let link = self.links.entry(node_id).or_default();
-        let is_usable = is_relay_usable && link.is_direct() && now >= link.avoids_grid_until;
-        if is_usable {
-            link.grid_relays[0] = Some((relay, now));
-        }
-        is_usable
-    }
-
-    /// Keeps the frames for `node_id` off the grid for a while.
-    pub fn avoid_grid(&mut self, node_id: NodeId, now: MonotonicTime) {
-        self.links.entry(node_id).or_default().avoids_grid_until = now + GRID_AVOIDANCE;
-    }
-
-    /// Records that a frame of `node_id` came through `relay`, which is not its detour.
-    pub fn observe_grid_frame(&mut self, node_id: NodeId, relay: NodeId, now: MonotonicTime) {
-        self.links.entry(node_id).or_default().grid_relays[1] = Some((relay, now));
+    /// Returns the first of `relays` that works for `node_id`, and records that a frame goes through it.
+    pub fn choose_grid_relay(
+        &mut self,
+        node_id: NodeId,
+        mut relays: impl Iterator<Item = NodeId>,
+        now: MonotonicTime,
+    ) -> Option<NodeId> {
+        let failure = self.links.entry(node_id).or_default().failed_grid_relay;
+        let failed_relay = failure.filter(|&(_, failed_at)| now - failed_at < GRID_AVOIDANCE).map(|(relay, _)| relay);
+        let relay = relays.find(|&relay| {
+            let link = self.links.entry(relay).or_default();
+            // A relay that is passed over must still be probed, or it would never be used again.
+            link.has_traffic = true;
+            Some(relay) != failed_relay && link.probe_round_count.is_none_or(|count| count <= 1)
+        })?;
+        self.links.entry(node_id).or_default().grid_relay = Some((relay, now));
+        Some(relay)
     }
 
     /// Records that a frame of `origin` is forwarded to `node_id`.
@@ -165,6 +176,9 @@ impl Links {
         round_trip: Duration,
         now: MonotonicTime,
     ) -> bool {
+        if relay.is_none() {
+            self.average_round_trip = (self.average_round_trip * 7 + round_trip.min(MAX_ROUND_TRIP)) / 8;
+        }
         let is_relay_reachable = relay.is_none_or(|relay| self.get_detour(relay).is_none());
         let link = self.links.entry(node_id).or_default();
         match relay {
@@ -197,19 +211,20 @@ impl Links {
         let is_direct = link.detour.is_none();
         if is_direct {
             link.begin_doubt(now);
+            self.fail_direct_path(node_id, now);
         }
-        self.fail_direct_path(node_id, now);
         is_direct
     }
 
-    /// Handles the report of `relay` that it may have lost frames for `node_id`.
-    pub fn observe_relay_loss(&mut self, node_id: NodeId, relay: NodeId, now: MonotonicTime) {
-        let Some(link) = self.links.get_mut(&node_id).filter(|link| link.uses_relay(relay, now)) else { return };
+    /// Notes that frames for `node_id` may have been lost at `relay`. Returns whether any recent one went there.
+    pub fn observe_relay_loss(&mut self, node_id: NodeId, relay: NodeId, now: MonotonicTime) -> bool {
+        let Some(link) = self.links.get_mut(&node_id).filter(|link| link.uses_relay(relay, now)) else { return false };
         if link.detour.take_if(|detour| *detour == relay).is_some() {
             link.begin_doubt(now);
+            self.events.extend(link.origins.drain().map(|origin| LinkEvent::ReportLoss { origin, node_id }));
         }
-        (link.grid_relays, link.avoids_grid_until) = (Default::default(), now + GRID_AVOIDANCE);
-        self.events.push(LinkEvent::FramesLost(node_id));
+        (link.grid_relay, link.failed_grid_relay) = (None, Some((relay, now)));
+        true
     }
 
     /// Sends the probes that are due. It needs no timer of its own, since a node has a turn at each heartbeat.
@@ -218,7 +233,10 @@ impl Links {
             return;
         }
         self.next_check_at = now + CHECK_INTERVAL;
-        self.reply_timeout = BASE_REPLY_TIMEOUT + REPLY_TIMEOUT_PER_NODE * map.nodes.len() as u32;
+        self.average_round_trip = self.average_round_trip.mul_f64(ROUND_TRIP_DECAY);
+        self.reply_timeout = BASE_REPLY_TIMEOUT
+            + REPLY_TIMEOUT_PER_NODE * map.nodes.len() as u32
+            + self.average_round_trip * ROUND_TRIP_FACTOR;
         let mut due_node_ids = Vec::new();
         for (&node_id, link) in &mut self.links {
             if link.reply_due_at.is_some_and(|due| due <= now) {
@@ -285,13 +303,14 @@ impl Links {
         self.fail_direct_path(node_id, now);
     }
 
-    /// Reports the loss of the relayed frames, in either role, that used the direct connection to `node_id`.
+    /// Reports the loss of the relayed frames, in either role, that were sent to `node_id`.
     fn fail_direct_path(&mut self, node_id: NodeId, now: MonotonicTime) {
         let origins = std::mem::take(&mut self.links.entry(node_id).or_default().origins);
         self.events.extend(origins.into_iter().map(|origin| LinkEvent::ReportLoss { origin, node_id }));
         let relayed_links = self.links.iter().filter(|(_, link)| link.uses_relay(node_id, now));
         for relayed_node_id in relayed_links.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.observe_relay_loss(relayed_node_id, node_id, now);
+            self.events.push(LinkEvent::FramesLost(relayed_node_id));
         }
     }
 }
@@ -302,9 +321,8 @@ impl Link {
     }
 
     fn uses_relay(&self, relay: NodeId, now: MonotonicTime) -> bool {
-        let is_recent_use =
-            |&(id, used_at): &(NodeId, MonotonicTime)| id == relay && now - used_at < GRID_FRAME_LIFETIME;
-        self.detour == Some(relay) || self.grid_relays.iter().flatten().any(is_recent_use)
+        let is_recent_use = |(id, used_at)| id == relay && now - used_at < GRID_FRAME_LIFETIME;
+        self.detour == Some(relay) || self.grid_relay.is_some_and(is_recent_use)
     }
 
     fn begin_doubt(&mut self, now: MonotonicTime) {

@@ -73,9 +73,15 @@ impl ReceivedFrame {
     fn queue_frame(&mut self, from: &PeerAddress, frame: &[u8], relay: Option<Relay>) -> Option<()> {
         let (header, messages) = Header::read_from(frame)?;
         self.inputs.push(Input::Header(from.clone(), header, relay));
+        // Only a hop of the grid can itself take a detour, which bounds the recursion.
+        let may_contain = |purpose| {
+            relay.is_none_or(|relay| {
+                relay.purpose == RelayPurpose::Detour && matches!(purpose, RelayPurpose::Grid { .. })
+            })
+        };
         let mut forwarded_frames = Vec::new();
         let queue_message = |message| match message {
-            Message::Link(LinkMessage::Forwarded { origin, purpose, frame }) if relay.is_none() => {
+            Message::Link(LinkMessage::Forwarded { origin, purpose, frame }) if may_contain(purpose) => {
                 forwarded_frames.push((origin, frame, Relay { node_id: header.sender, purpose }));
             }
             message => self.inputs.push(Input::Message(message)),
@@ -370,7 +376,7 @@ impl Node {
             return Sender::Foreign;
         }
         self.clock.observe_timestamp(header.clock);
-        if self.peers.observe_header(address, header, relay.is_none(), self.now) {
+        if self.peers.observe_header(address, header, relay.map(|relay| relay.purpose), self.now) {
             self.run_router(|router, context| router.handle_disconnect(context, node_id));
         }
         self.router.observe_frame(node_id);
@@ -380,12 +386,10 @@ impl Node {
         if header.receiver != self.get_node_id() {
             return Sender::Misdirected(node_id);
         }
-        match relay.map(|relay| (relay.node_id, relay.purpose)) {
-            Some((relay, RelayPurpose::Detour)) => self.peers.links.adopt_detour(node_id, relay, self.now),
-            Some((relay, RelayPurpose::Grid)) => self.peers.links.observe_grid_frame(node_id, relay, self.now),
-            Some((_, RelayPurpose::Probe)) | None => {}
+        if let Some(relay) = relay.filter(|relay| relay.purpose == RelayPurpose::Detour) {
+            self.peers.links.adopt_detour(node_id, relay.node_id, self.now);
+            self.handle_link_events();
         }
-        self.handle_link_events();
         Sender::Member(node_id)
     }
 
@@ -425,9 +429,13 @@ impl Node {
         let Sender::Member(node_id) = sender else { return };
         let Self { peers, map, now, .. } = self;
         match (message, relay) {
-            (LinkMessage::Forward { purpose, frame }, None) => peers.forward_frame(map, node_id, purpose, frame),
-            (LinkMessage::ForwardFailed(receiver), None) => peers.links.observe_relay_loss(receiver, node_id, *now),
-            (LinkMessage::Returned(frame), _) => peers.resend_frame(frame),
+            (LinkMessage::Forward { purpose, frame }, _) => peers.forward_frame(map, node_id, purpose, frame),
+            (LinkMessage::ForwardFailed(receiver), _) => {
+                // The receiver has probably stopped, which a node without a connection to it learns in no other way.
+                if peers.links.observe_relay_loss(receiver, node_id, *now) {
+                    self.run_router(|router, context| router.handle_disconnect(context, receiver));
+                }
+            }
             (LinkMessage::Probe(sent_at), _) => {
                 peers.send_link_message(map, node_id, relay, LinkMessage::ProbeReply(sent_at));
             }
@@ -437,7 +445,7 @@ impl Node {
                 }
             }
             (LinkMessage::DetourEnded, None) => drop(peers.links.restore_direct_path(node_id, *now)),
-            (LinkMessage::Forwarded { .. }, _) | (_, Some(_)) => {}
+            (LinkMessage::Forwarded { .. } | LinkMessage::DetourEnded, _) => {}
         }
         self.handle_link_events();
     }
@@ -450,7 +458,7 @@ impl Node {
                     self.peers.send_link_message(&self.map, node_id, relay, LinkMessage::Probe(self.now));
                 }
                 LinkEvent::ReportLoss { origin, node_id } => {
-                    self.peers.send_link_message(&self.map, origin, None, LinkMessage::ForwardFailed(node_id));
+                    self.peers.send_message(&self.map, origin, Message::Link(LinkMessage::ForwardFailed(node_id)));
                 }
                 LinkEvent::FramesLost(node_id) => {
                     self.run_router(|router, context| router.handle_lost_frames(context, node_id));

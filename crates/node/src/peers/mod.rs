@@ -7,7 +7,7 @@
 mod relaying;
 
 use crate::batching::{Batching, TransitBaseline};
-use crate::frame::{Deadline, HEADER_BYTES, Header, LinkMessage, Message, get_background_delay};
+use crate::frame::{Deadline, HEADER_BYTES, Header, LinkMessage, Message, RelayPurpose, get_background_delay};
 use crate::grid::Grid;
 use crate::links::Links;
 use crate::{BatchingConfig, PeerCounters};
@@ -69,6 +69,8 @@ struct Frame {
     message_count: usize,
     /// It is never held or sent through the grid, since every request of a group waits for its Raft messages.
     has_replica_message: bool,
+    /// It is a hop of other frames, so it does not go through the grid itself.
+    has_link_message: bool,
     /// It leaves with the next batch.
     is_urgent: bool,
     /// When it leaves at the latest, if it was opened by a message that can wait.
@@ -156,16 +158,16 @@ impl Peers {
         &mut self,
         address: PeerAddress,
         header: &Header,
-        is_direct: bool,
+        purpose: Option<RelayPurpose>,
         now: MonotonicTime,
     ) -> bool {
-        self.links.observe_frame(header.sender, is_direct);
+        self.links.observe_frame(header.sender, purpose);
         let peer = self.peers.entry(header.sender).or_insert_with(|| Peer::new(address.clone()));
         (peer.address, peer.is_disconnected) = (address, false);
         let reading = ClockReading { incarnation: header.incarnation, remote_time: header.sent_at, received_at: now };
         let previous_incarnation = peer.reading.replace(reading).map(|previous| previous.incarnation);
         peer.baseline.take_if(|_| previous_incarnation != Some(header.incarnation));
-        if is_direct {
+        if purpose.is_none() {
             peer.baseline = Some(self.batching.observe_frame(peer.baseline, header.sent_at, now));
         }
         previous_incarnation.is_some_and(|incarnation| incarnation != header.incarnation)
@@ -265,6 +267,7 @@ impl Peers {
         frame.reply_delay = frame.reply_delay.into_iter().chain(message.get_reply_delay()).min();
         frame.message_count += 1;
         frame.has_replica_message |= matches!(message, Message::Replica(_));
+        frame.has_link_message |= matches!(message, Message::Link(_));
         if path == Path::Direct {
             frame.path = path;
         }

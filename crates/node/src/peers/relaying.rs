@@ -1,9 +1,10 @@
 //! Completes a turn's frames, and passes on those of other nodes.
 //!
-//! Invariant: a frame that a relay returns has not been forwarded, so its sender may send it on another path.
+//! Invariant: a relay passes a frame on unchanged and at most once.
 
 use super::{Frame, Path, Peers};
 use crate::frame::{Header, LinkMessage, Message, RelayPurpose};
+use crate::links::Links;
 use bytes::Bytes;
 use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId, PeerAddress};
 use std::time::Duration;
@@ -13,7 +14,7 @@ const MAX_GRID_FRAME_BYTES: usize = 32 << 10;
 
 impl Frame {
     fn is_relayable(&self) -> bool {
-        self.path == Path::Current && !self.has_replica_message
+        self.path == Path::Current && !self.has_replica_message && !self.has_link_message
     }
 
     fn is_small_and_relayable(&self) -> bool {
@@ -22,39 +23,23 @@ impl Frame {
 }
 
 impl Peers {
-    /// Passes a frame of `origin` on to its receiver, or returns it. A relay therefore queues no more for a peer than
-    /// its backlog limit.
+    /// Passes a frame of `origin` on to its receiver, or tells `origin` that it is dropped. A relay therefore queues no
+    /// more for a peer than its backlog limit.
     pub fn forward_frame(&mut self, map: &ClusterMap, origin: NodeId, purpose: RelayPurpose, frame: Bytes) {
         let Some((Header { receiver, .. }, _)) = Header::read_from(&frame) else { return };
         let Some(origin_address) = self.peers.get(&origin).map(|peer| peer.address.clone()) else { return };
-        let message = LinkMessage::Forwarded { origin: origin_address, purpose, frame: frame.clone() };
-        let is_reachable =
-            receiver != self.node_id && self.links.get_detour(receiver).is_none() && !self.is_backlogged(receiver);
+        let message = LinkMessage::Forwarded { origin: origin_address, purpose, frame };
+        let is_sent = receiver != self.node_id
+            && !self.is_backlogged(receiver)
+            && self.send_relay_message(map, receiver, purpose, message);
         if purpose == RelayPurpose::Probe {
-            if is_reachable {
-                self.send_link_message(map, receiver, None, message);
-            }
-        } else if is_reachable && self.append_link_message(map, receiver, message) {
+            return;
+        }
+        if is_sent {
             self.links.observe_forward(origin, receiver);
             self.counters.forwarded_frame_count += 1;
-        } else if purpose == RelayPurpose::Grid && !self.is_backlogged(origin) {
-            self.send_message(map, origin, Message::Link(LinkMessage::Returned(frame)));
         } else {
-            self.send_link_message(map, origin, None, LinkMessage::ForwardFailed(receiver));
-        }
-    }
-
-    /// Sends a frame that its grid relay could not forward on the current path.
-    pub fn resend_frame(&mut self, bytes: Bytes) {
-        let Some((Header { receiver, incarnation, .. }, _)) = Header::read_from(&bytes) else { return };
-        if let Some(peer) = self.peers.get(&receiver).filter(|_| incarnation == self.incarnation) {
-            self.links.avoid_grid(receiver, self.now);
-            self.counters.returned_frame_count += 1;
-            self.closed_frames.push((
-                receiver,
-                peer.address.clone(),
-                Frame { bytes: bytes.into(), ..Frame::default() },
-            ));
+            self.send_message(map, origin, Message::Link(LinkMessage::ForwardFailed(receiver)));
         }
     }
 
@@ -71,16 +56,15 @@ impl Peers {
         let is_batch_due = !self.pending_node_ids.is_empty() && self.batching.start_batch(map.nodes.len(), self.now);
         let uses_grid = is_batch_due && self.should_use_grid(map);
         // Frames that are relayed close first, so that each joins the open frame of its relay.
-        self.close_relayed_frames(uses_grid, is_batch_due && self.batching.is_sparse(map.nodes.len()));
-        self.write_frames(map, header, frames);
-        self.pending_node_ids.retain(|&node_id| {
-            let Some(peer) = self.peers.get_mut(&node_id).filter(|peer| !peer.frame.bytes.is_empty()) else {
-                return false;
-            };
-            let is_due = is_batch_due || peer.frame.has_replica_message;
-            self.closed_frames.extend(is_due.then(|| peer.take_frame(node_id)));
-            !is_due
+        if is_batch_due && (uses_grid || self.batching.is_sparse(map.nodes.len())) {
+            self.close_grid_frames(uses_grid, self.batching.is_sparse(map.nodes.len()));
+            self.write_frames(map, header, frames);
+        }
+        self.close_frames(|links, node_id, frame| {
+            (frame.path == Path::Current && links.get_detour(node_id).is_some()).then_some(Path::Current)
         });
+        self.write_frames(map, header, frames);
+        self.close_frames(|_, _, frame| (is_batch_due || frame.has_replica_message).then_some(frame.path));
         self.counters.holding_turn_count += u64::from(!self.pending_node_ids.is_empty());
         self.write_frames(map, header, frames);
     }
@@ -97,7 +81,7 @@ impl Peers {
             return false;
         }
         self.grid.apply_map(map, self.node_id, self.now);
-        let node_ids = self.pending_node_ids.iter().filter(|&&node_id| self.grid.get_relay(node_id).is_some());
+        let node_ids = self.pending_node_ids.iter().filter(|&&node_id| self.grid.list_relays(node_id).next().is_some());
         let frames = node_ids.filter_map(|node_id| self.peers.get(node_id)).map(|peer| &peer.frame);
         let frames = frames.filter(|frame| frame.is_small_and_relayable());
         let (frame_count, message_count) =
@@ -106,20 +90,26 @@ impl Peers {
     }
 
     /// With `avoids_dials`, a frame for a node without a connection takes the grid at any load and size.
-    fn close_relayed_frames(&mut self, uses_grid: bool, avoids_dials: bool) {
+    fn close_grid_frames(&mut self, is_cheaper: bool, avoids_dials: bool) {
+        let (grid, now) = (std::mem::take(&mut self.grid), self.now);
+        self.close_frames(|links, node_id, frame| {
+            let prefers_grid = (is_cheaper && frame.is_small_and_relayable())
+                || (avoids_dials && frame.is_relayable() && !links.is_connected(node_id));
+            prefers_grid
+                .then(|| links.choose_grid_relay(node_id, grid.list_relays(node_id), now))
+                .flatten()
+                .map(Path::Grid)
+        });
+        self.grid = grid;
+    }
+
+    /// Closes the pending frames for which `choose_path` returns a path.
+    fn close_frames(&mut self, mut choose_path: impl FnMut(&mut Links, NodeId, &Frame) -> Option<Path>) {
         self.pending_node_ids.retain(|&node_id| {
-            let Some(peer) = self.peers.get_mut(&node_id).filter(|peer| !peer.frame.bytes.is_empty()) else {
-                return false;
-            };
-            let prefers_grid = (uses_grid && peer.frame.is_small_and_relayable())
-                || (avoids_dials && peer.frame.is_relayable() && !self.links.is_connected(node_id));
-            let grid_relay = prefers_grid.then(|| self.grid.get_relay(node_id)).flatten();
-            if let Some(relay) = grid_relay.filter(|&relay| self.links.use_grid_relay(node_id, relay, self.now)) {
-                peer.frame.path = Path::Grid(relay);
-                self.counters.grid_frame_count += 1;
-            } else if peer.frame.path == Path::Direct || self.links.get_detour(node_id).is_none() {
-                return true;
-            }
+            let peer = self.peers.get_mut(&node_id).filter(|peer| !peer.frame.bytes.is_empty());
+            let Some(peer) = peer else { return false };
+            let Some(path) = choose_path(&mut self.links, node_id, &peer.frame) else { return true };
+            peer.frame.path = path;
             self.closed_frames.push(peer.take_frame(node_id));
             false
         });
@@ -140,24 +130,38 @@ impl Peers {
             let detour = is_traffic.then(|| self.links.observe_send(receiver, reply_delay, self.now)).flatten();
             let (relay, purpose) = match (path, detour) {
                 (Path::Current, Some(relay)) => (relay, RelayPurpose::Detour),
-                (Path::Grid(relay), _) => (relay, RelayPurpose::Grid),
+                (Path::Grid(relay), _) => {
+                    self.counters.grid_frame_count += 1;
+                    (relay, RelayPurpose::Grid { needs_reply: reply_delay.is_some() })
+                }
                 (Path::Fixed(Some(relay)), _) => (relay, RelayPurpose::Probe),
                 (Path::Current | Path::Direct | Path::Fixed(None), _) => {
                     frames.push((address.clone(), bytes));
                     continue;
                 }
             };
-            let message = LinkMessage::Forward { purpose, frame: bytes.into() };
-            if purpose != RelayPurpose::Probe {
-                self.append_link_message(map, relay, message);
-            } else if self.links.get_detour(relay).is_none() {
-                self.send_link_message(map, relay, None, message);
-            }
+            self.send_relay_message(map, relay, purpose, LinkMessage::Forward { purpose, frame: bytes.into() });
         }
         self.closed_frames.clear();
     }
 
-    fn append_link_message(&mut self, map: &ClusterMap, node_id: NodeId, message: LinkMessage) -> bool {
-        self.append_message(map, node_id, Path::Direct, Duration::ZERO, |_| Message::<()>::Link(message))
+    /// Queues one hop of a relayed frame. Returns whether there is a path for it.
+    fn send_relay_message(
+        &mut self,
+        map: &ClusterMap,
+        node_id: NodeId,
+        purpose: RelayPurpose,
+        message: LinkMessage,
+    ) -> bool {
+        let path = match purpose {
+            RelayPurpose::Grid { .. } => Path::Current,
+            _ if self.links.get_detour(node_id).is_some() => return false,
+            RelayPurpose::Detour => Path::Direct,
+            RelayPurpose::Probe => {
+                self.send_link_message(map, node_id, None, message);
+                return true;
+            }
+        };
+        self.append_message(map, node_id, path, Duration::ZERO, |_| Message::<()>::Link(message))
     }
 }

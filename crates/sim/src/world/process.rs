@@ -166,7 +166,6 @@ impl Process {
             ("frame forwarded", metrics.peers.forwarded_frame_count),
             ("frames held", metrics.peers.holding_turn_count),
             ("frame sent through the grid", metrics.peers.grid_frame_count),
-            ("frame returned by its grid relay", metrics.peers.returned_frame_count),
             ("prefetch", metrics.storage.prefetch_count),
             ("scan from the cache", metrics.storage.cached_scan_count),
             ("checkpoint", metrics.storage.checkpoint_count),
