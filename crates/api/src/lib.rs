@@ -10,7 +10,6 @@ mod credentials;
 mod error;
 mod expiry;
 mod large_requests;
-pub mod locked_cell;
 mod message;
 mod operations;
 mod server;

@@ -5,12 +5,12 @@
 use crate::authentication::{Verifier, check_local_origin};
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::large_requests::WRITE_CAPACITY_BYTES;
-use crate::locked_cell::{LockedCell as Cell, PerThread};
 use crate::message::{JSON_CONTENT_TYPE, Request, ResponseBuffer};
 use crate::operations::execute_operation;
 use crate::sigv4::compute_digest;
 use crate::table_cache::TableCache;
 use crate::{Backend, CredentialStore, Operation, OtherRequest};
+use std::cell::{Cell, RefCell};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
@@ -63,8 +63,8 @@ impl ServerConfig {
 pub struct Server<B> {
     pub(crate) backend: B,
     pub(crate) config: ServerConfig,
-    pub(crate) table_cache: PerThread<TableCache>,
-    verifier: Option<PerThread<Verifier>>,
+    pub(crate) table_cache: RefCell<TableCache>,
+    verifier: Option<RefCell<Verifier>>,
     /// Starts at a random value, so that ids are unique across threads and processes.
     id_counter: Cell<u128>,
     latest_request_at: Cell<Instant>,
@@ -82,9 +82,9 @@ impl<B: Backend> Server<B> {
         getrandom::fill(&mut seed).expect("the operating system provides random bytes");
         Self {
             backend,
-            verifier: config.credentials.clone().map(|store| PerThread::new(|| Verifier::new(store.clone()))),
+            verifier: config.credentials.clone().map(|store| RefCell::new(Verifier::new(store))),
             config,
-            table_cache: PerThread::new(Default::default),
+            table_cache: RefCell::default(),
             id_counter: Cell::new(u128::from_le_bytes(seed)),
             latest_request_at: Cell::new(Instant::now()),
             resumed_at: Cell::new(Instant::now()),
@@ -126,9 +126,7 @@ impl<B: Backend> Server<B> {
     }
 
     pub(crate) fn generate_unique_id(&self) -> u128 {
-        let mut counter = self.id_counter.borrow_mut();
-        *counter = counter.wrapping_add(1);
-        xxhash_rust::xxh3::xxh3_128(&counter.to_le_bytes())
+        xxhash_rust::xxh3::xxh3_128(&self.id_counter.replace(self.id_counter.get().wrapping_add(1)).to_le_bytes())
     }
 
     /// Leaves the response to `request` in `response`.
@@ -186,7 +184,7 @@ impl<B: Backend> Server<B> {
     /// Checks all that can be checked without the body, which decides whether a large one is buffered.
     pub(crate) fn check_request_head(&self, request: &Request<'_>) -> ApiResult {
         match &self.verifier {
-            Some(verifier) => verifier.borrow_mut().check_head(request, SystemTime::now()),
+            Some(verifier) => verifier.borrow().check_head(request, SystemTime::now()),
             None => check_local_origin(request),
         }
     }

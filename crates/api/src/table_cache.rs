@@ -7,7 +7,7 @@ use crate::error::{ApiError, ApiResult};
 use coppicedb_model::{KeySchema, TableId};
 use coppicedb_protocol::TableRecord;
 use rustc_hash::FxHashMap;
-use std::sync::Arc;
+use std::rc::Rc;
 
 /// The immutable properties of a table. Each thread has a copy, so that no reference count is shared.
 pub(crate) struct Table {
@@ -19,12 +19,12 @@ pub(crate) struct Table {
 #[derive(Default)]
 pub(crate) struct TableCache {
     map_version: u64,
-    tables: FxHashMap<Box<str>, Arc<Table>>,
+    tables: FxHashMap<Box<str>, Rc<Table>>,
 }
 
 impl TableCache {
     /// Returns the table called `name`, if this thread or the node's cluster map knows it.
-    pub fn find_table(&mut self, backend: &impl Backend, name: &str) -> Option<Arc<Table>> {
+    pub fn find_table(&mut self, backend: &impl Backend, name: &str) -> Option<Rc<Table>> {
         let map_version = backend.get_map_version();
         if self.map_version != map_version {
             self.map_version = map_version;
@@ -38,11 +38,11 @@ impl TableCache {
     }
 
     /// Caches a table until the map changes. Returns `None` for a table that clients cannot use.
-    pub fn insert_table(&mut self, record: &TableRecord) -> Option<Arc<Table>> {
+    pub fn insert_table(&mut self, record: &TableRecord) -> Option<Rc<Table>> {
         if record.is_deleting || record.id == TableId::LEDGER {
             return None;
         }
-        let table = Arc::new(Table { id: record.id, name: record.name.clone(), key_schema: record.key_schema.clone() });
+        let table = Rc::new(Table { id: record.id, name: record.name.clone(), key_schema: record.key_schema.clone() });
         self.tables.insert(record.name.as_str().into(), table.clone());
         Some(table)
     }

@@ -11,7 +11,7 @@ use crate::{Backend, Server};
 use coppicedb_model::{Item, Key, TableId};
 use coppicedb_protocol::{CallIdentity, CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, TableRecord};
 use smallvec::SmallVec;
-use std::{sync::Arc, time::Duration};
+use std::{rc::Rc, sync::Arc, time::Duration};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
@@ -40,7 +40,7 @@ impl Usage {
 }
 
 struct UsedTable {
-    table: Arc<Table>,
+    table: Rc<Table>,
     consumed_half_units: usize,
 }
 
@@ -96,7 +96,7 @@ impl<'a, B: Backend> Call<'a, B> {
     }
 
     /// Returns the table with the name or ARN `reference`.
-    pub async fn resolve_table(&mut self, reference: &str) -> ApiResult<Arc<Table>> {
+    pub async fn resolve_table(&mut self, reference: &str) -> ApiResult<Rc<Table>> {
         let name = parse_table_name("TableName", reference)?;
         if let Some(used) = self.used_tables.iter().find(|used| used.table.name == name) {
             return Ok(used.table.clone());
@@ -110,7 +110,7 @@ impl<'a, B: Backend> Call<'a, B> {
         Ok(table)
     }
 
-    async fn fetch_table(&self, name: &str) -> ApiResult<Arc<Table>> {
+    async fn fetch_table(&self, name: &str) -> ApiResult<Rc<Table>> {
         let record = self.fetch_record(name).await?;
         let table = self.server.table_cache.borrow_mut().insert_table(&record);
         if self.received_at.elapsed() > MAX_RESOLUTION_TIME {

@@ -3,14 +3,14 @@
 use super::backend::NodeBackend;
 use super::balancer::{BALANCE_INTERVAL, Balancer};
 use super::shared::SharedState;
-use super::spawn_local;
 use crate::process::get_open_file_limit;
 use coppicedb_api::{Server, ServerConfig};
 use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::sync::{Arc, atomic::Ordering};
-use std::{io, time::Duration};
+use std::{io, rc::Rc, time::Duration};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::spawn_local;
 use tokio::time::MissedTickBehavior;
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
@@ -49,16 +49,16 @@ impl ApiThread {
     pub fn spawn_tasks(mut self) {
         self.shared.api_threads[self.thread_index].runtime.get_or_init(|| tokio::runtime::Handle::current().metrics());
         let is_last_thread = self.thread_index + 1 == self.shared.api_threads.len();
-        let server = Arc::new(Server::new(NodeBackend::new(self.shared, self.thread_index), self.config));
-        let task_server = Arc::clone(&server);
+        let server = Rc::new(Server::new(NodeBackend::new(self.shared, self.thread_index), self.config));
+        let task_server = Rc::clone(&server);
         spawn_local(async move { task_server.get_backend().exchange_batches().await });
         if is_last_thread {
-            let task_server = Arc::clone(&server);
+            let task_server = Rc::clone(&server);
             spawn_local(async move { task_server.run_expiry().await });
         }
         spawn_local(async move {
             while let Some(ClientConnection { stream, permit, release_sender }) = self.connections.recv().await {
-                let (server, tls_acceptor) = (Arc::clone(&server), self.tls_acceptor.clone());
+                let (server, tls_acceptor) = (Rc::clone(&server), self.tls_acceptor.clone());
                 spawn_local(async move {
                     let result = serve_stream(&server, stream, tls_acceptor).await;
                     server.get_backend().get_thread_state().connection_count.fetch_sub(1, Ordering::Relaxed);

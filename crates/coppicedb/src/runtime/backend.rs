@@ -3,13 +3,13 @@
 use super::request_limit::RequestLimit;
 use super::routes;
 use super::shared::{ApiThreadState, CoreInput, RequestToken, SharedState};
-use coppicedb_api::locked_cell::{LockedCell as Cell, LockedCell as RefCell};
 use coppicedb_api::{Backend, Operation, OtherRequest, OtherResponse, TableStatistics};
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_model::TableId;
 use coppicedb_node::REQUEST_TIMEOUT;
 use coppicedb_protocol::{ClientError, ClientRequest, ClientResult, ClusterMap, MonotonicTime, NodeId, NodeState};
 use slab::Slab;
+use std::cell::{Cell, RefCell};
 use std::sync::{Arc, atomic::Ordering};
 use std::task::{Poll, Waker};
 use std::{future::poll_fn, ops::RangeInclusive, time::Duration};
@@ -81,7 +81,7 @@ impl NodeBackend {
         // On the core thread, the core loop is itself queued behind the connections that are ready.
         if self.thread_index == 0 || requests.len() >= MAX_BATCH_REQUEST_COUNT {
             self.shared.core_inputs.send_batch(&mut requests);
-        } else if let Some(waker) = self.exchange_waker.replace(None) {
+        } else if let Some(waker) = self.exchange_waker.take() {
             waker.wake();
         }
         async { receiver.await.unwrap_or(Err(ClientError::Unknown("the node is stopping"))) }
@@ -107,9 +107,8 @@ impl Backend for NodeBackend {
     }
 
     fn is_overloaded(&self, is_retry: bool) -> bool {
-        let count = self.replies.borrow_mut().len();
         self.shared.is_overloaded.load(Ordering::Relaxed)
-            || !self.request_limit.borrow_mut().admit_request(count, is_retry)
+            || !self.request_limit.borrow_mut().admit_request(self.replies.borrow().len(), is_retry)
     }
 
     fn should_release_connection(&self) -> bool {

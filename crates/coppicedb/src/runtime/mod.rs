@@ -26,7 +26,7 @@ mod request_limit;
 mod routes;
 mod shared;
 
-use crate::affinity::leave_reserved_cpu;
+use crate::affinity::{confine_thread, leave_reserved_cpu, reserve_core_cpu};
 use crate::options::{NodeAddresses, NodeOptions};
 use crate::process::lower_thread_priority;
 use anyhow::{Context, Result};
@@ -78,6 +78,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     let runtime_directory = options.shared.runtime_dir.clone();
     let runtime_directory = runtime_directory.unwrap_or_else(coppicedb_rocksdb::get_default_runtime_directory);
     let config = build_node_config(options, &addresses, memory_bytes);
+    let core_cpu = reserve_core_cpu(config.thread_count, options.listen.port());
     memory::retain_and_prefault_memory(memory_bytes)?;
     // The other eighths are for HTTP buffers, requests in flight and Raft entries.
     let opened = data_directory::open_storage(&options.data_dir, &runtime_directory, memory_bytes / 8 * 5)?;
@@ -85,12 +86,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     let parts = CoreParts { config, opened, peer_socket, cluster_key, server_config, tls_acceptor };
     let (started_sender, started_receiver) = oneshot::channel();
     let (exit_sender, exit_receiver) = oneshot::channel();
-    let workers = Builder::new_multi_thread()
-        .worker_threads(parts.config.thread_count as usize)
-        .thread_name("core")
-        .enable_all()
-        .build()?;
-    workers.spawn(AssertSend(Box::pin(tokio::task::unconstrained(async move {
+    spawn_runtime_thread("core".into(), async move || {
         let mut core_loop = match parts.start_core() {
             Ok((core_loop, started_core)) => {
                 started_sender.send(Ok(started_core)).ok();
@@ -98,10 +94,11 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
             }
             Err(error) => return drop(started_sender.send(Err(error))),
         };
+        confine_thread(core_cpu.as_ref());
         exit_sender.send(core_loop.run_turns().await).ok();
         // Dropping the node would close the store, which only delays the exit.
         std::future::pending().await
-    }))));
+    })?;
 
     create_runtime()?.block_on(async {
         let (shared, senders) = started_receiver.await??;
@@ -184,7 +181,7 @@ impl CoreParts {
     /// Recovers the node on the calling thread, and spawns the storage and API threads.
     fn start_core(self) -> Result<(CoreLoop, StartedCore)> {
         let Opened { storage, log_worker, checkpoint_worker, recovery } = self.opened;
-        let (peer_address, thread_count) = (self.config.peer_address.clone(), 1);
+        let (peer_address, thread_count) = (self.config.peer_address.clone(), self.config.thread_count as usize);
         let started_at = Instant::now();
         let unix_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let node = Node::open(self.config, storage, recovery, MonotonicTime::default(), unix_time, getrandom::u64()?)?;
@@ -206,7 +203,7 @@ impl CoreParts {
                     let transport = Transport::new(listener, address, cluster_key.as_ref())?;
                     let exchange = peer_loop::exchange_frames(transport, Arc::clone(&api_thread.shared));
                     // It is unconstrained because it must write to every peer.
-                    spawn_local(tokio::task::unconstrained(exchange));
+                    tokio::task::spawn_local(tokio::task::unconstrained(exchange));
                 }
                 api_thread.spawn_tasks();
                 Ok(())
@@ -224,23 +221,6 @@ impl CoreParts {
         }
         Ok((CoreLoop::new(node, storage_threads, Arc::clone(&shared)), (shared, senders)))
     }
-}
-
-struct AssertSend(std::pin::Pin<Box<dyn Future<Output = ()>>>);
-
-// SAFETY: in this experiment, all that tasks share is behind locks.
-unsafe impl Send for AssertSend {}
-
-impl Future for AssertSend {
-    type Output = ();
-
-    fn poll(mut self: std::pin::Pin<&mut Self>, context: &mut std::task::Context<'_>) -> std::task::Poll<()> {
-        self.0.as_mut().poll(context)
-    }
-}
-
-fn spawn_local(task: impl Future<Output = ()> + 'static) {
-    tokio::spawn(AssertSend(Box::pin(task)));
 }
 
 fn create_runtime() -> io::Result<LocalRuntime> {
