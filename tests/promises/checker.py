@@ -16,6 +16,7 @@ from pathlib import Path
 
 from history import History, Observation
 from record import Call, Write, get_item_key, get_key_kind, get_returned_items, load_calls
+from registers import check_registers
 from versions import find_deleters, order_versions
 
 RESOLUTION_LIMIT_SECONDS = 30
@@ -87,6 +88,8 @@ class Checker:
         self.check_conditions()
         for key in self.versions:
             self.check_recency(key)
+        for finding in check_registers(self.history, self.applied_ids):
+            self.assert_promise(*finding)
         self.check_serializability()
         self.check_responses()
         self.check_resolution()
@@ -98,7 +101,7 @@ class Checker:
         writes = self.history.writes_by_key[key]
         name = f"key={key}, {observation.call.format_name()}"
         is_known = all(write_id in writes and writes[write_id].kind != "check" for write_id in write_ids)
-        is_ordered = observation.version is not None or observation.item is None
+        is_ordered = observation.version is not None or observation.item is None or get_key_kind(key) == "register"
         self.assert_promise("P3", "items that show a committed state", is_known and is_ordered, name)
         if is_known and len(write_ids) != len(set(write_ids)):
             for write_id in (write_id for write_id, count in Counter(write_ids).items() if count > 1):
@@ -118,6 +121,10 @@ class Checker:
         final_ids = {key: set(observation.get_write_ids()) for key, observation in final_states.items()}
 
         def is_in_final_state(write: Write) -> bool:
+            if get_key_kind(write.key) == "slot":
+                return (final_states[write.key].version or 0) >= self.version_numbers[write.key, write.id]
+            if get_key_kind(write.key) == "register":
+                return bool(final_ids[write.key])
             if write.kind == "delete":
                 return not final_ids[write.key]
             return write.id in final_ids[write.key] or (write.kind == "create" and final_states[write.key].version == 2)
@@ -149,7 +156,8 @@ class Checker:
 
     def check_conditions(self) -> None:
         for key, writes in self.history.writes_by_key.items():
-            if deleter_ids := [deleter.id for deleter in find_deleters(self.history, key, self.applied_ids)[0]]:
+            deleter_ids = [deleter.id for deleter in find_deleters(self.history, key, self.applied_ids)[0]]
+            if deleter_ids and get_key_kind(key) == "object":
                 detail = f"key={key}, writes={deleter_ids}"
                 self.assert_promise("P4", "objects with one deleter", len(deleter_ids) == 1, detail)
             for write in writes.values():
@@ -177,13 +185,13 @@ class Checker:
         observations = self.history.observations[key]
         completions: list[list[Event]] = [[] for _ in range(len(self.versions[key]) + 1)]
         deadlines: list[list[Event]] = [[] for _ in completions]
-        for write_id in self.history.writes_by_key[key]:
+        for write_id in self.history.writes_by_key[key] if get_key_kind(key) != "register" else ():
             mutation, number = self.mutations[write_id], self.version_numbers.get((key, write_id))
             if mutation.acknowledgment and number:
                 call = mutation.acknowledgment
                 completions[number].append((call.client, call.get_end(), f"write={write_id}"))
             elif mutation.outcome == "unknown":
-                client, deadline = mutation.calls[0].client, max(call.get_apply_deadline() for call in mutation.calls)
+                client, deadline = mutation.calls[0].client, mutation.get_completion_time()
                 if number:
                     deadlines[number].append((client, deadline, f"write={write_id}"))
                 if any(deadline < other.call.get_start(client) < math.inf for other in observations):
@@ -194,6 +202,8 @@ class Checker:
                 call = observation.call
                 completions[observation.version].append((call.client, call.get_end(), call.format_name()))
                 self.verdicts["P2"].evidence["items from writes" if call.writes else f"{call.operation} items"] += 1
+                if get_key_kind(key) == "slot" and observation.version > 2:
+                    self.verdicts["P2"].evidence["of these, slots that were written three times or more"] += 1
         for promise, events in (("P2", completions), ("P7", deadlines)):
             for observation, description in self.find_missed_events(key, events):
                 detail = f"key={key}: {observation.call.format_name()} missed {description}"

@@ -1,11 +1,13 @@
 """Drives a cluster and records what is sent and received, for checker.py.
 
 Run `create` once, `load` on each client machine until SIGTERM or --duration, and `final` once, after every `load`
-has exited and every fault has ended.
+has exited and every fault has ended. `probe` records nothing, and fails unless every endpoint serves all its calls
+for --duration.
 """
 
 import argparse
 import gzip
+import resource
 import signal
 import sys
 import threading
@@ -14,7 +16,8 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from record import Call, Json, encode_call
+from progress import probe_endpoint
+from record import REQUEST_LIFETIME_SECONDS, Call, Json, encode_call
 from sdk import Endpoints, Sdk, Signer, VectorClock
 from workload import SharedState, Worker
 
@@ -51,7 +54,7 @@ def run_load(create_sdk: Callable[[str], Sdk], arguments: argparse.Namespace) ->
     for signal_number in (signal.SIGTERM, signal.SIGINT, signal.SIGALRM):
         signal.signal(signal_number, lambda *_: stop_event.set())
     signal.alarm(arguments.duration)
-    state = SharedState(arguments.table, arguments.name)
+    state = SharedState(arguments.table, arguments.name, 0.75 if arguments.provoke_timeouts else 0.25)
     interval_seconds = arguments.threads / arguments.rate
     with ThreadPoolExecutor(arguments.threads + 1) as executor:
         futures = [executor.submit(migrate_leaves, create_sdk("admin"), arguments.table, stop_event)]
@@ -77,6 +80,25 @@ def read_final_state(sdk: Sdk, table: str) -> None:
     retry_until("check_replicas", {}, lambda report: report["is_consistent"] or report["mismatched_groups"])
 
 
+def probe_progress(signer: Signer, arguments: argparse.Namespace) -> None:
+    deadline = time.monotonic() + arguments.duration
+
+    def probe_until_deadline(url: str) -> list[list[str]]:
+        sdk = Sdk(Endpoints([url]), signer, VectorClock(arguments.name), url, lambda _: None)
+        rounds = [probe_endpoint(sdk, arguments.table)]
+        while time.monotonic() < deadline:
+            time.sleep(0.2)
+            rounds.append(probe_endpoint(sdk, arguments.table))
+        return rounds
+
+    urls = arguments.endpoints.split(",")
+    with ThreadPoolExecutor(len(urls)) as executor:
+        results = list(executor.map(probe_until_deadline, urls))
+    print(f"probe: rounds through each endpoint={[len(rounds) for rounds in results]}")
+    if errors := [error for rounds in results for round_errors in rounds for error in round_errors]:
+        sys.exit("\n".join(errors))
+
+
 def parse_address(text: str) -> tuple[str, int]:
     host, _, port = text.rpartition(":")
     return host, int(port)
@@ -84,7 +106,7 @@ def parse_address(text: str) -> tuple[str, int]:
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("command", choices=["create", "load", "final"])
+    parser.add_argument("command", choices=["create", "load", "probe", "final"])
     parser.add_argument("--endpoints", required=True, help="comma-separated http:// URLs")
     parser.add_argument("--credentials-file", required=True, type=Path)
     parser.add_argument("--output-directory", required=True, type=Path, help="receives NAME.jsonl.gz")
@@ -94,6 +116,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--threads", type=int, default=16)
     parser.add_argument("--rate", type=float, default=150, help="operations per second, at zero latency")
     parser.add_argument("--duration", type=int, default=0, help="seconds (default: until SIGTERM)")
+    parser.add_argument(
+        "--provoke-timeouts",
+        action="store_true",
+        help="keep calling silent nodes, with the shortest conclusive timeout and few retries; needs many --threads",
+    )
     parser.add_argument("--clock-listen", type=parse_address, help="HOST:PORT that receives clock readings over UDP")
     parser.add_argument("--clock-peer", type=parse_address, action="append", default=[], help="another --clock-listen")
     arguments = parser.parse_args()
@@ -103,8 +130,17 @@ def parse_arguments() -> argparse.Namespace:
 
 def run_client() -> None:
     arguments = parse_arguments()
-    endpoints = Endpoints(arguments.endpoints.split(","))
     signer = Signer(arguments.credentials_file)
+    if arguments.command == "probe":
+        probe_progress(signer, arguments)
+        return
+    # Each thread keeps a connection to each endpoint.
+    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    urls = arguments.endpoints.split(",")
+    endpoints = Endpoints(urls)
+    if arguments.provoke_timeouts:
+        endpoints = Endpoints(urls, max_in_flight=sys.maxsize, timeout_seconds=REQUEST_LIFETIME_SECONDS)
     clock = VectorClock(arguments.name)
     if arguments.clock_listen:
         clock.start_exchange(arguments.clock_listen, arguments.clock_peer)

@@ -1,4 +1,4 @@
-"""Runs two recording clients and `coppice bench purlane` on five nodes, injects each fault once, and checks the record.
+"""Runs three recording clients and `coppice bench purlane` on five nodes, injects each fault, and checks the record.
 
 The seed chooses the order of the faults, their nodes and the clients' requests. Timing is not reproducible, so a
 failed run keeps its records, logs and disks.
@@ -25,19 +25,27 @@ from nodes import Cluster, FaultTestError, Node
 from record import Call, Json, load_calls
 from workload import encode_key
 
-CLOCK_PORT_OFFSET, PORT_COUNT = 30, 32
-PURLANE_SECONDS = 75
+CLOCK_PORT_OFFSET, PORT_COUNT = 29, 32
+PURLANE_SECONDS = 90
 # Longer than the server's deadline, so that it reports timeouts.
 PARTITION_SECONDS = 6
 # Longer than the clients' timeout, so that the node resumes with requests whose client has disconnected.
 PAUSE_SECONDS = 12
+# The time that nodes get to find a relay, and the time for which they must then serve every call.
+RELAY_SEARCH_SECONDS, PROBE_SECONDS = 4, 5
+CLIENT_FLAGS = {
+    "a": ["--threads=24", "--rate=120"],
+    "b": ["--threads=24", "--rate=120"],
+    "c": ["--threads=150", "--rate=60", "--provoke-timeouts"],
+}
 
 
 class Faults:
     """Each method injects one fault into a healthy cluster and ends it. `nodes` is in random order."""
 
-    def __init__(self, cluster: Cluster, directory: Path, rng: random.Random) -> None:
+    def __init__(self, cluster: Cluster, directory: Path, client: list[str], rng: random.Random) -> None:
         self.cluster = cluster
+        self.client = client
         self.directory = directory
         self.rng = rng
 
@@ -85,6 +93,14 @@ class Faults:
         """The node's requests and log entries are delivered, but nothing reaches it."""
         self.block_links(nodes[1:], nodes[:1], is_one_way=True)
         time.sleep(PARTITION_SECONDS)
+        self.restore_links()
+
+    def partition_partially(self, nodes: list[Node]) -> None:
+        """Only the last node reaches both halves. Every node must serve every key while that lasts."""
+        self.block_links(nodes[:2], nodes[2:4])
+        time.sleep(RELAY_SEARCH_SECONDS)
+        if subprocess.run([*self.client, "probe", f"--duration={PROBE_SECONDS}"], check=False).returncode:
+            raise FaultTestError("calls failed during a partial partition")
         self.restore_links()
 
     def empty_disk(self, nodes: list[Node]) -> None:
@@ -144,6 +160,7 @@ class Faults:
         faults = [self.kill_two_nodes, self.kill_all_nodes, self.reboot_node, self.reboot_all_nodes]
         faults += [self.terminate_node, self.pause_node, self.partition_nodes, self.partition_one_way]
         faults += [self.empty_disk, self.restore_old_disk, *([self.fill_disks] if has_small_disks else [])]
+        faults += [self.partition_partially]
         self.rng.shuffle(faults)
         # Damage can be found late, so a fault after it could destroy a second copy of the same data.
         for fault in [*faults, self.damage_files]:
@@ -168,12 +185,13 @@ def run_faults(cluster: Cluster, directory: Path, arguments: argparse.Namespace)
     with (directory / "purlane.log").open("wb") as log:
         processes = [subprocess.Popen([*bench, "--setup-timeout=180"], stdout=log, stderr=log)]
     try:
-        addresses = [f"127.0.0.1:{arguments.port + CLOCK_PORT_OFFSET + index}" for index in range(2)]
-        for name, (own_address, peer_address) in zip("ab", itertools.permutations(addresses), strict=True):
-            clock_flags = [f"--clock-listen={own_address}", f"--clock-peer={peer_address}"]
-            load_flags = [f"--name={name}", f"--seed={arguments.seed}", "--threads=24", "--rate=120"]
+        addresses = [f"127.0.0.1:{arguments.port + CLOCK_PORT_OFFSET + index}" for index in range(len(CLIENT_FLAGS))]
+        for name, own_address in zip(CLIENT_FLAGS, addresses, strict=True):
+            clock_flags = [f"--clock-peer={address}" for address in addresses if address != own_address]
+            clock_flags += [f"--clock-listen={own_address}"]
+            load_flags = [f"--name={name}", f"--seed={arguments.seed}", *CLIENT_FLAGS[name]]
             processes.append(subprocess.Popen([*client, "load", *load_flags, *clock_flags]))
-        Faults(cluster, directory, random.Random(arguments.seed)).inject_all(arguments.mount_disks)
+        Faults(cluster, directory, client, random.Random(arguments.seed)).inject_all(arguments.mount_disks)
         time.sleep(1)
     except BaseException:
         processes[0].kill()

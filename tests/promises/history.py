@@ -17,6 +17,12 @@ class Mutation:
     # The first call that was acknowledged.
     acknowledgment: Call | None = None
 
+    def get_completion_time(self) -> float:
+        """Returns the reading of its client's clock after which the mutation must not take effect."""
+        if self.acknowledgment:
+            return self.acknowledgment.get_end()
+        return max(call.get_apply_deadline() for call in self.calls)
+
 
 @dataclass
 class Observation:

@@ -19,7 +19,10 @@ PEER_PORT_OFFSET, PROXY_PORT_OFFSET = 10, 20
 RECOVERY_TIMEOUT_SECONDS = 120
 COUNTER_NAMES = {
     f"coppice_{name}_total"
-    for name in ("splits", "promotions", "migrations", "transaction_recoveries", "shared_writes", "rejoins")
+    for name in (
+        *("splits", "promotions", "migrations", "transaction_recoveries", "shared_writes", "rejoins"),
+        *("checkpoints", "store_cached_scans", "peer_forwarded_frames"),
+    )
 }
 
 

@@ -16,8 +16,8 @@ from typing import Any, Literal
 Json = dict[str, Any]
 Outcome = Literal["acknowledged", "refused", "unknown"]
 
-# The documented bound on the life of a request: 5 s for the table lookup and 5 s for the request itself.
-REQUEST_LIFETIME_SECONDS = 10.0
+# The documented bound on the life of a write is 6 s after it reaches the gateway's machine. 0.5 s are for the network.
+REQUEST_LIFETIME_SECONDS = 6.5
 
 
 @dataclass
@@ -28,7 +28,7 @@ class Write:
     key: str
     kind: Literal["append", "check", "create", "delete", "add"]
     is_conditional: bool = False
-    # For `append` and `check`: the last element that the condition requires, or None for an absent item.
+    # For `append`, `check` and `create`: the last element that the condition requires, or None for an absent item.
     expected_head: str | None = None
     amount: int = 0
 
@@ -134,7 +134,7 @@ def get_item_key(item: Json) -> str:
 
 
 def get_key_kind(key: str) -> str:
-    """Returns "list", "object" or "account", with which each sort key begins."""
+    """Returns "list", "object", "account", "slot" or "register", with which each sort key begins."""
     return key.partition("/")[2].partition("-")[0]
 
 

@@ -16,10 +16,10 @@ from collections.abc import Callable
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from record import REQUEST_LIFETIME_SECONDS, Attempt, Call, Json
+from record import Attempt, Call, Json
 
 CONNECT_TIMEOUT_SECONDS = 1.0
-RESPONSE_TIMEOUT_SECONDS = REQUEST_LIFETIME_SECONDS + 1
+RESPONSE_TIMEOUT_SECONDS = 11.0
 CLOCK_INTERVAL_SECONDS = 0.01
 
 
@@ -82,11 +82,13 @@ class VectorClock:
 
 
 class Endpoints:
-    """Chooses endpoints as a load balancer does, so that a paused node cannot block every thread."""
+    """Prefers endpoints below `max_in_flight` as a load balancer does, so a paused node cannot block every thread."""
 
-    MAX_IN_FLIGHT = 3
-
-    def __init__(self, urls: list[str]) -> None:
+    def __init__(
+        self, urls: list[str], max_in_flight: int = 3, timeout_seconds: float = RESPONSE_TIMEOUT_SECONDS
+    ) -> None:
+        self.max_in_flight = max_in_flight
+        self.timeout_seconds = timeout_seconds
         self.hosts = [urlsplit(url).netloc for url in urls]
         self.in_flight: Counter[str] = Counter()
         self.lock = threading.Lock()
@@ -94,7 +96,7 @@ class Endpoints:
     def acquire_host(self, rng: random.Random, previous_host: str | None) -> str:
         with self.lock:
             hosts = rng.sample(self.hosts, len(self.hosts))
-            host = min(hosts, key=lambda host: (host == previous_host, self.in_flight[host] // self.MAX_IN_FLIGHT))
+            host = min(hosts, key=lambda host: (host == previous_host, self.in_flight[host] // self.max_in_flight))
             self.in_flight[host] += 1
             return host
 
@@ -165,7 +167,7 @@ class Sdk:
             if connection is None:
                 connection = http.client.HTTPConnection(attempt.endpoint, timeout=CONNECT_TIMEOUT_SECONDS)
                 connection.connect()
-                connection.sock.settimeout(RESPONSE_TIMEOUT_SECONDS)
+                connection.sock.settimeout(self.endpoints.timeout_seconds)
             attempt.status = "disconnected"
             connection.request("POST", path, body, self.signer.sign_request(path, headers, body))
             if is_abandoned:

@@ -8,7 +8,8 @@ from record import Attempt, Call, Json, Write
 from workload import encode_item, encode_key
 
 LIST_A, LIST_B, ACCOUNT, OBJECT = "e0-0/list-0", "e0-1/list-0", "e0-0/account", "e0-0/object-c"
-NEXT_LIST = "e0-0/list-1"
+NEXT_LIST, SLOT = "e0-0/list-1", "e0-0/slot-0"
+REGISTERS = ["e0-1/register-0", "e0-2/register-0"]
 THROTTLED = {"__type": "namespace#ThrottlingException"}
 TIMED_OUT = {"__type": "namespace#InternalServerError"}
 
@@ -20,6 +21,10 @@ def build_list(key: str, log: str) -> Json:
 
 def build_account(gold: int, write_ids: str) -> Json:
     return {**encode_key(ACCOUNT), "gold": {"N": str(gold)}, **{write_id: {"N": "1"} for write_id in write_ids}}
+
+
+def build_registers(write_id: str) -> list[Json]:
+    return [build_list(key, write_id) for key in REGISTERS]
 
 
 def build_cancellation(code: str, item: Json | None = None) -> Json:
@@ -115,6 +120,81 @@ class CheckerTest(unittest.TestCase):
     def test_clocks_of_two_clients_are_not_compared(self) -> None:
         self.add_stale_query_of_other_client(received_reading=1.5)
         self.assert_violated(set(), build_list(LIST_A, "1"))
+
+    def add_slot_writes(self, write_ids: str) -> list[Call]:
+        """Creates and deletes the slot in turn."""
+        return [
+            self.add_write(Write(write_id, SLOT, "delete" if index % 2 else "create"))
+            for index, write_id in enumerate(write_ids)
+        ]
+
+    def test_recreated_slot_is_accepted(self) -> None:
+        self.add_slot_writes("12")
+        self.add_query()
+        self.add_slot_writes("3")
+        self.add_query(build_list(SLOT, "3"))
+        self.add_query().start = {"a": 0}
+        self.add_write(Write("4", SLOT, "delete"), status=500, response=TIMED_OUT)
+        self.assert_violated(set())
+
+    def test_query_that_misses_recreated_slot_violates_p2(self) -> None:
+        self.add_slot_writes("123")
+        self.add_query()
+        self.add_write(Write("4", SLOT, "delete"))
+        self.assert_violated({"P2"})
+
+    def test_query_that_shows_deleted_slot_violates_p2(self) -> None:
+        self.add_slot_writes("12")
+        self.add_query(build_list(SLOT, "1"))
+        self.assert_violated({"P2"})
+
+    def test_lost_recreation_violates_p1(self) -> None:
+        self.add_slot_writes("123")
+        self.assert_violated({"P1", "P2"})
+
+    def test_late_delete_of_slot_violates_p7(self) -> None:
+        self.add_slot_writes("1")
+        self.add_write(Write("2", SLOT, "delete"), status=500, response=TIMED_OUT)
+        self.add_query(build_list(SLOT, "1"))
+        self.assert_violated({"P7"})
+
+    def add_puts(self, write_id: str, expected_head: str | None = None) -> Call:
+        first_put = Write(write_id, REGISTERS[0], "create", expected_head is not None, expected_head)
+        return self.add_write(first_put, Write(write_id, REGISTERS[1], "create"))
+
+    def test_concurrent_puts_are_accepted_in_either_order(self) -> None:
+        self.add_puts("1")
+        self.add_puts("2").start = {"a": 0}
+        self.add_read(REGISTERS, *build_registers("1"))
+        self.add_puts("3", expected_head="1")
+        self.assert_violated(set(), *build_registers("3"))
+
+    def test_put_that_supersedes_a_later_one_violates_p2(self) -> None:
+        self.add_puts("1")
+        self.add_puts("2")
+        self.assert_violated({"P2"}, *build_registers("1"))
+
+    def test_absent_register_after_put_violates_p2(self) -> None:
+        self.add_puts("1")
+        self.add_read(REGISTERS)
+        self.assert_violated({"P2"}, *build_registers("1"))
+
+    def test_puts_in_opposite_orders_violate_p3(self) -> None:
+        self.add_puts("1")
+        self.add_puts("2").start = {"a": 0}
+        self.assert_violated({"P3"}, build_list(REGISTERS[0], "1"), build_list(REGISTERS[1], "2"))
+
+    def test_put_that_expected_a_replaced_value_violates_p4(self) -> None:
+        self.add_puts("1")
+        self.add_puts("2")
+        self.add_puts("3", expected_head="1")
+        self.assert_violated({"P4"}, *build_registers("3"))
+
+    def test_two_puts_that_expected_one_value_violate_p4(self) -> None:
+        self.add_puts("1")
+        self.add_puts("2", expected_head="1")
+        self.add_puts("3", expected_head="1").start = {"a": 2.5}
+        self.assert_violated({"P4"}, *build_registers("3"))
 
     def test_partial_transaction_violates_p3(self) -> None:
         self.add_appends("1", LIST_A, LIST_B)

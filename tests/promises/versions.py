@@ -78,6 +78,41 @@ def order_object_versions(history: History, key: str, applied_ids: set[str]) -> 
     return [{creator.id}]
 
 
+def order_slot_versions(history: History, key: str, applied_ids: set[str]) -> Versions:
+    """One client writes a slot, sequentially, and stops after an unknown outcome. So the order is that of its calls."""
+    observations = history.observations[key]
+    is_finally_present = any(observation.call.is_final and observation.item for observation in observations)
+    mutations: list[Mutation] = []
+    # The numbers of the versions in which the item is absent.
+    absent_numbers = [0]
+    for write in history.writes_by_key[key].values():
+        mutation = history.mutations[write.id]
+        is_unknown_delete = write.kind == "delete" and mutation.outcome == "unknown" and len(mutation.writes) == 1
+        if write.id in applied_ids or (is_unknown_delete and not is_finally_present):
+            mutations.append(mutation)
+            if write.kind == "delete":
+                absent_numbers.append(len(mutations))
+    numbers = {mutation.id: number for number, mutation in enumerate(mutations, 1)}
+
+    def has_started(number: int, observation: Observation) -> bool:
+        if number == 0:
+            return True
+        first_call = mutations[number - 1].calls[0]
+        return first_call is not observation.call and not observation.call.is_before(first_call)
+
+    for observation in observations:
+        if observation.item:
+            write_ids = observation.get_write_ids()
+            observation.version = numbers.get(write_ids[0]) if len(write_ids) == 1 else None
+            continue
+        *older_numbers, newest_number = (number for number in absent_numbers if has_started(number, observation))
+        # An absent item is the newest absent version, unless the read overlaps the write that ended the one before.
+        creation = mutations[older_numbers[-1]].acknowledgment if older_numbers else None
+        if not older_numbers or (creation and creation.is_before(observation.call)):
+            observation.version = newest_number
+    return [{mutation.id} for mutation in mutations]
+
+
 def order_versions(history: History, applied_ids: set[str]) -> dict[str, Versions]:
     versions = {}
     for key in history.writes_by_key.keys() | history.observations.keys():
@@ -86,6 +121,11 @@ def order_versions(history: History, applied_ids: set[str]) -> dict[str, Version
                 versions[key] = order_list_versions(history.observations[key])
             case "account":
                 versions[key] = order_account_versions(history.observations[key])
+            case "slot":
+                versions[key] = order_slot_versions(history, key, applied_ids)
+            case "register":
+                # registers.py checks these.
+                versions[key] = []
             case _:
                 versions[key] = order_object_versions(history, key, applied_ids)
     return versions

@@ -3,8 +3,11 @@
 - A *list* holds the ids of its writes, in order.
 - An *object* has a unique key. It is created once, and threads race to delete or trade it.
 - An *account* is the hot item. Each write adds to `gold`, and adds 1 to an attribute that is named by its id.
+- A *slot* is deleted and created again and again, by one thread at a time. The slots of all clients share a few hash
+  keys, the *inventories*, which last for a minute and are queried all the time.
+- A *register* is overwritten by concurrent transactions, which put two registers and create an object.
 
-The keys change every few seconds, which bounds the size of the items.
+The other keys change every few seconds, which bounds the size of the items.
 """
 
 import heapq
@@ -12,7 +15,7 @@ import itertools
 import threading
 import time
 import uuid
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
 from typing import Any
 
@@ -22,6 +25,11 @@ from sdk import Sdk
 EPOCH_SECONDS = 5
 HASH_KEY_COUNT = 6
 LISTS_PER_HASH_KEY = 3
+INVENTORY_SECONDS = 60
+INVENTORY_COUNT = 4
+# The slots of each inventory that one client writes in turn.
+SLOTS_PER_INVENTORY = 3
+REGISTER_BURST_SIZE, REGISTER_BURST_INTERVAL_SECONDS = 3, 0.5
 RESOLVE_TIMEOUT_SECONDS = 90
 
 
@@ -69,14 +77,17 @@ def encode_action(table: str, write: Write, replaced_log: list[str] | None = Non
 class SharedState:
     """What the threads of one client share."""
 
-    def __init__(self, table: str, client: str) -> None:
+    def __init__(self, table: str, client: str, single_attempt_share: float) -> None:
         self.table = table
+        self.single_attempt_share = single_attempt_share
         self.start_time = time.monotonic()
         self.client = client
         self.write_numbers = itertools.count()
         self.lock = threading.Lock()
         # Keys of objects that are known to have been created.
         self.object_keys: deque[str] = deque(maxlen=8)
+        # For each inventory: the key of each slot that no thread is writing, and whether its item exists.
+        self.idle_slots: dict[str, deque[tuple[str, bool]]] = defaultdict(deque)
         # A heap of (time, keys): reads that follow the P7 deadline of a write with an unknown outcome.
         self.scheduled_reads: list[tuple[float, list[str]]] = []
 
@@ -107,8 +118,12 @@ class Worker:
             lambda: self.read_keys("GetItem", self.choose_read_keys(1)): 18,
             lambda: self.read_keys("TransactGetItems", self.choose_read_keys(5)): 10,
             lambda: self.read_keys("BatchGetItem", self.choose_read_keys(5)): 3,
-            self.query_hash_key: 3,
+            lambda: self.query_hash_key(self.choose_hash_key()): 3,
             self.scan_epoch: 0.2,
+            self.write_slot: 10,
+            lambda: self.query_hash_key(self.choose_inventory()): 8,
+            self.put_registers: 3,
+            self.read_registers: 4,
         }
 
     def run_until_stopped(self, stop_event: threading.Event, mean_interval_seconds: float) -> None:
@@ -131,6 +146,14 @@ class Worker:
 
     def choose_hash_key(self) -> str:
         return f"{self.get_epoch_prefix()}{self.rng.randrange(HASH_KEY_COUNT)}"
+
+    def choose_inventory(self) -> str:
+        period = int((time.monotonic() - self.state.start_time) / INVENTORY_SECONDS)
+        return f"inventory{period}-{self.rng.randrange(INVENTORY_COUNT)}"
+
+    def get_register_keys(self) -> list[str]:
+        prefix = self.get_epoch_prefix()
+        return [f"{prefix}{index}/register-{prefix}" for index in (1, 2)]
 
     def get_account_key(self) -> str:
         return f"{self.get_epoch_prefix()}0/account"
@@ -167,8 +190,12 @@ class Worker:
         items = get_returned_items(self.read_keys("GetItem", [key]))
         return get_log(items[0]) if items else []
 
-    def query_hash_key(self) -> None:
-        hash_key = self.choose_hash_key()
+    def read_registers(self) -> None:
+        keys = self.get_register_keys()
+        operation, read_keys = self.rng.choice([("TransactGetItems", keys), ("GetItem", [self.rng.choice(keys)])])
+        self.read_keys(operation, read_keys)
+
+    def query_hash_key(self, hash_key: str) -> None:
         request = {
             "TableName": self.table,
             "KeyConditionExpression": "pk = :pk",
@@ -241,36 +268,74 @@ class Worker:
         else:
             self.write_transaction([write, Write(write.id, self.choose_list_keys(1)[0], "append")])
 
-    def write_item(self, write: Write, return_values: str = "NONE", replaced_log: list[str] | None = None) -> None:
+    def write_slot(self) -> None:
+        inventory, write_id = self.choose_inventory(), self.create_write_id()
+        with self.state.lock:
+            idle_slots = self.state.idle_slots[inventory]
+            is_full = len(idle_slots) >= SLOTS_PER_INVENTORY
+            key, is_present = idle_slots.popleft() if is_full else (f"{inventory}/slot-{write_id}", False)
+        if is_present and self.rng.random() < 0.8:
+            write = Write(write_id, key, "delete", self.rng.random() < 0.5)
+        else:
+            write = Write(write_id, key, "create", not is_present and self.rng.random() < 0.5)
+        if self.rng.random() < 0.5:
+            calls = [self.write_item(write, self.rng.choice(["NONE", "ALL_OLD"]))]
+        else:
+            calls = self.write_transaction([write, Write(write_id, self.choose_list_keys(1)[0], "append")])
+        outcomes = {call.get_outcome() for call in calls}
+        if "acknowledged" in outcomes:
+            idle_slots.append((key, write.kind == "create"))
+        elif "unknown" not in outcomes:
+            idle_slots.append((key, is_present))
+        self.query_hash_key(inventory)
+
+    def put_registers(self) -> None:
+        """A put can follow a prepared transaction, so some transactions are cancelled and some expect one value."""
+        # The threads start their bursts together, so that their transactions overlap.
+        time.sleep(-time.time() % REGISTER_BURST_INTERVAL_SECONDS)
+        for _ in range(REGISTER_BURST_SIZE):
+            write_id = self.create_write_id()
+            writes = [Write(write_id, key, "create") for key in self.get_register_keys()]
+            draw = self.rng.random()
+            if draw < 0.25:
+                log = self.read_log(writes[0].key)
+                writes[0].is_conditional, writes[0].expected_head = True, log[-1] if log else None
+            elif draw < 0.4:
+                writes.append(Write(write_id, self.choose_list_keys(1)[0], "check", True))
+            self.write_transaction([*writes, self.build_creation(write_id)])
+
+    def write_item(self, write: Write, return_values: str = "NONE", replaced_log: list[str] | None = None) -> Call:
         name, action = encode_action(self.table, write, replaced_log)
-        self.execute_write(Call(f"{name}Item", [write]), {**action, "ReturnValues": return_values})
+        return self.execute_write(Call(f"{name}Item", [write]), {**action, "ReturnValues": return_values})
 
     def build_transaction(self, writes: list[Write], token: str) -> Json:
         actions = [dict([encode_action(self.table, write)]) for write in writes]
         return {"TransactItems": actions, "ClientRequestToken": token}
 
-    def write_transaction(self, writes: list[Write]) -> None:
+    def write_transaction(self, writes: list[Write]) -> list[Call]:
+        """Returns the calls that sent `writes`."""
         self.rng.shuffle(writes)
         token = str(uuid.uuid4())
         call = self.execute_write(Call("TransactWriteItems", writes), self.build_transaction(writes, token))
         draw = self.rng.random()
         if draw < (0.5 if call.get_outcome() == "unknown" else 0.08):
             repetition = Call("TransactWriteItems", writes, token_reuse="same")
-            self.execute_write(repetition, self.build_transaction(writes, token))
-        elif draw < 0.12 and call.get_outcome() == "acknowledged":
+            return [call, self.execute_write(repetition, self.build_transaction(writes, token))]
+        if draw < 0.12 and call.get_outcome() == "acknowledged":
             writes = [Write(self.create_write_id(), self.choose_list_keys(1)[0], "append")]
             mismatch = Call("TransactWriteItems", writes, token_reuse="different")
             self.execute_write(mismatch, self.build_transaction(writes, token))
+        return [call]
 
     def execute_write(self, call: Call, request: Json) -> Call:
-        max_attempts = 1 if self.rng.random() < 0.25 else 4
+        max_attempts = 1 if self.rng.random() < self.state.single_attempt_share else 4
         self.sdk.execute_call(call, request, max_attempts, abandons_first=self.rng.random() < 0.05)
         if call.get_outcome() == "unknown":
             self.resolve_write(call)
         elif call.get_outcome() == "acknowledged" and call.operation != "BatchWriteItem" and not call.token_reuse:
             with self.state.lock:
                 for write in call.writes:
-                    if write.kind == "create":
+                    if write.kind == "create" and get_key_kind(write.key) == "object":
                         self.state.object_keys.append(write.key)
                     elif write.kind == "delete" and write.key in self.state.object_keys:
                         self.state.object_keys.remove(write.key)
