@@ -40,6 +40,13 @@ pub fn reserve_core_cpu(thread_count: u32, port: u16) -> Option<CpuSet> {
     Some(build_cpu_set(&[reserved_cpu]))
 }
 
+/// Confines the API thread `index` of `thread_count` to one of its CPUs, if those are as many as the threads. The
+/// scheduler often woke two such threads on one CPU while another was idle.
+pub fn confine_api_thread(index: usize, thread_count: usize) {
+    let cpus = list_allowed_cpus();
+    confine_thread((cpus.len() == thread_count).then(|| build_cpu_set(&cpus[index..=index])).as_ref());
+}
+
 /// Returns an equal share of `cpus`, unless it has fewer than two or more than `thread_count` threads can use.
 fn select_share(cpus: &[usize], index: usize, node_count: usize, thread_count: u32) -> Option<&[usize]> {
     let share_size = cpus.len() / node_count;

@@ -26,7 +26,7 @@ mod request_limit;
 mod routes;
 mod shared;
 
-use crate::affinity::{confine_thread, leave_reserved_cpu, reserve_core_cpu};
+use crate::affinity::{confine_api_thread, confine_thread, leave_reserved_cpu, reserve_core_cpu};
 use crate::options::{NodeAddresses, NodeOptions};
 use crate::process::lower_thread_priority;
 use anyhow::{Context, Result};
@@ -213,6 +213,7 @@ impl CoreParts {
             } else {
                 let (result_sender, result_receiver) = std::sync::mpsc::channel();
                 spawn_runtime_thread(format!("api-{thread_index}"), async move || {
+                    confine_api_thread(thread_index - 1, thread_count - 1);
                     result_sender.send(spawn_tasks()).ok();
                     std::future::pending().await
                 })?;
