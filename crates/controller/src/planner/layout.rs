@@ -58,7 +58,7 @@ pub(super) struct Cost {
     pub peer_excess: usize,
     pub is_at_move_limit: bool,
     pub replica_count: u32,
-    new_peer_count: usize,
+    pub new_peer_count: usize,
     pub exceeds_peer_limit: bool,
     pub node: NodeIndex,
 }

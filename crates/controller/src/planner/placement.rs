@@ -60,8 +60,17 @@ impl GroupPlan<'_> {
         old_node.into_iter().for_each(|node| self.remove_member(layout, node));
         let old_cost = old_node.map(|node| layout.compute_cost(node, &self.target, 0));
         let is_accepted = |cost: &Cost| Some(cost.node) != old_node && accept(cost, old_cost.as_ref());
-        let Some(cost) = layout.choose_node(&self.target, self.size_bytes, is_accepted).filter(|c| !c.is_at_move_limit)
-        else {
+        let mut choice = layout.choose_node(&self.target, self.size_bytes, is_accepted);
+        if let Some(best) = choice.filter(|_| self.record.id == GroupId::CONTROLLER) {
+            // A data group on two of the controller's nodes would lose its quorum together with the controller.
+            let is_separate = |cost: &Cost| {
+                cost.new_peer_count == self.target.len()
+                    && (cost.conflicts, cost.lacks_space, cost.is_at_move_limit)
+                        <= (best.conflicts, best.lacks_space, best.is_at_move_limit)
+            };
+            choice = layout.choose_node(&self.target, self.size_bytes, |c| is_accepted(c) && is_separate(c)).or(choice);
+        }
+        let Some(cost) = choice.filter(|cost| !cost.is_at_move_limit) else {
             if let Some((position, node)) = old_position.zip(old_node) {
                 self.insert_member(layout, position, node);
             }

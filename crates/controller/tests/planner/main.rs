@@ -54,6 +54,22 @@ fn test_new_cluster_is_spread_and_balanced() {
 }
 
 #[test]
+fn test_controller_grows_onto_nodes_that_share_no_data_group() {
+    check_models(&[99, 999], 3, |model, case| {
+        let controller = model.map.groups.get_mut(&GroupId::CONTROLLER).unwrap();
+        controller.members.truncate(1);
+        controller.target_members = controller.members.clone();
+        model.converge_placement();
+        let controller_nodes = &model.map.groups[&GroupId::CONTROLLER].members;
+        assert_eq!(controller_nodes.len(), 3, "{case}");
+        for group in model.list_data_groups() {
+            let shared_count = group.members.iter().filter(|node_id| controller_nodes.contains(node_id)).count();
+            assert!(shared_count <= 1, "{case}: controller_nodes={controller_nodes:?}, group={group:?}");
+        }
+    });
+}
+
+#[test]
 fn test_replicas_avoid_shared_machines() {
     let mut model = Model::new(1, 100, 1);
     for (index, node) in model.map.nodes.values_mut().enumerate() {
