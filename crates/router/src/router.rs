@@ -196,6 +196,10 @@ impl Router {
     /// Recovers an overdue attempt unless its coordinator is still collecting votes. Recovery would abort an attempt
     /// that merely waits in a long queue.
     pub fn check_attempt(&mut self, context: &mut RouterContext<'_>, attempt: Stamp, ledger_key: Key, keys: Keys) {
+        // A leader repeats its request every second. Asking again each time would sustain an overload.
+        if self.recoveries.contains_key(&attempt) {
+            return self.recover_attempt(context, attempt, ledger_key, keys);
+        }
         context.transport.send_message(attempt.node_id, RouterMessage::CheckAttempt(attempt));
         let due = context.now + COORDINATOR_TIMEOUT;
         self.attempt_checks.push_back(AttemptCheck { due, attempt, ledger_key, keys });
