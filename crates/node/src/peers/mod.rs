@@ -69,8 +69,8 @@ struct Frame {
     message_count: usize,
     /// It is never held or sent through the grid, since every request of a group waits for its Raft messages.
     has_replica_message: bool,
-    /// It is a hop of other frames, so it does not go through the grid itself.
-    has_link_message: bool,
+    /// It is itself a hop of other frames, or gossip, whose few fixed peers are worth a connection.
+    avoids_grid: bool,
     /// It leaves with the next batch.
     is_urgent: bool,
     /// When it leaves at the latest, if it was opened by a message that can wait.
@@ -267,7 +267,7 @@ impl Peers {
         frame.reply_delay = frame.reply_delay.into_iter().chain(message.get_reply_delay()).min();
         frame.message_count += 1;
         frame.has_replica_message |= matches!(message, Message::Replica(_));
-        frame.has_link_message |= matches!(message, Message::Link(_));
+        frame.avoids_grid |= matches!(message, Message::Link(_) | Message::Router(RouterMessage::GetRoutes(_)));
         if path == Path::Direct {
             frame.path = path;
         }

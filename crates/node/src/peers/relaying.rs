@@ -14,7 +14,7 @@ const MAX_GRID_FRAME_BYTES: usize = 32 << 10;
 
 impl Frame {
     fn is_relayable(&self) -> bool {
-        self.path == Path::Current && !self.has_replica_message && !self.has_link_message
+        self.path == Path::Current && !self.has_replica_message && !self.avoids_grid
     }
 
     fn is_small_and_relayable(&self) -> bool {
