@@ -64,10 +64,15 @@ fn test_engine_that_lost_a_checkpoint_is_damage() {
 #[test]
 fn test_newer_format_is_refused() {
     let disk = MemoryDisk::new(1);
-    let version = u32::MAX.to_le_bytes();
+    drop(open_storage(&disk));
+    let next_version = u32::from_le_bytes(*disk.read_metadata().unwrap().unwrap().first_chunk().unwrap()) + 1;
+    let version = next_version.to_le_bytes();
     let metadata = [&version[..], &xxhash_rust::xxh3::xxh3_64(&version).to_le_bytes()].concat();
     disk.write_checkpoint(&WriteBuffer::default(), &metadata).unwrap();
-    assert!(matches!(get_open_error(&disk), Some(OpenError::NewerFormat { format_version: u32::MAX, .. })));
+    let Some(OpenError::NewerFormat { format_version, .. }) = get_open_error(&disk) else {
+        panic!("version={next_version} was not refused as a newer format");
+    };
+    assert_eq!(format_version, next_version);
 }
 
 #[test]
