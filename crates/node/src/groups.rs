@@ -243,7 +243,7 @@ impl LedGroups {
     pub fn account_for_records(&mut self, host: &mut ReplicaHost) {
         let indexes = self.iterate_partition_leaders().flat_map(|(_, _, partition)| partition.measure_record_indexes());
         let (record_count, size_bytes) = indexes.fold((0, 0), |sum, index| (sum.0 + index.0, sum.1 + index.1));
-        host.get_storage_mut().lend_cache_memory(size_bytes as u64);
+        host.get_storage_mut().set_reserved_cache_bytes(size_bytes as u64);
         let had_excess = std::mem::replace(&mut self.has_excess_records, record_count > self.max_record_count);
         if self.has_excess_records && !had_excess {
             tracing::warn!(record_count, "refusing writes until retry records expire; raise --memory or add nodes");

@@ -16,13 +16,13 @@ const MAX_VALUE_BYTES: usize = 512 << 10;
 pub(crate) type RangeEntries = Vec<(InlineKey, Bytes)>;
 
 /// Copies the entries that a scan visits, for as long as they can be cached.
-pub(crate) struct RangeCopy {
+pub(crate) struct RangeCollector {
     /// `None` once the scan has exceeded a limit or stopped early.
     entries: Option<RangeEntries>,
     value_bytes: usize,
 }
 
-impl RangeCopy {
+impl RangeCollector {
     pub fn new(range: &KeyRange) -> Self {
         Self { entries: find_shared_position(range).map(|_| Vec::new()), value_bytes: 0 }
     }

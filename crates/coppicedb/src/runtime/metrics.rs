@@ -155,7 +155,7 @@ fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
     writer.write_values(&[
         ("led_groups", metrics.led_group_count as u64, "Groups that this node leads."),
         ("unavailable_groups", metrics.unavailable_group_count as u64, "Hosted groups without a quorum for 10 s."),
-        ("retry_index_bytes", storage.lent_cache_bytes, "Memory of the indexes of retry records and tokens."),
+        ("retry_index_bytes", storage.reserved_cache_bytes, "Memory of the indexes of retry records and tokens."),
         ("cached_routes", metrics.route_count as u64, "Ranges in the route cache."),
         ("calls_in_flight", metrics.call_count as u64, "Requests to groups that await a reply or a retry."),
         ("peer_sent_messages_total", peers.sent_message_count, "Messages in the frames for other nodes."),

@@ -55,9 +55,12 @@ fn test_retry_records_shrink_the_cache_and_then_limit_writes_until_they_expire()
     assert!(matches!(error, ClientError::Refused(_)) && write_count > 8_000, "{error}, write_count={write_count}");
     table.assert_values(&mut cluster, 0, 0..1, write_count - 1);
     let metrics = cluster.get_node(0).get_metrics();
-    assert!((16 * u64::from(write_count)..MEMORY_BYTES / 2).contains(&metrics.storage.lent_cache_bytes), "{metrics:?}");
+    assert!(
+        (16 * u64::from(write_count)..MEMORY_BYTES / 2).contains(&metrics.storage.reserved_cache_bytes),
+        "{metrics:?}"
+    );
 
     cluster.advance_time(Duration::from_secs(30));
     table.put_items(&mut cluster, 0, 0..1, 0);
-    assert!(cluster.get_node(0).get_metrics().storage.lent_cache_bytes < 1_000);
+    assert!(cluster.get_node(0).get_metrics().storage.reserved_cache_bytes < 1_000);
 }

@@ -20,12 +20,12 @@ const DELETION_BYTES_PER_SECOND: f64 = 256.0 * MIB;
 /// The rate grows by this factor for each unit of lag.
 const LAG_FACTOR: f64 = 16.0;
 const MAX_LAG: f64 = 2.0;
-/// From this compaction backlog on, a byte of the log needs `MIN_CREDIT_PRICE` bytes of compaction.
+/// From this compaction backlog on, a byte of the log needs `MIN_COMPACTION_RATIO` bytes of compaction.
 pub(crate) const THROTTLE_BACKLOG: f64 = 2.0;
-const MIN_CREDIT_PRICE: f64 = 2.0;
-/// The price grows by this factor for each further unit of backlog, so it settles at the write amplification.
-const PRICE_FACTOR: f64 = 8.0;
-/// Limits both the credit and the debt.
+const MIN_COMPACTION_RATIO: f64 = 2.0;
+/// That ratio grows by this factor for each further unit of backlog, so it settles at the write amplification.
+const RATIO_GROWTH_FACTOR: f64 = 8.0;
+/// Limits the credit in both directions.
 const MAX_CREDIT_BYTES: f64 = 32.0 * MIB;
 /// The time constants of the two moving averages of the log's rate.
 const RECENT_SECONDS: f64 = 0.5;
@@ -77,8 +77,8 @@ impl Pacing {
         let state = &mut *self.0.lock();
         let seconds = (now - state.reported_at).as_secs_f64().max(0.001);
         let logged_bytes = (load.log_bytes - state.log_bytes) as f64;
-        let price = MIN_CREDIT_PRICE * PRICE_FACTOR.powf(compaction_backlog - THROTTLE_BACKLOG);
-        let credit_bytes = state.credit_bytes + mem::take(&mut state.compacted_bytes) as f64 / price - logged_bytes;
+        let ratio = MIN_COMPACTION_RATIO * RATIO_GROWTH_FACTOR.powf(compaction_backlog - THROTTLE_BACKLOG);
+        let credit_bytes = state.credit_bytes + mem::take(&mut state.compacted_bytes) as f64 / ratio - logged_bytes;
         state.credit_bytes = if compaction_backlog < THROTTLE_BACKLOG {
             MAX_CREDIT_BYTES
         } else {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange, get_next_key};
 
-use crate::key_list::RangeCopy;
+use crate::key_list::RangeCollector;
 use crate::store::Layers;
 use crate::{SpaceId, Storage, StoreSnapshot, Visitor};
 
@@ -59,9 +59,9 @@ impl Storage {
             };
             return;
         }
-        let mut copy = RangeCopy::new(range);
-        self.scan_layers(space, range, direction, &mut |key, value| copy.add_entry(key, value, visit(key, value)));
-        if let Some(entries) = copy.into_entries(direction) {
+        let mut collector = RangeCollector::new(range);
+        self.scan_layers(space, range, direction, &mut |key, value| collector.add_entry(key, value, visit(key, value)));
+        if let Some(entries) = collector.into_entries(direction) {
             self.cache.insert_range(space, range, entries);
         }
     }

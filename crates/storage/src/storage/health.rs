@@ -42,7 +42,7 @@ pub struct StorageStatistics {
     /// Memory of the item cache.
     pub cache_bytes: u64,
     /// The part of the item cache's capacity that the node uses otherwise.
-    pub lent_cache_bytes: u64,
+    pub reserved_cache_bytes: u64,
     /// Memory of the active and frozen write buffers.
     pub write_buffer_bytes: u64,
     /// Disk space of the log and the engine.
@@ -85,7 +85,7 @@ impl Storage {
             sync_count: self.log_progress.sync_count,
             log_written_bytes: self.log_progress.written_bytes,
             cache_bytes: self.cache.get_size_bytes() as u64,
-            lent_cache_bytes: self.lent_cache_bytes,
+            reserved_cache_bytes: self.reserved_cache_bytes,
             write_buffer_bytes: (self.layers.active.get_size_bytes() + self.layers.frozen.get_size_bytes()) as u64,
             used_disk_bytes: self.pool.get_size_bytes() + self.engine_status.used_bytes,
             free_disk_bytes: self.disk_usage.free_bytes,
@@ -95,8 +95,8 @@ impl Storage {
     }
 
     /// Makes the item cache smaller by `size_bytes`, from the next tick on.
-    pub fn lend_cache_memory(&mut self, size_bytes: u64) {
-        self.lent_cache_bytes = size_bytes;
+    pub fn set_reserved_cache_bytes(&mut self, size_bytes: u64) {
+        self.reserved_cache_bytes = size_bytes;
     }
 
     pub(super) fn refresh_status(&mut self) {
@@ -106,6 +106,7 @@ impl Storage {
         self.engine_status = self.layers.latch_error(self.engine.get_status());
         let excess_bytes =
             self.engine_status.index_bytes.saturating_sub(self.config.cache_bytes / INDEX_ALLOWANCE_DIVISOR);
-        self.cache.set_capacity(self.config.cache_bytes.saturating_sub(excess_bytes + self.lent_cache_bytes) as usize);
+        self.cache
+            .set_capacity(self.config.cache_bytes.saturating_sub(excess_bytes + self.reserved_cache_bytes) as usize);
     }
 }

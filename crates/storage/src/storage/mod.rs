@@ -82,7 +82,7 @@ pub struct Storage {
     uncheckpointed_tick_count: u64,
     /// Disk space of the ranges that were deleted since the last checkpoint began.
     deleted_bytes: u64,
-    lent_cache_bytes: u64,
+    reserved_cache_bytes: u64,
     /// A checkpointed buffer that the checkpoint worker has yet to free.
     released_buffer: Option<WriteBuffer>,
     checkpoint_worker: WorkerState,

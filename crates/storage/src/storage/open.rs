@@ -111,7 +111,7 @@ impl Storage {
             uncheckpointed_log_bytes: log.size_bytes,
             uncheckpointed_tick_count: 0,
             deleted_bytes: 0,
-            lent_cache_bytes: 0,
+            reserved_cache_bytes: 0,
             released_buffer: None,
             checkpoint_worker: WorkerState::default(),
             maintenance_worker: WorkerState::default(),

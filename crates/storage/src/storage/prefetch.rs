@@ -12,7 +12,7 @@ use coppicedb_model::{Direction, KeyRange};
 
 use super::EventKind;
 use crate::arena::InlineKey;
-use crate::key_list::{RangeCopy, RangeEntries};
+use crate::key_list::{RangeCollector, RangeEntries};
 use crate::{Engine, SpaceId, Storage, StorageEvent, Visitor};
 
 /// With this many jobs outstanding, callers read for themselves.
@@ -61,16 +61,16 @@ impl PrefetchJob {
                 entries.retain_mut(|(key, value)| self.engine.get(self.space, key).map(|found| *value = found).is_ok());
             }
             Target::Range(extent, entries) => {
-                let mut copy = RangeCopy::new(&extent.range);
+                let mut collector = RangeCollector::new(&extent.range);
                 let (mut entry_count, mut size_bytes, mut last_key) = (0, 0, None);
                 let mut visit = |key: &[u8], value: &[u8]| {
                     (entry_count, size_bytes) = (entry_count + 1, size_bytes + value.len());
                     let is_complete = entry_count >= extent.max_entry_count || size_bytes >= extent.max_size_bytes;
                     last_key = is_complete.then(|| Bytes::copy_from_slice(key));
-                    copy.add_entry(key, value, !is_complete)
+                    collector.add_entry(key, value, !is_complete)
                 };
                 let result = self.engine.scan(self.space, &extent.range, extent.direction, &mut visit);
-                *entries = result.ok().and(copy.into_entries(extent.direction));
+                *entries = result.ok().and(collector.into_entries(extent.direction));
                 extent.range.end = last_key.unwrap_or_else(|| extent.range.end.clone());
             }
         }
@@ -198,10 +198,10 @@ impl Storage {
         let mut scan_base = |part: &KeyRange, visit: &mut Visitor<'_>| {
             entries.iter().filter(|(key, _)| part.contains(key)).all(|(key, value)| visit(key, value));
         };
-        let mut copy = RangeCopy::new(range);
-        let mut visit = |key: &[u8], value: &[u8]| copy.add_entry(key, value, true);
+        let mut collector = RangeCollector::new(range);
+        let mut visit = |key: &[u8], value: &[u8]| collector.add_entry(key, value, true);
         self.layers.scan_buffers(space, range, Direction::Forward, &mut scan_base, &mut visit);
-        if let Some(entries) = copy.into_entries(Direction::Forward) {
+        if let Some(entries) = collector.into_entries(Direction::Forward) {
             self.cache.insert_range(space, range, entries);
         }
     }
