@@ -60,6 +60,8 @@ pub struct PartitionCounters {
     pub promotion_count: u64,
     /// Merges.
     pub merge_count: u64,
+    /// Moves of an idle leaf that waited for a merge with its right neighbour.
+    pub deferred_move_count: u64,
     /// Outgoing migrations that finished.
     pub migration_count: u64,
     /// Outgoing migrations that were aborted.

@@ -91,9 +91,12 @@ impl PartitionLeader {
 
     fn merge_leaves(&mut self, context: &mut LeaderContext<'_>, shape: LeafShape) {
         let range = shape.range.clone();
-        let parents: Vec<_> =
-            self.tree.retire_leaves(context.store, &range).into_iter().map(|leaf| leaf.record).collect();
-        let generation = self.tree.create_leaf(context.store, &parents, shape, Traffic::new(context.now));
+        let leaves = self.tree.retire_leaves(context.store, &range);
+        // The merged leaf has been cold for as long as its parents, so it can merge or move again at once.
+        let mut traffic = Traffic::new(context.now);
+        traffic.warm_at = leaves.iter().map(|leaf| leaf.traffic.warm_at).max().unwrap_or(context.now);
+        let parents: Vec<_> = leaves.into_iter().map(|leaf| leaf.record).collect();
+        let generation = self.tree.create_leaf(context.store, &parents, shape, traffic);
         context.counters.merge_count += 1;
         let first_route = context.routes.find_route(&range.start);
         if parents.iter().any(|parent| context.routes.find_route(&parent.shape.range.start) != first_route) {
@@ -136,7 +139,11 @@ impl PartitionLeader {
         {
             return;
         }
-        if let Some(destination) = context.routes.find_group(&build_key_below(&shape.range.start)) {
+        // If the leaf left before it merged with one that has just moved next to it, their boundary would remain.
+        let arrived_at = self.tree.leaves.get(&shape.range.end).and_then(|(_, leaf)| leaf.traffic.arrived_at);
+        if arrived_at.is_some_and(|time| context.now - time < self.config.merge_delay) {
+            context.counters.deferred_move_count += 1;
+        } else if let Some(destination) = context.routes.find_group(&build_key_below(&shape.range.start)) {
             // A refusal leaves the leaf where it is.
             let _ = self.start_migration(context, shape.range, destination);
         }

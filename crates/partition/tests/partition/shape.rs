@@ -134,3 +134,24 @@ fn test_operator_splits_empty_and_small_leaves() {
         assert!(leaves.iter().all(|leaf| leaf.parent_ids == [partition_id] && leaf.generation == 1));
     }
 }
+
+#[test]
+fn test_idle_leaf_stays_until_it_has_merged_with_arriving_neighbour() {
+    let mut cluster = Cluster::new();
+    (0..100).for_each(|index| cluster.write_item(create_put(&create_key(&index.to_string(), 0), 0)));
+    for _ in 0..2 {
+        for leaf in cluster.list_leaves(ROOT, TABLE) {
+            cluster.send_command(ROOT, GroupCommand::Split { partition_id: leaf.id });
+        }
+        cluster.run_for(Duration::from_secs(10));
+    }
+    let mut starts: Vec<Key> = cluster.list_leaves(ROOT, TABLE).into_iter().map(|leaf| leaf.range.start).collect();
+    starts.sort();
+    cluster.run_for(Duration::from_secs(10));
+    cluster.start_migration(&starts[1]);
+    cluster.run_for(Duration::from_secs(80));
+    assert_eq!(starts.iter().map(|key| cluster.find_owner(key)).collect::<Vec<_>>(), [ROOT, OTHER, OTHER, OTHER]);
+
+    cluster.run_for(Duration::from_secs(120));
+    assert_eq!((list_all_leaves(&mut cluster).len(), cluster.counters.migration_count), (1, 3));
+}

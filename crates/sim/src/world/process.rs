@@ -143,6 +143,7 @@ impl Process {
             ("merge", partition.merge_count),
             ("migration finished", partition.migration_count),
             ("migration aborted", partition.aborted_migration_count),
+            ("move of an idle leaf deferred", partition.deferred_move_count),
             ("seal deferred", partition.deferred_seal_count),
             ("request queued", partition.queued_request_count),
             ("request gave way", partition.give_way_count),
