@@ -31,13 +31,18 @@ pub fn choose_node_cpus(index: usize, node_count: usize, thread_count: u32) -> O
     select_share(&list_allowed_cpus(), index, node_count, thread_count).map(build_cpu_set)
 }
 
-/// If `thread_count` request threads occupy every CPU, takes one from the calling thread and returns it. `port` makes
-/// nodes that share their CPUs choose different ones.
-pub fn reserve_core_cpu(thread_count: u32, port: u16) -> Option<CpuSet> {
+/// If `thread_count` request threads occupy every CPU, takes one from the calling thread and returns it.
+pub fn reserve_core_cpu(thread_count: u32, peer_address: &str) -> Option<CpuSet> {
     let mut cpus = select_share(&list_allowed_cpus(), 0, 1, thread_count)?.to_vec();
-    let reserved_cpu = cpus.remove(usize::from(port) % cpus.len());
+    let reserved_cpu = cpus.remove(choose_cpu_index(peer_address, cpus.len()));
     confine_thread(Some(&build_cpu_set(&cpus)));
     Some(build_cpu_set(&[reserved_cpu]))
+}
+
+/// Makes nodes that share their CPUs reserve different ones. They are usually numbered in one character of their host
+/// or port, so the sums of their addresses' bytes are consecutive.
+fn choose_cpu_index(peer_address: &str, cpu_count: usize) -> usize {
+    peer_address.bytes().map(usize::from).sum::<usize>() % cpu_count
 }
 
 /// Confines the API thread `index` of `thread_count` to one of its CPUs, if those are as many as the threads. The
@@ -57,6 +62,15 @@ fn select_share(cpus: &[usize], index: usize, node_count: usize, thread_count: u
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn test_numbered_nodes_reserve_different_cpus() {
+        for pattern in ["127.0.0.1:1305#", "127.0.0.1:13#50", "db#:13050", "172.17.0.#:13050"] {
+            let mut indexes = ["2", "3", "4", "5"].map(|number| choose_cpu_index(&pattern.replace('#', number), 4));
+            indexes.sort_unstable();
+            assert_eq!(indexes, [0, 1, 2, 3], "pattern={pattern}");
+        }
+    }
 
     #[test]
     fn test_cpus_are_divided_only_if_none_is_spare() {

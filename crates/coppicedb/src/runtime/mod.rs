@@ -78,7 +78,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     let runtime_directory = options.shared.runtime_dir.clone();
     let runtime_directory = runtime_directory.unwrap_or_else(coppicedb_rocksdb::get_default_runtime_directory);
     let config = build_node_config(options, &addresses, memory_bytes);
-    let core_cpu = reserve_core_cpu(config.thread_count, options.listen.port());
+    let core_cpu = reserve_core_cpu(config.thread_count, &config.peer_address);
     memory::retain_and_prefault_memory(memory_bytes)?;
     // The other eighths are for HTTP buffers, requests in flight and Raft entries.
     let opened = data_directory::open_storage(&options.data_dir, &runtime_directory, memory_bytes / 8 * 5)?;
