@@ -74,7 +74,7 @@ pub trait LocalNode {
 #[allow(missing_docs)]
 pub enum AgentOutput {
     /// Delivers `message` to [`crate::Agent::handle_message`] on the node at `address`, whatever its cluster id. The
-    /// message may be lost. `address` is never the node's own. With `needs_reply`, silence casts doubt on the path.
+    /// message may be lost. `address` is never the node's own. With `needs_reply`, silence makes the path suspect.
     Send { address: PeerAddress, message: Bytes, needs_reply: bool },
     /// Sends an idempotent request to the leader of `group_id`. The node retries it for `timeout`, and passes the
     /// result to [`crate::Agent::handle_call_result`] exactly once.

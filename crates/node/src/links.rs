@@ -50,7 +50,7 @@ struct Link {
     is_unwatched: bool,
     /// When the oldest frame that awaits a reply is overdue.
     reply_due_at: Option<MonotonicTime>,
-    /// The number of rounds of probes since the current path came into doubt.
+    /// The number of rounds of probes since the current path became suspect.
     probe_round_count: Option<u32>,
     next_probe_at: MonotonicTime,
     /// A frame was sent since the last round of probes.
@@ -182,7 +182,7 @@ impl Links {
         let is_relay_reachable = relay.is_none_or(|relay| self.get_detour(relay).is_none());
         let link = self.links.entry(node_id).or_default();
         match relay {
-            // A connection that is this slow would come into doubt again at once.
+            // A connection that is this slow would be suspect again at once.
             None if link.detour.is_some() && round_trip > self.reply_timeout => {}
             None => return self.restore_direct_path(node_id, now),
             Some(_) if link.probe_round_count.is_none() || !is_relay_reachable => {}
@@ -195,11 +195,11 @@ impl Links {
     /// Records that the direct connection works in both directions. Returns whether that ended a detour.
     pub fn restore_direct_path(&mut self, node_id: NodeId, now: MonotonicTime) -> bool {
         let link = self.links.entry(node_id).or_default();
-        let (detour, was_in_doubt) = (link.detour.take(), link.probe_round_count.take().is_some());
+        let (detour, was_suspect) = (link.detour.take(), link.probe_round_count.take().is_some());
         (link.reply_due_at, link.keeps_direct_until) = (None, now + self.reply_timeout);
         if detour.is_some() {
             tracing::info!(peer = %node_id, "the direct connection to a peer works again");
-            self.events.extend(was_in_doubt.then_some(LinkEvent::FramesLost(node_id)));
+            self.events.extend(was_suspect.then_some(LinkEvent::FramesLost(node_id)));
         }
         detour.is_some()
     }
@@ -210,7 +210,7 @@ impl Links {
         link.is_connected = false;
         let is_direct = link.detour.is_none();
         if is_direct {
-            link.begin_doubt(now);
+            link.mark_suspect(now);
             self.fail_direct_path(node_id, now);
         }
         is_direct
@@ -220,7 +220,7 @@ impl Links {
     pub fn observe_relay_loss(&mut self, node_id: NodeId, relay: NodeId, now: MonotonicTime) -> bool {
         let Some(link) = self.links.get_mut(&node_id).filter(|link| link.uses_relay(relay, now)) else { return false };
         if link.detour.take_if(|detour| *detour == relay).is_some() {
-            link.begin_doubt(now);
+            link.mark_suspect(now);
             self.events.extend(link.origins.drain().map(|origin| LinkEvent::ReportLoss { origin, node_id }));
         }
         (link.grid_relay, link.failed_grid_relay) = (None, Some((relay, now)));
@@ -240,7 +240,7 @@ impl Links {
         let mut due_node_ids = Vec::new();
         for (&node_id, link) in &mut self.links {
             if link.reply_due_at.is_some_and(|due| due <= now) {
-                link.begin_doubt(now);
+                link.mark_suspect(now);
             }
             let needs_probe = match link.probe_round_count {
                 Some(count) => link.has_traffic || (link.reply_due_at.is_some() && count < MIN_PROBE_ROUND_COUNT),
@@ -325,7 +325,7 @@ impl Link {
         self.detour == Some(relay) || self.grid_relay.is_some_and(is_recent_use)
     }
 
-    fn begin_doubt(&mut self, now: MonotonicTime) {
+    fn mark_suspect(&mut self, now: MonotonicTime) {
         if self.probe_round_count.is_none() {
             (self.probe_round_count, self.next_probe_at) = (Some(0), now);
         }

@@ -174,7 +174,7 @@ impl Peers {
     }
 
     /// Returns the nodes whose frames used the connection to `address`, and forgets their clocks. A write that is sent
-    /// to a dead node then cannot be executed, so its loss leaves no doubt.
+    /// to a dead node then cannot be executed, so its outcome is known.
     pub fn observe_disconnect(&mut self, address: &PeerAddress, now: MonotonicTime) -> Vec<NodeId> {
         let mut lost_node_ids = Vec::new();
         for (&node_id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.address == *address) {
