@@ -4,7 +4,7 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
-use rocksdb::{BottommostLevelCompaction, CompactOptions, DB};
+use rocksdb::DB;
 
 /// The inclusive start and exclusive end of encoded keys.
 type EncodedRange = (Vec<u8>, Vec<u8>);
@@ -20,11 +20,8 @@ impl RangeCompactor {
         let (sender, receiver) = mpsc::channel::<Vec<EncodedRange>>();
         let thread_database = Arc::clone(&database);
         let run_thread = move || {
-            // The pacing filter removes nothing, so it is no reason to rewrite the last level.
-            let mut options = CompactOptions::default();
-            options.set_bottommost_level_compaction(BottommostLevelCompaction::Skip);
             for (start, end) in receiver.iter().flatten() {
-                thread_database.compact_range_opt(Some(start), Some(end), &options);
+                thread_database.compact_range(Some(start), Some(end));
             }
         };
         let thread = thread::Builder::new().name("reclaim".into()).spawn(run_thread)?;
