@@ -158,6 +158,12 @@ class CheckerTest(unittest.TestCase):
         self.add_query(build_list(SLOT, "1"))
         self.assert_violated({"P7"})
 
+    def test_unapplied_delete_of_slot_is_accepted_without_final_state(self) -> None:
+        self.add_slot_writes("1")
+        self.add_write(Write("2", SLOT, "delete"), status=500, response=TIMED_OUT)
+        self.add_query(build_list(SLOT, "1"))
+        self.assertEqual(Checker(self.calls).check_all()["P7"].get_label(), "held")
+
     def add_puts(self, write_id: str, expected_head: str | None = None) -> Call:
         first_put = Write(write_id, REGISTERS[0], "create", expected_head is not None, expected_head)
         return self.add_write(first_put, Write(write_id, REGISTERS[1], "create"))

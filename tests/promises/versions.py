@@ -81,14 +81,15 @@ def order_object_versions(history: History, key: str, applied_ids: set[str]) -> 
 def order_slot_versions(history: History, key: str, applied_ids: set[str]) -> Versions:
     """One client writes a slot, sequentially, and stops after an unknown outcome. So the order is that of its calls."""
     observations = history.observations[key]
-    is_finally_present = any(observation.call.is_final and observation.item for observation in observations)
+    absent_calls = [observation.call for observation in observations if observation.item is None]
     mutations: list[Mutation] = []
     # The numbers of the versions in which the item is absent.
     absent_numbers = [0]
     for write in history.writes_by_key[key].values():
         mutation = history.mutations[write.id]
         is_unknown_delete = write.kind == "delete" and mutation.outcome == "unknown" and len(mutation.writes) == 1
-        if write.id in applied_ids or (is_unknown_delete and not is_finally_present):
+        creation = mutations[-1].acknowledgment if is_unknown_delete and mutations else None
+        if write.id in applied_ids or (creation and any(map(creation.is_before, absent_calls))):
             mutations.append(mutation)
             if write.kind == "delete":
                 absent_numbers.append(len(mutations))
