@@ -21,7 +21,8 @@ const WINDOW_DURATION: Duration = Duration::from_millis(100);
 /// Limiting starts once most answers of every window have taken longer than this for `OVERLOAD_DURATION`.
 const OVERLOAD_LATENCY: Duration = Duration::from_millis(150);
 const OVERLOAD_DURATION: Duration = Duration::from_millis(500);
-/// The limit shrinks after a window in which most answers took longer than this, and grows after any other.
+/// The limit shrinks after a window in which most answers took longer than this, and grows after any other. While
+/// clients retry, `OVERLOAD_LATENCY` applies instead: their retries would keep the latency above this one for ever.
 const TARGET_LATENCY: Duration = Duration::from_millis(30);
 /// Limiting ends this long after the last refusal.
 const RECOVERY_DURATION: Duration = Duration::from_secs(1);
@@ -31,7 +32,8 @@ struct Window {
     end: MonotonicTime,
     /// The number of slow answers minus that of the others.
     slow_excess: i64,
-    has_refused: bool,
+    refusal_count: u64,
+    retry_count: u64,
 }
 
 #[derive(Default)]
@@ -40,6 +42,8 @@ pub struct RequestLimit {
     limit: Option<usize>,
     window: Window,
     refusal_run_length: u32,
+    /// In the previous window, most refusals were matched by retries.
+    are_refusals_retried: bool,
     /// The end of the first window of the present run of slow windows, or of those without a refusal while limiting.
     changed_at: Option<MonotonicTime>,
 }
@@ -50,14 +54,16 @@ impl RequestLimit {
         let may_use_reserve = is_retry || self.refusal_run_length >= MAX_REFUSAL_RUN_LENGTH;
         let excess_count = if may_use_reserve { RESERVED_COUNT } else { 0 };
         let is_admitted = outstanding_count < self.limit.map_or(MAX_LIMIT, |limit| MAX_LIMIT.min(limit + excess_count));
-        self.window.has_refused |= !is_admitted;
+        self.window.refusal_count += u64::from(!is_admitted);
+        self.window.retry_count += u64::from(is_retry);
         self.refusal_run_length = if is_admitted { 0 } else { self.refusal_run_length.saturating_add(1) };
         is_admitted
     }
 
     /// Records the latency of an operation that was executed.
     pub fn record_latency(&mut self, now: MonotonicTime, latency: Duration) {
-        let slow_latency = if self.limit.is_some() { TARGET_LATENCY } else { OVERLOAD_LATENCY };
+        let slow_latency =
+            if self.limit.is_some() && !self.are_refusals_retried { TARGET_LATENCY } else { OVERLOAD_LATENCY };
         self.window.slow_excess += if latency > slow_latency { 1 } else { -1 };
         if now >= self.window.end {
             self.finish_window(now);
@@ -66,13 +72,14 @@ impl RequestLimit {
 
     fn finish_window(&mut self, now: MonotonicTime) {
         let next_window = Window { end: now + WINDOW_DURATION, ..Window::default() };
-        let Window { end, slow_excess, has_refused } = std::mem::replace(&mut self.window, next_window);
+        let Window { end, slow_excess, refusal_count, retry_count } = std::mem::replace(&mut self.window, next_window);
+        self.are_refusals_retried = 2 * retry_count > refusal_count;
         let previous_limit = self.limit;
         // A time without answers is a pause of the process or of the traffic, and continues no run of slow windows.
         let is_overloaded = slow_excess > 0 && now < end + OVERLOAD_DURATION;
         self.limit = match previous_limit {
             None => self.has_lasted(now, is_overloaded, OVERLOAD_DURATION).then_some(MIN_LIMIT),
-            Some(_) if self.has_lasted(now, !has_refused, RECOVERY_DURATION) => None,
+            Some(_) if self.has_lasted(now, refusal_count == 0, RECOVERY_DURATION) => None,
             Some(limit) if slow_excess > 0 => Some((limit - limit / 4).max(MIN_LIMIT)),
             Some(limit) => Some((limit + limit / 4).min(MAX_LIMIT)),
         };
@@ -137,6 +144,17 @@ mod tests {
         let mut thread = Thread::default();
         thread.run_windows(8, &[200], 5_000);
         assert_eq!((0..80).filter(|_| thread.limit.admit_request(MIN_LIMIT, false)).count(), 10);
+    }
+
+    #[test]
+    fn test_retries_do_not_keep_the_limit_low() {
+        let mut thread = Thread::default();
+        thread.run_windows(8, &[200], 5_000);
+        for _ in 0..20 {
+            assert!(thread.limit.admit_request(300, true) && thread.limit.admit_request(300, true));
+            thread.run_windows(1, &[70], 300);
+        }
+        assert!((0..10).all(|_| thread.limit.admit_request(300, false)));
     }
 
     #[test]
