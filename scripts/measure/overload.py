@@ -7,7 +7,8 @@ from cluster import Cluster, create_parser, print_timeline, select_seconds, star
 
 STEP_SECONDS = 10
 NORMAL_LOAD_FRACTION = 0.5
-PEAK_CONCURRENCIES = [512, 2048]
+# Fewer clients make smaller batches, and understate the peak.
+PEAK_CONCURRENCY = 2048
 ITEM_WRITES_PER_REQUEST = 0.48
 
 
@@ -56,7 +57,7 @@ def run_measurement() -> None:
         # The table spreads over the nodes during this run, which therefore understates the peak.
         cluster.measure_peak_rate()
         for multiple in options.multiples:
-            peak_rate = options.peak_rate or max(map(cluster.measure_peak_rate, PEAK_CONCURRENCIES))
+            peak_rate = options.peak_rate or cluster.measure_peak_rate(PEAK_CONCURRENCY)
             print(f"peak: {peak_rate:.0f} requests/s")
             measure_overload(cluster, peak_rate, multiple)
 

@@ -150,7 +150,7 @@ impl RetentionLog {
         let mut log = Self {
             column,
             lifetime_ms: lifetime.as_millis() as u64,
-            shards: vec![FxHashMap::default(); SHARD_COUNT],
+            shards: Vec::new(),
             blocks: VecDeque::new(),
             open_block: BlockSummary::default(),
             open_index_keys: Vec::new(),
@@ -158,16 +158,20 @@ impl RetentionLog {
             next_expiry_ms: 0,
             unswept_shard_count: 0,
         };
+        // The group serves nothing meanwhile. A shard that is built at once needs no rehash, and fits the CPU's cache.
+        let mut shard_entries = vec![Vec::new(); SHARD_COUNT];
         store.scan(RETENTION_INDEX, &KeyRange::from_prefix(&[column.0]), Direction::Forward, &mut |_, value| {
             let (block, index_keys): (BlockSummary, &[u8]) = decode_stored(value);
             let (index_keys, _) = index_keys.as_chunks::<8>();
             for (sequence, index_key) in (block.end_sequence - index_keys.len() as u64..).zip(index_keys) {
-                log.index_record(u64::from_le_bytes(*index_key), sequence);
+                let index_key = u64::from_le_bytes(*index_key);
+                shard_entries[index_key as usize % SHARD_COUNT].push((index_key, sequence));
             }
             log.open_block.end_sequence = block.end_sequence;
             log.blocks.push_back(block);
             true
         });
+        log.shards = shard_entries.into_iter().map(FxHashMap::from_iter).collect();
         store.scan(column, &log.get_range_from(log.open_block.end_sequence), Direction::Forward, &mut |key, value| {
             for (sequence, record) in decode_bundle(key, value, log.open_block.end_sequence) {
                 log.open_block.end_sequence = sequence;
@@ -192,13 +196,9 @@ impl RetentionLog {
         [&[self.column.0][..], &end_sequence.to_be_bytes()].concat().into()
     }
 
-    fn index_record(&mut self, index_key: u64, sequence: u64) {
-        self.shards[index_key as usize % SHARD_COUNT].insert(index_key, sequence);
-    }
-
     fn add_to_open_block(&mut self, (header, content): &Record) {
         let index_key = header.id.get_index_key();
-        self.index_record(index_key, self.open_block.end_sequence);
+        self.shards[index_key as usize % SHARD_COUNT].insert(index_key, self.open_block.end_sequence);
         self.open_index_keys.extend(index_key.to_le_bytes());
         self.open_block.end_sequence += 1;
         self.open_block.expiry_ms = self.open_block.expiry_ms.max(header.expiry_ms);
