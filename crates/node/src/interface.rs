@@ -94,8 +94,6 @@ impl Default for BatchingConfig {
 /// What the runtime must do after a turn. [`crate::Node::finish_turn`] appends, and the runtime drains.
 #[derive(Default)]
 pub struct Output {
-    /// Experiment: the turn starts no log job.
-    pub holds_log_job: bool,
     /// Frames for peers, to be sent in order.
     pub frames: Vec<(PeerAddress, Vec<u8>)>,
     /// The results of [`crate::Node::submit_request`], by token.

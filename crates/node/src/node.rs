@@ -571,9 +571,7 @@ impl Node {
         output.responses.append(&mut self.router.get_output_mut().responses);
         output.admin_responses.append(&mut self.admin_responses);
         let storage = self.host.get_storage_mut();
-        if !output.holds_log_job {
-            output.log_jobs.extend(storage.take_log_job());
-        }
+        output.log_jobs.extend(storage.take_log_job());
         output.checkpoint_jobs.extend(std::iter::from_fn(|| storage.take_checkpoint_job()));
         output.prefetch_jobs.extend(storage.take_prefetch_jobs());
     }

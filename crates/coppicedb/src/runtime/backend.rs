@@ -79,7 +79,7 @@ impl NodeBackend {
         let mut requests = self.unsent_requests.borrow_mut();
         requests.push(CoreInput::Request { token, request, deadline: started_at + REQUEST_TIMEOUT });
         // On the core thread, the core loop is itself queued behind the connections that are ready.
-        if self.thread_index == 0 || requests.len() >= super::pacer::get_setting(1) as usize {
+        if self.thread_index == 0 || requests.len() >= MAX_BATCH_REQUEST_COUNT {
             self.shared.core_inputs.send_batch(&mut requests);
         } else if let Some(waker) = self.exchange_waker.take() {
             waker.wake();

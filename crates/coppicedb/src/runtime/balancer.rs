@@ -78,9 +78,9 @@ impl Balancer {
             self.destination_indexes = vec![0];
             return indexes.map(|index| if index == 0 { 0 } else { count_step(index, 1.0) }).collect();
         }
-        let mean_score = (total_utilization + super::pacer::get_setting(0) as f64 / 100.0) / loads.len() as f64;
+        let mean_score = (total_utilization + CORE_THREAD_BIAS) / loads.len() as f64;
         let get_excess =
-            |index: usize| loads[index].utilization + if index == 0 { super::pacer::get_setting(0) as f64 / 100.0 } else { 0.0 } - mean_score;
+            |index: usize| loads[index].utilization + if index == 0 { CORE_THREAD_BIAS } else { 0.0 } - mean_score;
         let destination_indexes: Vec<_> = indexes.clone().filter(|&index| get_excess(index) < 0.0).collect();
         if !destination_indexes.is_empty() {
             self.destination_indexes = destination_indexes;

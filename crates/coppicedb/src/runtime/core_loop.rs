@@ -72,7 +72,6 @@ pub struct CoreLoop {
     timer: Pin<Box<Sleep>>,
     inputs: Vec<CoreInput>,
     output: Output,
-    log_held_until: MonotonicTime,
     peer_commands: Vec<PeerCommand>,
     /// For each API thread.
     responses: Vec<Vec<(RequestToken, ClientResult)>>,
@@ -90,7 +89,6 @@ impl CoreLoop {
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
             inputs: Vec::new(),
             output: Output::default(),
-            log_held_until: MonotonicTime::default(),
             responses: shared.api_threads.iter().map(|_| Vec::new()).collect(),
             admin_replies: Slab::new(),
             turn_durations: DurationHistogram::default(),
@@ -102,14 +100,7 @@ impl CoreLoop {
     /// Runs until a shutdown completes or the node fails.
     pub async fn run_turns(&mut self) -> Result<(), NodeError> {
         while !(self.is_shutting_down && self.node.is_shutdown_complete()) {
-            let spin_until = std::time::Instant::now() + Duration::from_micros(super::pacer::get_setting(2));
-            while poll_fn(|context| Poll::Ready(self.poll_inputs(context))).await.is_pending() {
-                if std::time::Instant::now() >= spin_until {
-                    poll_fn(|context| self.poll_inputs(context)).await;
-                    break;
-                }
-                tokio::task::yield_now().await;
-            }
+            poll_fn(|context| self.poll_inputs(context)).await;
             self.run_turn()?;
             // The runtime polls the sockets and runs this thread's HTTP connections before it resumes a yielded task.
             tokio::task::yield_now().await;
@@ -134,7 +125,6 @@ impl CoreLoop {
     /// The timer is moved only when it has fired or is too late, so most turns do not touch the timer wheel.
     fn poll_deadline(&mut self, context: &mut Context<'_>) -> Poll<()> {
         let deadline = self.node.get_next_deadline();
-        let deadline = if self.output.holds_log_job { deadline.min(self.log_held_until) } else { deadline };
         if deadline <= self.shared.read_clock() {
             return Poll::Ready(());
         }
@@ -167,11 +157,7 @@ impl CoreLoop {
 
     fn run_turn(&mut self) -> Result<(), NodeError> {
         let now = self.shared.read_clock();
-        self.output.holds_log_job = now < self.log_held_until;
         self.node.finish_turn(now, &mut self.output)?;
-        if !self.output.log_jobs.is_empty() {
-            self.log_held_until = now + Duration::from_micros(super::pacer::get_setting(3));
-        }
 
         // The disk write starts first, so that it overlaps with the socket writes.
         self.storage_threads.log_jobs.send_jobs(&mut self.output.log_jobs);

@@ -18,8 +18,6 @@ mod core_loop;
 mod data_directory;
 mod job_queue;
 mod keys;
-#[allow(dead_code)]
-mod pacer;
 mod mailbox;
 mod memory;
 mod metrics;
@@ -63,7 +61,6 @@ const MIN_API_BUFFER_BYTES: u64 = 24 << 20;
 /// Runs a node until a signal or a failure. The caller then ends the process without waiting for its threads, which
 /// loses nothing: whatever was acknowledged is already durable.
 pub fn run_node(options: &NodeOptions) -> Result<()> {
-    pacer::watch_settings();
     let addresses = options.resolve_addresses()?;
     let credentials = options.shared.credentials_file.as_deref().map(keys::load_credentials).transpose()?;
     let cluster_key = options.shared.cluster_key_file.as_deref().map(keys::load_cluster_key).transpose()?;
