@@ -22,5 +22,5 @@ mod salvage;
 mod stalls;
 
 pub use interface::*;
-pub use node::{Node, ReceivedFrame};
+pub use node::Node;
 pub use salvage::Salvage;

@@ -50,49 +50,6 @@ struct Relay {
     purpose: RelayPurpose,
 }
 
-/// The messages of a frame. Any thread can decode them.
-#[derive(Default)]
-pub struct ReceivedFrame {
-    inputs: Vec<Input>,
-    /// The sender, the size and the format version of a frame that is malformed.
-    malformed: Option<(PeerAddress, usize, Option<u8>)>,
-}
-
-impl ReceivedFrame {
-    /// Decodes a frame from the node that listens at `from`.
-    pub fn decode(from: &PeerAddress, frame: &[u8]) -> Self {
-        let mut received = Self::default();
-        match received.queue_frame(from, frame, None) {
-            Some(()) => received,
-            None => Self { inputs: Vec::new(), malformed: Some((from.clone(), frame.len(), frame.first().copied())) },
-        }
-    }
-
-    /// Queues the messages of `frame`, and after them those of the frames that it forwards. Returns `None` if any of
-    /// them is malformed.
-    fn queue_frame(&mut self, from: &PeerAddress, frame: &[u8], relay: Option<Relay>) -> Option<()> {
-        let (header, messages) = Header::read_from(frame)?;
-        self.inputs.push(Input::Header(from.clone(), header, relay));
-        // Only a hop of the grid can itself take a detour, which bounds the recursion.
-        let may_contain = |purpose| {
-            relay.is_none_or(|relay| {
-                relay.purpose == RelayPurpose::Detour && matches!(purpose, RelayPurpose::Grid { .. })
-            })
-        };
-        let mut forwarded_frames = Vec::new();
-        let queue_message = |message| match message {
-            Message::Link(LinkMessage::Forwarded { origin, purpose, frame }) if may_contain(purpose) => {
-                forwarded_frames.push((origin, frame, Relay { node_id: header.sender, purpose }));
-            }
-            message => self.inputs.push(Input::Message(message)),
-        };
-        decode_messages(messages, queue_message).ok()?;
-        forwarded_frames
-            .into_iter()
-            .try_for_each(|(origin, frame, relay)| self.queue_frame(&origin, &frame, Some(relay)))
-    }
-}
-
 /// How the messages of a frame are treated.
 #[derive(Clone, Copy)]
 enum Sender {
@@ -182,17 +139,14 @@ impl Node {
 
     /// Queues the messages of a frame from the node that listens at `from`. A malformed frame is dropped whole.
     pub fn handle_frame(&mut self, from: &PeerAddress, frame: &[u8]) {
-        self.handle_received_frame(ReceivedFrame::decode(from, frame));
-    }
-
-    /// Is [`Self::handle_frame`] for a frame that is already decoded.
-    pub fn handle_received_frame(&mut self, mut frame: ReceivedFrame) {
-        self.inputs.append(&mut frame.inputs);
-        if let Some((from, size_bytes, format_version)) = frame.malformed {
+        let input_count = self.inputs.len();
+        if self.queue_frame(from, frame, None).is_none() {
             let counters = &mut self.peers.counters;
+            self.inputs.truncate(input_count);
             counters.malformed_frame_count += 1;
             if counters.malformed_frame_count.is_power_of_two() {
-                tracing::warn!(from = &*from, size_bytes, format_version, "dropping a malformed frame");
+                let (size_bytes, format_version) = (frame.len(), frame.first());
+                tracing::warn!(from = &**from, size_bytes, format_version, "dropping a malformed frame");
             }
         }
     }
@@ -347,6 +301,30 @@ impl Node {
     fn run_groups(&mut self, action: impl FnOnce(&mut LedGroups, &mut GroupContext<'_>)) {
         let Self { host, peers, clock, map, router, now, .. } = self;
         action(&mut self.groups, &mut GroupContext { host, peers, clock, map, routes: router.get_routes(), now: *now });
+    }
+
+    /// Queues the messages of `frame`, and after them those of the frames that it forwards. Returns `None` if any of
+    /// them is malformed.
+    fn queue_frame(&mut self, from: &PeerAddress, frame: &[u8], relay: Option<Relay>) -> Option<()> {
+        let (header, messages) = Header::read_from(frame)?;
+        self.inputs.push(Input::Header(from.clone(), header, relay));
+        // Only a hop of the grid can itself take a detour, which bounds the recursion.
+        let may_contain = |purpose| {
+            relay.is_none_or(|relay| {
+                relay.purpose == RelayPurpose::Detour && matches!(purpose, RelayPurpose::Grid { .. })
+            })
+        };
+        let mut forwarded_frames = Vec::new();
+        let queue_message = |message| match message {
+            Message::Link(LinkMessage::Forwarded { origin, purpose, frame }) if may_contain(purpose) => {
+                forwarded_frames.push((origin, frame, Relay { node_id: header.sender, purpose }));
+            }
+            message => self.inputs.push(Input::Message(message)),
+        };
+        decode_messages(messages, queue_message).ok()?;
+        forwarded_frames
+            .into_iter()
+            .try_for_each(|(origin, frame, relay)| self.queue_frame(&origin, &frame, Some(relay)))
     }
 
     fn process_inputs(&mut self) {

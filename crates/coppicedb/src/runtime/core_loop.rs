@@ -4,12 +4,12 @@
 
 use super::job_queue::JobQueue;
 use super::metrics::{CoreMetrics, DurationHistogram};
-use super::peer_loop::MAX_RECEIVED_BYTES;
-use super::shared::{CoreInput, PeerCommand, RequestToken, SharedState};
+use super::shared::{CoreInput, RequestToken, SharedState};
 use crate::process::{lower_thread_priority, shorten_time_slice};
 use coppicedb_controller::AdminResult;
 use coppicedb_node::{Node, NodeError, Output};
 use coppicedb_protocol::{ClientResult, MonotonicTime};
+use coppicedb_rpc::{Event, Transport};
 use coppicedb_storage::{CheckpointJob, CheckpointWorker, LogJob, LogWorker, PrefetchJob, StorageEvent};
 use slab::Slab;
 use std::future::poll_fn;
@@ -67,12 +67,12 @@ fn spawn_worker<Job: Send + 'static>(
 
 pub struct CoreLoop {
     node: Node,
+    transport: Transport,
     storage_threads: StorageThreads,
     shared: Arc<SharedState>,
     timer: Pin<Box<Sleep>>,
     inputs: Vec<CoreInput>,
     output: Output,
-    peer_commands: Vec<PeerCommand>,
     /// For each API thread.
     responses: Vec<Vec<(RequestToken, ClientResult)>>,
     admin_replies: Slab<oneshot::Sender<AdminResult>>,
@@ -81,10 +81,10 @@ pub struct CoreLoop {
 }
 
 impl CoreLoop {
-    pub fn new(node: Node, storage_threads: StorageThreads, shared: Arc<SharedState>) -> Self {
+    pub fn new(node: Node, transport: Transport, storage_threads: StorageThreads, shared: Arc<SharedState>) -> Self {
         Self {
             node,
-            peer_commands: Vec::new(),
+            transport,
             storage_threads,
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
             inputs: Vec::new(),
@@ -105,18 +105,22 @@ impl CoreLoop {
             // The runtime polls the sockets and runs this thread's HTTP connections before it resumes a yielded task.
             tokio::task::yield_now().await;
         }
-        self.shared.fetch_transport_report().await;
         Ok(())
     }
 
     /// Passes the available inputs to the node. Is ready if there were any, or if the node's deadline has passed.
     fn poll_inputs(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let mut has_input = false;
+        self.transport.poll_events(context, |event| {
+            has_input = true;
+            match event {
+                Event::Frame(address, payload) => self.node.handle_frame(address, payload),
+                Event::Disconnected(address) => self.node.handle_disconnect(address),
+            }
+        });
         let mut inputs = std::mem::take(&mut self.inputs);
-        self.shared.core_inputs.receive_batch(&mut inputs, context.waker());
-        if self.shared.received_bytes.swap(0, Ordering::AcqRel) > MAX_RECEIVED_BYTES {
-            self.shared.peer_commands.send_item(PeerCommand::Resume);
-        }
-        let has_input = !inputs.is_empty();
+        self.shared.core_inputs.receive_batch(&mut inputs, (!has_input).then_some(context.waker()));
+        has_input |= !inputs.is_empty();
         inputs.drain(..).for_each(|input| self.handle_input(input));
         self.inputs = inputs;
         if has_input { Poll::Ready(()) } else { self.poll_deadline(context) }
@@ -141,13 +145,13 @@ impl CoreLoop {
             CoreInput::Admin(request, reply) => {
                 self.node.submit_admin_request(self.admin_replies.insert(reply) as u64, request);
             }
-            CoreInput::Metrics(reply) => drop(
-                reply.send(CoreMetrics { node: self.node.get_metrics(), turn_durations: self.turn_durations.clone() }),
-            ),
+            CoreInput::Metrics(reply) => drop(reply.send(CoreMetrics {
+                node: self.node.get_metrics(),
+                transport: self.transport.get_counters(),
+                peer_connection_count: self.transport.count_connections(),
+                turn_durations: self.turn_durations.clone(),
+            })),
             CoreInput::Storage(event) => self.node.handle_storage_event(event),
-            CoreInput::Frame(frame) => self.node.handle_received_frame(frame),
-            CoreInput::Disconnect(address) => self.node.handle_disconnect(&address),
-            CoreInput::Backlog(addresses) => self.node.set_backlogged_peers(addresses),
             CoreInput::Shutdown => {
                 self.is_shutting_down = true;
                 self.node.begin_shutdown();
@@ -157,15 +161,13 @@ impl CoreLoop {
 
     fn run_turn(&mut self) -> Result<(), NodeError> {
         let now = self.shared.read_clock();
+        self.node.set_backlogged_peers(self.transport.list_backlogged_peers());
         self.node.finish_turn(now, &mut self.output)?;
 
         // The disk write starts first, so that it overlaps with the socket writes.
         self.storage_threads.log_jobs.send_jobs(&mut self.output.log_jobs);
         self.storage_threads.checkpoint_jobs.send_jobs(&mut self.output.checkpoint_jobs);
         self.storage_threads.prefetch_jobs.send_jobs(&mut self.output.prefetch_jobs);
-        let frames = self.output.frames.drain(..);
-        self.peer_commands.extend(frames.map(|(address, payload)| PeerCommand::Send(address, payload)));
-        self.shared.peer_commands.send_batch(&mut self.peer_commands);
         // A client that is told of a new table must find it in the map on its next request.
         self.shared.publish_map(self.node.get_map());
         let is_overloaded = self.node.is_overloaded();
@@ -178,6 +180,10 @@ impl CoreLoop {
         for (api_thread, responses) in self.shared.api_threads.iter().zip(&mut self.responses) {
             api_thread.responses.send_batch(responses);
         }
+        for (address, payload) in self.output.frames.drain(..) {
+            self.transport.send_frame(&address, &payload);
+        }
+        self.transport.flush_frames();
         for (token, result) in self.output.admin_responses.drain(..) {
             self.admin_replies.remove(token as usize).send(result).ok();
         }

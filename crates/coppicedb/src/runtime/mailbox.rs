@@ -34,11 +34,11 @@ impl<T> Mailbox<T> {
     }
 
     /// Moves the queue into the empty `batch`. If there is nothing, the next send wakes `waker`.
-    pub fn receive_batch(&self, batch: &mut Vec<T>, waker: &Waker) {
+    pub fn receive_batch(&self, batch: &mut Vec<T>, waker: Option<&Waker>) {
         debug_assert!(batch.is_empty());
         let mut state = self.lock_state();
         std::mem::swap(&mut state.items, batch);
-        state.waker = batch.is_empty().then(|| waker.clone());
+        state.waker = waker.filter(|_| batch.is_empty()).cloned();
     }
 
     fn modify_items(&self, modify: impl FnOnce(&mut Vec<T>)) {
@@ -75,7 +75,7 @@ mod tests {
         let (mut received, mut batch) = (Vec::new(), Vec::new());
         while received.len() < ITEM_COUNT {
             poll_fn(|context| {
-                mailbox.receive_batch(&mut batch, context.waker());
+                mailbox.receive_batch(&mut batch, Some(context.waker()));
                 if batch.is_empty() { Poll::Pending } else { Poll::Ready(()) }
             })
             .await;

@@ -7,6 +7,7 @@ use super::shared::SharedState;
 use coppicedb_api::Operation;
 use coppicedb_node::NodeMetrics;
 use coppicedb_router::REDIRECT_BUCKETS;
+use coppicedb_rpc::TransportCounters;
 use std::collections::BTreeMap;
 use std::{fmt::Display, sync::atomic::Ordering, time::Duration};
 
@@ -58,6 +59,8 @@ impl RequestMetrics {
 /// What the core thread knows.
 pub struct CoreMetrics {
     pub node: NodeMetrics,
+    pub transport: TransportCounters,
+    pub peer_connection_count: usize,
     pub turn_durations: DurationHistogram,
 }
 
@@ -105,13 +108,13 @@ impl MetricsWriter {
     }
 }
 
-pub async fn format_metrics(shared: &SharedState, core: &CoreMetrics) -> String {
-    let (transport, peer_connection_count) = shared.fetch_transport_report().await;
+pub fn format_metrics(shared: &SharedState, core: &CoreMetrics) -> String {
     let mut writer = MetricsWriter::default();
     write_request_metrics(&mut writer, shared);
     write_node_metrics(&mut writer, &core.node);
+    let transport = &core.transport;
     writer.write_values(&[
-        ("peer_connections", peer_connection_count as u64, "Open connections to other nodes."),
+        ("peer_connections", core.peer_connection_count as u64, "Open connections to other nodes."),
         ("peer_disconnects_total", transport.disconnect_count, "Closed peer connections and failed dials."),
         ("peer_sent_frames_total", transport.sent_frame_count, "Frames queued for other nodes."),
         ("peer_sent_bytes_total", transport.sent_bytes, "Bytes queued for other nodes."),

@@ -21,7 +21,6 @@ mod keys;
 mod mailbox;
 mod memory;
 mod metrics;
-mod peer_loop;
 mod request_limit;
 mod routes;
 mod shared;
@@ -187,8 +186,8 @@ impl CoreParts {
         let node = Node::open(self.config, storage, recovery, MonotonicTime::default(), unix_time, getrandom::u64()?)?;
         let shared = Arc::new(SharedState::new(node.get_node_id(), node.get_map().clone(), thread_count, started_at));
         let storage_threads = StorageThreads::spawn_threads(&shared, log_worker, checkpoint_worker)?;
-        let peer_thread_index = usize::from(std::env::var_os("PEER_THREAD").is_some());
-        let mut peer_parts = Some((self.peer_socket, peer_address, self.cluster_key));
+        let peer_listener = listen_on_socket("--peer-listen", self.peer_socket)?;
+        let transport = Transport::new(peer_listener, peer_address, self.cluster_key.as_ref())?;
 
         let mut senders = Vec::new();
         for thread_index in 0..thread_count {
@@ -196,31 +195,17 @@ impl CoreParts {
             senders.push(sender);
             let (config, tls_acceptor) = (self.server_config.clone(), self.tls_acceptor.clone());
             let api_thread = ApiThread { shared: Arc::clone(&shared), thread_index, config, tls_acceptor, connections };
-            let peer_parts = peer_parts.take_if(|_| thread_index == peer_thread_index);
-            let spawn_tasks = move || -> Result<()> {
-                if let Some((socket, address, cluster_key)) = peer_parts {
-                    let listener = listen_on_socket("--peer-listen", socket)?;
-                    let transport = Transport::new(listener, address, cluster_key.as_ref())?;
-                    let exchange = peer_loop::exchange_frames(transport, Arc::clone(&api_thread.shared));
-                    // It is unconstrained because it must write to every peer.
-                    tokio::task::spawn_local(tokio::task::unconstrained(exchange));
-                }
-                api_thread.spawn_tasks();
-                Ok(())
-            };
             if thread_index == 0 {
-                spawn_tasks()?;
+                api_thread.spawn_tasks();
             } else {
-                let (result_sender, result_receiver) = std::sync::mpsc::channel();
                 spawn_runtime_thread(format!("api-{thread_index}"), async move || {
                     confine_api_thread(thread_index - 1, thread_count - 1);
-                    result_sender.send(spawn_tasks()).ok();
+                    api_thread.spawn_tasks();
                     std::future::pending().await
                 })?;
-                result_receiver.recv()??;
             }
         }
-        Ok((CoreLoop::new(node, storage_threads, Arc::clone(&shared)), (shared, senders)))
+        Ok((CoreLoop::new(node, transport, storage_threads, Arc::clone(&shared)), (shared, senders)))
     }
 }
 

@@ -24,7 +24,7 @@ pub async fn serve_request(shared: &SharedState, request: OtherRequest<'_>) -> O
                 status: 200,
                 content_type: "text/plain; version=0.0.4; charset=utf-8",
                 headers: &[],
-                body: metrics::format_metrics(shared, &core_metrics).await.into(),
+                body: metrics::format_metrics(shared, &core_metrics).into(),
             },
             None => create_error_response(503, STOPPING_MESSAGE),
         },

@@ -3,9 +3,7 @@
 use super::mailbox::Mailbox;
 use super::metrics::{CoreMetrics, RequestMetrics};
 use coppicedb_controller::{AdminRequest, AdminResult};
-use coppicedb_node::ReceivedFrame;
-use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, MonotonicTime, NodeId, PeerAddress};
-use coppicedb_rpc::TransportCounters;
+use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, MonotonicTime, NodeId};
 use coppicedb_storage::StorageEvent;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -41,21 +39,8 @@ pub enum CoreInput {
     Admin(AdminRequest, oneshot::Sender<AdminResult>),
     Metrics(oneshot::Sender<CoreMetrics>),
     Storage(StorageEvent),
-    Frame(ReceivedFrame),
-    Disconnect(PeerAddress),
-    /// The peers whose connections now have a backlog.
-    Backlog(Vec<PeerAddress>),
     /// Hands off leadership, and then ends the core loop.
     Shutdown,
-}
-
-/// A message to the task that owns the peer sockets.
-pub enum PeerCommand {
-    Send(PeerAddress, Vec<u8>),
-    /// The core loop has taken the received frames.
-    Resume,
-    /// Writes the earlier frames, and returns the counters and the number of connections.
-    Report(oneshot::Sender<(TransportCounters, usize)>),
 }
 
 /// The state of one thread that serves HTTP. The alignment keeps it off its neighbours' cache lines.
@@ -77,9 +62,6 @@ pub struct SharedState {
     pub node_id: NodeId,
     /// Boxed, so that its lock does not share a cache line with the fields that every request reads.
     pub core_inputs: Box<Mailbox<CoreInput>>,
-    pub peer_commands: Box<Mailbox<PeerCommand>>,
-    /// The size of the frames in `core_inputs`.
-    pub received_bytes: Box<AtomicUsize>,
     /// The first one is the core thread.
     pub api_threads: Vec<ApiThreadState>,
     pub is_overloaded: AtomicBool,
@@ -94,8 +76,6 @@ impl SharedState {
         Self {
             node_id,
             core_inputs: Box::default(),
-            peer_commands: Box::default(),
-            received_bytes: Box::default(),
             api_threads: (0..api_thread_count).map(|_| ApiThreadState::default()).collect(),
             is_overloaded: AtomicBool::new(false),
             moved_connection_count: AtomicU64::new(0),
@@ -123,13 +103,6 @@ impl SharedState {
             *self.map.lock().expect("a panic ends the process") = Arc::clone(map);
             self.map_version.store(map.version, Ordering::Release);
         }
-    }
-
-    /// Returns the transport's counters and number of connections, after it has written the frames of earlier turns.
-    pub async fn fetch_transport_report(&self) -> (TransportCounters, usize) {
-        let (sender, receiver) = oneshot::channel();
-        self.peer_commands.send_item(PeerCommand::Report(sender));
-        receiver.await.unwrap_or_default()
     }
 
     /// Sends a message that carries a reply channel to the core thread. Returns `None` if the core loop has ended.
