@@ -17,6 +17,7 @@ mod interface;
 mod links;
 mod node;
 mod peers;
+mod reception;
 mod retries;
 mod salvage;
 mod stalls;
