@@ -20,7 +20,8 @@ const MAX_REFUSAL_RUN_LENGTH: u32 = 7;
 const WINDOW_DURATION: Duration = Duration::from_millis(100);
 /// Limiting starts once most answers of every window have taken longer than this for `OVERLOAD_DURATION`.
 const OVERLOAD_LATENCY: Duration = Duration::from_millis(150);
-const OVERLOAD_DURATION: Duration = Duration::from_millis(500);
+/// The requests that have waited for the successor of a silent leader take about a second to drain.
+const OVERLOAD_DURATION: Duration = Duration::from_millis(1_500);
 /// The limit shrinks after a window in which most answers took longer than this, and grows after any other. While
 /// clients retry, `OVERLOAD_LATENCY` applies instead: their retries would keep the latency above this one for ever.
 const TARGET_LATENCY: Duration = Duration::from_millis(30);
@@ -120,17 +121,17 @@ mod tests {
     #[test]
     fn test_short_or_partial_backlog_is_served() {
         let mut thread = Thread::default();
-        assert!(thread.run_windows(5, &[900], 5_000));
+        assert!(thread.run_windows(14, &[900], 5_000));
         assert!(thread.run_windows(50, &[2, 2, 900, 2], 5_000), "most answers are fast");
-        assert!(thread.run_windows(4, &[900], 5_000));
+        assert!(thread.run_windows(10, &[900], 5_000));
         thread.now = thread.now + Duration::from_secs(8);
-        assert!(thread.run_windows(4, &[8_000], 5_000), "a pause is no overload");
+        assert!(thread.run_windows(10, &[8_000], 5_000), "a pause is no overload");
     }
 
     #[test]
     fn test_lasting_backlog_is_limited_until_refusals_end() {
         let mut thread = Thread::default();
-        assert!(!thread.run_windows(8, &[200], 5_000));
+        assert!(!thread.run_windows(18, &[200], 5_000));
         assert!(!thread.run_windows(50, &[50], 5_000));
         assert!(thread.limit.admit_request(MIN_LIMIT, true));
         assert!(!thread.limit.admit_request(MIN_LIMIT, false));
@@ -142,14 +143,14 @@ mod tests {
     #[test]
     fn test_one_request_in_eight_is_admitted_above_the_limit() {
         let mut thread = Thread::default();
-        thread.run_windows(8, &[200], 5_000);
+        thread.run_windows(18, &[200], 5_000);
         assert_eq!((0..80).filter(|_| thread.limit.admit_request(MIN_LIMIT, false)).count(), 10);
     }
 
     #[test]
     fn test_retries_do_not_keep_the_limit_low() {
         let mut thread = Thread::default();
-        thread.run_windows(8, &[200], 5_000);
+        thread.run_windows(18, &[200], 5_000);
         for _ in 0..20 {
             assert!(thread.limit.admit_request(300, true) && thread.limit.admit_request(300, true));
             thread.run_windows(1, &[70], 300);
@@ -160,7 +161,7 @@ mod tests {
     #[test]
     fn test_limit_outgrows_the_requests_of_an_unavailable_group() {
         let mut thread = Thread::default();
-        assert!(!thread.run_windows(8, &[200], 2_000));
+        assert!(!thread.run_windows(18, &[200], 2_000));
         assert!(thread.run_windows(20, &[2], 2_000));
     }
 }
