@@ -14,7 +14,8 @@ and a log entry. Only the data commit unlocks an item. One client's transaction 
 | The data commit waits for other traffic too | A read of the item through another gateway would wait for it |
 | **A release without a reply or a log entry, which joins the next frame** (044333a) | Chosen |
 
-A release waits up to 500 ms, half of the age at which a marker is recovered. The ledger's commit and the replies to commits
+A release waits up to 250 ms (500 ms in the runs below), a quarter of the age at which a marker is recovered.
+The ledger's commit and the replies to commits
 wait up to 10 ms, and only in clusters of up to 32 nodes. Beyond that they would occupy the gateway's window for their group,
 which can be as small as two calls.
 
@@ -27,6 +28,11 @@ which can be as small as two calls.
 One client's median on tmpfs was 1.18 ms before and 1.11 ms after. CPU was 417 against 368 us with 32 clients, and equal for
 `purlane`. These are single runs, the two clusters had different placements, and the second binary had ten minutes of other
 changes. Nothing was measured between machines.
+
+Recovering markers after twice the delay, to give a slow release more time, would have added a second to the end of a dead
+coordinator's transactions, and was dropped. While it was in, seed 207 found an older bug: each migration restarted the delay,
+so a marker on a leaf that migrated every 12 s outlived a delay of 14 s. A migrated marker is now recovered at once, and a
+migrated intent after a quarter of the delay.
 
 ## The slower follower
 

@@ -4,7 +4,7 @@
 
 In the comparison with PostgreSQL, a transaction puts four items on the condition that they exist, and each of the ten hottest
 items is in 2.3% of all transactions. A put does not commute, so an item served one transaction for each lock hold time, and a
-transaction that waited held its other items. With 96 clients, 39% of the transactions had a queued request, and the p99 was
+transaction that waited held its other items. With 96 clients, 39 requests queued for every 100 transactions, and the p99 was
 six times the median while cores were idle.
 
 ## Options

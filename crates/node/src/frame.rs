@@ -15,8 +15,8 @@ const FORMAT_VERSION: u8 = 2;
 /// The controller holds a watch for this long.
 const CONTROLLER_REPLY_DELAY: Duration = Duration::from_millis(500);
 const MAX_BACKGROUND_DELAY: Duration = Duration::from_millis(10);
-/// Half of the age at which a marker is recovered.
-const MAX_RELEASE_DELAY: Duration = Duration::from_millis(500);
+/// A quarter of the age at which a marker is recovered.
+const MAX_RELEASE_DELAY: Duration = Duration::from_millis(250);
 const HEADER_FIELD_COUNT: usize = 7;
 pub(crate) const HEADER_BYTES: usize = 1 + 8 * HEADER_FIELD_COUNT;
 

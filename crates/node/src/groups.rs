@@ -288,6 +288,7 @@ impl LedGroups {
     pub fn release_markers(&mut self, group_id: GroupId, attempt: Stamp) {
         if let Some(Leadership { logic: Logic::Partition(partition), .. }) = self.leaderships.get_mut(&group_id) {
             partition.release_markers(attempt);
+            self.shared.counters.marker_release_count += 1;
         }
     }
 

@@ -33,7 +33,7 @@ pub struct PartitionConfig {
     pub retry_record_lifetime: Duration,
     /// The least lifetime of a committed transaction's token.
     pub ledger_lifetime: Duration,
-    /// The age at which an intent is recovered. One that blocks a request is recovered at a quarter of it.
+    /// The age at which an intent is recovered. One that blocks a request or has migrated is recovered at a quarter of it.
     pub recovery_delay: Duration,
     /// How long a read transaction's hold can delay writers.
     pub read_hold_timeout: Duration,

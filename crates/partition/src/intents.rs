@@ -64,6 +64,8 @@ pub(crate) struct Intent {
     pub(crate) created_at: MonotonicTime,
     /// When this leader last asked for its recovery, or `created_at`.
     pub(crate) checked_at: MonotonicTime,
+    /// A migration has brought it, so it can be far older than `created_at`, and its recovery was not yet asked for.
+    pub(crate) is_imported: bool,
 }
 
 impl Intent {
@@ -160,7 +162,7 @@ impl Intents {
         staged_item: Option<Item>,
         now: MonotonicTime,
     ) {
-        let intent = Intent { record, slot, pin, created_at: now, checked_at: now };
+        let intent = Intent { record, slot, pin, created_at: now, checked_at: now, is_imported: false };
         let IntentRecord { attempt, priority, ref key, .. } = intent.record;
         if !intent.is_marker() {
             let (lock, ordinal) = (self.locks.entry(key.clone()).or_default(), self.next_ordinal);
@@ -200,6 +202,19 @@ impl Intents {
             store.write(Effect::Insert { column: STAGED_ITEMS, key: slot.to_key(), value });
         }
         self.register_intent(record, slot, pin, staged_item.map(Item::from_encoded), now);
+    }
+
+    /// Logs an intent or a marker of a range that has migrated here.
+    pub(crate) fn import_intent(
+        &mut self,
+        store: &mut dyn GroupStore,
+        now: MonotonicTime,
+        record: IntentRecord,
+        staged_item: Option<Bytes>,
+    ) {
+        let (attempt, key) = (record.attempt, record.key.clone());
+        self.add_intent(store, now, record, staged_item);
+        self.table.find_intent(attempt, &key).expect("the intent was just added").is_imported = true;
     }
 
     /// Returns whether `action` commutes with every intent on the locked item `key`, whose value is `current`.

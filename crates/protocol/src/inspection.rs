@@ -78,6 +78,8 @@ pub struct PartitionCounters {
     pub ordered_put_count: u64,
     /// Prepared puts that were discarded because a later one committed first.
     pub superseded_put_count: u64,
+    /// Releases of outcome markers that arrived as messages without a reply.
+    pub marker_release_count: u64,
     /// Intents whose coordinator was told that they block an older transaction.
     pub wound_count: u64,
     /// Intents and plain writes that shared an item with other intents.

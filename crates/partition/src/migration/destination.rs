@@ -120,7 +120,7 @@ impl PartitionLeader {
                 self.tree.create_leaf(context.store, &[leaf.record], shape, traffic);
             }
             for (record, staged_item) in handoff.intents {
-                self.intents.add_intent(context.store, context.now, record, staged_item);
+                self.intents.import_intent(context.store, context.now, record, staged_item);
             }
             self.intents.mark_import();
             self.changes.record_change_of_all_keys();

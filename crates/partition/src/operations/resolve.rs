@@ -163,8 +163,10 @@ impl PartitionLeader {
         for intent in self.intents.iter_mut() {
             let age = context.now - intent.checked_at;
             let is_blocking = || !intent.is_marker() && self.queues.get_queue_length(&intent.record.key) > 0;
-            if age >= delay || (age >= delay / BLOCKING_DELAY_DIVISOR && is_blocking()) {
-                intent.checked_at = context.now;
+            // Each migration restarts the delay, so a range that keeps moving must not have to outlast it.
+            let is_imported_due = intent.is_imported && (intent.is_marker() || age >= delay / BLOCKING_DELAY_DIVISOR);
+            if age >= delay || is_imported_due || (age >= delay / BLOCKING_DELAY_DIVISOR && is_blocking()) {
+                (intent.checked_at, intent.is_imported) = (context.now, false);
                 let IntentRecord { key, attempt, ledger_key, .. } = &intent.record;
                 overdue.entry(*attempt).or_insert_with(|| (ledger_key.clone(), Keys::new())).1.push(key.clone());
             }

@@ -208,3 +208,19 @@ fn test_records_of_other_ranges_cost_few_round_trips() {
     assert_eq!([&key, &other_key].map(|key| cluster.find_owner(key)), [OTHER, ROOT]);
     assert!(step_count <= 6, "step_count={step_count}");
 }
+
+#[test]
+fn test_intent_and_marker_of_a_range_that_keeps_migrating_are_recovered() {
+    for is_committed in [false, true] {
+        let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+        let attempt = cluster.prepare_write(create_put(&key, 7));
+        if is_committed {
+            cluster.commit_key(attempt, &key);
+        }
+        for _ in 0..6 {
+            cluster.start_migration(&key);
+            cluster.run_for(Duration::from_millis(500));
+        }
+        assert!(cluster.recoveries.contains(&attempt), "is_committed={is_committed}");
+    }
+}
