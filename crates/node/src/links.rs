@@ -28,7 +28,6 @@ const GRID_AVOIDANCE: Duration = Duration::from_secs(10);
 /// each check. An overloaded peer then does not look unreachable.
 const ROUND_TRIP_FACTOR: u32 = 4;
 const ROUND_TRIP_DECAY: f64 = 0.995;
-const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 
 /// What the node must do for a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +72,8 @@ pub(crate) struct Links {
     links: FxHashMap<NodeId, Link>,
     reply_timeout: Duration,
     average_round_trip: Duration,
+    /// Bounds each sample in proportion to the node count, because a probe that a partition held looks like an overload.
+    max_round_trip: Duration,
     next_check_at: MonotonicTime,
     rng: fastrand::Rng,
 }
@@ -86,6 +87,7 @@ impl Links {
             links: FxHashMap::default(),
             reply_timeout: BASE_REPLY_TIMEOUT,
             average_round_trip: Duration::ZERO,
+            max_round_trip: Duration::ZERO,
             next_check_at: MonotonicTime::default(),
             rng: fastrand::Rng::with_seed(seed),
         }
@@ -177,7 +179,7 @@ impl Links {
         now: MonotonicTime,
     ) -> bool {
         if relay.is_none() {
-            self.average_round_trip = (self.average_round_trip * 7 + round_trip.min(MAX_ROUND_TRIP)) / 8;
+            self.average_round_trip = (self.average_round_trip * 7 + round_trip.min(self.max_round_trip)) / 8;
         }
         let is_relay_reachable = relay.is_none_or(|relay| self.get_detour(relay).is_none());
         let link = self.links.entry(node_id).or_default();
@@ -234,9 +236,8 @@ impl Links {
         }
         self.next_check_at = now + CHECK_INTERVAL;
         self.average_round_trip = self.average_round_trip.mul_f64(ROUND_TRIP_DECAY);
-        self.reply_timeout = BASE_REPLY_TIMEOUT
-            + REPLY_TIMEOUT_PER_NODE * map.nodes.len() as u32
-            + self.average_round_trip * ROUND_TRIP_FACTOR;
+        self.max_round_trip = REPLY_TIMEOUT_PER_NODE * map.nodes.len() as u32;
+        self.reply_timeout = BASE_REPLY_TIMEOUT + self.max_round_trip + self.average_round_trip * ROUND_TRIP_FACTOR;
         let mut due_node_ids = Vec::new();
         for (&node_id, link) in &mut self.links {
             if link.reply_due_at.is_some_and(|due| due <= now) {
@@ -329,5 +330,21 @@ impl Link {
         if self.probe_round_count.is_none() {
             (self.probe_round_count, self.next_probe_at) = (Some(0), now);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_probes_that_a_partition_held_do_not_delay_the_next_search() {
+        let (mut links, map, peer) = (Links::new(NodeId(1), 0), ClusterMap::default(), NodeId(2));
+        let now = MonotonicTime::default() + Duration::from_secs(10);
+        (0..10).for_each(|_| _ = links.observe_probe_reply(peer, None, Duration::from_secs(6), now));
+        links.handle_tick(&map, now);
+        links.observe_send(peer, Some(Duration::ZERO), now);
+        links.handle_tick(&map, now + BASE_REPLY_TIMEOUT);
+        assert_eq!(links.events, [LinkEvent::SendProbe { node_id: peer, relay: None }]);
     }
 }
