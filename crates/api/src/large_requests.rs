@@ -7,7 +7,7 @@
 //! | Memory | A multi-item read reserves the largest result that it could have |
 //!
 //! Requests wait for capacity in arrival order. One that is slow gives its reservation back, so that an unavailable
-//! group does not block the requests for the others.
+//! group does not block the requests for the others. See `journal/133-large-writes.md`.
 
 use crate::connection::{Reservation, UNCOUNTED_BUFFER_BYTES};
 use crate::error::{ApiError, ApiResult, ErrorKind};

@@ -1,6 +1,7 @@
 //! The loop that owns the [`Node`]: it collects every input that is ready, runs one turn and dispatches its output.
 //!
-//! No turn waits for more input. Batches grow by themselves, because inputs accumulate while a turn runs.
+//! No turn waits for more input. Batches grow by themselves, because inputs accumulate while a turn runs. See
+//! `journal/130-adaptive-batching.md`.
 
 use super::job_queue::JobQueue;
 use super::metrics::{CoreMetrics, DurationHistogram};

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `core` | Owns the node and the peer sockets, and serves a share of the API connections |
 //! | `api-N` | Serves API connections; there are `--threads` minus one |
+//! | `tokio-rt-worker` | Exist while large request bodies are hashed and decoded, at a lower priority |
 //! | `log` | Writes and syncs the log |
 //! | `checkpoint` | Two threads that write checkpoints and prewrite log segments, at a lower priority |
 //! | `prefault` | Faults in free memory while the process grows |
