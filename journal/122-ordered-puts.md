@@ -43,3 +43,20 @@ It does nothing for a put whose condition names the version that it replaces, as
 The simulator has a new workload of concurrent puts that must raise an item's revision. Seeds 0..1500 passed; seeds 300..1500
 ordered 27,438 puts and superseded 2,173. Following a transaction that is not fully prepared was caught at seed 3, and not
 superseding an earlier put at seed 5.
+
+## All changes together
+
+Six cores for three nodes, data on tmpfs, the clusters measured in turn for 2 s each, at a load average of 20-35. The later
+binary is main shortly after 35f4b15, so it also has the changes to storage, sockets and CPU affinity of the same hour.
+
+| Measure | 0daaf36 | Later |
+| --- | --- | --- |
+| 4-item transactions, 96 clients, thousands/s | 10.0, 10.5, 7.4, 8.5, 10.2 | 17.2, 18.0, 15.8, 17.0, 20.2 |
+| Their p99, ms | 39, 38, 60, 49, 39 | 13, 10, 13, 11, 9 |
+| Their CPU, us each | 372, 357, 589, 400, 372 | 254, 300, 314, 263, 226 |
+| One client's median transaction, ms | 0.80, 0.85, 0.86, 1.12, 1.02 | 0.98, 0.77, 0.75, 0.80, 0.81 |
+| Transactions on one hot item, 192 clients, thousands/s | 18.0, 20.6, 29.3 | 22.6, 28.9, 35.5 |
+| Their p99, ms | 22, 21, 15 | 23, 12, 9 |
+
+Three minutes earlier, on a busier VM, the later binary made 15,900 transactions/s on the hot item with a p99 of 30 ms, and one
+client's median was 1.46 ms against 1.08 ms. One client's latency on a real disk varied too much to compare (1.7-3.0 ms).
