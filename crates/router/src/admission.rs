@@ -11,7 +11,9 @@
 
 use crate::pacing::is_paced;
 use crate::{RouterConfig, RouterContext};
-use coppicedb_protocol::{GroupError, GroupId, GroupRequest, GroupResult, MonotonicTime};
+use coppicedb_protocol::{
+    ClientRequest, GroupError, GroupId, GroupRequest, GroupResult, MonotonicTime, WriteTransaction,
+};
 use rustc_hash::FxHashMap;
 use std::time::Duration;
 
@@ -24,6 +26,9 @@ const CONGESTION_INTERVAL: Duration = Duration::from_millis(500);
 /// In a cluster without pacing, congestion starts only when a new call would wait for this many times the congestion
 /// latency. A failover causes shorter queues, which drain by themselves (journal/141-shedding-after-a-failover.md).
 const TOLERATED_LATENCY_FACTOR: u32 = 4;
+/// In a cluster without pacing, retries of writes may exceed a congested group's limit by this many calls. SDKs back off
+/// only briefly after such a retry is shed, so one congestion would use up all tries of a call.
+const RETRY_RESERVE_CALL_COUNT: u32 = 1_024;
 /// A group is unavailable once tries have found no leader for this long. A silent leader is replaced sooner.
 const UNAVAILABILITY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A try that found no leader is forgotten after this long, so a pause of this process is no outage.
@@ -69,13 +74,13 @@ struct GroupUsage {
 }
 
 impl GroupUsage {
-    fn find_refusal(&self, free_bytes: u64, is_write: bool, now: MonotonicTime) -> Option<Refusal> {
+    fn find_refusal(&self, free_bytes: u64, is_write: bool, reserve_count: u32, now: MonotonicTime) -> Option<Refusal> {
         let Congestion { congested_until, max_call_count, .. } = self.congestion[usize::from(is_write)];
         let is_unavailable = self.outage.is_some_and(|outage| outage.has_timed_out() && outage.is_current(now));
         if is_unavailable && self.call_count >= MAX_UNAVAILABLE_CALL_COUNT {
             return Some(Refusal::Unavailable);
         }
-        let is_congested = now < congested_until && self.call_count >= max_call_count;
+        let is_congested = now < congested_until && self.call_count >= max_call_count.saturating_add(reserve_count);
         (is_congested || self.size_bytes >= free_bytes).then_some(Refusal::Overloaded)
     }
 }
@@ -118,13 +123,14 @@ impl Admission {
         }
     }
 
-    /// Returns why a request that needs `group_ids` may not start. They are evaluated only while some limit is near.
+    /// Returns why `request`, which needs `group_ids`, may not start. They are evaluated only while some limit is near.
     pub fn find_refusal(
         &self,
+        context: &RouterContext<'_>,
+        request: &ClientRequest,
         group_ids: impl Iterator<Item = GroupId>,
-        is_write: bool,
-        now: MonotonicTime,
     ) -> Option<Refusal> {
+        let now = context.now;
         let free_bytes = self.max_size_bytes.saturating_sub(self.size_bytes);
         if free_bytes == 0 {
             return Some(Refusal::Overloaded);
@@ -132,8 +138,15 @@ impl Admission {
         if self.size_bytes < free_bytes && now >= self.limited_until {
             return None;
         }
+        let (is_write, is_retry) = match request {
+            ClientRequest::Write(_, call) | ClientRequest::Transaction(WriteTransaction { call, .. }) => {
+                (true, call.try_number > 1)
+            }
+            _ => (false, false),
+        };
+        let reserve_count = if is_retry && !is_paced(context.map) { RETRY_RESERVE_CALL_COUNT } else { 0 };
         let mut groups = group_ids.filter_map(|group_id| self.groups.get(&group_id));
-        groups.find_map(|group| group.find_refusal(free_bytes, is_write, now))
+        groups.find_map(|group| group.find_refusal(free_bytes, is_write, reserve_count, now))
     }
 
     /// Records that a try found no leader, or that the leader is silent and the other members are being asked.

@@ -123,8 +123,7 @@ impl Router {
         request: ClientRequest,
         deadline: MonotonicTime,
     ) {
-        let is_write = matches!(request, ClientRequest::Write(..) | ClientRequest::Transaction(_));
-        match self.calls.admission.find_refusal(self.iterate_groups(context.map, &request), is_write, context.now) {
+        match self.calls.admission.find_refusal(context, &request, self.iterate_groups(context.map, &request)) {
             Some(Refusal::Overloaded) => return self.shed_request(token, &request),
             Some(Refusal::Unavailable) => {
                 self.counters.unavailable_request_count += 1;

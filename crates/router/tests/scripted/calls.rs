@@ -223,6 +223,21 @@ fn test_bounded_queue_of_a_small_cluster_is_not_shed() {
 }
 
 #[test]
+fn test_congested_group_admits_a_bounded_number_of_retries() {
+    let mut fixture = Fixture::new();
+    (0..10).for_each(|_| fixture.submit_write(1, 1));
+    for delay_ms in [900, 150] {
+        fixture.advance_time(delay_ms);
+        fixture.answer_request(1, WRITTEN);
+        assert!(matches!(fixture.take_response(), Some(Ok(_))));
+    }
+    fixture.submit_write(1, 1);
+    assert!(matches!(fixture.take_response(), Some(Err(ClientError::Refused(_)))));
+    (0..2_000).for_each(|_| fixture.submit_write(1, 2));
+    assert!((1_024..1_034).contains(&fixture.router.get_call_count()), "count={}", fixture.router.get_call_count());
+}
+
+#[test]
 fn test_gossip_reaches_every_node_in_pages() {
     const NODE_COUNT: u64 = 60;
     const ROUTE_COUNT: u16 = 1_500;
