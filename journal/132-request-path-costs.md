@@ -69,7 +69,8 @@ The stack gains about 4%. It was removed all the same: it is an unsafe allocator
 | --- | --- |
 | Thin LTO, one unit | +3%, -2%, -3% |
 | Fat LTO, 16 units | +28%, -5%, -1%, +1% |
-| **Fat LTO, one unit** | -16%, -6%, -6%; -5%, -5%, -5%, -2%; +1%, -1%, -2% |
+| Fat LTO, one unit | -16%, -6%, -6%; -5%, -5%, -5%, -2%; +1%, -1%, -2% |
 
-The two outliers are first windows, in which a checkpoint ran. Fat LTO with one unit is kept, for about 4%. It takes about as much CPU to build, but its last step
-uses one core: the build took 8 minutes on the busy machine, against 2-3.
+The two outliers are first windows, in which a checkpoint ran. Fat LTO with one unit gains about 4%. Its last step uses one
+core, so a build without RocksDB took 6-8 minutes on the busy machine, against 2-3, and every `make demo` from source would pay that. Thin LTO stays.
+`CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1` selects the other for one build, and compiles RocksDB again.
