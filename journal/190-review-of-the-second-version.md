@@ -1,4 +1,4 @@
-# Review of the changes since 0daaf36
+# Review of the changes from 0daaf36 to c26f42f
 
 A model that wrote none of the code read the changes, first for correctness, then for loosened tests, then for design.
 
@@ -23,6 +23,8 @@ once space is freed. The disk reserve prevents this unless another program fills
 | A marker whose release is not logged collides with an imported one | By reading: only an exported marker can return, and the export is logged. |
 | A relay delivers an acknowledgment of an earlier incarnation late | By reading: the leader resets the follower at each change of incarnation, and the follower's vote floor covers the entry. |
 
+Simulator seeds 40000..40300 passed at a2b4bd3. The scripts, the console and the tests that were only added were not read.
+
 ## Changed tests
 
 | Test | Change | Verdict |
@@ -36,8 +38,9 @@ once space is freed. The disk reserve prevents this unless another program fills
 | Node harness | Drops frames for a join address that has no node | As strict |
 | Balancer | A moderate load is 0.78, not 0.3 | As strict for the new policy, and a new test covers 0.4. |
 | Cycle budget, compaction rate | Removed with their code | Replaced by the tests of `request_limit.rs` and `tables/pacing.rs` |
+| Request limit | 18 slow windows start the limit, not 8 | As strict: its threshold rose from 0.5 to 1.5 s, and both sides of it are checked. |
 | Simulator scenario | A lasting partial partition in one run of three; a fifth workload; the last `check-replicas` must succeed at once | Stricter. The faults' duration and all timeouts are unchanged. |
-| Regression seeds | One added | None removed, but the new random draws give each seed another schedule. They no longer replay the faults that they name. |
+| Regression seeds | Two added | None removed, but the new random draws give each seed another schedule. They no longer replay the faults that they name. |
 | `tests/promises` | A write may apply for 6.5 s, not 10; a third client; slots and registers | Stricter. The new exemptions concern only the new kinds of key, which have checks of their own. |
 | `tests/clients` | Starts three `coppice node` processes in place of `coppice cluster` | As strict; the process tests cover that command. |
 | API, controller and process tests | Signatures and shared helpers | Unchanged assertions |
