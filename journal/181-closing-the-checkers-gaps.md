@@ -9,7 +9,7 @@ cached queries, ordered puts and relaying could fail. No check was loosened, and
 | Recreated keys, and repeated Query | A companion list would order the writes of a key, but only in transactions. A search for a linearization is exponential in unknown outcomes. | *Slots*: one thread at a time writes a key, and nobody does after an unknown outcome, so the order is that of the calls. Every client queries the hash key, which lasts 60 s. An absent item is judged unless its read overlaps a creation. |
 | Overlapping puts | Appending to a list in the same transaction shows the order, but makes the transactions wait for each other. | *Registers*: transactions that start in the same instant put two registers and create an object, which shows that they applied. No two values may each have to precede the other, and a snapshot must show the pair equal. |
 | Few timeouts | Longer pauses do not help: the clients avoid a silent node, as a load balancer does, and retry three writes in four. | A third client with `--provoke-timeouts` has hundreds of threads, does not avoid silent nodes, waits 6.5 s and retries one write in four. |
-| Partial partitions | The load's own errors say little, because its retries move to another node. | `client.py probe` is pinned to each node in turn, and sends transactions over 24 random keys. None may fail after four tries. |
+| Partial partitions | The load's own errors say little, because its retries move to another node. | `client.py probe` keeps one thread on each node, which sends transactions over 24 random keys. None may fail after four tries. |
 
 The checker allowed a write 10 s of life after a closed connection, although the documented bound has been 6 s since
 [095](095-deadline-from-receive-time.md). It now allows 6.5 s.
