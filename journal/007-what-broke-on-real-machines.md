@@ -53,7 +53,7 @@ unreachable group stops it, and 14 generators never wrote all their wallets. The
 checker reports as violations. All 54 violations that name a player belong to nine of those 14 generators.
 
 The wrong assumption was that reachability is transitive. The simulator has one-way partitions, but it demands progress
-only after they heal. This is not fixed. Two remedies would work together:
+only after they heal. Journal 160 has the fix. Two remedies were considered at the time:
 
 - A gateway that cannot reach a leader sends the request through one of its followers.
 - Gateways report unreachable nodes, and the controller moves leaderships away from one that many of them name.

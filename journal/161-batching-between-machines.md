@@ -61,3 +61,14 @@ its concurrency, and by the slowest core thread. With 2.7 times the concurrency 
 
 - That the machines' BBR congestion control delayed bursts. Its pacing rate was 3 Gbit/s.
 - That the late-quorum timer, which fired 33 times a second on each small machine, fed the overload.
+
+## With the final rules
+
+Old and new ran at the same time on different machines, once: 11,428 against 11,916 and 12,318 item writes/s on 10, and 21,932
+against 27,043 on 30. On 100, the new code reached 54,383, where an earlier day's run had 43,698. Other changes to the node lie between
+those commits too.
+
+Fifty four-core machines served 198,000 of 200,000 for 20 s, where the earlier closed loop had stopped at 147,000. A closed loop with 700
+requests in flight for each node started at 184,000 and fell to 103,000, with a p99 of seconds and idle cores. The pauses of gateway pacing,
+which begin at replies of 30 ms, are the first suspect; they were not switched off to check. The timeouts of the test script were too
+short for that tail and ended the generators, so this run has no verification. The earlier run did verify.
