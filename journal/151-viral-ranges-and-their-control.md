@@ -31,7 +31,8 @@ not the viral key. Five of six viral runs and all six controls missed 16 ms, so 
 
 On loopback, the result follows the other load of the machine. Three nodes on three quiet cores had a p99 of 5.4 ms over 60 s at
 10,000 requests/s. At a load average of 34-49 and on the shared disk, five nodes on those cores had 18, 30 and 22 ms at 5,000, and their
-controls 13, 12 and 39. At 2,500 they had 27 and 17 ms, and one control 8. So a cost of some milliseconds is not ruled out: at
+controls 13, 12 and 39. At 2,500 they had 27 and 17 ms, and one control 8. On tmpfs, once the load average had fallen to 13-26,
+they had 7.5, 6.7 and 7.4 ms at 5,000, and the control 7.4. A cost on a disk is not ruled out: at
 its peak the viral key also raises the item writes by about a third.
 
 Entry 150 has the changes that came out of these traces.
