@@ -21,6 +21,7 @@ other. The simulator already delivered the frames of a failed connection late, a
 - One simulator run in three ends with a random set of links cut for good, silently or with errors, in one direction or in
   both. It must pass the same checks and timeouts as a run without faults, and after a second cut every gateway must commit a
   transaction and read it back.
+- With the search for relays removed, 4 of the first 13 seeds fail.
 - Four real processes behind proxies, one of which reaches a single peer, serve a load with known results through that node.
 - In `coppicedb-sim scale` with 100 nodes, cutting two machines from half of the others failed no request of 2,500 a
   second. The p99 was 306 ms for 5 s, and then 14 ms as before.

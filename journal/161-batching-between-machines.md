@@ -65,7 +65,7 @@ its concurrency, and by the slowest core thread. With 2.7 times the concurrency 
 ## With the final rules
 
 Old and new ran at the same time on different machines, once: 11,428 against 11,916 and 12,318 item writes/s on 10, and 21,932
-against 27,043 on 30. On 100, the new code reached 54,383, where an earlier day's run had 43,698. Other changes to the node lie between
+against 27,043 on 30. On 100, the new code reached 54,383, where an earlier run had 43,698. Other changes to the node lie between
 those commits too.
 
 Fifty four-core machines served 198,000 of 200,000 for 20 s, where the earlier closed loop had stopped at 147,000. A closed loop with 700
