@@ -26,3 +26,9 @@ With that limit, a cluster that ran near its capacity for 150 s refused 1.5 mill
 above the limit's target of 30 ms, so the limit stayed at its minimum, most first tries were refused, and they became the next
 retries. While most refusals are matched by retries, the target is now 150 ms. A second series refused 0.7 million, but the
 capacity of the VM differed too.
+
+## The returned node's gateway
+
+In a run on the disk, 48 calls failed in the second after a restart. Only the restarted gateway had shed requests, and 629 of them
+were retries of writes. These may now exceed a congested group's limit by 1,024 calls. The next three runs had 4, 0 and 0 failed calls; two earlier
+ones, at a third less load, had none.
