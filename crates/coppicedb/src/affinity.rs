@@ -4,6 +4,10 @@
 //! spare, the scheduler kept them waiting for a fifth of the time. See `journal/112-cpu-affinity.md`.
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use std::sync::OnceLock;
+
+/// The CPUs of this process before one was reserved.
+static PROCESS_CPUS: OnceLock<CpuSet> = OnceLock::new();
 
 /// Returns the CPUs on which the calling thread may run.
 fn list_allowed_cpus() -> Vec<usize> {
@@ -26,6 +30,11 @@ pub fn leave_reserved_cpu() {
     confine_thread(sched_getaffinity(Some(rustix::process::getpid())).ok().as_ref());
 }
 
+/// Lets the calling thread also use the reserved CPU. Prefetch threads would otherwise starve compaction on the others.
+pub fn share_reserved_cpu() {
+    confine_thread(PROCESS_CPUS.get());
+}
+
 /// Returns the CPUs of the node `index` of `node_count`, or `None` if the nodes should share all.
 pub fn choose_node_cpus(index: usize, node_count: usize, thread_count: u32) -> Option<CpuSet> {
     select_share(&list_allowed_cpus(), index, node_count, thread_count).map(build_cpu_set)
@@ -34,6 +43,7 @@ pub fn choose_node_cpus(index: usize, node_count: usize, thread_count: u32) -> O
 /// If `thread_count` request threads occupy every CPU, takes one from the calling thread and returns it.
 pub fn reserve_core_cpu(thread_count: u32, peer_address: &str) -> Option<CpuSet> {
     let mut cpus = select_share(&list_allowed_cpus(), 0, 1, thread_count)?.to_vec();
+    PROCESS_CPUS.get_or_init(|| build_cpu_set(&cpus));
     let reserved_cpu = cpus.remove(choose_cpu_index(peer_address, cpus.len()));
     confine_thread(Some(&build_cpu_set(&cpus)));
     Some(build_cpu_set(&[reserved_cpu]))

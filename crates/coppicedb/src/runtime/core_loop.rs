@@ -6,6 +6,7 @@
 use super::job_queue::JobQueue;
 use super::metrics::{CoreMetrics, DurationHistogram};
 use super::shared::{CoreInput, RequestToken, SharedState};
+use crate::affinity::share_reserved_cpu;
 use crate::process::{lower_thread_priority, shorten_time_slice};
 use coppicedb_controller::AdminResult;
 use coppicedb_node::{Node, NodeError, Output};
@@ -43,7 +44,7 @@ impl StorageThreads {
             spawn_worker("checkpoint", shared, &checkpoint_jobs, lower_thread_priority, move |job| worker.run(job))?;
         }
         for _ in 0..PREFETCH_THREAD_COUNT {
-            spawn_worker("prefetch", shared, &prefetch_jobs, || {}, PrefetchJob::run)?;
+            spawn_worker("prefetch", shared, &prefetch_jobs, share_reserved_cpu, PrefetchJob::run)?;
         }
         Ok(Self { log_jobs, checkpoint_jobs, prefetch_jobs })
     }
