@@ -13,10 +13,10 @@ const MAX_LIMIT: usize = 16_384;
 /// With a higher minimum the backlog in the sockets drains too slowly, and many busy sockets cause cache misses.
 const MIN_LIMIT: usize = 64;
 /// Retries may exceed the limit by this many requests, so that a moderate overload delays calls and fails none.
-const RESERVED_COUNT: usize = 1_024;
+const RESERVED_COUNT: usize = 2_048;
 /// After this many refusals in a row, a first try gets the limit of retries. A refusal costs a fifth of a request, so a
 /// thread that refused without bound would have no time for anything else.
-const MAX_REFUSAL_RUN_LENGTH: u32 = 7;
+const MAX_REFUSAL_RUN_LENGTH: u32 = 1;
 const WINDOW_DURATION: Duration = Duration::from_millis(100);
 /// Limiting starts once most answers of every window have taken longer than this for `OVERLOAD_DURATION`.
 const OVERLOAD_LATENCY: Duration = Duration::from_millis(150);
@@ -141,10 +141,10 @@ mod tests {
     }
 
     #[test]
-    fn test_one_request_in_eight_is_admitted_above_the_limit() {
+    fn test_every_second_request_is_admitted_above_the_limit() {
         let mut thread = Thread::default();
         thread.run_windows(18, &[200], 5_000);
-        assert_eq!((0..80).filter(|_| thread.limit.admit_request(MIN_LIMIT, false)).count(), 10);
+        assert_eq!((0..80).filter(|_| thread.limit.admit_request(MIN_LIMIT, false)).count(), 40);
     }
 
     #[test]
