@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use coppicedb_controller::{AdminRequest, AdminResponse};
-use coppicedb_node::BatchingConfig;
+use coppicedb_node::{BatchingConfig, REQUEST_TIMEOUT};
 use coppicedb_partition::PartitionConfig;
 use coppicedb_protocol::{ClusterSettings, GroupId};
 use coppicedb_replica::ReplicaConfig;
@@ -18,7 +18,7 @@ use coppicedb_router::RouterConfig;
 use coppicedb_storage::StorageConfig;
 use fastrand::Rng;
 
-use self::monitor::Monitor;
+use self::monitor::{Monitor, count_in_doubt_transactions};
 use self::traffic::{SMALL_LEAF_TABLE_NAME, Traffic};
 use crate::SeedReport;
 use crate::operator::POLL_INTERVAL;
@@ -31,6 +31,8 @@ const ZONE_COUNT: usize = 3;
 const JOIN_ADDRESS_COUNT: usize = 3;
 const SLOW_MACHINE_FACTOR: u32 = 3;
 const PHASE_TIMEOUT: Duration = Duration::from_secs(150);
+/// The promised limit of the time for which a transaction is in doubt.
+const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// The duration of a fault, and of the observation after it.
 const FAULT_DURATION: Duration = Duration::from_secs(15);
 
@@ -147,6 +149,8 @@ impl Scenario {
             }
         }
         drop(requests);
+        self.monitor.begin_phase("resolution");
+        simulation.run_phase("resolution", RESOLUTION_TIMEOUT, self.wait_until_resolved()).await?;
         self.run_phase("verification", traffic.verify_items()).await?;
         simulation.get_world().check_ownership().map(drop)
     }
@@ -229,6 +233,15 @@ impl Scenario {
             matches!(response, Some(AdminResponse::Health(health)) if health.is_fully_replicated)
         };
         while futures::future::join_all(machines.iter().map(|&index| is_healthy(index))).await.contains(&false) {
+            self.simulation.sleep_for(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Waits until the last requests have ended, and then until no transaction is in doubt.
+    async fn wait_until_resolved(&self) -> Result<()> {
+        self.simulation.sleep_for(REQUEST_TIMEOUT).await;
+        while count_in_doubt_transactions(&self.simulation.get_world()) > 0 {
             self.simulation.sleep_for(POLL_INTERVAL).await;
         }
         Ok(())

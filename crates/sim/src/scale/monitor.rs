@@ -40,6 +40,12 @@ fn iterate_nodes(world: &World) -> impl Iterator<Item = &Node> {
     world.machines.iter().filter_map(|machine| Some(&machine.process.as_ref()?.node))
 }
 
+/// Counts a transaction once for each group that holds it in doubt.
+pub(super) fn count_in_doubt_transactions(world: &World) -> u32 {
+    let processes = world.machines.iter().filter_map(|machine| machine.process.as_ref());
+    processes.map(|process| process.count_in_doubt_transactions(world.now)).sum()
+}
+
 impl Monitor {
     pub fn new(simulation: Simulation, print_line: Box<dyn Fn(&str)>) -> Self {
         Self { simulation, print_line, interval: RefCell::default() }
@@ -106,7 +112,7 @@ fn format_state(world: &World) -> String {
     let leaf_counts: Vec<u32> = iterate_nodes(world).map(count_leaves).collect();
     format!(
         "version={} nodes={} down={down_count} groups={}/{} elections={} transfers={} snapshots={} leaves={} \
-         nodes_with_leaves={} migrations={} routes={} connections={} detours={}",
+         nodes_with_leaves={} migrations={} routes={} connections={} detours={} in_doubt={}",
         map.version,
         map.nodes.len(),
         map.groups.values().filter(|group| group.is_active).count(),
@@ -120,6 +126,7 @@ fn format_state(world: &World) -> String {
         format_spread(metrics.iter().map(|metrics| metrics.route_count as f64)),
         format_spread((0..world.machines.len()).map(|index| world.network.count_connections(index) as f64)),
         sum_metric(|metrics| metrics.relayed_peer_count as u64),
+        count_in_doubt_transactions(world),
     )
 }
 

@@ -134,6 +134,14 @@ impl Process {
         while self.run_job(Worker::Checkpoint).is_some() {}
     }
 
+    pub fn count_in_doubt_transactions(&self, now: Duration) -> u32 {
+        let now = self.convert_time(now.max(self.clock_origin));
+        self.node
+            .iterate_partition_leaders()
+            .map(|(_, _, leader)| leader.get_load(now).in_doubt_transaction_count)
+            .sum()
+    }
+
     pub(super) fn list_counters(&self) -> Vec<(&'static str, u64)> {
         let metrics = self.node.get_metrics();
         let (partition, replica, router) = (&metrics.partition, &metrics.replica, &metrics.router);
