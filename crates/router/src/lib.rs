@@ -14,7 +14,6 @@ mod leaders;
 mod operation;
 mod pacing;
 mod read;
-mod recovery_queue;
 mod resolution;
 mod route_cache;
 mod router;

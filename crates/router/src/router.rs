@@ -11,7 +11,6 @@ use crate::gossip::Gossip;
 use crate::operation::{Operation, Step, Transition, convert_error};
 use crate::pacing::{WaitingRequest, is_paced};
 use crate::read::ReadTransaction;
-use crate::recovery_queue::RecoveryQueue;
 use crate::resolution::Resolution;
 use crate::scan::Scan;
 use crate::*;
@@ -55,7 +54,6 @@ pub struct Router {
     last_phase: u64,
     /// The slots of running recoveries, by attempt.
     recoveries: FxHashMap<Stamp, usize>,
-    recovery_queue: RecoveryQueue,
     /// The slots of coordinators, by their current attempt.
     coordinators: FxHashMap<Stamp, usize>,
     /// In the order of their due times.
@@ -78,7 +76,6 @@ impl Router {
             slots: Slab::new(),
             last_phase: 0,
             recoveries: FxHashMap::default(),
-            recovery_queue: RecoveryQueue::default(),
             coordinators: FxHashMap::default(),
             attempt_checks: VecDeque::new(),
             vote_timeouts: VecDeque::new(),
@@ -199,7 +196,7 @@ impl Router {
     /// that merely waits in a long queue.
     pub fn check_attempt(&mut self, context: &mut RouterContext<'_>, attempt: Stamp, ledger_key: Key, keys: Keys) {
         // A leader repeats its request every second. Asking again each time would sustain an overload.
-        if self.recoveries.contains_key(&attempt) || self.recovery_queue.contains_attempt(attempt) {
+        if self.recoveries.contains_key(&attempt) {
             return self.recover_attempt(context, attempt, ledger_key, keys);
         }
         context.transport.send_message(attempt.node_id, RouterMessage::CheckAttempt(attempt));
@@ -215,21 +212,14 @@ impl Router {
             }
             return;
         }
-        self.recovery_queue.add_attempt(attempt, ledger_key, keys);
-        self.start_recoveries(context);
+        self.counters.recovery_count += 1;
+        self.recoveries.insert(attempt, self.slots.vacant_key());
+        self.start_operation(context, 0, |step| {
+            let mut resolution = Resolution::new(attempt, ledger_key, keys);
+            resolution.ask_ledger(step, None);
+            Operation::Resolution(resolution)
+        });
         self.run_calls(context);
-    }
-
-    fn start_recoveries(&mut self, context: &mut RouterContext<'_>) {
-        while let Some((attempt, ledger_key, keys)) = self.recovery_queue.take_attempt(context.now) {
-            self.counters.recovery_count += 1;
-            self.recoveries.insert(attempt, self.slots.vacant_key());
-            self.start_operation(context, 0, |step| {
-                let mut resolution = Resolution::new(attempt, ledger_key, keys);
-                resolution.ask_ledger(step, None);
-                Operation::Resolution(resolution)
-            });
-        }
     }
 
     /// Receives the reply to [`Transport::send_request`]. A reply to an abandoned try is ignored.
@@ -320,7 +310,6 @@ impl Router {
         while let Some(check) = self.attempt_checks.pop_front_if(|check| check.due <= context.now) {
             self.recover_attempt(context, check.attempt, check.ledger_key, check.keys);
         }
-        self.start_recoveries(context);
         self.run_calls(context);
     }
 
@@ -328,13 +317,7 @@ impl Router {
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
         let vote_timeout = self.vote_timeouts.front().map(|&(due, ..)| due);
         let check_timeout = self.attempt_checks.front().map(|check| check.due);
-        let deadlines = [
-            self.calls.get_next_deadline(),
-            self.gossip.get_next_deadline(),
-            vote_timeout,
-            self.recovery_queue.get_next_deadline(),
-            check_timeout,
-        ];
+        let deadlines = [self.calls.get_next_deadline(), self.gossip.get_next_deadline(), vote_timeout, check_timeout];
         deadlines.into_iter().flatten().chain(self.calls.pacing.get_next_scan()).min()
     }
 
@@ -482,7 +465,6 @@ impl Router {
         let Operation::Resolution(Resolution { attempt, .. }) = self.slots.remove(index).operation else { return };
         if self.recoveries.get(&attempt) == Some(&index) {
             self.recoveries.remove(&attempt);
-            self.recovery_queue.finish_attempt(attempt);
         }
         let resolver = Resolver { routes: &self.calls.routes, map: context.map };
         let targets = resolver.resolve_request(&GroupRequest::Release { attempt, keys: marker_keys });
