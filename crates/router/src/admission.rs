@@ -7,7 +7,8 @@
 //!
 //! A group that has had no leader for longer than an election takes keeps only a few calls, which notice its return.
 //! Others would hold their clients' connections until the deadline, and those clients would get to no other key
-//! (journal/143-unavailable-groups.md).
+//! (journal/143-unavailable-groups.md). Commits and recoveries take turns to try it, or their retries would keep its
+//! members too busy to elect a leader (journal/113-recovery-under-overload.md).
 
 use crate::pacing::is_paced;
 use crate::{RouterConfig, RouterContext};
@@ -34,6 +35,10 @@ const UNAVAILABILITY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A try that found no leader is forgotten after this long, so a pause of this process is no outage.
 const OUTAGE_EVIDENCE_INTERVAL: Duration = Duration::from_millis(1_500);
 const MAX_UNAVAILABLE_CALL_COUNT: u32 = 2;
+/// Tries that no client waits for go to an unresponsive group at this interval, counted over all nodes.
+const OUTAGE_TRY_INTERVAL_PER_NODE: Duration = Duration::from_millis(20);
+const MIN_OUTAGE_TRY_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_OUTAGE_TRY_INTERVAL: Duration = Duration::from_secs(4);
 
 /// The times of the first and of the latest try that found no leader, since a leader last answered.
 #[derive(Clone, Copy)]
@@ -71,6 +76,9 @@ struct GroupUsage {
     congestion: [Congestion; 2],
     reply_count: u64,
     outage: Option<Outage>,
+    /// The time of the first try that is no client request since the leader last answered.
+    unanswered_since: Option<MonotonicTime>,
+    next_outage_try_at: MonotonicTime,
 }
 
 impl GroupUsage {
@@ -149,6 +157,21 @@ impl Admission {
         groups.find_map(|group| group.find_refusal(free_bytes, is_write, reserve_count, now))
     }
 
+    /// Returns whether a try that is no client request may be sent to `group_id` now.
+    pub fn admit_background_try(&mut self, context: &RouterContext<'_>, group_id: GroupId) -> bool {
+        let group = self.groups.entry(group_id).or_default();
+        // `outage` will not do: the followers of a saturated leader keep naming it.
+        if context.now - *group.unanswered_since.get_or_insert(context.now) < UNAVAILABILITY_TIMEOUT {
+            return true;
+        }
+        let is_due = context.now >= group.next_outage_try_at;
+        if is_due {
+            let interval = OUTAGE_TRY_INTERVAL_PER_NODE * context.map.nodes.len() as u32;
+            group.next_outage_try_at = context.now + interval.clamp(MIN_OUTAGE_TRY_INTERVAL, MAX_OUTAGE_TRY_INTERVAL);
+        }
+        is_due
+    }
+
     /// Records that a try found no leader, or that the leader is silent and the other members are being asked.
     pub fn observe_missing_leader(&mut self, group_id: GroupId, now: MonotonicTime) {
         let outage = &mut self.groups.entry(group_id).or_default().outage;
@@ -161,7 +184,7 @@ impl Admission {
     /// Records that the group's leader has answered.
     pub fn observe_answer(&mut self, group_id: GroupId) {
         if let Some(group) = self.groups.get_mut(&group_id) {
-            (group.reply_count, group.outage) = (group.reply_count + 1, None);
+            (group.reply_count, group.outage, group.unanswered_since) = (group.reply_count + 1, None, None);
         }
     }
 

@@ -264,6 +264,9 @@ impl Calls {
         };
         let call = &mut self.calls[index];
         self.admission.move_charge(&mut call.charge, Some(group_id));
+        if !is_client_request(&call.request) && !self.admission.admit_background_try(context, group_id) {
+            return self.delay_call(context, index, no_leader);
+        }
         let Some(node_id) = self.leaders.choose_node(context, group_id) else {
             return self.delay_call(context, index, no_leader);
         };

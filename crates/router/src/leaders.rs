@@ -16,6 +16,9 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The controller holds some requests for half a second by design.
 const CONTROLLER_SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// An election takes less. Members that have not elected a leader by then may be overloaded, and are asked less often.
+const FAST_PROBE_DURATION: Duration = Duration::from_secs(3);
+const SLOW_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct GroupHint {
@@ -25,6 +28,8 @@ struct GroupHint {
     is_leader: bool,
     replied_at: MonotonicTime,
     next_probe_at: MonotonicTime,
+    /// The time of the first probe since the leader last answered.
+    probed_since: Option<MonotonicTime>,
 }
 
 #[derive(Default)]
@@ -55,7 +60,7 @@ impl Leaders {
     /// Records that `node_id` answered as the group's leader.
     pub fn observe_reply(&mut self, group_id: GroupId, node_id: NodeId, now: MonotonicTime) {
         let hint = self.hints.entry(group_id).or_default();
-        (hint.candidate, hint.is_leader, hint.replied_at) = (Some(node_id), true, now);
+        (hint.candidate, hint.is_leader, hint.replied_at, hint.probed_since) = (Some(node_id), true, now, None);
     }
 
     /// Records that a member named `leader`. Returns whether that node will be tried.
@@ -99,7 +104,9 @@ impl Leaders {
         let (hint, mut has_probed) = (self.hints.entry(group_id).or_default(), false);
         let timeout = if group_id == GroupId::CONTROLLER { CONTROLLER_SILENCE_TIMEOUT } else { SILENCE_TIMEOUT };
         if context.now - hint.replied_at.max(sent_at) >= timeout && context.now >= hint.next_probe_at {
-            hint.next_probe_at = context.now + PROBE_INTERVAL * get_backoff_factor(context.map);
+            let is_slow = context.now - *hint.probed_since.get_or_insert(context.now) >= FAST_PROBE_DURATION;
+            let interval = PROBE_INTERVAL * get_backoff_factor(context.map);
+            hint.next_probe_at = context.now + if is_slow { interval.max(SLOW_PROBE_INTERVAL) } else { interval };
             for member in list_members(context.map, group_id).into_iter().filter(|&member| member != node_id) {
                 context.transport.send_message(member, RouterMessage::GetLeader(group_id));
                 has_probed = true;

@@ -106,3 +106,30 @@ fn test_overdue_attempt_is_recovered_unless_its_coordinator_answers() {
         assert_eq!(fixture.transport.requests.is_empty(), is_running);
     }
 }
+
+#[test]
+fn test_recoveries_take_turns_while_the_leader_does_not_answer() {
+    const RECOVERY_COUNT: usize = 100;
+    let mut fixture = Fixture::new();
+    for index in 0..RECOVERY_COUNT as u64 {
+        let attempt = Stamp { time: Timestamp(index), ..ATTEMPT };
+        let keys = list_data_keys().into();
+        fixture.run_router(|router, context| router.recover_attempt(context, attempt, create_ledger_key(), keys));
+    }
+    let mut count_tries = |duration_ms, result: GroupResult| {
+        let mut try_count = 0;
+        for _ in 0..duration_ms {
+            let is_decide = |sent: &SentRequest| matches!(sent.request, GroupRequest::Decide { .. });
+            for sent in std::mem::take(&mut fixture.transport.requests).into_iter().filter(is_decide) {
+                fixture.deliver_reply(&sent, result.clone());
+                try_count += 1;
+            }
+            fixture.advance_time(1);
+        }
+        try_count
+    };
+    let no_leader = Err(GroupError::NotLeader { leader: None });
+    assert!(count_tries(2_100, no_leader.clone()) > 10 * RECOVERY_COUNT);
+    assert!((4..=6).contains(&count_tries(1_000, no_leader)));
+    assert_eq!(count_tries(500, Ok(GroupResponse::Status(AttemptStatus::Committed(Timestamp(40))))), RECOVERY_COUNT);
+}
