@@ -27,7 +27,10 @@ impl PartitionLeader {
         let ledger_key = prepare.ledger_write.as_ref().map(|_| &prepare.ledger_key);
         let keys = || prepare.writes.iter().map(|write| &write.key).chain(ledger_key);
         self.check_ownership(context, keys(), Purpose::Access)?;
-        if prepare.attempt.time <= self.state.get_attempt_floor() || self.is_fenced(context.store, prepare.attempt) {
+        if prepare.attempt.time <= self.state.get_attempt_floor()
+            || self.released_attempts.contains(&prepare.attempt)
+            || self.is_fenced(context.store, prepare.attempt)
+        {
             return Ok(CONFLICT);
         }
         if let Some(vote) = self.check_token(context.store, prepare) {

@@ -15,6 +15,8 @@ use std::collections::BTreeMap;
 
 /// An intent that blocks a request is recovered at this fraction of the usual delay.
 const BLOCKING_DELAY_DIVISOR: u32 = 4;
+/// The prepare of an attempt that is forgotten leaves an intent, which recovery releases.
+const MAX_RELEASED_ATTEMPT_COUNT: usize = 64;
 
 impl PartitionLeader {
     pub(super) fn try_commit(
@@ -75,6 +77,10 @@ impl PartitionLeader {
 
     pub(super) fn try_release(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, keys: &Keys) -> TryResult {
         self.try_withdraw(context, attempt, keys)?;
+        if keys.iter().any(|key| self.intents.get_intent(attempt, key).is_none()) {
+            self.released_attempts.truncate(MAX_RELEASED_ATTEMPT_COUNT - 1);
+            self.released_attempts.push_front(attempt);
+        }
         self.intents.release_markers(attempt);
         for key in keys {
             self.release_intent(context, attempt, key);

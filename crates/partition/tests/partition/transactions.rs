@@ -325,3 +325,13 @@ fn test_released_marker_reappears_only_on_an_owned_key() {
         assert_eq!(cluster.recoveries, if is_migrated { vec![holder] } else { vec![holder, attempt] });
     }
 }
+
+#[test]
+fn test_prepare_that_its_release_has_overtaken_leaves_no_intent() {
+    let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
+    let late_attempt = cluster.issue_stamp();
+    cluster.release_key(late_attempt, &key);
+    let ticket = cluster.submit_prepare(late_attempt, create_put(&key, 1));
+    assert_eq!(cluster.take_vote(ticket), Some(Vote::Conflict));
+    assert!(!cluster.probe_key(late_attempt, &key));
+}
