@@ -28,3 +28,10 @@ to 5.9, 8.8, 6.7, and at 35,000 from 165, 38, 51 to 8.4, 12, 8.6.
 
 Shorter turns make smaller batches: the log threads use 0.7 cores instead of 0.35. Compaction can no longer use the core thread's idle time.
 A node pins nothing if it has more CPUs than request threads, or only one.
+
+## It starved compaction when data exceeded memory
+
+With 5 GB of data, `--memory 1GB` and 12,000 item writes/s offered, commit c058f60 served only 6,500-8,400 in three runs on the idle VM, and refused
+the rest. Commit 0daaf36 served 10,300-12,000, with a p99 of 0.2-1.2 s. Prefetch threads had filled the second CPU, and compaction got 0.3 cores instead of 0.6.
+Prefetch threads may now use both CPUs. Switching that on in one running cluster raised compaction from 0.33 to 0.48 cores while it had a backlog, and lowered the p99
+from 5-9 to 3.5-7 ms. Freeing compaction too gave it 0.58 cores at no better latency, and would let it delay the core thread with all data in memory.
