@@ -4,13 +4,13 @@
 
 An overloaded cluster of 1,000 nodes kept 52,000 transactions in doubt for minutes after its load had ended (entry 162). That run was
 then passed at a lower rate, which says nothing about the failure. `coppicedb-sim scale` now requires that nothing is in doubt 30 s
-after its load ends, and an overload reproduced the failure in two of ten configurations:
+after its load ends, and an overload reproduced the failure in two of nine configurations:
 
 ```sh
-coppicedb-sim scale --nodes 30 --write-rate 300 --frame-cost-us 300 $REST    # A
-coppicedb-sim scale --nodes 60 --write-rate 200 --frame-cost-us 600 $REST    # B
 REST="--leaves-per-node 300 --start-seconds 3 --load-seconds 25 --slow-connection-percent 0
       --skip machine-loss,inspection,controller-down,partial-partition,zone-loss,cold-start"
+coppicedb-sim scale --nodes 30 --write-rate 300 --frame-cost-us 300 $REST    # A
+coppicedb-sim scale --nodes 60 --write-rate 200 --frame-cost-us 600 $REST    # B
 ```
 
 In both, two slow machines shared a group and stayed saturated without any client. Counting their messages showed `Decide` requests of
@@ -23,13 +23,13 @@ Cells are the seconds from the end of the load until nothing was in doubt, to th
 | Option | A | B |
 | --- | --- | --- |
 | Before | Over 30 | Over 30 |
-| At most four concurrent recoveries on a node (commit 89062e7) | 15, and goodput fell to a tenth | Over 30, with twice as many in doubt |
+| At most four concurrent recoveries on a node (commit 89062e7) | 15, and goodput fell from 6,100 to 800 requests/s | Over 30, with twice as many in doubt |
 | Background tries take turns while the group is known to have no leader | Over 30 | Over 30 |
 | **The same once its leader has not answered for 2 s** | 10 | Over 30 |
 | **And probes once a second after 3 s** | 20 | Over 30 |
 | **And an interval that grows with the node count** | 20 | 25 |
 
-The last three are kept. The probes' gain by itself is not shown; they were a fifth of B's remaining messages.
+The last three are kept. The probes' gain by itself is not shown; afterwards they were still a sixth of a slow node's messages in B.
 
 ## Wrong guesses
 
