@@ -41,7 +41,7 @@ this entry's changes and the key lists of entry 111, which were not measured apa
 | 0daaf36 | 52, 11, 8.3 | 203, 128, 37 | 238, 172, 51 |
 | 09ec1d5 | 10, 7.5, 12 | 17, 11, 15 | 22, 12, 22 |
 
-The stalls are gone, and the medians did not change. Entry 112 removed the rest.
+These runs had no stall, and the medians did not change. Entry 112 lowered those.
 
 ## Backlog: a stop that lasted ten seconds
 
@@ -55,3 +55,5 @@ waits for its previous step instead of the current one. The same run then had no
 - That the first comparison on the idle VM showed no gain. Both builds had shared one target directory, and the second was never
   compiled: all six runs were of the old binary. The five-second build gave it away.
 - That compaction's CPU was merging. It was page faults.
+- That the stalls were gone. The runs above last 41 s. In six later runs of 60 s at 25,000 item writes/s, three had seconds with a p99 of 63-98 ms,
+  nearly only for writes. Their cause was not examined; the end of a compaction is the first suspect.
