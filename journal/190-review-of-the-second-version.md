@@ -51,3 +51,8 @@ Simulator seeds 40000..40300 passed at a2b4bd3. The scripts, the console and the
 of the former compaction filter is gone. Renamed: one of two unrelated `RangeCopy` types, the cache's "lent" memory, the
 throttle's "price", and a link "in doubt". A search for repeated runs of six lines found only signatures, constants and test
 set-up. No crate has an unused dependency or an uncalled public function.
+
+## A later change of the checker
+
+Commit 4debe1d was read separately, and accepted. It counts an unknown delete as applied only if a read that started after the item's creation found it
+absent. A delete that lands after a conclusive read is therefore still a violation of P7.
