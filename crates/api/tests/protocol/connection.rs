@@ -219,15 +219,21 @@ fn test_incomplete_retry_does_not_deny_earlier_attempts() {
     });
 }
 
+/// Returns a slow server whose memory limit holds only one copy of its item.
+async fn create_large_item_fixture() -> Fixture {
+    let mut config = ServerConfig::new(None);
+    config.max_buffered_bytes = 500_000;
+    let fixture = Fixture::new(config);
+    fixture.call_successfully("CreateTable", build_table_definition(TABLE)).await;
+    fixture.put_item(build_key("a", 1), json!({ "text": { "S": "x".repeat(300_000) } })).await;
+    fixture.latency.set(Duration::from_millis(100));
+    fixture
+}
+
 #[test]
 fn test_simultaneous_reads_of_a_large_item_stay_within_the_memory_limit() {
     run_test(async {
-        let mut config = ServerConfig::new(None);
-        config.max_buffered_bytes = 500_000;
-        let fixture = Fixture::new(config);
-        fixture.call_successfully("CreateTable", build_table_definition(TABLE)).await;
-        fixture.put_item(build_key("a", 1), json!({ "text": { "S": "x".repeat(300_000) } })).await;
-        fixture.latency.set(Duration::from_millis(100));
+        let fixture = create_large_item_fixture().await;
         let request =
             encode_request("GetItem", "", json!({ "TableName": TABLE, "Key": build_key("a", 1) }).to_string());
         let (mut connections, mut served_count) = ([(); 20].map(|()| fixture.open_connection()), 0);
@@ -256,12 +262,7 @@ fn test_large_items_in_responses_to_writes_stay_within_the_memory_limit() {
         [("UpdateItem", update, 500), ("DeleteItem", failing_delete, 500), ("TransactWriteItems", transaction, 400)]
     {
         run_test(async {
-            let mut config = ServerConfig::new(None);
-            config.max_buffered_bytes = 500_000;
-            let fixture = Fixture::new(config);
-            fixture.call_successfully("CreateTable", build_table_definition(TABLE)).await;
-            fixture.put_item(build_key("a", 1), json!({ "text": { "S": "x".repeat(300_000) } })).await;
-            fixture.latency.set(Duration::from_millis(100));
+            let fixture = create_large_item_fixture().await;
             let mut connections = [(); 20].map(|()| fixture.open_connection());
             for connection in &mut connections {
                 connection.send_bytes(&encode_request(operation, "", input.to_string())).await;
