@@ -95,6 +95,11 @@ pub struct SharedOptions {
     /// Secret that authenticates and encrypts the traffic between nodes
     #[arg(long, env = "COPPICE_CLUSTER_KEY_FILE", value_name = "FILE")]
     pub cluster_key_file: Option<PathBuf>,
+    /// Bypass the page cache, so that --memory is all the memory that a node uses. It saves CPU, but free memory no
+    /// longer serves reads, so use it when the data far exceeds the machine's memory, and give most of that to --memory;
+    /// see journal/270-direct-io.md
+    #[arg(long, env = "COPPICE_DIRECT_IO", help_heading = "Switches", value_parser = BoolishValueParser::new())]
+    pub direct_io: bool,
     /// Trust a rebooted node's disk after waiting this long for peers that are down. It restores service without an
     /// operator, but a disk restored from a backup can then lose acknowledged writes; see
     /// journal/026-replica-identity-and-rejoin.md [default: wait]
@@ -157,6 +162,7 @@ impl SharedOptions {
                 arguments.extend([flag.into(), format_absolute_path(path)?]);
             }
         }
+        arguments.extend(self.direct_io.then(|| "--direct-io".into()));
         arguments.extend(self.fail_fast_conflicts.then(|| "--fail-fast-conflicts".into()));
         arguments.extend(self.freeze_routes.then(|| "--freeze-routes".into()));
         Ok(arguments)

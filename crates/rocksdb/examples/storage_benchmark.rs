@@ -181,7 +181,13 @@ fn open_node(arguments: &Arguments) -> Node {
     fs::create_dir(&arguments.data_directory).expect("data_directory must not exist");
     let budget_bytes = arguments.memory_mib << 20;
     let runtime_directory = coppicedb_rocksdb::get_default_runtime_directory();
-    let disk = coppicedb_rocksdb::open_disk(&arguments.data_directory, &runtime_directory, budget_bytes).unwrap();
+    let disk = coppicedb_rocksdb::open_disk(
+        &arguments.data_directory,
+        &runtime_directory,
+        budget_bytes,
+        coppicedb_rocksdb::TableIo::Buffered,
+    )
+    .unwrap();
     let mut config = StorageConfig::from_memory_budget(budget_bytes);
     config.cache_bytes = arguments.cache_mib.map_or(config.cache_bytes, |mib| mib << 20);
     let Opened { mut storage, mut log_worker, mut checkpoint_worker, .. } = Storage::open(disk, config).unwrap();

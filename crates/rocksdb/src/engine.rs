@@ -19,14 +19,15 @@ use rocksdb::perf::{PerfContext, PerfMetric};
 use rocksdb::{DB, ErrorKind, IngestExternalFileOptions, Options, ReadOptions, Snapshot, SstFileWriter, properties};
 use smallvec::SmallVec;
 
+use crate::TableIo;
 use crate::file_system::{DirectoryLock, ignore_not_found, read_volume_usage};
 use crate::options::{
-    MAX_COMPACTION_TRIGGER, PREFIX_BYTES, compute_base_level_bytes, compute_compaction_trigger, compute_file_bytes,
-    create_options,
+    MAX_COMPACTION_TRIGGER, PREFIX_BYTES, compute_base_level_bytes, compute_block_cache_bytes,
+    compute_compaction_trigger, compute_file_bytes, create_options,
 };
 use crate::range_compactor::RangeCompactor;
 use crate::read_monitor::ReadMonitor;
-use crate::tables::{PARTIAL_FILE_NAME, THROTTLE_BACKLOG, TableFiles, create_env};
+use crate::tables::{PARTIAL_FILE_NAME, TableFiles, create_env};
 
 /// The prefix of the reserved space, which sorts after every other key.
 const METADATA_KEY: [u8; 8] = u64::MAX.to_be_bytes();
@@ -60,20 +61,25 @@ pub(crate) struct RocksEngine {
     compaction_trigger: AtomicU64,
     read_monitor: ReadMonitor,
     /// As of the last checkpoint, since measuring it visits every file.
-    index_bytes: AtomicU64,
+    memory_bytes: AtomicU64,
     table_files: Arc<TableFiles>,
     /// The data directory's lock file. Dropped after `database`.
     lock: Arc<DirectoryLock>,
 }
 
 impl RocksEngine {
-    pub fn open(directory: PathBuf, config: StorageConfig, lock: Arc<DirectoryLock>) -> Result<Self, OpenError> {
+    pub fn open(
+        directory: PathBuf,
+        config: StorageConfig,
+        table_io: TableIo,
+        lock: Arc<DirectoryLock>,
+    ) -> Result<Self, OpenError> {
         if let Ok(message) = fs::read_to_string(directory.join(DAMAGE_FILE_NAME)) {
             return Err(OpenError::Damaged(message));
         }
-        let mut options = create_options(config.write_buffer_bytes);
+        let mut options = create_options(config.write_buffer_bytes, table_io);
         let file_bytes = compute_file_bytes(config.write_buffer_bytes);
-        let table_files = TableFiles::open(&directory, file_bytes, config.reserved_disk_bytes)
+        let table_files = TableFiles::open(&directory, file_bytes, config.reserved_disk_bytes, table_io)
             .map_err(|error| OpenError::Io(format!("cannot open store_directory={}: {error}", directory.display())))?;
         options.set_env(&create_env(Arc::clone(&table_files)));
         let database = DB::open(&options, &directory).map_err(|error| {
@@ -88,8 +94,10 @@ impl RocksEngine {
         let database = Arc::new(database);
         let compactor = RangeCompactor::start(Arc::clone(&database))
             .map_err(|error| OpenError::Io(format!("cannot start the compaction thread: {error}")))?;
-        let (get_options, compaction_trigger) = (ReadOptions::default(), AtomicU64::new(MAX_COMPACTION_TRIGGER));
-        let (read_monitor, index_bytes) = Default::default();
+        let (mut get_options, compaction_trigger) = (ReadOptions::default(), AtomicU64::new(MAX_COMPACTION_TRIGGER));
+        // The item cache keeps the value.
+        get_options.fill_cache(false);
+        let (read_monitor, memory_bytes) = Default::default();
         let engine = Self {
             compactor,
             database,
@@ -99,17 +107,18 @@ impl RocksEngine {
             config,
             compaction_trigger,
             read_monitor,
-            index_bytes,
+            memory_bytes,
             table_files,
             lock,
         };
-        engine.measure_indexes();
+        engine.measure_memory();
         Ok(engine)
     }
 
-    fn measure_indexes(&self) {
+    fn measure_memory(&self) {
         if let Ok(Some(size_bytes)) = self.database.property_int_value(properties::ESTIMATE_TABLE_READERS_MEM) {
-            self.index_bytes.store(size_bytes, Ordering::Relaxed);
+            let cache_bytes = compute_block_cache_bytes(self.config.write_buffer_bytes, self.table_files.table_io);
+            self.memory_bytes.store(size_bytes + cache_bytes, Ordering::Relaxed);
         }
     }
 
@@ -270,7 +279,7 @@ impl Engine for RocksEngine {
         ignore_not_found(fs::remove_file(&path))
             .map_err(|error| StorageError::from_io(&format!("cannot remove path={}", path.display()), &error))?;
         result.map_err(|error| self.classify_error(error))?;
-        self.measure_indexes();
+        self.measure_memory();
         self.reclaim_deleted_ranges(changes, usage.free_bytes < 2 * self.config.reserved_disk_bytes)
     }
 
@@ -290,10 +299,10 @@ impl Engine for RocksEngine {
         let used_bytes = self.database.property_int_value(properties::TOTAL_SST_FILES_SIZE);
         Ok(EngineStatus {
             is_cold: self.read_monitor.is_cold(),
-            index_bytes: self.index_bytes.load(Ordering::Relaxed),
+            memory_bytes: self.memory_bytes.load(Ordering::Relaxed),
             used_bytes: used_bytes.map_err(|error| self.classify_error(error))?.unwrap_or(0),
             is_backlogged: self.table_files.pacing.is_backlogged(),
-            is_near_backlog: self.measure_compaction_backlog() >= THROTTLE_BACKLOG,
+            is_near_backlog: self.table_files.pacing.is_near_backlog(),
         })
     }
 }

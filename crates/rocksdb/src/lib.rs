@@ -22,12 +22,26 @@ use crate::engine::RocksEngine;
 use crate::file_system::{DirectoryLock, LogDirectory, read_volume_usage};
 use crate::marker::MarkerDirectory;
 
+/// How table files are read and written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TableIo {
+    /// Through the page cache, which is outside the memory budget.
+    Buffered,
+    /// With `O_DIRECT`, so that they take no memory outside the budget.
+    Direct,
+}
+
 /// Opens or creates `data_directory`, and locks it until every part of the result has been dropped.
 ///
 /// `runtime_directory` holds the restart marker. If it is not a private directory on tmpfs, a warning is logged and
 /// every restart is treated like a reboot. `memory_budget_bytes` is the number also given to
 /// [`StorageConfig::from_memory_budget`], and sizes the engine's levels.
-pub fn open_disk(data_directory: &Path, runtime_directory: &Path, memory_budget_bytes: u64) -> Result<Disk, OpenError> {
+pub fn open_disk(
+    data_directory: &Path,
+    runtime_directory: &Path,
+    memory_budget_bytes: u64,
+    table_io: TableIo,
+) -> Result<Disk, OpenError> {
     let describe_error =
         |error| OpenError::Io(format!("cannot use data_directory={}: {error}", data_directory.display()));
     let data_directory = std::path::absolute(data_directory).map_err(describe_error)?;
@@ -41,7 +55,7 @@ pub fn open_disk(data_directory: &Path, runtime_directory: &Path, memory_budget_
     let config = StorageConfig::from_memory_budget(memory_budget_bytes).limit_to_volume(usage.total_bytes);
     Ok(Disk {
         file_system: Box::new(LogDirectory::open(log_directory, Arc::clone(&lock)).map_err(describe_error)?),
-        engine: Arc::new(RocksEngine::open(store_directory, config, lock)?),
+        engine: Arc::new(RocksEngine::open(store_directory, config, table_io, lock)?),
         marker: Box::new(MarkerDirectory::open(runtime_directory)),
     })
 }

@@ -1,8 +1,9 @@
 //! RocksDB's settings. `journal/017-engine-settings.md` has the measurements behind them.
 
+use crate::TableIo;
 use coppicedb_model::POSITION_BYTES;
 use coppicedb_storage::SpaceId;
-use rocksdb::{BlockBasedOptions, DBCompressionType, LogLevel, Options};
+use rocksdb::{BlockBasedOptions, Cache, DBCompressionType, LogLevel, Options};
 
 const MIB: u64 = 1 << 20;
 /// Level 0 files, one for each checkpoint, at which a compaction starts on a volume with ample free space.
@@ -15,19 +16,29 @@ const BASE_LEVEL_FACTOR: u64 = 2;
 pub(crate) const PREFIX_BYTES: usize = size_of::<SpaceId>() + POSITION_BYTES;
 
 /// `checkpoint_bytes` is the usual size of a checkpoint.
-pub(crate) fn create_options(checkpoint_bytes: u64) -> Options {
+pub(crate) fn create_options(checkpoint_bytes: u64, table_io: TableIo) -> Options {
     let mut table_options = BlockBasedOptions::default();
     table_options.set_block_size(8 << 10);
     table_options.set_bloom_filter(10.0, false);
-    // The item cache is in front and the page cache is behind. Indexes and filters stay in memory, and the
-    // item cache shrinks to make room for them.
-    table_options.disable_cache();
+    // Indexes and filters stay in memory, and the item cache shrinks to make room for them and for the block cache.
+    match compute_block_cache_bytes(checkpoint_bytes, table_io) {
+        0 => table_options.disable_cache(),
+        size_bytes => table_options.set_block_cache(&Cache::new_lru_cache(size_bytes as usize)),
+    }
 
     // Only an iterator that asks for it uses the prefix.
     let prefix_options = format!("prefix_extractor=rocksdb.CappedPrefix.{PREFIX_BYTES};prefix_seek_opt_in_only=true");
     let mut options = Options::default().get_options_from_string(prefix_options).expect("RocksDB has these options");
     options.create_if_missing(true);
     options.set_block_based_table_factory(&table_options);
+    if table_io == TableIo::Direct {
+        // A scan reads its first block by itself, and then up to its end at once. Only with a block cache does RocksDB
+        // end the readahead there.
+        let readahead_options =
+            "block_based_table_factory={num_file_reads_for_auto_readahead=1;initial_auto_readahead_size=256K}";
+        options = options.get_options_from_string(readahead_options).expect("RocksDB has these options");
+        options.set_use_direct_reads(true);
+    }
     options.set_compression_type(DBCompressionType::None);
     // A compaction below level 0 must fit in the disk reserve: after ENOSPC, RocksDB needs twice its size free.
     options.set_target_file_size_base(compute_file_bytes(checkpoint_bytes));
@@ -51,6 +62,12 @@ pub(crate) fn create_options(checkpoint_bytes: u64) -> Options {
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);
     options
+}
+
+/// Returns the capacity of the block cache, which holds the blocks of a scan from its prefetch until it runs. With
+/// buffered I/O, the page cache does that.
+pub(crate) fn compute_block_cache_bytes(checkpoint_bytes: u64, table_io: TableIo) -> u64 {
+    if table_io == TableIo::Direct { (checkpoint_bytes / 4).max(4 * MIB) } else { 0 }
 }
 
 /// Returns the size of the files that a compaction writes.

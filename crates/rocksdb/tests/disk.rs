@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange};
-use coppicedb_rocksdb::open_disk;
+use coppicedb_rocksdb::{TableIo, open_disk};
 use coppicedb_storage::model_check::{StoreModel, generate_spaces};
 use coppicedb_storage::{OpenError, Opened, SpaceId, Storage, StorageConfig, StorageError};
 use tempfile::TempDir;
@@ -26,7 +26,7 @@ impl Directories {
     }
 
     fn open_storage(&self) -> Result<Opened, OpenError> {
-        open_storage(self.0.path(), self.1.path())
+        open_storage(self.0.path(), self.1.path(), TableIo::Buffered)
     }
 
     /// Checkpoints 1,000 values, and returns the table file that holds them.
@@ -40,13 +40,13 @@ impl Directories {
     }
 }
 
-fn open_storage(data_directory: &Path, runtime_directory: &Path) -> Result<Opened, OpenError> {
+fn open_storage(data_directory: &Path, runtime_directory: &Path, table_io: TableIo) -> Result<Opened, OpenError> {
     let config = StorageConfig {
         segment_bytes: 64 << 10,
         max_skipped_key_count: 2,
         ..StorageConfig::from_memory_budget(BUDGET_BYTES)
     };
-    Storage::open(open_disk(data_directory, runtime_directory, BUDGET_BYTES)?, config)
+    Storage::open(open_disk(data_directory, runtime_directory, BUDGET_BYTES, table_io)?, config)
 }
 
 fn complete_checkpoint(opened: &mut Opened) {
@@ -90,8 +90,8 @@ fn test_deleted_head_of_a_range_is_skipped_and_a_large_deletion_is_reclaimed() {
 fn test_store_matches_the_model_across_checkpoints_and_restarts() {
     let directories = Directories::new();
     let (mut rng, mut model) = (fastrand::Rng::with_seed(1), StoreModel::default());
-    for _ in 0..4 {
-        let mut opened = directories.open_storage().unwrap();
+    for table_io in [TableIo::Buffered, TableIo::Direct].repeat(3) {
+        let mut opened = open_storage(directories.0.path(), directories.1.path(), table_io).unwrap();
         model.check_contents(&opened.storage);
         for _ in 0..40 {
             let spaces = generate_spaces(&mut rng);
@@ -108,7 +108,7 @@ fn test_store_matches_the_model_across_checkpoints_and_restarts() {
 
 /// Increments a counter in the log and in three spaces indefinitely, and prints each synced value.
 fn run_counter(data_directory: &Path, runtime_directory: &Path) {
-    let mut opened = open_storage(data_directory, runtime_directory).unwrap();
+    let mut opened = open_storage(data_directory, runtime_directory, TableIo::Buffered).unwrap();
     opened.storage.enable_marker();
     loop {
         let counter = opened.storage.get_appended_sequence().0 + 1;
@@ -162,7 +162,7 @@ fn test_copy_at_another_path_outdates_the_original() {
     drop(opened);
     let copy_path = copy_directory.path().join("copy");
     assert!(Command::new("cp").arg("-r").arg(directories.0.path()).arg(&copy_path).status().unwrap().success());
-    assert!(open_storage(&copy_path, directories.1.path()).unwrap().recovery.is_current);
+    assert!(open_storage(&copy_path, directories.1.path(), TableIo::Buffered).unwrap().recovery.is_current);
     assert!(!directories.open_storage().unwrap().recovery.is_current);
 }
 

@@ -94,8 +94,8 @@ pub struct EngineStatus {
     pub is_near_backlog: bool,
     /// Whether reads often wait for the disk, so that they should be prefetched.
     pub is_cold: bool,
-    /// Memory of the engine's indexes and filters, which grows with the data.
-    pub index_bytes: u64,
+    /// Memory of the engine's indexes, filters and block cache. It grows with the data.
+    pub memory_bytes: u64,
 }
 
 /// What an engine needs to pace its background work.

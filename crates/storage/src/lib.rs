@@ -29,7 +29,7 @@ pub use disk::{
     BLOCK_BYTES, Disk, DiskUsage, Engine, EngineReader, EngineStatus, File, FileSystem, MarkerStore, WriteLoad,
 };
 pub use error::{OpenError, StorageError};
-pub use log::{LogJob, LogSequence, LogWorker, MAX_RECORD_BYTES};
+pub use log::{AlignedBuffer, LogJob, LogSequence, LogWorker, MAX_RECORD_BYTES};
 pub use snapshot::{SnapshotCursor, SnapshotEntry, StoreSnapshot};
 pub use storage::{
     Opened, PrefetchJob, PrefetchTag, Recovery, ScanExtent, Storage, StorageEvent, StorageHealth, StorageStatistics,

@@ -82,7 +82,12 @@ pub fn run_salvage(options: &SalvageOptions) -> Result<()> {
 
 fn open_node(data_directory: &Path, runtime_directory: &Path) -> Result<Node> {
     ensure!(data_directory.join("store").is_dir(), "it is not the --data-dir of a node");
-    let disk = coppicedb_rocksdb::open_disk(data_directory, runtime_directory, MEMORY_BYTES)?;
+    let disk = coppicedb_rocksdb::open_disk(
+        data_directory,
+        runtime_directory,
+        MEMORY_BYTES,
+        coppicedb_rocksdb::TableIo::Buffered,
+    )?;
     let Opened { storage, recovery, .. } = Storage::open(disk, StorageConfig::from_memory_budget(MEMORY_BYTES))?;
     Ok(Node::open(NodeConfig::new("".into()), storage, recovery, MonotonicTime::default(), Duration::ZERO, 0)?)
 }

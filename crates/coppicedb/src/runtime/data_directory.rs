@@ -5,6 +5,7 @@
 
 use crate::process::lower_thread_priority;
 use anyhow::{Context, Result, anyhow};
+use coppicedb_rocksdb::TableIo;
 use coppicedb_storage::{OpenError, Opened, Storage, StorageConfig};
 use std::time::{SystemTime, UNIX_EPOCH};
 use std::{fs, io, path::Path, thread};
@@ -13,11 +14,16 @@ use std::{fs, io, path::Path, thread};
 const DATA_ENTRY_NAMES: [&str; 2] = ["store", "log"];
 
 /// Opens the storage. If it is damaged, quarantines it and opens an empty one, which joins as a new node.
-pub fn open_storage(data_directory: &Path, runtime_directory: &Path, memory_bytes: u64) -> Result<Opened> {
+pub fn open_storage(
+    data_directory: &Path,
+    runtime_directory: &Path,
+    memory_bytes: u64,
+    table_io: TableIo,
+) -> Result<Opened> {
     // RocksDB's compaction threads inherit the priority of the thread that opens it.
     let open_disk = || {
         lower_thread_priority();
-        coppicedb_rocksdb::open_disk(data_directory, runtime_directory, memory_bytes)
+        coppicedb_rocksdb::open_disk(data_directory, runtime_directory, memory_bytes, table_io)
     };
     let open = || {
         let disk = thread::scope(|scope| scope.spawn(open_disk).join().expect("a panic ends the process"))?;

@@ -35,6 +35,7 @@ use coppicedb_api::ServerConfig;
 use coppicedb_node::{Node, NodeConfig};
 use coppicedb_partition::ConflictRule;
 use coppicedb_protocol::MonotonicTime;
+use coppicedb_rocksdb::TableIo;
 use coppicedb_rpc::{ClusterKey, Transport};
 use coppicedb_storage::Opened;
 use core_loop::{CoreLoop, StorageThreads};
@@ -80,8 +81,9 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     let config = build_node_config(options, &addresses, memory_bytes);
     let core_cpu = reserve_core_cpu(config.thread_count, &config.peer_address);
     memory::retain_and_prefault_memory(memory_bytes)?;
+    let table_io = if options.shared.direct_io { TableIo::Direct } else { TableIo::Buffered };
     // The other eighths are for HTTP buffers, requests in flight and Raft entries.
-    let opened = data_directory::open_storage(&options.data_dir, &runtime_directory, memory_bytes / 8 * 5)?;
+    let opened = data_directory::open_storage(&options.data_dir, &runtime_directory, memory_bytes / 8 * 5, table_io)?;
 
     let parts = CoreParts { config, opened, peer_socket, cluster_key, server_config, tls_acceptor };
     let (started_sender, started_receiver) = oneshot::channel();

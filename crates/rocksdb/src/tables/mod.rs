@@ -1,6 +1,6 @@
 //! Writes and deletes RocksDB's table files without delaying the log, which shares their disk.
 //!
-//! A table is written in small paced steps, stays in the page cache, and overwrites an obsolete table where there is
+//! A table is written in small paced steps, stays in the page cache unless I/O is direct, and overwrites an obsolete table where there is
 //! one. See `journal/110-table-file-io.md`.
 
 mod adapter;
@@ -16,9 +16,9 @@ use std::{fs, io, thread};
 
 pub(crate) use adapter::create_env;
 use pacing::Pacing;
-pub(crate) use pacing::THROTTLE_BACKLOG;
 use spares::SpareFiles;
 
+use crate::TableIo;
 use crate::file_system::read_volume_usage;
 
 /// The table file of the checkpoint that is being written.
@@ -48,6 +48,7 @@ impl FileKind {
 /// The state that the writers of one store directory share.
 pub(crate) struct TableFiles {
     pub pacing: Pacing,
+    pub table_io: TableIo,
     spares: SpareFiles,
     /// For each [`FileKind`].
     expected_bytes: [AtomicU64; 2],
@@ -55,9 +56,15 @@ pub(crate) struct TableFiles {
 
 impl TableFiles {
     /// Also starts a thread that trims the spare files for as long as the result lives.
-    pub fn open(directory: &Path, compaction_file_bytes: u64, reserved_disk_bytes: u64) -> io::Result<Arc<Self>> {
+    pub fn open(
+        directory: &Path,
+        compaction_file_bytes: u64,
+        reserved_disk_bytes: u64,
+        table_io: TableIo,
+    ) -> io::Result<Arc<Self>> {
         let expected_bytes = [0, compaction_file_bytes].map(AtomicU64::new);
-        let files = Arc::new(Self { pacing: Pacing::new(), spares: SpareFiles::open(directory)?, expected_bytes });
+        let files =
+            Arc::new(Self { pacing: Pacing::new(), table_io, spares: SpareFiles::open(directory)?, expected_bytes });
         let (weak_files, directory) = (Arc::downgrade(&files), fs::File::open(directory)?);
         let run_thread = move || trim_spares(&weak_files, &directory, reserved_disk_bytes);
         thread::Builder::new().name("trim".into()).spawn(run_thread)?;

@@ -21,7 +21,7 @@ const DELETION_BYTES_PER_SECOND: f64 = 256.0 * MIB;
 const LAG_FACTOR: f64 = 16.0;
 const MAX_LAG: f64 = 2.0;
 /// From this compaction backlog on, a byte of the log needs `MIN_COMPACTION_RATIO` bytes of compaction.
-pub(crate) const THROTTLE_BACKLOG: f64 = 2.0;
+const THROTTLE_BACKLOG: f64 = 2.0;
 const MIN_COMPACTION_RATIO: f64 = 2.0;
 /// That ratio grows by this factor for each further unit of backlog, so it settles at the write amplification.
 const RATIO_GROWTH_FACTOR: f64 = 8.0;
@@ -97,6 +97,11 @@ impl Pacing {
     /// Returns whether client writes are ahead of compaction's progress.
     pub fn is_backlogged(&self) -> bool {
         self.0.lock().credit_bytes < 0.0
+    }
+
+    /// Returns whether client writes are admitted only in proportion to compaction's progress.
+    pub fn is_near_backlog(&self) -> bool {
+        self.0.lock().lags[FileKind::Compaction as usize] + 1.0 >= THROTTLE_BACKLOG
     }
 
     pub(super) fn is_idle(&self) -> bool {

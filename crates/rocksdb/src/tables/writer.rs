@@ -9,8 +9,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::{fs, io};
 
+use coppicedb_storage::{AlignedBuffer, BLOCK_BYTES};
+
 use super::spares::shrink_file;
 use super::{FileKind, TableFiles};
+use crate::TableIo;
 
 /// A multiple of the page size, so that overwriting a spare file reads none of it.
 const STEP_BYTES: usize = 256 << 10;
@@ -21,7 +24,8 @@ pub(super) struct TableWriter {
     file: fs::File,
     /// The file offset of `buffer`.
     offset: u64,
-    buffer: Vec<u8>,
+    buffer: AlignedBuffer,
+    buffered_bytes: usize,
     is_synced: bool,
 }
 
@@ -29,17 +33,21 @@ impl TableWriter {
     pub fn create(files: Arc<TableFiles>, path: &Path) -> io::Result<Self> {
         let kind = FileKind::from_path(path).ok_or(io::ErrorKind::InvalidFilename)?;
         let file = files.spares.create_file(path, files.expected_bytes[kind as usize].load(Ordering::Relaxed))?;
-        Ok(Self { files, kind, file, offset: 0, buffer: Vec::with_capacity(STEP_BYTES), is_synced: false })
+        if files.table_io == TableIo::Direct {
+            rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT)?;
+        }
+        Ok(Self { files, kind, file, offset: 0, buffer: AlignedBuffer::default(), buffered_bytes: 0, is_synced: false })
     }
 
     pub fn append_data(&mut self, mut data: &[u8]) -> io::Result<()> {
         self.is_synced = false;
-        while let Some(head) = data.split_off(..STEP_BYTES - self.buffer.len()) {
-            self.buffer.extend_from_slice(head);
+        while let Some(head) = data.split_off(..STEP_BYTES - self.buffered_bytes) {
+            self.extend_buffer(head);
             self.write_buffer()?;
+            (self.offset, self.buffered_bytes) = (self.offset + STEP_BYTES as u64, 0);
             self.files.pacing.wait_after_write(self.kind, STEP_BYTES as u64);
         }
-        self.buffer.extend_from_slice(data);
+        self.extend_buffer(data);
         Ok(())
     }
 
@@ -47,15 +55,25 @@ impl TableWriter {
     pub fn finish_file(&mut self) -> io::Result<()> {
         if !self.is_synced {
             self.write_buffer()?;
-            shrink_file(&self.file, self.offset, &self.files.pacing)?;
+            shrink_file(&self.file, self.offset + self.buffered_bytes as u64, &self.files.pacing)?;
             self.file.sync_data()?;
             self.is_synced = true;
         }
         Ok(())
     }
 
+    fn extend_buffer(&mut self, data: &[u8]) {
+        self.buffer.get_blocks(STEP_BYTES)[self.buffered_bytes..][..data.len()].copy_from_slice(data);
+        self.buffered_bytes += data.len();
+    }
+
+    /// A direct write covers whole blocks, so it can extend the file beyond the appended bytes.
     fn write_buffer(&mut self) -> io::Result<()> {
-        self.file.write_all_at(&self.buffer, self.offset)?;
+        let step = self.buffer.get_blocks(STEP_BYTES);
+        if self.files.table_io == TableIo::Direct {
+            return self.file.write_all_at(&step[..self.buffered_bytes.next_multiple_of(BLOCK_BYTES)], self.offset);
+        }
+        self.file.write_all_at(&step[..self.buffered_bytes], self.offset)?;
         // Waits for the previous step, and starts this one.
         let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
         let (start, size_bytes) = (self.offset.saturating_sub(STEP_BYTES as u64) as i64, 2 * STEP_BYTES as i64);
@@ -67,8 +85,6 @@ impl TableWriter {
                 return Err(error);
             }
         }
-        self.offset += self.buffer.len() as u64;
-        self.buffer.clear();
         Ok(())
     }
 }
@@ -79,18 +95,20 @@ mod tests {
 
     #[test]
     fn test_file_that_overwrites_a_longer_spare_holds_only_the_appended_bytes() {
-        let directory = tempfile::tempdir().unwrap();
-        let files = TableFiles::open(directory.path(), 8 << 20, 0).unwrap();
-        let path = directory.path().join("1.sst");
-        let mut writer = TableWriter::create(files, &path).unwrap();
-        writer.file.set_len(9 << 20).unwrap();
-        let mut expected = Vec::new();
-        for (index, size_bytes) in [0, 1, STEP_BYTES - 1, 3 * STEP_BYTES + 5, 17].into_iter().enumerate() {
-            expected.resize(expected.len() + size_bytes, index as u8);
-            writer.append_data(&vec![index as u8; size_bytes]).unwrap();
+        for table_io in [TableIo::Buffered, TableIo::Direct] {
+            let directory = tempfile::tempdir().unwrap();
+            let files = TableFiles::open(directory.path(), 8 << 20, 0, table_io).unwrap();
+            let path = directory.path().join("1.sst");
+            let mut writer = TableWriter::create(files, &path).unwrap();
+            writer.file.set_len(9 << 20).unwrap();
+            let mut expected = Vec::new();
+            for (index, size_bytes) in [0, 1, STEP_BYTES - 1, 3 * STEP_BYTES + 5, 17].into_iter().enumerate() {
+                expected.resize(expected.len() + size_bytes, index as u8);
+                writer.append_data(&vec![index as u8; size_bytes]).unwrap();
+            }
+            writer.finish_file().unwrap();
+            assert!(fs::read(path).unwrap() == expected, "table_io={table_io:?}");
         }
-        writer.finish_file().unwrap();
-        assert!(fs::read(path).unwrap() == expected);
     }
 
     /// Makes `sync_file_range` fail with `error_number` on the calling thread.
@@ -114,7 +132,7 @@ mod tests {
     fn test_missing_range_sync_is_tolerated_and_its_write_errors_are_not() {
         for (error_number, expected_error) in [(libc::ENOSYS, None), (libc::EIO, Some(libc::EIO))] {
             let directory = tempfile::tempdir().unwrap();
-            let files = TableFiles::open(directory.path(), 8 << 20, 0).unwrap();
+            let files = TableFiles::open(directory.path(), 8 << 20, 0, TableIo::Buffered).unwrap();
             let mut writer = TableWriter::create(files, &directory.path().join("1.sst")).unwrap();
             let write_table = move || {
                 inject_range_sync_error(error_number);

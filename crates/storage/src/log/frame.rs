@@ -83,7 +83,7 @@ impl FrameHeader {
 
 /// Reusable memory for direct I/O.
 #[derive(Default)]
-pub(super) struct AlignedBuffer(Vec<u8>);
+pub struct AlignedBuffer(Vec<u8>);
 
 impl AlignedBuffer {
     /// Returns `size_bytes` at an address that is a multiple of the block size. New memory is zero.

@@ -8,6 +8,7 @@ mod pool;
 mod recovery;
 mod worker;
 
+pub use frame::AlignedBuffer;
 pub(crate) use pool::SegmentPool;
 pub(crate) use recovery::recover_log;
 pub(crate) use worker::LogProgress;

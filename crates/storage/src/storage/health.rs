@@ -105,7 +105,7 @@ impl Storage {
         self.disk_usage = self.layers.latch_error(usage);
         self.engine_status = self.layers.latch_error(self.engine.get_status());
         let excess_bytes =
-            self.engine_status.index_bytes.saturating_sub(self.config.cache_bytes / INDEX_ALLOWANCE_DIVISOR);
+            self.engine_status.memory_bytes.saturating_sub(self.config.cache_bytes / INDEX_ALLOWANCE_DIVISOR);
         self.cache
             .set_capacity(self.config.cache_bytes.saturating_sub(excess_bytes + self.reserved_cache_bytes) as usize);
     }
