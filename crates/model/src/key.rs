@@ -3,17 +3,14 @@
 //! A key is `table id (4) | hash64 of the hash key (8) | hash key length (2) | hash key | sort key`, with big-endian
 //! integers. Keys compare as byte strings, so the items of one hash key are contiguous and in sort key order.
 
-use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
+
+use crate::Key;
 
 /// Part of the storage format: another seed would move every key.
 const HASH_SEED: u64 = 0x636f_7070_6963_6531;
 /// The size of a [`KeyPosition`] at the start of a key.
 pub const POSITION_BYTES: usize = 12;
-const HEADER_BYTES: usize = POSITION_BYTES + 2;
-
-/// An encoded item key, or a range boundary. A boundary can be any byte string that starts with a table id.
-pub type Key = Bytes;
 
 /// Identifies a table. An id is never reused.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -30,7 +27,7 @@ impl TableId {
 
     /// Returns the range of all keys of this table.
     pub fn get_range(self) -> KeyRange {
-        let encode_boundary = |id: u32| Bytes::copy_from_slice(&id.to_be_bytes());
+        let encode_boundary = |id: u32| Key::copy_from_slice(&id.to_be_bytes());
         KeyRange { start: encode_boundary(self.0), end: encode_boundary(self.0 + 1) }
     }
 }
@@ -56,7 +53,7 @@ impl KeyPosition {
 
     /// Returns the boundary that precedes every key at this position.
     pub fn to_boundary(self) -> Key {
-        Bytes::copy_from_slice(&self.to_bytes())
+        Key::copy_from_slice(&self.to_bytes())
     }
 
     /// Like [`Self::to_boundary`], without an allocation.
@@ -68,13 +65,9 @@ impl KeyPosition {
 
 /// Builds a key from the encoded hash key value and the order-preserving encoding of the sort key value.
 pub fn build_key(table_id: TableId, hash_key: &[u8], sort_key: &[u8]) -> Key {
-    let mut key = Vec::with_capacity(HEADER_BYTES + hash_key.len() + sort_key.len());
-    key.put_u32(table_id.0);
-    key.put_u64(xxhash_rust::xxh3::xxh3_64_with_seed(hash_key, HASH_SEED));
-    key.put_u16(u16::try_from(hash_key.len()).expect("hash key length is validated to be at most 2048"));
-    key.put_slice(hash_key);
-    key.put_slice(sort_key);
-    key.into()
+    let hash = xxhash_rust::xxh3::xxh3_64_with_seed(hash_key, HASH_SEED);
+    let length = u16::try_from(hash_key.len()).expect("hash key length is validated to be at most 2048");
+    Key::from_parts(&[&KeyPosition { table_id, hash }.to_bytes(), &length.to_be_bytes(), hash_key, sort_key])
 }
 
 /// Returns `key` without its sort key. A boundary that holds no complete hash key is returned unchanged.
@@ -90,7 +83,7 @@ pub(crate) fn split_key(key: &[u8]) -> Option<(&[u8], &[u8])> {
 
 /// Returns the smallest byte string that is greater than `key`.
 pub fn get_next_key(key: &[u8]) -> Key {
-    [key, &[0]].concat().into()
+    Key::from_parts(&[key, &[0]])
 }
 
 /// The order of a scan.
@@ -113,15 +106,15 @@ pub struct KeyRange {
 
 impl KeyRange {
     /// Contains every key whose first 16 bytes are not all `0xff`, which holds for every stored key.
-    pub const ALL: Self = Self { start: Bytes::new(), end: Bytes::from_static(&[0xff; 16]) };
+    pub const ALL: Self = Self { start: Key::EMPTY, end: Key::from_short_slice(&[0xff; 16]) };
 
     /// Returns the range of all keys that start with `prefix`.
     pub fn from_prefix(prefix: &[u8]) -> Self {
         let end = match prefix.iter().rposition(|&byte| byte != 0xff) {
-            Some(index) => [&prefix[..index], &[prefix[index] + 1]].concat().into(),
+            Some(index) => Key::from_parts(&[&prefix[..index], &[prefix[index] + 1]]),
             None => Self::ALL.end,
         };
-        Self { start: Bytes::copy_from_slice(prefix), end }
+        Self { start: Key::copy_from_slice(prefix), end }
     }
 
     /// Returns whether `key` is in the range.

@@ -10,6 +10,7 @@ mod expression;
 mod item;
 mod json;
 mod key;
+mod key_bytes;
 mod node;
 mod number;
 mod schema;
@@ -22,9 +23,8 @@ pub use escrow::Escrow;
 pub use expression::{Condition, ExpressionBinder, ExpressionNames, ExpressionValues, Projection, Update};
 pub use item::{Item, MAX_ITEM_BYTES, MAX_NESTING_LEVELS};
 pub use json::{parse_json, write_json_string};
-pub use key::{
-    Direction, Key, KeyPosition, KeyRange, POSITION_BYTES, TableId, build_key, get_hash_prefix, get_next_key,
-};
+pub use key::{Direction, KeyPosition, KeyRange, POSITION_BYTES, TableId, build_key, get_hash_prefix, get_next_key};
+pub use key_bytes::Key;
 pub use schema::{KeyAttribute, KeySchema, KeyType};
 pub use value::{OwnedValue, Value};
 pub use write::{Change, WriteAction, WriteFailure, WriteKind};

@@ -4,10 +4,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Key;
 use crate::error::{Result, ValidationError, format_excerpt};
 use crate::expression::{Condition, get_attribute_name, get_operator_name, normalize_comparison};
 use crate::item::Item;
-use crate::key::{Key, KeyRange, TableId, build_key, get_next_key, split_key};
+use crate::key::{KeyRange, TableId, build_key, get_next_key, split_key};
 use crate::node::{Node, TYPE_NAMES, tag};
 use crate::value::format_scalar;
 

@@ -7,8 +7,7 @@
 
 use crate::intents::{IntentRecord, IntentState};
 use crate::layout::{INTENT_LOG, SINGLE_INTENTS};
-use bytes::Bytes;
-use coppicedb_model::{Direction, KeyRange};
+use coppicedb_model::{Direction, Key, KeyRange};
 use coppicedb_protocol::{Effect, GroupStore, Term, decode_stored, encode_into, iterate_stored};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -27,8 +26,8 @@ impl Slot {
         (u128::from(self.0) << u64::BITS | u128::from(self.1)).to_be_bytes()
     }
 
-    pub(crate) fn to_key(self) -> Bytes {
-        Bytes::copy_from_slice(&self.to_array())
+    pub(crate) fn to_key(self) -> Key {
+        Key::copy_from_slice(&self.to_array())
     }
 }
 

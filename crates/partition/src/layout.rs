@@ -1,7 +1,6 @@
 //! The columns of a data group's store, and access to the records in them.
 
-use bytes::Bytes;
-use coppicedb_model::{Direction, KeyRange};
+use coppicedb_model::{Direction, Key, KeyRange};
 use coppicedb_protocol::{Column, Effect, GroupStore, decode_stored, encode};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -36,8 +35,8 @@ pub(crate) enum RecordKind {
 }
 
 impl RecordKind {
-    fn build_key(self, suffix: &[u8]) -> Bytes {
-        [&[self as u8], suffix].concat().into()
+    fn build_key(self, suffix: &[u8]) -> Key {
+        Key::from_parts(&[&[self as u8], suffix])
     }
 
     pub(crate) fn put_record(self, store: &mut dyn GroupStore, suffix: &[u8], record: &impl Serialize) {

@@ -8,7 +8,7 @@
 
 use crate::layout::RETENTION_INDEX;
 use bytes::Bytes;
-use coppicedb_model::{Direction, KeyPosition, KeyRange};
+use coppicedb_model::{Direction, Key, KeyPosition, KeyRange};
 use coppicedb_protocol::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
@@ -130,8 +130,8 @@ pub(crate) struct RetentionLog {
     unswept_shard_count: usize,
 }
 
-fn encode_sequence(sequence: u64) -> Bytes {
-    Bytes::copy_from_slice(&sequence.to_be_bytes())
+fn encode_sequence(sequence: u64) -> Key {
+    Key::copy_from_slice(&sequence.to_be_bytes())
 }
 
 fn decode_sequence(key: &[u8]) -> u64 {
@@ -192,8 +192,8 @@ impl RetentionLog {
         KeyRange { start: encode_sequence(sequence), end: KeyRange::ALL.end }
     }
 
-    fn build_block_key(&self, end_sequence: u64) -> Bytes {
-        [&[self.column.0][..], &end_sequence.to_be_bytes()].concat().into()
+    fn build_block_key(&self, end_sequence: u64) -> Key {
+        Key::from_parts(&[&[self.column.0], &end_sequence.to_be_bytes()])
     }
 
     fn add_to_open_block(&mut self, (header, content): &Record) {
@@ -284,7 +284,7 @@ impl RetentionLog {
             self.first_sequence = block.end_sequence;
         }
         if self.first_sequence > previous_first_sequence {
-            let records = KeyRange { start: Bytes::new(), end: encode_sequence(self.first_sequence) };
+            let records = KeyRange { start: Key::EMPTY, end: encode_sequence(self.first_sequence) };
             let blocks =
                 KeyRange { start: self.build_block_key(0), end: self.build_block_key(self.first_sequence + 1) };
             store.write(Effect::DeleteRange { column: self.column, range: records });

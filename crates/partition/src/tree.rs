@@ -5,7 +5,7 @@
 
 use crate::layout::RecordKind;
 use crate::shape::Traffic;
-use coppicedb_model::{KeyRange, TableId};
+use coppicedb_model::{Key, KeyRange, TableId};
 use coppicedb_protocol::{GroupId, GroupStore, MonotonicTime, PartitionId, RangeMap, Route};
 use serde::{Deserialize, Serialize};
 use std::ops::{AddAssign, Sub};
@@ -196,7 +196,7 @@ impl Tree {
     }
 
     /// Returns a key of the non-empty `range` that has the same owner as its last key.
-    pub(crate) fn get_key_before(&self, range: &KeyRange) -> bytes::Bytes {
+    pub(crate) fn get_key_before(&self, range: &KeyRange) -> Key {
         let leaf_range = self.leaves.get_before(&range.end).map(|entry| entry.0);
         if let Some(last) = leaf_range.or_else(|| self.departures.get_before(&range.end).map(|entry| entry.0)) {
             return (&last.start).max(&range.start).clone();
@@ -208,7 +208,7 @@ impl Tree {
     }
 
     /// Returns the departures around `key`, within its table.
-    pub(crate) fn list_departures_near(&self, key: &bytes::Bytes) -> impl Iterator<Item = Route> {
+    pub(crate) fn list_departures_near(&self, key: &Key) -> impl Iterator<Item = Route> {
         let table = TableId::from_key(key).get_range();
         let before = self.departures.iter_overlapping(&KeyRange { start: table.start, end: key.clone() });
         let after = self.departures.iter_overlapping(&KeyRange { start: key.clone(), end: table.end });

@@ -2,13 +2,13 @@
 
 use crate::{Column, Effect, GroupStore, LogIndex, Term};
 use bytes::Bytes;
-use coppicedb_model::{Direction, KeyRange};
+use coppicedb_model::{Direction, Key, KeyRange};
 use std::collections::BTreeMap;
 
 /// A group's store in memory, in which every write is committed at once.
 #[derive(Debug, Default)]
 pub struct MemoryGroupStore {
-    columns: [BTreeMap<Bytes, Bytes>; Column::COUNT as usize],
+    columns: [BTreeMap<Key, Bytes>; Column::COUNT as usize],
     write_index: LogIndex,
     term: Term,
 }
@@ -19,7 +19,7 @@ impl MemoryGroupStore {
         self.term += 1;
     }
 
-    fn get_column(&mut self, column: Column) -> &mut BTreeMap<Bytes, Bytes> {
+    fn get_column(&mut self, column: Column) -> &mut BTreeMap<Key, Bytes> {
         &mut self.columns[usize::from(column.0)]
     }
 }
@@ -36,7 +36,7 @@ impl GroupStore for MemoryGroupStore {
         direction: Direction,
         visitor: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) {
-        let mut entries = self.get_column(column).range::<Bytes, _>(&range.start..&range.end);
+        let mut entries = self.get_column(column).range::<Key, _>(&range.start..&range.end);
         match direction {
             Direction::Forward => entries.all(|(key, value)| visitor(key, value)),
             Direction::Backward => entries.rev().all(|(key, value)| visitor(key, value)),

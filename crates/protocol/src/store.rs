@@ -5,7 +5,7 @@
 
 use crate::{LogIndex, ScanRequest, Term, Ticket};
 use bytes::Bytes;
-use coppicedb_model::{Direction, KeyRange};
+use coppicedb_model::{Direction, Key, KeyRange};
 use serde::{Deserialize, Serialize};
 
 /// One of the separate key spaces of a group. Values are below [`Column::COUNT`].
@@ -17,21 +17,21 @@ impl Column {
     pub const COUNT: u8 = 8;
 }
 
-/// A change to a group's store. With `B` = `&[u8]`, it borrows its keys and value from a log entry.
+/// A change to a group's store. With `&[u8]` for `K` and `V`, it borrows its keys and value from a log entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub enum Effect<B = Bytes> {
+pub enum Effect<K = Key, V = Bytes> {
     /// Sets a value.
-    Put { column: Column, key: B, value: B },
+    Put { column: Column, key: K, value: V },
     /// Sets the value of a key that was never written before. Deleting it before a checkpoint needs no tombstone.
-    Insert { column: Column, key: B, value: B },
+    Insert { column: Column, key: K, value: V },
     /// Removes a key.
-    Delete { column: Column, key: B },
+    Delete { column: Column, key: K },
     /// Removes a range of keys.
     DeleteRange { column: Column, range: KeyRange },
     /// Sets `key` to the value of the existing `source_key`, so that a value that is already logged is not sent again.
     /// The source is removed.
-    Move { source_column: Column, source_key: B, column: Column, key: B },
+    Move { source_column: Column, source_key: K, column: Column, key: K },
 }
 
 /// A group's store on its leader.
@@ -53,7 +53,7 @@ pub trait GroupStore {
 
     /// Starts to fetch those of `keys` whose read would wait for the disk. Returns whether
     /// [`crate::GroupLeader::handle_prefetch`] will receive `ticket`. A prefetch changes only how long a read takes.
-    fn prefetch_values(&mut self, _column: Column, _keys: &mut dyn Iterator<Item = &Bytes>, _ticket: Ticket) -> bool {
+    fn prefetch_values(&mut self, _column: Column, _keys: &mut dyn Iterator<Item = &Key>, _ticket: Ticket) -> bool {
         false
     }
 
@@ -79,7 +79,7 @@ pub trait GroupStore {
     fn append_record(&mut self, column: Column, key: &[u8], encode: &mut dyn FnMut(&mut Vec<u8>)) -> bool {
         let mut value = Vec::new();
         encode(&mut value);
-        self.write(Effect::Insert { column, key: Bytes::copy_from_slice(key), value: value.into() });
+        self.write(Effect::Insert { column, key: Key::copy_from_slice(key), value: value.into() });
         false
     }
 

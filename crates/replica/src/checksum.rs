@@ -64,9 +64,9 @@ impl Checksums {
         }
         for StoreEntry { column, key, value } in entries.into_iter().map(StoreEntry::from) {
             checksum.hasher.update(&[column.0]);
-            for bytes in [key, value] {
+            for bytes in [&key[..], &value] {
                 checksum.hasher.update(&(bytes.len() as u64).to_le_bytes());
-                checksum.hasher.update(&bytes);
+                checksum.hasher.update(bytes);
             }
             checksum.key_count += 1;
         }

@@ -6,6 +6,7 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use coppicedb_model::Key;
 use coppicedb_protocol::{Effect, LogIndex, Term, decode_stored, encode};
 use raft::eraftpb::{ConfState, Entry, EntryType, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
@@ -15,14 +16,14 @@ use crate::identity::{Configuration, LogPosition};
 
 /// The content of an entry. The entry with which a leader starts its term has none.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Payload<B = Bytes> {
-    Effects(Vec<Effect<B>>),
+pub(crate) enum Payload<K = Key, V = Bytes> {
+    Effects(Vec<Effect<K, V>>),
     Configuration(Configuration),
     /// Every replica hashes its store at this entry.
     Checksum,
 }
 
-impl<'a> Payload<&'a [u8]> {
+impl<'a> Payload<&'a [u8], &'a [u8]> {
     pub fn from_entry(entry: &'a Entry) -> Option<Self> {
         (!entry.data.is_empty()).then(|| decode_stored(&entry.data))
     }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use coppicedb_model::Key;
 use coppicedb_protocol::{Column, Effect};
 use coppicedb_storage::{SnapshotEntry, SpaceId, Storage};
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,7 @@ pub(crate) struct StoreId(pub u64);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct StoreEntry {
     pub column: Column,
-    pub key: Bytes,
+    pub key: Key,
     pub value: Bytes,
 }
 
@@ -56,7 +57,7 @@ impl StoreId {
         }
     }
 
-    pub fn apply_effects(self, storage: &mut Storage, effects: &[Effect<impl AsRef<[u8]>>]) {
+    pub fn apply_effects(self, storage: &mut Storage, effects: &[Effect<impl AsRef<[u8]>, impl AsRef<[u8]>>]) {
         for effect in effects {
             match effect {
                 Effect::Put { column, key, value } => {

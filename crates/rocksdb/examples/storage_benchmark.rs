@@ -9,7 +9,7 @@ use std::{fs, thread};
 
 use bytes::Bytes;
 use clap::Parser;
-use coppicedb_model::{Direction, KeyRange, TableId, build_key};
+use coppicedb_model::{Direction, Key, KeyRange, TableId, build_key};
 use coppicedb_storage::{CheckpointJob, LogJob, Opened, SpaceId, Storage, StorageConfig, StorageEvent};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -83,7 +83,7 @@ fn read_process_counter(file_name: &str, counter: &str) -> f64 {
 }
 
 /// Returns the item space of a key's group, and the key.
-fn locate_key(key_index: usize) -> (SpaceId, Bytes) {
+fn locate_key(key_index: usize) -> (SpaceId, Key) {
     let player = key_index / ITEMS_PER_PLAYER;
     let key = build_key(TableId(1), &(player as u128).to_be_bytes(), &(key_index as u64).to_be_bytes());
     (SpaceId((player % GROUP_COUNT * 8) as u64), key)
@@ -105,15 +105,15 @@ impl Node {
     fn write_item(&mut self, key_index: usize) {
         self.versions[key_index] = self.rng.u32(..self.random_bytes.len() as u32 - 4096);
         let ((space, key), value) = (locate_key(key_index), self.get_expected_value(key_index));
-        self.storage.append_record(|output| [&key, &value].iter().for_each(|part| output.extend_from_slice(part)));
+        self.storage.append_record(|output| [&key[..], &value].iter().for_each(|part| output.extend_from_slice(part)));
         self.write_count += 1;
-        let encode_count = |count: u64| Bytes::copy_from_slice(&count.to_be_bytes());
+        let encode_count = |count: u64| Key::copy_from_slice(&count.to_be_bytes());
         if self.write_count.is_multiple_of(4) {
             self.storage.insert_new(SpaceId(space.0 + 1), &encode_count(self.write_count), &value[..64]);
         }
         if self.write_count.is_multiple_of(4096) {
             let end = encode_count(self.write_count.saturating_sub(RECORD_LIFETIME));
-            self.storage.delete_range(SpaceId(space.0 + 1), &KeyRange { start: Bytes::new(), end });
+            self.storage.delete_range(SpaceId(space.0 + 1), &KeyRange { start: Key::EMPTY, end });
         }
         self.storage.put(space, &key, &value);
     }

@@ -8,13 +8,12 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use coppicedb_model::{KeyPosition, KeyRange};
+use coppicedb_model::{Key, KeyPosition, KeyRange};
 use hashbrown::HashTable;
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::SpaceId;
-use crate::arena::InlineKey;
 use crate::key_list::{KeyList, RangeEntries, find_shared_position};
 use crate::write_buffer::get_entry_bytes;
 
@@ -62,7 +61,7 @@ struct Slot {
     hash: u32,
     kind: SlotKind,
     space: SpaceId,
-    key: InlineKey,
+    key: Key,
     value: Bytes,
     /// The cache's epoch when the value was last known to be current.
     epoch: u64,
@@ -189,7 +188,7 @@ impl ItemCache {
     pub fn delete_range(&mut self, space: SpaceId, range: &KeyRange) {
         let Some(state) = self.spaces.get_mut(&space) else { return };
         self.epoch += 1;
-        let range = KeyRange { start: Bytes::copy_from_slice(&range.start), end: Bytes::copy_from_slice(&range.end) };
+        let range = range.clone();
         state.deleted_ranges.retain(|(_, other)| other.start < range.start || other.end > range.end);
         state.deleted_ranges.push_back((self.epoch, range));
         if state.deleted_ranges.len() > MAX_DELETED_RANGES
@@ -265,7 +264,7 @@ impl ItemCache {
             self.size_bytes += slot.get_size_bytes();
         } else {
             let hash = self.compute_hash(slot_key);
-            let slot = Slot { hash, kind, space, key: InlineKey::from_slice(key), value, epoch, is_referenced: false };
+            let slot = Slot { hash, kind, space, key: Key::copy_from_slice(key), value, epoch, is_referenced: false };
             self.size_bytes += slot.get_size_bytes();
             let slot_index = self.free_indexes.pop().unwrap_or_else(|| {
                 self.slots.push(None);

@@ -4,16 +4,14 @@
 //! keys in ascending order, each after its length.
 
 use bytes::{BufMut, Bytes};
-use coppicedb_model::{Direction, KeyPosition, KeyRange};
-
-use crate::arena::InlineKey;
+use coppicedb_model::{Direction, Key, KeyPosition, KeyRange};
 
 /// A range with more keys is not listed, which bounds the cost of a write to it.
 const MAX_KEY_COUNT: usize = 256;
 /// A range with more bytes of values is not cached.
 const MAX_VALUE_BYTES: usize = 512 << 10;
 
-pub(crate) type RangeEntries = Vec<(InlineKey, Bytes)>;
+pub(crate) type RangeEntries = Vec<(Key, Bytes)>;
 
 /// Copies the entries that a scan visits, for as long as they can be cached.
 pub(crate) struct RangeCollector {
@@ -33,7 +31,7 @@ impl RangeCollector {
         let is_abandoned = !should_continue || self.value_bytes > MAX_VALUE_BYTES;
         self.entries.take_if(|entries| is_abandoned || entries.len() == MAX_KEY_COUNT);
         if let Some(entries) = &mut self.entries {
-            entries.push((InlineKey::from_slice(key), Bytes::copy_from_slice(value)));
+            entries.push((Key::copy_from_slice(key), Bytes::copy_from_slice(value)));
         }
         should_continue
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use coppicedb_model::{Direction, KeyRange, POSITION_BYTES};
+use coppicedb_model::{Direction, Key, KeyRange, POSITION_BYTES};
 
 use crate::{SnapshotCursor, SpaceId, Storage, StoreSnapshot};
 
@@ -12,13 +12,13 @@ const SPACE_COUNT: u64 = 4;
 
 /// The expected contents of a store.
 #[derive(Clone, Debug, Default)]
-pub struct StoreModel(BTreeMap<(SpaceId, Bytes), Bytes>);
+pub struct StoreModel(BTreeMap<(SpaceId, Key), Bytes>);
 
 /// Keys are few and are prefixes of each other, so operations collide and meet at range boundaries. Half of them
 /// share a position, as the items of one hash key do.
-fn generate_key(rng: &mut fastrand::Rng) -> Bytes {
+fn generate_key(rng: &mut fastrand::Rng) -> Key {
     let position = std::iter::repeat_n(1, if rng.bool() { POSITION_BYTES } else { 0 });
-    position.chain((0..rng.usize(..4)).map(|_| [0, 1, 0xff][rng.usize(..3)])).collect()
+    position.chain((0..rng.usize(..4)).map(|_| [0, 1, 0xff][rng.usize(..3)])).collect::<Vec<u8>>().into()
 }
 
 /// Returns a random, possibly empty range of the keys that the workload uses.

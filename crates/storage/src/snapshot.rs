@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use coppicedb_model::{Direction, KeyRange};
+use coppicedb_model::{Direction, Key, KeyRange};
 
 use crate::store::Layers;
 use crate::{SpaceId, StorageError, Visitor};
@@ -20,7 +20,7 @@ pub struct StoreSnapshot {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SnapshotCursor {
     space: SpaceId,
-    key: Bytes,
+    key: Key,
 }
 
 impl SnapshotCursor {
@@ -41,7 +41,7 @@ pub struct SnapshotEntry {
     /// The space of the key.
     pub space: SpaceId,
     /// The key.
-    pub key: Bytes,
+    pub key: Key,
     /// The value.
     pub value: Bytes,
 }
@@ -70,10 +70,10 @@ impl StoreSnapshot {
         let mut entries: Vec<SnapshotEntry> = Vec::new();
         let mut size_bytes = 0;
         while let Some(space) = self.layers.find_space(cursor.space.max(self.spaces.start)..self.spaces.end) {
-            let start = if space == cursor.space { cursor.key.clone() } else { Bytes::new() };
-            let mut next_cursor = SnapshotCursor { space: SpaceId(space.0 + 1), key: Bytes::new() };
+            let start = if space == cursor.space { cursor.key.clone() } else { Key::EMPTY };
+            let mut next_cursor = SnapshotCursor { space: SpaceId(space.0 + 1), key: Key::EMPTY };
             self.scan(space, &KeyRange { start, ..KeyRange::ALL }, Direction::Forward, &mut |key, value| {
-                let key = Bytes::copy_from_slice(key);
+                let key = Key::copy_from_slice(key);
                 if size_bytes >= max_bytes && !entries.is_empty() {
                     next_cursor = SnapshotCursor { space, key };
                     return false;

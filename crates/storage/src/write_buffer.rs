@@ -10,10 +10,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coppicedb_model::{Direction, KeyRange};
+use coppicedb_model::{Direction, Key, KeyRange};
 use smallvec::SmallVec;
 
-use crate::arena::{InlineKey, ValueArena};
+use crate::arena::ValueArena;
 
 /// Estimated memory that an entry occupies beside its key and value.
 const ENTRY_OVERHEAD_BYTES: usize = 160;
@@ -41,9 +41,9 @@ struct Entry {
 /// The buffered changes of one space.
 #[derive(Clone, Debug, Default)]
 pub struct SpaceBuffer {
-    entries: BTreeMap<InlineKey, Entry>,
+    entries: BTreeMap<Key, Entry>,
     /// Start to end of ranges that neither overlap nor touch.
-    deleted_ranges: BTreeMap<Bytes, Bytes>,
+    deleted_ranges: BTreeMap<Key, Key>,
     index_bytes: usize,
     arena: ValueArena,
 }
@@ -70,7 +70,7 @@ impl SpaceBuffer {
     }
 
     fn write_entry(&mut self, key: &[u8], value: Option<Bytes>, is_new: bool) {
-        match self.entries.entry(InlineKey::from_slice(key)) {
+        match self.entries.entry(Key::copy_from_slice(key)) {
             btree_map::Entry::Vacant(slot) => {
                 self.index_bytes += get_entry_bytes(key);
                 slot.insert(Entry { value, is_new });
@@ -89,11 +89,11 @@ impl SpaceBuffer {
     }
 
     fn delete_range(&mut self, range: &KeyRange) {
-        let keys = InlineKey::from_slice(&range.start)..InlineKey::from_slice(&range.end);
+        let keys = &range.start..&range.end;
         for (key, _) in self.entries.extract_if(keys, |_, _| true) {
             self.index_bytes -= get_entry_bytes(&key);
         }
-        let (mut start, mut end) = (Bytes::copy_from_slice(&range.start), Bytes::copy_from_slice(&range.end));
+        let (mut start, mut end) = (range.start.clone(), range.end.clone());
         while let Some((other_start, other_end)) = self.find_deleted_range(&end).filter(|other| *other.1 >= start) {
             let (other_start, other_end) = (other_start.clone(), other_end.clone());
             self.deleted_ranges.remove(&other_start);
@@ -106,7 +106,7 @@ impl SpaceBuffer {
     }
 
     /// Returns the last deleted range that starts at or before `key`.
-    fn find_deleted_range(&self, key: &[u8]) -> Option<(&Bytes, &Bytes)> {
+    fn find_deleted_range(&self, key: &[u8]) -> Option<(&Key, &Key)> {
         self.deleted_ranges.range::<[u8], _>((Unbounded, Included(key))).next_back()
     }
 
@@ -141,7 +141,7 @@ impl WriteBuffer {
     /// Returns `None` if the base decides, `Some(None)` if `key` is deleted, and otherwise its value.
     pub fn get(&self, space: SpaceId, key: &[u8]) -> Option<Option<&Bytes>> {
         if let Some(buffer) = self.spaces.get(&space) {
-            if let Some(entry) = buffer.entries.get(&InlineKey::from_slice(key)) {
+            if let Some(entry) = buffer.entries.get(&Key::copy_from_slice(key)) {
                 return Some(entry.value.as_ref());
             }
             if buffer.find_deleted_range(key).is_some_and(|(_, end)| *key < **end) {

@@ -70,7 +70,7 @@ fn build_ledger_key(token: Option<&str>, call: CallIdentity) -> Key {
 /// Appends the canonical form of an action. It names the table, whose id changes when it is created again.
 fn encode_action(table_name: &str, write: &ItemWrite, buffer: &mut Vec<u8>) {
     let ItemWrite { key, action, returned_items } = write;
-    encode_into(&(table_name, key.slice(size_of::<TableId>()..), action, returned_items), buffer);
+    encode_into(&(table_name, Key::copy_from_slice(&key[size_of::<TableId>()..]), action, returned_items), buffer);
 }
 
 fn create_cancellation_error(rejections: &[Option<WriteRejection>]) -> ApiError {

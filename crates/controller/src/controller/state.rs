@@ -4,22 +4,21 @@
 //! of all earlier writes. So only committed versions leave the controller.
 
 use crate::versioned_map::{FOUNDING_VERSION, MapDelta, Record, RecordKey, VersionedMap, list_record_keys};
-use bytes::Bytes;
-use coppicedb_model::{Direction, KeyRange, TableId};
+use coppicedb_model::{Direction, Key, KeyRange, TableId};
 use coppicedb_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// One key, which holds the map's header and the next group id.
 const HEADER_COLUMN: Column = Column(0);
-const HEADER_KEY: Bytes = Bytes::from_static(b"header");
+const HEADER_KEY: Key = Key::from_short_slice(b"header");
 /// Each record and tombstone with its version.
 const RECORD_COLUMN: Column = Column(1);
 /// The response to each recent catalog change, by call id.
 const RESPONSE_COLUMN: Column = Column(2);
 /// The call ids of those responses in a ring, and the number of calls ever recorded under `CALL_COUNT_KEY`.
 const CALL_RING_COLUMN: Column = Column(3);
-const CALL_COUNT_KEY: Bytes = Bytes::from_static(b"count");
+const CALL_COUNT_KEY: Key = Key::from_short_slice(b"count");
 /// More than the changes that the largest catalog sees within the five minutes of an SDK's retries.
 const MAX_RECORDED_CALL_COUNT: u64 = 65_536;
 
@@ -81,10 +80,14 @@ impl MapState {
         self.map.version += 1;
         let change = self.written.build_change(&self.map, std::mem::take(&mut self.pending_keys).into_iter());
         for entry in &change.records {
-            store.write(Effect::Put { column: RECORD_COLUMN, key: encode(&entry.1.get_key()), value: encode(entry) });
+            store.write(Effect::Put {
+                column: RECORD_COLUMN,
+                key: encode_key(&entry.1.get_key()),
+                value: encode(entry),
+            });
         }
         for key in self.written.apply_delta(change) {
-            store.write(Effect::Delete { column: RECORD_COLUMN, key: encode(&key) });
+            store.write(Effect::Delete { column: RECORD_COLUMN, key: encode_key(&key) });
         }
         let value = encode(&(self.written.build_header(), self.next_group_id));
         store.write(Effect::Put { column: HEADER_COLUMN, key: HEADER_KEY, value });
@@ -149,13 +152,13 @@ impl MapState {
 /// Records the response to a catalog change, and drops the oldest one if the ring is full.
 pub(super) fn write_call_response(store: &mut dyn GroupStore, call_id: u128, response: &CatalogResponse) {
     let call_count: u64 = store.get(CALL_RING_COLUMN, &CALL_COUNT_KEY).map_or(0, |value| decode_stored(&value));
-    let slot = encode(&(call_count % MAX_RECORDED_CALL_COUNT));
+    let slot = encode_key(&(call_count % MAX_RECORDED_CALL_COUNT));
     if let Some(key) = store.get(CALL_RING_COLUMN, &slot) {
-        store.write(Effect::Delete { column: RESPONSE_COLUMN, key });
+        store.write(Effect::Delete { column: RESPONSE_COLUMN, key: Key::copy_from_slice(&key) });
     }
     let key = build_call_key(call_id);
     store.write(Effect::Put { column: RESPONSE_COLUMN, key: key.clone(), value: encode(response) });
-    store.write(Effect::Put { column: CALL_RING_COLUMN, key: slot, value: key });
+    store.write(Effect::Put { column: CALL_RING_COLUMN, key: slot, value: key.to_vec().into() });
     store.write(Effect::Put { column: CALL_RING_COLUMN, key: CALL_COUNT_KEY, value: encode(&(call_count + 1)) });
 }
 
@@ -163,7 +166,11 @@ pub(super) fn read_call_response(store: &mut dyn GroupStore, call_id: u128) -> O
     store.get(RESPONSE_COLUMN, &build_call_key(call_id)).map(|value| decode_stored(&value))
 }
 
+fn encode_key(key: &impl serde::Serialize) -> Key {
+    Key::copy_from_slice(&encode(key))
+}
+
 /// The first byte keeps every id inside [`KeyRange::ALL`].
-fn build_call_key(call_id: u128) -> Bytes {
+fn build_call_key(call_id: u128) -> Key {
     [&[0][..], &call_id.to_be_bytes()].concat().into()
 }

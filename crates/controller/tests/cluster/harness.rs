@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use coppicedb_controller::*;
-use coppicedb_model::{Direction, KeyRange};
+use coppicedb_model::{Direction, Key, KeyRange};
 use coppicedb_protocol::*;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -15,14 +15,14 @@ const CATALOG_CALL_ID: u64 = u64::MAX;
 /// Unlike [`MemoryGroupStore`], it commits writes one step later, and can discard them until then.
 #[derive(Default)]
 struct DelayedCommitStore {
-    entries: BTreeMap<(Column, Bytes), Bytes>,
+    entries: BTreeMap<(Column, Key), Bytes>,
     /// The previous value of each uncommitted write.
-    undo_log: Vec<((Column, Bytes), Option<Bytes>)>,
+    undo_log: Vec<((Column, Key), Option<Bytes>)>,
     commit_index: LogIndex,
 }
 
 impl DelayedCommitStore {
-    fn set_value(&mut self, key: (Column, Bytes), value: Option<Bytes>) -> Option<Bytes> {
+    fn set_value(&mut self, key: (Column, Key), value: Option<Bytes>) -> Option<Bytes> {
         match value {
             Some(value) => self.entries.insert(key, value),
             None => self.entries.remove(&key),
@@ -32,7 +32,7 @@ impl DelayedCommitStore {
 
 impl GroupStore for DelayedCommitStore {
     fn get(&mut self, column: Column, key: &[u8]) -> Option<Bytes> {
-        self.entries.get(&(column, Bytes::copy_from_slice(key))).cloned()
+        self.entries.get(&(column, Key::copy_from_slice(key))).cloned()
     }
 
     fn scan(&mut self, column: Column, range: &KeyRange, _: Direction, visitor: &mut dyn FnMut(&[u8], &[u8]) -> bool) {

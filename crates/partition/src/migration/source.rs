@@ -236,7 +236,7 @@ impl PartitionLeader {
                 KeyRange { start: std::mem::replace(&mut copy.item_cursor, range.end.clone()), end: range.end.clone() };
             let mut size_bytes = 0;
             context.store.scan(ITEMS, &unsent, Direction::Forward, &mut |key, value| {
-                chunk.items.push((Bytes::copy_from_slice(key), Some(Bytes::copy_from_slice(value))));
+                chunk.items.push((Key::copy_from_slice(key), Some(Bytes::copy_from_slice(value))));
                 size_bytes += key.len() + value.len();
                 if size_bytes >= budget_bytes {
                     copy.item_cursor = get_next_key(key).min(range.end.clone());

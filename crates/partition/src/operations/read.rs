@@ -7,7 +7,7 @@ use super::{Obstacle, Purpose, TryResult, get_durable_barrier, read_item};
 use crate::layout::ITEMS;
 use crate::leader::PartitionLeader;
 use crate::shape::Access;
-use bytes::{Bytes, BytesMut};
+use bytes::BytesMut;
 use coppicedb_model::{Direction, Item, Key, KeyRange, get_next_key};
 use coppicedb_protocol::*;
 
@@ -124,10 +124,10 @@ impl PartitionLeader {
                 context.store.scan(ITEMS, &readable, request.direction, &mut |key, value| {
                     // The next step must start at an owned key. A redirect would discard the items so far.
                     if step_bytes >= self.config.chunk_size_bytes {
-                        paused_key = Some(Bytes::copy_from_slice(key));
+                        paused_key = Some(Key::copy_from_slice(key));
                         return false;
                     }
-                    first_key.get_or_insert_with(|| Bytes::copy_from_slice(key));
+                    first_key.get_or_insert_with(|| Key::copy_from_slice(key));
                     if chunk.capacity() < value.len() {
                         chunk = BytesMut::with_capacity(value.len().max(PAGE_CHUNK_BYTES));
                     }

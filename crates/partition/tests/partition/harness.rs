@@ -1,6 +1,5 @@
 //! Two groups whose writes commit at once, with manual time and manual delivery of calls between them.
 
-use bytes::Bytes;
 use coppicedb_model::*;
 use coppicedb_partition::{PartitionConfig, PartitionLeader};
 use coppicedb_protocol::*;
@@ -335,7 +334,7 @@ impl Cluster {
     }
 
     /// Starts the migration of the leaf of `key` to the other group.
-    pub fn start_migration(&mut self, key: &Bytes) {
+    pub fn start_migration(&mut self, key: &Key) {
         let source = self.find_owner(key);
         let leaves = self.list_leaves(source, TableId::from_key(key));
         let partition_id = leaves.iter().find(|leaf| leaf.range.contains(key)).unwrap().id;

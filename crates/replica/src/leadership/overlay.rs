@@ -8,7 +8,7 @@ use std::mem;
 use std::ops::Bound::{Excluded, Included};
 
 use bytes::Bytes;
-use coppicedb_model::{Direction, KeyRange};
+use coppicedb_model::{Direction, Key, KeyRange};
 use coppicedb_protocol::{Column, Effect, GroupId, GroupStore, LogIndex, ScanRequest, Term, Ticket};
 use coppicedb_storage::{ScanExtent, SpaceId, Storage, Visitor};
 use raft::eraftpb::Entry;
@@ -30,7 +30,7 @@ struct Version {
 
 #[derive(Default)]
 struct ColumnOverlay {
-    versions: BTreeMap<Bytes, Version>,
+    versions: BTreeMap<Key, Version>,
     /// In ascending order of index.
     deleted_ranges: Vec<(KeyRange, LogIndex)>,
     /// The bundle that takes further records. It is empty, or part of the open batch and not yet among its effects.
@@ -101,7 +101,7 @@ impl Overlay {
     fn close_bundle(&mut self, column: Column, index: LogIndex) {
         let ColumnOverlay { versions, bundle_key, bundle_value, .. } = self.get_column(column);
         if !bundle_value.is_empty() {
-            let (key, value) = (Bytes::copy_from_slice(bundle_key), Bytes::copy_from_slice(bundle_value));
+            let (key, value) = (Key::copy_from_slice(bundle_key), Bytes::copy_from_slice(bundle_value));
             bundle_value.clear();
             bundle_value.shrink_to(2 * MAX_BUNDLE_BYTES);
             versions.insert(key.clone(), Version { value: Some(value.clone()), index });
@@ -162,7 +162,7 @@ impl<'a> LeaderStore<'a> {
         }
     }
 
-    fn set_version(&mut self, column: Column, key: &Bytes, value: Option<Bytes>) {
+    fn set_version(&mut self, column: Column, key: &Key, value: Option<Bytes>) {
         self.close_bundle_at(column, key);
         self.overlay.get_column(column).versions.insert(key.clone(), Version { value, index: self.open_index });
     }
@@ -198,7 +198,7 @@ impl GroupStore for LeaderStore<'_> {
         self.overlay.read_dependency = self.overlay.read_dependency.max(dependency);
     }
 
-    fn prefetch_values(&mut self, column: Column, keys: &mut dyn Iterator<Item = &Bytes>, ticket: Ticket) -> bool {
+    fn prefetch_values(&mut self, column: Column, keys: &mut dyn Iterator<Item = &Key>, ticket: Ticket) -> bool {
         self.storage.prefetch_values(self.store_id.get_space(column), keys, (self.group_id.0.into(), ticket.0))
     }
 
@@ -278,8 +278,8 @@ impl GroupStore for LeaderStore<'_> {
 
 /// Interleaves the overlay's versions with the keys of a storage scan.
 struct Merge<'a, 'b> {
-    versions: btree_map::Range<'a, Bytes, Version>,
-    next_version: Option<(&'a Bytes, &'a Version)>,
+    versions: btree_map::Range<'a, Key, Version>,
+    next_version: Option<(&'a Key, &'a Version)>,
     direction: Direction,
     visitor: &'a mut Visitor<'b>,
     is_stopped: bool,

@@ -10,6 +10,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use coppicedb_model::Key;
 use coppicedb_protocol::{Column, Effect, LogIndex};
 use coppicedb_storage::{SnapshotCursor, Storage};
 
@@ -68,7 +69,7 @@ impl StoreCopy {
     /// A value can be newer than the covered entries. The entry that wrote it is then covered by a later chunk.
     fn read_changes(&mut self, core: &Core, storage: &mut Storage, max_bytes: usize) -> Vec<Effect> {
         let (mut deleted_ranges, mut changes) = (Vec::new(), Vec::new());
-        let mut changed_keys: BTreeSet<(Column, Bytes)> = BTreeSet::new();
+        let mut changed_keys: BTreeSet<(Column, Key)> = BTreeSet::new();
         let mut size_bytes = 0;
         while self.index < core.raft.raft_log.applied && size_bytes < max_bytes {
             self.index += 1;
@@ -77,8 +78,8 @@ impl StoreCopy {
             };
             let mut add_key = |column, key: &[u8]| {
                 let space = core.store_id.get_space(column);
-                if self.cursor.has_passed(space, key) && changed_keys.insert((column, Bytes::copy_from_slice(key))) {
-                    let (value, key) = (storage.get_uncached(space, key), Bytes::copy_from_slice(key));
+                if self.cursor.has_passed(space, key) && changed_keys.insert((column, Key::copy_from_slice(key))) {
+                    let (value, key) = (storage.get_uncached(space, key), Key::copy_from_slice(key));
                     size_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
                     changes.push(match value {
                         Some(value) => Effect::Put { column, key, value },

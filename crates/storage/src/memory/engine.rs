@@ -5,12 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coppicedb_model::{Direction, KeyRange};
+use coppicedb_model::{Direction, Key, KeyRange};
 
 use super::MemoryDisk;
 use crate::{Engine, EngineReader, EngineStatus, SpaceId, StorageError, Visitor, WriteBuffer};
 
-type EngineKey = (SpaceId, Bytes);
+type EngineKey = (SpaceId, Key);
 
 #[derive(Clone, Default)]
 pub(super) struct EngineContents {
@@ -43,10 +43,10 @@ impl EngineContents {
 
     fn apply_changes(&mut self, changes: &WriteBuffer) {
         for spaces in changes.get_dropped_spaces() {
-            self.delete_range((spaces.start, Bytes::new())..(spaces.end, Bytes::new()));
+            self.delete_range((spaces.start, Key::EMPTY)..(spaces.end, Key::EMPTY));
         }
         for (space, buffer) in changes.iterate_spaces() {
-            let create_key = |key| (space, Bytes::copy_from_slice(key));
+            let create_key = |key| (space, Key::copy_from_slice(key));
             for (start, end) in buffer.iterate_deleted_ranges() {
                 self.delete_range(create_key(start)..create_key(end));
             }
@@ -67,7 +67,7 @@ struct EngineSnapshot(Arc<EngineContents>);
 
 impl EngineReader for EngineSnapshot {
     fn get(&self, space: SpaceId, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
-        let key = (space, Bytes::copy_from_slice(key));
+        let key = (space, Key::copy_from_slice(key));
         self.0.values.get(&key).map(|value| verify_value(&key, value).cloned()).transpose()
     }
 
@@ -88,7 +88,7 @@ impl EngineReader for EngineSnapshot {
     }
 
     fn find_space(&self, start: SpaceId) -> Result<Option<SpaceId>, StorageError> {
-        Ok(self.0.values.range((start, Bytes::new())..).next().map(|((space, _), _)| *space))
+        Ok(self.0.values.range((start, Key::EMPTY)..).next().map(|((space, _), _)| *space))
     }
 }
 

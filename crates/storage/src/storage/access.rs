@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coppicedb_model::{Direction, KeyRange, get_next_key};
+use coppicedb_model::{Direction, Key, KeyRange, get_next_key};
 
 use crate::key_list::RangeCollector;
 use crate::store::Layers;
@@ -70,7 +70,7 @@ impl Storage {
         let mut empty_range = None;
         let skipped_count = self.layers.scan(space, range, direction, &mut |key, value| {
             empty_range.get_or_insert_with(|| match direction {
-                Direction::Forward => KeyRange { start: range.start.clone(), end: Bytes::copy_from_slice(key) },
+                Direction::Forward => KeyRange { start: range.start.clone(), end: Key::copy_from_slice(key) },
                 Direction::Backward => KeyRange { start: get_next_key(key), end: range.end.clone() },
             });
             visit(key, value)

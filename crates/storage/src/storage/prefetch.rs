@@ -8,10 +8,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coppicedb_model::{Direction, KeyRange};
+use coppicedb_model::{Direction, Key, KeyRange};
 
 use super::EventKind;
-use crate::arena::InlineKey;
 use crate::key_list::{RangeCollector, RangeEntries};
 use crate::{Engine, SpaceId, Storage, StorageEvent, Visitor};
 
@@ -38,7 +37,7 @@ pub struct ScanExtent {
 
 enum Target {
     /// The job fills in the values.
-    Values(Vec<(Bytes, Option<Bytes>)>),
+    Values(Vec<(Key, Option<Bytes>)>),
     /// The job sets the end of the range to the key at which it met a limit, and copies a range that can be cached.
     Range(ScanExtent, Option<RangeEntries>),
 }
@@ -66,7 +65,7 @@ impl PrefetchJob {
                 let mut visit = |key: &[u8], value: &[u8]| {
                     (entry_count, size_bytes) = (entry_count + 1, size_bytes + value.len());
                     let is_complete = entry_count >= extent.max_entry_count || size_bytes >= extent.max_size_bytes;
-                    last_key = is_complete.then(|| Bytes::copy_from_slice(key));
+                    last_key = is_complete.then(|| Key::copy_from_slice(key));
                     collector.add_entry(key, value, !is_complete)
                 };
                 let result = self.engine.scan(self.space, &extent.range, extent.direction, &mut visit);
@@ -81,9 +80,9 @@ impl PrefetchJob {
 /// A part of a long scan.
 struct Window {
     space: SpaceId,
-    start: Bytes,
+    start: Key,
     /// The last key that was read. `None` while the job runs.
-    last_key: Option<Bytes>,
+    last_key: Option<Key>,
 }
 
 #[derive(Default)]
@@ -93,24 +92,19 @@ pub(super) struct Prefetches {
     finished_tags: VecDeque<PrefetchTag>,
     windows: VecDeque<Window>,
     /// Keys that the engine lacks, until the next checkpoint.
-    pub absent_keys: BTreeSet<(SpaceId, InlineKey)>,
+    pub absent_keys: BTreeSet<(SpaceId, Key)>,
 }
 
 impl Prefetches {
     pub fn is_absent(&self, space: SpaceId, key: &[u8]) -> bool {
-        !self.absent_keys.is_empty() && self.absent_keys.contains(&(space, InlineKey::from_slice(key)))
+        !self.absent_keys.is_empty() && self.absent_keys.contains(&(space, Key::copy_from_slice(key)))
     }
 }
 
 impl Storage {
     /// Starts to fetch those of `keys` that are not in memory. Returns whether [`Self::pop_finished_prefetch`] will
     /// return `tag`; otherwise the caller reads at once.
-    pub fn prefetch_values(
-        &mut self,
-        space: SpaceId,
-        keys: &mut dyn Iterator<Item = &Bytes>,
-        tag: PrefetchTag,
-    ) -> bool {
+    pub fn prefetch_values(&mut self, space: SpaceId, keys: &mut dyn Iterator<Item = &Key>, tag: PrefetchTag) -> bool {
         if !self.should_prefetch() {
             return false;
         }
@@ -180,7 +174,7 @@ impl Storage {
         }
     }
 
-    fn keep_values(&mut self, space: SpaceId, entries: Vec<(Bytes, Option<Bytes>)>) {
+    fn keep_values(&mut self, space: SpaceId, entries: Vec<(Key, Option<Bytes>)>) {
         if self.prefetches.absent_keys.len() >= MAX_ABSENT_KEY_COUNT {
             self.prefetches.absent_keys.clear();
         }
@@ -188,7 +182,7 @@ impl Storage {
             match value {
                 Some(value) if !self.is_in_memory(space, &key) => self.cache.insert(space, &key, value),
                 Some(_) => {}
-                None => _ = self.prefetches.absent_keys.insert((space, InlineKey::from_slice(&key))),
+                None => _ = self.prefetches.absent_keys.insert((space, Key::copy_from_slice(&key))),
             }
         }
     }

@@ -1,7 +1,6 @@
 //! Scans of one hash key that the item cache answers.
 
-use bytes::Bytes;
-use coppicedb_model::{Direction, KeyRange, POSITION_BYTES};
+use coppicedb_model::{Direction, Key, KeyRange, POSITION_BYTES};
 use coppicedb_storage::memory::MemoryDisk;
 use coppicedb_storage::model_check::StoreModel;
 use coppicedb_storage::{SpaceId, Storage, StorageConfig};
@@ -11,7 +10,7 @@ use crate::{complete_checkpoint, create_config};
 const SPACE: SpaceId = SpaceId(1);
 const PREFIX: [u8; POSITION_BYTES + 1] = [7; _];
 
-fn build_key(index: u16) -> Bytes {
+fn build_key(index: u16) -> Key {
     [&PREFIX[..], &index.to_be_bytes()].concat().into()
 }
 

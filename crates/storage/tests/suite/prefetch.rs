@@ -1,7 +1,6 @@
 //! Reads that other threads make ahead of the caller.
 
-use bytes::Bytes;
-use coppicedb_model::{Direction, KeyRange};
+use coppicedb_model::{Direction, Key, KeyRange};
 use coppicedb_storage::memory::MemoryDisk;
 use coppicedb_storage::model_check::{StoreModel, generate_range};
 use coppicedb_storage::{Opened, ScanExtent, SpaceId, Storage, StorageConfig};
@@ -23,7 +22,7 @@ fn test_late_prefetch_never_returns_a_replaced_value() {
             0 => complete_checkpoint(&mut opened, "state"),
             1..8 => model.apply_random_write(&mut opened.storage, &mut rng),
             8..16 => {
-                let key = Bytes::from(vec![0; rng.usize(..4)]);
+                let key = Key::from(vec![0; rng.usize(..4)]);
                 opened.storage.prefetch_values(SpaceId(rng.u64(..4)), &mut [&key].into_iter(), (0, 0));
                 events.extend(opened.storage.take_prefetch_jobs().map(|job| job.run()));
             }
@@ -71,7 +70,7 @@ fn test_prefetched_range_and_absent_key_are_not_read_again() {
     let extent =
         ScanExtent { range: range.clone(), direction: Direction::Forward, max_entry_count: 9, max_size_bytes: 99 };
     assert!(storage.prefetch_range(SpaceId(1), || extent, (0, 0)));
-    assert!(storage.prefetch_values(SpaceId(1), &mut [&Bytes::from("absent")].into_iter(), (0, 1)));
+    assert!(storage.prefetch_values(SpaceId(1), &mut [&Key::copy_from_slice(b"absent")].into_iter(), (0, 1)));
     let events: Vec<_> = storage.take_prefetch_jobs().map(|job| job.run()).collect();
     storage.put(SpaceId(1), &[7; 15], b"buffered");
     events.into_iter().for_each(|event| storage.handle_event(event));

@@ -7,16 +7,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use coppicedb_model::{Direction, KeyRange};
+use coppicedb_model::{Direction, Key, KeyRange};
 use coppicedb_protocol::{Barrier, Column, Effect, GroupId, GroupStore, NodeId, Term, decode, encode};
 use coppicedb_replica::{BarrierToken, ReplicaHost, Witness};
 
 const VERSION_COLUMN: Column = Column(7);
-const VERSION_KEY: Bytes = Bytes::from_static(b"version");
+const VERSION_KEY: Key = Key::from_short_slice(b"version");
 const DATA_COLUMN_COUNT: u8 = 2;
 const KEY_COUNT: u8 = 24;
 
-type Contents = BTreeMap<(Column, Bytes), Bytes>;
+type Contents = BTreeMap<(Column, Key), Bytes>;
 
 #[derive(Clone, Copy)]
 pub enum Operation {
@@ -46,8 +46,8 @@ pub struct Oracle {
     operation_count: u64,
 }
 
-fn generate_key(rng: &mut fastrand::Rng) -> Bytes {
-    Bytes::from(vec![rng.u8(..KEY_COUNT)])
+fn generate_key(rng: &mut fastrand::Rng) -> Key {
+    Key::from(vec![rng.u8(..KEY_COUNT)])
 }
 
 fn generate_column(rng: &mut fastrand::Rng) -> Column {
