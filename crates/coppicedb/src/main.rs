@@ -2,6 +2,7 @@
 
 mod admin_client;
 mod affinity;
+mod allocator;
 mod commands;
 mod local_cluster;
 mod options;
@@ -13,7 +14,7 @@ use clap::Parser;
 use std::process::ExitCode;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 fn main() -> ExitCode {
     process::install_panic_hook();

@@ -27,6 +27,7 @@ mod routes;
 mod shared;
 
 use crate::affinity::{confine_api_thread, confine_thread, leave_reserved_cpu, reserve_core_cpu};
+use crate::allocator::enable_thread_cache;
 use crate::options::{NodeAddresses, NodeOptions};
 use crate::process::lower_thread_priority;
 use anyhow::{Context, Result};
@@ -224,6 +225,7 @@ fn create_runtime() -> io::Result<LocalRuntime> {
 /// Runs `run_task` on a new thread with a runtime of its own.
 fn spawn_runtime_thread(name: String, run_task: impl AsyncFnOnce() + Send + 'static) -> io::Result<()> {
     let run_thread = move || {
+        enable_thread_cache();
         let runtime = create_runtime().expect("cannot create an event loop");
         // A spawned task takes its turn in the run queue, whereas the future of `block_on` is polled out of order. It
         // is unconstrained because a turn of the core loop must write to every peer.
