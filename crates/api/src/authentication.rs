@@ -40,7 +40,7 @@ fn is_loopback_host(host: &str) -> bool {
 }
 
 /// The fields of an `Authorization` header.
-struct Authorization<'a> {
+pub(crate) struct Authorization<'a> {
     /// `<key id>/<date>/<region>/dynamodb/aws4_request`.
     credential: &'a str,
     signed_headers: &'a str,
@@ -49,7 +49,7 @@ struct Authorization<'a> {
 
 impl<'a> Authorization<'a> {
     /// Returns the header's fields if they are well-formed and recent.
-    fn from_request(request: &Request<'a>, now: SystemTime) -> ApiResult<Self> {
+    pub fn from_request(request: &Request<'a>, now: SystemTime) -> ApiResult<Self> {
         let header = request.authorization.ok_or_else(|| {
             ApiError::new(ErrorKind::MissingAuthenticationToken, "the request has no Authorization header")
         })?;
@@ -127,8 +127,12 @@ impl Verifier {
         self.store.get_credentials().find_key(key_id).map(drop).ok_or_else(|| create_unknown_key_error(key_id))
     }
 
-    pub fn verify_request(&mut self, request: &Request<'_>, body_digest: HexDigest, now: SystemTime) -> ApiResult {
-        let authorization = Authorization::from_request(request, now)?;
+    pub fn verify_request(
+        &mut self,
+        request: &Request<'_>,
+        authorization: Authorization<'_>,
+        body_digest: HexDigest,
+    ) -> ApiResult {
         let Authorization { credential, signed_headers, signature } = authorization;
         let (key_id, scope) = authorization.split_credential();
         let store_version = self.store.get_version();

@@ -14,7 +14,7 @@ use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::message::Request;
 use crate::{Backend, Server};
 use coppicedb_model::MAX_ITEM_BYTES;
-use std::{pin::pin, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -64,8 +64,7 @@ impl<B: Backend> Server<B> {
         if request.body.len() < LARGE_BODY_BYTES {
             return process(request.body);
         }
-        let (input, range) =
-            (request.input.cloned().unwrap_or_default(), request.size_bytes - request.body.len()..request.size_bytes);
+        let (input, range) = (Arc::clone(request.input), request.size_bytes - request.body.len()..request.size_bytes);
         Box::pin(async {
             let _guard = self.large_body.lock().await;
             let task = tokio::task::spawn_blocking(move || process(&input[range]));

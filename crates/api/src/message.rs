@@ -15,7 +15,6 @@ pub(crate) const JSON_CONTENT_TYPE: &str = "application/x-amz-json-1.0";
 const RESERVED_HEAD_BYTES: usize = 256;
 
 /// A request. An absent header is empty or `None`.
-#[derive(Default)]
 pub(crate) struct Request<'a> {
     pub method: &'a str,
     pub path_and_query: &'a str,
@@ -39,8 +38,8 @@ pub(crate) struct Request<'a> {
     pub size_bytes: usize,
     /// Empty until the input holds `size_bytes`.
     pub body: &'a [u8],
-    /// The buffer that the request starts, which another thread can share. Every parsed request has it.
-    pub input: Option<&'a Arc<Vec<u8>>>,
+    /// The buffer that the request starts, which another thread can share.
+    pub input: &'a Arc<Vec<u8>>,
 }
 
 impl<'a> Request<'a> {
@@ -61,8 +60,18 @@ impl<'a> Request<'a> {
             path_and_query: head.path.unwrap_or_default(),
             is_keep_alive: head.version == Some(1),
             headers: head.headers,
-            input: Some(input),
-            ..Self::default()
+            input,
+            host: b"",
+            origin: None,
+            authorization: None,
+            target: b"",
+            timestamp: b"",
+            invocation_id: b"",
+            retry_state: b"",
+            legacy_retry_state: b"",
+            expects_continue: false,
+            size_bytes: 0,
+            body: b"",
         };
         let mut content_length = None;
         for &Header { name, value } in request.headers {

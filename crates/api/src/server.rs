@@ -2,7 +2,7 @@
 //!
 //! Threads share only values that change rarely, so a small request takes no lock and writes no shared cache line.
 
-use crate::authentication::{Verifier, check_local_origin};
+use crate::authentication::{Authorization, Verifier, check_local_origin};
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::large_requests::WRITE_CAPACITY_BYTES;
 use crate::message::{JSON_CONTENT_TYPE, Request, ResponseBuffer};
@@ -191,8 +191,9 @@ impl<B: Backend> Server<B> {
 
     async fn verify_signature(&self, request: &Request<'_>) -> ApiResult {
         let Some(verifier) = &self.verifier else { return Ok(()) };
+        let authorization = Authorization::from_request(request, SystemTime::now())?;
         let body_digest = self.process_body(request, compute_digest).await;
-        verifier.borrow_mut().verify_request(request, body_digest, SystemTime::now())
+        verifier.borrow_mut().verify_request(request, authorization, body_digest)
     }
 
     async fn handle_other_request(&self, request: &Request<'_>, response: &mut ResponseBuffer) {
