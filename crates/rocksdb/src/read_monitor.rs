@@ -4,6 +4,8 @@ use std::cell::Cell;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
+use nix::sys::resource::{UsageWho, getrusage};
+
 /// A shorter read cannot have waited for a disk. A longer one can also have been preempted.
 const SLOW_READ_DURATION: Duration = Duration::from_micros(40);
 /// The moving average covers about this many reads.
@@ -40,12 +42,7 @@ impl ReadMonitor {
 /// Returns whether the calling thread has read from a disk since its previous call.
 fn has_read_from_disk() -> bool {
     thread_local!(static BLOCK_COUNT: Cell<i64> = const { Cell::new(0) });
-    // SAFETY: `rusage` is plain data, and the call only fills it.
-    let block_count = unsafe {
-        let mut usage = std::mem::zeroed();
-        libc::getrusage(libc::RUSAGE_THREAD, &mut usage);
-        usage.ru_inblock
-    };
+    let block_count = getrusage(UsageWho::RUSAGE_THREAD).map_or(0, |usage| usage.block_reads());
     BLOCK_COUNT.replace(block_count) != block_count
 }
 

@@ -4,6 +4,7 @@
 //! has to supply the memory too. See `journal/062-page-faults.md`.
 
 use crate::process::lower_thread_priority;
+use nix::sys::resource::{UsageWho, getrusage};
 use rustix::mm::{Advice, madvise};
 use std::{io, thread, time::Duration};
 
@@ -39,12 +40,7 @@ pub fn retain_and_prefault_memory(budget_bytes: u64) -> io::Result<()> {
 }
 
 fn count_page_faults() -> i64 {
-    // SAFETY: `rusage` is plain data, and the call only fills it.
-    unsafe {
-        let mut usage = std::mem::zeroed();
-        libc::getrusage(libc::RUSAGE_SELF, &mut usage);
-        usage.ru_minflt
-    }
+    getrusage(UsageWho::RUSAGE_SELF).map_or(0, |usage| usage.minor_page_faults())
 }
 
 /// Faults in the memory that the allocator would hand out next. It is freed first, so that other threads do not have to
