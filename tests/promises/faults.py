@@ -33,6 +33,8 @@ PARTITION_SECONDS = 6
 PAUSE_SECONDS = 12
 # The time that nodes get to find a relay, and the time for which they must then serve every call.
 RELAY_SEARCH_SECONDS, PROBE_SECONDS = 4, 5
+# The second start finds no spare log segment.
+FULL_DISK_RESTART_COUNT = 2
 CLIENT_FLAGS = {
     "a": ["--threads=24", "--rate=120"],
     "b": ["--threads=24", "--rate=120"],
@@ -140,13 +142,17 @@ class Faults:
         self.restart_nodes(nodes[:1], flip_bits)
 
     def fill_disks(self, nodes: list[Node]) -> None:
-        """Fills one disk and then all. Reads must go on, and writes must resume without a restart."""
+        """Fills one disk and then all. Reads must go on, also across restarts, and writes must resume without one."""
         for filled_nodes in (nodes[:1], nodes[1:]):
             for node in filled_nodes:
                 node.fill_disk()
             time.sleep(2.5)
         key = {"TableName": "promises", "Key": encode_key("probe/probe")}
         self.wait_until_served("GetItem", key)
+        for _ in range(FULL_DISK_RESTART_COUNT):
+            self.restart_nodes(nodes, Node.fill_disk)
+            self.cluster.wait_until_healthy()
+            self.wait_until_served("GetItem", key)
         for node in nodes:
             (node.disk_directory / "filler").unlink()
         self.wait_until_served("DeleteItem", key)

@@ -7,6 +7,7 @@ mod marker;
 mod options;
 mod range_compactor;
 mod read_monitor;
+mod start_reserve;
 mod tables;
 
 use std::fs::{self, TryLockError};
@@ -51,6 +52,12 @@ pub fn open_disk(
     let lock = Arc::new(lock_directory(&data_directory).map_err(describe_error)?);
     // An earlier process can have been killed between the creation of the two directories and the sync of their entries.
     fs::File::open(&data_directory).and_then(|directory| directory.sync_all()).map_err(describe_error)?;
+    if let Err(error) = start_reserve::adjust_start_reserve(&data_directory) {
+        tracing::warn!(
+            "cannot reserve space for a start on a full disk in data_directory={}: {error}",
+            data_directory.display()
+        );
+    }
     let usage = read_volume_usage(&lock.0).map_err(describe_error)?;
     let config = StorageConfig::from_memory_budget(memory_budget_bytes).limit_to_volume(usage.total_bytes);
     Ok(Disk {

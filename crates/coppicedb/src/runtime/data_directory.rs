@@ -42,7 +42,9 @@ pub fn open_storage(
         OpenError::NewerFormat { .. } => {
             anyhow!("a newer release wrote --data-dir {directory} ({error}); start it with that release or a later one")
         }
-        _ => anyhow!("{error}; check that --data-dir is writable and that no other node is running on it"),
+        _ => anyhow!(
+            "{error}; check that --data-dir is writable and has free space, and that no other node is running on it"
+        ),
     })
 }
 
