@@ -1,6 +1,6 @@
 //! Facts that the controller, the planner and the agents all derive from the map.
 
-use coppicedb_protocol::{ClusterMap, GroupId, GroupRecord, NodeId, NodeState};
+use coppicedb_protocol::{ClusterMap, GroupRecord, NodeId, NodeState};
 use rustc_hash::FxHashSet;
 use std::{collections::BTreeSet, time::Duration};
 
@@ -50,11 +50,6 @@ pub(crate) fn get_expected_replica_count(map: &ClusterMap) -> usize {
 /// Returns whether two lists without duplicates hold the same nodes.
 pub(crate) fn has_same_nodes(left: &[NodeId], right: &[NodeId]) -> bool {
     left.len() == right.len() && left.iter().all(|node_id| right.contains(node_id))
-}
-
-/// Returns the groups that can hold leaves.
-pub(crate) fn list_active_data_groups(map: &ClusterMap) -> impl Iterator<Item = &GroupRecord> {
-    map.groups.values().filter(|group| group.is_active && group.id != GroupId::CONTROLLER)
 }
 
 /// Returns the present and the target members of a group. A node can occur twice.

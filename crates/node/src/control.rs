@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 /// The node record under which the agent's state is stored.
 pub(crate) const AGENT_RECORD_KEY: &str = "agent";
+const JOIN_RECORD_KEY: &str = "join";
 const MAX_CATALOG_REQUEST_COUNT: usize = 4_096;
 
 struct LocalView<'a> {
@@ -51,6 +52,14 @@ impl LocalNode for LocalView<'_> {
 }
 
 impl Node {
+    pub(crate) fn store_join_addresses(&mut self) -> Result<(), DecodeError> {
+        let record = self.host.get_node_record(JOIN_RECORD_KEY).filter(|_| self.host.is_rejoining());
+        let earlier_addresses = record.map(|record| decode(record)).transpose()?.unwrap_or_default();
+        let addresses = self.agent.merge_join_addresses(earlier_addresses);
+        self.host.set_node_record(JOIN_RECORD_KEY, Some(encode(&addresses)));
+        Ok(())
+    }
+
     /// Calls the agent and executes what it asks for.
     pub(crate) fn run_agent(&mut self, action: impl FnOnce(&mut Agent, MonotonicTime, &dyn LocalNode)) {
         action(
@@ -91,6 +100,7 @@ impl Node {
 
     pub(crate) fn apply_map(&mut self, map: Arc<ClusterMap>) {
         self.router.apply_map(&map, self.now);
+        self.retries.apply_map(&map, self.now);
         let removed_nodes = map.nodes.values().filter(|node| node.state == NodeState::Removed);
         self.host.set_removed_nodes(removed_nodes.map(|node| node.id));
         for group_id in self.host.list_groups() {

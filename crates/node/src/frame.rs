@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// Changes whenever the encoding of a header or of any message does; see `docs/formats.md`.
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 /// The controller holds a watch for this long.
 const CONTROLLER_REPLY_DELAY: Duration = Duration::from_millis(500);
 const MAX_BACKGROUND_DELAY: Duration = Duration::from_millis(10);

@@ -9,10 +9,11 @@ use crate::frame::{Header, Message};
 use crate::groups::{GroupContext, LeadershipId, LedGroups};
 use crate::peers::{Peers, RouterTransport};
 use crate::reception::{Relay, Sender};
-use crate::retries::RetryLookup;
+use crate::retries::{PendingWrite, Retries};
 use crate::stalls::StallMonitor;
 use crate::{NodeConfig, NodeError, NodeMetrics, Output, PeerCounters};
 use coppicedb_controller::{AdminRequest, AdminResult, Agent, AgentConfig};
+use coppicedb_model::TableId;
 use coppicedb_partition::PartitionLeader;
 use coppicedb_protocol::*;
 use coppicedb_replica::{ReplicaHost, ReplicaMessage};
@@ -49,6 +50,7 @@ pub(crate) enum CallOrigin {
     Agent { call_id: u64 },
     Catalog { token: u64, is_read: bool },
     RetryLookup { index: usize },
+    RetryListing { table_id: TableId, group_id: GroupId },
 }
 
 /// One node of a cluster.
@@ -62,7 +64,7 @@ pub struct Node {
     pub(crate) peers: Peers,
     pub(crate) stalls: StallMonitor,
     pub(crate) call_origins: Slab<CallOrigin>,
-    pub(crate) retry_lookups: Slab<RetryLookup>,
+    pub(crate) retries: Retries,
     pub(crate) unsynced_agent_record: Option<LogSequence>,
     pub(crate) admin_responses: Vec<(u64, AdminResult)>,
     pub(crate) clock: HybridClock,
@@ -106,7 +108,7 @@ impl Node {
             peers: Peers::new(id, rng.u64(..), config.batching),
             stalls: StallMonitor::default(),
             call_origins: Slab::new(),
-            retry_lookups: Slab::new(),
+            retries: Retries::default(),
             unsynced_agent_record: None,
             admin_responses: Vec::new(),
             clock: HybridClock::new(unix_time, now),
@@ -114,6 +116,7 @@ impl Node {
             replica_messages: Vec::new(),
             shutdown_started_at: None,
         };
+        node.store_join_addresses()?;
         node.apply_map(node.agent.get_map().clone());
         node.run_agent(|_, _, _| {});
         node.check_storage()?;
@@ -177,6 +180,7 @@ impl Node {
             groups.handle_tick(context);
         });
         self.tick_agent();
+        self.resume_held_writes();
         self.run_router(|router, context| router.handle_tick(context));
         self.process_local_work();
 
@@ -201,7 +205,10 @@ impl Node {
             .min(self.groups.get_next_deadline())
             .min(self.agent.get_next_tick())
             .min(self.peers.get_next_flush());
-        self.router.get_next_deadline().map_or(deadline, |router_deadline| router_deadline.min(deadline))
+        [self.router.get_next_deadline(), self.retries.get_next_deadline()]
+            .into_iter()
+            .flatten()
+            .fold(deadline, Ord::min)
     }
 
     /// Returns the node's copy of the cluster map. A turn that changes it replaces the `Arc`.
@@ -301,9 +308,7 @@ impl Node {
         } else {
             match request {
                 ClientRequest::Catalog(request) => self.start_catalog_request(token, request, deadline),
-                ClientRequest::Write(write, call) if call.try_number > 1 => {
-                    self.start_retry(token, write, call, deadline)
-                }
+                ClientRequest::Write(write, call) => self.start_write(PendingWrite { token, write, call, deadline }),
                 request => self.route_request(token, request, deadline),
             }
         }
@@ -369,6 +374,7 @@ impl Node {
             }
             CallOrigin::Catalog { token, is_read } => self.finish_catalog_request(token, is_read, result),
             CallOrigin::RetryLookup { index } => self.finish_lookup_call(index, result),
+            CallOrigin::RetryListing { table_id, group_id } => self.finish_listing_call(table_id, group_id, result),
         }
     }
 

@@ -1,53 +1,184 @@
-//! Looks for the earlier tries of a plain write whose table was deleted and created again.
+//! Looks for the other tries of a plain write whose table was deleted and created again.
 //!
-//! Invariant: such a retry is routed only after every data group has said that it has no record of the call. The old
-//! table's records can be in any group, and they no longer move, because every group logged the deletion before the name
-//! became free.
+//! The old table's records can be in any group, and they no longer move, because every group logged the deletion before
+//! the name became free. A retry always asks for them. A first try can only be preceded by its own retry, so it asks
+//! only if it is among the calls that a retry executed on an old table, which the node lists once.
+//!
+//! Invariant: a write is routed only after every data group has shown that it has no record of the call.
 
 use crate::node::{CallOrigin, Node};
+use bytes::Bytes;
 use coppicedb_model::TableId;
 use coppicedb_protocol::*;
+use rustc_hash::{FxHashMap, FxHashSet};
+use slab::Slab;
+use std::{mem, time::Duration};
 
-/// A retry is refused while this many calls of the node are in flight.
+/// A lookup is refused while this many calls of the node are in flight.
 const MAX_CALL_COUNT: usize = 4_096;
+const MAX_HELD_WRITE_COUNT: usize = 65_536;
+/// A held write is refused this long after its deadline, so that one pass over the held writes refuses many.
+const EXPIRY_DELAY: Duration = Duration::from_millis(100);
 
-/// A retry that waits for the groups' answers.
-pub(crate) struct RetryLookup {
-    token: u64,
-    request: ClientRequest,
-    deadline: MonotonicTime,
+#[derive(Default)]
+pub(crate) struct Retries {
+    recreated_tables: FxHashMap<TableId, RecreatedTable>,
+    lookups: Slab<Lookup>,
+    /// Writes that wait for a cluster map with their table, or for its listing.
+    held_writes: Vec<PendingWrite>,
+    /// The time at which the held writes are examined again.
+    resume_at: Option<MonotonicTime>,
+}
+
+/// A table with the name of recently deleted ones.
+#[derive(Default)]
+struct RecreatedTable {
+    predecessor_ids: Vec<TableId>,
+    retried_calls: FxHashSet<CallFingerprint>,
+    /// The groups whose retried calls are incomplete, or `None` before the first write.
+    unlisted_groups: Option<Vec<GroupListing>>,
+}
+
+struct GroupListing {
+    group_id: GroupId,
+    cursor: Bytes,
+    is_in_flight: bool,
+}
+
+pub(crate) struct PendingWrite {
+    pub token: u64,
+    pub write: ItemWrite,
+    pub call: CallIdentity,
+    pub deadline: MonotonicTime,
+}
+
+/// A write that waits for the groups' answers.
+struct Lookup {
+    pending: PendingWrite,
     unanswered_count: usize,
     has_failed: bool,
     recorded_result: Option<WriteResult>,
 }
 
+impl Retries {
+    pub fn apply_map(&mut self, map: &ClusterMap, now: MonotonicTime) {
+        let mut predecessors: FxHashMap<&str, Vec<TableId>> = FxHashMap::default();
+        for (&table_id, name) in &map.deleted_tables {
+            predecessors.entry(name).or_default().push(table_id);
+        }
+        let mut previous_tables = mem::take(&mut self.recreated_tables);
+        for table in map.tables.values() {
+            if let Some(predecessor_ids) = predecessors.remove(&*table.name) {
+                let state = previous_tables.remove(&table.id).unwrap_or_default();
+                self.recreated_tables.insert(table.id, RecreatedTable { predecessor_ids, ..state });
+            }
+        }
+        self.schedule_resumption(now);
+    }
+
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        self.resume_at
+    }
+
+    fn schedule_resumption(&mut self, time: MonotonicTime) {
+        if !self.held_writes.is_empty() {
+            self.resume_at = Some(self.resume_at.map_or(time, |resume_at| resume_at.min(time)));
+        }
+    }
+}
+
 impl Node {
-    pub(crate) fn start_retry(&mut self, token: u64, write: ItemWrite, call: CallIdentity, deadline: MonotonicTime) {
-        let table_id = TableId::from_key(&write.key);
-        let request = ClientRequest::Write(write, call);
+    pub(crate) fn start_write(&mut self, pending: PendingWrite) {
+        let table_id = TableId::from_key(&pending.write.key);
         if table_id >= self.map.next_table_id {
-            return self.router.refuse_request(token, &request, "the node's cluster map does not have the table yet");
+            return self.hold_write(pending, "the node's cluster map does not have the table yet");
         }
-        if !self.map.has_recent_predecessor(table_id) {
-            return self.route_request(token, request, deadline);
+        let Some(table) = self.retries.recreated_tables.get(&table_id) else { return self.route_write(pending) };
+        if pending.call.try_number > 1 || table.retried_calls.contains(&CallFingerprint::from_call_id(pending.call.id))
+        {
+            self.start_lookup(pending);
+        } else if table.unlisted_groups.as_ref().is_some_and(Vec::is_empty) {
+            self.route_write(pending);
+        } else {
+            self.request_listings(table_id);
+            self.hold_write(pending, "a replica group that may hold another try is unavailable");
         }
+    }
+
+    pub(crate) fn resume_held_writes(&mut self) {
+        if self.retries.resume_at.take_if(|time| *time <= self.now).is_some() {
+            mem::take(&mut self.retries.held_writes).into_iter().for_each(|pending| self.start_write(pending));
+        }
+    }
+
+    fn route_write(&mut self, PendingWrite { token, write, call, deadline }: PendingWrite) {
+        self.route_request(token, ClientRequest::Write(write, call), deadline);
+    }
+
+    fn refuse_write(&mut self, PendingWrite { token, write, call, .. }: PendingWrite, reason: &'static str) {
+        self.router.refuse_request(token, &ClientRequest::Write(write, call), reason);
+    }
+
+    fn hold_write(&mut self, pending: PendingWrite, reason: &'static str) {
+        if pending.deadline <= self.now || self.retries.held_writes.len() >= MAX_HELD_WRITE_COUNT {
+            return self.refuse_write(pending, reason);
+        }
+        let resume_at = pending.deadline + EXPIRY_DELAY;
+        self.retries.held_writes.push(pending);
+        self.retries.schedule_resumption(resume_at);
+    }
+
+    fn request_listings(&mut self, table_id: TableId) {
+        let Some(table) = self.retries.recreated_tables.get_mut(&table_id) else { return };
+        let listings = table.unlisted_groups.get_or_insert_with(|| {
+            let group_ids = self.map.iterate_active_data_groups().map(|group| group.id);
+            group_ids.map(|group_id| GroupListing { group_id, cursor: Bytes::new(), is_in_flight: false }).collect()
+        });
+        let mut requests = Vec::new();
+        for listing in listings.iter_mut().filter(|listing| !listing.is_in_flight) {
+            listing.is_in_flight = true;
+            let (table_ids, cursor) = (table.predecessor_ids.clone(), listing.cursor.clone());
+            requests.push((listing.group_id, GroupRequest::ListRetriedWrites { table_ids, cursor }));
+        }
+        for (group_id, request) in requests {
+            self.start_call(CallOrigin::RetryListing { table_id, group_id }, group_id, request, None);
+        }
+    }
+
+    /// A held write asks for the next page, or repeats a failed request, when it is examined again.
+    pub(crate) fn finish_listing_call(&mut self, table_id: TableId, group_id: GroupId, result: GroupResult) {
+        let Some(table) = self.retries.recreated_tables.get_mut(&table_id) else { return };
+        let Some(listings) = &mut table.unlisted_groups else { return };
+        let Some(index) = listings.iter().position(|listing| listing.group_id == group_id) else { return };
+        listings[index].is_in_flight = false;
+        if let Ok(GroupResponse::RetriedWrites { fingerprints, cursor }) = result {
+            table.retried_calls.extend(fingerprints);
+            match cursor {
+                Some(cursor) => listings[index].cursor = cursor,
+                None => drop(listings.swap_remove(index)),
+            }
+        }
+        if listings.iter().all(|listing| !listing.is_in_flight) {
+            self.retries.schedule_resumption(self.now);
+        }
+    }
+
+    fn start_lookup(&mut self, pending: PendingWrite) {
         if self.call_origins.len() >= MAX_CALL_COUNT {
-            return self.router.refuse_request(token, &request, "too many retries on a new table are in flight");
+            return self.refuse_write(pending, "too many retries on a new table are in flight");
         }
-        let groups = self.map.groups.values().filter(|group| group.is_active && group.id != GroupId::CONTROLLER);
-        let group_ids: Vec<_> = groups.map(|group| group.id).collect();
-        let unanswered_count = group_ids.len();
-        let lookup =
-            RetryLookup { token, request, deadline, unanswered_count, has_failed: false, recorded_result: None };
-        let index = self.retry_lookups.insert(lookup);
+        let group_ids: Vec<_> = self.map.iterate_active_data_groups().map(|group| group.id).collect();
+        let (call_id, deadline) = (pending.call.id, pending.deadline);
+        let lookup = Lookup { pending, unanswered_count: group_ids.len(), has_failed: false, recorded_result: None };
+        let index = self.retries.lookups.insert(lookup);
         for group_id in group_ids {
-            let request = GroupRequest::FindWrite { call_id: call.id };
+            let request = GroupRequest::FindWrite { call_id };
             self.start_call(CallOrigin::RetryLookup { index }, group_id, request, Some(deadline));
         }
     }
 
     pub(crate) fn finish_lookup_call(&mut self, index: usize, result: GroupResult) {
-        let lookup = &mut self.retry_lookups[index];
+        let lookup = &mut self.retries.lookups[index];
         match result {
             Ok(GroupResponse::Write(result)) => lookup.recorded_result = Some(result),
             Ok(GroupResponse::Done) => {}
@@ -57,16 +188,13 @@ impl Node {
         if lookup.unanswered_count > 0 {
             return;
         }
-        let RetryLookup { token, request, deadline, has_failed, recorded_result, .. } =
-            self.retry_lookups.remove(index);
+        let Lookup { pending, has_failed, recorded_result, .. } = self.retries.lookups.remove(index);
         match recorded_result {
-            Some(result) => self.respond(token, Ok(ClientResponse::Write(result))),
-            None if has_failed => self.router.refuse_request(
-                token,
-                &request,
-                "a replica group that may hold an earlier try is unavailable",
-            ),
-            None => self.route_request(token, request, deadline),
+            Some(result) => self.respond(pending.token, Ok(ClientResponse::Write(result))),
+            None if has_failed => {
+                self.refuse_write(pending, "a replica group that may hold another try is unavailable")
+            }
+            None => self.route_write(pending),
         }
     }
 }

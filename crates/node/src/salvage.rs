@@ -59,8 +59,8 @@ impl Salvage {
 
     /// Returns the data groups of which none of the nodes has a replica.
     pub fn list_missing_groups(&self) -> Vec<GroupId> {
-        let groups = self.map.groups.values().filter(|group| group.is_active && group.id != GroupId::CONTROLLER);
-        groups.map(|group| group.id).filter(|group_id| !self.stores.contains_key(group_id)).collect()
+        let group_ids = self.map.iterate_active_data_groups().map(|group| group.id);
+        group_ids.filter(|group_id| !self.stores.contains_key(group_id)).collect()
     }
 
     /// Returns whether every key of `table` has a complete copy. A table that was never used has no leaf.

@@ -32,10 +32,11 @@ pub(crate) enum RecordKind {
     OutgoingMigration = 4,
     IncomingMigration = 5,
     TreeCounts = 6,
+    RetriedWrite = 7,
 }
 
 impl RecordKind {
-    fn build_key(self, suffix: &[u8]) -> Key {
+    pub(crate) fn build_key(self, suffix: &[u8]) -> Key {
         Key::from_parts(&[&[self as u8], suffix])
     }
 

@@ -7,6 +7,7 @@ use crate::migration::Migrations;
 use crate::operations::Operation;
 use crate::queue::Queues;
 use crate::retention::RetentionLog;
+use crate::retried_writes::RetriedWrites;
 use crate::shape::Shaper;
 use crate::state::GroupState;
 use crate::tables::DropProgress;
@@ -44,6 +45,7 @@ pub struct PartitionLeader {
     pub(crate) changes: ChangeTracker,
     pub(crate) retry_records: RetentionLog,
     pub(crate) ledger_records: RetentionLog,
+    pub(crate) retried_writes: RetriedWrites,
     pub(crate) shaper: Shaper,
     pub(crate) migrations: Migrations,
     pub(crate) drop_progress: DropProgress,
@@ -66,6 +68,7 @@ impl PartitionLeader {
             changes: ChangeTracker::new(),
             retry_records: RetentionLog::load(context.store, RETRY_RECORDS, config.retry_record_lifetime),
             ledger_records: RetentionLog::load(context.store, LEDGER_RECORDS, config.ledger_lifetime),
+            retried_writes: RetriedWrites::new(config.retry_record_lifetime),
             shaper: Shaper::default(),
             migrations: Migrations::load(context.store, context.now),
             drop_progress: DropProgress::default(),
@@ -134,6 +137,11 @@ impl GroupLeader for PartitionLeader {
             GroupRequest::FindWrite { call_id } => {
                 let result = self.find_write_result(context.store, call_id);
                 context.reply_durably(ticket, Ok(result.map_or(GroupResponse::Done, GroupResponse::Write)));
+            }
+            GroupRequest::ListRetriedWrites { table_ids, cursor } => {
+                let elapsed_ms = self.state.get_elapsed_ms(context.now);
+                let page = self.retried_writes.list_calls(context.store, elapsed_ms, &table_ids, cursor);
+                context.reply_durably(ticket, Ok(page));
             }
             GroupRequest::Internal(payload) => self.handle_migration_request(context, ticket, &payload),
             request => {

@@ -13,6 +13,7 @@ mod migration;
 mod operations;
 mod queue;
 mod retention;
+mod retried_writes;
 mod shape;
 mod state;
 mod tables;

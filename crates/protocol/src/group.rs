@@ -134,7 +134,8 @@ pub enum GroupRequest {
     /// Answered by `Page`.
     Scan(ScanRequest),
     /// Answered by `Write`. It can be sent again after any error, since a retry record makes it idempotent.
-    Write { write: ItemWrite, call_id: u128 },
+    /// `is_retry` tells whether the client has sent an earlier try of the call.
+    Write { write: ItemWrite, call_id: u128, is_retry: bool },
     /// Answered by `Vote`. It is sent again only if it is known not to have been executed.
     Prepare(Prepare),
     /// Applies the attempt's intents and keeps outcome markers. The ledger key is committed alone, after every data
@@ -160,6 +161,9 @@ pub enum GroupRequest {
     Withdraw { attempt: Stamp, keys: Keys },
     /// Asks for the retry record of a plain write, whatever its table. Answered by `Write`, or by `Done` if there is none.
     FindWrite { call_id: u128 },
+    /// Asks which plain writes to these deleted tables were executed by a retry. `cursor` is empty for the first page.
+    /// Answered by `RetriedWrites`.
+    ListRetriedWrites { table_ids: Vec<TableId>, cursor: Bytes },
     /// States that every data key of the attempt but `keys` is prepared, and that `timestamp` is their highest vote.
     /// Once `keys` are prepared too, later puts need not wait for the attempt's puts. It goes to one group and is never
     /// split. Answered by `Done`.
@@ -211,6 +215,22 @@ pub enum GroupResponse {
     Command(Result<String, String>),
     Inspection(Inspection),
     Internal(Bytes),
+    /// `cursor` selects the next page, if there is one.
+    RetriedWrites {
+        fingerprints: Vec<CallFingerprint>,
+        cursor: Option<Bytes>,
+    },
+}
+
+/// The low 20 bits of a call id, so that any set of them fits in memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CallFingerprint(u32);
+
+impl CallFingerprint {
+    /// Returns the fingerprint of `call_id`.
+    pub fn from_call_id(call_id: u128) -> Self {
+        Self(call_id as u32 % (1 << 20))
+    }
 }
 
 impl GroupResponse {

@@ -137,10 +137,9 @@ impl ClusterMap {
         table_id < self.next_table_id && !self.tables.contains_key(&table_id)
     }
 
-    /// Returns whether an earlier try of a write to this table may have gone to another table with its name.
-    pub fn has_recent_predecessor(&self, table_id: TableId) -> bool {
-        let has_predecessor = |table: &Arc<TableRecord>| self.deleted_tables.values().any(|name| **name == table.name);
-        !self.deleted_tables.is_empty() && self.tables.get(&table_id).is_some_and(has_predecessor)
+    /// Returns the groups that can hold leaves.
+    pub fn iterate_active_data_groups(&self) -> impl Iterator<Item = &GroupRecord> {
+        self.groups.values().filter(|group| group.is_active && group.id != GroupId::CONTROLLER)
     }
 
     /// Returns the split thresholds of a table.

@@ -64,6 +64,7 @@ impl Resolver<'_> {
             | GroupRequest::Command(_)
             | GroupRequest::Inspect(_)
             | GroupRequest::FindWrite { .. }
+            | GroupRequest::ListRetriedWrites { .. }
             | GroupRequest::Internal(_) => {}
         }
         targets

@@ -133,7 +133,7 @@ impl Router {
         }
         match request {
             ClientRequest::Write(write, CallIdentity { id, try_number }) => {
-                let request = GroupRequest::Write { write, call_id: id };
+                let request = GroupRequest::Write { write, call_id: id, is_retry: try_number > 1 };
                 self.calls.start_call(Owner::Client { token, try_number }, None, request, None, deadline);
             }
             ClientRequest::Read(keys) if keys.is_empty() => {

@@ -4,7 +4,6 @@
 //! count.
 
 use super::{outline, types::*};
-use crate::topology::list_active_data_groups;
 use coppicedb_model::{Key, KeyPosition, KeyRange, KeySchema, TableId};
 use coppicedb_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -100,7 +99,7 @@ impl Collector {
     pub fn new(map: Arc<ClusterMap>, table: Option<Arc<TableRecord>>, purpose: InspectionPurpose) -> Self {
         let bucket_count = if let InspectionPurpose::Summary { bucket_count } = purpose { bucket_count } else { 0 };
         Self {
-            unanswered_groups: list_active_data_groups(&map).map(|group| group.id).collect(),
+            unanswered_groups: map.iterate_active_data_groups().map(|group| group.id).collect(),
             map,
             table,
             purpose,
@@ -186,7 +185,7 @@ impl Collector {
         let InspectionPurpose::Migrate { destination, .. } = self.purpose else {
             return Ok(Some((source, GroupCommand::Split { partition_id })));
         };
-        let others = list_active_data_groups(&self.map).map(|group| group.id).filter(|&group_id| group_id != source);
+        let others = self.map.iterate_active_data_groups().map(|group| group.id).filter(|&group_id| group_id != source);
         let others = others.filter(|&group_id| destination.is_none_or(|destination| destination == group_id));
         match (others.min_by_key(|&group_id| (group_id < source, group_id)), destination) {
             (Some(destination), _) => Ok(Some((source, GroupCommand::Migrate { partition_id, destination }))),

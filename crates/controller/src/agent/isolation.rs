@@ -1,6 +1,7 @@
 //! Keeps a node from leading alone with a backup from before its cluster grew.
 //!
-//! Such a disk equals that of a rebooted one-node cluster, so only the command line can tell them apart.
+//! Such a disk equals that of a rebooted one-node cluster, so only the join addresses can tell them apart. The node
+//! stores them, and keeps those of earlier starts until it starts on a disk that is known to be current.
 //!
 //! Invariant: a cluster of one node admits another only after one of that node's join addresses has answered as another
 //! node. A restarted node that is the whole placement of a group trusts its disk only after each witness has answered
@@ -17,16 +18,19 @@ pub(super) struct Isolation {
     /// The stored map may predate a growth of the cluster.
     is_map_unconfirmed: bool,
     answered_addresses: BTreeSet<PeerAddress>,
+    /// The join addresses of this start, and of the earlier ones since the disk was last known to be current.
+    join_addresses: BTreeSet<PeerAddress>,
     has_other_join_node: bool,
     has_logged_refusal: bool,
 }
 
 impl Isolation {
-    pub fn new(nonce: u64, has_stored_map: bool) -> Self {
+    pub fn new(nonce: u64, has_stored_map: bool, join_addresses: &[PeerAddress]) -> Self {
         Self {
             nonce,
             is_map_unconfirmed: has_stored_map,
             answered_addresses: BTreeSet::new(),
+            join_addresses: join_addresses.iter().cloned().collect(),
             has_other_join_node: false,
             has_logged_refusal: false,
         }
@@ -34,6 +38,14 @@ impl Isolation {
 }
 
 impl Agent {
+    /// Receives the result of this call in the previous process, unless the disk is known to be current. The caller
+    /// stores the result.
+    pub fn merge_join_addresses(&mut self, earlier_addresses: Vec<PeerAddress>) -> Vec<PeerAddress> {
+        self.isolation.join_addresses.extend(earlier_addresses);
+        self.isolation.join_addresses.remove(&self.config.node.peer_address);
+        self.isolation.join_addresses.iter().cloned().collect()
+    }
+
     /// Returns whether a replica that is a quorum alone may end its rejoin.
     pub fn can_lead_alone(&self) -> bool {
         !self.isolation.is_map_unconfirmed
@@ -51,7 +63,7 @@ impl Agent {
     fn list_unanswered_witnesses(&self) -> Vec<PeerAddress> {
         let mut addresses: Vec<_> = self.iterate_other_nodes().map(|node| node.peer_address.clone()).collect();
         if addresses.is_empty() {
-            addresses.clone_from(&self.config.join_addresses);
+            addresses.extend(self.isolation.join_addresses.iter().cloned());
         }
         addresses.retain(|address| {
             *address != self.config.node.peer_address && !self.isolation.answered_addresses.contains(address)

@@ -44,12 +44,12 @@ impl Agent {
         let mut agent = Self {
             // An answer to the previous process must not match a call of this one.
             last_call_id: rng.u64(..1 << 40),
+            isolation: isolation::Isolation::new(seed, stored.is_some(), &config.join_addresses),
             config,
             rng,
             copy: stored.map(map_copy::MapCopy::from_stored).transpose()?.unwrap_or_default(),
             founding: founding::Founding::new(now, stored.is_none()),
             gossip: gossip::Gossip::default(),
-            isolation: isolation::Isolation::new(seed, stored.is_some()),
             reporting: reporting::Reporting::default(),
             tasks: tasks::Tasks::default(),
             loopback: Vec::new(),

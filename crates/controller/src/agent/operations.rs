@@ -8,7 +8,7 @@ use crate::admin::inspection::{Collector, InspectionPurpose};
 use crate::admin::replica_check::ChecksumRun;
 use crate::admin::status::build_status;
 use crate::messages::*;
-use crate::topology::{get_down_timeout, list_active_data_groups};
+use crate::topology::get_down_timeout;
 use crate::*;
 use coppicedb_protocol::*;
 use std::collections::BTreeMap;
@@ -135,7 +135,7 @@ impl Agent {
 
     fn inspect_groups(&self, table: Option<Arc<TableRecord>>, purpose: InspectionPurpose) -> StepResult {
         let collector = Collector::new(self.get_map().clone(), table, purpose);
-        let groups = list_active_data_groups(self.get_map());
+        let groups = self.get_map().iterate_active_data_groups();
         let targets = groups.map(|group| Target::Group(group.id, GroupRequest::Inspect(collector.build_request())));
         let targets = targets.collect();
         Ok(Step::Call(Operation::Inspect(Box::new(collector)), targets))

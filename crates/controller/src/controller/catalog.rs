@@ -7,7 +7,7 @@
 use super::state::{read_call_response, write_call_response};
 use super::{Controller, HOLD_TIMEOUT, reply_confirmed};
 use crate::messages::ControllerResponse;
-use crate::topology::{list_active_data_groups, list_named_nodes};
+use crate::topology::list_named_nodes;
 use crate::versioned_map::{Record, RecordKey};
 use coppicedb_model::{KeyAttribute, KeySchema, KeyType, TableId};
 use coppicedb_protocol::*;
@@ -43,7 +43,7 @@ impl Controller {
     fn choose_root_group(&self) -> Option<GroupId> {
         let map = self.state.get_map();
         let is_healthy = |group_id: &GroupId| self.observations.groups.get(group_id).is_some_and(|g| g.is_healthy);
-        let mut group_ids: Vec<GroupId> = list_active_data_groups(map).map(|group| group.id).collect();
+        let mut group_ids: Vec<GroupId> = map.iterate_active_data_groups().map(|group| group.id).collect();
         if group_ids.iter().any(is_healthy) {
             group_ids.retain(is_healthy);
         }
@@ -61,7 +61,9 @@ impl Controller {
     /// The first groups to become active are those of the controller's own node, so it waits for a wider choice.
     pub(super) fn create_ledger_if_due(&mut self) {
         let map = self.state.get_map();
-        if !map.tables.contains_key(&TableId::LEDGER) && list_active_data_groups(map).count() >= map.groups.len() / 10 {
+        if !map.tables.contains_key(&TableId::LEDGER)
+            && map.iterate_active_data_groups().count() >= map.groups.len() / 10
+        {
             self.create_ledger();
         }
     }
@@ -186,7 +188,8 @@ impl Controller {
             return;
         }
         let get_drop_version = |group_id| self.observations.groups.get(&group_id).map_or(0, |g| g.load.drop_version);
-        let logged_version = list_active_data_groups(map).map(|group| get_drop_version(group.id)).min().unwrap_or(0);
+        let logged_version =
+            map.iterate_active_data_groups().map(|group| get_drop_version(group.id)).min().unwrap_or(0);
         tables
             .retain(|table| self.state.get_written().get_record_version(RecordKey::Table(table.id)) <= logged_version);
         for table in tables {

@@ -4,7 +4,6 @@
 //! takes part in no further move until its reports show the result of the last one.
 
 use super::Observations;
-use crate::topology::list_active_data_groups;
 use coppicedb_protocol::*;
 use rustc_hash::FxHashMap;
 use std::{cmp::Reverse, time::Duration};
@@ -147,7 +146,7 @@ impl<'a> Round<'a> {
         let mut nodes: Vec<Node> =
             up_nodes.map(|node| Node { id: node.id, is_available: true, ..Node::default() }).collect();
         let mut groups = Vec::new();
-        for record in list_active_data_groups(map) {
+        for record in map.iterate_active_data_groups() {
             let find_node = |node_id: &NodeId| nodes.binary_search_by_key(node_id, |node| node.id).ok();
             let leader = find_planned_leader(map, record).and_then(find_node);
             let Some((observation, leader)) = observations.groups.get(&record.id).zip(leader) else { continue };

@@ -194,3 +194,75 @@ fn test_retry_does_not_apply_again_to_a_table_that_was_created_again() {
     cluster.advance_time(Duration::from_secs(30));
     assert!(cluster.get_node(1).get_map().deleted_tables.is_empty());
 }
+
+#[test]
+fn test_first_try_that_follows_its_retry_does_not_apply_to_a_table_that_was_created_again() {
+    // More than two pages of one group's listing.
+    const CALL_COUNT: u32 = 9_000;
+    let mut cluster = Cluster::found_cluster(3, 81, |_, config| config.settings.split_limits.write_rate = u32::MAX);
+    let send_tries = |cluster: &mut Cluster, table: &Table, try_number| {
+        let mut responses = Vec::new();
+        for first_id in (0..CALL_COUNT).step_by(100) {
+            let submit_try = |id: u32| {
+                let call = CallIdentity { id: id.into(), try_number };
+                cluster.submit_request(1, ClientRequest::Write(table.create_write(id, 7), call))
+            };
+            let tokens: Vec<_> = (first_id..first_id + 100).rev().map(submit_try).collect();
+            responses.extend(tokens.into_iter().map(|token| cluster.wait_for_response(token).unwrap()));
+        }
+        responses
+    };
+    let old_table = Table::create_table(&mut cluster);
+    let responses = send_tries(&mut cluster, &old_table, 2);
+    let deletion = CatalogRequest::Delete { name: TABLE_NAME.into(), call_id: 1 };
+    cluster.execute_request(0, ClientRequest::Catalog(deletion)).unwrap();
+    (0..3).for_each(|index| reboot_node(&mut cluster, index));
+    cluster.advance_time(Duration::from_secs(285));
+    // The gateway does not know the new table when the first tries arrive.
+    cluster.isolate_node(1);
+    cluster.advance_time(Duration::from_secs(3));
+    let table = Table::create_table(&mut cluster);
+    cluster.heal_network();
+
+    assert!(send_tries(&mut cluster, &table, 1) == responses);
+    assert_eq!(table.read_items(&mut cluster, 0, 0..100), vec![None; 100]);
+    let call = CallIdentity { id: CALL_COUNT.into(), try_number: 1 };
+    cluster.execute_request(1, ClientRequest::Write(table.create_write(0, 8), call)).unwrap();
+    table.assert_values(&mut cluster, 0, 0..1, 8);
+}
+
+#[test]
+fn test_backup_of_one_node_cluster_serves_no_old_value_without_its_join_addresses() {
+    let (mut cluster, table) = found_one_node_cluster(52, 2);
+    let backup = cluster.disks[0].create_image();
+    (0..2).for_each(|_| cluster.add_node());
+    cluster.advance_time(Duration::from_secs(10));
+    cluster.wait_for_replication();
+    table.put_items(&mut cluster, 1, 0..8, 1);
+
+    cluster.crash_node(0);
+    cluster.disks[0].restore_image(&backup);
+    cluster.configs[0].join_addresses.clear();
+    cluster.isolate_node(0);
+    // The second start has a restart marker.
+    for _ in 0..2 {
+        cluster.crash_node(0);
+        cluster.start_node(0);
+        cluster.advance_time(Duration::from_secs(20));
+        let result = cluster.execute_request(0, ClientRequest::Read([table.build_key(0)].into()));
+        assert!(matches!(result, Err(ClientError::Refused(_))), "result={result:?}");
+    }
+    cluster.heal_network();
+    table.assert_values(&mut cluster, 0, 0..8, 1);
+}
+
+#[test]
+fn test_restart_on_a_current_disk_forgets_dropped_join_addresses() {
+    let (mut cluster, table) = found_one_node_cluster(53, 2);
+    cluster.crash_node(0);
+    cluster.configs[0].join_addresses.clear();
+    cluster.start_node(0);
+    cluster.advance_time(Duration::from_secs(1));
+    reboot_node(&mut cluster, 0);
+    table.assert_values(&mut cluster, 0, 0..8, 0);
+}

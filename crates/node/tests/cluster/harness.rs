@@ -38,7 +38,7 @@ pub struct Cluster {
     /// The most bytes that one turn has sent.
     pub max_turn_bytes: usize,
     pub failures: Vec<(usize, NodeError)>,
-    configs: Vec<NodeConfig>,
+    pub configs: Vec<NodeConfig>,
     processes: Vec<Option<Process>>,
     events: BTreeMap<(MonotonicTime, u64), (usize, Event)>,
     responses: BTreeMap<u64, ClientResult>,

@@ -98,7 +98,7 @@ impl PartitionLeader {
                 let Operation { arrival_ordinal, scanned_items, read_dependency, .. } = operation;
                 self.try_scan(context, request, *arrival_ordinal, scanned_items, read_dependency)
             }
-            GroupRequest::Write { write, call_id } => self.try_write(context, write, *call_id),
+            GroupRequest::Write { write, call_id, is_retry } => self.try_write(context, write, *call_id, *is_retry),
             GroupRequest::Prepare(prepare) => {
                 let result = self.try_prepare(context, ticket, prepare);
                 match (&result, &operation.last_keys) {
@@ -122,7 +122,8 @@ impl PartitionLeader {
             GroupRequest::Command(_)
             | GroupRequest::Inspect(_)
             | GroupRequest::Internal(_)
-            | GroupRequest::FindWrite { .. } => {
+            | GroupRequest::FindWrite { .. }
+            | GroupRequest::ListRetriedWrites { .. } => {
                 unreachable!("handle_request answers the requests that address no key")
             }
         }

@@ -30,7 +30,13 @@ impl PartitionLeader {
         }
     }
 
-    pub(super) fn try_write(&mut self, context: &mut LeaderContext<'_>, write: &ItemWrite, call_id: u128) -> TryResult {
+    pub(super) fn try_write(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        write: &ItemWrite,
+        call_id: u128,
+        is_retry: bool,
+    ) -> TryResult {
         let ItemWrite { key, returned_items, .. } = write;
         self.check_ownership(context, [key], Purpose::Access)?;
         let record_id = RecordId::from_write_call(call_id);
@@ -62,6 +68,9 @@ impl PartitionLeader {
         });
         let elapsed_ms = self.state.get_elapsed_ms(context.now);
         self.retry_records.insert_record(context.store, elapsed_ms, record_id, key, Retained::Write(result.clone()));
+        if is_retry {
+            self.retried_writes.insert_call(context.store, elapsed_ms, key, call_id);
+        }
         Ok((GroupResponse::Write(result), get_durable_barrier(context)))
     }
 }

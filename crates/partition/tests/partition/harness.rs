@@ -252,7 +252,7 @@ impl Cluster {
 
     pub fn submit_write(&mut self, write: ItemWrite) -> Ticket {
         let call_id = self.rng.u128(..);
-        self.submit_request(self.find_owner(&write.key), GroupRequest::Write { write, call_id })
+        self.submit_request(self.find_owner(&write.key), GroupRequest::Write { write, call_id, is_retry: false })
     }
 
     pub fn write_item(&mut self, write: ItemWrite) {

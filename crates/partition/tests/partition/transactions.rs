@@ -183,8 +183,11 @@ fn test_retry_bars_earlier_try() {
 fn test_repeated_write_applies_once_and_keeps_failure() {
     let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
     cluster.write_item(create_put(&key, 5));
-    let requests =
-        [(1, -10), (2, 20)].map(|(call_id, amount)| GroupRequest::Write { write: create_add(&key, amount), call_id });
+    let requests = [(1, -10), (2, 20)].map(|(call_id, amount)| GroupRequest::Write {
+        write: create_add(&key, amount),
+        call_id,
+        is_retry: false,
+    });
     let results = requests.clone().map(|request| cluster.execute_request(ROOT, request));
     assert!(matches!(results, [Ok(GroupResponse::Write(Err(_))), Ok(GroupResponse::Write(Ok(_)))]));
     // These writes close an index block, from which the next leader learns the two records.
