@@ -8,8 +8,8 @@ use coppicedb_protocol::{GroupId, MonotonicTime, NodeId, encode_into};
 use coppicedb_storage::{LogSequence, Storage};
 use rustc_hash::FxHashMap;
 
-use crate::identity::{LogPosition, ReplicaId};
-use crate::message::{Body, Incarnation, ReplicaMessage};
+use crate::identity::{Configuration, LogPosition, ReplicaId};
+use crate::message::{Body, Generation, Incarnation, ReplicaMessage};
 use crate::records::Record;
 use crate::{ReplicaConfig, ReplicaEvent, ReplicaStatistics};
 
@@ -51,6 +51,8 @@ pub(crate) struct Context {
 
     pub incarnation: Incarnation,
     pub peer_incarnations: FxHashMap<NodeId, Incarnation>,
+    pub generation: Generation,
+    pub peer_generations: FxHashMap<NodeId, Generation>,
     /// This process has started a rejoin, so claims about an earlier incarnation's log are already accounted for.
     pub has_begun_rejoin: bool,
     pub placements: FxHashMap<GroupId, Vec<NodeId>>,
@@ -90,6 +92,8 @@ impl Context {
             rng,
             now,
             peer_incarnations: FxHashMap::default(),
+            generation: 0,
+            peer_generations: FxHashMap::default(),
             has_begun_rejoin: false,
             placements: FxHashMap::default(),
             removed_nodes: BTreeSet::new(),
@@ -118,6 +122,30 @@ impl Context {
 
     /// Sends `body` once the record `required` is synced.
     pub fn send_message(&mut self, address: Address, body: Body, required: LogSequence) {
+        self.queue_message(address, body, required, Box::default());
+    }
+
+    /// Like [`Self::send_message`], for a body that can tell the receiver of other members than it has heard from.
+    pub fn send_as_member(&mut self, address: Address, body: Body, required: LogSequence, members: &Configuration) {
+        let mut member_generations = Box::default();
+        if body.has_configuration() {
+            let node_ids = members.iterate_members().map(ReplicaId::get_node_id);
+            member_generations = node_ids.map(|node_id| (node_id, self.get_peer_generation(node_id))).collect();
+        }
+        self.queue_message(address, body, required, member_generations);
+    }
+
+    pub fn get_peer_generation(&self, node_id: NodeId) -> Generation {
+        self.peer_generations.get(&node_id).copied().unwrap_or(0)
+    }
+
+    fn queue_message(
+        &mut self,
+        address: Address,
+        body: Body,
+        required: LogSequence,
+        member_generations: Box<[(NodeId, Generation)]>,
+    ) {
         let node_id = address.remote.get_node_id();
         let message = ReplicaMessage {
             group_id: address.group_id,
@@ -125,6 +153,8 @@ impl Context {
             receiver_nonce: address.remote.get_nonce(),
             sender_incarnation: self.incarnation,
             receiver_incarnation: self.peer_incarnations.get(&node_id).copied().unwrap_or(0),
+            sender_generation: self.generation,
+            member_generations,
             body,
         };
         if required <= self.storage.get_synced_sequence() {

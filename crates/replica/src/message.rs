@@ -2,7 +2,7 @@
 //!
 //! Invariant: bytes from a peer never reach the protobuf parser, and only the message types below reach Raft.
 
-use coppicedb_protocol::{Effect, GroupId, LogIndex, Term};
+use coppicedb_protocol::{Effect, GroupId, LogIndex, NodeId, Term};
 use raft::CAMPAIGN_TRANSFER;
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,8 @@ use crate::spaces::StoreEntry;
 
 /// A random number that identifies one run of a node's process. Zero means unknown.
 pub(crate) type Incarnation = u32;
+/// Grows with each rejoin of a data directory: their number in the high half, and a random low half.
+pub(crate) type Generation = u64;
 
 /// A message between two nodes about one group. It may be lost, duplicated or reordered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,6 +25,9 @@ pub struct ReplicaMessage {
     pub(crate) sender_incarnation: Incarnation,
     /// The receiver's incarnation as the sender knew it when it computed the body.
     pub(crate) receiver_incarnation: Incarnation,
+    pub(crate) sender_generation: Generation,
+    /// Empty unless the body holds a configuration.
+    pub(crate) member_generations: Box<[(NodeId, Generation)]>,
     pub(crate) body: Body,
 }
 
@@ -54,6 +59,21 @@ pub(crate) enum Body {
         transfer_id: u64,
         outcome: SnapshotOutcome,
     },
+    /// The sender knows this generation of the receiver, and has ignored a message of a lower one.
+    Superseded {
+        generation: Generation,
+    },
+}
+
+impl Body {
+    pub fn has_configuration(&self) -> bool {
+        match self {
+            Self::Raft { body: RaftBody::Append { entries, .. }, .. } => {
+                entries.iter().any(|entry| entry.is_configuration)
+            }
+            body => matches!(body, Self::SnapshotChunk(_)),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

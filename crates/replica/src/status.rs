@@ -63,6 +63,8 @@ pub struct ReplicaStatistics {
     pub installed_snapshot_count: u64,
     /// Rejoins that its replicas finished.
     pub finished_rejoin_count: u64,
+    /// Times that a peer knew of a newer copy of the data directory.
+    pub superseded_count: u64,
     /// Memory of log entries at the last tick.
     pub log_bytes: u64,
 }

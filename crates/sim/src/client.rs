@@ -42,9 +42,9 @@ pub(crate) enum WriteOutcome {
     Unknown,
 }
 
-/// An acknowledged first try of a plain write.
-pub(crate) struct FirstTry {
-    call_id: u128,
+/// The acknowledged one of the first two tries of a plain write.
+pub(crate) struct AcknowledgedTry {
+    call: CallIdentity,
     response: ClientResponse,
     record_expires_at: Duration,
 }
@@ -163,20 +163,29 @@ impl Simulation {
         self.execute_call(ClientRequest::Write(write, call)).await
     }
 
-    pub async fn send_first_try(&self, write: ItemWrite) -> Option<FirstTry> {
-        let call = CallIdentity { id: self.fork_rng().u128(..), try_number: 1 };
+    pub async fn send_one_try(&self, write: ItemWrite) -> Option<AcknowledgedTry> {
+        let mut rng = self.fork_rng();
+        let call = CallIdentity { id: rng.u128(..), try_number: rng.u32(1..=2) };
         let record_expires_at = self.compute_expiry(self.profile.partition.retry_record_lifetime);
         let response = self.send_request(ClientRequest::Write(write, call), self.choose_deadline()).await?.ok()?;
-        Some(FirstTry { call_id: call.id, response, record_expires_at })
+        Some(AcknowledgedTry { call, response, record_expires_at })
     }
 
-    /// Sends the second try to the table that has replaced that of the first.
-    pub async fn retry_on_new_table(self, first_try: FirstTry, write: ItemWrite) -> Result<()> {
-        let FirstTry { call_id, response: expected, record_expires_at } = first_try;
-        let request = ClientRequest::Write(write, CallIdentity { id: call_id, try_number: 2 });
+    /// Sends the call's other try to the table that has replaced that of `acknowledged`.
+    pub async fn send_other_try(self, acknowledged: AcknowledgedTry, write: ItemWrite) -> Result<()> {
+        let AcknowledgedTry { call, response: expected, record_expires_at } = acknowledged;
+        let try_number = 3 - call.try_number;
+        let request = ClientRequest::Write(write, CallIdentity { try_number, ..call });
         if let Some(Ok(response)) = self.send_request(request, self.choose_deadline().min(record_expires_at)).await {
-            self.count_branch("write retried on a new table");
-            ensure!(response == expected, "a retry on a new table got response={response:?}, expected={expected:?}");
+            self.count_branch(if try_number == 1 {
+                "late first try on a new table"
+            } else {
+                "write retried on a new table"
+            });
+            ensure!(
+                response == expected,
+                "try_number={try_number} on a new table got response={response:?}, expected={expected:?}"
+            );
         }
         Ok(())
     }

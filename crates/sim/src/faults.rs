@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_protocol::GroupId;
+use coppicedb_storage::memory::MemoryDisk;
 use fastrand::Rng;
 
 use crate::profile::{MAX_MACHINE_COUNT, choose_duration};
@@ -38,6 +39,7 @@ pub(crate) enum Fault {
     StopController,
     EraseDisk,
     RestoreOldDisk,
+    RunDiskCopy,
     CorruptDisk,
     DestroyMachine,
     AddMachine,
@@ -46,7 +48,7 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 22] = [
+    pub const ALL: [Self; 23] = [
         Self::ResetConnections,
         Self::DelayLinks,
         Self::StallLinks,
@@ -64,6 +66,7 @@ impl Fault {
         Self::StopController,
         Self::EraseDisk,
         Self::RestoreOldDisk,
+        Self::RunDiskCopy,
         Self::CorruptDisk,
         Self::DestroyMachine,
         Self::AddMachine,
@@ -81,8 +84,11 @@ impl Fault {
     }
 
     fn is_data_lost(self) -> bool {
-        use Fault::{CorruptDisk, DestroyMachine, DrainMachine, EraseDisk, RestartRemovedNode, RestoreOldDisk};
-        matches!(self, EraseDisk | RestoreOldDisk | CorruptDisk | DestroyMachine | DrainMachine | RestartRemovedNode)
+        use Fault::*;
+        matches!(
+            self,
+            EraseDisk | RestoreOldDisk | RunDiskCopy | CorruptDisk | DestroyMachine | DrainMachine | RestartRemovedNode
+        )
     }
 }
 
@@ -158,7 +164,9 @@ impl Injection {
                 simulation.count_branch("machine added");
                 simulation.get_world().add_machine();
             }
-            Fault::EraseDisk | Fault::RestoreOldDisk | Fault::CorruptDisk => self.damage_disk(fault).await?,
+            Fault::EraseDisk | Fault::RestoreOldDisk | Fault::RunDiskCopy | Fault::CorruptDisk => {
+                self.damage_disk(fault).await?
+            }
             Fault::DestroyMachine if machines.len() > MIN_MACHINE_COUNT => {
                 simulation.count_branch("machine destroyed");
                 self.retire_machine().await;
@@ -276,6 +284,7 @@ impl Injection {
         let (simulation, index) = (self.simulation.clone(), self.machine);
         let termination = if self.rng.bool() { Termination::Crash } else { Termination::PowerLoss };
         let is_engine_damaged = fault == Fault::CorruptDisk && self.rng.bool();
+        let original_disk = if fault == Fault::RunDiskCopy { Some(self.run_disk_copy().await) } else { None };
         let mut isolation_end = Duration::ZERO;
         if self.rng.bool() {
             // The worst case: one replica lags, and the only other one that has the lost entries becomes unreachable.
@@ -291,6 +300,7 @@ impl Injection {
             let machine = &mut world.machines[index];
             machine.may_be_damaged = fault == Fault::CorruptDisk;
             match (fault, machine.backup.take()) {
+                _ if let Some(disk) = original_disk => machine.disk = disk,
                 (Fault::CorruptDisk, _) if is_engine_damaged => machine.disk.damage_engine_value(),
                 (Fault::CorruptDisk, _) => (0..self.rng.u8(1..20)).for_each(|_| machine.disk.flip_log_bit()),
                 (Fault::RestoreOldDisk, Some(backup)) => {
@@ -307,9 +317,25 @@ impl Injection {
             // The checksums read every value, so no damage stays hidden.
             simulation.check_replicas(true).await?;
         }
-        simulation.wait_until_replicated((fault == Fault::RestoreOldDisk).then_some(index)).await;
+        let is_rolled_back = matches!(fault, Fault::RestoreOldDisk | Fault::RunDiskCopy);
+        simulation.wait_until_replicated(is_rolled_back.then_some(index)).await;
         simulation.get_world().machines[index].may_be_damaged = false;
         Ok(())
+    }
+
+    /// Runs a copy of the data directory without the restart marker, and returns the disk that has kept it.
+    async fn run_disk_copy(&mut self) -> MemoryDisk {
+        let original_disk = {
+            let mut world = self.simulation.get_world();
+            world.stop_process(self.machine, Termination::Crash);
+            let disk = &world.machines[self.machine].disk;
+            let original_disk = disk.copy_machine();
+            disk.reboot();
+            world.start_process(self.machine);
+            original_disk
+        };
+        self.simulation.sleep_randomly(10.0..3e3).await;
+        original_disk
     }
 
     /// Starts a node again with its data after the operator has declared it lost, and then empties its disk.

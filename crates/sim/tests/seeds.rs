@@ -14,6 +14,7 @@ const MAX_SEED_COUNT: u64 = 2_000;
 /// The rare faults and outcomes that the simulator counts itself.
 const BRANCH_NAMES: &[&str] = &[
     "damage detected",
+    "late first try on a new table",
     "link cut for the rest of the run",
     "machine added",
     "machine destroyed",

@@ -18,14 +18,22 @@ impl ReplicaHost {
         if from == self.context.node_id {
             return;
         }
-        let ReplicaMessage { group_id, sender_nonce, receiver_nonce, sender_incarnation, receiver_incarnation, body } =
-            message;
+        let ReplicaMessage { group_id, sender_incarnation, receiver_incarnation, body, .. } = message;
+        let local = ReplicaId::new(self.context.node_id, message.receiver_nonce);
+        let address = Address { group_id, local, remote: ReplicaId::new(from, message.sender_nonce) };
+        if let Body::Superseded { generation } = body {
+            return self.handle_superseded(from, generation);
+        }
+        if !self.observe_generation(from, message.sender_generation) {
+            return self.refuse_superseded_sender(address);
+        }
+        for (node_id, generation) in message.member_generations {
+            self.observe_generation(node_id, generation);
+        }
         if *self.context.peer_incarnations.entry(from).or_insert(sender_incarnation) != sender_incarnation {
             self.replicas.touch_all(|replica| replica.handle_peer_lost(&mut self.context, from, true));
             self.context.peer_incarnations.insert(from, sender_incarnation);
         }
-        let local = ReplicaId::new(self.context.node_id, receiver_nonce);
-        let address = Address { group_id, local, remote: ReplicaId::new(from, sender_nonce) };
         let is_current = receiver_incarnation == self.context.incarnation;
         match (body, self.replicas.touch_replica(group_id).filter(|replica| replica.core.id == local)) {
             (Body::Query { nonce }, _) => self.answer_query(address, nonce),

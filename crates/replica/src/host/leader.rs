@@ -51,16 +51,19 @@ impl ReplicaHost {
     /// Returns the local voter's statement of its term. A gateway takes it after the client's request has arrived.
     pub fn get_witness(&self, group_id: GroupId) -> Option<Witness> {
         let replica = self.replicas.get_replica(group_id)?;
-        let witness = Witness { replica_id: replica.core.id, term: replica.core.raft.term };
+        let witness =
+            Witness { replica_id: replica.core.id, term: replica.core.raft.term, generation: self.context.generation };
         (!replica.is_rejoining() && replica.core.raft.promotable()).then_some(witness)
     }
 
     /// Returns whether this leader and `witness` are a quorum in the current term. If so, the barriers of the request
     /// that carried `witness` need no confirmation.
     pub fn is_confirmed_by(&self, group_id: GroupId, witness: Witness) -> bool {
-        self.replicas.get_replica(group_id).is_some_and(|replica| {
-            replica.get_serving_leadership().is_some_and(|state| state.is_confirmed_by(&replica.core, witness))
-        })
+        let is_current = witness.generation >= self.context.get_peer_generation(witness.replica_id.get_node_id());
+        is_current
+            && self.replicas.get_replica(group_id).is_some_and(|replica| {
+                replica.get_serving_leadership().is_some_and(|state| state.is_confirmed_by(&replica.core, witness))
+            })
     }
 
     /// Returns whether the group's unapplied writes exceed their limit, so that the node must shed client writes.

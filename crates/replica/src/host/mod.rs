@@ -3,6 +3,7 @@
 //! Invariant: a node has at most one replica of a group, and only this module's children create or destroy one.
 
 mod dispatch;
+mod generations;
 mod leader;
 mod salvage;
 mod staging;
@@ -115,6 +116,7 @@ impl ReplicaHost {
         }
         let (staged_snapshots, timers) = Default::default();
         let mut host = Self { context, node_state, replicas, staged_snapshots, timers, next_tick: now };
+        host.load_generations();
         if !is_current {
             host.begin_node_rejoin();
             host.context.storage.enable_marker();
@@ -130,6 +132,12 @@ impl ReplicaHost {
         context.incarnation = context.rng.u32(1..);
         context.held_messages.clear();
         self.replicas.touch_all(|replica| replica.begin_rejoin(context));
+        self.advance_generation();
+    }
+
+    /// Returns whether a replica has yet to prove that the disk is current.
+    pub fn is_rejoining(&self) -> bool {
+        self.replicas.by_group.values().any(|replica| replica.is_rejoining())
     }
 
     /// Returns the id of this data directory.

@@ -33,6 +33,7 @@ pub struct Witness {
     pub replica_id: ReplicaId,
     /// Its term.
     pub term: Term,
+    pub(crate) generation: crate::message::Generation,
 }
 
 /// The progress of a replica's most recent leadership.

@@ -92,7 +92,8 @@ fn send_chunk(core: &Core, context: &mut Context, target: ReplicaId, chunk: Snap
     let size_bytes = chunk.entries.iter().map(StoreEntry::get_size_bytes).sum::<usize>();
     context.snapshot_budget_bytes -= size_bytes as i64;
     context.statistics.sent_snapshot_bytes += size_bytes as u64;
-    context.send_message(core.get_address(target), Body::SnapshotChunk(Box::new(chunk)), NO_RECORD);
+    let body = Body::SnapshotChunk(Box::new(chunk));
+    context.send_as_member(core.get_address(target), body, NO_RECORD, core.get_configuration());
 }
 
 fn send_probe(core: &Core, context: &mut Context, target: ReplicaId) {

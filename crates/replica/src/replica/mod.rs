@@ -188,7 +188,12 @@ impl Replica {
                 _ => NO_RECORD,
             };
             let address = self.core.get_address(ReplicaId(message.to));
-            context.send_message(address, Body::Raft { term: message.term, body }, required);
+            context.send_as_member(
+                address,
+                Body::Raft { term: message.term, body },
+                required,
+                self.core.get_configuration(),
+            );
         }
         self.core.raft.msgs = messages;
 

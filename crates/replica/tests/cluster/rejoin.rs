@@ -1,7 +1,7 @@
 //! Restarts on disks that are current, old or empty.
 
 use coppicedb_replica::{ReplicaConfig, Role};
-use coppicedb_storage::memory::DiskImage;
+use coppicedb_storage::memory::{DiskImage, MemoryDisk};
 use coppicedb_storage::{Storage, StorageConfig};
 
 use crate::harness::{Cluster, GROUP, SECOND};
@@ -91,13 +91,21 @@ fn test_old_disk_does_not_vote_twice_in_a_term() {
     cluster.kill_process(0);
     cluster.start_machine(0);
     cluster.wait_until(|cluster| cluster.network.held_messages.len() == 2);
-    assert_eq!(cluster.get_status(0, GROUP).unwrap().term, cluster.get_status(2, GROUP).unwrap().term);
+    let term = cluster.get_status(0, GROUP).unwrap().term;
+    assert_eq!(cluster.get_status(2, GROUP).unwrap().term, term);
 
     cluster.restore_disk(1, &backup);
     cluster.wait_until(|cluster| cluster.get_status(1, GROUP).unwrap().role != Role::Rejoining);
+    // Machine 2 ignores the first vote, whose generation is superseded. A second one would elect machine 0.
+    cluster.network.hold_filter = Some(|sender, _, text| sender == 1 && text.contains("kind: "));
+    for (sender, to, message) in std::mem::take(&mut cluster.network.held_messages) {
+        cluster.send_message(sender, to, &message);
+    }
+    cluster.run_for(SECOND / 10);
+    let statuses = [0, 2].map(|index| cluster.get_status(index, GROUP).unwrap());
+    assert_eq!(statuses.map(|status| (status.role, status.term)), [(Role::Candidate, term); 2]);
     cluster.release_messages();
     cluster.wait_until(|cluster| cluster.find_leader(GROUP).is_some());
-    assert_eq!([0, 2].map(|index| cluster.get_status(index, GROUP).unwrap().role), [Role::Candidate, Role::Leader]);
 }
 
 #[test]
@@ -240,4 +248,59 @@ fn test_leader_contradicts_marker_that_was_restored_with_the_disk() {
     assert_ne!(cluster.get_status(1, GROUP).unwrap().role, Role::Rejoining);
     cluster.wait_until(|cluster| cluster.get_host(1).get_statistics().finished_rejoin_count == 1);
     cluster.verify_groups();
+}
+
+/// Starts a copy of the data directory of machine `index` without its marker, and returns the original machine's disk.
+fn start_copy(cluster: &mut Cluster, index: usize) -> MemoryDisk {
+    cluster.kill_process(index);
+    let original = cluster.machines[index].disk.copy_machine();
+    cluster.machines[index].disk.reboot();
+    cluster.start_machine(index);
+    cluster.verify_groups();
+    original
+}
+
+fn start_original(cluster: &mut Cluster, index: usize, original: MemoryDisk) {
+    cluster.kill_process(index);
+    cluster.machines[index].disk = original;
+    cluster.start_machine(index);
+    assert_ne!(cluster.get_status(index, GROUP).unwrap().role, Role::Rejoining, "the marker is valid");
+}
+
+#[test]
+fn test_marker_is_void_after_a_copy_of_the_disk_has_run() {
+    // The third voter is either a member during the copy's rejoin, or is added later.
+    for third_index in [2, 3] {
+        let mut cluster = Cluster::with_group(4, ReplicaConfig::default());
+        let original = start_copy(&mut cluster, 1);
+        cluster.network.cut_links.insert((1, third_index));
+        cluster.set_placement(GROUP, vec![0, 1, third_index]);
+        cluster.verify_groups();
+        cluster.network.cut_links.insert((0, third_index));
+        cluster.write_durably(GROUP);
+        cluster.kill_process(0);
+        cluster.kill_process(third_index);
+        start_original(&mut cluster, 1, original);
+        cluster.network.cut_links.clear();
+        cluster.start_machine(third_index);
+        assert_stays_leaderless(&mut cluster);
+        assert_eq!(cluster.get_status(1, GROUP).unwrap().role, Role::Rejoining);
+
+        cluster.start_machine(0);
+        cluster.verify_groups();
+    }
+}
+
+#[test]
+fn test_superseded_disk_is_no_witness() {
+    let mut cluster = create_cluster();
+    let original = start_copy(&mut cluster, 1);
+    let witness = cluster.get_host(1).get_witness(GROUP).unwrap();
+    assert!(cluster.get_host(0).is_confirmed_by(GROUP, witness));
+    cluster.isolate_machine(1);
+    start_original(&mut cluster, 1, original);
+    cluster.run_step();
+    let old_witness = cluster.get_host(1).get_witness(GROUP).unwrap();
+    assert_eq!(old_witness.term, witness.term);
+    assert!(!cluster.get_host(0).is_confirmed_by(GROUP, old_witness));
 }

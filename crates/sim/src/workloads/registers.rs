@@ -74,15 +74,16 @@ impl Registers {
 
     async fn recreate_scratch_table(&self) -> Result<()> {
         let build_put = |table_id| ItemAddress::new(table_id, u64::MAX, 0).build_put(0, 0, None);
-        let mut first_try = None;
+        let mut acknowledged_try = None;
         while self.simulation.is_fault_phase() {
             let table_id = self.simulation.create_table(SCRATCH_TABLE_NAME).await?;
-            if let Some(first_try) = first_try {
-                self.simulation.spawn_check(self.simulation.clone().retry_on_new_table(first_try, build_put(table_id)));
+            if let Some(acknowledged_try) = acknowledged_try {
+                self.simulation
+                    .spawn_check(self.simulation.clone().send_other_try(acknowledged_try, build_put(table_id)));
             }
             self.deleted_table_id.set(self.scratch_table_id.replace(Some(table_id)));
             self.simulation.sleep_randomly(300.0..10e3).await;
-            first_try = self.simulation.send_first_try(build_put(table_id)).await;
+            acknowledged_try = self.simulation.send_one_try(build_put(table_id)).await;
             let (name, call_id) = (SCRATCH_TABLE_NAME.to_owned(), self.simulation.fork_rng().u128(..));
             for request in [CatalogRequest::Describe { name: name.clone() }, CatalogRequest::Delete { name, call_id }] {
                 let expected = (table_id, request.get_call_id().is_some());

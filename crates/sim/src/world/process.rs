@@ -166,6 +166,7 @@ impl Process {
             ("election won", replica.won_election_count),
             ("leader transfer", replica.transfer_count),
             ("snapshot installed", replica.installed_snapshot_count),
+            ("disk superseded by its copy", replica.superseded_count),
             ("rejoin finished", replica.finished_rejoin_count),
             ("redirect", router.redirect_count),
             ("transaction retried", router.transaction_retry_count),

@@ -100,6 +100,15 @@ impl MemoryDisk {
         self.0.lock().image = image.clone();
     }
 
+    /// Returns a machine with a copy of this disk and of its marker.
+    pub fn copy_machine(&self) -> Self {
+        let state = &mut *self.0.lock();
+        let copy = Self::new(state.rng.u64(..));
+        copy.restore_image(&state.image);
+        copy.0.lock().markers.clone_from(&state.markers);
+        copy
+    }
+
     /// Sets the size of the volume. Writes that would exceed it fail.
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.0.lock().capacity_bytes = capacity_bytes;

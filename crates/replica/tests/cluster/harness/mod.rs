@@ -158,7 +158,7 @@ impl Cluster {
         }
     }
 
-    fn send_message(&mut self, sender: usize, to: NodeId, message: &ReplicaMessage) {
+    pub fn send_message(&mut self, sender: usize, to: NodeId, message: &ReplicaMessage) {
         let (network, bytes) = (&mut self.network, encode(message));
         network.trace_hash = xxh3_64_with_seed(&bytes, network.trace_hash ^ self.now.0);
         let receiver = self.machines.iter().position(|machine| machine.node_id == to);
