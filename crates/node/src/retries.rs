@@ -7,8 +7,7 @@
 //! Invariant: a write is routed only after every data group has shown that it has no record of the call.
 
 use crate::node::{CallOrigin, Node};
-use bytes::Bytes;
-use coppicedb_model::TableId;
+use coppicedb_model::{Key, TableId};
 use coppicedb_protocol::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use slab::Slab;
@@ -41,7 +40,7 @@ struct RecreatedTable {
 
 struct GroupListing {
     group_id: GroupId,
-    cursor: Bytes,
+    cursor: Key,
     is_in_flight: bool,
 }
 
@@ -132,7 +131,7 @@ impl Node {
         let Some(table) = self.retries.recreated_tables.get_mut(&table_id) else { return };
         let listings = table.unlisted_groups.get_or_insert_with(|| {
             let group_ids = self.map.iterate_active_data_groups().map(|group| group.id);
-            group_ids.map(|group_id| GroupListing { group_id, cursor: Bytes::new(), is_in_flight: false }).collect()
+            group_ids.map(|group_id| GroupListing { group_id, cursor: Key::EMPTY, is_in_flight: false }).collect()
         });
         let mut requests = Vec::new();
         for listing in listings.iter_mut().filter(|listing| !listing.is_in_flight) {

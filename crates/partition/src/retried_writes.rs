@@ -6,8 +6,7 @@
 //! Invariant: a call is listed for at least that lifetime.
 
 use crate::layout::{METADATA, RecordKind};
-use bytes::Bytes;
-use coppicedb_model::{Direction, KeyRange, TableId};
+use coppicedb_model::{Direction, Key, KeyRange, TableId};
 use coppicedb_protocol::*;
 use std::time::Duration;
 
@@ -20,7 +19,7 @@ pub(crate) struct RetriedWrites {
     first_period: u64,
 }
 
-fn build_period_key(period: u64) -> Bytes {
+fn build_period_key(period: u64) -> Key {
     RecordKind::RetriedWrite.build_key(&period.to_be_bytes())
 }
 
@@ -41,7 +40,7 @@ impl RetriedWrites {
             store.write(Effect::DeleteRange { column: METADATA, range });
         }
         let call = encode(&(TableId::from_key(key), CallFingerprint::from_call_id(call_id)));
-        let key = [build_period_key(elapsed_ms / self.period_ms), call.clone()].concat().into();
+        let key = Key::from_parts(&[&build_period_key(elapsed_ms / self.period_ms), &call]);
         store.write(Effect::Put { column: METADATA, key, value: call });
     }
 
@@ -50,7 +49,7 @@ impl RetriedWrites {
         store: &mut dyn GroupStore,
         elapsed_ms: u64,
         table_ids: &[TableId],
-        cursor: Bytes,
+        cursor: Key,
     ) -> GroupResponse {
         let start = cursor.max(build_period_key(self.compute_first_live_period(elapsed_ms)));
         let range = KeyRange { start, end: build_period_key(u64::MAX) };

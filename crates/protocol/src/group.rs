@@ -163,7 +163,7 @@ pub enum GroupRequest {
     FindWrite { call_id: u128 },
     /// Asks which plain writes to these deleted tables were executed by a retry. `cursor` is empty for the first page.
     /// Answered by `RetriedWrites`.
-    ListRetriedWrites { table_ids: Vec<TableId>, cursor: Bytes },
+    ListRetriedWrites { table_ids: Vec<TableId>, cursor: Key },
     /// States that every data key of the attempt but `keys` is prepared, and that `timestamp` is their highest vote.
     /// Once `keys` are prepared too, later puts need not wait for the attempt's puts. It goes to one group and is never
     /// split. Answered by `Done`.
@@ -218,7 +218,7 @@ pub enum GroupResponse {
     /// `cursor` selects the next page, if there is one.
     RetriedWrites {
         fingerprints: Vec<CallFingerprint>,
-        cursor: Option<Bytes>,
+        cursor: Option<Key>,
     },
 }
 
