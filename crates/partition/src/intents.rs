@@ -14,14 +14,15 @@ use coppicedb_protocol::{Effect, GroupStore, Keys, MonotonicTime, Stamp, Timesta
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use std::collections::{BTreeMap, hash_map::Entry};
-use std::ops::Bound::{Excluded, Included};
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 /// The escrow id of an action that is admitted and has no intent yet. Intents use their ordinals.
 const CANDIDATE_ID: u64 = u64::MAX;
 /// Old intents are saved again once the log has this many more bundles than intents.
 const MAX_EXCESS_BUNDLE_COUNT: usize = 32;
+/// The table of locks shrinks to this spare capacity after a burst, because each scan visits all of it.
+const MIN_LOCK_CAPACITY: usize = 256;
 /// Bounds the evaluations of an ordered put's condition.
 const MAX_ORDERED_PUT_COUNT: usize = 64;
 
@@ -132,7 +133,7 @@ struct ItemLock {
 pub(crate) struct Intents {
     table: IntentTable,
     log: IntentLog,
-    locks: BTreeMap<Key, ItemLock>,
+    locks: FxHashMap<Key, ItemLock>,
     next_ordinal: u64,
     /// Intents below this ordinal may have been prepared in another group, at any earlier time.
     import_ordinal: u64,
@@ -217,9 +218,19 @@ impl Intents {
         self.table.find_intent(attempt, &key).expect("the intent was just added").is_imported = true;
     }
 
-    /// Returns whether `action` commutes with every intent on the locked item `key`, whose value is `current`.
-    pub(crate) fn can_share_item(&mut self, key: &Key, action: &WriteAction, current: Option<&Item>) -> bool {
+    /// Returns whether `action` commutes with every intent on the locked item `key`, which `read_item` reads.
+    pub(crate) fn can_share_item(
+        &mut self,
+        key: &Key,
+        action: &WriteAction,
+        read_item: impl FnOnce() -> Option<Item>,
+    ) -> bool {
         let lock = self.locks.get_mut(key).expect("the caller has checked that the item is locked");
+        if matches!(lock.sharing, Sharing::Exclusive) {
+            return false;
+        }
+        let current = read_item();
+        let current = current.as_ref();
         if matches!(lock.sharing, Sharing::Undetermined) {
             let mut escrow = Box::<Escrow>::default();
             let is_shared = lock.holders.iter().all(|holder| {
@@ -236,13 +247,18 @@ impl Intents {
         is_admitted
     }
 
-    /// Returns whether the put `action` can follow every intent on the locked item `key`, whose value is `current`.
-    pub(crate) fn can_order_put(&self, key: &Key, action: &WriteAction, current: Option<&Item>) -> bool {
+    /// Returns whether the put `action` can follow every intent on the locked item `key`, which `read_item` reads.
+    pub(crate) fn can_order_put(
+        &self,
+        key: &Key,
+        action: &WriteAction,
+        read_item: impl FnOnce() -> Option<Item>,
+    ) -> bool {
         let holders = &self.locks[key].holders;
-        let is_valid = |item| action.evaluate(item).is_ok();
+        let is_valid = |item: Option<&Item>| action.evaluate(item).is_ok();
         holders.len() < MAX_ORDERED_PUT_COUNT
             && holders.iter().all(|holder| holder.is_fully_prepared && holder.staged_item.is_some())
-            && is_valid(current)
+            && is_valid(read_item().as_ref())
             && holders.iter().all(|holder| is_valid(holder.staged_item.as_ref()))
     }
 
@@ -350,6 +366,7 @@ impl Intents {
     /// again, and returns their number.
     pub(crate) fn trim_log(&mut self, store: &mut dyn GroupStore, now: MonotonicTime, max_age: Duration) -> u64 {
         self.log.delete_unpinned_bundles(store);
+        self.locks.shrink_to(2 * self.locks.len() + MIN_LOCK_CAPACITY);
         let mut saved_count = 0;
         if self.log.get_bundle_count() > MAX_EXCESS_BUNDLE_COUNT + self.iter().count() {
             for intent in self.table.0.values_mut().flatten().filter(|intent| now - intent.created_at >= max_age) {
@@ -394,13 +411,14 @@ impl Intents {
     }
 
     /// Returns the first key of the non-empty `range`, in scan order, whose intent can be older than `ordinal`.
+    /// It visits every lock, which costs far less than keeping them in order.
     pub(crate) fn find_locked_key(&self, range: &KeyRange, direction: Direction, ordinal: u64) -> Option<Key> {
         let ordinal = ordinal.max(self.import_ordinal);
-        let locks = self.locks.range::<[u8], _>((Included(&*range.start), Excluded(&*range.end)));
-        let mut keys = locks.filter(|(_, lock)| lock.holders[0].ordinal < ordinal).map(|(key, _)| key.clone());
+        let locks = self.locks.iter().filter(|(key, _)| (&range.start..&range.end).contains(key));
+        let keys = locks.filter(|(_, lock)| lock.holders[0].ordinal < ordinal).map(|(key, _)| key);
         match direction {
-            Direction::Forward => keys.next(),
-            Direction::Backward => keys.next_back(),
+            Direction::Forward => keys.min().cloned(),
+            Direction::Backward => keys.max().cloned(),
         }
     }
 

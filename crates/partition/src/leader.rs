@@ -40,8 +40,6 @@ pub struct PartitionLeader {
     pub(crate) queues: Queues,
     /// Waiters of which one continues in each turn, so that large pages do not delay other requests.
     pub(crate) paused_scans: VecDeque<Ticket>,
-    /// The latest attempts that were released without an intent here. Their prepares may still be on a slower path.
-    pub(crate) released_attempts: VecDeque<Stamp>,
     pub(crate) changes: ChangeTracker,
     pub(crate) retry_records: RetentionLog,
     pub(crate) ledger_records: RetentionLog,
@@ -64,7 +62,6 @@ impl PartitionLeader {
             tree,
             queues: Queues::default(),
             paused_scans: VecDeque::new(),
-            released_attempts: VecDeque::new(),
             changes: ChangeTracker::new(),
             retry_records: RetentionLog::load(context.store, RETRY_RECORDS, config.retry_record_lifetime),
             ledger_records: RetentionLog::load(context.store, LEDGER_RECORDS, config.ledger_lifetime),

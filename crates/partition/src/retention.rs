@@ -126,6 +126,7 @@ pub(crate) struct RetentionLog {
     open_block: BlockSummary,
     open_index_keys: Vec<u8>,
     first_sequence: u64,
+    latest_attempt_time: Timestamp,
     next_expiry_ms: u64,
     unswept_shard_count: usize,
 }
@@ -155,6 +156,7 @@ impl RetentionLog {
             open_block: BlockSummary::default(),
             open_index_keys: Vec::new(),
             first_sequence: 0,
+            latest_attempt_time: Timestamp::default(),
             next_expiry_ms: 0,
             unswept_shard_count: 0,
         };
@@ -168,6 +170,7 @@ impl RetentionLog {
                 shard_entries[index_key as usize % SHARD_COUNT].push((index_key, sequence));
             }
             log.open_block.end_sequence = block.end_sequence;
+            log.latest_attempt_time = log.latest_attempt_time.max(block.floor);
             log.blocks.push_back(block);
             true
         });
@@ -188,6 +191,11 @@ impl RetentionLog {
         (self.shards.iter().map(FxHashMap::len).sum(), slot_count * (size_of::<(u64, u64)>() + 1))
     }
 
+    /// No fence or token names a later attempt, so a lookup for one can be skipped.
+    pub(crate) fn get_latest_attempt_time(&self) -> Timestamp {
+        self.latest_attempt_time
+    }
+
     fn get_range_from(&self, sequence: u64) -> KeyRange {
         KeyRange { start: encode_sequence(sequence), end: KeyRange::ALL.end }
     }
@@ -203,6 +211,7 @@ impl RetentionLog {
         self.open_block.end_sequence += 1;
         self.open_block.expiry_ms = self.open_block.expiry_ms.max(header.expiry_ms);
         self.open_block.floor = self.open_block.floor.max(content.get_floor());
+        self.latest_attempt_time = self.latest_attempt_time.max(self.open_block.floor);
     }
 
     fn close_block(&mut self, store: &mut dyn GroupStore) {
@@ -237,7 +246,20 @@ impl RetentionLog {
     }
 
     pub(crate) fn find_record(&self, store: &mut dyn GroupStore, id: RecordId) -> Option<Retained> {
-        self.read_latest_record(store, id, &mut Vec::new()).map(|(_, content)| content.clone())
+        let (range, mut record) = (self.get_range_from(self.find_sequence(id)?), None);
+        store.scan(self.column, &range, Direction::Forward, &mut |_, value| {
+            record = iterate_stored::<Record>(value).filter(|(header, _)| header.id == id).last();
+            false
+        });
+        record.map(|(_, content)| content)
+    }
+
+    /// Returns the sequence number of the latest record whose index key is that of `id`.
+    fn find_sequence(&self, id: RecordId) -> Option<u64> {
+        let index_key = id.get_index_key();
+        let sequence = self.shards[index_key as usize % SHARD_COUNT].get(&index_key).copied();
+        // A bundle stays in the store until its last record has expired.
+        sequence.filter(|sequence| *sequence >= self.first_sequence)
     }
 
     /// `bundle` holds the numbered records that the previous call read, if any.
@@ -247,10 +269,7 @@ impl RetentionLog {
         id: RecordId,
         bundle: &'b mut Vec<(u64, Record)>,
     ) -> Option<&'b Record> {
-        let index_key = id.get_index_key();
-        let sequence = self.shards[index_key as usize % SHARD_COUNT].get(&index_key).copied();
-        // A bundle stays in the store until its last record has expired.
-        let sequence = sequence.filter(|sequence| *sequence >= self.first_sequence)?;
+        let sequence = self.find_sequence(id)?;
         let find_index = |bundle: &[(u64, Record)]| bundle.binary_search_by_key(&sequence, |entry| entry.0).ok();
         if find_index(bundle).is_none() {
             store.scan(self.column, &self.get_range_from(sequence), Direction::Forward, &mut |key, value| {

@@ -27,10 +27,7 @@ impl PartitionLeader {
         let ledger_key = prepare.ledger_write.as_ref().map(|_| &prepare.ledger_key);
         let keys = || prepare.writes.iter().map(|write| &write.key).chain(ledger_key);
         self.check_ownership(context, keys(), Purpose::Access)?;
-        if prepare.attempt.time <= self.state.get_attempt_floor()
-            || self.released_attempts.contains(&prepare.attempt)
-            || self.is_fenced(context.store, prepare.attempt)
-        {
+        if prepare.attempt.time <= self.state.get_attempt_floor() || self.is_fenced(context.store, prepare.attempt) {
             return Ok(CONFLICT);
         }
         if let Some(vote) = self.check_token(context.store, prepare) {
@@ -64,7 +61,8 @@ impl PartitionLeader {
     }
 
     pub(super) fn is_fenced(&self, store: &mut dyn GroupStore, attempt: Stamp) -> bool {
-        self.retry_records.find_record(store, RecordId::from_attempt(attempt)).is_some()
+        attempt.time <= self.retry_records.get_latest_attempt_time()
+            && self.retry_records.find_record(store, RecordId::from_attempt(attempt)).is_some()
     }
 
     /// Returns the vote of a ledger write whose token is used, or whose call has a later try.
@@ -108,9 +106,7 @@ impl PartitionLeader {
 
     fn can_join_holders(&mut self, store: &mut dyn GroupStore, write: &ItemWrite) -> bool {
         match write.action.kind {
-            WriteKind::Put(_) => {
-                self.intents.can_order_put(&write.key, &write.action, read_item(store, &write.key).as_ref())
-            }
+            WriteKind::Put(_) => self.intents.can_order_put(&write.key, &write.action, || read_item(store, &write.key)),
             _ => self.can_share_item(store, write),
         }
     }

@@ -15,8 +15,6 @@ use std::collections::BTreeMap;
 
 /// An intent that blocks a request is recovered at this fraction of the usual delay.
 const BLOCKING_DELAY_DIVISOR: u32 = 4;
-/// The prepare of an attempt that is forgotten leaves an intent, which recovery releases.
-const MAX_RELEASED_ATTEMPT_COUNT: usize = 64;
 
 impl PartitionLeader {
     pub(super) fn try_commit(
@@ -77,9 +75,11 @@ impl PartitionLeader {
 
     pub(super) fn try_release(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, keys: &Keys) -> TryResult {
         self.try_withdraw(context, attempt, keys)?;
-        if keys.iter().any(|key| self.intents.get_intent(attempt, key).is_none()) {
-            self.released_attempts.truncate(MAX_RELEASED_ATTEMPT_COUNT - 1);
-            self.released_attempts.push_front(attempt);
+        // The prepare can be on a slower path than its release, and its intents would then wait for recovery.
+        if let Some(key) = keys.iter().find(|key| self.intents.get_intent(attempt, key).is_none())
+            && !self.is_fenced(context.store, attempt)
+        {
+            self.fence_attempt(context, attempt, key);
         }
         self.intents.release_markers(attempt);
         for key in keys {

@@ -20,7 +20,7 @@ impl PartitionLeader {
     pub(super) fn can_share_item(&mut self, store: &mut dyn GroupStore, write: &ItemWrite) -> bool {
         self.config.conflict_rule.shares_commuting_updates
             && matches!(write.action.kind, WriteKind::Update(_) | WriteKind::Check)
-            && self.intents.can_share_item(&write.key, &write.action, read_item(store, &write.key).as_ref())
+            && self.intents.can_share_item(&write.key, &write.action, || read_item(store, &write.key))
     }
 
     pub(crate) fn find_write_result(&self, store: &mut dyn GroupStore, call_id: u128) -> Option<WriteResult> {
