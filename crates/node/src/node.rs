@@ -5,7 +5,7 @@
 //! storage has failed.
 
 use crate::control::AGENT_RECORD_KEY;
-use crate::frame::{Header, Message};
+use crate::frame::{Header, Message, get_background_delay};
 use crate::groups::{GroupContext, LeadershipId, LedGroups};
 use crate::peers::{Peers, RouterTransport};
 use crate::reception::{Relay, Sender};
@@ -354,6 +354,12 @@ impl Node {
             }
             LeaderOutput::Wound(attempt) => {
                 self.peers.send_message(&self.map, attempt.node_id, Message::Router(RouterMessage::Wound(attempt)));
+            }
+            LeaderOutput::AwaitCommit(attempt) => {
+                if attempt.node_id != self.get_node_id() && !get_background_delay(&self.map).is_zero() {
+                    let message = Message::Router(RouterMessage::AwaitCommit(attempt));
+                    self.peers.send_message(&self.map, attempt.node_id, message);
+                }
             }
             LeaderOutput::AskVotes { attempt, keys } => {
                 let message = RouterMessage::AskVotes { group_id: id.group_id, attempt, keys };

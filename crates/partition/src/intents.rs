@@ -111,6 +111,8 @@ pub(crate) struct Holder {
     staged_item: Option<Item>,
     /// Every data key of its transaction is prepared, and the clock has passed their votes.
     is_fully_prepared: bool,
+    /// Its coordinator was told that a request waits. If so, that also holds for all earlier holders.
+    is_awaited: bool,
 }
 
 /// Whether the holders of an item admit others. It is worked out when a second action arrives.
@@ -174,6 +176,7 @@ impl Intents {
                 ordinal,
                 staged_item,
                 is_fully_prepared: false,
+                is_awaited: false,
             });
             if intent.record.state.has_staged_item() {
                 lock.sharing = Sharing::Exclusive;
@@ -398,6 +401,15 @@ impl Intents {
     pub(crate) fn iter_younger_holders(&mut self, key: &[u8], priority: Stamp) -> impl Iterator<Item = &mut Holder> {
         let holders = self.locks.get_mut(key).into_iter().flat_map(|lock| &mut lock.holders);
         holders.filter(move |holder| holder.priority > priority)
+    }
+
+    /// Records that a request waits for `key`, and passes the holders for which that is new to `notify`.
+    pub(crate) fn await_holders(&mut self, key: &Key, mut notify: impl FnMut(Stamp)) {
+        let holders = self.locks.get_mut(key).into_iter().flat_map(|lock| lock.holders.iter_mut().rev());
+        for holder in holders.take_while(|holder| !holder.is_awaited) {
+            holder.is_awaited = true;
+            notify(holder.attempt);
+        }
     }
 
     /// Intents that are added from now on have this ordinal or a higher one.

@@ -177,11 +177,6 @@ impl GroupRequest {
         matches!(self, Self::Write { .. } | Self::Prepare(_))
     }
 
-    /// Returns whether the request commits a ledger key, for which neither a client nor an item waits.
-    pub fn is_ledger_commit(&self) -> bool {
-        matches!(self, Self::Commit { keys, .. } if keys.iter().all(|key| TableId::from_key(key) == TableId::LEDGER))
-    }
-
     /// Returns whether the request only reads items, so that a witness can confirm the leadership for it.
     pub fn is_item_read(&self) -> bool {
         matches!(self, Self::Read { .. } | Self::Validate { .. } | Self::Scan(_))

@@ -82,6 +82,8 @@ pub struct PartitionCounters {
     pub marker_release_count: u64,
     /// Intents whose coordinator was told that they block an older transaction.
     pub wound_count: u64,
+    /// Intents whose coordinator was told that a request waits for their commit.
+    pub awaited_intent_count: u64,
     /// Intents and plain writes that shared an item with other intents.
     pub shared_write_count: u64,
     /// Writes that were answered from a retry record.

@@ -24,6 +24,8 @@ pub enum LeaderOutput {
     Recover { attempt: Stamp, ledger_key: Key, keys: Keys },
     /// Tells the coordinator of an attempt that its intent blocks an older transaction.
     Wound(Stamp),
+    /// Tells the coordinator of an attempt that a request waits for its intent, so that it does not delay the commit.
+    AwaitCommit(Stamp),
     /// Asks the coordinator of an attempt, whose prepare of `keys` is queued, for [`GroupRequest::OtherVotes`].
     AskVotes { attempt: Stamp, keys: Keys },
     /// Adds a route to the node's cache, from where it spreads.

@@ -73,6 +73,9 @@ pub enum RouterMessage {
     ReleaseMarkers(GroupId, Stamp),
     /// Asks an attempt's coordinator to send [`GroupRequest::OtherVotes`] for `keys` to the group.
     AskVotes { group_id: GroupId, attempt: Stamp, keys: Keys },
+    /// Tells an attempt's coordinator that a request at the sender waits for the commit, which otherwise waits for
+    /// other traffic.
+    AwaitCommit(Stamp),
 }
 
 /// What became of a request that was passed to [`Transport::send_request`].
@@ -101,6 +104,9 @@ pub trait Transport {
 
     /// Sends `message` to the router of a node, which may be the local one.
     fn send_message(&mut self, node_id: NodeId, message: RouterMessage);
+
+    /// Makes the messages for `node_id` that wait for other traffic leave now. Commits are among them.
+    fn flush_messages(&mut self, node_id: NodeId);
 
     /// Returns the leader that the local replica of the group follows or is.
     fn get_local_leader(&self, group_id: GroupId) -> Option<NodeId>;

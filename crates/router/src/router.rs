@@ -42,6 +42,8 @@ struct Slot {
     /// The client's token. It is unused once the operation is a resolution.
     token: u64,
     redirect_count: u32,
+    /// The nodes at which a request waits for the commit of this transaction.
+    awaiting_node_ids: SmallVec<[NodeId; 2]>,
 }
 
 /// Executes client requests, and calls of the node's other components, against the leaders of replica groups.
@@ -60,6 +62,8 @@ pub struct Router {
     attempt_checks: VecDeque<AttemptCheck>,
     /// The expiry, slot and phase of each wait for votes, in expiry order.
     vote_timeouts: VecDeque<(MonotonicTime, usize, u64)>,
+    /// The nodes that await a commit which [`Self::run_calls`] is about to send.
+    pending_flushes: Vec<NodeId>,
     counters: RouterCounters,
     output: RouterOutput,
 }
@@ -79,6 +83,7 @@ impl Router {
             coordinators: FxHashMap::default(),
             attempt_checks: VecDeque::new(),
             vote_timeouts: VecDeque::new(),
+            pending_flushes: Vec::new(),
             counters: RouterCounters::default(),
             output: RouterOutput::default(),
         }
@@ -258,6 +263,12 @@ impl Router {
                     coordinator.handle_vote_query(step, group_id, keys);
                 });
             }
+            RouterMessage::AwaitCommit(attempt) => {
+                return match self.coordinators.get(&attempt) {
+                    Some(&index) => self.slots[index].awaiting_node_ids.push(sender),
+                    None => context.transport.flush_messages(sender),
+                };
+            }
             // The node passes it to the group's leader.
             RouterMessage::ReleaseMarkers(..) => None,
         };
@@ -413,7 +424,7 @@ impl Router {
         step.start_phase();
         let operation = start(&mut step);
         self.coordinators.extend(operation.get_running_attempt().map(|attempt| (attempt, step.index)));
-        self.slots.insert(Slot { operation, phase, token, redirect_count: 0 });
+        self.slots.insert(Slot { operation, phase, token, redirect_count: 0, awaiting_node_ids: SmallVec::new() });
     }
 
     /// Runs `handler` on the operation at `index`, if it is still in `phase`.
@@ -453,6 +464,7 @@ impl Router {
             }
             Transition::Commit(timestamp, resolution) => {
                 slot.operation = Operation::Resolution(resolution);
+                self.pending_flushes.extend(slot.awaiting_node_ids.drain(..));
                 let response = ClientResponse::Transaction(TransactionResult::Committed(timestamp));
                 self.respond(token, Ok(response), redirect_count);
             }
@@ -491,9 +503,10 @@ impl Router {
                     self.calls.remove_call(call_index);
                 }
                 Some((call_index, _)) => self.calls.send_call(context, call_index),
-                None => return,
+                None => break,
             }
         }
+        self.pending_flushes.drain(..).for_each(|node_id| context.transport.flush_messages(node_id));
     }
 
     fn deliver_completion(&mut self, context: &mut RouterContext<'_>, completion: Completion) {

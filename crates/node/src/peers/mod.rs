@@ -317,7 +317,8 @@ impl Transport for RouterTransport<'_> {
         }
         let witness = if request.is_item_read() { self.host.get_witness(group_id) } else { None };
         let mut delivery = Delivery::Unaddressable;
-        let max_delay = if request.is_ledger_commit() { get_background_delay(self.map) } else { Duration::ZERO };
+        let is_commit = matches!(request, GroupRequest::Commit { .. });
+        let max_delay = if is_commit { get_background_delay(self.map) } else { Duration::ZERO };
         self.peers.append_message(self.map, node_id, Path::Current, max_delay, |reading| {
             // A late catalog change could delete a table that was created after its timeout.
             let deadline = match request.is_client_write() || group_id == GroupId::CONTROLLER {
@@ -332,6 +333,10 @@ impl Transport for RouterTransport<'_> {
 
     fn send_message(&mut self, node_id: NodeId, message: RouterMessage) {
         self.peers.send_message(self.map, node_id, Message::Router(message));
+    }
+
+    fn flush_messages(&mut self, node_id: NodeId) {
+        self.peers.expedite_frame(node_id);
     }
 
     fn get_local_leader(&self, group_id: GroupId) -> Option<NodeId> {

@@ -47,11 +47,7 @@ impl Peers {
     pub fn flush_frames(&mut self, map: &ClusterMap, header: Header, frames: &mut Vec<(PeerAddress, Vec<u8>)>) {
         while let Some(&(_, node_id)) = self.flush_timers.first().filter(|timer| timer.0 <= self.now) {
             self.flush_timers.pop_first();
-            let peer = self.peers.get_mut(&node_id).filter(|peer| !peer.frame.is_urgent);
-            if let Some(peer) = peer.filter(|peer| !peer.frame.bytes.is_empty()) {
-                peer.frame.is_urgent = true;
-                self.pending_node_ids.push(node_id);
-            }
+            self.expedite_frame(node_id);
         }
         let is_batch_due = !self.pending_node_ids.is_empty() && self.batching.start_batch(map.nodes.len(), self.now);
         let uses_grid = is_batch_due && self.should_use_grid(map);
@@ -67,6 +63,15 @@ impl Peers {
         self.close_frames(|_, _, frame| (is_batch_due || frame.has_replica_message).then_some(frame.path));
         self.counters.holding_turn_count += u64::from(!self.pending_node_ids.is_empty());
         self.write_frames(map, header, frames);
+    }
+
+    /// Makes the open frame for `node_id`, if there is one, leave with the next batch.
+    pub(super) fn expedite_frame(&mut self, node_id: NodeId) {
+        let frame = self.peers.get_mut(&node_id).map(|peer| &mut peer.frame);
+        if let Some(frame) = frame.filter(|frame| !frame.is_urgent && !frame.bytes.is_empty()) {
+            frame.is_urgent = true;
+            self.pending_node_ids.push(node_id);
+        }
     }
 
     /// Returns the time at which a frame that waits for more messages must leave.

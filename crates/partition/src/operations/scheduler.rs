@@ -45,6 +45,10 @@ impl PartitionLeader {
         let Obstacle::Items(keys) = obstacle else { return self.queues.leave_queues(ticket) };
         let mut has_joined = false;
         for key in keys {
+            self.intents.await_holders(&key, |attempt| {
+                context.counters.awaited_intent_count += 1;
+                context.outputs.push((Barrier::default(), LeaderOutput::AwaitCommit(attempt)));
+            });
             let is_full = self.queues.get_queue_length(&key) >= self.config.max_queue_length;
             if self.queues.join_queue(ticket, key) {
                 has_joined = true;

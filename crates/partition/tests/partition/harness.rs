@@ -30,6 +30,7 @@ pub struct Cluster {
     pub recoveries: Vec<Stamp>,
     pub wounds: Vec<Stamp>,
     pub vote_queries: Vec<Stamp>,
+    pub awaited_commits: Vec<Stamp>,
     /// Calls that are not delivered yet: source, call id, destination and request.
     pub calls: VecDeque<(GroupId, u64, GroupId, GroupRequest)>,
     config: PartitionConfig,
@@ -108,6 +109,7 @@ impl Cluster {
             recoveries: Vec::new(),
             wounds: Vec::new(),
             vote_queries: Vec::new(),
+            awaited_commits: Vec::new(),
             calls: VecDeque::new(),
             config,
             replies: BTreeMap::new(),
@@ -149,6 +151,7 @@ impl Cluster {
                 }
                 LeaderOutput::Recover { attempt, .. } => self.recoveries.push(attempt),
                 LeaderOutput::Wound(attempt) => self.wounds.push(attempt),
+                LeaderOutput::AwaitCommit(attempt) => self.awaited_commits.push(attempt),
                 LeaderOutput::AskVotes { attempt, .. } => self.vote_queries.push(attempt),
                 LeaderOutput::PublishRoute(route) => {
                     self.routes.0.replace_range(route.range, (route.group_id, route.generation))

@@ -129,3 +129,18 @@ fn test_fail_fast_rule_refuses_locked_and_older_prepares() {
     let ticket = cluster.submit_prepare(older, create_add(&key, 1));
     assert_eq!(cluster.take_vote(ticket), Some(Vote::Conflict));
 }
+
+#[test]
+fn test_each_holder_that_blocks_a_request_is_awaited_once() {
+    let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+    let holder = cluster.prepare_write(create_put(&key, 0));
+    assert_eq!(cluster.awaited_commits, []);
+    let attempts = [(); 2].map(|()| cluster.issue_stamp());
+    for attempt in attempts {
+        cluster.submit_prepare(attempt, create_put(&key, 1));
+    }
+    assert_eq!(cluster.awaited_commits, [holder]);
+    cluster.commit_key(holder, &key);
+    cluster.commit_key(attempts[0], &key);
+    assert_eq!(cluster.awaited_commits, [holder, attempts[0]]);
+}

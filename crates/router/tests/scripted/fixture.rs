@@ -26,6 +26,8 @@ pub struct SentRequest {
 pub struct RecordingTransport {
     pub requests: Vec<SentRequest>,
     pub messages: Vec<(NodeId, RouterMessage)>,
+    /// The node of each flush, with the number of unanswered requests at that time.
+    pub flushes: Vec<(NodeId, usize)>,
     pub lacks_clock_readings: bool,
 }
 
@@ -44,6 +46,10 @@ impl Transport for RecordingTransport {
 
     fn send_message(&mut self, node_id: NodeId, message: RouterMessage) {
         self.messages.push((node_id, message));
+    }
+
+    fn flush_messages(&mut self, node_id: NodeId) {
+        self.flushes.push((node_id, self.requests.len()));
     }
 
     fn get_local_leader(&self, _: GroupId) -> Option<NodeId> {

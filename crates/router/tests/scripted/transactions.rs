@@ -243,3 +243,16 @@ fn test_vote_query_is_answered_once_every_other_data_key_is_prepared() {
     fixture.answer_prepare(1, YES);
     assert_eq!(fixture.take_request(2).request, GroupRequest::OtherVotes { attempt, keys, timestamp: Timestamp(10) });
 }
+
+#[test]
+fn test_awaited_commit_is_flushed_once_it_is_sent() {
+    let mut fixture = start_transaction(1);
+    let attempt = fixture.answer_prepare(1, YES).attempt;
+    deliver_message(&mut fixture, RouterMessage::AwaitCommit(attempt));
+    fixture.answer_prepare(LEDGER_GROUP, YES);
+    assert_eq!(fixture.transport.flushes, []);
+    fixture.answer_prepare(2, YES);
+    assert_eq!(fixture.transport.flushes.pop(), Some((NodeId(2), 2)));
+    deliver_message(&mut fixture, RouterMessage::AwaitCommit(attempt));
+    assert_eq!(fixture.transport.flushes, [(NodeId(2), 2)]);
+}

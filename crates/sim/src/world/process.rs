@@ -159,6 +159,7 @@ impl Process {
             ("put ordered behind another", partition.ordered_put_count),
             ("put superseded", partition.superseded_put_count),
             ("markers released by a message", partition.marker_release_count),
+            ("commit awaited", partition.awaited_intent_count),
             ("holder wounded", partition.wound_count),
             ("item shared in escrow", partition.shared_write_count),
             ("write answered from its retry record", partition.repeated_write_count),
