@@ -36,7 +36,8 @@ CONFIRMATION_SECONDS = 1.0
 class Observation:
     seconds: float
     is_over_limit: bool
-    is_uneven: bool
+    imbalance: float
+    """The highest load that a node leads, as a multiple of the mean."""
 
 
 def is_over_limit(leaf: Summary, traffic: str) -> bool:
@@ -52,7 +53,7 @@ def observe_cluster(cluster: Cluster, table_name: str, options: argparse.Namespa
     # Rates lag, and a leaf splits as soon as they show its heat. Until they show the offered load, it counts as hot.
     is_lagging = sum(leaf["write_rate"] + leaf["read_rate"] for leaf in leaves) < options.rate
     has_hot_leaf = is_lagging or any(is_over_limit(leaf, options.traffic) for leaf in leaves)
-    return Observation(time.time() - start_time, has_hot_leaf, max(loads) > 1.5 * sum(loads) / len(loads))
+    return Observation(time.time() - start_time, has_hot_leaf, max(loads) * len(loads) / max(sum(loads), 1))
 
 
 def find_longest_period(states: list[tuple[float, bool]], starts_at_zero: bool) -> float:
@@ -104,11 +105,12 @@ def measure_run(options: argparse.Namespace) -> Summary:
         summary = cluster.finish_bench(bench)
         peak_rate = round(cluster.measure_peak_rate(256, table_name)) if traffic == "steady" else None
     split_seconds = find_longest_period([(entry.seconds, entry.is_over_limit) for entry in observations], is_step)
-    spread_seconds = find_longest_period([(entry.seconds, entry.is_uneven) for entry in observations], is_step)
+    spread_seconds = find_longest_period([(entry.seconds, entry.imbalance > 1.5) for entry in observations], is_step)
     step, leaves = summary["steps"][0], select_leaves(tree)
     return {
         "over_limit_seconds": split_seconds,
         "uneven_seconds": spread_seconds,
+        "imbalance_by_second": list({int(entry.seconds): round(entry.imbalance, 2) for entry in observations}.values()),
         "leaf_counts": [first_leaf_count, len(leaves)],
         "range_leaf_count": sum(leaf["kind"] == "range" for leaf in leaves),
         "leaves_by_migration_count": count_migrations(tree),
