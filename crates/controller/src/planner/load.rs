@@ -8,23 +8,30 @@ use coppicedb_protocol::*;
 use rustc_hash::FxHashMap;
 use std::{cmp::Reverse, time::Duration};
 
-/// The cost of a write on a follower, where it is 1 on the leader.
-const FOLLOWER_WRITE_COST: f64 = 0.4;
-/// A node is hot above the mean by this fraction of the mean, and by at least `MIN_EXCESS_FRACTION` of a leaf's limit.
-const HOT_FRACTION: f64 = 0.1;
-const MIN_EXCESS_FRACTION: f64 = 0.4;
+/// The weight of a write on a follower, where it is 1 on the leader. It is half of the CPU cost, or a node that follows
+/// little would be left to lead twice the mean. See `journal/240-thresholds-of-the-balancer.md`.
+const FOLLOWER_WRITE_COST: f64 = 0.2;
+/// A node is hot above the mean by this fraction of the mean led load, and by more than the noise of a measured rate.
+const HOT_FRACTION: f64 = 0.06;
+/// The noise of a rate, as a multiple of its square root.
+const NOISE_FACTOR: f64 = 3.0;
+/// A load below this fraction of a leaf's write limit is light. It also bounds the noise.
+const LIGHT_LOAD_FRACTION: f64 = 0.4;
 /// A very hot node keeps one share of its load and gives one to each of this many destinations.
 const MAX_DESTINATION_COUNT: usize = 7;
 /// The coolest nodes that are compared for one move.
 const CANDIDATE_COUNT: usize = 8;
-/// Reports are not simultaneous, so a change of the total load looks like an imbalance for a moment. A node must stay
-/// hot for the short time if it is above 1.5 times the mean, and for the long time otherwise.
-const CONFIRMATION_TIMES: (Duration, Duration) = (Duration::from_millis(600), Duration::from_millis(1_500));
+/// Reports are not simultaneous, so a change of the total load looks like an imbalance for up to this long.
+const MIN_HOT_TIME: Duration = Duration::from_millis(600);
+/// The smallest excess of a hot node must last this long. One that is twice as large must last half as long.
+const CONFIRMATION_SECONDS: f64 = 7.0;
 /// A node without a leaf above this fraction of the limit must copy many bytes for each unit of load. It must stay hot
 /// for one more second for each `PAYBACK_BYTES` of them, up to the maximum, or noise would keep it copying.
 const HOT_LEAF_FRACTION: f64 = 0.3;
-const PAYBACK_BYTES: f64 = 16_384.0;
+const PAYBACK_BYTES: f64 = (8 << 20) as f64;
 const MAX_PAYBACK_SECONDS: f64 = 60.0;
+/// A light excess is not moved if its payback takes longer.
+const MAX_LIGHT_PAYBACK_SECONDS: f64 = 20.0;
 /// Rates cover about a second, so they show the result of a migration this long after it.
 const SETTLING_TIME: Duration = Duration::from_millis(1_200);
 /// A long migration delays the next move of a node by at most this much.
@@ -32,12 +39,20 @@ const MAX_SETTLING_TIME: Duration = Duration::from_secs(4);
 /// The size of one move of bytes, and the excess that a group needs for it, in leaves of the default size limit.
 const LEAVES_PER_BYTE_MOVE: u64 = 4;
 
-/// Chooses migrations. It remembers only when each node became hot and when it was last in a move.
+/// Chooses migrations. It remembers only how long each node has been hot and when it was last in a move.
 #[derive(Debug, Default)]
 pub struct LoadBalancer {
-    hot_since: FxHashMap<NodeId, MonotonicTime>,
+    planned_at: MonotonicTime,
+    hot_periods: FxHashMap<NodeId, HotPeriod>,
     /// The time of the node's last move, and the time from which its reports show the result.
     settling: FxHashMap<NodeId, (MonotonicTime, MonotonicTime)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct HotPeriod {
+    started_at: MonotonicTime,
+    /// The integral over seconds of the node's load above the mean, since it was last evaluated for a move.
+    excess_sum: f64,
 }
 
 struct Group<'a> {
@@ -54,6 +69,8 @@ struct Group<'a> {
 struct Node {
     id: NodeId,
     load: f64,
+    /// `load` without the cost of following.
+    led_load: f64,
     led_groups: Vec<usize>,
     is_available: bool,
 }
@@ -65,6 +82,8 @@ struct Round<'a> {
     mean_load: f64,
     /// The mean without the cost on followers.
     mean_led_load: f64,
+    light_load: f64,
+    /// A smaller excess can be noise.
     min_excess: f64,
     hot_load: f64,
     commands: Vec<(GroupId, GroupCommand)>,
@@ -74,7 +93,7 @@ struct Round<'a> {
 impl LoadBalancer {
     /// Returns whether the next decision waits for a report of this node.
     pub fn is_awaiting_report(&self, node_id: NodeId) -> bool {
-        self.hot_since.contains_key(&node_id) || self.settling.contains_key(&node_id)
+        self.hot_periods.contains_key(&node_id) || self.settling.contains_key(&node_id)
     }
 
     /// Returns the commands to send now, each with its source group.
@@ -110,19 +129,25 @@ impl LoadBalancer {
         };
         let mut cool_nodes: Vec<usize> = other_nodes.iter().copied().filter(is_destination).collect();
 
-        let previous_hot_since = std::mem::take(&mut self.hot_since);
+        let previous_periods = std::mem::take(&mut self.hot_periods);
+        let planned_at = std::mem::replace(&mut self.planned_at, now);
         for &source in hot_nodes {
-            let node = &round.nodes[source];
-            let hot_since = previous_hot_since.get(&node.id).copied().unwrap_or(now);
-            self.hot_since.insert(node.id, hot_since);
-            let delay = if node.load > 1.5 * round.mean_load { CONFIRMATION_TIMES.0 } else { CONFIRMATION_TIMES.1 };
-            let payback_time = round.compute_payback_time(map, source);
-            if node.is_available && now - hot_since >= delay + payback_time {
-                if payback_time > delay {
-                    self.hot_since.insert(node.id, now);
+            let Some(payback_time) = round.compute_payback_time(map, source) else { continue };
+            let Node { id, load, is_available, .. } = round.nodes[source];
+            let mut period =
+                previous_periods.get(&id).copied().unwrap_or(HotPeriod { started_at: now, excess_sum: 0.0 });
+            period.excess_sum += (load - round.mean_load) * (now - planned_at.max(period.started_at)).as_secs_f64();
+            if is_available
+                && now - period.started_at >= MIN_HOT_TIME + payback_time
+                && period.excess_sum >= CONFIRMATION_SECONDS * (round.hot_load - round.mean_load)
+            {
+                period.excess_sum = 0.0;
+                if payback_time > MIN_HOT_TIME {
+                    period.started_at = now;
                 }
                 round.offload_node(source, &mut cool_nodes);
             }
+            self.hot_periods.insert(id, period);
         }
         round.balance_bytes(map, observations);
 
@@ -157,19 +182,22 @@ impl<'a> Round<'a> {
                 && record.members.iter().all(|&node_id| !observations.get_disk(node_id).is_nearly_full());
             let (summary, load) = (&observation.load, observation.load.get_load());
             nodes[leader].load += load;
+            nodes[leader].led_load += load;
             nodes[leader].led_groups.push(groups.len());
             members[1..].iter().for_each(|&member| nodes[member].load += FOLLOWER_WRITE_COST * summary.write_rate);
             groups.push(Group { id: record.id, members, summary, load, can_receive });
         }
         let mean_load = nodes.iter().map(|node| node.load).sum::<f64>() / nodes.len().max(1) as f64;
         let mean_led_load = groups.iter().map(|group| group.load).sum::<f64>() / nodes.len().max(1) as f64;
-        let min_excess = MIN_EXCESS_FRACTION * f64::from(map.settings.split_limits.write_rate);
-        let hot_load = mean_load + min_excess.max(HOT_FRACTION * mean_load);
+        let light_load = LIGHT_LOAD_FRACTION * f64::from(map.settings.split_limits.write_rate);
+        let min_excess = light_load.min(NOISE_FACTOR * mean_led_load.sqrt());
+        let hot_load = mean_load + min_excess.max(HOT_FRACTION * mean_led_load);
         Self {
             nodes,
             groups,
             mean_load,
             mean_led_load,
+            light_load,
             min_excess,
             hot_load,
             commands: Vec::new(),
@@ -177,15 +205,22 @@ impl<'a> Round<'a> {
         }
     }
 
-    fn compute_payback_time(&self, map: &ClusterMap, node: usize) -> Duration {
-        let summaries = || self.nodes[node].led_groups.iter().map(|&group| self.groups[group].summary);
-        let hot_leaf_load = HOT_LEAF_FRACTION * f64::from(map.settings.split_limits.write_rate);
-        if summaries().any(|summary| summary.max_leaf_load >= hot_leaf_load) {
-            return Duration::ZERO;
-        }
+    /// Returns how long a hot node waits because of the bytes that it would copy, or `None` if no move is worth them.
+    fn compute_payback_time(&self, map: &ClusterMap, node: usize) -> Option<Duration> {
+        let Node { load, led_load, led_groups, .. } = &self.nodes[node];
+        let summaries = || led_groups.iter().map(|&group| self.groups[group].summary);
         let size_bytes: u64 = summaries().map(|summary| summary.size_bytes).sum();
-        let load: f64 = summaries().map(GroupLoad::get_load).sum();
-        Duration::from_secs_f64((size_bytes as f64 / load.max(1.0) / PAYBACK_BYTES).min(MAX_PAYBACK_SECONDS))
+        let excess = load - self.mean_load;
+        let seconds = size_bytes as f64 * (excess / led_load.max(1.0)).clamp(0.0, 1.0) / PAYBACK_BYTES;
+        let hot_leaf_load = HOT_LEAF_FRACTION * f64::from(map.settings.split_limits.write_rate);
+        if excess < self.light_load {
+            let is_useful = *led_load >= self.light_load && seconds <= MAX_LIGHT_PAYBACK_SECONDS;
+            is_useful.then(|| Duration::from_secs_f64(seconds))
+        } else if summaries().any(|summary| summary.max_leaf_load >= hot_leaf_load) {
+            Some(Duration::ZERO)
+        } else {
+            Some(Duration::from_secs_f64(seconds.min(MAX_PAYBACK_SECONDS)))
+        }
     }
 
     /// Returns the change of each node's load for one unit of load that moves between the groups.
@@ -212,6 +247,7 @@ impl<'a> Round<'a> {
         for (group, change) in [(source, -load), (destination, load)] {
             let leader = self.groups[group].members[0];
             self.groups[group].load += change;
+            self.nodes[leader].led_load += change;
             self.nodes[leader].is_available = false;
             self.moved_nodes.push(leader);
         }
@@ -230,9 +266,8 @@ impl<'a> Round<'a> {
         let get_change = |node: usize| changes.iter().find(|entry| entry.0 == node).map_or(1.0, |entry| entry.1.abs());
         let excess = self.nodes[group.members[0]].load - self.mean_load;
         // The receiver will also follow what others receive, so it should lead no more than the mean.
-        let led_load: f64 = self.nodes[receiver].led_groups.iter().map(|&group| self.groups[group].load).sum();
-        let deficit =
-            ((self.mean_load - self.nodes[receiver].load) / get_change(receiver)).min(self.mean_led_load - led_load);
+        let Node { load: receiver_load, led_load, .. } = self.nodes[receiver];
+        let deficit = ((self.mean_load - receiver_load) / get_change(receiver)).min(self.mean_led_load - led_load);
         let mut load = best_load.min(excess / get_change(group.members[0])).min(deficit.max(share));
 
         // A leaf moves whole. It lowers the sum of squares if it is below twice the best load.

@@ -233,6 +233,59 @@ fn test_viral_range_spreads_within_ten_seconds() {
     });
 }
 
+/// Runs for `duration`, and asserts that no node then leads more than `max_imbalance` times the mean, and that less than
+/// one leaf a minute moves from 20 s later on.
+fn assert_stable_spread(model: &mut Model, duration: Duration, max_imbalance: f64, case: &str) {
+    model.run_for(duration);
+    let imbalance = model.compute_led_imbalance();
+    model.run_for(Duration::from_secs(20));
+    let move_count = model.migrated_leaf_count;
+    model.run_for(Duration::from_secs(600));
+    let late_move_count = model.migrated_leaf_count - move_count;
+    println!("{case}: imbalance={imbalance:.2}, {move_count} + {late_move_count} moves");
+    assert!(imbalance <= max_imbalance, "{case}: imbalance={imbalance}");
+    assert!(late_move_count <= 8, "{case}: late_move_count={late_move_count}");
+}
+
+#[test]
+fn test_light_uneven_load_spreads_and_then_stays() {
+    for (node_count, seed) in [3, 5, 7].into_iter().flat_map(|node_count| (0..40).map(move |seed| (node_count, seed))) {
+        let mut model = Model::new(seed, node_count, 1);
+        model.converge_placement();
+        model.rate_noise = 0.15;
+        // As after a short fill, few groups have leaves, so that some nodes follow much less than others.
+        let mut group_ids: Vec<_> = model.list_data_groups().map(|group| group.id).collect();
+        model.rng.shuffle(&mut group_ids);
+        for _ in 0..12 * node_count {
+            let leaf = Leaf::new(5.0 + 40.0 * model.rng.f64(), 1 << 20);
+            model.leaves.entry(group_ids[model.rng.usize(..node_count + 1)]).or_default().push(leaf);
+        }
+        let case = format!("node_count={node_count}, seed={seed}");
+        assert_stable_spread(&mut model, Duration::from_secs(8), 1.5, &case);
+    }
+}
+
+#[test]
+fn test_small_excess_of_a_busy_node_spreads_and_then_stays() {
+    check_models(&[3], 1, |model, case| {
+        model.rate_noise = 0.05;
+        fill_groups(model, Leaf::new(200.0, 20 << 20), 12);
+        model.leaves.get_mut(&GroupId(1)).unwrap().extend([Leaf::new(200.0, 20 << 20); 10]);
+        assert_stable_spread(model, Duration::from_secs(10), 1.08, case);
+        assert!(model.migrated_leaf_count <= 8, "{case}: migrated_leaf_count={}", model.migrated_leaf_count);
+    });
+}
+
+#[test]
+fn test_small_excess_of_a_dense_node_does_not_move() {
+    check_models(&[3, 5], 1, |model, case| {
+        fill_groups(model, Leaf::new(3.0, LEAF_BYTES), 20);
+        model.leaves.get_mut(&GroupId(1)).unwrap().push(Leaf::new(160.0, LEAF_BYTES));
+        model.run_for(Duration::from_secs(300));
+        assert_eq!(model.migrated_leaf_count, 0, "{case}");
+    });
+}
+
 #[test]
 fn test_trivial_or_indivisible_load_does_not_move() {
     check_models(&[3, 5, 100], 1, |model, case| {

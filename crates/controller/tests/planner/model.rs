@@ -150,11 +150,20 @@ impl Model {
 
     /// Returns the highest node load as a multiple of the mean. A write costs 0.4 on a follower.
     pub fn compute_imbalance(&self) -> f64 {
+        self.compute_weighted_imbalance(0.4)
+    }
+
+    /// Returns the highest load that a node leads, as a multiple of the mean.
+    pub fn compute_led_imbalance(&self) -> f64 {
+        self.compute_weighted_imbalance(0.0)
+    }
+
+    fn compute_weighted_imbalance(&self, follower_cost: f64) -> f64 {
         let mut loads: BTreeMap<NodeId, f64> = BTreeMap::new();
         for (group_id, leaves) in &self.leaves {
             let write_rate: f64 = leaves.iter().map(|leaf| leaf.write_rate).sum();
             for (position, &node_id) in self.map.groups[group_id].members.iter().enumerate() {
-                *loads.entry(node_id).or_default() += write_rate * if position == 0 { 1.0 } else { 0.4 };
+                *loads.entry(node_id).or_default() += write_rate * if position == 0 { 1.0 } else { follower_cost };
             }
         }
         loads.values().copied().fold(0.0, f64::max) * self.map.nodes.len() as f64 / loads.values().sum::<f64>()
