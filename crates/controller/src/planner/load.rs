@@ -23,15 +23,15 @@ const MAX_DESTINATION_COUNT: usize = 7;
 const CANDIDATE_COUNT: usize = 8;
 /// Reports are not simultaneous, so a change of the total load looks like an imbalance for up to this long.
 const MIN_HOT_TIME: Duration = Duration::from_millis(600);
-/// The smallest excess of a hot node must last this long. One that is twice as large must last half as long.
-const CONFIRMATION_SECONDS: f64 = 7.0;
+/// The smallest excess of a hot node must last this long. One that is twice as large needs a quarter of it.
+const CONFIRMATION_SECONDS: f64 = 10.0;
 /// A node without a leaf above this fraction of the limit must copy many bytes for each unit of load. It must stay hot
 /// for one more second for each `PAYBACK_BYTES` of them, up to the maximum, or noise would keep it copying.
 const HOT_LEAF_FRACTION: f64 = 0.3;
-const PAYBACK_BYTES: f64 = (8 << 20) as f64;
+const PAYBACK_BYTES: f64 = (16 << 20) as f64;
 const MAX_PAYBACK_SECONDS: f64 = 60.0;
 /// A light excess is not moved if its payback takes longer.
-const MAX_LIGHT_PAYBACK_SECONDS: f64 = 20.0;
+const MAX_LIGHT_PAYBACK_SECONDS: f64 = 10.0;
 /// Rates cover about a second, so they show the result of a migration this long after it.
 const SETTLING_TIME: Duration = Duration::from_millis(1_200);
 /// A long migration delays the next move of a node by at most this much.
@@ -51,8 +51,8 @@ pub struct LoadBalancer {
 #[derive(Clone, Copy, Debug)]
 struct HotPeriod {
     started_at: MonotonicTime,
-    /// The integral over seconds of the node's load above the mean, since it was last evaluated for a move.
-    excess_sum: f64,
+    /// The time since the node was last evaluated for a move, weighted by the square of its relative excess.
+    weighted_seconds: f64,
 }
 
 struct Group<'a> {
@@ -135,13 +135,15 @@ impl LoadBalancer {
             let Some(payback_time) = round.compute_payback_time(map, source) else { continue };
             let Node { id, load, is_available, .. } = round.nodes[source];
             let mut period =
-                previous_periods.get(&id).copied().unwrap_or(HotPeriod { started_at: now, excess_sum: 0.0 });
-            period.excess_sum += (load - round.mean_load) * (now - planned_at.max(period.started_at)).as_secs_f64();
+                previous_periods.get(&id).copied().unwrap_or(HotPeriod { started_at: now, weighted_seconds: 0.0 });
+            let relative_excess = (load - round.mean_load) / (round.hot_load - round.mean_load);
+            period.weighted_seconds +=
+                relative_excess * relative_excess * (now - planned_at.max(period.started_at)).as_secs_f64();
             if is_available
                 && now - period.started_at >= MIN_HOT_TIME + payback_time
-                && period.excess_sum >= CONFIRMATION_SECONDS * (round.hot_load - round.mean_load)
+                && period.weighted_seconds >= CONFIRMATION_SECONDS
             {
-                period.excess_sum = 0.0;
+                period.weighted_seconds = 0.0;
                 if payback_time > MIN_HOT_TIME {
                     period.started_at = now;
                 }
