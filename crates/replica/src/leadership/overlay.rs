@@ -1,7 +1,7 @@
 //! The leader's view of its store: the applied state, overlaid with the effects of its unapplied entries.
 //!
 //! Invariant: a key's overlay entry is newer than every range deletion in the overlay that covers the key, and it is
-//! removed when the log entry that last wrote it is applied.
+//! removed in the turn in which the log entry that last wrote it is applied.
 
 use std::collections::{BTreeMap, VecDeque, btree_map};
 use std::mem;
@@ -86,15 +86,19 @@ impl Overlay {
         entry
     }
 
-    /// Removes the entry `index` from the overlay and returns its effects, which the caller applies at once.
+    /// Returns the effects of the entry `index`, which the caller applies at once.
     pub fn take_batch(&mut self, index: LogIndex) -> Option<Vec<Effect>> {
         let (_, batch) = self.proposed_batches.pop_front_if(|(batch_index, _)| *batch_index == index)?;
         self.size_bytes -= batch.size_bytes;
-        for column in &mut self.columns {
-            column.versions.retain(|_, version| version.index > index);
-            column.deleted_ranges.retain(|(_, range_index)| *range_index > index);
-        }
         Some(batch.effects)
+    }
+
+    /// Removes what the entries up to `applied_index` wrote. Visits the writes of all entries.
+    pub fn remove_applied(&mut self, applied_index: LogIndex) {
+        for column in &mut self.columns {
+            column.versions.retain(|_, version| version.index > applied_index);
+            column.deleted_ranges.retain(|(_, index)| *index > applied_index);
+        }
     }
 
     /// Turns the column's open bundle into an effect of the open batch, which is the entry `index`.

@@ -301,7 +301,8 @@ impl Replica {
     fn apply_entries(&mut self, context: &mut Context) {
         let raft_log = &self.core.raft.raft_log;
         let store_id = self.core.store_id;
-        for index in raft_log.applied + 1..=raft_log.committed.min(raft_log.persisted) {
+        let indexes = raft_log.applied + 1..=raft_log.committed.min(raft_log.persisted);
+        for index in indexes.clone() {
             self.core.raft.commit_apply(index);
             if let Some(effects) = self.leadership.as_mut().and_then(|leadership| leadership.overlay.take_batch(index))
             {
@@ -316,6 +317,9 @@ impl Replica {
                 }
                 None => {}
             }
+        }
+        if let Some(leadership) = self.leadership.as_mut().filter(|_| !indexes.is_empty()) {
+            leadership.overlay.remove_applied(*indexes.end());
         }
     }
 
