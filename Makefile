@@ -4,7 +4,7 @@ COPPICE := $(TARGET_DIRECTORY)/release/coppice
 SHELL_SCRIPTS = $(shell grep -rlIE '^.!/(usr/)?bin/(env )?(ba)?sh' .ci scripts packaging tests \
 	--exclude-dir=.venv --exclude-dir=node_modules)
 
-.PHONY: build demo test lint dist data-archive clean
+.PHONY: build optimized demo test lint dist data-archive clean
 
 build:
 	@scripts/install-dependencies build
@@ -30,8 +30,11 @@ lint:
 	scripts/lint-python
 	scripts/with-rocksdb cargo clippy --workspace --all-targets -- -D warnings
 
-dist: build
-	packaging/build-archive $(COPPICE) dist
+optimized: build
+	scripts/build-optimized
+
+dist: optimized
+	packaging/build-archive $(TARGET_DIRECTORY)/optimized/coppice dist
 
 # Saves a data directory of this build for the tests of later builds; see docs/formats.md.
 data-archive: build

@@ -24,6 +24,14 @@ pub fn install_panic_hook() {
 
 /// Ends the process. Unlike `std::process::exit`, it does not run RocksDB's static destructors under running threads.
 pub fn exit_immediately(status: i32) -> ! {
+    // The instrumented binary of scripts/build-optimized would write its profile in an exit handler.
+    #[cfg(instrumented)]
+    {
+        unsafe extern "C" {
+            safe fn __llvm_profile_write_file() -> i32;
+        }
+        __llvm_profile_write_file();
+    }
     signal_hook::low_level::exit(status)
 }
 
