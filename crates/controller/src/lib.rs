@@ -15,6 +15,6 @@ mod versioned_map;
 
 pub use admin::types::*;
 pub use agent::Agent;
-pub use controller::{Controller, LEDGER_TABLE_NAME};
+pub use controller::{Controller, HOLD_TIMEOUT, LEDGER_TABLE_NAME};
 pub use interface::*;
 pub use messages::encode_catalog_request;

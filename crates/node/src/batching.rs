@@ -2,6 +2,8 @@
 //!
 //! A frame costs far more than its messages. With many peers a turn rarely has two messages for one of them, so frames
 //! are held for a multiple of the time that they would spend in queues anyway (journal/161-batching-between-machines.md).
+//! A node that is far slower than its peers tells them, and they hold its frames longer, which bounds its frame rate
+//! whatever the request rate is (journal/250-congestion-collapse.md).
 //!
 //! Invariant: only latency depends on these choices. Without queueing, no frame is held.
 
@@ -18,6 +20,10 @@ const MIN_MEDIAN_NS: f64 = 1e4;
 const DRIFT_DIVISOR: f64 = 5_000.0;
 /// It also approaches the observed transit times within this long, in case a clock drifts faster or stands still.
 const BASELINE_LIFETIME_NS: f64 = 10e9;
+/// Longer intervals between the frames for a saturated node would make the tries in them time out.
+const MAX_PEER_HOLD: Duration = Duration::from_millis(200);
+/// A peer's frames are held longer only if its queueing delay exceeds this multiple of the local one.
+const OUTLIER_FACTOR: u32 = 3;
 /// Frames with more messages than this on average gain less from the grid than their forwarding costs.
 const MAX_GRID_MESSAGES_PER_FRAME: f64 = 2.5;
 
@@ -59,6 +65,18 @@ impl Batching {
     /// Returns the median time that recent frames took beyond the fastest of their sender.
     pub fn get_queueing_delay(&self) -> Duration {
         Duration::from_nanos(self.median_delay_ns as u64)
+    }
+
+    /// Returns the queueing delay if the peers' usual hold is too short for it, so that they should know it.
+    pub fn get_reported_delay(&self, node_count: usize) -> Option<Duration> {
+        Some(self.get_queueing_delay()).filter(|&delay| self.is_enabled(node_count) && delay > self.config.max_hold)
+    }
+
+    /// Returns how long to hold the frames for a peer that has reported `delay`. If this node is nearly as slow, all are,
+    /// and holding would only add to the latency by which gateways limit their calls.
+    pub fn choose_peer_hold(&self, delay: Duration) -> Duration {
+        let is_outlier = delay > self.get_queueing_delay() * OUTLIER_FACTOR;
+        if is_outlier { delay.min(MAX_PEER_HOLD).mul_f64(HOLD_FACTOR).min(MAX_PEER_HOLD) } else { Duration::ZERO }
     }
 
     pub fn is_enabled(&self, node_count: usize) -> bool {

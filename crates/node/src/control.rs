@@ -71,7 +71,7 @@ impl Node {
         for output in self.agent.take_outputs() {
             match output {
                 AgentOutput::Send { address, message, needs_reply } => {
-                    self.peers.send_agent_message(&self.map, address, message, needs_reply);
+                    self.peers.send_agent_message(address, message, needs_reply);
                 }
                 AgentOutput::Call { call_id, group_id, request, timeout } => {
                     self.start_call(CallOrigin::Agent { call_id }, group_id, request, Some(self.now + timeout));
@@ -101,6 +101,7 @@ impl Node {
     pub(crate) fn apply_map(&mut self, map: Arc<ClusterMap>) {
         self.router.apply_map(&map, self.now);
         self.retries.apply_map(&map, self.now);
+        self.peers.apply_map(&map);
         let removed_nodes = map.nodes.values().filter(|node| node.state == NodeState::Removed);
         self.host.set_removed_nodes(removed_nodes.map(|node| node.id));
         for group_id in self.host.list_groups() {

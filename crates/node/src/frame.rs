@@ -12,8 +12,6 @@ use std::time::Duration;
 
 /// Changes whenever the encoding of a header or of any message does; see `docs/formats.md`.
 const FORMAT_VERSION: u8 = 3;
-/// The controller holds a watch for this long.
-const CONTROLLER_REPLY_DELAY: Duration = Duration::from_millis(500);
 const MAX_BACKGROUND_DELAY: Duration = Duration::from_millis(10);
 /// A quarter of the age at which a marker is recovered.
 const MAX_RELEASE_DELAY: Duration = Duration::from_millis(250);
@@ -132,6 +130,8 @@ pub(crate) enum LinkMessage {
     ProbeReply(MonotonicTime),
     /// A direct probe has returned, so the receiver can end its detour too.
     DetourEnded,
+    /// The frames for the sender queue this long, so its peers should send fewer and fuller ones.
+    Saturated(Duration),
 }
 
 impl Message {
@@ -155,7 +155,7 @@ impl<R> Message<R> {
     /// Returns the time for which a working receiver may send nothing back, unless it may never do so.
     pub fn get_reply_delay(&self) -> Option<Duration> {
         match self {
-            Self::Request { group_id: GroupId::CONTROLLER, .. } => Some(CONTROLLER_REPLY_DELAY),
+            Self::Request { group_id: GroupId::CONTROLLER, .. } => Some(coppicedb_controller::HOLD_TIMEOUT),
             Self::Request { .. } | Self::Replica(_) => Some(Duration::ZERO),
             Self::Link(LinkMessage::Forward { purpose, .. } | LinkMessage::Forwarded { purpose, .. }) => {
                 (*purpose == RelayPurpose::Grid { needs_reply: true }).then_some(Duration::ZERO)

@@ -63,16 +63,7 @@ mod tests {
 
     #[test]
     fn test_two_nodes_prefer_the_same_common_neighbour() {
-        let create_node = |id| NodeRecord {
-            id,
-            peer_address: "".into(),
-            api_url: String::new(),
-            machine: String::new(),
-            zone: String::new(),
-            thread_count: 1,
-            state: NodeState::Up,
-        };
-        let nodes = (0..47).map(NodeId).map(|id| (id, create_node(id))).collect();
+        let nodes = (0..47).map(NodeId).map(|id| (id, NodeRecord::from_id(id))).collect();
         let map = ClusterMap { version: 1, nodes, ..ClusterMap::default() };
         let mut grids: Vec<Grid> = map.nodes.keys().map(|_| Grid::default()).collect();
         grids.iter_mut().zip(map.nodes.keys()).for_each(|(grid, &id)| grid.apply_map(&map, id, MonotonicTime(0)));

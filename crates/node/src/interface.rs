@@ -134,6 +134,8 @@ pub struct PeerCounters {
     pub holding_turn_count: u64,
     /// Frames that this node sent through the grid.
     pub grid_frame_count: u64,
+    /// Frames that reported this node as saturated, so that their receiver sends it fewer.
+    pub saturation_report_count: u64,
 }
 
 /// Counters since the node was opened, and current sizes.
@@ -151,6 +153,8 @@ pub struct NodeMetrics {
     pub peers: PeerCounters,
     /// The median time that frames from peers spend in queues.
     pub queueing_delay: Duration,
+    /// See [`crate::Node::measure_oldest_intent_age`].
+    pub oldest_intent_age: Duration,
     /// Peers that are reached only through a relay.
     pub relayed_peer_count: usize,
     /// Ranges in the route cache.

@@ -9,6 +9,7 @@
 use crate::frame::RelayPurpose;
 use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId, NodeState};
 use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
 use std::time::Duration;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -28,6 +29,9 @@ const GRID_AVOIDANCE: Duration = Duration::from_secs(10);
 /// each check. An overloaded peer then does not look unreachable.
 const ROUND_TRIP_FACTOR: u32 = 4;
 const ROUND_TRIP_DECAY: f64 = 0.995;
+
+/// A saturated peer reports its queueing delay in each of its own frames.
+const HOLD_LIFETIME: Duration = Duration::from_secs(2);
 
 /// What the node must do for a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,6 +74,8 @@ pub(crate) struct Links {
     pub detour_count: u64,
     node_id: NodeId,
     links: FxHashMap<NodeId, Link>,
+    /// For each saturated peer, how long its frames are held, and until when that applies.
+    holds: FxHashMap<NodeId, (Duration, MonotonicTime)>,
     reply_timeout: Duration,
     average_round_trip: Duration,
     /// Bounds each sample in proportion to the node count, because a probe that a partition held looks like an overload.
@@ -85,6 +91,7 @@ impl Links {
             detour_count: 0,
             node_id,
             links: FxHashMap::default(),
+            holds: FxHashMap::default(),
             reply_timeout: BASE_REPLY_TIMEOUT,
             average_round_trip: Duration::ZERO,
             max_round_trip: Duration::ZERO,
@@ -95,6 +102,15 @@ impl Links {
 
     pub fn get_detour(&self, node_id: NodeId) -> Option<NodeId> {
         self.links.get(&node_id)?.detour
+    }
+
+    /// Returns how long a frame for `node_id` waits for more messages, because that node is saturated.
+    pub fn get_hold(&self, node_id: NodeId, now: MonotonicTime) -> Duration {
+        self.holds.get(&node_id).filter(|(_, end)| now < *end).map_or(Duration::ZERO, |(hold, _)| *hold)
+    }
+
+    pub fn set_hold(&mut self, node_id: NodeId, hold: Duration, now: MonotonicTime) {
+        self.holds.insert(node_id, (hold, now + HOLD_LIFETIME));
     }
 
     pub fn count_detours(&self) -> usize {
@@ -109,10 +125,11 @@ impl Links {
         reply_delay: Option<Duration>,
         now: MonotonicTime,
     ) -> Option<NodeId> {
+        let timeout = self.reply_timeout + self.get_hold(node_id, now) * ROUND_TRIP_FACTOR;
         let link = self.links.entry(node_id).or_default();
         link.has_traffic = true;
         let reply_delay = reply_delay.or(link.is_unwatched.then_some(Duration::ZERO));
-        if let Some(due) = reply_delay.map(|delay| now + delay + self.reply_timeout) {
+        if let Some(due) = reply_delay.map(|delay| now + delay + timeout) {
             link.reply_due_at = Some(link.reply_due_at.map_or(due, |previous| previous.min(due)));
         }
         link.detour
@@ -132,16 +149,18 @@ impl Links {
         self.links.get(&node_id).is_some_and(|link| link.is_connected)
     }
 
-    /// Returns the first of `relays` that works for `node_id`, and records that a frame goes through it.
+    /// Returns the first of `relays` that works for `node_id`, preferably one that is not saturated, and records that a frame goes through it.
     pub fn choose_grid_relay(
         &mut self,
         node_id: NodeId,
-        mut relays: impl Iterator<Item = NodeId>,
+        relays: impl Iterator<Item = NodeId>,
         now: MonotonicTime,
     ) -> Option<NodeId> {
         let failure = self.links.entry(node_id).or_default().failed_grid_relay;
         let failed_relay = failure.filter(|&(_, failed_at)| now - failed_at < GRID_AVOIDANCE).map(|(relay, _)| relay);
-        let relay = relays.find(|&relay| {
+        let mut relays: SmallVec<[NodeId; 2]> = relays.collect();
+        relays.sort_by_key(|&relay| self.get_hold(relay, now));
+        let relay = relays.into_iter().find(|&relay| {
             let link = self.links.entry(relay).or_default();
             // A relay that is passed over must still be probed, or it would never be used again.
             link.has_traffic = true;

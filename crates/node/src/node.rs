@@ -236,6 +236,12 @@ impl Node {
         self.router.is_overloaded()
     }
 
+    /// Returns the time since the start of the oldest attempt that locks an item in a group that the node leads.
+    pub fn measure_oldest_intent_age(&self) -> Duration {
+        let start_times = self.iterate_partition_leaders().filter_map(|(.., leader)| leader.find_oldest_attempt_time());
+        Duration::from_nanos(start_times.min().map_or(0, |time| self.clock.get_latest().0.saturating_sub(time.0)))
+    }
+
     /// Returns the counters and current sizes.
     pub fn get_metrics(&self) -> NodeMetrics {
         NodeMetrics {
@@ -245,6 +251,7 @@ impl Node {
             storage: self.host.get_storage().get_statistics(),
             peers: PeerCounters { detour_count: self.peers.links.detour_count, ..self.peers.counters },
             queueing_delay: self.peers.batching.get_queueing_delay(),
+            oldest_intent_age: self.measure_oldest_intent_age(),
             relayed_peer_count: self.peers.links.count_detours(),
             route_count: self.router.get_routes().get_route_count(),
             call_count: self.router.get_call_count(),

@@ -140,6 +140,9 @@ impl Node {
                     peers.send_link_message(map, node_id, None, LinkMessage::DetourEnded);
                 }
             }
+            (LinkMessage::Saturated(delay), _) => {
+                peers.links.set_hold(node_id, peers.batching.choose_peer_hold(delay), *now)
+            }
             (LinkMessage::DetourEnded, None) => drop(peers.links.restore_direct_path(node_id, *now)),
             (LinkMessage::Forwarded { .. } | LinkMessage::DetourEnded, _) => {}
         }

@@ -57,6 +57,12 @@ impl PartitionLeader {
         self.tree.leaves.iter().map(|(range, _)| range.clone()).collect()
     }
 
+    /// Returns the start of the oldest attempt that locks an item. Unlike an intent's age on this leader, it survives
+    /// elections and migrations.
+    pub fn find_oldest_attempt_time(&self) -> Option<Timestamp> {
+        self.intents.iter().filter(|intent| !intent.is_marker()).map(|intent| intent.record.attempt.time).min()
+    }
+
     /// Returns the age in milliseconds of each attempt that is in doubt.
     fn find_in_doubt_attempts(&self, now: MonotonicTime) -> BTreeMap<Stamp, u64> {
         let overdue =

@@ -71,6 +71,14 @@ pub struct NodeRecord {
     pub state: NodeState,
 }
 
+impl NodeRecord {
+    /// Returns the record of a running node without a location, whose address is its id. It is meant for tests.
+    pub fn from_id(id: NodeId) -> Self {
+        let (api_url, machine, zone) = Default::default();
+        Self { id, peer_address: id.to_string().into(), api_url, machine, zone, thread_count: 1, state: NodeState::Up }
+    }
+}
+
 /// One replica group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupRecord {

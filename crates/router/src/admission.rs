@@ -13,7 +13,7 @@
 use crate::pacing::is_paced;
 use crate::{RouterConfig, RouterContext};
 use coppicedb_protocol::{
-    ClientRequest, GroupError, GroupId, GroupRequest, GroupResult, MonotonicTime, WriteTransaction,
+    ClientRequest, ClusterMap, GroupError, GroupId, GroupRequest, GroupResult, MonotonicTime, WriteTransaction,
 };
 use rustc_hash::FxHashMap;
 use std::time::Duration;
@@ -32,7 +32,7 @@ const TOLERATED_LATENCY_FACTOR: u32 = 4;
 const RETRY_RESERVE_CALL_COUNT: u32 = 1_024;
 /// A group is unavailable once tries have found no leader for this long. A silent leader is replaced sooner.
 const UNAVAILABILITY_TIMEOUT: Duration = Duration::from_secs(2);
-/// A try that found no leader is forgotten after this long, so a pause of this process is no outage.
+/// A try that found no leader is forgotten after this long, plus the interval of tries that no client waits for.
 const OUTAGE_EVIDENCE_INTERVAL: Duration = Duration::from_millis(1_500);
 const MAX_UNAVAILABLE_CALL_COUNT: u32 = 2;
 /// Tries that no client waits for go to an unresponsive group at this interval, counted over all nodes.
@@ -40,21 +40,19 @@ const OUTAGE_TRY_INTERVAL_PER_NODE: Duration = Duration::from_millis(20);
 const MIN_OUTAGE_TRY_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_OUTAGE_TRY_INTERVAL: Duration = Duration::from_secs(4);
 
-/// The times of the first and of the latest try that found no leader, since a leader last answered.
+fn get_outage_try_interval(map: &ClusterMap) -> Duration {
+    (OUTAGE_TRY_INTERVAL_PER_NODE * map.nodes.len() as u32).clamp(MIN_OUTAGE_TRY_INTERVAL, MAX_OUTAGE_TRY_INTERVAL)
+}
+
+/// A time in which tries have found no leader or a silent one. An answer of the leader ends it.
 #[derive(Clone, Copy)]
 struct Outage {
     started_at: MonotonicTime,
-    observed_at: MonotonicTime,
-}
-
-impl Outage {
-    fn is_current(self, now: MonotonicTime) -> bool {
-        now < self.observed_at + OUTAGE_EVIDENCE_INTERVAL
-    }
-
-    fn has_timed_out(self) -> bool {
-        self.observed_at - self.started_at >= UNAVAILABILITY_TIMEOUT
-    }
+    /// Unless another such try extends it, so that a pause of this process or of the traffic is no outage.
+    expires_at: MonotonicTime,
+    /// The start, or when a member last named a leader. The followers of a saturated leader keep naming it.
+    leaderless_since: MonotonicTime,
+    is_unavailable: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -76,15 +74,17 @@ struct GroupUsage {
     congestion: [Congestion; 2],
     reply_count: u64,
     outage: Option<Outage>,
-    /// The time of the first try that is no client request since the leader last answered.
-    unanswered_since: Option<MonotonicTime>,
     next_outage_try_at: MonotonicTime,
 }
 
 impl GroupUsage {
+    fn get_outage(&self, now: MonotonicTime) -> Option<Outage> {
+        self.outage.filter(|outage| now < outage.expires_at)
+    }
+
     fn find_refusal(&self, free_bytes: u64, is_write: bool, reserve_count: u32, now: MonotonicTime) -> Option<Refusal> {
         let Congestion { congested_until, max_call_count, .. } = self.congestion[usize::from(is_write)];
-        let is_unavailable = self.outage.is_some_and(|outage| outage.has_timed_out() && outage.is_current(now));
+        let is_unavailable = self.get_outage(now).is_some_and(|outage| outage.is_unavailable);
         if is_unavailable && self.call_count >= MAX_UNAVAILABLE_CALL_COUNT {
             return Some(Refusal::Unavailable);
         }
@@ -157,41 +157,49 @@ impl Admission {
         groups.find_map(|group| group.find_refusal(free_bytes, is_write, reserve_count, now))
     }
 
+    /// Returns for how long the group's leader has been missing or silent.
+    pub fn get_outage_duration(&self, group_id: GroupId, now: MonotonicTime) -> Duration {
+        let outage = self.groups.get(&group_id).and_then(|group| group.get_outage(now));
+        outage.map_or(Duration::ZERO, |outage| now - outage.started_at)
+    }
+
     /// Returns whether a try that is no client request may be sent to `group_id` now.
     pub fn admit_background_try(&mut self, context: &RouterContext<'_>, group_id: GroupId) -> bool {
-        let group = self.groups.entry(group_id).or_default();
-        // `outage` will not do: the followers of a saturated leader keep naming it.
-        if context.now - *group.unanswered_since.get_or_insert(context.now) < UNAVAILABILITY_TIMEOUT {
+        if self.get_outage_duration(group_id, context.now) < UNAVAILABILITY_TIMEOUT {
             return true;
         }
+        let group = self.groups.entry(group_id).or_default();
         let is_due = context.now >= group.next_outage_try_at;
         if is_due {
-            let interval = OUTAGE_TRY_INTERVAL_PER_NODE * context.map.nodes.len() as u32;
-            group.next_outage_try_at = context.now + interval.clamp(MIN_OUTAGE_TRY_INTERVAL, MAX_OUTAGE_TRY_INTERVAL);
+            group.next_outage_try_at = context.now + get_outage_try_interval(context.map);
         }
         is_due
     }
 
     /// Records that a try found no leader, or that the leader is silent and the other members are being asked.
-    pub fn observe_missing_leader(&mut self, group_id: GroupId, now: MonotonicTime) {
-        let outage = &mut self.groups.entry(group_id).or_default().outage;
-        let started_at = outage.filter(|outage| outage.is_current(now)).map_or(now, |outage| outage.started_at);
-        if outage.insert(Outage { started_at, observed_at: now }).has_timed_out() {
-            self.limited_until = self.limited_until.max(now + OUTAGE_EVIDENCE_INTERVAL);
+    pub fn observe_missing_leader(&mut self, context: &RouterContext<'_>, group_id: GroupId) {
+        let (group, now) = (self.groups.entry(group_id).or_default(), context.now);
+        let (started_at, leaderless_since) =
+            group.get_outage(now).map_or((now, now), |outage| (outage.started_at, outage.leaderless_since));
+        let expires_at = now + OUTAGE_EVIDENCE_INTERVAL + get_outage_try_interval(context.map);
+        let is_unavailable = now - leaderless_since >= UNAVAILABILITY_TIMEOUT;
+        group.outage = Some(Outage { started_at, expires_at, leaderless_since, is_unavailable });
+        if is_unavailable {
+            self.limited_until = self.limited_until.max(expires_at);
         }
     }
 
     /// Records that the group's leader has answered.
     pub fn observe_answer(&mut self, group_id: GroupId) {
         if let Some(group) = self.groups.get_mut(&group_id) {
-            (group.reply_count, group.outage, group.unanswered_since) = (group.reply_count + 1, None, None);
+            (group.reply_count, group.outage) = (group.reply_count + 1, None);
         }
     }
 
     /// Records that a member follows a leader. Requests that the leader has not answered then merely wait there.
-    pub fn end_outage(&mut self, group_id: GroupId) {
-        if let Some(group) = self.groups.get_mut(&group_id) {
-            group.outage = None;
+    pub fn observe_named_leader(&mut self, group_id: GroupId, now: MonotonicTime) {
+        if let Some(outage) = self.groups.get_mut(&group_id).and_then(|group| group.outage.as_mut()) {
+            (outage.leaderless_since, outage.is_unavailable) = (now, false);
         }
     }
 

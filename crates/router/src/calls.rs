@@ -8,6 +8,7 @@
 
 use crate::addressing::{Resolver, Target, is_client_request, split_request};
 use crate::admission::{Admission, Charge};
+use crate::congestion::ClusterCongestion;
 use crate::leaders::Leaders;
 use crate::pacing::{Pacing, get_backoff_factor};
 use crate::{Delivery, RouteCache, RouterConfig, RouterContext, TryId};
@@ -81,6 +82,8 @@ struct Call {
     request: GroupRequest,
     progress: Progress,
     charge: Charge,
+    /// A try with a higher sequence and the index of this call is one of its own.
+    previous_sequence: u64,
     current_try: Option<Try>,
 }
 
@@ -89,8 +92,10 @@ pub(crate) struct Calls {
     pub leaders: Leaders,
     pub admission: Admission,
     pub pacing: Pacing,
+    pub congestion: ClusterCongestion,
     pub completions: VecDeque<Completion>,
     pub retry_count: u64,
+    pub late_reply_count: u64,
     calls: Slab<Call>,
     ready_indices: VecDeque<usize>,
     delayed_indices: BinaryHeap<Reverse<(MonotonicTime, usize)>>,
@@ -107,8 +112,10 @@ impl Calls {
             leaders: Leaders::default(),
             admission: Admission::new(config),
             pacing: Pacing::default(),
+            congestion: ClusterCongestion::new(config.congestion_latency),
             completions: VecDeque::new(),
             retry_count: 0,
+            late_reply_count: 0,
             calls: Slab::new(),
             ready_indices: VecDeque::new(),
             delayed_indices: BinaryHeap::new(),
@@ -192,12 +199,15 @@ impl Calls {
     }
 
     pub fn handle_reply(&mut self, context: &RouterContext<'_>, try_id: TryId, result: GroupResult) {
-        let Some(current_try) = self.find_try(try_id) else { return };
+        let Some(current_try) = self.find_try(try_id) else { return self.handle_late_reply(try_id, result) };
         let (index, Try { group_id, node_id, sent_at, .. }) = (try_id.call_index, current_try);
         let call = &mut self.calls[index];
         call.current_try = None;
         if is_client_request(&call.request) {
             self.admission.observe_reply(context, group_id, call.request.is_client_write(), &result, sent_at);
+        }
+        if call.progress.fixed_group_id.is_none() {
+            self.congestion.observe_reply(context.now - sent_at);
         }
         let latency = is_client_request(&call.request).then(|| context.now - sent_at);
         self.pacing.observe_reply(group_id, latency, context.map, context.now);
@@ -212,12 +222,28 @@ impl Calls {
         }
     }
 
+    /// Accepts the answer to an abandoned try of a commit, a release or a recovery. Otherwise a leader that takes longer
+    /// than the timeout of a try would execute each of them, and none would finish.
+    fn handle_late_reply(&mut self, try_id: TryId, result: GroupResult) {
+        if let Some(call) = self.calls.get(try_id.call_index)
+            && let Some(current_try) = call.current_try
+            && (call.previous_sequence + 1..current_try.sequence).contains(&try_id.sequence)
+            && result.is_ok()
+            && call.progress.fixed_group_id.is_none()
+            && !is_client_request(&call.request)
+        {
+            self.late_reply_count += 1;
+            self.admission.observe_answer(current_try.group_id);
+            self.complete_call(try_id.call_index, result);
+        }
+    }
+
     /// Fails the tries that were sent to `node_id`.
     pub fn abandon_tries(&mut self, context: &RouterContext<'_>, node_id: NodeId) {
         let tries = self.calls.iter().filter_map(|(index, call)| Some((index, call.current_try?)));
         let lost_tries: Vec<_> = tries.filter(|(_, lost_try)| lost_try.node_id == node_id).collect();
         for (index, lost_try) in lost_tries {
-            self.admission.observe_missing_leader(lost_try.group_id, context.now);
+            self.admission.observe_missing_leader(context, lost_try.group_id);
             self.abandon_try(context, index, lost_try);
         }
     }
@@ -248,7 +274,7 @@ impl Calls {
 
     fn insert_call(&mut self, request: GroupRequest, progress: Progress) -> usize {
         let charge = self.admission.create_charge(&request);
-        self.calls.insert(Call { request, progress, charge, current_try: None })
+        self.calls.insert(Call { request, progress, charge, previous_sequence: self.last_sequence, current_try: None })
     }
 
     fn find_try(&self, try_id: TryId) -> Option<Try> {
@@ -292,6 +318,7 @@ impl Calls {
         let (index, Try { group_id, node_id, sent_at, .. }) = (try_id.call_index, current_try);
         if context.now - sent_at >= self.try_timeout {
             self.leaders.reject_node(context, group_id, node_id);
+            self.admission.observe_missing_leader(context, group_id);
             self.abandon_try(context, index, current_try);
         } else if context.now >= self.calls[index].progress.deadline
             || self.leaders.has_other_leader(group_id, node_id)
@@ -299,8 +326,10 @@ impl Calls {
         {
             self.abandon_try(context, index, current_try);
         } else {
-            if self.leaders.probe_if_silent(context, group_id, node_id, sent_at) {
-                self.admission.observe_missing_leader(group_id, context.now);
+            let round_trip = self.congestion.get_round_trip();
+            let outage_duration = self.admission.get_outage_duration(group_id, context.now);
+            if self.leaders.probe_if_silent(context, group_id, node_id, sent_at, round_trip, outage_duration) {
+                self.admission.observe_missing_leader(context, group_id);
             }
             self.schedule_check(try_id, context.now);
         }
@@ -343,7 +372,7 @@ impl Calls {
                 let leader = leader.filter(|&leader| leader != node_id);
                 if !leader.is_some_and(|leader| self.leaders.observe_leader(group_id, leader, context.now)) {
                     self.leaders.reject_node(context, group_id, node_id);
-                    self.admission.observe_missing_leader(group_id, context.now);
+                    self.admission.observe_missing_leader(context, group_id);
                 }
                 self.retry_call(context, index, error, self.leaders.has_other_leader(group_id, node_id));
             }

@@ -143,6 +143,8 @@ pub struct RouterCounters {
     pub redirect_count: u64,
     /// Tries that failed for another reason than a redirect, and were sent again.
     pub retry_count: u64,
+    /// Commits, releases and steps of recoveries that the reply to an abandoned try completed.
+    pub late_reply_count: u64,
     /// Attempts of read and write transactions after the first.
     pub transaction_retry_count: u64,
     /// Recoveries of in-doubt transactions that were started.

@@ -1,6 +1,6 @@
 //! Chooses the node to which a group's requests are sent. Every choice is a hint: a wrong one costs a round trip.
 
-use crate::pacing::get_backoff_factor;
+use crate::pacing::{get_backoff_factor, is_paced};
 use crate::{RouterContext, RouterMessage};
 use coppicedb_protocol::{ClusterMap, GroupId, MonotonicTime, NodeId};
 use rustc_hash::FxHashMap;
@@ -19,6 +19,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// An election takes less. Members that have not elected a leader by then may be overloaded, and are asked less often.
 const FAST_PROBE_DURATION: Duration = Duration::from_secs(3);
 const SLOW_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The silence and the interval grow by this many round trips, so few requests that merely queue cause a probe.
+const ROUND_TRIP_FACTOR: u32 = 4;
 
 #[derive(Default)]
 struct GroupHint {
@@ -28,8 +30,6 @@ struct GroupHint {
     is_leader: bool,
     replied_at: MonotonicTime,
     next_probe_at: MonotonicTime,
-    /// The time of the first probe since the leader last answered.
-    probed_since: Option<MonotonicTime>,
 }
 
 #[derive(Default)]
@@ -60,7 +60,7 @@ impl Leaders {
     /// Records that `node_id` answered as the group's leader.
     pub fn observe_reply(&mut self, group_id: GroupId, node_id: NodeId, now: MonotonicTime) {
         let hint = self.hints.entry(group_id).or_default();
-        (hint.candidate, hint.is_leader, hint.replied_at, hint.probed_since) = (Some(node_id), true, now, None);
+        (hint.candidate, hint.is_leader, hint.replied_at) = (Some(node_id), true, now);
     }
 
     /// Records that a member named `leader`. Returns whether that node will be tried.
@@ -93,20 +93,25 @@ impl Leaders {
 
     /// Asks the other members for the leader if `node_id` has answered nothing for a while since `sent_at`. A request
     /// that merely queues, or whose connection is slow to open, is not disturbed: the members name the same node.
-    /// Returns whether it asked any.
+    /// Returns whether it asked any. `round_trip` is the median of all groups, and `outage_duration` is this group's.
     pub fn probe_if_silent(
         &mut self,
         context: &mut RouterContext<'_>,
         group_id: GroupId,
         node_id: NodeId,
         sent_at: MonotonicTime,
+        round_trip: Duration,
+        outage_duration: Duration,
     ) -> bool {
         let (hint, mut has_probed) = (self.hints.entry(group_id).or_default(), false);
         let timeout = if group_id == GroupId::CONTROLLER { CONTROLLER_SILENCE_TIMEOUT } else { SILENCE_TIMEOUT };
-        if context.now - hint.replied_at.max(sent_at) >= timeout && context.now >= hint.next_probe_at {
-            let is_slow = context.now - *hint.probed_since.get_or_insert(context.now) >= FAST_PROBE_DURATION;
-            let interval = PROBE_INTERVAL * get_backoff_factor(context.map);
-            hint.next_probe_at = context.now + if is_slow { interval.max(SLOW_PROBE_INTERVAL) } else { interval };
+        let allowance = round_trip * ROUND_TRIP_FACTOR;
+        if context.now - hint.replied_at.max(sent_at) >= timeout + allowance && context.now >= hint.next_probe_at {
+            // The gateways of a large cluster each ask for one request, so their interval doubles from the start.
+            let is_slow = outage_duration >= FAST_PROBE_DURATION || is_paced(context.map);
+            let backoff = if is_slow { (outage_duration + timeout).min(SLOW_PROBE_INTERVAL) } else { Duration::ZERO };
+            hint.next_probe_at =
+                context.now + backoff.max(PROBE_INTERVAL * get_backoff_factor(context.map)) + allowance;
             for member in list_members(context.map, group_id).into_iter().filter(|&member| member != node_id) {
                 context.transport.send_message(member, RouterMessage::GetLeader(group_id));
                 has_probed = true;

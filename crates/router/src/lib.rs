@@ -7,6 +7,7 @@
 mod addressing;
 mod admission;
 mod calls;
+mod congestion;
 mod coordinator;
 mod gossip;
 mod interface;

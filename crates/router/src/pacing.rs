@@ -81,14 +81,23 @@ struct LimitedGroup {
 pub(crate) struct Pacing {
     groups: FxHashMap<GroupId, LimitedGroup>,
     requests: Vec<WaitingRequest>,
+    /// A request waits for a call to any group to end.
+    is_awaiting_reply: bool,
     earliest_scan_at: MonotonicTime,
     next_scan_at: MonotonicTime,
 }
 
 impl Pacing {
     /// Returns whether a request that needs `group_ids` may start. If not, it must be passed to [`Self::hold_request`].
-    pub fn try_start(&mut self, group_ids: &[GroupId], admission: &Admission, map: &ClusterMap) -> bool {
-        let mut is_allowed = true;
+    /// `is_allowed` says whether the limit for all groups together admits it.
+    pub fn try_start(
+        &mut self,
+        group_ids: &[GroupId],
+        mut is_allowed: bool,
+        admission: &Admission,
+        map: &ClusterMap,
+    ) -> bool {
+        self.is_awaiting_reply |= !is_allowed;
         for &group_id in group_ids {
             let is_open = match self.groups.get(&group_id) {
                 Some(group) => group.quota > 0,
@@ -124,6 +133,9 @@ impl Pacing {
         map: &ClusterMap,
         now: MonotonicTime,
     ) {
+        if self.is_awaiting_reply {
+            self.next_scan_at = self.next_scan_at.min(self.earliest_scan_at);
+        }
         let Some(group) = self.groups.get_mut(&group_id) else { return };
         group.max_latency = group.max_latency.max(latency);
         let has_backlog = group.waiting_count >= MIN_BACKLOG_FACTOR * get_window(map);
@@ -135,7 +147,7 @@ impl Pacing {
     }
 
     pub fn get_next_scan(&self) -> Option<MonotonicTime> {
-        (!self.groups.is_empty()).then_some(self.next_scan_at)
+        (self.is_awaiting_reply || !self.groups.is_empty()).then_some(self.next_scan_at)
     }
 
     /// Returns the waiting requests, oldest first. The caller tries each again, and then calls [`Self::finish_scan`].
@@ -154,6 +166,7 @@ impl Pacing {
                 group.quota = group.burst_size;
             }
         }
+        self.is_awaiting_reply = false;
         let capacity = self.requests.len();
         std::mem::replace(&mut self.requests, Vec::with_capacity(capacity))
     }
@@ -174,7 +187,7 @@ mod tests {
     use super::*;
     use crate::RouterConfig;
     use crate::admission::Charge;
-    use coppicedb_protocol::{GroupRequest, NodeId, NodeRecord, NodeState};
+    use coppicedb_protocol::{GroupRequest, NodeId, NodeRecord};
 
     const HOT_GROUP: GroupId = GroupId(1);
 
@@ -189,16 +202,7 @@ mod tests {
 
     impl Gateway {
         fn new() -> Self {
-            let create_node = |id| NodeRecord {
-                id,
-                peer_address: "".into(),
-                api_url: String::new(),
-                machine: String::new(),
-                zone: String::new(),
-                thread_count: 1,
-                state: NodeState::Up,
-            };
-            let nodes = (0..1_024).map(NodeId).map(|id| (id, create_node(id))).collect();
+            let nodes = (0..1_024).map(NodeId).map(|id| (id, NodeRecord::from_id(id))).collect();
             let (admission, map) =
                 (Admission::new(&RouterConfig::default()), ClusterMap { nodes, ..ClusterMap::default() });
             Self { pacing: Pacing::default(), admission, map, charges: Vec::new(), now: MonotonicTime::default() }
@@ -208,7 +212,7 @@ mod tests {
         fn send_burst(&mut self) -> usize {
             let previous_count = self.charges.len();
             self.pacing.begin_scan(&self.admission, &self.map, self.now);
-            while self.pacing.try_start(&[HOT_GROUP], &self.admission, &self.map) {
+            while self.pacing.try_start(&[HOT_GROUP], true, &self.admission, &self.map) {
                 let mut charge = self.admission.create_charge(&GroupRequest::Internal(Default::default()));
                 self.admission.move_charge(&mut charge, Some(HOT_GROUP));
                 self.charges.push(charge);
@@ -230,8 +234,8 @@ mod tests {
     fn test_silent_group_gets_one_window_and_blocks_no_other() {
         let mut gateway = Gateway::new();
         assert_eq!([gateway.send_burst(), gateway.send_burst()], [MIN_WINDOW, 0]);
-        assert!(gateway.pacing.try_start(&[GroupId(2)], &gateway.admission, &gateway.map));
-        assert!(!gateway.pacing.try_start(&[GroupId(2), HOT_GROUP], &gateway.admission, &gateway.map));
+        assert!(gateway.pacing.try_start(&[GroupId(2)], true, &gateway.admission, &gateway.map));
+        assert!(!gateway.pacing.try_start(&[GroupId(2), HOT_GROUP], true, &gateway.admission, &gateway.map));
     }
 
     #[test]
@@ -245,7 +249,7 @@ mod tests {
         gateway.receive_replies(2 * LATE_LATENCY);
         assert_eq!(gateway.send_burst(), 16, "one waiting request is no backlog");
         for _ in 0..MIN_BACKLOG_FACTOR * MIN_WINDOW {
-            assert!(!gateway.pacing.try_start(&[HOT_GROUP], &gateway.admission, &gateway.map));
+            assert!(!gateway.pacing.try_start(&[HOT_GROUP], true, &gateway.admission, &gateway.map));
         }
         gateway.receive_replies(2 * LATE_LATENCY);
         assert_eq!(gateway.send_burst(), 0);

@@ -19,18 +19,20 @@ use coppicedb_protocol::*;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use smallvec::SmallVec;
-use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// How long a canceled transaction waits for the remaining votes, which may add cancellation reasons.
 const VOTE_TIMEOUT: Duration = Duration::from_millis(50);
-/// Recovery starts if the coordinator has not confirmed within this time that it still runs the attempt.
+/// Recovery starts if the coordinator has not confirmed that it still runs the attempt within this time, plus
+/// `COORDINATOR_ROUND_TRIP_COUNT` round trips.
 const COORDINATOR_TIMEOUT: Duration = Duration::from_millis(50);
+const COORDINATOR_ROUND_TRIP_COUNT: u32 = 3;
 
 /// An overdue attempt whose coordinator was asked about it.
 struct AttemptCheck {
     due: MonotonicTime,
-    attempt: Stamp,
     ledger_key: Key,
     keys: Keys,
 }
@@ -58,8 +60,9 @@ pub struct Router {
     recoveries: FxHashMap<Stamp, usize>,
     /// The slots of coordinators, by their current attempt.
     coordinators: FxHashMap<Stamp, usize>,
-    /// In the order of their due times.
-    attempt_checks: VecDeque<AttemptCheck>,
+    attempt_checks: FxHashMap<Stamp, AttemptCheck>,
+    /// The due time of each of `attempt_checks`.
+    check_timeouts: BTreeSet<(MonotonicTime, Stamp)>,
     /// The expiry, slot and phase of each wait for votes, in expiry order.
     vote_timeouts: VecDeque<(MonotonicTime, usize, u64)>,
     /// The nodes that await a commit which [`Self::run_calls`] is about to send.
@@ -81,7 +84,8 @@ impl Router {
             last_phase: 0,
             recoveries: FxHashMap::default(),
             coordinators: FxHashMap::default(),
-            attempt_checks: VecDeque::new(),
+            attempt_checks: FxHashMap::default(),
+            check_timeouts: BTreeSet::new(),
             vote_timeouts: VecDeque::new(),
             pending_flushes: Vec::new(),
             counters: RouterCounters::default(),
@@ -107,7 +111,8 @@ impl Router {
 
     fn pace_request(&mut self, context: &mut RouterContext<'_>, waiting: WaitingRequest) {
         let group_ids: SmallVec<[GroupId; 8]> = self.iterate_groups(context.map, &waiting.request).collect();
-        if self.calls.pacing.try_start(&group_ids, &self.calls.admission, context.map) {
+        let is_allowed = self.calls.congestion.admit_request(self.calls.get_call_count(), context.now);
+        if self.calls.pacing.try_start(&group_ids, is_allowed, &self.calls.admission, context.map) {
             self.start_request(context, waiting.token, waiting.request, waiting.deadline);
         } else if waiting.is_expired(context.now) {
             self.shed_request(waiting.token, &waiting.request);
@@ -204,9 +209,20 @@ impl Router {
         if self.recoveries.contains_key(&attempt) {
             return self.recover_attempt(context, attempt, ledger_key, keys);
         }
-        context.transport.send_message(attempt.node_id, RouterMessage::CheckAttempt(attempt));
-        let due = context.now + COORDINATOR_TIMEOUT;
-        self.attempt_checks.push_back(AttemptCheck { due, attempt, ledger_key, keys });
+        match self.attempt_checks.entry(attempt) {
+            Entry::Occupied(mut entry) => {
+                let known_keys = &mut entry.get_mut().keys;
+                let new_keys: Keys = keys.into_iter().filter(|key| !known_keys.contains(key)).collect();
+                known_keys.extend(new_keys);
+            }
+            Entry::Vacant(entry) => {
+                context.transport.send_message(attempt.node_id, RouterMessage::CheckAttempt(attempt));
+                let allowance = self.calls.congestion.get_round_trip() * COORDINATOR_ROUND_TRIP_COUNT;
+                let due = context.now + COORDINATOR_TIMEOUT + allowance;
+                entry.insert(AttemptCheck { due, ledger_key, keys });
+                self.check_timeouts.insert((due, attempt));
+            }
+        }
     }
 
     /// Resolves an attempt that holds intents or outcome markers on `keys`, unless that is already in progress.
@@ -227,7 +243,7 @@ impl Router {
         self.run_calls(context);
     }
 
-    /// Receives the reply to [`Transport::send_request`]. A reply to an abandoned try is ignored.
+    /// Receives the reply to [`Transport::send_request`]. A reply to a client's abandoned try is ignored.
     pub fn handle_reply(&mut self, context: &mut RouterContext<'_>, try_id: TryId, result: GroupResult) {
         self.calls.handle_reply(context, try_id, result);
         self.run_calls(context);
@@ -247,7 +263,7 @@ impl Router {
             RouterMessage::Waited(try_id, wait) => return self.calls.discount_wait(try_id, wait),
             RouterMessage::Leader(group_id, leader) => {
                 if self.calls.leaders.observe_leader(group_id, leader, context.now) {
-                    self.calls.admission.end_outage(group_id);
+                    self.calls.admission.observe_named_leader(group_id, context.now);
                 }
                 return;
             }
@@ -255,7 +271,10 @@ impl Router {
                 self.coordinators.contains_key(&attempt).then_some(RouterMessage::AttemptRunning(attempt))
             }
             RouterMessage::AttemptRunning(attempt) => {
-                return self.attempt_checks.retain(|check| check.attempt != attempt);
+                if let Some(check) = self.attempt_checks.remove(&attempt) {
+                    self.check_timeouts.remove(&(check.due, attempt));
+                }
+                return;
             }
             RouterMessage::Wound(attempt) => return self.run_coordinator(context, attempt, Coordinator::handle_wound),
             RouterMessage::AskVotes { group_id, attempt, keys } => {
@@ -318,8 +337,11 @@ impl Router {
                 _ => Transition::Continue,
             });
         }
-        while let Some(check) = self.attempt_checks.pop_front_if(|check| check.due <= context.now) {
-            self.recover_attempt(context, check.attempt, check.ledger_key, check.keys);
+        while let Some(&(_, attempt)) = self.check_timeouts.first().filter(|(due, _)| *due <= context.now) {
+            self.check_timeouts.pop_first();
+            if let Some(check) = self.attempt_checks.remove(&attempt) {
+                self.recover_attempt(context, attempt, check.ledger_key, check.keys);
+            }
         }
         self.run_calls(context);
     }
@@ -327,7 +349,7 @@ impl Router {
     /// Returns the time at which [`Self::handle_tick`] is due.
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
         let vote_timeout = self.vote_timeouts.front().map(|&(due, ..)| due);
-        let check_timeout = self.attempt_checks.front().map(|check| check.due);
+        let check_timeout = self.check_timeouts.first().map(|&(due, _)| due);
         let deadlines = [self.calls.get_next_deadline(), self.gossip.get_next_deadline(), vote_timeout, check_timeout];
         deadlines.into_iter().flatten().chain(self.calls.pacing.get_next_scan()).min()
     }
@@ -359,7 +381,8 @@ impl Router {
 
     /// Returns the counters.
     pub fn get_counters(&self) -> RouterCounters {
-        RouterCounters { retry_count: self.calls.retry_count, ..self.counters.clone() }
+        let Calls { retry_count, late_reply_count, .. } = self.calls;
+        RouterCounters { retry_count, late_reply_count, ..self.counters.clone() }
     }
 
     /// Returns the group of each key of `request`. The keys are resolved lazily.

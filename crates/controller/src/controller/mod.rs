@@ -19,7 +19,7 @@ use state::MapState;
 use std::{collections::VecDeque, time::Duration};
 
 /// The longest time for which a watch or a deletion is held.
-const HOLD_TIMEOUT: Duration = Duration::from_millis(500);
+pub const HOLD_TIMEOUT: Duration = Duration::from_millis(500);
 /// The interval of rounds when no report has changed a group or a node.
 const IDLE_ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// The interval of placement planning when no report has changed a group or a node.

@@ -125,6 +125,8 @@ pub(crate) struct Peers {
     pub backlogged_addresses: Vec<PeerAddress>,
     grid: Grid,
     peers: FxHashMap<NodeId, Peer>,
+    /// The other node that the map expects at each address.
+    node_ids_by_address: FxHashMap<PeerAddress, NodeId>,
     /// The peers that have an urgent open frame.
     pending_node_ids: Vec<NodeId>,
     /// The open frames that have a `flush_at`.
@@ -146,11 +148,19 @@ impl Peers {
             counters: PeerCounters::default(),
             backlogged_addresses: Vec::new(),
             peers: FxHashMap::default(),
+            node_ids_by_address: FxHashMap::default(),
             pending_node_ids: Vec::new(),
             flush_timers: BTreeSet::new(),
             now: MonotonicTime::default(),
             closed_frames: Vec::new(),
         }
+    }
+
+    /// Indexes the addresses of `map`. Of several nodes with one address, the one that is most probably running wins.
+    pub fn apply_map(&mut self, map: &ClusterMap) {
+        let mut nodes: Vec<_> = map.nodes.values().filter(|node| node.id != self.node_id).collect();
+        nodes.sort_by_key(|node| (node.state == NodeState::Up, node.state != NodeState::Removed));
+        self.node_ids_by_address = nodes.into_iter().map(|node| (node.peer_address.clone(), node.id)).collect();
     }
 
     /// Records a frame that arrived no later than `now`. Returns whether the sender has restarted since its last one.
@@ -211,10 +221,8 @@ impl Peers {
     }
 
     /// Queues a message for whichever node listens at `address`. Only a node in the map can be reached by a detour.
-    pub fn send_agent_message(&mut self, map: &ClusterMap, address: PeerAddress, message: Bytes, needs_reply: bool) {
-        let nodes = map.nodes.values().filter(|node| node.peer_address == address && node.id != self.node_id);
-        let node_id = nodes.max_by_key(|node| (node.state == NodeState::Up, node.state != NodeState::Removed));
-        let node_id = node_id.map(|node| node.id);
+    pub fn send_agent_message(&mut self, address: PeerAddress, message: Bytes, needs_reply: bool) {
+        let node_id = self.node_ids_by_address.get(&address).copied();
         if let Some(node_id) = node_id {
             self.peers.entry(node_id).or_insert_with(|| Peer::new(address.clone()));
         }
@@ -246,7 +254,7 @@ impl Peers {
         map: &ClusterMap,
         node_id: NodeId,
         path: Path,
-        max_delay: Duration,
+        mut max_delay: Duration,
         create_message: impl FnOnce(Option<ClockReading>) -> Message<R>,
     ) -> bool {
         let Some(peer) = find_peer(&mut self.peers, map, node_id) else { return false };
@@ -254,6 +262,9 @@ impl Peers {
         if frame.bytes.is_empty() {
             frame.bytes.reserve((peer.previous_frame_bytes + 512).min(MAX_INITIAL_FRAME_BYTES));
             frame.bytes.resize(HEADER_BYTES, 0);
+        }
+        if !matches!(message, Message::Replica(_)) {
+            max_delay = max_delay.max(self.links.get_hold(node_id, self.now));
         }
         if max_delay.is_zero() {
             self.pending_node_ids.extend((!std::mem::replace(&mut frame.is_urgent, true)).then_some(node_id));

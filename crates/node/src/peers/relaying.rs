@@ -6,7 +6,7 @@ use super::{Frame, Path, Peers};
 use crate::frame::{Header, LinkMessage, Message, RelayPurpose};
 use crate::links::Links;
 use bytes::Bytes;
-use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId, PeerAddress};
+use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId, PeerAddress, encode_into};
 use std::time::Duration;
 
 /// A larger frame costs more to copy through a relay than to send alone.
@@ -141,6 +141,10 @@ impl Peers {
                 }
                 (Path::Fixed(Some(relay)), _) => (relay, RelayPurpose::Probe),
                 (Path::Current | Path::Direct | Path::Fixed(None), _) => {
+                    if let Some(delay) = self.batching.get_reported_delay(map.nodes.len()) {
+                        self.counters.saturation_report_count += 1;
+                        encode_into(&Message::<()>::Link(LinkMessage::Saturated(delay)), &mut bytes);
+                    }
                     frames.push((address.clone(), bytes));
                     continue;
                 }

@@ -81,12 +81,7 @@ pub fn create_item(number: u32) -> Item {
 
 pub fn create_map(node_count: u64) -> ClusterMap {
     let mut map = ClusterMap { version: 1, next_table_id: TableId(3), ..Default::default() };
-    for id in (1..=node_count).map(NodeId) {
-        let (peer_address, state, name) = (id.to_string().into(), NodeState::Up, String::new);
-        let node =
-            NodeRecord { id, peer_address, api_url: name(), machine: name(), zone: name(), thread_count: 1, state };
-        map.nodes.insert(id, node);
-    }
+    map.nodes.extend((1..=node_count).map(NodeId).map(|id| (id, NodeRecord::from_id(id))));
     for id in (1..=LEDGER_GROUP).map(GroupId) {
         let members = vec![NodeId(1), NodeId(2), NodeId(3)];
         map.groups.insert(id, GroupRecord { id, target_members: members.clone(), members, is_active: true });

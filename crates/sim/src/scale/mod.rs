@@ -18,7 +18,7 @@ use coppicedb_router::RouterConfig;
 use coppicedb_storage::StorageConfig;
 use fastrand::Rng;
 
-use self::monitor::{Monitor, count_in_doubt_transactions};
+use self::monitor::{Monitor, RESOLUTION_TIMEOUT, count_in_doubt_transactions};
 use self::traffic::{SMALL_LEAF_TABLE_NAME, Traffic};
 use crate::SeedReport;
 use crate::operator::POLL_INTERVAL;
@@ -31,8 +31,8 @@ const ZONE_COUNT: usize = 3;
 const JOIN_ADDRESS_COUNT: usize = 3;
 const SLOW_MACHINE_FACTOR: u32 = 3;
 const PHASE_TIMEOUT: Duration = Duration::from_secs(150);
-/// The promised limit of the time for which a transaction is in doubt.
-const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(30);
+/// The overload's duration before its machines are destroyed.
+const OVERLOAD_LEAD_DURATION: Duration = Duration::from_secs(10);
 /// The duration of a fault, and of the observation after it.
 const FAULT_DURATION: Duration = Duration::from_secs(15);
 
@@ -47,6 +47,8 @@ pub enum Phase {
     PartialPartition,
     /// Destroys 1% of the machines, all in one zone.
     MachineLoss,
+    /// Multiplies the traffic, and destroys 2% of the machines meanwhile, all in one zone.
+    Overload,
     /// Cuts the power of one zone, and restores it.
     ZoneLoss,
     /// Restarts every process at once, which empties every route cache.
@@ -65,15 +67,27 @@ pub struct ScaleOptions {
     /// Item writes per second for each machine. The split limits are in proportion: the defaults apply at 250.
     #[arg(long, default_value_t = 25, value_parser = clap::value_parser!(u16).range(1..))]
     pub write_rate: u16,
+    /// The write rate at which a leaf splits [default: twice --write-rate].
+    #[arg(long)]
+    pub split_write_rate: Option<u32>,
     /// Seconds over which the machines start.
     #[arg(long, default_value_t = 30)]
     pub start_seconds: u16,
     /// Seconds of traffic before the first fault.
     #[arg(long, default_value_t = 40)]
     pub load_seconds: u16,
+    /// The multiple of the traffic that the overload phase offers.
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
+    pub overload_factor: u16,
+    /// Seconds of overload after its machines are destroyed.
+    #[arg(long, default_value_t = 45)]
+    pub overload_seconds: u16,
     /// Microseconds of CPU time to send or to receive a frame.
     #[arg(long, default_value_t = 300)]
     pub frame_cost_us: u16,
+    /// This many machines of one zone share a core, like several nodes on one real machine.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    pub nodes_per_core: u16,
     /// The percentage of machines that are three times slower.
     #[arg(long, default_value_t = 5)]
     pub slow_machine_percent: u8,
@@ -95,14 +109,15 @@ pub fn run_scale(options: ScaleOptions, print_line: impl Fn(&str) + 'static) -> 
     run_simulation(profile, rng, |simulation| async move {
         let monitor = Rc::new(Monitor::new(simulation.clone(), Box::new(print_line)));
         let _reports = simulation.spawn_task(Rc::clone(&monitor).print_periodically());
+        let _checks = simulation.spawn_task(Rc::clone(&monitor).check_intent_ages());
         Scenario { simulation, monitor, options }.run_phases().await
     })
 }
 
 fn build_profile(options: &ScaleOptions, rng: &mut Rng) -> Profile {
     let mut settings = ClusterSettings::default();
-    settings.split_limits.write_rate = 2 * u32::from(options.write_rate);
-    settings.split_limits.read_rate = 6 * u32::from(options.write_rate);
+    settings.split_limits.write_rate = options.split_write_rate.unwrap_or(2 * u32::from(options.write_rate));
+    settings.split_limits.read_rate = 3 * settings.split_limits.write_rate;
     Profile {
         machine_count: options.nodes.into(),
         max_join_address_count: JOIN_ADDRESS_COUNT,
@@ -145,7 +160,7 @@ impl Scenario {
         self.observe_cluster("cold tables", Duration::from_secs(self.options.load_seconds.into())).await;
         for phase in <Phase as clap::ValueEnum>::value_variants() {
             if !self.options.skip.contains(phase) {
-                self.run_optional_phase(*phase).await?;
+                self.run_optional_phase(*phase, &traffic).await?;
             }
         }
         drop(requests);
@@ -155,7 +170,7 @@ impl Scenario {
         simulation.get_world().check_ownership().map(drop)
     }
 
-    async fn run_optional_phase(&self, phase: Phase) -> Result<()> {
+    async fn run_optional_phase(&self, phase: Phase, traffic: &Traffic) -> Result<()> {
         let machines = self.simulation.get_world().list_machines();
         let first_zone = machines.iter().copied().filter(|index| index % ZONE_COUNT == 0);
         match phase {
@@ -173,12 +188,17 @@ impl Scenario {
                 }
             }
             Phase::ZoneLoss => self.interrupt_machines("zone down", first_zone.collect(), Termination::PowerLoss).await,
-            Phase::MachineLoss => {
-                let mut world = self.simulation.get_world();
-                for index in first_zone.rev().take(machines.len().div_ceil(100)) {
-                    world.stop_process(index, Termination::PowerLoss);
-                    world.machines[index].is_retired = true;
-                }
+            Phase::MachineLoss => self.destroy_machines(first_zone.rev().take(machines.len().div_ceil(100))),
+            Phase::Overload => {
+                traffic.set_rate_factor(self.options.overload_factor);
+                self.observe_cluster("overload", OVERLOAD_LEAD_DURATION).await;
+                self.destroy_machines(first_zone.rev().take(machines.len().div_ceil(50)));
+                let (duration, served_count) = (self.options.overload_seconds, traffic.get_served_count());
+                self.observe_cluster("overload without some machines", Duration::from_secs(duration.into())).await;
+                self.simulation
+                    .get_world()
+                    .add_count("served in the overload", traffic.get_served_count() - served_count);
+                traffic.set_rate_factor(1);
             }
             Phase::ColdStart => {
                 let mut world = self.simulation.get_world();
@@ -191,6 +211,14 @@ impl Scenario {
             self.wait_until_healthy().await
         })
         .await
+    }
+
+    fn destroy_machines(&self, machines: impl Iterator<Item = MachineIndex>) {
+        let mut world = self.simulation.get_world();
+        for index in machines {
+            world.stop_process(index, Termination::PowerLoss);
+            world.machines[index].is_retired = true;
+        }
     }
 
     async fn run_phase(&self, name: &str, phase: impl Future<Output = Result<()>>) -> Result<()> {
@@ -213,6 +241,10 @@ impl Scenario {
             simulation.get_world().add_machine();
             if rng.u8(..100) < self.options.slow_machine_percent {
                 simulation.get_world().machines[index].cpu_slowdown = SLOW_MACHINE_FACTOR;
+            }
+            if !(index / ZONE_COUNT).is_multiple_of(self.options.nodes_per_core.into()) {
+                let machines = &mut simulation.get_world().machines;
+                machines[index].core_busy_until = Rc::clone(&machines[index - ZONE_COUNT].core_busy_until);
             }
             if index == machine_count / 2 {
                 let (sender, receiver) = futures::channel::oneshot::channel();

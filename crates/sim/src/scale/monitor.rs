@@ -14,6 +14,9 @@ use crate::simulation::Simulation;
 use crate::world::{Usage, World};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
+/// The promised limit of the time for which a transaction is in doubt.
+pub(super) const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(30);
+const AGE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct Monitor {
     simulation: Simulation,
@@ -27,6 +30,8 @@ struct Interval {
     started_at: Duration,
     latencies: Vec<Duration>,
     failure_count: usize,
+    item_write_count: usize,
+    max_intent_age: Duration,
 }
 
 /// Returns the median and the maximum.
@@ -61,9 +66,10 @@ impl Monitor {
     }
 
     /// `latency` is `None` for a request that failed.
-    pub fn record_request(&self, latency: Option<Duration>) {
+    pub fn record_request(&self, latency: Option<Duration>, item_write_count: usize) {
         let mut interval = self.interval.borrow_mut();
         interval.failure_count += usize::from(latency.is_none());
+        interval.item_write_count += latency.map_or(0, |_| item_write_count);
         interval.latencies.extend(latency);
     }
 
@@ -74,6 +80,22 @@ impl Monitor {
             self.simulation.sleep_until(due).await;
             if self.interval.borrow().started_at + REPORT_INTERVAL == due {
                 self.print_report();
+            }
+        }
+    }
+
+    /// Fails the run as soon as a leader has an intent of an attempt that is too old. Runs until it is canceled.
+    pub async fn check_intent_ages(self: Rc<Self>) {
+        loop {
+            self.simulation.sleep_for(AGE_CHECK_INTERVAL).await;
+            let mut world = self.simulation.get_world();
+            let age = iterate_nodes(&world).map(Node::measure_oldest_intent_age).max().unwrap_or_default();
+            let mut interval = self.interval.borrow_mut();
+            interval.max_intent_age = interval.max_intent_age.max(age);
+            if age > RESOLUTION_TIMEOUT {
+                world.report_failure(format!(
+                    "a transaction is in doubt for age={age:.1?}, limit={RESOLUTION_TIMEOUT:?}"
+                ));
             }
         }
     }
@@ -97,7 +119,13 @@ fn format_service(interval: &mut Interval, seconds: f64) -> String {
     latencies.sort();
     let get_ms = |percent: usize| latencies.get(latencies.len() * percent / 100).map_or(0, Duration::as_millis);
     let (served_rate, failed_rate) = (latencies.len() as f64 / seconds, interval.failure_count as f64 / seconds);
-    format!("served/s={served_rate:.0} failed/s={failed_rate:.0} p50_ms={} p99_ms={}", get_ms(50), get_ms(99))
+    format!(
+        "served/s={served_rate:.0} failed/s={failed_rate:.0} item_writes/s={:.0} p50_ms={} p99_ms={} oldest_intent_ms={}",
+        interval.item_write_count as f64 / seconds,
+        get_ms(50),
+        get_ms(99),
+        interval.max_intent_age.as_millis(),
+    )
 }
 
 /// Counters are totals of the running processes.

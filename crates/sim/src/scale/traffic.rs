@@ -2,7 +2,7 @@
 //!
 //! Half of the items are in a table with the default limits. In the other table each item is a leaf of its own.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
@@ -30,6 +30,8 @@ const TRANSACTION_ITEM_COUNT: u64 = 4;
 const WRITES_PER_REQUEST: f64 = 0.48;
 const BURST_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_VERIFICATION_TRY_COUNT: usize = 3;
+/// The verification itself overloads a slow cluster, whose refusals are immediate.
+const VERIFICATION_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 pub(super) struct Traffic {
     simulation: Simulation,
@@ -38,6 +40,8 @@ pub(super) struct Traffic {
     /// In each table.
     item_count: u64,
     request_rate: f64,
+    rate_factor: Cell<u16>,
+    served_count: Cell<u64>,
     acknowledged_keys: RefCell<BTreeSet<Key>>,
 }
 
@@ -60,15 +64,25 @@ impl Traffic {
             table_ids,
             item_count: u64::from(options.nodes) * u64::from(options.leaves_per_node),
             request_rate: f64::from(options.nodes) * f64::from(options.write_rate) / WRITES_PER_REQUEST,
+            rate_factor: Cell::new(1),
+            served_count: Cell::new(0),
             acknowledged_keys: RefCell::default(),
         }))
+    }
+
+    pub fn set_rate_factor(&self, factor: u16) {
+        self.rate_factor.set(factor);
+    }
+
+    pub fn get_served_count(&self) -> u64 {
+        self.served_count.get()
     }
 
     /// Runs until it is canceled.
     pub async fn send_requests(self: Rc<Self>) {
         let (mut rng, mut due_count) = (self.simulation.fork_rng(), 0.0);
         loop {
-            due_count += self.request_rate * BURST_INTERVAL.as_secs_f64();
+            due_count += self.request_rate * f64::from(self.rate_factor.get()) * BURST_INTERVAL.as_secs_f64();
             while due_count >= 1.0 {
                 due_count -= 1.0;
                 let (traffic, request) = (Rc::clone(&self), self.build_request(&mut rng));
@@ -113,10 +127,11 @@ impl Traffic {
             }
             _ => Vec::new(),
         };
-        let started_at = self.simulation.get_time();
+        let (started_at, write_count) = (self.simulation.get_time(), written_keys.len());
         let is_served = matches!(self.send_request(machine, request).await, Some(Ok(_)));
-        self.monitor.record_request(is_served.then(|| self.simulation.get_time() - started_at));
+        self.monitor.record_request(is_served.then(|| self.simulation.get_time() - started_at), write_count);
         if is_served {
+            self.served_count.update(|count| count + 1);
             self.acknowledged_keys.borrow_mut().extend(written_keys);
         }
     }
@@ -141,6 +156,7 @@ impl Traffic {
             if let Some(Ok(ClientResponse::Items(items))) = self.send_request(machine, request).await {
                 return items[0].as_ref().map(drop).with_context(|| format!("the acknowledged key={key:?} is missing"));
             }
+            self.simulation.sleep_for(VERIFICATION_RETRY_DELAY).await;
         }
         anyhow::bail!("no progress: key={key:?} was not read in try_count={MAX_VERIFICATION_TRY_COUNT}")
     }

@@ -2,6 +2,8 @@
 //!
 //! Invariant: a node stops by itself, or finds its disk damaged, only after a fault that explains it.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use coppicedb_node::{Node, NodeConfig};
@@ -55,6 +57,8 @@ pub(crate) struct Machine {
     pub disk_slowdown: (u32, Duration),
     /// Turns take this many times longer.
     pub cpu_slowdown: u32,
+    /// When its core is free. Machines that share this cell take turns on one core.
+    pub core_busy_until: Rc<Cell<Duration>>,
     pub usage: Usage,
 }
 
@@ -84,6 +88,7 @@ impl World {
             disk_stalled_until: Duration::ZERO,
             disk_slowdown: (1, Duration::ZERO),
             cpu_slowdown: 1,
+            core_busy_until: Default::default(),
             usage: Usage::default(),
         });
         self.start_process(index);

@@ -172,11 +172,13 @@ impl Process {
             ("redirect", router.redirect_count),
             ("transaction retried", router.transaction_retry_count),
             ("transaction recovered", router.recovery_count),
+            ("late reply accepted", router.late_reply_count),
             ("request shed", router.shed_request_count),
             ("request refused for a leaderless group", router.unavailable_request_count),
             ("detour started", metrics.peers.detour_count),
             ("frame forwarded", metrics.peers.forwarded_frame_count),
             ("frames held", metrics.peers.holding_turn_count),
+            ("saturation reported", metrics.peers.saturation_report_count),
             ("frame sent through the grid", metrics.peers.grid_frame_count),
             ("prefetch", metrics.storage.prefetch_count),
             ("scan from the cache", metrics.storage.cached_scan_count),
@@ -222,8 +224,10 @@ impl World {
         if let Err(error) = process.node.finish_turn(process.convert_time(now), &mut output) {
             return self.handle_fatal_error(index, &error);
         }
-        let duration = machine.usage.finish_turn(now, &output, &self.profile.hardware, machine.cpu_slowdown);
-        process.paused_until = process.paused_until.max(now + duration);
+        let start = now.max(machine.core_busy_until.get());
+        let end = start + machine.usage.finish_turn(start, &output, &self.profile.hardware, machine.cpu_slowdown);
+        machine.core_busy_until.set(end);
+        process.paused_until = process.paused_until.max(end);
         for (group_id, term, _) in process.node.iterate_partition_leaders() {
             let highest_term = self.highest_terms.entry(group_id).or_default();
             *highest_term = term.max(*highest_term);

@@ -1,0 +1,68 @@
+//! Judges the load of the whole cluster by the replies of all groups together.
+//!
+//! A gateway of a large cluster meets each group too rarely to learn about it, but its median round trip shows the queues
+//! that most requests meet. A few dead or slow groups do not move it. It limits the gateway's calls, and lengthens the
+//! timeouts that would otherwise answer a queue with more messages (journal/250-congestion-collapse.md).
+//!
+//! Invariant: commits, releases and recoveries count against the limit and are never held by it. A gateway therefore
+//! starts new work only as fast as its old work ends.
+
+use coppicedb_protocol::MonotonicTime;
+use std::time::Duration;
+
+const SAMPLE_COUNT: usize = 15;
+/// Bounds the timeouts that derive from the round trip.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
+/// The limit changes at most this often.
+const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(500);
+const MIN_CALL_LIMIT: usize = 1;
+
+pub(crate) struct ClusterCongestion {
+    /// The limit shrinks while most replies take longer.
+    max_latency: Duration,
+    /// The latest latencies, as a ring.
+    samples: [Duration; SAMPLE_COUNT],
+    next_sample_index: usize,
+    call_limit: usize,
+    /// The number of slow replies minus that of the others, since the last adjustment.
+    slow_excess: i64,
+    next_adjustment_at: MonotonicTime,
+}
+
+impl ClusterCongestion {
+    pub fn new(max_latency: Duration) -> Self {
+        Self {
+            max_latency,
+            samples: [Duration::ZERO; SAMPLE_COUNT],
+            next_sample_index: 0,
+            call_limit: usize::MAX,
+            slow_excess: 0,
+            next_adjustment_at: MonotonicTime::default(),
+        }
+    }
+
+    pub fn observe_reply(&mut self, latency: Duration) {
+        self.samples[self.next_sample_index] = latency;
+        self.next_sample_index = (self.next_sample_index + 1) % SAMPLE_COUNT;
+        self.slow_excess += if latency > self.max_latency { 1 } else { -1 };
+    }
+
+    /// Returns the median latency of the latest replies.
+    pub fn get_round_trip(&self) -> Duration {
+        let mut samples = self.samples;
+        MAX_ROUND_TRIP.min(*samples.select_nth_unstable(SAMPLE_COUNT / 2).1)
+    }
+
+    /// Returns whether a client's request may start beside `call_count` calls. Without replies the limit grows, so calls
+    /// to a group without a quorum do not close the gateway.
+    pub fn admit_request(&mut self, call_count: usize, now: MonotonicTime) -> bool {
+        if now >= self.next_adjustment_at {
+            self.next_adjustment_at = now + ADJUSTMENT_INTERVAL;
+            self.call_limit = match std::mem::take(&mut self.slow_excess) {
+                1.. => (self.call_limit.min(call_count) * 2 / 3).max(MIN_CALL_LIMIT),
+                _ => self.call_limit.saturating_add(1 + self.call_limit / 4),
+            };
+        }
+        call_count < self.call_limit
+    }
+}

@@ -1,0 +1,84 @@
+//! A gateway of a large cluster whose groups all answer slowly.
+
+use crate::fixture::*;
+use coppicedb_protocol::*;
+use coppicedb_router::RouterMessage;
+use std::collections::VecDeque;
+
+const ATTEMPT: Stamp = Stamp { time: Timestamp(5), node_id: NodeId(2) };
+const ANSWER: GroupResult = Ok(GroupResponse::Done);
+
+fn create_large_fixture() -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.map = create_map(40);
+    fixture
+}
+
+fn submit_read(fixture: &mut Fixture, group: u32) {
+    fixture.submit_request(ClientRequest::Read([create_key(group, 0)].into()));
+}
+
+fn recover_attempt(fixture: &mut Fixture) {
+    let keys = vec![create_key(1, 0)].into();
+    fixture.run_router(|router, context| router.recover_attempt(context, ATTEMPT, create_ledger_key(), keys));
+}
+
+/// Answers one read every 20 ms, each after `latency_ms`, and leaves none in flight.
+fn run_slow_reads(fixture: &mut Fixture, latency_ms: u64) {
+    let mut pending = VecDeque::new();
+    for step in 0..150 + latency_ms / 20 {
+        if step < 150 {
+            submit_read(fixture, 1 + step as u32 % 3);
+        }
+        pending.extend(fixture.transport.requests.drain(..).map(|sent| (step + latency_ms / 20, sent)));
+        while let Some((_, sent)) = pending.pop_front_if(|(due, _)| *due <= step) {
+            fixture.deliver_reply(&sent, ANSWER);
+        }
+        fixture.advance_time(20);
+    }
+    pending.iter().for_each(|(_, sent)| fixture.deliver_reply(sent, ANSWER));
+}
+
+#[test]
+fn test_slow_replies_limit_new_requests_and_no_recovery() {
+    let mut fixture = create_large_fixture();
+    run_slow_reads(&mut fixture, 400);
+    (0..30).for_each(|index| submit_read(&mut fixture, 1 + index % 3));
+    assert!(fixture.router.get_call_count() <= 5, "call_count={}", fixture.router.get_call_count());
+    recover_attempt(&mut fixture);
+    assert!(matches!(fixture.take_request(LEDGER_GROUP).request, GroupRequest::Decide { .. }));
+}
+
+#[test]
+fn test_fast_replies_limit_nothing() {
+    let mut fixture = create_large_fixture();
+    run_slow_reads(&mut fixture, 100);
+    (0..30).for_each(|index| submit_read(&mut fixture, 1 + index % 3));
+    assert_eq!(fixture.router.get_call_count(), 30);
+}
+
+#[test]
+fn test_leader_is_silent_only_after_several_round_trips() {
+    let mut fixture = create_large_fixture();
+    run_slow_reads(&mut fixture, 180);
+    recover_attempt(&mut fixture);
+    let mut count_probes = |duration_ms| {
+        fixture.advance_time(duration_ms);
+        fixture.transport.messages.drain(..).filter(|(_, sent)| matches!(sent, RouterMessage::GetLeader(_))).count()
+    };
+    assert_eq!([count_probes(800), count_probes(800)], [0, 2]);
+}
+
+#[test]
+fn test_late_reply_completes_a_step_of_recovery_and_no_later_call() {
+    let mut fixture = Fixture::new();
+    recover_attempt(&mut fixture);
+    let first_try = fixture.take_request(LEDGER_GROUP);
+    fixture.advance_time(2_700);
+    fixture.take_request(LEDGER_GROUP);
+    let status = Ok(GroupResponse::Status(AttemptStatus::Committed(Timestamp(40))));
+    fixture.deliver_reply(&first_try, status.clone());
+    fixture.deliver_reply(&first_try, status);
+    assert_eq!(fixture.router.get_call_count(), 1, "the release is in flight");
+    assert_eq!(fixture.take_released_keys(), [create_key(1, 0)]);
+}
