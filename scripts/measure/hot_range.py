@@ -28,6 +28,7 @@ from cluster import (
 WRITE_LIMIT, READ_LIMIT = 500, 1500
 PLAYER_COUNT = 400
 WORKLOADS = {"viral": "viral", "ascending": "viral --variant ascending"}
+ITEM_CLASSES = ["get_item", "put_item", "update_item", "delete_item"]
 # A split shows estimated rates at first, so a state counts only once it has lasted this long.
 CONFIRMATION_SECONDS = 1.0
 
@@ -83,7 +84,7 @@ def measure_run(options: argparse.Namespace) -> Summary:
     is_step = traffic in ("step", "reads")
     workload = WORKLOADS.get(traffic, "purlane")
     flags = f"--tables={table_name} --rate={options.rate} --round-trip-ms={options.round_trip_ms}"
-    with start_cluster(options, topology=Topology(node_count=5)) as cluster:
+    with start_cluster(options, topology=Topology(node_count=options.nodes)) as cluster:
         cluster.fill_single_leaf(table_name, PLAYER_COUNT)
         if not is_step:
             cluster.query_json("admin", "set-limits", table_name)
@@ -116,12 +117,15 @@ def measure_run(options: argparse.Namespace) -> Summary:
         "leaves_by_migration_count": count_migrations(tree),
         "item_writes_per_second": round(step["item_writes_per_second"]),
         "peak_requests_per_second": peak_rate,
+        "other_players_item_p99_ms": max(step["classes"][name]["p99_ms"] for name in ITEM_CLASSES),
         "p99_ms": {name: latencies["p99_ms"] for name, latencies in step["classes"].items()},
         "p99_ms_by_second": [round(second["p99_ms"]) for second in summary["timeline"]],
         "other_players_within_limits": step["other_players_within_limits"],
         "errors": summary["errors"]["by_type"],
         "verified": summary["verified"],
-        "is_target_met": split_seconds <= 3 and (spread_seconds <= 10 or traffic == "ascending"),
+        "is_target_met": split_seconds <= 3
+        and (spread_seconds <= 10 or traffic == "ascending")
+        and not summary["errors"]["by_type"],
     }
 
 
@@ -130,6 +134,7 @@ def main() -> None:
     add_endpoints_argument(parser)
     parser.add_argument("--traffic", choices=["step", "reads", "steady", *WORKLOADS], default="step", help="see above")
     parser.add_argument("--round-trip-ms", type=float, default=0, help="of --endpoints; raises the latency limits")
+    parser.add_argument("--nodes", type=int, default=5, help="of the temporary cluster")
     parser.add_argument("--rate", type=int, default=10_000, help="requests per second")
     parser.add_argument("--duration", type=int, default=20, help="seconds of traffic")
     parser.add_argument("--warmup", type=int, default=8, help="seconds of earlier traffic; 300 fill the retry records")

@@ -2,10 +2,12 @@
 
 A leaf just over 64 MB takes 500 item writes/s of `purlane`. Its limits are restored, so that it splits. Its children
 are then migrated one at a time, for 20 s and until each has left the first group, so they move several times unless
---migration-rate slows them. The target is no refusal and no write over 50 ms.
+--migration-rate slows them. The target is no refusal and no write over 50 ms. The seconds after the migrations are
+the control.
 """
 
 import argparse
+import sys
 import time
 
 from cluster import (
@@ -16,6 +18,7 @@ from cluster import (
     create_parser,
     create_table_name,
     print_runs,
+    select_seconds,
     sleep_until,
     start_cluster,
     wait_until,
@@ -29,7 +32,7 @@ RUN_SECONDS = 32
 def migrate_leaves(cluster: Cluster, table_name: str, first_group: int) -> int:
     """Returns the bytes of the leaves that were migrated."""
     end_time, migrated_bytes = time.monotonic() + MIGRATION_SECONDS, 0
-    while True:
+    while time.monotonic() < end_time + RUN_SECONDS:
         leaves = cluster.list_leaves(table_name)
         unmoved_leaves = [leaf for leaf in leaves if leaf["group_id"] == first_group]
         has_moved = not unmoved_leaves or migrated_bytes >= sum(leaf["size_bytes"] for leaf in leaves)
@@ -41,6 +44,7 @@ def migrate_leaves(cluster: Cluster, table_name: str, first_group: int) -> int:
             leaf = max(unmoved_leaves or leaves, key=lambda leaf: leaf["size_bytes"])
             if cluster.run_command("admin", "migrate", table_name, str(leaf["id"])).returncode == 0:
                 migrated_bytes += leaf["size_bytes"]
+    sys.exit(f"the migrations did not end within timeout_seconds={MIGRATION_SECONDS + RUN_SECONDS}")
 
 
 def measure_run(options: argparse.Namespace) -> Summary:
@@ -61,6 +65,7 @@ def measure_run(options: argparse.Namespace) -> Summary:
     classes = summary["steps"][0]["classes"].values()
     refused_count = sum(summary["errors"]["by_type"].values()) + summary["dropped_count"]
     max_ms = max(latencies["max_ms"] for latencies in classes)
+    later_seconds = select_seconds(summary, start_time + end_seconds, start_time + RUN_SECONDS)
     return {
         "leaf_mb": round(root["size_bytes"] / 2**20, 1),
         "migrated_mb": round(migrated_bytes / 2**20),
@@ -69,6 +74,7 @@ def measure_run(options: argparse.Namespace) -> Summary:
         "refused_count": refused_count,
         "p99_ms": max(latencies["p99_ms"] for latencies in classes),
         "max_ms": max_ms,
+        "max_ms_after_migrations": max((second["max_ms"] for second in later_seconds), default=None),
         "max_ms_by_second": [round(second["max_ms"]) for second in summary["timeline"]],
         "verified": summary["verified"],
         "is_target_met": refused_count == 0 and max_ms <= 50 and end_seconds < RUN_SECONDS,

@@ -2,7 +2,8 @@
 
 One range a minute for an hour is compressed into runs of a few seconds, with the default merge delay and record
 lifetimes. The items of each range stay in the table. The target is that memory stops growing, and that leaves and
-routes grow only with the data.
+routes grow only with the data. `is_target_met` requires no error, every node within its --memory, and at least 4 MB for
+each leaf and route at the end, which is half of the size up to which idle leaves move to merge.
 """
 
 import argparse
@@ -12,6 +13,7 @@ from collections import Counter
 from cluster import Cluster, Summary, create_parser, create_table_name, print_runs, start_cluster
 
 SAMPLE_COUNT = 6
+MIN_MEAN_LEAF_MB = 4
 
 
 def sample_cluster(cluster: Cluster, table_name: str) -> Summary:
@@ -39,7 +41,15 @@ def measure_run(options: argparse.Namespace) -> Summary:
         seconds = round(time.monotonic() - started_at)
         time.sleep(options.idle_seconds)
         samples["idle"] = sample_cluster(cluster, table_name)
-    return {"seconds": seconds, "by_range_count": samples, "errors": errors, "verified": summary["verified"]}
+    idle = samples["idle"]
+    has_merged = max(idle["leaf_count"], idle["route_count"]) * MIN_MEAN_LEAF_MB <= idle["table_mb"]
+    return {
+        "seconds": seconds,
+        "by_range_count": samples,
+        "errors": errors,
+        "verified": summary["verified"],
+        "is_target_met": has_merged and idle["peak_rss_mib"] <= options.memory_mib and not errors,
+    }
 
 
 def main() -> None:
