@@ -95,7 +95,7 @@ impl PartitionLeader {
             let forwarders = RecordKind::Forwarder.load_records(context.store);
             partitions.extend(forwarders.into_iter().filter(is_selected).map(build_forwarder_view));
         }
-        leaves.retain(|leaf| leaf.get_table_id() != TableId::LEDGER);
+        leaves.retain(|leaf| request.includes_hot_keys && leaf.get_table_id() != TableId::LEDGER);
         leaves.sort_by(|left, right| right.traffic.get_load().total_cmp(&left.traffic.get_load()));
         let busiest = leaves.iter().take(MAX_HOT_LEAF_COUNT).map(|leaf| &leaf.traffic);
         Inspection {

@@ -108,7 +108,9 @@ impl PartitionLeader {
                 self.start_migration(context, range, destination)?;
                 Ok(format!("migrating partition_id={partition_id} to group_id={destination}"))
             }
-            GroupCommand::MoveLoad { destination, load } => self.move_load(context, destination, load),
+            GroupCommand::MoveLoad { destination, load, is_urgent } => {
+                self.move_load(context, destination, load, is_urgent)
+            }
             GroupCommand::MoveBytes { destination, size_bytes } => self.move_bytes(context, destination, size_bytes),
         }
     }

@@ -13,7 +13,8 @@ pub enum GroupCommand {
     /// Migrates a leaf.
     Migrate { partition_id: PartitionId, destination: GroupId },
     /// Migrates leaves of the leader's choice that together carry about `load` (see [`GroupLoad::get_load`]).
-    MoveLoad { destination: GroupId, load: f64 },
+    /// A move that is not urgent copies slowly.
+    MoveLoad { destination: GroupId, load: f64, is_urgent: bool },
     /// Migrates leaves of the leader's choice that together hold about `size_bytes`.
     MoveBytes { destination: GroupId, size_bytes: u64 },
 }
@@ -68,6 +69,8 @@ pub struct PartitionCounters {
     pub aborted_migration_count: u64,
     /// Seals that waited for another round trip, because the handoff would have been large.
     pub deferred_seal_count: u64,
+    /// Moves of load that were not urgent, and copied slowly.
+    pub slowed_move_count: u64,
     /// Requests that waited in an item's queue.
     pub queued_request_count: u64,
     /// Prepares and reads that gave way to a younger transaction.
@@ -99,6 +102,8 @@ pub struct InspectionRequest {
     pub table_id: Option<TableId>,
     /// Lists the most recent forwarders too.
     pub includes_forwarders: bool,
+    /// Lists the busiest keys too, which takes the leader milliseconds.
+    pub includes_hot_keys: bool,
 }
 
 /// The role of a partition in its tree.

@@ -115,7 +115,11 @@ impl Collector {
 
     pub fn build_request(&self) -> InspectionRequest {
         let table_id = self.table.as_ref().map(|table| table.id);
-        InspectionRequest { table_id, includes_forwarders: self.purpose == InspectionPurpose::Tree }
+        InspectionRequest {
+            table_id,
+            includes_forwarders: self.purpose == InspectionPurpose::Tree,
+            includes_hot_keys: matches!(self.purpose, InspectionPurpose::HotKeys { .. }),
+        }
     }
 
     pub fn add_inspection(&mut self, group_id: GroupId, inspection: Inspection) {

@@ -17,6 +17,8 @@ const HOT_FRACTION: f64 = 0.06;
 const NOISE_FACTOR: f64 = 3.0;
 /// A load below this fraction of a leaf's write limit is light. It also bounds the noise.
 const LIGHT_LOAD_FRACTION: f64 = 0.4;
+/// A move is urgent above the mean by this fraction of the mean led load. Any other copies slowly.
+const URGENT_FRACTION: f64 = 0.25;
 /// A very hot node keeps one share of its load and gives one to each of this many destinations.
 const MAX_DESTINATION_COUNT: usize = 7;
 /// The coolest nodes that are compared for one move.
@@ -72,6 +74,7 @@ struct Node {
     /// `load` without the cost of following.
     led_load: f64,
     led_groups: Vec<usize>,
+    is_migrating: bool,
     is_available: bool,
 }
 
@@ -107,7 +110,7 @@ impl LoadBalancer {
         for node in &mut round.nodes {
             if let Some((moved_at, settled_at)) = self.settling.get_mut(&node.id) {
                 let reported_at = observations.nodes.get(&node.id).map_or(now, |node| node.reported_at);
-                if node.led_groups.iter().any(|&group| round.groups[group].summary.migration_count > 0) {
+                if node.is_migrating {
                     *settled_at = (*settled_at).max(reported_at + SETTLING_TIME).min(*moved_at + MAX_SETTLING_TIME);
                 }
                 if reported_at >= *settled_at {
@@ -185,6 +188,7 @@ impl<'a> Round<'a> {
             let (summary, load) = (&observation.load, observation.load.get_load());
             nodes[leader].load += load;
             nodes[leader].led_load += load;
+            nodes[leader].is_migrating |= summary.migration_count > 0;
             nodes[leader].led_groups.push(groups.len());
             members[1..].iter().for_each(|&member| nodes[member].load += FOLLOWER_WRITE_COST * summary.write_rate);
             groups.push(Group { id: record.id, members, summary, load, can_receive });
@@ -288,6 +292,11 @@ impl<'a> Round<'a> {
 
     /// `cool_nodes` ends with the coolest.
     fn offload_node(&mut self, node: usize, cool_nodes: &mut Vec<usize>) {
+        let is_urgent = self.nodes[node].load - self.mean_load > URGENT_FRACTION * self.mean_led_load;
+        // A slow copy can outlast the settling time, and the same excess must not move twice.
+        if !is_urgent && self.nodes[node].is_migrating {
+            return;
+        }
         let share = self.nodes[node].load / (MAX_DESTINATION_COUNT + 1) as f64;
         for _ in 0..MAX_DESTINATION_COUNT {
             let mut best_move: Option<(f64, f64, usize, usize, usize)> = None;
@@ -300,6 +309,7 @@ impl<'a> Round<'a> {
                     let groups = groups.filter(|&group| self.groups[group].can_receive);
                     let destination = groups.min_by(|&a, &b| self.groups[a].load.total_cmp(&self.groups[b].load));
                     if let Some(destination) = destination
+                        && (is_urgent || !self.nodes[candidate].is_migrating)
                         && let Some((load, gain)) = self.evaluate_move(source, destination, share)
                         && gain > best_move.map_or(0.0, |best_move| best_move.0)
                     {
@@ -309,7 +319,7 @@ impl<'a> Round<'a> {
             }
             let Some((_, load, source, destination, position)) = best_move else { return };
             cool_nodes.remove(position);
-            let command = GroupCommand::MoveLoad { destination: self.groups[destination].id, load };
+            let command = GroupCommand::MoveLoad { destination: self.groups[destination].id, load, is_urgent };
             self.record_move(source, destination, load, command);
             if self.nodes[node].load <= (self.mean_load + self.hot_load) / 2.0 {
                 return;

@@ -229,7 +229,7 @@ impl Model {
         let leaves = self.leaves.entry(source).or_default();
         leaves.sort_by(|left, right| right.write_rate.total_cmp(&left.write_rate));
         let (destination, mut remainder, get_amount): (_, _, fn(&Leaf) -> f64) = match *command {
-            GroupCommand::MoveLoad { destination, load } => (destination, load, |leaf| leaf.write_rate),
+            GroupCommand::MoveLoad { destination, load, .. } => (destination, load, |leaf| leaf.write_rate),
             GroupCommand::MoveBytes { destination, size_bytes } => {
                 leaves.reverse();
                 (destination, size_bytes as f64, |leaf| leaf.size_bytes as f64)

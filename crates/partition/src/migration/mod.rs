@@ -10,6 +10,7 @@
 
 mod destination;
 mod messages;
+mod pacer;
 mod selection;
 mod source;
 
@@ -20,6 +21,7 @@ use coppicedb_model::{Key, KeyRange};
 use coppicedb_protocol::*;
 use destination::Incoming;
 use messages::{MigrationId, Reply, Step};
+use pacer::Pacer;
 use source::Outgoing;
 use std::collections::BTreeMap;
 
@@ -29,6 +31,7 @@ pub(crate) struct Migrations {
     /// Each migration has at most one call in flight.
     calls: BTreeMap<u64, MigrationId>,
     next_ordinal: u64,
+    pacer: Pacer,
 }
 
 /// What a group stores of a range. A greater value is a better copy.
@@ -64,6 +67,7 @@ impl Migrations {
             incoming: incoming.map(|record| Incoming::from_record(record, now)).collect(),
             calls: BTreeMap::new(),
             next_ordinal: 0,
+            pacer: Pacer::default(),
         }
     }
 
@@ -148,10 +152,10 @@ impl PartitionLeader {
     pub(crate) fn advance_migrations(&mut self, context: &mut LeaderContext<'_>) {
         let now = context.now;
         let is_due = |time: &mut Option<MonotonicTime>| time.take_if(|time| *time <= now).is_some();
-        let outgoing = self.migrations.outgoing.iter_mut();
-        for id in outgoing
-            .filter_map(|(id, migration)| is_due(&mut migration.next_step_at).then_some(*id))
-            .collect::<Vec<_>>()
+        // One step in each turn, so that no request waits for the steps of all migrations.
+        let outgoing = self.migrations.outgoing.iter_mut().filter(|(_, migration)| migration.next_step_at.is_some());
+        if let Some((&id, migration)) = outgoing.min_by_key(|(_, migration)| migration.next_step_at)
+            && is_due(&mut migration.next_step_at)
         {
             self.advance_outgoing(context, id);
         }

@@ -15,6 +15,8 @@ const MAX_RUN_BYTES: u64 = 64 << 20;
 const MAX_MIGRATING_BYTES: u64 = 128 << 20;
 /// A leaf is chosen if it exceeds the remaining amount by at most this factor.
 const OVERSHOOT_FACTOR: f64 = 1.3;
+/// A leaf is similar to the first of a run if it has this fraction of its score.
+const SIMILAR_FRACTION: f64 = 0.5;
 /// A leaf stays this long after a migration, until its group's report shows it.
 const MIN_RESIDENCE: Duration = Duration::from_millis(600);
 /// The fixed cost of a migration, expressed as bytes to copy.
@@ -26,9 +28,14 @@ impl PartitionLeader {
         context: &mut LeaderContext<'_>,
         destination: GroupId,
         load: f64,
+        is_urgent: bool,
     ) -> Result<String, String> {
+        let is_slowed = !is_urgent && (self.migrations.pacer.is_slowed || self.migrations.outgoing.is_empty());
         let get_score = |leaf: &Leaf| leaf.traffic.get_load() / (leaf.get_size_bytes() as f64 + OVERHEAD_BYTES);
-        self.migrate_runs(context, destination, load, |leaf| leaf.traffic.get_load(), get_score)
+        let result = self.migrate_runs(context, destination, load, |leaf| leaf.traffic.get_load(), get_score);
+        self.migrations.pacer.is_slowed = is_slowed;
+        context.counters.slowed_move_count += u64::from(is_slowed && result.is_ok());
+        result
     }
 
     pub(crate) fn move_bytes(
@@ -51,7 +58,7 @@ impl PartitionLeader {
         get_score: impl Fn(&Leaf) -> f64,
     ) -> Result<String, String> {
         let mut remaining = amount;
-        for _ in 0..MAX_RUN_COUNT {
+        for later_run_count in (0..MAX_RUN_COUNT).rev() {
             let migrating = self.migrations.list_ranges().flat_map(|range| self.tree.leaves.iter_overlapping(range));
             if migrating.map(|(_, leaf)| leaf.get_size_bytes()).sum::<u64>() >= MAX_MIGRATING_BYTES {
                 break;
@@ -69,11 +76,14 @@ impl PartitionLeader {
             let mut run_bytes = seed.get_size_bytes();
             remaining -= get_weight(seed);
             while remaining > 0.0 {
+                // Where further runs can carry the rest, they copy fewer bytes than much worse neighbours would.
+                let can_end = remaining <= later_run_count as f64 * get_weight(seed) * SIMILAR_FRACTION;
                 let neighbours = [self.tree.leaves.get_before(&run.start), self.tree.leaves.get(&run.end)];
                 let candidates = neighbours.into_iter().flatten().filter(|(_, leaf)| {
                     leaf.get_table_id() == seed.get_table_id()
                         && run_bytes + leaf.get_size_bytes() <= MAX_RUN_BYTES
                         && is_movable(leaf, remaining)
+                        && !(can_end && get_score(leaf) < SIMILAR_FRACTION * get_score(seed))
                 });
                 let Some((range, leaf)) =
                     candidates.max_by(|left, right| get_score(left.1).total_cmp(&get_score(right.1)))

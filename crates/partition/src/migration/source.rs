@@ -1,7 +1,7 @@
 //! The sending side of a migration.
 //!
 //! The copy needs no snapshot. A cursor moves through the live items, and a key that is written behind the cursor is
-//! sent again. Only the first pass is rate-limited, and the range's growth is exempt, so a range that is written faster
+//! sent again. The changed keys and the range's growth are exempt from the rate limit, so a range that is written faster
 //! than the limit still converges. A chunk grows with the writes of the previous round trip, so on an overloaded leader,
 //! whose round trips are long, the copy takes precedence over the writes that cause the overload.
 //!
@@ -57,7 +57,7 @@ struct CopyProgress {
     written_bytes: usize,
     /// The growth of the range since the last chunk was read.
     grown_bytes: i64,
-    /// The rate limit allows the next chunk at this time.
+    /// The pacer allows the next step at this time.
     resume_at: MonotonicTime,
 }
 
@@ -161,6 +161,7 @@ impl PartitionLeader {
             next_step_at: Some(context.now),
         };
         self.migrations.outgoing.insert(id, outgoing);
+        self.migrations.pacer.is_slowed = false;
         Ok(())
     }
 
@@ -170,6 +171,7 @@ impl PartitionLeader {
 
     pub(super) fn advance_outgoing(&mut self, context: &mut LeaderContext<'_>, id: MigrationId) {
         let mut outgoing = self.migrations.outgoing.remove(&id).expect("the caller has found the migration");
+        let mut next_step_at = context.now + BACKGROUND_STEP_INTERVAL;
         if let Phase::Copying(copy) = &mut outgoing.phase {
             if context.map.is_table_dropped(TableId::from_key(&outgoing.range.start)) {
                 return self.abort_migration(context, id, outgoing.destination);
@@ -179,7 +181,7 @@ impl PartitionLeader {
                 && context.store.prepare_scan_step(ITEMS, &unsent, self.config.chunk_size_bytes)
             {
                 match self.advance_copy(context, &outgoing.range, copy) {
-                    ChunkState::Open => {}
+                    ChunkState::Open => next_step_at = next_step_at.max(copy.resume_at),
                     ChunkState::Full => {
                         let next_chunk = Chunk { sequence: copy.chunk.sequence + 1, ..Chunk::default() };
                         outgoing.pending_step = Some(Step::Stage(std::mem::replace(&mut copy.chunk, next_chunk)));
@@ -197,12 +199,17 @@ impl PartitionLeader {
                 outgoing.pending_since.get_or_insert(context.now);
                 self.migrations.send_step(context, outgoing.destination, id, step);
             }
-            None => outgoing.next_step_at = Some(context.now + BACKGROUND_STEP_INTERVAL),
+            None => outgoing.next_step_at = Some(next_step_at),
         }
         self.migrations.outgoing.insert(id, outgoing);
     }
 
-    fn advance_copy(&self, context: &mut LeaderContext<'_>, range: &KeyRange, copy: &mut CopyProgress) -> ChunkState {
+    fn advance_copy(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        range: &KeyRange,
+        copy: &mut CopyProgress,
+    ) -> ChunkState {
         let configured_bytes = self.config.chunk_size_bytes;
         let usual_bytes = ((context.map.settings.migration_rate / CHUNKS_PER_SECOND) as usize)
             .clamp(configured_bytes.div_ceil(MIN_CHUNK_DIVISOR), configured_bytes);
@@ -221,7 +228,7 @@ impl PartitionLeader {
 
     /// Adds to the next chunk, and returns whether the destination has all items and records once it has that chunk.
     fn fill_chunk(
-        &self,
+        &mut self,
         context: &mut LeaderContext<'_>,
         range: &KeyRange,
         copy: &mut CopyProgress,
@@ -244,9 +251,7 @@ impl PartitionLeader {
                 size_bytes < budget_bytes
             });
             budget_bytes = budget_bytes.saturating_sub(size_bytes);
-            let migration_rate = context.map.settings.migration_rate.max(1);
-            let limited_bytes = size_bytes.saturating_sub(grown_bytes);
-            copy.resume_at = context.now + Duration::from_secs_f64(limited_bytes as f64 / migration_rate as f64);
+            copy.resume_at = self.migrations.pacer.pace_items(context, size_bytes.saturating_sub(grown_bytes));
         }
         let elapsed_ms = self.state.get_elapsed_ms(context.now);
         let store = &mut *context.store;
@@ -257,6 +262,10 @@ impl PartitionLeader {
             records.extend(log.export_records(store, elapsed_ms, range, cursor, &mut budget_bytes));
         }
         if budget_bytes == 0 {
+            if copy.item_cursor >= range.end {
+                let pause = self.migrations.pacer.get_record_pause(self.migrations.outgoing.len() + 1);
+                copy.resume_at = copy.resume_at.max(context.now + pause);
+            }
             return false;
         }
         while budget_bytes > 0

@@ -324,7 +324,8 @@ impl Cluster {
 
     /// Returns the group's leaves of `table_id` in key order.
     pub fn list_leaves(&mut self, group_id: GroupId, table_id: TableId) -> Vec<PartitionView> {
-        let request = InspectionRequest { table_id: Some(table_id), includes_forwarders: false };
+        let request =
+            InspectionRequest { table_id: Some(table_id), includes_forwarders: false, includes_hot_keys: false };
         match self.execute_request(group_id, GroupRequest::Inspect(request)) {
             Ok(GroupResponse::Inspection(inspection)) => inspection.partitions,
             reply => panic!("reply={reply:?}"),

@@ -104,10 +104,60 @@ fn test_move_load_migrates_requested_share() {
         }
     };
     (0..3).for_each(|_| write_for_one_second(&mut cluster));
-    cluster.send_command(ROOT, GroupCommand::MoveLoad { destination: OTHER, load: 2_000.0 });
+    cluster.send_command(ROOT, GroupCommand::MoveLoad { destination: OTHER, load: 2_000.0, is_urgent: true });
     (0..3).for_each(|_| write_for_one_second(&mut cluster));
     let moved_load = cluster.call_leader(OTHER, |leader, context| leader.get_load(context.now).get_load());
     assert!((1_600.0..2_400.0).contains(&moved_load), "moved_load={moved_load}");
+}
+
+/// Returns a cluster whose root group has four leaves of about 100 recently written items each, and a low rate limit.
+fn create_cluster_with_four_leaves() -> Cluster {
+    let mut cluster = create_filled_cluster(0);
+    let write_items = |cluster: &mut Cluster| {
+        (0..400).for_each(|index| cluster.write_item(create_put(&create_key(&index.to_string(), 0), 0)));
+    };
+    write_items(&mut cluster);
+    for _ in 0..2 {
+        for leaf in cluster.list_leaves(ROOT, TABLE) {
+            cluster.send_command(ROOT, GroupCommand::Split { partition_id: leaf.id });
+        }
+        cluster.run_for(Duration::from_millis(300));
+    }
+    write_items(&mut cluster);
+    cluster.run_for(Duration::from_millis(500));
+    assert_eq!(cluster.list_leaves(ROOT, TABLE).len(), 4);
+    cluster.map.settings.migration_rate = 10_000;
+    cluster
+}
+
+/// Sends the commands to the root group, and returns the number of items that the other group stores 0.5 s later.
+fn count_copied_items(build_commands: impl Fn(&[PartitionView]) -> Vec<GroupCommand>) -> usize {
+    let mut cluster = create_cluster_with_four_leaves();
+    let leaves = cluster.list_leaves(ROOT, TABLE);
+    build_commands(&leaves).into_iter().for_each(|command| cluster.send_command(ROOT, command));
+    cluster.run_for(Duration::from_millis(500));
+    cluster.count_stored_items(OTHER)
+}
+
+#[test]
+fn test_migrations_of_a_group_share_the_rate_limit() {
+    let build_command = |leaf: &PartitionView| GroupCommand::Migrate { partition_id: leaf.id, destination: OTHER };
+    let item_count = count_copied_items(|leaves| leaves.iter().map(build_command).collect());
+    let single_item_count =
+        count_copied_items(|_| vec![GroupCommand::MoveBytes { destination: OTHER, size_bytes: 1 << 20 }]);
+    assert!(item_count < single_item_count * 3 / 2, "item_count={item_count}, single_item_count={single_item_count}");
+}
+
+#[test]
+fn test_move_copies_slowly_until_one_is_urgent() {
+    let [slow_count, urgent_count, mixed_count] = [&[false][..], &[true], &[false, true, false]].map(|urgencies| {
+        count_copied_items(|leaves| {
+            let load = leaves.iter().map(|leaf| leaf.write_rate).fold(0.0, f64::max);
+            urgencies.iter().map(|&is_urgent| GroupCommand::MoveLoad { destination: OTHER, load, is_urgent }).collect()
+        })
+    });
+    assert!(2 * slow_count < urgent_count, "slow_count={slow_count}, urgent_count={urgent_count}");
+    assert!(mixed_count >= urgent_count, "mixed_count={mixed_count}, urgent_count={urgent_count}");
 }
 
 #[test]

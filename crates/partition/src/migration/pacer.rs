@@ -1,0 +1,40 @@
+//! Paces the outgoing migrations of a group.
+//!
+//! Invariant: together they take no more from the group's requests than one migration alone. See
+//! `journal/241-pacing-of-migrations.md`.
+
+use crate::leader::BACKGROUND_STEP_INTERVAL;
+use coppicedb_protocol::{LeaderContext, MonotonicTime};
+use std::time::Duration;
+
+/// A slowed copy takes this many times as long.
+const SLOWDOWN_FACTOR: u32 = 4;
+/// With longer pauses, a busy group could append retry records faster than a migration reads them.
+const MAX_RECORD_PAUSE: Duration = Duration::from_millis(16);
+
+#[derive(Default)]
+pub(super) struct Pacer {
+    /// Every outgoing migration corrects a small imbalance, which costs the requests less than a fast copy would.
+    pub(super) is_slowed: bool,
+    /// The items that were sent use up the rate limit until this time.
+    rate_limit_at: MonotonicTime,
+}
+
+impl Pacer {
+    fn get_slowdown(&self) -> u32 {
+        if self.is_slowed { SLOWDOWN_FACTOR } else { 1 }
+    }
+
+    /// Returns the time of the next step of a migration that has read `size_bytes` of items.
+    pub(super) fn pace_items(&mut self, context: &LeaderContext<'_>, size_bytes: usize) -> MonotonicTime {
+        let seconds = size_bytes as f64 / context.map.settings.migration_rate.max(1) as f64;
+        self.rate_limit_at =
+            self.rate_limit_at.max(context.now) + Duration::from_secs_f64(seconds) * self.get_slowdown();
+        self.rate_limit_at
+    }
+
+    /// Returns the pause between two steps through the retry records, all of which each migration reads.
+    pub(super) fn get_record_pause(&self, migration_count: usize) -> Duration {
+        (BACKGROUND_STEP_INTERVAL * migration_count as u32 * self.get_slowdown()).min(MAX_RECORD_PAUSE)
+    }
+}
