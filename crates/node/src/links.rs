@@ -357,6 +357,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn test_frame_through_the_grid_does_not_hide_a_silent_link() {
+        let (mut links, peer) = (Links::new(NodeId(1), 0), NodeId(2));
+        let now = MonotonicTime::default() + Duration::from_secs(10);
+        links.observe_send(peer, Some(Duration::ZERO), now);
+        links.observe_frame(peer, Some(RelayPurpose::Grid { needs_reply: false }));
+        links.handle_tick(&ClusterMap::default(), now + BASE_REPLY_TIMEOUT);
+        assert_eq!(links.events, [LinkEvent::SendProbe { node_id: peer, relay: None }]);
+    }
+
+    #[test]
     fn test_probes_that_a_partition_held_do_not_delay_the_next_search() {
         let (mut links, map, peer) = (Links::new(NodeId(1), 0), ClusterMap::default(), NodeId(2));
         let now = MonotonicTime::default() + Duration::from_secs(10);

@@ -70,6 +70,21 @@ fn test_requests_splits_and_failover_continue_without_controller() {
     assert_eq!(cluster.get_node(gateway).get_map().version, map_version);
 }
 
+#[test]
+fn test_delayed_table_deletion_is_not_applied_after_timeout() {
+    let mut cluster = Cluster::found_cluster(3, 31, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    table.put_items(&mut cluster, 0, 0..8, 0);
+    let gateway = (cluster.find_leader(GroupId::CONTROLLER) + 1) % 3;
+    cluster.isolate_node(gateway);
+    let deletion = CatalogRequest::Delete { name: TABLE_NAME.into(), call_id: 1 };
+    let result = cluster.execute_request(gateway, ClientRequest::Catalog(deletion));
+    assert!(matches!(result, Err(ClientError::Unknown(_))), "result={result:?}");
+    cluster.heal_network();
+    cluster.advance_time(Duration::from_secs(1));
+    table.assert_values(&mut cluster, gateway, 0..8, 0);
+}
+
 /// Founds a cluster of one node, whose join addresses name the first `address_count` nodes, and writes 0 to eight items.
 fn found_one_node_cluster(seed: u64, address_count: usize) -> (Cluster, Table) {
     let mut cluster = Cluster::found_cluster(1, seed, |_, config| {

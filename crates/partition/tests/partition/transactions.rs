@@ -76,6 +76,21 @@ fn test_large_scan_lets_other_requests_pass() {
 }
 
 #[test]
+fn test_scan_step_that_ends_at_the_last_owned_key_returns_its_page() {
+    let mut cluster =
+        Cluster::with_config(coppicedb_partition::PartitionConfig { chunk_size_bytes: 1, ..Default::default() });
+    (0..3).for_each(|index| cluster.write_item(create_put(&create_key("player", index), index.into())));
+    let remainder = coppicedb_model::TableId(TABLE.0 + 1).get_range();
+    let range = coppicedb_model::KeyRange { start: TABLE.get_range().start, end: remainder.end.clone() };
+    let request = ScanRequest { range, direction: Direction::Forward, max_item_count: 15, max_size_bytes: 1 << 20 };
+    let scan = cluster.submit_request(ROOT, GroupRequest::Scan(request));
+    cluster.run_for(std::time::Duration::from_millis(100));
+    let items = (0..3).map(create_item).collect();
+    let expected = GroupResponse::Page { items, is_limit_reached: false, remainder: Some(remainder) };
+    assert_eq!(cluster.take_reply(scan), Some(Ok(expected)));
+}
+
+#[test]
 fn test_probe_fences_missing_prepare_and_finds_marker() {
     let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
     let late_attempt = cluster.issue_stamp();

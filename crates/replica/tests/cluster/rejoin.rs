@@ -4,7 +4,7 @@ use coppicedb_replica::{ReplicaConfig, Role};
 use coppicedb_storage::memory::{DiskImage, MemoryDisk};
 use coppicedb_storage::{Storage, StorageConfig};
 
-use crate::harness::{Cluster, GROUP, SECOND};
+use crate::harness::{Cluster, GROUP, Operation, SECOND};
 
 fn create_cluster() -> Cluster {
     Cluster::with_group(3, ReplicaConfig::default())
@@ -303,4 +303,40 @@ fn test_superseded_disk_is_no_witness() {
     let old_witness = cluster.get_host(1).get_witness(GROUP).unwrap();
     assert_eq!(old_witness.term, witness.term);
     assert!(!cluster.get_host(0).is_confirmed_by(GROUP, old_witness));
+}
+
+#[test]
+fn test_floor_that_its_reporter_has_lost_blocks_no_election() {
+    let mut cluster = create_cluster();
+    let backup = cluster.machines[0].disk.create_image();
+    cluster.isolate_machine(0);
+    cluster.submit_operation(0, GROUP, Operation::Write).unwrap();
+    cluster.run_for(SECOND / 10);
+    cluster.network.hold_filter = Some(|_, _, text| text.contains("kind: "));
+    cluster.cycle_power();
+    cluster.wait_until(|cluster| (0..3).all(|index| !cluster.get_host(index).is_rejoining()));
+    assert_eq!(cluster.get_status(1, GROUP).unwrap().awaited_nodes, [cluster.machines[0].node_id]);
+    cluster.restore_disk(0, &backup);
+    cluster.network.hold_filter = None;
+    cluster.verify_groups();
+}
+
+#[test]
+fn test_disk_whose_other_members_were_all_replaced_learns_of_their_successors() {
+    let mut cluster = Cluster::new(1, 3, ReplicaConfig::default());
+    let empty_images = [1, 2].map(|index| (index, cluster.machines[index].disk.create_image()));
+    cluster.create_group(GROUP, vec![0, 1, 2]);
+    cluster.verify_groups();
+    let backup = cluster.machines[0].disk.create_image();
+    for (index, image) in &empty_images {
+        cluster.restore_disk(*index, image);
+        cluster.wait_until(|cluster| cluster.get_host(*index).get_witness(GROUP).is_some());
+        cluster.verify_groups();
+    }
+    // No message of an election or of a leader names the successors.
+    cluster.network.hold_filter = Some(|_, _, text| text.contains("body: Raft"));
+    cluster.restore_disk(0, &backup);
+    cluster.wait_until(|cluster| !cluster.get_host(0).is_rejoining());
+    cluster.network.hold_filter = None;
+    cluster.verify_groups();
 }

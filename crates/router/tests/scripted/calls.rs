@@ -267,3 +267,32 @@ fn test_gossip_reaches_every_node_in_pages() {
     assert_eq!(route_counts[0], 0, "a frozen node fetches nothing");
     assert!(route_counts[1..].iter().all(|&count| count == ROUTE_COUNT.into()), "route_counts={route_counts:?}");
 }
+
+#[test]
+fn test_wait_for_an_item_is_no_congestion() {
+    let mut fixture = Fixture::new();
+    (0..10).for_each(|_| fixture.submit_write(1, 1));
+    for (delay_ms, wait_ms) in [(900, 900), (150, 1_050)] {
+        fixture.advance_time(delay_ms);
+        let sent = fixture.take_request(1);
+        let message = RouterMessage::Waited(sent.try_id, Duration::from_millis(wait_ms));
+        fixture.run_router(|router, context| router.handle_message(context, sent.node_id, message));
+        fixture.deliver_reply(&sent, WRITTEN);
+    }
+    fixture.submit_write(1, 1);
+    assert_eq!(fixture.router.get_counters().shed_request_count, 0);
+}
+
+#[test]
+fn test_pause_of_the_gateway_does_not_prolong_a_limit() {
+    let mut fixture = Fixture::new();
+    (0..10).for_each(|_| fixture.submit_write(1, 1));
+    fixture.now = fixture.now + Duration::from_secs(8);
+    for _ in 0..10 {
+        fixture.now = fixture.now + Duration::from_millis(20);
+        fixture.answer_request(1, WRITTEN);
+    }
+    fixture.advance_time(6_000);
+    (0..100).for_each(|_| fixture.submit_write(1, 1));
+    assert_eq!(fixture.router.get_counters().shed_request_count, 0);
+}
