@@ -167,6 +167,7 @@ impl Node {
     }
 
     pub(crate) fn handle_lost_address(&mut self, address: &PeerAddress) {
+        self.agent.handle_disconnect(self.now, address);
         for node_id in self.peers.observe_disconnect(address, self.now) {
             self.host.handle_peer_lost(node_id);
             self.run_router(|router, context| router.handle_disconnect(context, node_id));

@@ -21,6 +21,7 @@ pub(super) struct Gossip {
     pub next_greeting_at: MonotonicTime,
     pull_expires_at: MonotonicTime,
     unanswered_pull_count: u32,
+    pull_address: Option<PeerAddress>,
     next_join_greeting_at: MonotonicTime,
 }
 
@@ -44,11 +45,19 @@ impl Agent {
         }
     }
 
+    /// Notes that the connection to `address` closed. A pull that it has lost shows no overload, so it causes no backoff.
+    pub fn handle_disconnect(&mut self, now: MonotonicTime, address: &PeerAddress) {
+        if self.gossip.pull_address.take_if(|pull_address| pull_address == address).is_some() {
+            self.gossip.finish_pull(self.gossip.pull_expires_at.min(now + PULL_TIMEOUT));
+        }
+    }
+
     pub(super) fn pull_map(&mut self, now: MonotonicTime, address: &PeerAddress, version: u64) {
         let known_version = self.get_map().version;
         if version > known_version && now >= self.gossip.pull_expires_at {
             self.gossip.pull_expires_at = now + PULL_TIMEOUT * (1 << self.gossip.unanswered_pull_count);
             self.gossip.unanswered_pull_count = (self.gossip.unanswered_pull_count + 1).min(MAX_PULL_TIMEOUT_EXPONENT);
+            self.gossip.pull_address = Some(address.clone());
             self.send_message(address.clone(), PeerMessage::PullMap { known_version });
         }
     }

@@ -281,3 +281,23 @@ fn test_restart_on_a_current_disk_forgets_dropped_join_addresses() {
     reboot_node(&mut cluster, 0);
     table.assert_values(&mut cluster, 0, 0..8, 0);
 }
+
+#[test]
+fn test_emptied_node_joins_soon_after_its_connections_stop_failing() {
+    for failure_count in [100, 125, 150, 175] {
+        let mut cluster = Cluster::found_cluster(3, 90, |_, _| {});
+        cluster.crash_node(2);
+        cluster.disks[2].restore_image(&Default::default());
+        cluster.blocked_links.extend([(2, 0), (2, 1)]);
+        cluster.start_node(2);
+        for _ in 0..failure_count {
+            cluster.advance_time(Duration::from_millis(40));
+            for (_, receiver, _) in std::mem::take(&mut cluster.held_frames) {
+                cluster.get_node(2).handle_disconnect(&create_address(receiver));
+            }
+        }
+        cluster.heal_network();
+        cluster.advance_time(Duration::from_millis(1_200));
+        assert_ne!(cluster.get_node(2).get_map().cluster_id, 0, "failure_count={failure_count}");
+    }
+}
