@@ -22,7 +22,7 @@ const MAX_HELD_MESSAGES: usize = 1 << 16;
 const BACKLOG_BYTES_PER_TICK: i64 = 512 << 10;
 /// The leader transfers per tick that only restore the preferred placement.
 const OPTIONAL_TRANSFERS_PER_TICK: u32 = 4;
-/// A node whose log stalled declines leadership for this many election timeouts.
+/// A node whose log was stalled or slow declines leadership for this many election timeouts.
 const STALL_PENALTY_TIMEOUTS: u32 = 5;
 
 /// The group, sender and receiver of a message.
@@ -77,6 +77,8 @@ pub(crate) struct Context {
     backlog_budget_bytes: i64,
     synced_at_last_tick: LogSequence,
     stalled_ticks: u32,
+    /// Grows with each tick in which no sync finished, and shrinks with each other one.
+    slow_sync_ticks: u32,
     stall_penalty_ticks: u32,
 }
 
@@ -112,6 +114,7 @@ impl Context {
             backlog_budget_bytes: 0,
             synced_at_last_tick: NO_RECORD,
             stalled_ticks: 0,
+            slow_sync_ticks: 0,
             stall_penalty_ticks: 0,
         }
     }
@@ -222,7 +225,9 @@ impl Context {
         let is_waiting = synced == self.synced_at_last_tick && synced < self.storage.get_appended_sequence();
         self.synced_at_last_tick = synced;
         self.stalled_ticks = if is_waiting { self.stalled_ticks.saturating_add(1) } else { 0 };
-        self.stall_penalty_ticks = if self.stalled_ticks >= self.election_ticks {
+        self.slow_sync_ticks =
+            self.slow_sync_ticks.saturating_add_signed(if is_waiting { 1 } else { -1 }).min(self.election_ticks);
+        self.stall_penalty_ticks = if self.slow_sync_ticks == self.election_ticks {
             STALL_PENALTY_TIMEOUTS.saturating_mul(self.election_ticks)
         } else {
             self.stall_penalty_ticks.saturating_sub(1)

@@ -37,6 +37,8 @@ pub struct Cluster {
     pub held_frames: Vec<(usize, usize, Vec<u8>)>,
     /// The most bytes that one turn has sent.
     pub max_turn_bytes: usize,
+    /// The node whose disk jobs take the given time.
+    pub slow_disk: Option<(usize, Duration)>,
     pub failures: Vec<(usize, NodeError)>,
     pub configs: Vec<NodeConfig>,
     processes: Vec<Option<Process>>,
@@ -65,6 +67,7 @@ impl Cluster {
             blocked_links: BTreeSet::new(),
             held_frames: Vec::new(),
             max_turn_bytes: 0,
+            slow_disk: None,
             failures: Vec::new(),
             configs: (0..node_count).map(create_config).collect(),
             processes: (0..node_count).map(|_| None).collect(),
@@ -262,9 +265,11 @@ impl Cluster {
                 self.schedule_event(NETWORK_DELAY, receiver, Event::Frame { sender: index, frame });
             }
         }
+        let disk_delay =
+            self.slow_disk.filter(|(slow_index, _)| *slow_index == index).map_or(DISK_DELAY, |slow| slow.1);
         let jobs = output.log_jobs.into_iter().map(Event::Log);
         for event in jobs.chain(output.checkpoint_jobs.into_iter().map(Event::Checkpoint)) {
-            self.schedule_event(DISK_DELAY, index, event);
+            self.schedule_event(disk_delay, index, event);
         }
         self.responses.extend(output.responses);
         self.admin_responses.extend(output.admin_responses);

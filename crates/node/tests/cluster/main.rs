@@ -199,6 +199,18 @@ fn test_full_disks_refuse_writes_and_serve_reads() {
 }
 
 #[test]
+fn test_leader_with_slow_disk_hands_off_and_refuses_no_write() {
+    let (mut cluster, table) = create_cluster(24);
+    let leader = cluster.find_leader(table.0.root_group_id);
+    cluster.slow_disk = Some((leader, Duration::from_millis(450)));
+    for value in 0..100 {
+        table.put_items(&mut cluster, value as usize % 3, 0..ITEM_COUNT, value);
+        cluster.advance_time(Duration::from_millis(20));
+    }
+    assert_eq!(cluster.get_node(leader).get_metrics().led_group_count, 0);
+}
+
+#[test]
 fn test_failed_disk_stops_its_node() {
     let (mut cluster, table) = create_cluster(9);
     cluster.disks[0].fail_after(0);
