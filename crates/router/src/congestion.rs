@@ -7,7 +7,7 @@
 //! Invariant: commits, releases and recoveries count against the limit and are never held by it. A gateway therefore
 //! starts new work only as fast as its old work ends.
 
-use coppicedb_protocol::MonotonicTime;
+use coppicedb_protocol::{GroupId, MonotonicTime};
 use std::time::Duration;
 
 const SAMPLE_COUNT: usize = 15;
@@ -27,6 +27,8 @@ pub(crate) struct ClusterCongestion {
     /// The number of slow replies minus that of the others, since the last adjustment.
     slow_excess: i64,
     next_adjustment_at: MonotonicTime,
+    /// The time and the first group of the latest request that was within the limit.
+    last_admission: Option<(MonotonicTime, GroupId)>,
 }
 
 impl ClusterCongestion {
@@ -38,6 +40,7 @@ impl ClusterCongestion {
             call_limit: usize::MAX,
             slow_excess: 0,
             next_adjustment_at: MonotonicTime::default(),
+            last_admission: None,
         }
     }
 
@@ -54,8 +57,9 @@ impl ClusterCongestion {
     }
 
     /// Returns whether a client's request may start beside `call_count` calls. Without replies the limit grows, so calls
-    /// to a group without a quorum do not close the gateway.
-    pub fn admit_request(&mut self, call_count: usize, now: MonotonicTime) -> bool {
+    /// to a group without a quorum do not close the gateway. A request that shares the frame of the previous one, like
+    /// the items of a batch, costs little and is left to its group's window.
+    pub fn admit_request(&mut self, call_count: usize, group_ids: &[GroupId], now: MonotonicTime) -> bool {
         if now >= self.next_adjustment_at {
             self.next_adjustment_at = now + ADJUSTMENT_INTERVAL;
             self.call_limit = match std::mem::take(&mut self.slow_excess) {
@@ -63,6 +67,10 @@ impl ClusterCongestion {
                 _ => self.call_limit.saturating_add(1 + self.call_limit / 4),
             };
         }
-        call_count < self.call_limit
+        if call_count < self.call_limit {
+            self.last_admission = group_ids.first().map(|&group_id| (now, group_id));
+            return true;
+        }
+        self.last_admission.is_some_and(|(time, group_id)| time == now && group_ids == [group_id])
     }
 }

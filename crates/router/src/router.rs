@@ -111,7 +111,7 @@ impl Router {
 
     fn pace_request(&mut self, context: &mut RouterContext<'_>, waiting: WaitingRequest) {
         let group_ids: SmallVec<[GroupId; 8]> = self.iterate_groups(context.map, &waiting.request).collect();
-        let is_allowed = self.calls.congestion.admit_request(self.calls.get_call_count(), context.now);
+        let is_allowed = self.calls.congestion.admit_request(self.calls.get_call_count(), &group_ids, context.now);
         if self.calls.pacing.try_start(&group_ids, is_allowed, &self.calls.admission, context.map) {
             self.start_request(context, waiting.token, waiting.request, waiting.deadline);
         } else if waiting.is_expired(context.now) {
