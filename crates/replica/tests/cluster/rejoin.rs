@@ -270,7 +270,7 @@ fn start_original(cluster: &mut Cluster, index: usize, original: MemoryDisk) {
 #[test]
 fn test_marker_is_void_after_a_copy_of_the_disk_has_run() {
     // The third voter is either a member during the copy's rejoin, or is added later.
-    for third_index in [2, 3] {
+    for (third_index, spare_index) in [(2, 3), (3, 2)] {
         let mut cluster = Cluster::with_group(4, ReplicaConfig::default());
         let original = start_copy(&mut cluster, 1);
         cluster.network.cut_links.insert((1, third_index));
@@ -280,6 +280,7 @@ fn test_marker_is_void_after_a_copy_of_the_disk_has_run() {
         cluster.write_durably(GROUP);
         cluster.kill_process(0);
         cluster.kill_process(third_index);
+        cluster.kill_process(spare_index);
         start_original(&mut cluster, 1, original);
         cluster.network.cut_links.clear();
         cluster.start_machine(third_index);
