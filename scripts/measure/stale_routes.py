@@ -2,8 +2,8 @@
 
 The last of six nodes runs with --freeze-routes and is drained, so that only redirects update its cache. At each level
 every leaf splits and both children migrate. That node then reads every key twice, from 16 clients. The target is at
-most one redirect for 99.9% of the first requests, and none afterwards. A throttled request is repeated, as an SDK would,
-and is printed and counted.
+most one redirect for 99.9% of the first requests, and none afterwards. A throttled request is repeated, as an SDK
+would, and is printed and counted.
 """
 
 import argparse

@@ -159,7 +159,9 @@ mod tests {
         let block = std::hint::black_box(Vec::<u8>::with_capacity(2_100));
         let address = block.as_ptr();
         drop(block);
-        assert_eq!(std::hint::black_box(Vec::<u8>::with_capacity(2_500)).as_ptr(), address);
+        let block = std::hint::black_box(Vec::<u8>::with_capacity(2_500));
+        assert_eq!(block.as_ptr(), address);
+        drop(block);
 
         let mut cached_bytes = 0;
         let mut size_bytes = 1;
