@@ -59,6 +59,12 @@ pub struct PartitionCounters {
     pub split_count: u64,
     /// Hash keys that got a range leaf.
     pub promotion_count: u64,
+    /// Splits of a leaf that was over its read limit and not over its write limit.
+    pub read_split_count: u64,
+    /// Items that got a leaf of their own.
+    pub isolation_count: u64,
+    /// Cuts at the hot end of ascending or descending keys.
+    pub sequential_cut_count: u64,
     /// Merges.
     pub merge_count: u64,
     /// Moves of an idle leaf that waited for a merge with its right neighbour.

@@ -12,7 +12,7 @@ pub(crate) use traffic::{Access, Traffic, find_hot_keys};
 
 use crate::leader::{BACKGROUND_STEP_INTERVAL, PartitionLeader, align_after};
 use crate::tree::{Leaf, LeafShape, Usage};
-use coppicedb_model::{Key, KeyPosition, KeyRange};
+use coppicedb_model::{Key, KeyPosition, KeyRange, get_next_key};
 use coppicedb_protocol::{LeaderContext, MonotonicTime, PartitionId};
 use std::time::Duration;
 use survey::Survey;
@@ -131,6 +131,8 @@ impl PartitionLeader {
                 leaf.traffic.warm_at = context.now;
             }
             let children = heat::plan_heat_split(leaf, limits, self.config.traffic_window);
+            context.counters.read_split_count +=
+                u64::from(children.is_some() && !leaf.traffic.writes.exceeds_limit(limits.write_rate));
             splits.extend(children.map(|children| (range.clone(), children)));
         }
         for (range, children) in splits {
@@ -141,7 +143,10 @@ impl PartitionLeader {
     fn split_leaf(&mut self, context: &mut LeaderContext<'_>, range: &KeyRange, children: Vec<LeafShape>) {
         let parent = self.tree.retire_leaves(context.store, range).pop().expect("the range is that of a leaf");
         context.counters.split_count += 1;
+        context.counters.sequential_cut_count +=
+            u64::from(children[0].is_sequential_end && !parent.record.shape.is_sequential_end);
         for child in children {
+            context.counters.isolation_count += u64::from(child.range.end == get_next_key(&child.range.start));
             context.counters.promotion_count += u64::from(child.is_range_leaf && !parent.record.shape.is_range_leaf);
             let traffic = parent.traffic.select_range(context.now, &child.range);
             self.tree.create_leaf(context.store, std::slice::from_ref(&parent.record), child, traffic);

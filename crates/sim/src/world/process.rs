@@ -148,6 +148,9 @@ impl Process {
         vec![
             ("split", partition.split_count),
             ("promotion", partition.promotion_count),
+            ("split by reads", partition.read_split_count),
+            ("hot item isolated", partition.isolation_count),
+            ("sequential cut", partition.sequential_cut_count),
             ("merge", partition.merge_count),
             ("migration finished", partition.migration_count),
             ("migration aborted", partition.aborted_migration_count),
