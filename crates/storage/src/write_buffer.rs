@@ -83,6 +83,16 @@ impl SpaceBuffer {
         }
     }
 
+    /// Deletes `key` and returns its value, if this buffer has one.
+    fn take_value(&mut self, key: &[u8]) -> Option<Bytes> {
+        let btree_map::Entry::Occupied(mut slot) = self.entries.entry(Key::copy_from_slice(key)) else { return None };
+        if !slot.get().is_new {
+            return slot.get_mut().value.take();
+        }
+        self.index_bytes -= get_entry_bytes(key);
+        slot.remove().value
+    }
+
     fn copy_entry(&mut self, key: &[u8], value: &[u8], is_new: bool) {
         let value = self.arena.copy_value(value);
         self.write_entry(key, Some(value), is_new);
@@ -201,6 +211,11 @@ impl WriteBuffer {
         self.update_space(space, |buffer| buffer.write_entry(key, None, false));
     }
 
+    /// Deletes `key` and returns its value, if this buffer has one.
+    pub(crate) fn take_value(&mut self, space: SpaceId, key: &[u8]) -> Option<Bytes> {
+        self.update_space(space, |buffer| buffer.take_value(key))
+    }
+
     /// Deletes every key in `range`.
     pub fn delete_range(&mut self, space: SpaceId, range: &KeyRange) {
         if !range.is_empty() {
@@ -283,12 +298,13 @@ impl WriteBuffer {
         self.dropped_spaces.iter().any(|spaces| spaces.contains(&space))
     }
 
-    fn update_space(&mut self, space: SpaceId, update: impl FnOnce(&mut SpaceBuffer)) {
+    fn update_space<T>(&mut self, space: SpaceId, update: impl FnOnce(&mut SpaceBuffer) -> T) -> T {
         assert!(SpaceId::ALL.contains(&space), "space={space:?} is reserved");
         let buffer = Arc::make_mut(self.spaces.entry(space).or_default());
         self.size_bytes -= buffer.get_size_bytes();
-        update(buffer);
+        let result = update(buffer);
         self.size_bytes += buffer.get_size_bytes();
+        result
     }
 }
 

@@ -109,8 +109,8 @@ impl Storage {
 
     /// Sets `key` to the value of `source_key`, and deletes the latter. Does nothing if `source_key` is absent.
     pub fn move_value(&mut self, source_space: SpaceId, source_key: &[u8], space: SpaceId, key: &[u8]) {
-        if let Some(value) = self.layers.active.get(source_space, source_key).flatten().cloned() {
-            self.delete(source_space, source_key);
+        if let Some(value) = self.layers.active.take_value(source_space, source_key) {
+            self.cache.delete(source_space, source_key);
             self.cache.update(space, key, &value);
             self.layers.active.put_buffered(space, key, value);
         } else if let Some(value) = self.get_uncached(source_space, source_key) {
