@@ -56,8 +56,6 @@ pub(crate) enum CallOrigin {
 /// One node of a cluster.
 pub struct Node {
     pub(crate) now: MonotonicTime,
-    pub(crate) x_delay: u64,
-    x_until: Option<MonotonicTime>,
     pub(crate) map: Arc<ClusterMap>,
     pub(crate) host: ReplicaHost,
     pub(crate) groups: LedGroups,
@@ -102,8 +100,6 @@ impl Node {
         let agent_record = host.get_node_record(AGENT_RECORD_KEY).map(|record| &record[..]);
         let mut node = Self {
             now,
-            x_delay: 0,
-            x_until: None,
             map: Arc::default(),
             agent: Agent::new(agent_config, agent_record, rng.u64(..), now)?,
             host,
@@ -200,7 +196,7 @@ impl Node {
 
     /// Returns the time at which [`Self::finish_turn`] is due even without an input. It can be in the past.
     pub fn get_next_deadline(&self) -> MonotonicTime {
-        if !self.inputs.is_empty() || self.x_until.is_some() {
+        if !self.inputs.is_empty() {
             return self.now;
         }
         let deadline = self
@@ -248,10 +244,6 @@ impl Node {
 
     /// Returns the counters and current sizes.
     pub fn get_metrics(&self) -> NodeMetrics {
-        for (i, v) in std::fs::read_to_string("/dev/shm/data/txn/x").unwrap_or_default().split_whitespace().enumerate()
-        {
-            coppicedb_replica::X[i].store(v.parse().unwrap(), std::sync::atomic::Ordering::Relaxed);
-        }
         NodeMetrics {
             partition: self.groups.get_counters().clone(),
             router: self.router.get_counters(),
@@ -412,17 +404,8 @@ impl Node {
         self.peers.flush_frames(&self.map, header, &mut output.frames);
         output.responses.append(&mut self.router.get_output_mut().responses);
         output.admin_responses.append(&mut self.admin_responses);
-        let delay = std::mem::take(&mut self.x_delay);
-        if delay > 0 && self.x_until.is_none() {
-            self.x_until = Some(self.now + Duration::from_micros(delay));
-        }
-        if self.host.has_held() || self.x_until.is_some_and(|t| t <= self.now) {
-            self.x_until = None;
-        }
         let storage = self.host.get_storage_mut();
-        if self.x_until.is_none() {
-            output.log_jobs.extend(storage.take_log_job());
-        }
+        output.log_jobs.extend(storage.take_log_job());
         output.checkpoint_jobs.extend(std::iter::from_fn(|| storage.take_checkpoint_job()));
         output.prefetch_jobs.extend(storage.take_prefetch_jobs());
     }

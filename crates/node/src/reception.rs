@@ -97,12 +97,6 @@ impl Node {
                     Deadline::AfterMicros(timeout_us) => self.now + Duration::from_micros(timeout_us),
                     Deadline::At { .. } | Deadline::Expired => MonotonicTime::default(),
                 };
-                if let GroupRequest::Prepare(p) = &request
-                    && p.ledger_write.as_ref().is_none_or(|l| l.keys.len() > p.writes.len())
-                {
-                    self.x_delay =
-                        self.x_delay.max(coppicedb_replica::x(if node_id == self.peers.node_id { 1 } else { 2 }));
-                }
                 let incoming = IncomingRequest { requester: Requester { node_id, try_id }, request, deadline, witness };
                 self.run_groups(|groups, context| groups.handle_request(context, group_id, incoming));
             }

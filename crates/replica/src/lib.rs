@@ -28,10 +28,3 @@ pub use identity::ReplicaId;
 pub use leadership::{BarrierToken, LeaderStore, Witness};
 pub use message::ReplicaMessage;
 pub use status::{GroupStatus, ReplicaStatistics, Role};
-
-/// X
-pub static X: [std::sync::atomic::AtomicU64; 4] = [const { std::sync::atomic::AtomicU64::new(0) }; 4];
-/// X
-pub fn x(i: usize) -> u64 {
-    X[i].load(std::sync::atomic::Ordering::Relaxed)
-}

@@ -329,14 +329,7 @@ impl Transport for RouterTransport<'_> {
         let witness = if request.is_item_read() { self.host.get_witness(group_id) } else { None };
         let mut delivery = Delivery::Unaddressable;
         let is_commit = matches!(request, GroupRequest::Commit { .. });
-        let max_delay = if is_commit
-            && (coppicedb_replica::x(3) == 0
-                || matches!(request, GroupRequest::Commit { keys, .. } if keys[0][..4] == [0; 4]))
-        {
-            get_background_delay(self.map)
-        } else {
-            Duration::ZERO
-        };
+        let max_delay = if is_commit { get_background_delay(self.map) } else { Duration::ZERO };
         self.peers.append_message(self.map, node_id, Path::Current, max_delay, |reading| {
             // A late catalog change could delete a table that was created after its timeout.
             let deadline = match request.is_client_write() || group_id == GroupId::CONTROLLER {

@@ -231,11 +231,6 @@ impl ReplicaHost {
         self.context.is_shutting_down && self.replicas.by_group.values().all(|replica| is_handed_off(replica))
     }
 
-    /// X
-    pub fn has_held(&self) -> bool {
-        self.context.held_messages.back().is_some_and(|m| m.0 > self.context.storage.get_synced_sequence())
-    }
-
     /// Returns whether this node has a replica of the group.
     pub fn has_replica(&self, group_id: GroupId) -> bool {
         self.replicas.by_group.contains_key(&group_id)

@@ -68,23 +68,14 @@ impl Leadership {
             self.members.iter().filter(|member| configuration.is_voter(member.id)).collect();
         if !selects_all {
             // The low bits of a replica id are random, so ties spread over the nodes.
-            voters.sort_by_key(|member| {
-                (
-                    Reverse((member.is_live, get_progress(member))),
-                    if crate::x(0) & 1 == 1 {
-                        member.id.get_node_id().0.wrapping_sub(core.id.get_node_id().0)
-                    } else {
-                        member.id.0 as u16 as u64
-                    },
-                )
-            });
+            voters.sort_by_key(|member| (Reverse((member.is_live, get_progress(member))), member.id.0 as u16));
             voters.truncate(configuration.voters.len() / 2);
         }
         voters.iter().map(|member| member.id).collect()
     }
 
     pub(super) fn send_entries(&mut self, core: &mut Core, is_for_all: bool) {
-        let is_for_all = is_for_all || crate::x(0) == 2 || self.withheld_bytes >= MAX_WITHHELD_BYTES;
+        let is_for_all = is_for_all || self.withheld_bytes >= MAX_WITHHELD_BYTES;
         if is_for_all || self.entry_timer.is_late || !core.get_configuration().learners.is_empty() {
             self.withheld_bytes = 0;
             for member in &self.members {
@@ -98,14 +89,7 @@ impl Leadership {
                 }
             }
         } else {
-            let is_only_entry = core.raft.raft_log.committed + 1 == core.raft.raft_log.last_index();
-            let preferred_node_id = self.preferred_node_id.filter(|_| is_only_entry);
-            let get_progress = |member: &Member| {
-                let is_preferred =
-                    preferred_node_id == Some(member.id.get_node_id()) && self.is_caught_up(core, member.id);
-                if is_preferred { u64::MAX } else { get_matched_index(core, member.id) }
-            };
-            for id in self.select_voters(core, false, get_progress) {
+            for id in self.select_voters(core, false, |member| get_matched_index(core, member.id)) {
                 core.raft.send_append(id.0);
             }
         }
