@@ -346,6 +346,11 @@ impl LedGroups {
         if let Some(error) = find_refusal(context, group_id, &request, deadline, self.has_excess_records) {
             return context.send_reply(requester, Err(error));
         }
+        if matches!(request, GroupRequest::Prepare(_)) {
+            // The other participants start to sync their own entries one hop later than the gateway does, so an entry
+            // would wait longer for them (journal/212-one-clients-transaction.md).
+            context.host.prefer_follower(group_id, requester.node_id);
+        }
         let is_confirmed = witness.is_some_and(|witness| context.host.is_confirmed_by(group_id, witness));
         let is_read = request.is_item_read();
         let open_ticket = OpenTicket { requester, started_at: context.now, is_read, is_confirmed };

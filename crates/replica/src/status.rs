@@ -53,6 +53,8 @@ pub struct ReplicaStatistics {
     pub confirmation_round_count: u64,
     /// Entries and confirmation rounds that were sent to every follower because the first ones were late.
     pub late_quorum_count: u64,
+    /// Entries that went first to the follower that [`crate::ReplicaHost::prefer_follower`] named.
+    pub preferred_follower_count: u64,
     /// Elections that they won.
     pub won_election_count: u64,
     /// Leader transfers that they started.

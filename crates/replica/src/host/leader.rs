@@ -8,6 +8,15 @@ use crate::log::Payload;
 use crate::{BarrierToken, LeaderStore, Witness};
 
 impl ReplicaHost {
+    /// Makes the replica on `node_id`, if the group has one there, the first to get the open batch of an otherwise idle
+    /// group. It affects only latency.
+    pub fn prefer_follower(&mut self, group_id: GroupId, node_id: NodeId) {
+        if let Some(leadership) = self.replicas.touch_replica(group_id).and_then(|replica| replica.leadership.as_mut())
+        {
+            leadership.preferred_node_id = Some(node_id);
+        }
+    }
+
     fn get_leadership(&self, group_id: GroupId) -> Option<&Leadership> {
         self.replicas.get_replica(group_id)?.get_serving_leadership()
     }

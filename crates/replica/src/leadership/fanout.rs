@@ -2,8 +2,8 @@
 //!
 //! A message costs far more than its content, so a leader sends first to just enough voters for a quorum: those that
 //! answered last. The others get the entries with the next heartbeat, after each of their own responses, and when
-//! many bytes have accumulated. If the quorum is late, the leader sends to every member, and the voters that answer become its first choice. Only latency
-//! depends on these choices (journal/005-messages-per-operation.md).
+//! many bytes have accumulated. If the quorum is late, the leader sends to every member, and the voters that answer
+//! become its first choice. Only latency depends on these choices (journal/005-messages-per-operation.md).
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -74,6 +74,16 @@ impl Leadership {
         voters.iter().map(|member| member.id).collect()
     }
 
+    /// Returns the member on the preferred node, unless it lags or earlier entries are uncommitted.
+    pub(super) fn find_preferred_follower(&self, core: &Core) -> Option<ReplicaId> {
+        let raft_log = &core.raft.raft_log;
+        let node_id = self.preferred_node_id.filter(|_| raft_log.committed + 1 == raft_log.last_index())?;
+        self.members
+            .iter()
+            .map(|member| member.id)
+            .find(|&id| id.get_node_id() == node_id && self.is_caught_up(core, id))
+    }
+
     pub(super) fn send_entries(&mut self, core: &mut Core, is_for_all: bool) {
         let is_for_all = is_for_all || self.withheld_bytes >= MAX_WITHHELD_BYTES;
         if is_for_all || self.entry_timer.is_late || !core.get_configuration().learners.is_empty() {
@@ -89,7 +99,12 @@ impl Leadership {
                 }
             }
         } else {
-            for id in self.select_voters(core, false, |member| get_matched_index(core, member.id)) {
+            let preferred_id = self.find_preferred_follower(core);
+            let get_progress = |member: &Member| match preferred_id == Some(member.id) {
+                true => u64::MAX,
+                false => get_matched_index(core, member.id),
+            };
+            for id in self.select_voters(core, false, get_progress) {
                 core.raft.send_append(id.0);
             }
         }

@@ -57,6 +57,8 @@ pub(crate) struct Leadership {
     /// A barrier that is not lazy waits on the open batch.
     is_batch_urgent: bool,
     batch_deadline: Option<MonotonicTime>,
+    /// The node that should get the open batch first; see [`crate::ReplicaHost::prefer_follower`].
+    pub preferred_node_id: Option<NodeId>,
     /// The last confirmation round that was sent.
     round: u64,
     is_round_needed: bool,
@@ -80,6 +82,7 @@ impl Leadership {
             commit_samples: [core.raft.raft_log.last_index(); 2],
             is_batch_urgent: false,
             batch_deadline: None,
+            preferred_node_id: None,
             round: 0,
             is_round_needed: false,
             withheld_bytes: 0,
@@ -257,8 +260,9 @@ impl Leadership {
             let entry = self.overlay.seal_batch(index);
             self.withheld_bytes += entry.data.len();
             append_entry(core, context, entry);
+            context.statistics.preferred_follower_count += u64::from(self.find_preferred_follower(core).is_some());
             self.send_entries(core, false);
-            (self.is_batch_urgent, self.batch_deadline) = (false, None);
+            (self.is_batch_urgent, self.batch_deadline, self.preferred_node_id) = (false, None, None);
         }
     }
 

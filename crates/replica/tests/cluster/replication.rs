@@ -57,6 +57,23 @@ fn test_paused_or_isolated_follower_does_not_depose_leader() {
 }
 
 #[test]
+fn test_entry_goes_first_to_the_preferred_follower() {
+    let mut cluster = Cluster::with_group(3, ReplicaConfig::default());
+    cluster.verify_groups();
+    for (preferred, other) in [(1, 2), (2, 1), (1, 2)] {
+        let node_id = cluster.get_host(preferred).get_node_id();
+        let get_last_index = |cluster: &Cluster, index| cluster.get_status(index, GROUP).unwrap().last_index;
+        let entry_index = get_last_index(&cluster, 0) + 1;
+        cluster.get_host(0).prefer_follower(GROUP, node_id);
+        cluster.submit_operation(0, GROUP, Operation::Write).unwrap();
+        cluster.wait_until(|cluster| [1, 2].iter().any(|&index| get_last_index(cluster, index) == entry_index));
+        assert_eq!(get_last_index(&cluster, preferred), entry_index);
+        assert!(get_last_index(&cluster, other) < entry_index, "preferred={preferred}");
+        cluster.run_for(SECOND);
+    }
+}
+
+#[test]
 fn test_write_waits_for_a_quorum_of_syncs() {
     for stalled_indexes in [[0, 1], [1, 2]] {
         let mut cluster = create_cluster();

@@ -168,6 +168,7 @@ impl Process {
             ("item shared in escrow", partition.shared_write_count),
             ("write answered from its retry record", partition.repeated_write_count),
             ("attempt fenced", partition.fence_count),
+            ("entry sent first to the gateway", replica.preferred_follower_count),
             ("election won", replica.won_election_count),
             ("leader transfer", replica.transfer_count),
             ("snapshot installed", replica.installed_snapshot_count),
