@@ -56,7 +56,7 @@ impl KeyPosition {
         Key::copy_from_slice(&self.to_bytes())
     }
 
-    /// Like [`Self::to_boundary`], without an allocation.
+    /// Returns the bytes of [`Self::to_boundary`].
     pub fn to_bytes(self) -> [u8; POSITION_BYTES] {
         let bytes = (u128::from(self.table_id.0) << 64 | u128::from(self.hash)).to_be_bytes();
         *bytes.last_chunk().expect("a position is shorter than 16 bytes")
