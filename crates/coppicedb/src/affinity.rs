@@ -8,6 +8,8 @@ use std::sync::OnceLock;
 
 /// The CPUs of this process before one was reserved.
 static PROCESS_CPUS: OnceLock<CpuSet> = OnceLock::new();
+/// The CPU of the core thread, if it has one of its own.
+static RESERVED_CPU: OnceLock<CpuSet> = OnceLock::new();
 
 /// Returns the CPUs on which the calling thread may run.
 fn list_allowed_cpus() -> Vec<usize> {
@@ -25,6 +27,11 @@ pub fn confine_thread(cpus: Option<&CpuSet>) {
     cpus.map(|cpus| sched_setaffinity(None, cpus));
 }
 
+/// Confines the calling thread to the reserved CPU, if there is one.
+pub fn join_reserved_cpu() {
+    confine_thread(RESERVED_CPU.get());
+}
+
 /// Gives the calling thread the CPUs of the main thread. One that the core thread spawns would share its reserved CPU.
 pub fn leave_reserved_cpu() {
     confine_thread(sched_getaffinity(Some(rustix::process::getpid())).ok().as_ref());
@@ -40,13 +47,16 @@ pub fn choose_node_cpus(index: usize, node_count: usize, thread_count: u32) -> O
     select_share(&list_allowed_cpus(), index, node_count, thread_count).map(build_cpu_set)
 }
 
-/// If `thread_count` request threads occupy every CPU, takes one from the calling thread and returns it.
-pub fn reserve_core_cpu(thread_count: u32, peer_address: &str) -> Option<CpuSet> {
-    let mut cpus = select_share(&list_allowed_cpus(), 0, 1, thread_count)?.to_vec();
+/// If `thread_count` request threads occupy every CPU, takes one from the calling thread and returns true.
+pub fn reserve_core_cpu(thread_count: u32, peer_address: &str) -> bool {
+    let Some(mut cpus) = select_share(&list_allowed_cpus(), 0, 1, thread_count).map(<[_]>::to_vec) else {
+        return false;
+    };
     PROCESS_CPUS.get_or_init(|| build_cpu_set(&cpus));
     let reserved_cpu = cpus.remove(choose_cpu_index(peer_address, cpus.len()));
     confine_thread(Some(&build_cpu_set(&cpus)));
-    Some(build_cpu_set(&[reserved_cpu]))
+    RESERVED_CPU.get_or_init(|| build_cpu_set(&[reserved_cpu]));
+    true
 }
 
 /// Makes nodes that share their CPUs reserve different ones. They are usually numbered in one character of their host

@@ -105,6 +105,10 @@ pub struct SharedOptions {
     /// journal/026-replica-identity-and-rejoin.md [default: wait]
     #[arg(long, env = "COPPICE_REJOIN_TIMEOUT", value_name = "SECONDS", help_heading = "Switches")]
     pub rejoin_timeout: Option<u64>,
+    /// Always sleep between turns. A lightly loaded node with no more cores than --threads otherwise polls on one core,
+    /// which shortens a write by a quarter; use this where idle CPU time has a price; see journal/221-polling-between-turns.md
+    #[arg(long, env = "COPPICE_NO_POLLING", help_heading = "Switches", value_parser = BoolishValueParser::new())]
+    pub no_polling: bool,
     /// Refuse and retry a transaction that meets another, as DynamoDB's paper does. It holds no item while it waits, but
     /// makes a hot item far slower, so use it only for comparison; see journal/004-hot-items.md
     #[arg(long, env = "COPPICE_FAIL_FAST_CONFLICTS", help_heading = "Switches", value_parser = BoolishValueParser::new())]
@@ -163,6 +167,7 @@ impl SharedOptions {
             }
         }
         arguments.extend(self.direct_io.then(|| "--direct-io".into()));
+        arguments.extend(self.no_polling.then(|| "--no-polling".into()));
         arguments.extend(self.fail_fast_conflicts.then(|| "--fail-fast-conflicts".into()));
         arguments.extend(self.freeze_routes.then(|| "--freeze-routes".into()));
         Ok(arguments)

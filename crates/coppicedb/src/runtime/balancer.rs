@@ -40,15 +40,17 @@ impl Balancer {
         }
     }
 
-    /// Tells each thread how many connections to release until the next call.
+    /// Tells each thread how many connections to release until the next call, and the core thread whether to poll.
     pub fn balance_threads(&mut self, shared: &SharedState) {
         let elapsed = std::mem::replace(&mut self.measured_at, Instant::now()).elapsed();
         let mut loads = Vec::new();
-        for (thread, previous) in shared.api_threads.iter().zip(&mut self.busy_durations) {
-            let total = thread.runtime.get().map_or(Duration::ZERO, |metrics| metrics.worker_total_busy_duration(0));
-            let utilization = (total - std::mem::replace(previous, total)).div_duration_f64(elapsed);
+        for (index, (thread, previous)) in shared.api_threads.iter().zip(&mut self.busy_durations).enumerate() {
+            let polled_duration = if index == 0 { shared.polling.get_total_duration() } else { Duration::ZERO };
+            let total = thread.get_busy_duration().saturating_sub(polled_duration);
+            let utilization = total.saturating_sub(std::mem::replace(previous, total)).div_duration_f64(elapsed);
             loads.push(ThreadLoad { utilization, connection_count: thread.connection_count.load(Ordering::Relaxed) });
         }
+        shared.polling.update_activity(loads.iter().map(|load| load.utilization).sum());
         let release_counts = self.plan_releases(&loads);
         for (thread, release_count) in shared.api_threads.iter().zip(release_counts) {
             thread.release_count.store(release_count, Ordering::Relaxed);

@@ -5,6 +5,7 @@
 
 use super::job_queue::JobQueue;
 use super::metrics::{CoreMetrics, DurationHistogram};
+use super::polling::wait_for_inputs;
 use super::shared::{CoreInput, RequestToken, SharedState};
 use crate::affinity::share_reserved_cpu;
 use crate::process::{lower_thread_priority, shorten_time_slice};
@@ -14,7 +15,6 @@ use coppicedb_protocol::{ClientResult, MonotonicTime};
 use coppicedb_rpc::{Event, Transport, WriteJob};
 use coppicedb_storage::{CheckpointJob, CheckpointWorker, LogJob, LogWorker, PrefetchJob, StorageEvent};
 use slab::Slab;
-use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::{Arc, atomic::Ordering};
 use std::task::{Context, Poll};
@@ -45,7 +45,12 @@ impl WorkerThreads {
         checkpoint_worker: CheckpointWorker,
     ) -> io::Result<Self> {
         let (log_jobs, checkpoint_jobs, prefetch_jobs, write_jobs) = Default::default();
-        spawn_worker("log", &log_jobs, shorten_time_slice, report_events(shared, move |job| log_worker.run(job)))?;
+        let (log_shared, mut is_on_reserved_cpu) = (Arc::clone(shared), false);
+        let run_log_job = move |job| {
+            log_shared.polling.follow_core_thread(&mut is_on_reserved_cpu);
+            log_worker.run(job)
+        };
+        spawn_worker("log", &log_jobs, shorten_time_slice, report_events(shared, run_log_job))?;
         for mut worker in [checkpoint_worker.clone(), checkpoint_worker] {
             let run_job = report_events(shared, move |job| worker.run(job));
             spawn_worker("checkpoint", &checkpoint_jobs, lower_thread_priority, run_job)?;
@@ -120,8 +125,9 @@ impl CoreLoop {
 
     /// Runs until a shutdown completes or the node fails.
     pub async fn run_turns(&mut self) -> Result<(), NodeError> {
+        let shared = Arc::clone(&self.shared);
         while !(self.is_shutting_down && self.node.is_shutdown_complete()) {
-            poll_fn(|context| self.poll_inputs(context)).await;
+            wait_for_inputs(&shared, |context, may_sleep| self.poll_inputs(context, may_sleep)).await;
             self.run_turn()?;
             // The runtime polls the sockets and runs this thread's HTTP connections before it resumes a yielded task.
             tokio::task::yield_now().await;
@@ -130,7 +136,8 @@ impl CoreLoop {
     }
 
     /// Passes the available inputs to the node. Is ready if there were any, or if the node's deadline has passed.
-    fn poll_inputs(&mut self, context: &mut Context<'_>) -> Poll<()> {
+    /// Other threads wake `context` only if the caller `may_sleep`.
+    fn poll_inputs(&mut self, context: &mut Context<'_>, may_sleep: bool) -> Poll<()> {
         let mut has_input = false;
         self.transport.poll_events(context, |event| {
             has_input = true;
@@ -140,7 +147,7 @@ impl CoreLoop {
             }
         });
         let mut inputs = std::mem::take(&mut self.inputs);
-        self.shared.core_inputs.receive_batch(&mut inputs, (!has_input).then_some(context.waker()));
+        self.shared.core_inputs.receive_batch(&mut inputs, (may_sleep && !has_input).then_some(context.waker()));
         has_input |= !inputs.is_empty();
         inputs.drain(..).for_each(|input| self.handle_input(input));
         self.inputs = inputs;
@@ -185,8 +192,10 @@ impl CoreLoop {
         self.node.set_backlogged_peers(self.transport.list_backlogged_peers());
         self.node.finish_turn(now, &mut self.output)?;
 
-        // The disk write starts first, so that it overlaps with the socket writes.
-        self.worker_threads.log_jobs.send_jobs(&mut self.output.log_jobs);
+        // The disk write starts first, so that it overlaps with the socket writes, unless it would preempt this thread.
+        if !self.shared.polling.is_active() {
+            self.worker_threads.log_jobs.send_jobs(&mut self.output.log_jobs);
+        }
         self.worker_threads.checkpoint_jobs.send_jobs(&mut self.output.checkpoint_jobs);
         self.worker_threads.prefetch_jobs.send_jobs(&mut self.output.prefetch_jobs);
         // A client that is told of a new table must find it in the map on its next request.
@@ -205,6 +214,7 @@ impl CoreLoop {
             self.transport.send_frame(&address, &payload);
         }
         self.flush_frames();
+        self.worker_threads.log_jobs.send_jobs(&mut self.output.log_jobs);
         for (token, result) in self.output.admin_responses.drain(..) {
             self.admin_replies.remove(token as usize).send(result).ok();
         }

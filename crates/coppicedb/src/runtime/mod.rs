@@ -23,11 +23,12 @@ mod keys;
 mod mailbox;
 mod memory;
 mod metrics;
+mod polling;
 mod request_limit;
 mod routes;
 mod shared;
 
-use crate::affinity::{confine_api_thread, confine_thread, leave_reserved_cpu, reserve_core_cpu};
+use crate::affinity::{confine_api_thread, join_reserved_cpu, leave_reserved_cpu, reserve_core_cpu};
 use crate::allocator::enable_thread_cache;
 use crate::options::{NodeAddresses, NodeOptions};
 use crate::process::lower_thread_priority;
@@ -41,6 +42,7 @@ use coppicedb_rocksdb::TableIo;
 use coppicedb_rpc::{ClusterKey, Transport};
 use coppicedb_storage::Opened;
 use core_loop::{CoreLoop, WorkerThreads};
+use polling::PollingState;
 use shared::{CoreInput, SharedState};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
@@ -81,13 +83,14 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     let runtime_directory = options.shared.runtime_dir.clone();
     let runtime_directory = runtime_directory.unwrap_or_else(coppicedb_rocksdb::get_default_runtime_directory);
     let config = build_node_config(options, &addresses, memory_bytes);
-    let core_cpu = reserve_core_cpu(config.thread_count, &config.peer_address);
+    let has_reserved_cpu = reserve_core_cpu(config.thread_count, &config.peer_address);
+    let polling = PollingState::new(has_reserved_cpu && !options.shared.no_polling);
     memory::retain_and_prefault_memory(memory_bytes)?;
     let table_io = if options.shared.direct_io { TableIo::Direct } else { TableIo::Buffered };
     // The other eighths are for HTTP buffers, requests in flight and Raft entries.
     let opened = data_directory::open_storage(&options.data_dir, &runtime_directory, memory_bytes / 8 * 5, table_io)?;
 
-    let parts = CoreParts { config, opened, peer_socket, cluster_key, server_config, tls_acceptor };
+    let parts = CoreParts { config, opened, peer_socket, cluster_key, server_config, tls_acceptor, polling };
     let (started_sender, started_receiver) = oneshot::channel();
     let (exit_sender, exit_receiver) = oneshot::channel();
     spawn_runtime_thread("core".into(), async move || {
@@ -98,7 +101,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
             }
             Err(error) => return drop(started_sender.send(Err(error))),
         };
-        confine_thread(core_cpu.as_ref());
+        join_reserved_cpu();
         exit_sender.send(core_loop.run_turns().await).ok();
         // Dropping the node would close the store, which only delays the exit.
         std::future::pending().await
@@ -179,6 +182,7 @@ struct CoreParts {
     cluster_key: Option<ClusterKey>,
     server_config: ServerConfig,
     tls_acceptor: Option<TlsAcceptor>,
+    polling: PollingState,
 }
 
 impl CoreParts {
@@ -189,7 +193,13 @@ impl CoreParts {
         let started_at = Instant::now();
         let unix_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let node = Node::open(self.config, storage, recovery, MonotonicTime::default(), unix_time, getrandom::u64()?)?;
-        let shared = Arc::new(SharedState::new(node.get_node_id(), node.get_map().clone(), thread_count, started_at));
+        let shared = Arc::new(SharedState::new(
+            node.get_node_id(),
+            node.get_map().clone(),
+            thread_count,
+            started_at,
+            self.polling,
+        ));
         let worker_threads = WorkerThreads::spawn_threads(&shared, log_worker, checkpoint_worker)?;
         let peer_listener = listen_on_socket("--peer-listen", self.peer_socket)?;
         let transport = Transport::new(peer_listener, peer_address, self.cluster_key.as_ref())?;

@@ -2,12 +2,13 @@
 
 use super::mailbox::Mailbox;
 use super::metrics::{CoreMetrics, RequestMetrics};
+use super::polling::PollingState;
 use coppicedb_controller::{AdminRequest, AdminResult};
 use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, MonotonicTime, NodeId};
 use coppicedb_storage::StorageEvent;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tokio::runtime::RuntimeMetrics;
 use tokio::sync::oneshot;
 
@@ -58,6 +59,13 @@ pub struct ApiThreadState {
     pub metrics: Mutex<RequestMetrics>,
 }
 
+impl ApiThreadState {
+    /// Returns the total time for which the thread has run tasks, as of its last poll of the sockets.
+    pub fn get_busy_duration(&self) -> Duration {
+        self.runtime.get().map_or(Duration::ZERO, |metrics| metrics.worker_total_busy_duration(0))
+    }
+}
+
 pub struct SharedState {
     pub node_id: NodeId,
     /// Boxed, so that its lock does not share a cache line with the fields that every request reads.
@@ -66,19 +74,27 @@ pub struct SharedState {
     pub api_threads: Vec<ApiThreadState>,
     pub is_overloaded: AtomicBool,
     pub moved_connection_count: AtomicU64,
+    pub polling: PollingState,
     pub started_at: Instant,
     map: Mutex<Arc<ClusterMap>>,
     map_version: AtomicU64,
 }
 
 impl SharedState {
-    pub fn new(node_id: NodeId, map: Arc<ClusterMap>, api_thread_count: usize, started_at: Instant) -> Self {
+    pub fn new(
+        node_id: NodeId,
+        map: Arc<ClusterMap>,
+        api_thread_count: usize,
+        started_at: Instant,
+        polling: PollingState,
+    ) -> Self {
         Self {
             node_id,
             core_inputs: Box::default(),
             api_threads: (0..api_thread_count).map(|_| ApiThreadState::default()).collect(),
             is_overloaded: AtomicBool::new(false),
             moved_connection_count: AtomicU64::new(0),
+            polling,
             started_at,
             map_version: AtomicU64::new(map.version),
             map: Mutex::new(map),

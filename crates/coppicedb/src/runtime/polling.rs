@@ -1,0 +1,110 @@
+//! Keeps the core thread's CPU awake between the turns of a light load.
+//!
+//! A write wakes threads about ten times in sequence, and waking an idle CPU takes longer than most turns. A core thread
+//! with a reserved CPU therefore polls for a moment before it sleeps. The log thread joins it on that CPU meanwhile, so
+//! its three wake-ups for each sync find the CPU running too. See `journal/221-polling-between-turns.md`.
+//!
+//! Invariant: a node that is nearly idle or has much work never polls, so polling takes no CPU from requests.
+
+use super::shared::SharedState;
+use crate::affinity::{join_reserved_cpu, leave_reserved_cpu};
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+use std::{future::poll_fn, thread};
+
+/// Longer than a replica's sync on a fast disk, which is the longest pause within a write.
+const POLL_DURATION: Duration = Duration::from_micros(500);
+/// The utilization of all request threads together at which the core thread polls. Below it, most turns are heartbeats.
+const POLLED_UTILIZATION: Range<f64> = 0.05..0.4;
+
+/// What the core thread, the log thread and the balancer share.
+#[derive(Default)]
+pub struct PollingState {
+    is_allowed: bool,
+    is_active: AtomicBool,
+    /// The part of the core thread's busy time that it spent polling.
+    total_nanoseconds: AtomicU64,
+}
+
+impl PollingState {
+    /// Polling `is_allowed` only on a reserved CPU.
+    pub fn new(is_allowed: bool) -> Self {
+        Self { is_allowed, ..Self::default() }
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.is_active.load(Ordering::Relaxed)
+    }
+
+    pub fn get_total_duration(&self) -> Duration {
+        Duration::from_nanos(self.total_nanoseconds.load(Ordering::Relaxed))
+    }
+
+    /// Starts or ends polling. `utilization` is that of all request threads together, without polling.
+    pub fn update_activity(&self, utilization: f64) {
+        self.is_active.store(self.is_allowed && POLLED_UTILIZATION.contains(&utilization), Ordering::Relaxed);
+    }
+
+    /// Moves the calling thread to the reserved CPU while polling is active, and back afterwards.
+    pub fn follow_core_thread(&self, is_on_reserved_cpu: &mut bool) {
+        match (std::mem::replace(is_on_reserved_cpu, self.is_active()), *is_on_reserved_cpu) {
+            (false, true) => join_reserved_cpu(),
+            (true, false) => leave_reserved_cpu(),
+            _ => {}
+        }
+    }
+}
+
+/// Returns when `poll_inputs` is ready. Its second argument tells whether the thread sleeps if it is not.
+pub async fn wait_for_inputs(shared: &SharedState, mut poll_inputs: impl FnMut(&mut Context<'_>, bool) -> Poll<()>) {
+    if shared.polling.is_active() {
+        let (started_at, mut previous_busy_duration) = (Instant::now(), None);
+        while started_at.elapsed() < POLL_DURATION {
+            if poll_fn(|context| Poll::Ready(poll_inputs(context, false).is_ready())).await {
+                return;
+            }
+            let busy_duration = shared.api_threads[0].get_busy_duration();
+            let polled_duration =
+                busy_duration - previous_busy_duration.replace(busy_duration).unwrap_or(busy_duration);
+            shared.polling.total_nanoseconds.fetch_add(polled_duration.as_nanos() as u64, Ordering::Relaxed);
+            // The first call runs any other thread that waits for this CPU, and the second polls the sockets.
+            thread::yield_now();
+            tokio::task::yield_now().await;
+        }
+    }
+    poll_fn(|context| poll_inputs(context, true)).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coppicedb_protocol::NodeId;
+
+    #[test]
+    fn test_only_a_light_load_on_a_reserved_cpu_is_polled() {
+        for is_allowed in [false, true] {
+            let state = PollingState::new(is_allowed);
+            for (utilization, is_light) in [(0.2, true), (0.02, false), (0.1, true), (0.5, false), (1.8, false)] {
+                state.update_activity(utilization);
+                assert_eq!(state.is_active(), is_allowed && is_light, "utilization={utilization}");
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn test_polling_ends_with_a_call_that_registers_for_a_wake_up() {
+        let shared = SharedState::new(NodeId(1), Default::default(), 1, Instant::now(), PollingState::new(true));
+        for (utilization, can_poll) in [(0.0, false), (0.2, true)] {
+            shared.polling.update_activity(utilization);
+            let (started_at, mut call_count) = (Instant::now(), 0);
+            wait_for_inputs(&shared, |_, may_sleep| {
+                call_count += 1;
+                if may_sleep { Poll::Ready(()) } else { Poll::Pending }
+            })
+            .await;
+            assert!(if can_poll { started_at.elapsed() >= POLL_DURATION } else { call_count == 1 });
+        }
+    }
+}
