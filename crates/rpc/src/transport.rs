@@ -6,7 +6,7 @@
 //! Invariant: any failure ends the whole session, closes all its connections and is reported before a frame of the next
 //! session. Frames therefore never overtake each other, and none is lost silently.
 
-use crate::connection::{Connection, WriteJob};
+use crate::connection::Connection;
 use crate::frame::{MAX_FRAME_SIZE_BYTES, append_frame};
 use crate::handshake::{Handshake, Hello, SessionId, accept_peer, dial_peer};
 use crate::tls::{ClusterKey, TlsEndpoints};
@@ -100,12 +100,6 @@ struct Peer {
     is_disconnected: bool,
 }
 
-impl Peer {
-    fn is_backlogged(&self) -> bool {
-        self.connections.iter().any(|connection| connection.count_unwritten_bytes() >= BACKLOG_SIZE_BYTES)
-    }
-}
-
 /// Sends and receives frames. It must be created and polled inside a Tokio runtime.
 pub struct Transport {
     address: PeerAddress,
@@ -169,7 +163,8 @@ impl Transport {
 
     /// Returns the peers that take frames more slowly than they are sent. The sender should omit what it can.
     pub fn list_backlogged_peers(&mut self) -> Vec<PeerAddress> {
-        self.backlogged_indexes.retain(|&index| self.peers[index].is_backlogged());
+        let is_backlogged = |connection: &Connection| connection.count_unwritten_bytes() >= BACKLOG_SIZE_BYTES;
+        self.backlogged_indexes.retain(|&index| self.peers[index].connections.iter().any(is_backlogged));
         self.backlogged_indexes.iter().map(|&index| self.peers[index].address.clone()).collect()
     }
 
@@ -177,35 +172,28 @@ impl Transport {
     pub fn send_frame(&mut self, address: &PeerAddress, payload: &[u8]) {
         let index = self.get_or_insert_peer(address);
         let index = self.peers[index].canonical_index.unwrap_or(index);
-        let peer = &self.peers[index];
-        let queue_size_bytes =
-            peer.connections.first().map_or(peer.pending_output.len(), Connection::count_unwritten_bytes);
         let Some(output) = self.open_output(index) else { return };
-        let size_bytes = payload.len();
+        let (queue_size_bytes, size_bytes) = (output.len(), payload.len());
         if size_bytes > MAX_FRAME_SIZE_BYTES || queue_size_bytes + size_bytes > MAX_QUEUE_SIZE_BYTES {
             tracing::warn!(peer = %address, size_bytes, queue_size_bytes, "the send queue is full");
             return self.end_session(index);
         }
         append_frame(payload, output);
-        self.track_backlog(index);
+        if output.len() >= BACKLOG_SIZE_BYTES && !self.backlogged_indexes.contains(&index) {
+            self.backlogged_indexes.push(index);
+        }
         self.counters.sent_frame_count += 1;
         self.counters.sent_bytes += size_bytes as u64;
     }
 
-    /// Returns the number of writes that [`Self::flush_frames`] would make.
-    pub fn count_unflushed_peers(&self) -> usize {
-        self.unflushed_indexes.len()
-    }
-
-    /// Writes the queued frames, with one write for each peer. With `jobs`, it can append a write there instead, and the
-    /// caller must have it run.
-    pub fn flush_frames(&mut self, mut jobs: Option<&mut Vec<WriteJob>>) {
+    /// Writes the queued frames, with one write for each peer.
+    pub fn flush_frames(&mut self) {
         let mut indexes = mem::take(&mut self.unflushed_indexes);
         for index in indexes.drain(..) {
             let peer = &mut self.peers[index];
             peer.needs_flush = false;
-            let write_output = |connection: &mut Connection| connection.write_output(&peer.waker, jobs.as_deref_mut());
-            let result = peer.connections.iter_mut().try_for_each(write_output);
+            let mut context = Context::from_waker(&peer.waker);
+            let result = peer.connections.iter_mut().try_for_each(|c| c.write_output(&mut context));
             self.check_io_result(index, result);
         }
         self.unflushed_indexes = indexes;
@@ -229,7 +217,7 @@ impl Transport {
                     self.counters.received_bytes += payload.len() as u64;
                     handle_event(Event::Frame(address, payload));
                 })?;
-                connection.write_output(waker, None)
+                connection.write_output(&mut context)
             });
             self.check_io_result(index, result);
         }
@@ -382,14 +370,7 @@ impl Transport {
         self.peers[canonical_index].waker.wake_by_ref();
     }
 
-    fn track_backlog(&mut self, index: usize) {
-        if self.peers[index].is_backlogged() && !self.backlogged_indexes.contains(&index) {
-            self.backlogged_indexes.push(index);
-        }
-    }
-
     fn check_io_result(&mut self, index: usize, result: io::Result<()>) {
-        self.track_backlog(index);
         if let Err(error) = result {
             tracing::info!(peer = %self.peers[index].address, %error, "peer connection closed");
             self.end_session(index);

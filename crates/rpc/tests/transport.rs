@@ -1,7 +1,7 @@
 //! Transports that talk to each other over loopback sockets.
 
 use coppicedb_protocol::PeerAddress;
-use coppicedb_rpc::{ClusterKey, Event, MAX_FRAME_SIZE_BYTES, Transport, WriteJob};
+use coppicedb_rpc::{ClusterKey, Event, MAX_FRAME_SIZE_BYTES, Transport};
 use std::{future::poll_fn, task::Poll, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -34,7 +34,7 @@ fn send_frame(endpoints: &mut [Endpoint], source_index: usize, destination_index
 async fn poll_until(endpoints: &mut [Endpoint], condition: impl Fn(&[Endpoint]) -> bool) {
     let polling = poll_fn(|context| {
         for Endpoint { transport, frames, disconnects, .. } in endpoints.iter_mut() {
-            transport.flush_frames(None);
+            transport.flush_frames();
             transport.poll_events(context, |event| match event {
                 Event::Frame(address, payload) => frames.push((address.clone(), payload.to_vec())),
                 Event::Disconnected(address) => disconnects.push(address.clone()),
@@ -160,70 +160,8 @@ async fn test_peer_is_backlogged_until_it_has_read_its_frames() {
     send_frame(&mut endpoints, 0, 1, b"first");
     poll_until(&mut endpoints, |all| all[1].frames.len() == 1).await;
     send_frame(&mut endpoints, 0, 1, &vec![0; MAX_FRAME_SIZE_BYTES]);
-    endpoints[0].transport.flush_frames(None);
+    endpoints[0].transport.flush_frames();
     assert_eq!(endpoints[0].transport.list_backlogged_peers(), [endpoints[1].address.clone()]);
     poll_until(&mut endpoints, |all| all[1].frames.len() == 2).await;
     assert_eq!(endpoints[0].transport.list_backlogged_peers(), []);
-}
-
-#[tokio::test]
-async fn test_frames_stay_in_order_while_other_threads_write_them() {
-    let key = ClusterKey::generate_key();
-    for (seed, key) in [(0, None), (1, Some(&key))] {
-        let mut endpoints = create_pair([key, key]).await;
-        let mut rng = fastrand::Rng::with_seed(seed);
-        let (mut payloads, mut writers) = (Vec::new(), Vec::new());
-        for index in 0..400_usize {
-            // The largest frames exceed the buffers of TLS and of the socket.
-            let payload = vec![index as u8; rng.usize(..6 << 20) >> rng.usize(..22)];
-            for source_index in 0..2 {
-                send_frame(&mut endpoints, source_index, 1 - source_index, &payload);
-                let mut jobs = Vec::new();
-                endpoints[source_index].transport.flush_frames(Some(&mut jobs));
-                writers.extend(jobs.into_iter().map(|job| std::thread::spawn(|| job.run())));
-            }
-            payloads.push(payload);
-            if index % 4 == 3 {
-                poll_until(&mut endpoints, |all| all.iter().all(|endpoint| endpoint.frames.len() > index)).await;
-            }
-        }
-        assert!(writers.len() >= 100, "seed={seed}, job_count={}", writers.len());
-        writers.into_iter().for_each(|writer| writer.join().unwrap());
-        for endpoint in &endpoints {
-            assert!(endpoint.frames.iter().map(|(_, payload)| payload).eq(&payloads), "seed={seed}");
-            assert_eq!(endpoint.disconnects, []);
-        }
-    }
-}
-
-#[tokio::test]
-async fn test_failed_write_job_is_reported_as_disconnect() {
-    let mut endpoints = Vec::from(create_pair([None, None]).await);
-    send_frame(&mut endpoints, 0, 1, b"first");
-    poll_until(&mut endpoints, |all| !all[1].frames.is_empty()).await;
-    let address = endpoints.pop().unwrap().address;
-    let mut jobs = Vec::new();
-    // The peer answers the first write with a reset, so a later one fails. The runtime has not seen the close yet.
-    while endpoints[0].transport.count_connections() > 0 {
-        jobs.drain(..).for_each(WriteJob::run);
-        endpoints[0].transport.send_frame(&address, b"lost");
-        endpoints[0].transport.flush_frames(Some(&mut jobs));
-    }
-    poll_until(&mut endpoints, |all| all[0].disconnects.len() == 1).await;
-    assert_eq!(endpoints[0].disconnects, [address]);
-}
-
-#[tokio::test]
-async fn test_write_job_of_closed_connection_writes_nothing() {
-    let mut endpoints = Vec::from(create_pair([None, None]).await);
-    send_frame(&mut endpoints, 0, 1, b"first");
-    poll_until(&mut endpoints, |all| !all[1].frames.is_empty()).await;
-    send_frame(&mut endpoints, 0, 1, b"late");
-    let mut jobs = Vec::new();
-    endpoints[0].transport.flush_frames(Some(&mut jobs));
-    assert_eq!(jobs.len(), 1);
-    endpoints.remove(0);
-    jobs.drain(..).for_each(WriteJob::run);
-    poll_until(&mut endpoints, |all| all[0].disconnects.len() == 1).await;
-    assert_eq!(endpoints[0].frames.len(), 1);
 }

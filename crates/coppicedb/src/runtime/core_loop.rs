@@ -12,7 +12,7 @@ use crate::process::{lower_thread_priority, shorten_time_slice};
 use coppicedb_controller::AdminResult;
 use coppicedb_node::{Node, NodeError, Output};
 use coppicedb_protocol::{ClientResult, MonotonicTime};
-use coppicedb_rpc::{Event, Transport, WriteJob};
+use coppicedb_rpc::{Event, Transport};
 use coppicedb_storage::{CheckpointJob, CheckpointWorker, LogJob, LogWorker, PrefetchJob, StorageEvent};
 use slab::Slab;
 use std::pin::Pin;
@@ -24,68 +24,48 @@ use tokio::time::Sleep;
 
 /// The number of reads that can wait for the disk at once.
 const PREFETCH_THREAD_COUNT: usize = 16;
-/// A node has one thread that writes to peers for this many request threads, rounded down.
-const THREADS_PER_PEER_WRITER: usize = 4;
-/// Waking a writer costs the core thread about as much as one write, and delays the frames.
-const MIN_OFFLOADED_WRITE_COUNT: usize = 3;
 
-/// The queues of the threads that use the disk, and of those that write to peers.
-pub struct WorkerThreads {
+/// The queues of the threads that use the disk.
+pub struct StorageThreads {
     log_jobs: Arc<JobQueue<LogJob>>,
     checkpoint_jobs: Arc<JobQueue<CheckpointJob>>,
     prefetch_jobs: Arc<JobQueue<PrefetchJob>>,
-    /// `None` if the node has too few cores for a writer.
-    write_jobs: Option<Arc<JobQueue<WriteJob>>>,
 }
 
-impl WorkerThreads {
+impl StorageThreads {
     pub fn spawn_threads(
         shared: &Arc<SharedState>,
         mut log_worker: LogWorker,
         checkpoint_worker: CheckpointWorker,
     ) -> io::Result<Self> {
-        let (log_jobs, checkpoint_jobs, prefetch_jobs, write_jobs) = Default::default();
+        let (log_jobs, checkpoint_jobs, prefetch_jobs) = Default::default();
         let (log_shared, mut is_on_reserved_cpu) = (Arc::clone(shared), false);
-        let run_log_job = move |job| {
+        spawn_worker("log", shared, &log_jobs, shorten_time_slice, move |job| {
             log_shared.polling.follow_core_thread(&mut is_on_reserved_cpu);
             log_worker.run(job)
-        };
-        spawn_worker("log", &log_jobs, shorten_time_slice, report_events(shared, run_log_job))?;
+        })?;
         for mut worker in [checkpoint_worker.clone(), checkpoint_worker] {
-            let run_job = report_events(shared, move |job| worker.run(job));
-            spawn_worker("checkpoint", &checkpoint_jobs, lower_thread_priority, run_job)?;
+            spawn_worker("checkpoint", shared, &checkpoint_jobs, lower_thread_priority, move |job| worker.run(job))?;
         }
         for _ in 0..PREFETCH_THREAD_COUNT {
-            spawn_worker("prefetch", &prefetch_jobs, share_reserved_cpu, report_events(shared, PrefetchJob::run))?;
+            spawn_worker("prefetch", shared, &prefetch_jobs, share_reserved_cpu, PrefetchJob::run)?;
         }
-        let writer_count = shared.api_threads.len() / THREADS_PER_PEER_WRITER;
-        for _ in 0..writer_count {
-            spawn_worker("peer-writer", &write_jobs, shorten_time_slice, WriteJob::run)?;
-        }
-        Ok(Self { log_jobs, checkpoint_jobs, prefetch_jobs, write_jobs: (writer_count > 0).then_some(write_jobs) })
+        Ok(Self { log_jobs, checkpoint_jobs, prefetch_jobs })
     }
-}
-
-/// Returns a function that runs a job and sends its event to the core thread.
-fn report_events<Job, Run: FnMut(Job) -> StorageEvent>(
-    shared: &Arc<SharedState>,
-    mut run_job: Run,
-) -> impl FnMut(Job) + use<Job, Run> {
-    let shared = Arc::clone(shared);
-    move |job| shared.core_inputs.send_item(CoreInput::Storage(run_job(job)))
 }
 
 fn spawn_worker<Job: Send + 'static>(
     name: &str,
+    shared: &Arc<SharedState>,
     jobs: &Arc<JobQueue<Job>>,
     prepare_thread: fn(),
-    mut run_job: impl FnMut(Job) + Send + 'static,
+    mut run_job: impl FnMut(Job) -> StorageEvent + Send + 'static,
 ) -> io::Result<()> {
-    let jobs = Arc::clone(jobs);
+    let (shared, jobs) = (Arc::clone(shared), Arc::clone(jobs));
     thread::Builder::new().name(name.into()).spawn(move || {
         prepare_thread();
         loop {
-            run_job(jobs.wait_for_job());
+            shared.core_inputs.send_item(CoreInput::Storage(run_job(jobs.wait_for_job())));
         }
     })?;
     Ok(())
@@ -94,7 +74,7 @@ fn spawn_worker<Job: Send + 'static>(
 pub struct CoreLoop {
     node: Node,
     transport: Transport,
-    worker_threads: WorkerThreads,
+    storage_threads: StorageThreads,
     shared: Arc<SharedState>,
     timer: Pin<Box<Sleep>>,
     inputs: Vec<CoreInput>,
@@ -107,11 +87,11 @@ pub struct CoreLoop {
 }
 
 impl CoreLoop {
-    pub fn new(node: Node, transport: Transport, worker_threads: WorkerThreads, shared: Arc<SharedState>) -> Self {
+    pub fn new(node: Node, transport: Transport, storage_threads: StorageThreads, shared: Arc<SharedState>) -> Self {
         Self {
             node,
             transport,
-            worker_threads,
+            storage_threads,
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
             inputs: Vec::new(),
             output: Output::default(),
@@ -194,10 +174,10 @@ impl CoreLoop {
 
         // The disk write starts first, so that it overlaps with the socket writes, unless it would preempt this thread.
         if !self.shared.polling.is_active() {
-            self.worker_threads.log_jobs.send_jobs(&mut self.output.log_jobs);
+            self.storage_threads.log_jobs.send_jobs(&mut self.output.log_jobs);
         }
-        self.worker_threads.checkpoint_jobs.send_jobs(&mut self.output.checkpoint_jobs);
-        self.worker_threads.prefetch_jobs.send_jobs(&mut self.output.prefetch_jobs);
+        self.storage_threads.checkpoint_jobs.send_jobs(&mut self.output.checkpoint_jobs);
+        self.storage_threads.prefetch_jobs.send_jobs(&mut self.output.prefetch_jobs);
         // A client that is told of a new table must find it in the map on its next request.
         self.shared.publish_map(self.node.get_map());
         let is_overloaded = self.node.is_overloaded();
@@ -213,23 +193,12 @@ impl CoreLoop {
         for (address, payload) in self.output.frames.drain(..) {
             self.transport.send_frame(&address, &payload);
         }
-        self.flush_frames();
-        self.worker_threads.log_jobs.send_jobs(&mut self.output.log_jobs);
+        self.transport.flush_frames();
+        self.storage_threads.log_jobs.send_jobs(&mut self.output.log_jobs);
         for (token, result) in self.output.admin_responses.drain(..) {
             self.admin_replies.remove(token as usize).send(result).ok();
         }
         self.turn_durations.record_duration(self.shared.read_clock() - now);
         Ok(())
-    }
-
-    /// Passes the writes of a turn that has frames for many peers to other threads.
-    fn flush_frames(&mut self) {
-        let has_many_writes = self.transport.count_unflushed_peers() >= MIN_OFFLOADED_WRITE_COUNT;
-        let Some(queue) = self.worker_threads.write_jobs.as_ref().filter(|_| has_many_writes) else {
-            return self.transport.flush_frames(None);
-        };
-        let mut jobs = Vec::new();
-        self.transport.flush_frames(Some(&mut jobs));
-        queue.send_jobs(&mut jobs);
     }
 }

@@ -5,7 +5,6 @@
 //! | `core` | Owns the node and the peer sockets, and serves a share of the API connections |
 //! | `api-N` | Serves API connections; there are `--threads` minus one |
 //! | `tokio-rt-worker` | Exist while large request bodies are hashed and decoded, at a lower priority |
-//! | `peer-writer` | One for every four request threads; writes the frames of a turn that has some for many peers |
 //! | `log` | Writes and syncs the log |
 //! | `checkpoint` | Two threads that write checkpoints and prewrite log segments, at a lower priority |
 //! | `prefault` | Faults in free memory while the process grows |
@@ -41,7 +40,7 @@ use coppicedb_protocol::MonotonicTime;
 use coppicedb_rocksdb::TableIo;
 use coppicedb_rpc::{ClusterKey, Transport};
 use coppicedb_storage::Opened;
-use core_loop::{CoreLoop, WorkerThreads};
+use core_loop::{CoreLoop, StorageThreads};
 use polling::PollingState;
 use shared::{CoreInput, SharedState};
 use std::net::SocketAddr;
@@ -186,7 +185,7 @@ struct CoreParts {
 }
 
 impl CoreParts {
-    /// Recovers the node on the calling thread, and spawns the worker and API threads.
+    /// Recovers the node on the calling thread, and spawns the storage and API threads.
     fn start_core(self) -> Result<(CoreLoop, StartedCore)> {
         let Opened { storage, log_worker, checkpoint_worker, recovery } = self.opened;
         let (peer_address, thread_count) = (self.config.peer_address.clone(), self.config.thread_count as usize);
@@ -200,7 +199,7 @@ impl CoreParts {
             started_at,
             self.polling,
         ));
-        let worker_threads = WorkerThreads::spawn_threads(&shared, log_worker, checkpoint_worker)?;
+        let storage_threads = StorageThreads::spawn_threads(&shared, log_worker, checkpoint_worker)?;
         let peer_listener = listen_on_socket("--peer-listen", self.peer_socket)?;
         let transport = Transport::new(peer_listener, peer_address, self.cluster_key.as_ref())?;
 
@@ -220,7 +219,7 @@ impl CoreParts {
                 })?;
             }
         }
-        Ok((CoreLoop::new(node, transport, worker_threads, Arc::clone(&shared)), (shared, senders)))
+        Ok((CoreLoop::new(node, transport, storage_threads, Arc::clone(&shared)), (shared, senders)))
     }
 }
 
