@@ -17,7 +17,7 @@ use std::{future::poll_fn, thread};
 /// Longer than a replica's sync on a fast disk, which is the longest pause within a write.
 const POLL_DURATION: Duration = Duration::from_micros(500);
 /// The utilization of all request threads together at which the core thread polls. Below it, most turns are heartbeats.
-const POLLED_UTILIZATION: Range<f64> = 0.05..0.4;
+const POLLED_UTILIZATION: Range<f64> = 0.05..0.5;
 
 /// What the core thread, the log thread and the balancer share.
 #[derive(Default)]
