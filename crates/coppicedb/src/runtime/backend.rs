@@ -16,7 +16,7 @@ use std::{future::poll_fn, ops::RangeInclusive, time::Duration};
 use tokio::{sync::oneshot, time::Instant};
 
 /// A batch is sent when it has this many requests, or else when the thread has no other connection to serve.
-const MAX_BATCH_REQUEST_COUNT: usize = 32;
+const MAX_BATCH_REQUEST_COUNT: usize = 4;
 /// `DescribeTable` asks every group for its share of a table, so on a larger cluster it reports zeros.
 const MAX_STATISTICS_GROUP_COUNT: usize = 128;
 const STATISTICS_TIMEOUT: Duration = Duration::from_millis(500);
