@@ -32,6 +32,8 @@ pub struct ReadVersion {
     pub term: Term,
     /// The leader's count of item changes in that term.
     pub change_count: u64,
+    /// The entry that must be committed before the items are used.
+    pub dependency_index: LogIndex,
 }
 
 /// The role of a read in its transaction.

@@ -3,7 +3,7 @@
 //! Invariant: no read passes an intent that was logged before the read arrived, because its transaction may already
 //! be acknowledged.
 
-use super::{Obstacle, Purpose, TryResult, get_durable_barrier, read_item};
+use super::{Obstacle, Purpose, TryResult, read_item};
 use crate::layout::ITEMS;
 use crate::leader::PartitionLeader;
 use crate::shape::Access;
@@ -24,11 +24,6 @@ fn stop_before_key(range: &mut KeyRange, key: Option<&Key>, direction: Direction
 }
 
 impl PartitionLeader {
-    fn get_read_version(&self, context: &LeaderContext<'_>) -> ReadVersion {
-        let change_count = self.changes.get_change_count();
-        ReadVersion { group_id: self.group_id, term: context.store.get_term(), change_count }
-    }
-
     pub(super) fn try_read(
         &mut self,
         context: &mut LeaderContext<'_>,
@@ -53,14 +48,18 @@ impl PartitionLeader {
                 self.queues.add_hold(key, priority, context.now + self.config.read_hold_timeout);
             }
         }
+        let version = ReadVersion {
+            group_id: self.group_id,
+            term: context.store.get_term(),
+            change_count: self.changes.get_change_count(),
+            dependency_index: context.store.take_read_dependency().max(self.ownership_index),
+        };
         // The validation of a tentative read confirms the same term and commits what it has read.
         let barrier = match mode {
-            ReadMode::Complete => {
-                Barrier::confirm_after(context.store.take_read_dependency().max(self.ownership_index))
-            }
+            ReadMode::Complete => Barrier::confirm_after(version.dependency_index),
             ReadMode::Tentative | ReadMode::Holding => Barrier::default(),
         };
-        Ok((GroupResponse::Items { items, version: self.get_read_version(context) }, barrier))
+        Ok((GroupResponse::Items { items, version }, barrier))
     }
 
     pub(super) fn try_validate(
@@ -76,7 +75,8 @@ impl PartitionLeader {
         let is_valid = (version.group_id, version.term) == (self.group_id, context.store.get_term())
             && self.check_ownership(context, keys, Purpose::Access).is_ok()
             && keys.iter().all(|key| self.changes.is_unchanged_since(key, version.change_count));
-        let barrier = if is_valid { get_durable_barrier(context) } else { Barrier::default() };
+        let dependency_index = version.dependency_index.max(self.ownership_index);
+        let barrier = if is_valid { Barrier::confirm_after(dependency_index) } else { Barrier::default() };
         Ok((GroupResponse::Validated(is_valid), barrier))
     }
 

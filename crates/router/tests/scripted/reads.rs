@@ -5,7 +5,7 @@ use coppicedb_model::{Direction, KeyRange};
 use coppicedb_protocol::*;
 
 fn create_items_reply(group: u32, numbers: &[u32]) -> GroupResult {
-    let version = ReadVersion { group_id: GroupId(group), term: 1, change_count: 1 };
+    let version = ReadVersion { group_id: GroupId(group), term: 1, change_count: 1, dependency_index: 0 };
     Ok(GroupResponse::Items { items: numbers.iter().map(|&number| Some(create_item(number))).collect(), version })
 }
 
