@@ -6,7 +6,7 @@
 //! the votes is a serial order that respects real time. A put that commits supersedes the earlier ones.
 
 use crate::intent_log::{Event, IntentLog, Pin, Slot};
-use crate::layout::STAGED_ITEMS;
+use crate::layout::{ITEMS, STAGED_ITEMS};
 use crate::tree::Usage;
 use bytes::Bytes;
 use coppicedb_model::{Direction, Escrow, Item, Key, KeyRange, WriteAction, WriteKind};
@@ -107,12 +107,33 @@ pub(crate) struct Holder {
     priority: Stamp,
     /// The order of creation on this leader.
     ordinal: u64,
-    /// The item of a put, unless an earlier leader prepared it.
+    /// The item of a put, unless an earlier leader prepared it. Only in that case can it be read from the store.
     staged_item: Option<Item>,
     /// Every data key of its transaction is prepared, and the clock has passed their votes.
     is_fully_prepared: bool,
     /// Its coordinator was told that a request waits. If so, that also holds for all earlier holders.
     is_awaited: bool,
+}
+
+impl Holder {
+    /// The holder's intent must have a staged item, and the slot `slot`.
+    fn read_staged_item(&self, store: &mut dyn GroupStore, slot: Slot) -> Bytes {
+        let value = self.staged_item.clone().map(Item::into_bytes).or_else(|| store.get(STAGED_ITEMS, &slot.to_key()));
+        value.expect("a put's item is logged with its intent")
+    }
+}
+
+/// The item of a put that has committed.
+pub(crate) struct StagedItem {
+    slot: Slot,
+    value: Bytes,
+}
+
+impl StagedItem {
+    /// Makes it the value of `key`, without logging it again.
+    pub(crate) fn move_to_key(self, store: &mut dyn GroupStore, key: &Key) {
+        store.move_staged_value((STAGED_ITEMS, self.slot.to_key()), ITEMS, key.clone(), self.value);
+    }
 }
 
 /// Whether the holders of an item admit others. It is worked out when a second action arrives.
@@ -203,7 +224,7 @@ impl Intents {
         let slot = Slot(store.get_term(), self.next_ordinal);
         let pin = self.log.save_intent(store, slot, &record);
         if let Some(value) = staged_item.clone() {
-            store.write(Effect::Insert { column: STAGED_ITEMS, key: slot.to_key(), value });
+            store.stage_value(STAGED_ITEMS, slot.to_key(), value);
         }
         self.register_intent(record, slot, pin, staged_item.map(Item::from_encoded), now);
     }
@@ -313,31 +334,34 @@ impl Intents {
         }
     }
 
-    /// Turns an intent into a marker and unlocks its item. Returns what the caller must apply, and the intent's slot.
+    /// Turns an intent into a marker and unlocks its item. Returns what the caller must apply, and its staged item.
     pub(crate) fn commit_intent(
         &mut self,
         store: &mut dyn GroupStore,
         now: MonotonicTime,
         attempt: Stamp,
         key: &Key,
-    ) -> Option<(IntentState, Slot)> {
+    ) -> Option<(IntentState, Option<StagedItem>)> {
         let intent = self.table.find_intent(attempt, key).filter(|intent| !intent.is_marker())?;
         let (state, slot) = (std::mem::replace(&mut intent.record.state, IntentState::Committed), intent.slot);
         intent.checked_at = now;
         self.log.append_event(store, Event::Committed(slot));
-        self.unlock_item(attempt, key);
-        Some((state, slot))
+        let holder = self.unlock_item(attempt, key).expect("an intent that is no marker holds its item");
+        let staged_item =
+            state.has_staged_item().then(|| StagedItem { slot, value: holder.read_staged_item(store, slot) });
+        Some((state, staged_item))
     }
 
-    fn unlock_item(&mut self, attempt: Stamp, key: &Key) {
-        let Some(lock) = self.locks.get_mut(key) else { return };
-        let Some(index) = lock.holders.iter().position(|holder| holder.attempt == attempt) else { return };
+    fn unlock_item(&mut self, attempt: Stamp, key: &Key) -> Option<Holder> {
+        let lock = self.locks.get_mut(key)?;
+        let index = lock.holders.iter().position(|holder| holder.attempt == attempt)?;
         let holder = lock.holders.remove(index);
         if lock.holders.is_empty() {
             self.locks.remove(key);
         } else if let Sharing::Shared(escrow) = &mut lock.sharing {
             escrow.release(holder.ordinal);
         }
+        Some(holder)
     }
 
     /// Deletes an intent or a marker, with its staged item.
@@ -387,7 +411,12 @@ impl Intents {
         range: &KeyRange,
     ) -> Vec<(IntentRecord, Option<Bytes>)> {
         let selected = self.iter().filter(|intent| range.contains(&intent.record.key)).map(|intent| {
-            ((intent.record.attempt, intent.record.key.clone()), store.get(STAGED_ITEMS, &intent.slot.to_key()))
+            let IntentRecord { attempt, ref key, ref state, .. } = intent.record;
+            let staged_item = state.has_staged_item().then(|| {
+                let holder = self.locks[key].holders.iter().find(|holder| holder.attempt == attempt);
+                holder.expect("an intent that is no marker holds its item").read_staged_item(store, intent.slot)
+            });
+            ((attempt, key.clone()), staged_item)
         });
         let selected: Vec<_> = selected.collect();
         let remove = |((attempt, key), item)| Some((self.remove_intent(store, attempt, &key)?.record, item));

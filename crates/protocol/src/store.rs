@@ -71,6 +71,17 @@ pub trait GroupStore {
     /// Adds `effect` to the open batch.
     fn write(&mut self, effect: Effect);
 
+    /// Writes an [`Effect::Insert`] that this leader's reads can miss. The caller keeps `value`, and later deletes the
+    /// key or passes it to [`Self::move_staged_value`].
+    fn stage_value(&mut self, column: Column, key: Key, value: Bytes) {
+        self.write(Effect::Insert { column, key, value });
+    }
+
+    /// Writes an [`Effect::Move`] from the key `source`, which holds `value`. This leader may not read `source` again.
+    fn move_staged_value(&mut self, source: (Column, Key), column: Column, key: Key, _value: Bytes) {
+        self.write(Effect::Move { source_column: source.0, source_key: source.1, column, key });
+    }
+
     /// Adds the record that `encode` appends to its argument. `key` must be above every key of `column`.
     ///
     /// Consecutive records of a column in one batch can share a *bundle*: one value that holds them all, under the key

@@ -169,12 +169,25 @@ impl PartitionLeader {
             Change::Delete => (Effect::Delete { column: ITEMS, key: key.clone() }, None),
             Change::Keep => return,
         };
-        self.write_item(context, key, effect, Usage::from_item(current), Usage::from_item(new_item));
+        self.write_item(
+            context,
+            key,
+            |store| store.write(effect),
+            Usage::from_item(current),
+            Usage::from_item(new_item),
+        );
     }
 
     /// The only writer of owned items: leaf sizes, surveys and migrations follow the changes from here.
-    fn write_item(&mut self, context: &mut LeaderContext<'_>, key: &Key, effect: Effect, old: Usage, new: Usage) {
-        context.store.write(effect);
+    fn write_item(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        key: &Key,
+        write: impl FnOnce(&mut dyn GroupStore),
+        old: Usage,
+        new: Usage,
+    ) {
+        write(context.store);
         let usage_change = new - old;
         self.migrations.record_change(key, new.get_size_bytes() as usize, usage_change.size_bytes);
         if usage_change == Usage::default() {

@@ -5,7 +5,6 @@
 
 use super::{Purpose, TryResult, get_durable_barrier, read_item};
 use crate::intents::{IntentRecord, IntentState};
-use crate::layout::{ITEMS, STAGED_ITEMS};
 use crate::leader::PartitionLeader;
 use crate::retention::{RecordId, Retained};
 use crate::tree::Usage;
@@ -41,15 +40,16 @@ impl PartitionLeader {
             self.ledger_records.insert_record(context.store, self.state.get_elapsed_ms(context.now), id, key, token);
             return self.queues.mark_changed(key);
         }
-        let Some((state, slot)) = self.intents.commit_intent(context.store, context.now, attempt, key) else { return };
-        let move_item =
-            || Effect::Move { source_column: STAGED_ITEMS, source_key: slot.to_key(), column: ITEMS, key: key.clone() };
+        let Some((state, staged_item)) = self.intents.commit_intent(context.store, context.now, attempt, key) else {
+            return;
+        };
+        let move_item = |store: &mut dyn GroupStore| staged_item.expect("a put has an item").move_to_key(store, key);
         match state {
-            IntentState::StagedPut { old, new } => self.write_item(context, key, move_item(), old, new),
+            IntentState::StagedPut { old, new } => self.write_item(context, key, move_item, old, new),
             IntentState::OrderedPut { new } => {
                 context.counters.superseded_put_count += self.intents.supersede_puts(context.store, key, vote);
                 let old = Usage::from_item(read_item(context.store, key).as_ref());
-                self.write_item(context, key, move_item(), old, new);
+                self.write_item(context, key, move_item, old, new);
             }
             IntentState::Action(action) => {
                 let current = read_item(context.store, key);

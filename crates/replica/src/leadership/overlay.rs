@@ -113,6 +113,18 @@ impl Overlay {
         }
     }
 
+    /// Adds `effect` to the open batch, without making it visible to reads.
+    fn push_effect(&mut self, effect: Effect) {
+        let size_bytes = match &effect {
+            Effect::Put { key, value, .. } | Effect::Insert { key, value, .. } => key.len() + value.len(),
+            Effect::Delete { key, .. } => key.len(),
+            Effect::DeleteRange { range, .. } => range.start.len() + range.end.len(),
+            Effect::Move { source_key, key, .. } => source_key.len() + key.len(),
+        };
+        self.add_open_bytes(size_bytes + EFFECT_OVERHEAD_BYTES);
+        self.open_batch.effects.push(effect);
+    }
+
     fn add_open_bytes(&mut self, size_bytes: usize) {
         self.size_bytes += size_bytes;
         self.open_batch.size_bytes += size_bytes;
@@ -221,32 +233,34 @@ impl GroupStore for LeaderStore<'_> {
     }
 
     fn write(&mut self, effect: Effect) {
-        let size_bytes = match &effect {
+        match &effect {
             Effect::Put { column, key, value } | Effect::Insert { column, key, value } => {
                 self.set_version(*column, key, Some(value.clone()));
-                key.len() + value.len()
             }
-            Effect::Delete { column, key } => {
-                self.set_version(*column, key, None);
-                key.len()
-            }
+            Effect::Delete { column, key } => self.set_version(*column, key, None),
             Effect::DeleteRange { column, range } => {
                 self.overlay.close_bundle(*column, self.open_index);
                 let overlay = self.overlay.get_column(*column);
                 overlay.versions.retain(|key, _| !range.contains(key));
                 overlay.deleted_ranges.push((range.clone(), self.open_index));
-                range.start.len() + range.end.len()
             }
             Effect::Move { source_column, source_key, column, key } => {
                 if let (Some(value), _) = self.find_value(*source_column, source_key, Storage::get_uncached) {
                     self.set_version(*source_column, source_key, None);
                     self.set_version(*column, key, Some(value));
                 }
-                source_key.len() + key.len()
             }
-        } + EFFECT_OVERHEAD_BYTES;
-        self.overlay.add_open_bytes(size_bytes);
-        self.overlay.open_batch.effects.push(effect);
+        }
+        self.overlay.push_effect(effect);
+    }
+
+    fn stage_value(&mut self, column: Column, key: Key, value: Bytes) {
+        self.overlay.push_effect(Effect::Insert { column, key, value });
+    }
+
+    fn move_staged_value(&mut self, source: (Column, Key), column: Column, key: Key, value: Bytes) {
+        self.set_version(column, &key, Some(value));
+        self.overlay.push_effect(Effect::Move { source_column: source.0, source_key: source.1, column, key });
     }
 
     fn append_record(&mut self, column: Column, key: &[u8], encode: &mut dyn FnMut(&mut Vec<u8>)) -> bool {
