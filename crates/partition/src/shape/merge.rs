@@ -143,7 +143,10 @@ impl PartitionLeader {
         let arrived_at = self.tree.leaves.get(&shape.range.end).and_then(|(_, leaf)| leaf.traffic.arrived_at);
         if arrived_at.is_some_and(|time| context.now - time < self.config.merge_delay) {
             context.counters.deferred_move_count += 1;
-        } else if let Some(destination) = context.routes.find_group(&build_key_below(&shape.range.start)) {
+        } else if let Some(table) = context.map.tables.get(&table_id) {
+            // Keys that have never migrated have no route.
+            let destination =
+                context.routes.find_group(&build_key_below(&shape.range.start)).unwrap_or(table.root_group_id);
             // A refusal leaves the leaf where it is.
             let _ = self.start_migration(context, shape.range, destination);
         }

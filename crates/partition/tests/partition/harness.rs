@@ -15,7 +15,7 @@ struct Routes(RangeMap<(GroupId, u64)>);
 
 impl RouteSource for Routes {
     fn find_group(&self, key: &[u8]) -> Option<GroupId> {
-        Some(self.find_route(key).map_or(ROOT, |route| route.group_id))
+        self.find_route(key).map(|route| route.group_id)
     }
 
     fn find_route(&self, key: &[u8]) -> Option<Route> {
@@ -246,7 +246,7 @@ impl Cluster {
     }
 
     pub fn find_owner(&self, key: &[u8]) -> GroupId {
-        self.routes.find_group(key).unwrap()
+        self.routes.find_group(key).unwrap_or(ROOT)
     }
 
     pub fn issue_stamp(&mut self) -> Stamp {
