@@ -5,7 +5,7 @@
 //! Invariant: a spare has one name, and RocksDB had made it obsolete in a synced manifest. A name that power loss
 //! restores is therefore deleted at the next start, whatever the file then holds.
 
-use std::collections::BTreeSet;
+use std::collections::VecDeque;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -21,21 +21,21 @@ const SPARE_SUFFIX: &str = ".spare";
 const SHRINK_STEP_BYTES: u64 = 4 << 20;
 
 pub(super) struct SpareFiles {
-    /// The size and path of each spare.
-    files: Mutex<BTreeSet<(u64, PathBuf)>>,
+    /// The size and path of each spare, oldest first.
+    files: Mutex<VecDeque<(u64, PathBuf)>>,
     last_number: AtomicU64,
 }
 
 impl SpareFiles {
     pub fn open(directory: &Path) -> io::Result<Self> {
-        let (mut files, mut last_number) = (BTreeSet::new(), 0);
+        let (mut files, mut last_number) = (VecDeque::new(), 0);
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
             if let Some(number) =
                 path.file_name().and_then(|name| name.to_str()?.strip_suffix(SPARE_SUFFIX)?.parse().ok())
             {
                 last_number = last_number.max(number);
-                files.insert((path.metadata().map_or(0, |metadata| metadata.len()), path));
+                files.push_back((path.metadata().map_or(0, |metadata| metadata.len()), path));
             }
         }
         Ok(Self { files: Mutex::new(files), last_number: AtomicU64::new(last_number) })
@@ -53,7 +53,7 @@ impl SpareFiles {
         if fs::rename(path, &spare_path).is_err() {
             return fs::remove_file(path);
         }
-        self.files.lock().insert((metadata.len(), spare_path));
+        self.files.lock().push_back((metadata.len(), spare_path));
         Ok(())
     }
 
@@ -62,9 +62,10 @@ impl SpareFiles {
         // A crash can leave a checkpoint's name as a second link to an ingested table.
         ignore_not_found(fs::remove_file(path))?;
         let mut files = self.files.lock();
-        let candidates = files.iter().filter(|(size_bytes, _)| *size_bytes <= 2 * expected_bytes);
-        let spare = candidates.min_by_key(|(size_bytes, _)| size_bytes.abs_diff(expected_bytes)).cloned();
-        let spare = spare.and_then(|spare| files.take(&spare));
+        let candidates = files.iter().enumerate().filter(|(_, (size_bytes, _))| *size_bytes <= 2 * expected_bytes);
+        let index =
+            candidates.min_by_key(|(_, (size_bytes, _))| size_bytes.abs_diff(expected_bytes)).map(|(index, _)| index);
+        let spare = index.and_then(|index| files.remove(index));
         drop(files);
         if let Some((_, spare_path)) = spare
             && claim_spare(&spare_path)?
@@ -74,11 +75,12 @@ impl SpareFiles {
         fs::File::options().write(true).create(true).truncate(false).open(path)
     }
 
-    /// Removes the smallest spare if all of them exceed `limit_bytes`. Returns whether they did.
+    /// Removes the oldest spare, whose size is the least in demand, if all of them exceed `limit_bytes`. Returns whether
+    /// they did.
     pub fn remove_surplus_file(&self, limit_bytes: u64, pacing: &Pacing) -> io::Result<bool> {
         let mut files = self.files.lock();
         let has_surplus = files.iter().map(|(size_bytes, _)| size_bytes).sum::<u64>() >= limit_bytes;
-        let Some((_, path)) = has_surplus.then(|| files.pop_first()).flatten() else { return Ok(false) };
+        let Some((_, path)) = has_surplus.then(|| files.pop_front()).flatten() else { return Ok(false) };
         drop(files);
         if claim_spare(&path)? {
             let file = fs::File::options().write(true).open(&path)?;
@@ -130,7 +132,7 @@ mod tests {
         assert_eq!(create_file("4.sst").metadata().unwrap().len(), 0);
 
         spares.retire_file(&get_path("3.sst")).unwrap();
-        fs::hard_link(&spares.files.lock().first().unwrap().1, get_path("backup")).unwrap();
+        fs::hard_link(&spares.files.lock().front().unwrap().1, get_path("backup")).unwrap();
         assert_eq!(create_file("5.sst").metadata().unwrap().len(), 0);
         assert_eq!(get_path("backup").metadata().unwrap().len(), SHRINK_STEP_BYTES);
     }
