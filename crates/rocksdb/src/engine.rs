@@ -23,7 +23,7 @@ use crate::TableIo;
 use crate::file_system::{DirectoryLock, ignore_not_found, read_volume_usage};
 use crate::options::{
     MAX_COMPACTION_TRIGGER, PREFIX_BYTES, compute_base_level_bytes, compute_block_cache_bytes,
-    compute_compaction_trigger, compute_file_bytes, create_options,
+    compute_compaction_trigger, compute_file_bytes, create_options, estimate_compaction_factor,
 };
 use crate::range_compactor::RangeCompactor;
 use crate::read_monitor::ReadMonitor;
@@ -59,6 +59,7 @@ pub(crate) struct RocksEngine {
     directory: PathBuf,
     config: StorageConfig,
     compaction_trigger: AtomicU64,
+    base_level_bytes: AtomicU64,
     read_monitor: ReadMonitor,
     /// As of the last checkpoint, since measuring it visits every file.
     memory_bytes: AtomicU64,
@@ -97,6 +98,7 @@ impl RocksEngine {
         let (mut get_options, compaction_trigger) = (ReadOptions::default(), AtomicU64::new(MAX_COMPACTION_TRIGGER));
         // The item cache keeps the value.
         get_options.fill_cache(false);
+        let base_level_bytes = compute_base_level_bytes(config.write_buffer_bytes, MAX_COMPACTION_TRIGGER, 0).into();
         let (read_monitor, memory_bytes) = Default::default();
         let engine = Self {
             compactor,
@@ -106,6 +108,7 @@ impl RocksEngine {
             directory,
             config,
             compaction_trigger,
+            base_level_bytes,
             read_monitor,
             memory_bytes,
             table_files,
@@ -204,16 +207,21 @@ impl RocksEngine {
         self.database.ingest_external_file_opts(&options, vec![path])
     }
 
-    /// Fits the size of compactions to the free space.
+    /// Fits the size of compactions to the free space, and the levels to the data.
     fn adjust_compaction(&self, free_bytes: u64) -> Result<(), StorageError> {
         let trigger = compute_compaction_trigger(self.config.write_buffer_bytes, free_bytes);
-        if trigger != self.compaction_trigger.load(Ordering::Relaxed) {
-            let [file_count, base_bytes] = [trigger, compute_base_level_bytes(self.config.write_buffer_bytes, trigger)]
-                .map(|value| value.to_string());
+        let files = self.database.live_files().map_err(|error| self.classify_error(error))?;
+        let compacted_bytes = files.iter().filter(|file| file.level > 0).map(|file| file.size as u64).sum();
+        let base_bytes = compute_base_level_bytes(self.config.write_buffer_bytes, trigger, compacted_bytes);
+        let factor = estimate_compaction_factor(self.config.write_buffer_bytes, trigger, compacted_bytes);
+        self.table_files.pacing.set_compaction_factor(factor);
+        let settings = [(&self.compaction_trigger, trigger), (&self.base_level_bytes, base_bytes)];
+        if settings.iter().any(|(setting, value)| setting.load(Ordering::Relaxed) != *value) {
+            let [file_count, base_bytes] = [trigger, base_bytes].map(|value| value.to_string());
             let options =
                 [("level0_file_num_compaction_trigger", &*file_count), ("max_bytes_for_level_base", &base_bytes)];
             self.database.set_options(&options).map_err(|error| self.classify_error(error))?;
-            self.compaction_trigger.store(trigger, Ordering::Relaxed);
+            settings.iter().for_each(|(setting, value)| setting.store(*value, Ordering::Relaxed));
         }
         Ok(())
     }

@@ -10,8 +10,10 @@ const MIB: u64 = 1 << 20;
 pub(crate) const MAX_COMPACTION_TRIGGER: u64 = 12;
 /// Level 0 grows to about this multiple of the compaction trigger while the node sheds writes.
 const BACKLOG_FACTOR: u64 = 3;
-/// The level below level 0 holds up to this many times as much. A further level would not write less before that.
+/// While it is the only other level, the level below level 0 holds up to this many times as much as level 0.
 const BASE_LEVEL_FACTOR: u64 = 2;
+/// A larger store has further levels, so its write amplification grows only slowly.
+const MAX_COMPACTION_FACTOR: f64 = 3.0;
 /// The filters also hold this prefix of each key, which the items of one hash key share.
 pub(crate) const PREFIX_BYTES: usize = size_of::<SpaceId>() + POSITION_BYTES;
 
@@ -19,7 +21,9 @@ pub(crate) const PREFIX_BYTES: usize = size_of::<SpaceId>() + POSITION_BYTES;
 pub(crate) fn create_options(checkpoint_bytes: u64, table_io: TableIo) -> Options {
     let mut table_options = BlockBasedOptions::default();
     table_options.set_block_size(8 << 10);
-    table_options.set_bloom_filter(10.0, false);
+    // Keys of an index share prefixes only between restart points.
+    table_options.set_index_block_restart_interval(8);
+    table_options.set_bloom_filter(14.0, false);
     // Indexes and filters stay in memory, and the item cache shrinks to make room for them and for the block cache.
     match compute_block_cache_bytes(checkpoint_bytes, table_io) {
         0 => table_options.disable_cache(),
@@ -44,7 +48,7 @@ pub(crate) fn create_options(checkpoint_bytes: u64, table_io: TableIo) -> Option
     options.set_target_file_size_base(compute_file_bytes(checkpoint_bytes));
     options.set_max_compaction_bytes((2 * checkpoint_bytes).max(8 * MIB));
     options.set_level_zero_file_num_compaction_trigger(MAX_COMPACTION_TRIGGER as i32);
-    options.set_max_bytes_for_level_base(compute_base_level_bytes(checkpoint_bytes, MAX_COMPACTION_TRIGGER));
+    options.set_max_bytes_for_level_base(compute_base_level_bytes(checkpoint_bytes, MAX_COMPACTION_TRIGGER, 0));
     // The node sheds load itself. RocksDB would block the checkpoint thread.
     options.set_level_zero_slowdown_writes_trigger(1 << 20);
     options.set_level_zero_stop_writes_trigger(1 << 20);
@@ -75,9 +79,23 @@ pub(crate) fn compute_file_bytes(checkpoint_bytes: u64) -> u64 {
     (checkpoint_bytes / 4).max(2 * MIB)
 }
 
-/// Returns the capacity of the level below level 0.
-pub(crate) fn compute_base_level_bytes(checkpoint_bytes: u64, compaction_trigger: u64) -> u64 {
-    BASE_LEVEL_FACTOR * compaction_trigger * checkpoint_bytes
+/// Returns the capacity of the level below level 0, if the levels below level 0 hold `compacted_bytes`.
+///
+/// Each compaction of level 0 rewrites that level. A small store is rewritten whole. Above a large one, a small level that
+/// keeps the hot keys writes less; see `journal/272-compaction-of-large-stores.md`.
+pub(crate) fn compute_base_level_bytes(checkpoint_bytes: u64, compaction_trigger: u64, compacted_bytes: u64) -> u64 {
+    let level_zero_bytes = compaction_trigger * checkpoint_bytes;
+    if compacted_bytes <= level_zero_bytes / 2 * 3 {
+        BASE_LEVEL_FACTOR * level_zero_bytes
+    } else {
+        level_zero_bytes / 5 * 3
+    }
+}
+
+/// Estimates the bytes that compaction writes for each byte of the log. The parameters are those of
+/// [`compute_base_level_bytes`].
+pub(crate) fn estimate_compaction_factor(checkpoint_bytes: u64, compaction_trigger: u64, compacted_bytes: u64) -> f64 {
+    (1.0 + compacted_bytes as f64 / (3 * compaction_trigger * checkpoint_bytes) as f64).min(MAX_COMPACTION_FACTOR)
 }
 
 /// Returns how many checkpoints accumulate in level 0 before a compaction.

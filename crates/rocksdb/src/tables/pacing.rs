@@ -1,8 +1,8 @@
 //! Sets the rates of checkpoints, compactions and deletions.
 //!
-//! Each runs at about the rate of the log while it keeps up, and exponentially faster as it falls behind, so it settles
-//! at the rate that it needs. Nothing is limited while the log is idle. If compaction falls behind at any rate, client
-//! writes are admitted in proportion to its progress, because one compaction can last too long to stop them for it.
+//! Each runs in proportion to the rate of the log while it keeps up, and exponentially faster as it falls behind, so it
+//! settles at the rate that it needs. Nothing is limited while the log is idle. If compaction falls behind at any rate,
+//! client writes are admitted in proportion to its progress, because one compaction can last too long to stop them for it.
 
 use std::time::{Duration, Instant};
 use std::{mem, thread};
@@ -20,6 +20,8 @@ const DELETION_BYTES_PER_SECOND: f64 = 256.0 * MIB;
 /// The rate grows by this factor for each unit of lag.
 const LAG_FACTOR: f64 = 16.0;
 const MAX_LAG: f64 = 2.0;
+/// Compaction keeps an even rate up to this backlog, by which it has usually finished.
+const EVEN_BACKLOG: f64 = 1.5;
 /// From this compaction backlog on, a byte of the log needs `MIN_COMPACTION_RATIO` bytes of compaction.
 const THROTTLE_BACKLOG: f64 = 2.0;
 const MIN_COMPACTION_RATIO: f64 = 2.0;
@@ -40,8 +42,10 @@ struct State {
     credit_bytes: f64,
     recent_rate: f64,
     sustained_rate: f64,
-    /// For each [`FileKind`]; zero or less while it keeps up.
-    lags: [f64; 2],
+    /// The even rate of compaction, as a multiple of the log's.
+    compaction_factor: f64,
+    /// For each [`FileKind`].
+    backlogs: [f64; 2],
     /// For each [`FileKind`], when its last step was due.
     due_times: [Instant; 2],
 }
@@ -51,7 +55,12 @@ impl State {
         if self.recent_rate < IDLE_BYTES_PER_SECOND {
             return f64::INFINITY;
         }
-        self.recent_rate.max(MIN_BYTES_PER_SECOND) * LAG_FACTOR.powf(self.lags[kind as usize].clamp(0.0, MAX_LAG))
+        let backlog = self.backlogs[kind as usize];
+        let (rate, lag) = match kind {
+            FileKind::Checkpoint => (self.recent_rate, 2.0 * backlog - 1.0),
+            FileKind::Compaction => (self.compaction_factor * self.recent_rate, 2.0 * (backlog - EVEN_BACKLOG)),
+        };
+        rate.max(MIN_BYTES_PER_SECOND) * LAG_FACTOR.powf(lag.clamp(0.0, MAX_LAG))
     }
 }
 
@@ -67,7 +76,8 @@ impl Pacing {
             credit_bytes: 0.0,
             recent_rate: 0.0,
             sustained_rate: 0.0,
-            lags: [0.0; 2],
+            compaction_factor: 1.0,
+            backlogs: [0.0; 2],
             due_times: [now; 2],
         }))
     }
@@ -91,7 +101,12 @@ impl Pacing {
             *average += (rate - *average) * (1.0 - (-seconds / period).exp());
         }
         (state.reported_at, state.log_bytes) = (now, load.log_bytes);
-        state.lags = [2.0 * load.checkpoint_backlog - 1.0, compaction_backlog - 1.0];
+        state.backlogs = [load.checkpoint_backlog, compaction_backlog];
+    }
+
+    /// Sets the even rate of compaction, as a multiple of the log's.
+    pub fn set_compaction_factor(&self, factor: f64) {
+        self.0.lock().compaction_factor = factor;
     }
 
     /// Returns whether client writes are ahead of compaction's progress.
@@ -101,7 +116,7 @@ impl Pacing {
 
     /// Returns whether client writes are admitted only in proportion to compaction's progress.
     pub fn is_near_backlog(&self) -> bool {
-        self.0.lock().lags[FileKind::Compaction as usize] + 1.0 >= THROTTLE_BACKLOG
+        self.0.lock().backlogs[FileKind::Compaction as usize] >= THROTTLE_BACKLOG
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -142,6 +157,7 @@ mod tests {
     #[test]
     fn test_rates_follow_the_log_and_grow_with_the_backlog() {
         let (pacing, mut now, mut log_bytes) = (Pacing::new(), Instant::now(), 0);
+        pacing.set_compaction_factor(1.25);
         let mut measure_rates = |log_mib_per_second: u64, checkpoint_backlog, compaction_backlog| {
             for _ in 0..20 {
                 (now, log_bytes) = (now + Duration::from_secs(1), log_bytes + (log_mib_per_second << 20));
@@ -150,8 +166,9 @@ mod tests {
             [FileKind::Checkpoint, FileKind::Compaction].map(|kind| (pacing.0.lock().compute_rate(kind) / MIB).round())
         };
         assert_eq!(measure_rates(1, 0.1, 0.5), [32.0, 32.0]);
-        assert_eq!(measure_rates(50, 0.5, 1.0), [50.0, 50.0]);
-        assert_eq!(measure_rates(50, 1.0, 1.5), [800.0, 200.0]);
+        assert_eq!(measure_rates(40, 0.5, 1.0), [40.0, 50.0]);
+        assert_eq!(measure_rates(40, 0.75, 1.5), [160.0, 50.0]);
+        assert_eq!(measure_rates(40, 1.0, 2.0), [640.0, 800.0]);
         assert_eq!(measure_rates(0, 0.0, 1.0), [f64::INFINITY; 2]);
     }
 
