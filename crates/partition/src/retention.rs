@@ -22,6 +22,8 @@ const SHARD_COUNT: usize = 32;
 const EXPIRY_STEP_COUNT: u64 = 20;
 /// What an export charges for a record that it reads and does not send.
 const SKIPPED_RECORD_BYTES: usize = 16;
+/// A typical stored record is about this many times `SKIPPED_RECORD_BYTES`.
+const SKIPPED_RECORD_FACTOR: usize = 4;
 
 /// Identifies a record. The constructors keep the kinds apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -326,10 +328,12 @@ impl RetentionLog {
         let (first, last) = (KeyPosition::from_key(&range.start), KeyPosition::from_key(&range.end));
         let is_last_included = last.to_boundary() < range.end;
         let mut records = Vec::new();
-        if *budget_bytes == 0 {
+        let unread = self.get_range_from(cursor.next_sequence);
+        if *budget_bytes == 0 || !store.prepare_scan_step(self.column, &unread, *budget_bytes * SKIPPED_RECORD_FACTOR) {
+            *budget_bytes = 0;
             return records;
         }
-        store.scan(self.column, &self.get_range_from(cursor.next_sequence), Direction::Forward, &mut |key, value| {
+        store.scan(self.column, &unread, Direction::Forward, &mut |key, value| {
             for (_, (header, content)) in decode_bundle(key, value, cursor.next_sequence) {
                 let RecordHeader { position, expiry_ms, .. } = header;
                 let mut size_bytes = SKIPPED_RECORD_BYTES;
