@@ -43,6 +43,7 @@ def create_parser(description: str | None, memory_mib: int = 2048) -> argparse.A
     parser.add_argument("--client-threads", type=int, default=4, help="threads of the load generator")
     parser.add_argument("--port", type=int, default=8000, help="API port of the first node")
     parser.add_argument("--memory-mib", type=int, default=memory_mib, help="--memory of each node")
+    parser.add_argument("--direct-io", action="store_true", help="the nodes use no page cache")
     parser.add_argument("--parent-directory", type=Path, help="holds the temporary data directories")
     return parser
 
@@ -169,6 +170,7 @@ class Cluster:
             command = pin_command(select_node_cores(self.options.server_cores, index, len(ports)))
             command += skew_command(topology.skew_ms * index / (len(ports) - 1))
             command += [self.options.binary, "node", *node_arguments]
+            command += ["--direct-io"] if self.options.direct_io else []
             command += topology.last_node_arguments if port == ports[-1] else ()
             self.nodes.append(Node(command, flags, data_directory.with_suffix(".log")))
         self.endpoints = [node.endpoint for node in self.nodes]

@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from contextlib import nullcontext
 
 from cluster import (
     MIB,
@@ -58,12 +59,14 @@ def run_measurement() -> None:
     parser.add_argument("--duration", type=int, default=60, help="seconds of each run")
     parser.add_argument("--rebuild-seconds", type=int, default=90, help="load beside the rebuild; 0 skips it")
     options = parser.parse_args()
+    if options.direct_io:
+        options.page_cache_mib = 0
     size_mib = round(options.ratio * (options.memory_mib + options.page_cache_mib))
     closed_loop = f"--concurrency=512 --warmup=10 --duration={options.duration}"
     with start_cluster(options) as cluster:
         small_run = cluster.run_bench(f"purlane --tables=small --size={options.memory_mib // 4}MB {closed_loop}")
         print(f"{options.memory_mib // 4} MiB of data: {describe_run(small_run)}")
-        with limit_page_cache(cluster, options.page_cache_mib):
+        with nullcontext() if options.direct_io else limit_page_cache(cluster, options.page_cache_mib):
             large_run = cluster.run_bench(f"purlane --tables=large --size={size_mib}MB {closed_loop}")
             write_rate = large_run["item_writes_per_second"]
             print(f"{size_mib} MiB of data: {describe_run(large_run)}, verified {large_run['verified']}")

@@ -9,7 +9,7 @@ from collections import Counter
 from contextlib import nullcontext, suppress
 from pathlib import Path
 
-from cluster import Cluster, Summary, create_parser, run_periodically, start_cluster
+from cluster import MIB, Cluster, Summary, create_parser, run_periodically, start_cluster
 from page_cache import limit_page_cache
 
 CLASS_GROUPS = {
@@ -71,10 +71,11 @@ def run_measurement() -> None:
         schedule = f"--warmup={options.warmup} --duration={options.duration}"
         summary = cluster.run_bench(f"purlane --players={options.players} {load} {schedule}")
         peak_rss_mib = cluster.read_peak_rss_mib()
+        data_mib = sum(leaf["size_bytes"] for leaf in cluster.list_leaves("purlane")) // MIB
     for index, step in enumerate(summary["steps"]):
         seconds = summary["timeline"][options.warmup + index * options.duration :][: options.duration]
         print(describe_step(step, seconds, samples))
-    print(f"verified={summary['verified']} peak_rss_mib={peak_rss_mib}")
+    print(f"verified={summary['verified']} peak_rss_mib={peak_rss_mib} data_mib={data_mib}")
     if options.summary_file:
         options.summary_file.write_text(json.dumps(summary) + "\n")
 
