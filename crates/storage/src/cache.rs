@@ -1,4 +1,4 @@
-//! A byte-bounded cache of values and key lists, with CLOCK eviction.
+//! A byte-bounded cache of values and key lists, with CLOCK eviction behind a [`Probation`] queue.
 //!
 //! Invariant: a value that the cache returns is the store's current one, and a key list lacks no key of its range,
 //! because every write passes through the cache. A list can name a key of a deleted range, which then has no value.
@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::SpaceId;
 use crate::key_list::{KeyList, RangeEntries, find_shared_position};
+use crate::probation::{Candidate, Probation};
 use crate::write_buffer::get_entry_bytes;
 
 /// The index is preallocated for entries of this size, because growing it stalls the core thread.
@@ -22,6 +23,10 @@ const PREALLOCATED_ENTRY_BYTES: usize = 1024;
 const PAGE_BYTES: usize = 4096;
 /// Range deletions remembered for a space. Entries last read before the oldest of them are invalid.
 const MAX_DELETED_RANGES: usize = 32;
+/// The probation queue holds this fraction of the capacity.
+const PROBATION_DIVISOR: usize = 16;
+/// A candidate with this use count stays. One request can read an item twice, so two reads prove nothing.
+const MAX_USE_COUNT: u8 = 4;
 
 /// Repeats the hash, so that a rehash does not read every slot.
 struct TableEntry {
@@ -65,7 +70,8 @@ struct Slot {
     value: Bytes,
     /// The cache's epoch when the value was last known to be current.
     epoch: u64,
-    is_referenced: bool,
+    /// Starts at 1 and rises with each read. Each pass of the clock lowers it, and evicts the slot at 0.
+    use_count: u8,
 }
 
 impl Slot {
@@ -89,6 +95,7 @@ pub(crate) struct ItemCache {
     slots: Vec<Option<Slot>>,
     free_indexes: Vec<u32>,
     clock_index: usize,
+    probation: Probation,
     /// A space without a state has no valid entry.
     spaces: FxHashMap<SpaceId, SpaceState>,
     epoch: u64,
@@ -106,6 +113,7 @@ impl ItemCache {
             slots: Vec::with_capacity(entry_count),
             free_indexes: Vec::new(),
             clock_index: 0,
+            probation: Probation::default(),
             spaces: FxHashMap::default(),
             epoch: 0,
             seed,
@@ -125,21 +133,30 @@ impl ItemCache {
 
     /// Returns `None` if the cache does not know, and `Some(None)` if `key` is absent.
     pub fn get(&mut self, space: SpaceId, key: &[u8]) -> Option<Option<Bytes>> {
-        if let Some(slot) = self.find_valid_slot(SlotKey(SlotKind::Value, space, key)) {
-            slot.is_referenced = true;
-            return Some(Some(slot.value.clone()));
+        match self.read_slot(SlotKey(SlotKind::Value, space, key)) {
+            Some(value) => Some(Some(value)),
+            None => self.is_absent(space, key).then_some(None),
         }
-        let has_key_lists = self.register_space(space).has_key_lists;
-        (has_key_lists && self.find_key_list(space, key)?.is_absent(key)).then_some(None)
+    }
+
+    /// Returns whether [`Self::get`] would know. It does not count as a read.
+    pub fn contains_key(&mut self, space: SpaceId, key: &[u8]) -> bool {
+        self.find_valid_index(SlotKey(SlotKind::Value, space, key)).is_some() || self.is_absent(space, key)
     }
 
     /// Returns all entries of `range` in ascending order, if a key list covers it and every value is cached.
     pub fn get_range(&mut self, space: SpaceId, range: &KeyRange) -> Option<Vec<(Bytes, Bytes)>> {
         let position = find_shared_position(range)?.to_bytes();
-        let slot = self.find_valid_slot(SlotKey(SlotKind::KeyList, space, &position))?;
-        slot.is_referenced = true;
-        let list = KeyList(slot.value.clone());
+        let list = KeyList(self.read_slot(SlotKey(SlotKind::KeyList, space, &position))?);
         list.list_keys(range)?.map(|key| Some((list.0.slice_ref(key), self.get(space, key)??))).collect()
+    }
+
+    /// Returns the keys of `range` whose values are not cached, if a key list covers it. It does not count as a read.
+    pub fn list_missing_keys(&mut self, space: SpaceId, range: &KeyRange) -> Option<Vec<Key>> {
+        find_shared_position(range)?;
+        let list = self.find_key_list(space, &range.start)?;
+        let is_missing = |key: &&[u8]| self.find_valid_index(SlotKey(SlotKind::Value, space, key)).is_none();
+        Some(list.list_keys(range)?.filter(is_missing).map(Key::copy_from_slice).collect())
     }
 
     /// Sets the value of `key`. `value` must not be a slice of a larger allocation.
@@ -163,11 +180,10 @@ impl ItemCache {
             return;
         }
         let slot_key = SlotKey(SlotKind::Value, space, key);
-        if self.find_valid_slot(slot_key).is_some()
-            || self.update_key_list(space, key, true)
-            || self.size_bytes + value.len() < self.capacity_bytes / 8 * 7
-        {
-            self.store_slot(slot_key, Bytes::copy_from_slice(value));
+        if let Some(index) = self.find_valid_index(slot_key) {
+            self.replace_value(index, Bytes::copy_from_slice(value));
+        } else if self.update_key_list(space, key, true) || self.has_room(value.len()) {
+            self.add_slot(slot_key, Bytes::copy_from_slice(value));
         }
     }
 
@@ -209,8 +225,19 @@ impl ItemCache {
 
     fn find_key_list(&mut self, space: SpaceId, key: &[u8]) -> Option<KeyList> {
         self.spaces.get(&space).filter(|state| state.has_key_lists)?;
-        let slot = self.find_valid_slot(SlotKey(SlotKind::KeyList, space, &KeyPosition::from_key(key).to_bytes()))?;
-        Some(KeyList(slot.value.clone()))
+        let index = self.find_valid_index(SlotKey(SlotKind::KeyList, space, &KeyPosition::from_key(key).to_bytes()))?;
+        Some(KeyList(self.slots[index].as_ref()?.value.clone()))
+    }
+
+    /// Returns whether a key list shows that `key` is absent. Makes `space` a cached one.
+    fn is_absent(&mut self, space: SpaceId, key: &[u8]) -> bool {
+        self.register_space(space);
+        self.find_key_list(space, key).is_some_and(|list| list.is_absent(key))
+    }
+
+    /// Returns whether `size_bytes` more fit beside a full probation queue.
+    fn has_room(&self, size_bytes: usize) -> bool {
+        self.size_bytes + size_bytes < self.capacity_bytes - self.capacity_bytes / PROBATION_DIVISOR
     }
 
     /// Adds `key` to the list that covers it, or removes it. Returns whether that changed a list.
@@ -242,7 +269,7 @@ impl ItemCache {
     }
 
     /// Removes the slot if a deletion has invalidated it.
-    fn find_valid_slot(&mut self, slot_key @ SlotKey(_, space, key): SlotKey<'_>) -> Option<&mut Slot> {
+    fn find_valid_index(&mut self, slot_key @ SlotKey(_, space, key): SlotKey<'_>) -> Option<usize> {
         let index = self.find_index(slot_key)?;
         let slot_epoch = std::mem::replace(&mut self.slots[index].as_mut()?.epoch, self.epoch);
         let is_valid = slot_epoch == self.epoch
@@ -253,25 +280,45 @@ impl ItemCache {
         if !is_valid {
             self.remove_slot(index);
         }
-        self.slots[index].as_mut()
+        is_valid.then_some(index)
     }
 
-    fn store_slot(&mut self, slot_key @ SlotKey(kind, space, key): SlotKey<'_>, value: Bytes) {
-        let epoch = self.epoch;
-        if let Some(slot) = self.find_index(slot_key).and_then(|index| self.slots[index].as_mut()) {
-            self.size_bytes -= slot.get_size_bytes();
-            (slot.value, slot.epoch) = (value, epoch);
-            self.size_bytes += slot.get_size_bytes();
-        } else {
-            let hash = self.compute_hash(slot_key);
-            let slot = Slot { hash, kind, space, key: Key::copy_from_slice(key), value, epoch, is_referenced: false };
-            self.size_bytes += slot.get_size_bytes();
-            let slot_index = self.free_indexes.pop().unwrap_or_else(|| {
-                self.slots.push(None);
-                (self.slots.len() - 1) as u32
-            });
-            self.slots[slot_index as usize] = Some(slot);
-            self.table.insert_unique(widen_hash(hash), TableEntry { hash, slot_index }, |entry| widen_hash(entry.hash));
+    fn read_slot(&mut self, slot_key: SlotKey<'_>) -> Option<Bytes> {
+        let index = self.find_valid_index(slot_key)?;
+        let slot = self.slots[index].as_mut()?;
+        slot.use_count = MAX_USE_COUNT.min(slot.use_count + 1);
+        Some(slot.value.clone())
+    }
+
+    fn store_slot(&mut self, slot_key: SlotKey<'_>, value: Bytes) {
+        match self.find_valid_index(slot_key) {
+            Some(index) => self.replace_value(index, value),
+            None => self.add_slot(slot_key, value),
+        }
+    }
+
+    fn replace_value(&mut self, index: usize, value: Bytes) {
+        let Some(slot) = &mut self.slots[index] else { return };
+        self.size_bytes -= slot.get_size_bytes();
+        slot.value = value;
+        self.size_bytes += slot.get_size_bytes();
+        self.evict_excess();
+    }
+
+    /// `slot_key` must have no slot.
+    fn add_slot(&mut self, slot_key @ SlotKey(kind, space, key): SlotKey<'_>, value: Bytes) {
+        let (hash, has_room) = (self.compute_hash(slot_key), self.has_room(value.len()));
+        let slot = Slot { hash, kind, space, key: Key::copy_from_slice(key), value, epoch: self.epoch, use_count: 1 };
+        let size_bytes = slot.get_size_bytes();
+        self.size_bytes += size_bytes;
+        let slot_index = self.free_indexes.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            (self.slots.len() - 1) as u32
+        });
+        self.slots[slot_index as usize] = Some(slot);
+        self.table.insert_unique(widen_hash(hash), TableEntry { hash, slot_index }, |entry| widen_hash(entry.hash));
+        if !has_room {
+            self.probation.add_candidate(Candidate { hash, slot_index, size_bytes }, self.slots.len());
         }
         self.evict_excess();
     }
@@ -293,11 +340,28 @@ impl ItemCache {
 
     fn evict_excess(&mut self) {
         while self.size_bytes > self.capacity_bytes {
-            self.clock_index = (self.clock_index + 1) % self.slots.len();
-            match &mut self.slots[self.clock_index] {
-                Some(slot) if slot.is_referenced => slot.is_referenced = false,
-                _ => self.remove_slot(self.clock_index),
+            if self.probation.get_size_bytes() > self.capacity_bytes / PROBATION_DIVISOR {
+                self.end_oldest_probation();
+            } else {
+                self.advance_clock();
             }
+        }
+    }
+
+    fn end_oldest_probation(&mut self) {
+        let Some(Candidate { hash, slot_index, .. }) = self.probation.pop_candidate() else { return };
+        let index = slot_index as usize;
+        if self.slots[index].as_ref().is_some_and(|slot| slot.hash == hash && slot.use_count < MAX_USE_COUNT) {
+            self.remove_slot(index);
+            self.probation.add_ghost(hash);
+        }
+    }
+
+    fn advance_clock(&mut self) {
+        self.clock_index = (self.clock_index + 1) % self.slots.len();
+        match &mut self.slots[self.clock_index] {
+            Some(slot) if slot.use_count > 0 => slot.use_count -= 1,
+            _ => self.remove_slot(self.clock_index),
         }
     }
 }

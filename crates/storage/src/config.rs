@@ -2,6 +2,11 @@
 
 const MIB: u64 = 1 << 20;
 
+/// Returns the peak size of both write buffers while checkpoints keep up.
+pub(crate) fn compute_usual_buffer_bytes(write_buffer_bytes: u64) -> u64 {
+    (write_buffer_bytes / 4).saturating_mul(7)
+}
+
 /// Sizes and thresholds of a [`crate::Storage`]. Any of them can change between restarts.
 #[derive(Clone, Debug)]
 pub struct StorageConfig {
@@ -13,7 +18,7 @@ pub struct StorageConfig {
     pub checkpoint_log_bytes: u64,
     /// Size of the appended but unsynced records above which the storage reports a backlog.
     pub max_unsynced_bytes: u64,
-    /// Capacity of the item cache.
+    /// Capacity of the item cache, less whatever the engine, the Raft entries, the caller and a late checkpoint take.
     pub cache_bytes: u64,
     /// A scan that passes this many deleted keys before its first entry replaces them with one range deletion.
     pub max_skipped_key_count: usize,
@@ -22,16 +27,17 @@ pub struct StorageConfig {
 }
 
 impl StorageConfig {
-    /// Divides `budget_bytes` between the write buffers and the item cache, and leaves a quarter for the log's
-    /// buffers, the engine's indexes and the allocator.
+    /// Divides `budget_bytes` between the write buffers and the item cache, and leaves up to a quarter for the log's
+    /// buffers and the allocators.
     pub fn from_memory_budget(budget_bytes: u64) -> Self {
-        let write_buffer_bytes = (budget_bytes / 6).clamp(MIB, 256 * MIB);
+        let write_buffer_bytes = (budget_bytes / 7).clamp(MIB, 256 * MIB);
+        let headroom_bytes = budget_bytes / 8 + (budget_bytes / 8).min(48 * MIB);
         Self {
             segment_bytes: 4 * MIB,
             write_buffer_bytes,
             checkpoint_log_bytes: (2 * write_buffer_bytes).max(16 * MIB),
             max_unsynced_bytes: (write_buffer_bytes / 4).max(8 * MIB),
-            cache_bytes: (budget_bytes - budget_bytes / 4).saturating_sub(write_buffer_bytes * 5 / 2),
+            cache_bytes: (budget_bytes - headroom_bytes).saturating_sub(compute_usual_buffer_bytes(write_buffer_bytes)),
             max_skipped_key_count: 256,
             reserved_disk_bytes: 256 * MIB + 3 * write_buffer_bytes,
         }

@@ -18,6 +18,7 @@ mod log;
 mod marker;
 pub mod memory;
 pub mod model_check;
+mod probation;
 mod snapshot;
 mod storage;
 mod store;

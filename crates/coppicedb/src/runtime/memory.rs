@@ -1,4 +1,4 @@
-//! Keeps page faults off the threads that serve requests.
+//! Keeps page faults off the threads that serve requests, and resident memory within `--memory`.
 //!
 //! The first access to a huge page stalls a thread for milliseconds, and for tens of them in a virtual machine whose host
 //! has to supply the memory too. See `journal/062-page-faults.md`.
@@ -6,21 +6,45 @@
 use crate::process::lower_thread_priority;
 use nix::sys::resource::{UsageWho, getrusage};
 use rustix::mm::{Advice, madvise};
-use std::{io, thread, time::Duration};
+use std::{fs, io, thread, time::Duration};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_HEADROOM_BYTES: u64 = 96 << 20;
 /// The headroom is about this fraction of the memory budget.
 const BUDGET_DIVISOR: u64 = 32;
+/// The allocator never returns memory by itself. A negative delay would also disable explicit purges.
+const PURGE_DELAY_MS: libc::c_long = libc::c_long::MAX / 1024;
+const PURGE_INTERVAL: Duration = Duration::from_millis(400);
 const STEP_BYTES: usize = 2 << 20;
 /// The allocator gives each size class whole chunks of this size, and takes any free one that it has used before.
 const ALLOCATOR_CHUNK_BYTES: usize = 32 << 20;
+/// RocksDB allocates from glibc, which would give each prefetch thread an arena that keeps megabytes of free memory.
+#[cfg(target_env = "gnu")]
+const MAX_LIBC_ARENA_COUNT: i32 = 4;
+
+/// Lets any thread reuse the free blocks of a page that was full. mimalloc would keep them for the thread that filled it,
+/// but the blocks of the item cache come from other threads over time, so its memory would double. mimalloc reads the
+/// option in a constructor of priority 101. See `journal/271-item-cache-size-and-admission.md`.
+#[used]
+#[unsafe(link_section = ".init_array.00100")]
+static SHARE_FREED_PAGES: extern "C" fn() = {
+    extern "C" fn share_freed_pages() {
+        // SAFETY: the call only stores a number, and no other thread exists yet.
+        unsafe { libmimalloc_sys::mi_option_set_default(libmimalloc_sys::mi_option_page_reclaim_on_free, -1) };
+    }
+    share_freed_pages
+};
 
 /// Makes the allocator keep freed memory, which the next write buffer needs again, and starts a thread that faults in
-/// free memory while the process grows.
-pub fn retain_and_prefault_memory(budget_bytes: u64) -> io::Result<()> {
+/// free memory while the process grows. Near `limit_bytes` of resident memory, that thread returns free memory instead.
+pub fn retain_and_prefault_memory(budget_bytes: u64, limit_bytes: u64) -> io::Result<()> {
     // SAFETY: the option exists in the linked version, and no other thread sets options.
-    unsafe { libmimalloc_sys::mi_option_set_default(libmimalloc_sys::mi_option_purge_delay, -1) };
+    unsafe { libmimalloc_sys::mi_option_set_default(libmimalloc_sys::mi_option_purge_delay, PURGE_DELAY_MS) };
+    // SAFETY: the call has no pointer argument.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, MAX_LIBC_ARENA_COUNT)
+    };
     let mut headroom_bytes = (budget_bytes / BUDGET_DIVISOR).min(MAX_HEADROOM_BYTES) as usize;
     if headroom_bytes >= ALLOCATOR_CHUNK_BYTES / 2 {
         headroom_bytes = headroom_bytes.next_multiple_of(ALLOCATOR_CHUNK_BYTES);
@@ -30,13 +54,29 @@ pub fn retain_and_prefault_memory(budget_bytes: u64) -> io::Result<()> {
         let (mut previous_count, mut populated_end) = (count_page_faults(), 0);
         loop {
             thread::sleep(CHECK_INTERVAL);
-            if count_page_faults() != previous_count {
+            if count_page_faults() == previous_count {
+                continue;
+            }
+            if read_resident_bytes() + headroom_bytes as u64 > limit_bytes - limit_bytes / 16 {
+                // Free memory of one size class serves another only in whole chunks, so the peaks of both add up.
+                // SAFETY: the call has no argument, and any thread may make it.
+                unsafe { libmimalloc_sys::mi_arenas_purge() };
+                previous_count = count_page_faults();
+                thread::sleep(PURGE_INTERVAL);
+            } else {
                 populated_end = populated_end.max(prefault_free_memory(headroom_bytes, populated_end));
                 previous_count = count_page_faults();
             }
         }
     };
     thread::Builder::new().name("prefault".into()).spawn(run_thread).map(drop)
+}
+
+/// Returns 0 without `/proc`.
+fn read_resident_bytes() -> u64 {
+    let sizes = fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    let page_count = sizes.split(' ').nth(1).and_then(|count| count.parse::<u64>().ok());
+    page_count.unwrap_or(0) * rustix::param::page_size() as u64
 }
 
 fn count_page_faults() -> i64 {

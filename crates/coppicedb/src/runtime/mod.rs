@@ -7,7 +7,7 @@
 //! | `tokio-rt-worker` | Exist while large request bodies are hashed and decoded, at a lower priority |
 //! | `log` | Writes and syncs the log |
 //! | `checkpoint` | Two threads that write checkpoints and prewrite log segments, at a lower priority |
-//! | `prefault` | Faults in free memory while the process grows |
+//! | `prefault` | Faults in free memory while the process grows, and returns it near the limit |
 //! | `prefetch` | Several threads that wait for reads from the disk, while the data exceeds the page cache |
 //! | main | Accepts and balances API connections, reloads credentials and handles signals |
 
@@ -84,10 +84,10 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     let config = build_node_config(options, &addresses, memory_bytes);
     let has_reserved_cpu = reserve_core_cpu(config.thread_count, &config.peer_address);
     let polling = PollingState::new(has_reserved_cpu && !options.shared.no_polling);
-    memory::retain_and_prefault_memory(memory_bytes)?;
+    memory::retain_and_prefault_memory(memory_bytes, budget_bytes)?;
     let table_io = if options.shared.direct_io { TableIo::Direct } else { TableIo::Buffered };
-    // The other eighths are for HTTP buffers, requests in flight and Raft entries.
-    let opened = data_directory::open_storage(&options.data_dir, &runtime_directory, memory_bytes / 8 * 5, table_io)?;
+    // The other eighths are for HTTP buffers and requests in flight. Raft entries take the memory of the item cache.
+    let opened = data_directory::open_storage(&options.data_dir, &runtime_directory, memory_bytes / 8 * 6, table_io)?;
 
     let parts = CoreParts { config, opened, peer_socket, cluster_key, server_config, tls_acceptor, polling };
     let (started_sender, started_receiver) = oneshot::channel();

@@ -348,6 +348,7 @@ impl ReplicaHost {
         });
         context.large_snapshot_count = large_snapshot_count;
         context.statistics.log_bytes = log_bytes as u64;
+        context.storage.set_raft_log_bytes(log_bytes as u64);
         if log_bytes > context.config.log_memory_bytes {
             let excess_bytes = log_bytes - context.config.log_memory_bytes;
             self.shrink_logs(excess_bytes);

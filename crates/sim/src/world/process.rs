@@ -186,6 +186,8 @@ impl Process {
             ("saturation reported", metrics.peers.saturation_report_count),
             ("frame sent through the grid", metrics.peers.grid_frame_count),
             ("prefetch", metrics.storage.prefetch_count),
+            ("prefetch repeated after a checkpoint", metrics.storage.repeated_prefetch_count),
+            ("cached range completed by point reads", metrics.storage.completed_range_count),
             ("scan from the cache", metrics.storage.cached_scan_count),
             ("checkpoint", metrics.storage.checkpoint_count),
         ]

@@ -1,9 +1,7 @@
 //! Back-pressure and statistics.
 
+use crate::config::compute_usual_buffer_bytes;
 use crate::{Storage, StorageError};
-
-/// The budget's headroom covers engine indexes of this fraction of the item cache. The cache shrinks for the rest.
-const INDEX_ALLOWANCE_DIVISOR: u64 = 8;
 
 /// Whether the node should admit client writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -39,6 +37,10 @@ pub struct StorageStatistics {
     pub collapsed_range_count: u64,
     /// Reads that were passed to another thread.
     pub prefetch_count: u64,
+    /// Prefetches that were repeated because a checkpoint finished while they ran.
+    pub repeated_prefetch_count: u64,
+    /// Range reads for which only the values that the item cache lacked were prefetched.
+    pub completed_range_count: u64,
     /// Memory of the item cache.
     pub cache_bytes: u64,
     /// The part of the item cache's capacity that the node uses otherwise.
@@ -86,7 +88,7 @@ impl Storage {
             log_written_bytes: self.log_progress.written_bytes,
             cache_bytes: self.cache.get_size_bytes() as u64,
             reserved_cache_bytes: self.reserved_cache_bytes,
-            write_buffer_bytes: (self.layers.active.get_size_bytes() + self.layers.frozen.get_size_bytes()) as u64,
+            write_buffer_bytes: self.measure_write_buffers(),
             used_disk_bytes: self.pool.get_size_bytes() + self.engine_status.used_bytes,
             free_disk_bytes: self.disk_usage.free_bytes,
             total_disk_bytes: self.disk_usage.total_bytes,
@@ -99,14 +101,24 @@ impl Storage {
         self.reserved_cache_bytes = size_bytes;
     }
 
+    /// Like [`Self::set_reserved_cache_bytes`], for the Raft entries in memory.
+    pub fn set_raft_log_bytes(&mut self, size_bytes: u64) {
+        self.raft_log_bytes = size_bytes;
+    }
+
     pub(super) fn refresh_status(&mut self) {
         let usage = self.pool.file_system.get_usage();
         let usage = usage.map_err(|error| StorageError::Io(format!("cannot read the free disk space: {error}")));
         self.disk_usage = self.layers.latch_error(usage);
         self.engine_status = self.layers.latch_error(self.engine.get_status());
-        let excess_bytes =
-            self.engine_status.memory_bytes.saturating_sub(self.config.cache_bytes / INDEX_ALLOWANCE_DIVISOR);
-        self.cache
-            .set_capacity(self.config.cache_bytes.saturating_sub(excess_bytes + self.reserved_cache_bytes) as usize);
+        let usual_buffer_bytes = compute_usual_buffer_bytes(self.config.write_buffer_bytes);
+        let excess_buffer_bytes = self.measure_write_buffers().saturating_sub(usual_buffer_bytes);
+        let taken_bytes =
+            excess_buffer_bytes + self.engine_status.memory_bytes + self.reserved_cache_bytes + self.raft_log_bytes;
+        self.cache.set_capacity(self.config.cache_bytes.saturating_sub(taken_bytes) as usize);
+    }
+
+    fn measure_write_buffers(&self) -> u64 {
+        (self.layers.active.get_size_bytes() + self.layers.frozen.get_size_bytes()) as u64
     }
 }

@@ -83,6 +83,7 @@ pub struct Storage {
     /// Disk space of the ranges that were deleted since the last checkpoint began.
     deleted_bytes: u64,
     reserved_cache_bytes: u64,
+    raft_log_bytes: u64,
     /// A checkpointed buffer that the checkpoint worker has yet to free.
     released_buffer: Option<WriteBuffer>,
     checkpoint_worker: WorkerState,

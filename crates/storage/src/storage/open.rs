@@ -112,6 +112,7 @@ impl Storage {
             uncheckpointed_tick_count: 0,
             deleted_bytes: 0,
             reserved_cache_bytes: 0,
+            raft_log_bytes: 0,
             released_buffer: None,
             checkpoint_worker: WorkerState::default(),
             maintenance_worker: WorkerState::default(),

@@ -1,7 +1,7 @@
 //! Reads from the engine on other threads before a caller needs the data, while the engine's reads wait for the disk.
 //!
 //! Invariant: a prefetch changes only how long a later read takes. Its result is kept only if no checkpoint has
-//! finished since the job was created, and only below the write buffers, so no write has replaced it.
+//! finished since the job was created, and only below the write buffers, so no write has replaced it. Otherwise it is repeated.
 //! A failed prefetch keeps nothing, and the later read meets the error again.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -19,6 +19,8 @@ const MAX_PENDING_JOB_COUNT: usize = 4_096;
 /// A long scan is prefetched in windows of this many of its steps.
 const WINDOW_STEP_COUNT: usize = 8;
 const MAX_WINDOW_COUNT: usize = 32;
+/// A listed range that lacks at most this many values is completed by point reads. A scan reads each sorted run.
+const MAX_MISSING_VALUE_COUNT: usize = 12;
 /// The absent keys are forgotten at this count. Each is needed only until its request runs.
 const MAX_ABSENT_KEY_COUNT: usize = 1_024;
 
@@ -36,10 +38,12 @@ pub struct ScanExtent {
 }
 
 enum Target {
-    /// The job fills in the values.
-    Values(Vec<(Key, Option<Bytes>)>),
-    /// The job sets the end of the range to the key at which it met a limit, and copies a range that can be cached.
+    /// The job fills in the values. They can be those that the cache lacks for a scan.
+    Values(Vec<(Key, Option<Bytes>)>, Option<ScanExtent>),
+    /// The job copies a range that can be cached.
     Range(ScanExtent, Option<RangeEntries>),
+    /// The job ends the range at the last key at which a step of the given size can start.
+    Window(KeyRange, usize),
 }
 
 /// A blocking read. Any number of them can run at once, on any threads and in any order.
@@ -56,21 +60,32 @@ impl PrefetchJob {
     /// Reads the data, and returns the event for [`Storage::handle_event`].
     pub fn run(mut self) -> StorageEvent {
         match &mut self.target {
-            Target::Values(entries) => {
+            Target::Values(entries, _) => {
                 entries.retain_mut(|(key, value)| self.engine.get(self.space, key).map(|found| *value = found).is_ok());
             }
             Target::Range(extent, entries) => {
                 let mut collector = RangeCollector::new(&extent.range);
-                let (mut entry_count, mut size_bytes, mut last_key) = (0, 0, None);
+                let (mut entry_count, mut size_bytes) = (0, 0);
                 let mut visit = |key: &[u8], value: &[u8]| {
                     (entry_count, size_bytes) = (entry_count + 1, size_bytes + value.len());
                     let is_complete = entry_count >= extent.max_entry_count || size_bytes >= extent.max_size_bytes;
-                    last_key = is_complete.then(|| Key::copy_from_slice(key));
                     collector.add_entry(key, value, !is_complete)
                 };
                 let result = self.engine.scan(self.space, &extent.range, extent.direction, &mut visit);
                 *entries = result.ok().and(collector.into_entries(extent.direction));
-                extent.range.end = last_key.unwrap_or_else(|| extent.range.end.clone());
+            }
+            Target::Window(range, step_bytes) => {
+                let (window_bytes, mut size_bytes, mut last_key) =
+                    (step_bytes.saturating_mul(WINDOW_STEP_COUNT), 0, None);
+                let mut visit = |key: &[u8], value: &[u8]| {
+                    size_bytes += value.len();
+                    if last_key.is_none() && size_bytes >= window_bytes {
+                        (last_key, size_bytes) = (Some(Key::copy_from_slice(key)), 0);
+                    }
+                    last_key.is_none() || size_bytes < *step_bytes
+                };
+                self.engine.scan(self.space, range, Direction::Forward, &mut visit).ok();
+                range.end = last_key.unwrap_or_else(|| range.end.clone());
             }
         }
         StorageEvent(EventKind::Prefetched(Box::new(self)))
@@ -81,7 +96,7 @@ impl PrefetchJob {
 struct Window {
     space: SpaceId,
     start: Key,
-    /// The last key that was read. `None` while the job runs.
+    /// The last key at which a step can start. `None` while the job runs.
     last_key: Option<Key>,
 }
 
@@ -110,18 +125,24 @@ impl Storage {
         }
         let entries: Vec<_> =
             keys.filter(|key| !self.is_in_memory(space, key)).map(|key| (key.clone(), None)).collect();
-        (!entries.is_empty()).then(|| self.add_prefetch_job(space, Target::Values(entries), Some(tag))).is_some()
+        (!entries.is_empty()).then(|| self.add_prefetch_job(space, Target::Values(entries, None), Some(tag))).is_some()
     }
 
     /// Like [`Self::prefetch_values`], for the entries of a scan.
     pub fn prefetch_range(&mut self, space: SpaceId, extent: impl FnOnce() -> ScanExtent, tag: PrefetchTag) -> bool {
-        let extent =
-            self.should_prefetch().then(extent).filter(|extent| self.cache.get_range(space, &extent.range).is_none());
-        let extent = extent.and_then(|extent| {
-            let range = self.layers.frozen.trim_range(space, self.layers.active.trim_range(space, extent.range)?)?;
-            Some(ScanExtent { range, ..extent })
-        });
-        extent.map(|extent| self.add_prefetch_job(space, Target::Range(extent, None), Some(tag))).is_some()
+        if !self.should_prefetch() {
+            return false;
+        }
+        let extent = extent();
+        let target = match self.list_missing_values(space, &extent.range) {
+            Some(keys) if keys.is_empty() => None,
+            Some(keys) if keys.len() <= MAX_MISSING_VALUE_COUNT => {
+                self.counters.completed_range_count += 1;
+                Some(Target::Values(keys.into_iter().map(|key| (key, None)).collect(), Some(extent)))
+            }
+            _ => self.create_range_target(space, extent),
+        };
+        target.map(|target| self.add_prefetch_job(space, target, Some(tag))).is_some()
     }
 
     /// Returns whether the next step of a long forward scan, about `step_bytes` from the start of `range`, should run
@@ -131,20 +152,20 @@ impl Storage {
             return true;
         }
         let windows = &mut self.prefetches.windows;
-        let is_covering = |window: &&Window| {
+        let is_covering = |window: &&mut Window| {
             window.space == space
                 && (&window.start..=window.last_key.as_ref().unwrap_or(&window.start)).contains(&&range.start)
         };
-        if let Some(window) = windows.iter().find(is_covering) {
+        if let Some(window) = windows.iter_mut().find(is_covering) {
+            // The part behind the scan can have left memory by the time that another scan reads it.
+            window.start = range.start.clone();
             return window.last_key.is_some();
         }
         if windows.len() >= MAX_WINDOW_COUNT && windows.pop_front_if(|window| window.last_key.is_some()).is_none() {
             return true;
         }
         windows.push_back(Window { space, start: range.start.clone(), last_key: None });
-        let (range, max_size_bytes) = (range.clone(), step_bytes.saturating_mul(WINDOW_STEP_COUNT));
-        let extent = ScanExtent { range, direction: Direction::Forward, max_entry_count: usize::MAX, max_size_bytes };
-        self.add_prefetch_job(space, Target::Range(extent, None), None);
+        self.add_prefetch_job(space, Target::Window(range.clone(), step_bytes), None);
         false
     }
 
@@ -160,27 +181,57 @@ impl Storage {
 
     pub(super) fn finish_prefetch(&mut self, job: PrefetchJob) {
         self.prefetches.pending_job_count -= 1;
-        self.prefetches.finished_tags.extend(job.tag);
-        let is_current = job.checkpoint_count == self.counters.checkpoint_count;
+        if job.tag.is_some() && job.checkpoint_count != self.counters.checkpoint_count {
+            self.counters.repeated_prefetch_count += 1;
+            return self.add_prefetch_job(job.space, job.target, job.tag);
+        }
         match job.target {
-            Target::Values(entries) if is_current => self.keep_values(job.space, entries),
-            Target::Range(ScanExtent { range, .. }, _) if job.tag.is_none() => {
+            Target::Values(entries, extent) => {
+                self.keep_values(job.space, entries);
+                let extent = extent.filter(|extent| {
+                    self.list_missing_values(job.space, &extent.range).is_none_or(|keys| !keys.is_empty())
+                });
+                if let Some(target) = extent.and_then(|extent| self.create_range_target(job.space, extent)) {
+                    return self.add_prefetch_job(job.space, target, job.tag);
+                }
+            }
+            Target::Range(extent, Some(entries)) => self.keep_range(job.space, &extent.range, &entries),
+            Target::Range(_, None) => {}
+            Target::Window(range, _) => {
                 let is_match = |window: &&mut Window| window.space == job.space && window.start == range.start;
                 let windows = self.prefetches.windows.iter_mut();
                 windows.filter(is_match).for_each(|window| window.last_key = Some(range.end.clone()));
             }
-            Target::Range(extent, Some(entries)) if is_current => self.keep_range(job.space, &extent.range, &entries),
-            Target::Values(_) | Target::Range(..) => {}
         }
+        self.prefetches.finished_tags.extend(job.tag);
     }
 
+    /// Returns the keys of `range` whose values only the engine has, if a key list covers it. Caches the buffered ones.
+    fn list_missing_values(&mut self, space: SpaceId, range: &KeyRange) -> Option<Vec<Key>> {
+        let mut keys = self.cache.list_missing_keys(space, range)?;
+        keys.retain(|key| {
+            let value = self.layers.get_buffered(space, key).flatten();
+            value.map(|value| self.cache.insert(space, key, Bytes::copy_from_slice(value))).is_none()
+        });
+        Some(keys)
+    }
+
+    /// Returns `None` if the write buffers have deleted the whole range.
+    fn create_range_target(&self, space: SpaceId, extent: ScanExtent) -> Option<Target> {
+        let range = self.layers.frozen.trim_range(space, self.layers.active.trim_range(space, extent.range)?)?;
+        Some(Target::Range(ScanExtent { range, ..extent }, None))
+    }
+
+    /// The cache gets copies. The allocator keeps a heap for each thread, and free blocks in one cannot serve another.
     fn keep_values(&mut self, space: SpaceId, entries: Vec<(Key, Option<Bytes>)>) {
         if self.prefetches.absent_keys.len() >= MAX_ABSENT_KEY_COUNT {
             self.prefetches.absent_keys.clear();
         }
         for (key, value) in entries {
             match value {
-                Some(value) if !self.is_in_memory(space, &key) => self.cache.insert(space, &key, value),
+                Some(value) if !self.is_in_memory(space, &key) => {
+                    self.cache.insert(space, &key, Bytes::copy_from_slice(&value))
+                }
                 Some(_) => {}
                 None => _ = self.prefetches.absent_keys.insert((space, Key::copy_from_slice(&key))),
             }
@@ -205,7 +256,7 @@ impl Storage {
     }
 
     fn is_in_memory(&mut self, space: SpaceId, key: &[u8]) -> bool {
-        self.cache.get(space, key).is_some()
+        self.cache.contains_key(space, key)
             || self.layers.get_buffered(space, key).is_some()
             || self.prefetches.is_absent(space, key)
     }

@@ -1,5 +1,6 @@
 //! Tests of the storage layer on the in-memory disk.
 
+mod cache_capacity;
 mod cached_scans;
 mod crashes;
 mod faults;

@@ -54,9 +54,7 @@ fn test_long_scan_waits_once_for_each_window() {
         for _ in 0..2 {
             assert_eq!(opened.storage.prepare_scan_step(SpaceId(1), &range, 100), !is_window_start, "index={index}");
         }
-        let jobs: Vec<_> = opened.storage.take_prefetch_jobs().collect();
-        assert_eq!(jobs.len(), usize::from(is_window_start));
-        jobs.into_iter().for_each(|job| opened.storage.handle_event(job.run()));
+        assert_eq!(run_prefetch_jobs(&mut opened.storage), usize::from(is_window_start));
         assert!(opened.storage.prepare_scan_step(SpaceId(1), &range, 100));
     }
 }
@@ -86,4 +84,49 @@ fn test_prefetched_range_and_absent_key_are_not_read_again() {
     );
     let statistics = storage.get_statistics();
     assert_eq!((statistics.cached_scan_count, statistics.engine_read_count), (1, 0));
+}
+
+/// Runs the pending prefetch jobs, and returns their number.
+fn run_prefetch_jobs(storage: &mut Storage) -> usize {
+    let jobs: Vec<_> = storage.take_prefetch_jobs().collect();
+    jobs.into_iter().map(|job| storage.handle_event(job.run())).count()
+}
+
+#[test]
+fn test_prefetch_that_a_checkpoint_overtakes_is_repeated() {
+    let mut opened = open_cold_storage();
+    opened.storage.put(SpaceId(1), b"key", b"old");
+    complete_checkpoint(&mut opened, "state");
+    assert!(opened.storage.prefetch_values(SpaceId(1), &mut [&Key::copy_from_slice(b"key")].into_iter(), (0, 7)));
+    let event = opened.storage.take_prefetch_jobs().next().unwrap().run();
+    // Otherwise the write would enter the cache.
+    opened.storage.evict_spaces(SpaceId::ALL);
+    opened.storage.put(SpaceId(1), b"key", b"new");
+    complete_checkpoint(&mut opened, "state");
+    let storage = &mut opened.storage;
+    storage.handle_event(event);
+    assert_eq!((storage.pop_finished_prefetch(), run_prefetch_jobs(storage)), (None, 1));
+    assert_eq!((storage.pop_finished_prefetch(), storage.get(SpaceId(1), b"key")), (Some((0, 7)), Some("new".into())));
+    assert_eq!(storage.get_statistics().engine_read_count, 0);
+}
+
+#[test]
+fn test_listed_range_that_lacks_a_value_is_read_by_key_and_then_as_a_range() {
+    let mut opened = open_cold_storage();
+    (14..17).for_each(|length| opened.storage.put(SpaceId(1), &vec![7; length], b"value"));
+    complete_checkpoint(&mut opened, "state");
+    let (storage, range) = (&mut opened.storage, KeyRange::from_prefix(&[7; 13]));
+    storage.scan(SpaceId(1), &range, Direction::Forward, &mut |_, _| true);
+    let extent =
+        ScanExtent { range: range.clone(), direction: Direction::Forward, max_entry_count: 9, max_size_bytes: 99 };
+    assert!(!storage.prefetch_range(SpaceId(1), || extent.clone(), (0, 0)));
+
+    // The list still names the deleted key, so the point read cannot complete it.
+    let [start, end] = [15, 16].map(|length| Key::copy_from_slice(&vec![7; length]));
+    storage.delete_range(SpaceId(1), &KeyRange { start, end });
+    assert!(storage.prefetch_range(SpaceId(1), || extent.clone(), (0, 1)));
+    assert_eq!((run_prefetch_jobs(storage), storage.pop_finished_prefetch()), (1, None));
+    assert_eq!((run_prefetch_jobs(storage), storage.pop_finished_prefetch()), (1, Some((0, 1))));
+    assert_eq!(storage.get_statistics().completed_range_count, 1);
+    assert!(!storage.prefetch_range(SpaceId(1), || extent, (0, 2)));
 }
