@@ -55,7 +55,7 @@ impl NodeBackend {
         poll_fn(|context| {
             self.shared.core_inputs.send_batch(&mut self.unsent_requests.borrow_mut());
             self.exchange_waker.set(Some(context.waker().clone()));
-            self.get_thread_state().responses.receive_batch(&mut responses, Some(context.waker()));
+            self.get_thread_state().receive_responses(&mut responses, context.waker());
             if !responses.is_empty() {
                 let (mut replies, mut request_limit) = (self.replies.borrow_mut(), self.request_limit.borrow_mut());
                 let now = self.shared.read_clock();

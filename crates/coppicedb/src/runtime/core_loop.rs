@@ -187,9 +187,7 @@ impl CoreLoop {
         for (token, result) in self.output.responses.drain(..) {
             self.responses[RequestToken(token).get_thread_index()].push((RequestToken(token), result));
         }
-        for (api_thread, responses) in self.shared.api_threads.iter().zip(&mut self.responses) {
-            api_thread.responses.send_batch(responses);
-        }
+        self.shared.send_responses(&mut self.responses);
         for (address, payload) in self.output.frames.drain(..) {
             self.transport.send_frame(&address, &payload);
         }

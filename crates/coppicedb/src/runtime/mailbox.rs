@@ -21,16 +21,21 @@ impl<T> Default for Mailbox<T> {
 
 impl<T> Mailbox<T> {
     pub fn send_item(&self, item: T) {
-        self.modify_items(|items| items.push(item));
+        self.modify_items(|items| items.push(item)).into_iter().for_each(Waker::wake);
     }
 
     /// Moves all of `batch` into the queue.
     pub fn send_batch(&self, batch: &mut Vec<T>) {
-        if !batch.is_empty() {
-            self.modify_items(
-                |items| if items.is_empty() { std::mem::swap(items, batch) } else { items.append(batch) },
-            );
+        self.append_batch(batch).into_iter().for_each(Waker::wake);
+    }
+
+    /// Like [`Self::send_batch`], but returns the waker of a waiting receiver. The caller must have it woken.
+    #[must_use]
+    pub fn append_batch(&self, batch: &mut Vec<T>) -> Option<Waker> {
+        if batch.is_empty() {
+            return None;
         }
+        self.modify_items(|items| if items.is_empty() { std::mem::swap(items, batch) } else { items.append(batch) })
     }
 
     /// Moves the queue into the empty `batch`. If there is nothing, the next send wakes `waker`.
@@ -41,14 +46,10 @@ impl<T> Mailbox<T> {
         state.waker = waker.filter(|_| batch.is_empty()).cloned();
     }
 
-    fn modify_items(&self, modify: impl FnOnce(&mut Vec<T>)) {
+    fn modify_items(&self, modify: impl FnOnce(&mut Vec<T>)) -> Option<Waker> {
         let mut state = self.lock_state();
         modify(&mut state.items);
-        let waker = state.waker.take();
-        drop(state);
-        if let Some(waker) = waker {
-            waker.wake();
-        }
+        state.waker.take()
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State<T>> {
