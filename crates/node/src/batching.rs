@@ -130,6 +130,14 @@ mod tests {
     }
 
     #[test]
+    fn test_frames_are_held_longer_only_for_a_far_slower_peer() {
+        let batching = Batching { median_delay_ns: 20e6, ..Batching::new(BatchingConfig::default()) };
+        let delays = [Duration::from_millis(50), Duration::from_millis(80), Duration::MAX];
+        assert_eq!(delays.map(|delay| batching.choose_peer_hold(delay).as_millis()), [0, 160, 200]);
+        assert_eq!(batching.get_reported_delay(100), None);
+    }
+
+    #[test]
     fn test_frames_are_held_only_with_queueing_and_many_nodes() {
         assert_eq!(measure_hold(500_000, 100), Duration::ZERO);
         assert_eq!(measure_hold(10_000_000, 3), Duration::ZERO);

@@ -149,7 +149,8 @@ impl Links {
         self.links.get(&node_id).is_some_and(|link| link.is_connected)
     }
 
-    /// Returns the first of `relays` that works for `node_id`, preferably one that is not saturated, and records that a frame goes through it.
+    /// Returns the first of `relays` that works for `node_id`, preferably one that is not saturated, and records that a
+    /// frame goes through it.
     pub fn choose_grid_relay(
         &mut self,
         node_id: NodeId,

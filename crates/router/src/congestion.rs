@@ -74,3 +74,28 @@ impl ClusterCongestion {
         self.last_admission.is_some_and(|(time, group_id)| time == now && group_ids == [group_id])
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_only_requests_that_share_a_frame_exceed_the_limit() {
+        let (mut congestion, now) = (ClusterCongestion::new(Duration::ZERO), MonotonicTime(1));
+        congestion.observe_reply(Duration::from_secs(1));
+        assert!(congestion.admit_request(0, &[GroupId(1)], now));
+        assert!(congestion.admit_request(1, &[GroupId(1)], now));
+        assert!(!congestion.admit_request(2, &[GroupId(2)], now));
+        assert!(!congestion.admit_request(2, &[GroupId(1), GroupId(2)], now));
+        assert!(!congestion.admit_request(2, &[GroupId(1)], MonotonicTime(2)));
+    }
+
+    #[test]
+    fn test_limit_grows_without_replies() {
+        let (mut congestion, now) = (ClusterCongestion::new(Duration::ZERO), MonotonicTime(1));
+        congestion.observe_reply(Duration::from_secs(1));
+        assert!(!congestion.admit_request(30, &[], now));
+        assert!(!congestion.admit_request(30, &[], now + ADJUSTMENT_INTERVAL));
+        assert!(congestion.admit_request(30, &[], now + 2 * ADJUSTMENT_INTERVAL));
+    }
+}
