@@ -15,6 +15,8 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Grid {
     /// The corners that are up for each node outside this node's row and column, the preferred one first.
     relays: FxHashMap<NodeId, [Option<NodeId>; 2]>,
+    /// The position of each node, in row-major order.
+    indexes: FxHashMap<NodeId, usize>,
     width: usize,
     map_version: u64,
     next_refresh_at: MonotonicTime,
@@ -32,6 +34,7 @@ impl Grid {
         nodes.sort_unstable_by_key(|node| (&node.zone, &node.machine, node.id));
         let width = nodes.len().saturating_sub(1).isqrt() + 1;
         self.width = width;
+        self.indexes = nodes.iter().enumerate().map(|(index, node)| (node.id, index)).collect();
         self.relays.clear();
         let Some(local_index) = nodes.iter().position(|node| node.id == local_id) else { return };
         let find_corner = |row_index: usize, column_index: usize| {
@@ -49,6 +52,12 @@ impl Grid {
 
     pub fn get_width(&self) -> usize {
         self.width
+    }
+
+    /// Returns whether two nodes share a row or a column.
+    pub fn are_neighbours(&self, left: NodeId, right: NodeId) -> bool {
+        let indexes = self.indexes.get(&left).zip(self.indexes.get(&right));
+        indexes.is_some_and(|(a, b)| a / self.width == b / self.width || a % self.width == b % self.width)
     }
 
     pub fn list_relays(&self, node_id: NodeId) -> impl Iterator<Item = NodeId> {

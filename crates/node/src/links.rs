@@ -7,6 +7,7 @@
 //! connections and a hop of the grid at most a detour, so no frame takes more than four. A peer without traffic is not probed.
 
 use crate::frame::RelayPurpose;
+use crate::grid::Grid;
 use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId, NodeState};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
@@ -20,6 +21,9 @@ const REPLY_TIMEOUT_PER_NODE: Duration = Duration::from_micros(750);
 const MAX_PROBE_INTERVAL_FACTOR: u32 = 4;
 /// While a request is unanswered, this many rounds of probes are sent even without new traffic.
 const MIN_PROBE_ROUND_COUNT: u32 = 4;
+
+/// In a sparse cluster, a round of probes may open new connections with a probability of this over the node count.
+const WIDE_SEARCH_WEIGHT: usize = 32;
 
 /// No try waits longer for its reply, so the loss of an older frame does not matter.
 const GRID_FRAME_LIFETIME: Duration = Duration::from_secs(3);
@@ -250,7 +254,8 @@ impl Links {
     }
 
     /// Sends the probes that are due. It needs no timer of its own, since a node has a turn at each heartbeat.
-    pub fn handle_tick(&mut self, map: &ClusterMap, now: MonotonicTime) {
+    /// `sparse_grid` is given if the cluster is too large for a connection between every two nodes.
+    pub fn handle_tick(&mut self, map: &ClusterMap, sparse_grid: Option<&Grid>, now: MonotonicTime) {
         if now < self.next_check_at {
             return;
         }
@@ -270,12 +275,12 @@ impl Links {
             due_node_ids.extend((needs_probe && link.next_probe_at <= now).then_some(node_id));
         }
         for node_id in due_node_ids {
-            self.send_probes(map, node_id, now);
+            self.send_probes(map, sparse_grid, node_id, now);
         }
     }
 
     /// The first round tries the current paths only, so that a peer which merely holds a request costs one probe.
-    fn send_probes(&mut self, map: &ClusterMap, node_id: NodeId, now: MonotonicTime) {
+    fn send_probes(&mut self, map: &ClusterMap, sparse_grid: Option<&Grid>, node_id: NodeId, now: MonotonicTime) {
         let link = self.links.entry(node_id).or_default();
         let max_interval = self.reply_timeout * MAX_PROBE_INTERVAL_FACTOR;
         let is_after_idle_time = now - link.next_probe_at > max_interval;
@@ -289,7 +294,7 @@ impl Links {
         let mut relays = Vec::from_iter(link.detour);
         if round > 0 {
             self.fail_direct_path(node_id, now);
-            relays.extend(self.choose_relays(map, node_id));
+            relays.extend(self.choose_relays(map, sparse_grid, node_id));
         }
         relays.sort_unstable();
         relays.dedup();
@@ -299,16 +304,24 @@ impl Links {
     /// Returns a node that shares a group with `node_id`, and two to which this node is connected. A node that is still
     /// a leader reaches its followers, however few other nodes it reaches. Other choices would open connections, whose
     /// handshakes make an overloaded cluster probe even more.
-    fn choose_relays(&mut self, map: &ClusterMap, node_id: NodeId) -> Vec<NodeId> {
+    ///
+    /// In a sparse cluster, most rounds use only relays that are connected to both nodes. Each other relay would dial
+    /// `node_id`, and hundreds of handshakes keep a slow node from answering (journal/251-the-overload-repeated.md).
+    fn choose_relays(&mut self, map: &ClusterMap, sparse_grid: Option<&Grid>, node_id: NodeId) -> Vec<NodeId> {
+        let grid = sparse_grid.filter(|_| self.rng.usize(..map.nodes.len().max(1)) >= WIDE_SEARCH_WEIGHT);
         let is_usable = |relay: &NodeId| {
             ![node_id, self.node_id].contains(relay)
                 && map.nodes.get(relay).is_some_and(|node| node.state != NodeState::Removed)
                 && self.links.get(relay).is_none_or(|link| link.detour.is_none())
         };
         let groups = map.groups.values().filter(|group| group.members.contains(&node_id));
-        let group_peers: Vec<_> = groups.flat_map(|group| &group.members).copied().filter(is_usable).collect();
+        let mut group_peers: Vec<_> = groups.flat_map(|group| &group.members).copied().filter(is_usable).collect();
         let connected_links = self.links.iter().filter(|(_, link)| link.is_connected && link.is_direct());
-        let connected_peers: Vec<_> = connected_links.map(|(&id, _)| id).filter(is_usable).collect();
+        let mut connected_peers: Vec<_> = connected_links.map(|(&id, _)| id).filter(is_usable).collect();
+        if let Some(grid) = grid {
+            group_peers.retain(|&relay| self.is_connected(relay));
+            connected_peers.retain(|&relay| grid.are_neighbours(relay, node_id));
+        }
         let mut relays = self.rng.choose_multiple(connected_peers, 2);
         relays.extend(self.rng.choice(group_peers));
         relays
@@ -363,8 +376,22 @@ mod tests {
         let now = MonotonicTime::default() + Duration::from_secs(10);
         links.observe_send(peer, Some(Duration::ZERO), now);
         links.observe_frame(peer, Some(RelayPurpose::Grid { needs_reply: false }));
-        links.handle_tick(&ClusterMap::default(), now + BASE_REPLY_TIMEOUT);
+        links.handle_tick(&ClusterMap::default(), None, now + BASE_REPLY_TIMEOUT);
         assert_eq!(links.events, [LinkEvent::SendProbe { node_id: peer, relay: None }]);
+    }
+
+    #[test]
+    fn test_few_relays_of_a_sparse_cluster_have_to_dial_the_probed_node() {
+        let nodes = (0..1_024).map(NodeId).map(|id| (id, coppicedb_protocol::NodeRecord::from_id(id))).collect();
+        let (map, local, peer) = (ClusterMap { version: 1, nodes, ..ClusterMap::default() }, NodeId(0), NodeId(1));
+        let (mut links, mut grid) = (Links::new(local, 0), Grid::default());
+        grid.apply_map(&map, local, MonotonicTime::default());
+        for &node_id in map.nodes.keys().filter(|&&node_id| grid.are_neighbours(local, node_id)) {
+            links.observe_frame(node_id, None);
+        }
+        let relays: Vec<_> = (0..500).flat_map(|_| links.choose_relays(&map, Some(&grid), peer)).collect();
+        let dial_count = relays.iter().filter(|&&relay| !grid.are_neighbours(relay, peer)).count();
+        assert!(relays.len() == 1_000 && (1..50).contains(&dial_count), "dial_count={dial_count}");
     }
 
     #[test]
@@ -372,9 +399,9 @@ mod tests {
         let (mut links, map, peer) = (Links::new(NodeId(1), 0), ClusterMap::default(), NodeId(2));
         let now = MonotonicTime::default() + Duration::from_secs(10);
         (0..10).for_each(|_| _ = links.observe_probe_reply(peer, None, Duration::from_secs(6), now));
-        links.handle_tick(&map, now);
+        links.handle_tick(&map, None, now);
         links.observe_send(peer, Some(Duration::ZERO), now);
-        links.handle_tick(&map, now + BASE_REPLY_TIMEOUT);
+        links.handle_tick(&map, None, now + BASE_REPLY_TIMEOUT);
         assert_eq!(links.events, [LinkEvent::SendProbe { node_id: peer, relay: None }]);
     }
 }

@@ -172,7 +172,7 @@ impl Node {
         self.peers.now = self.now;
         self.clock.advance_to(now);
         self.process_inputs();
-        self.peers.links.handle_tick(&self.map, self.now);
+        self.peers.check_links(&self.map);
         self.handle_link_events();
         self.run_groups(|groups, context| {
             groups.handle_events(context);

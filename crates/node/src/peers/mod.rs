@@ -196,6 +196,12 @@ impl Peers {
         lost_node_ids
     }
 
+    /// Queues the events of the links that are due for a probe.
+    pub fn check_links(&mut self, map: &ClusterMap) {
+        let sparse_grid = self.batching.is_sparse(map.nodes.len()).then_some(&self.grid);
+        self.links.handle_tick(map, sparse_grid, self.now);
+    }
+
     /// Returns whether the frames for a node at `address` take a detour.
     pub fn has_detour(&self, address: &PeerAddress) -> bool {
         self.peers.iter().any(|(&id, peer)| peer.address == *address && self.links.get_detour(id).is_some())

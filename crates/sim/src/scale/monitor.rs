@@ -165,8 +165,9 @@ fn format_usage(world: &mut World, seconds: f64) -> String {
         let format_rate =
             |get_value: fn(&Usage) -> f64| format_spread(usages.iter().map(|usage| get_value(usage) / seconds));
         format!(
-            "frames/s={} sent_kb/s={} busy_percent={} host_ms/s={} host_turn_ms={}",
+            "frames/s={} dials/s={} sent_kb/s={} busy_percent={} host_ms/s={} host_turn_ms={}",
             format_rate(|usage| usage.frame_count as f64),
+            format_rate(|usage| usage.dial_count as f64),
             format_rate(|usage| usage.sent_bytes as f64 / 1e3),
             format_rate(|usage| usage.busy_time.as_secs_f64() * 1e2),
             format_rate(|usage| usage.host_time.as_secs_f64() * 1e3),

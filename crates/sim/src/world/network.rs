@@ -78,11 +78,15 @@ impl World {
         self.delay_first_packet(sender, receiver);
         let sent_at = self.machines[sender].usage.busy_until.max(self.now);
         let receiver_process_id = self.machines.get(receiver).and_then(|machine| machine.get_process_id());
+        let is_answer = self.network.links[receiver][sender].connection.is_some();
         let link = &mut self.network.links[sender][receiver];
         if link.is_failed {
             return;
         }
         if link.connection.is_none() {
+            if let Some(machine) = self.machines.get_mut(receiver).filter(|_| !is_answer) {
+                machine.usage.dial_count += 1;
+            }
             link.connection = receiver_process_id.map(|receiver_process_id| Connection { id, receiver_process_id });
         }
         let Some(connection) = link.connection.filter(|_| self.now >= link.blocked_until) else {

@@ -18,6 +18,8 @@ pub(crate) struct Usage {
     /// Sent and received.
     pub frame_count: u64,
     pub sent_bytes: u64,
+    /// Attempts of other machines to connect to this one.
+    pub dial_count: u64,
     /// The modelled CPU time.
     pub busy_time: Duration,
     /// The time that the node's code took on the simulator's host, and that of its longest turn.
