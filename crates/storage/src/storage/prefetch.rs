@@ -1,7 +1,8 @@
 //! Reads from the engine on other threads before a caller needs the data, while the engine's reads wait for the disk.
 //!
 //! Invariant: a prefetch changes only how long a later read takes. Its result is kept only if no checkpoint has
-//! finished since the job was created, and only below the write buffers, so no write has replaced it. Otherwise it is repeated.
+//! finished since the job was created, and only below the write buffers, so no write has replaced it. Otherwise it is
+//! repeated, but only once, since the queue of jobs can be longer than the time between checkpoints.
 //! A failed prefetch keeps nothing, and the later read meets the error again.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -54,6 +55,7 @@ pub struct PrefetchJob {
     /// `None` for a window.
     tag: Option<PrefetchTag>,
     checkpoint_count: u64,
+    is_repeated: bool,
 }
 
 impl PrefetchJob {
@@ -180,12 +182,15 @@ impl Storage {
     }
 
     pub(super) fn finish_prefetch(&mut self, job: PrefetchJob) {
-        self.prefetches.pending_job_count -= 1;
-        if job.tag.is_some() && job.checkpoint_count != self.counters.checkpoint_count {
+        let checkpoint_count = self.counters.checkpoint_count;
+        let is_outdated = job.tag.is_some() && job.checkpoint_count != checkpoint_count;
+        if is_outdated && !job.is_repeated {
             self.counters.repeated_prefetch_count += 1;
-            return self.add_prefetch_job(job.space, job.target, job.tag);
+            return self.prefetches.new_jobs.push(PrefetchJob { checkpoint_count, is_repeated: true, ..job });
         }
+        self.prefetches.pending_job_count -= 1;
         match job.target {
+            _ if is_outdated => {}
             Target::Values(entries, extent) => {
                 self.keep_values(job.space, entries);
                 let extent = extent.filter(|extent| {
@@ -263,7 +268,7 @@ impl Storage {
 
     fn add_prefetch_job(&mut self, space: SpaceId, target: Target, tag: Option<PrefetchTag>) {
         let (engine, checkpoint_count) = (Arc::clone(&self.engine), self.counters.checkpoint_count);
-        self.prefetches.new_jobs.push(PrefetchJob { engine, space, target, tag, checkpoint_count });
+        self.prefetches.new_jobs.push(PrefetchJob { engine, space, target, tag, checkpoint_count, is_repeated: false });
         self.prefetches.pending_job_count += 1;
         self.counters.prefetch_count += 1;
     }

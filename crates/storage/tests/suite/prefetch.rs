@@ -130,3 +130,18 @@ fn test_listed_range_that_lacks_a_value_is_read_by_key_and_then_as_a_range() {
     assert_eq!(storage.get_statistics().completed_range_count, 1);
     assert!(!storage.prefetch_range(SpaceId(1), || extent, (0, 2)));
 }
+
+#[test]
+fn test_prefetch_that_is_overtaken_twice_ends() {
+    let mut opened = open_cold_storage();
+    assert!(opened.storage.prefetch_values(SpaceId(1), &mut [&Key::copy_from_slice(b"key")].into_iter(), (0, 7)));
+    for expected_tag in [None, Some((0, 7))] {
+        let event = opened.storage.take_prefetch_jobs().next().unwrap().run();
+        opened.storage.evict_spaces(SpaceId::ALL);
+        opened.storage.put(SpaceId(1), b"key", b"value");
+        complete_checkpoint(&mut opened, "state");
+        opened.storage.handle_event(event);
+        assert_eq!(opened.storage.pop_finished_prefetch(), expected_tag);
+    }
+    assert_eq!(opened.storage.get(SpaceId(1), b"key"), Some("value".into()));
+}
