@@ -46,7 +46,7 @@ const LEAVES_PER_BYTE_MOVE: u64 = 4;
 pub struct LoadBalancer {
     planned_at: MonotonicTime,
     hot_periods: FxHashMap<NodeId, HotPeriod>,
-    /// The time of the node's last move, and the time from which its reports show the result.
+    /// The latest end of the wait after the node's last move, and the time from which its reports show the result.
     settling: FxHashMap<NodeId, (MonotonicTime, MonotonicTime)>,
 }
 
@@ -90,7 +90,8 @@ struct Round<'a> {
     min_excess: f64,
     hot_load: f64,
     commands: Vec<(GroupId, GroupCommand)>,
-    moved_nodes: Vec<usize>,
+    /// Each with the longest time for which it takes part in no further move.
+    moved_nodes: Vec<(usize, Duration)>,
 }
 
 impl LoadBalancer {
@@ -108,10 +109,10 @@ impl LoadBalancer {
     ) -> Vec<(GroupId, GroupCommand)> {
         let mut round = Round::new(map, observations);
         for node in &mut round.nodes {
-            if let Some((moved_at, settled_at)) = self.settling.get_mut(&node.id) {
+            if let Some((deadline, settled_at)) = self.settling.get_mut(&node.id) {
                 let reported_at = observations.nodes.get(&node.id).map_or(now, |node| node.reported_at);
                 if node.is_migrating {
-                    *settled_at = (*settled_at).max(reported_at + SETTLING_TIME).min(*moved_at + MAX_SETTLING_TIME);
+                    *settled_at = (*settled_at).max(reported_at + SETTLING_TIME).min(*deadline);
                 }
                 if reported_at >= *settled_at {
                     self.settling.remove(&node.id);
@@ -136,9 +137,11 @@ impl LoadBalancer {
         let planned_at = std::mem::replace(&mut self.planned_at, now);
         for &source in hot_nodes {
             let Some(payback_time) = round.compute_payback_time(map, source) else { continue };
-            let Node { id, load, is_available, .. } = round.nodes[source];
-            let mut period =
-                previous_periods.get(&id).copied().unwrap_or(HotPeriod { started_at: now, weighted_seconds: 0.0 });
+            let Node { id, load, is_available, is_migrating, .. } = round.nodes[source];
+            let is_urgent = load - round.mean_load > URGENT_FRACTION * round.mean_led_load;
+            // A slow copy outlasts the settling time, and the same excess must not move twice.
+            let previous_period = previous_periods.get(&id).filter(|_| is_urgent || !is_migrating);
+            let mut period = previous_period.copied().unwrap_or(HotPeriod { started_at: now, weighted_seconds: 0.0 });
             let relative_excess = (load - round.mean_load) / (round.hot_load - round.mean_load);
             period.weighted_seconds +=
                 relative_excess * relative_excess * (now - planned_at.max(period.started_at)).as_secs_f64();
@@ -150,14 +153,14 @@ impl LoadBalancer {
                 if payback_time > MIN_HOT_TIME {
                     period.started_at = now;
                 }
-                round.offload_node(source, &mut cool_nodes);
+                round.offload_node(source, is_urgent, &mut cool_nodes);
             }
             self.hot_periods.insert(id, period);
         }
         round.balance_bytes(map, observations);
 
-        for &node in &round.moved_nodes {
-            self.settling.insert(round.nodes[node].id, (now, now + SETTLING_TIME));
+        for &(node, max_settling_time) in &round.moved_nodes {
+            self.settling.insert(round.nodes[node].id, (now + max_settling_time, now + SETTLING_TIME));
         }
         round.commands
     }
@@ -250,12 +253,14 @@ impl<'a> Round<'a> {
         for (node, change) in self.compute_changes(source, destination) {
             self.nodes[node].load += change * load;
         }
+        // A slow copy must not delay an urgent move.
+        let is_slow = matches!(command, GroupCommand::MoveLoad { is_urgent: false, .. });
         for (group, change) in [(source, -load), (destination, load)] {
             let leader = self.groups[group].members[0];
             self.groups[group].load += change;
             self.nodes[leader].led_load += change;
             self.nodes[leader].is_available = false;
-            self.moved_nodes.push(leader);
+            self.moved_nodes.push((leader, if is_slow { SETTLING_TIME } else { MAX_SETTLING_TIME }));
         }
         self.commands.push((self.groups[source].id, command));
     }
@@ -291,12 +296,7 @@ impl<'a> Round<'a> {
     }
 
     /// `cool_nodes` ends with the coolest.
-    fn offload_node(&mut self, node: usize, cool_nodes: &mut Vec<usize>) {
-        let is_urgent = self.nodes[node].load - self.mean_load > URGENT_FRACTION * self.mean_led_load;
-        // A slow copy can outlast the settling time, and the same excess must not move twice.
-        if !is_urgent && self.nodes[node].is_migrating {
-            return;
-        }
+    fn offload_node(&mut self, node: usize, is_urgent: bool, cool_nodes: &mut Vec<usize>) {
         let share = self.nodes[node].load / (MAX_DESTINATION_COUNT + 1) as f64;
         for _ in 0..MAX_DESTINATION_COUNT {
             let mut best_move: Option<(f64, f64, usize, usize, usize)> = None;
@@ -361,7 +361,7 @@ impl<'a> Round<'a> {
                 let load = self.groups[source].load * size_bytes as f64 / source_bytes as f64;
                 let changes = self.compute_changes(source, destination);
                 let stays_cool = |&(node, change): &(usize, f64)| {
-                    change <= 0.0 || self.nodes[node].load + change * load <= self.hot_load
+                    change <= 0.0 || self.nodes[node].load + change * load <= self.hot_load.max(self.light_load)
                 };
                 // Between the same nodes a move only keeps groups small enough to repair quickly.
                 let is_useful = get_size(self, destination) < mean_bytes

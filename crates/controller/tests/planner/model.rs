@@ -236,10 +236,11 @@ impl Model {
             }
             _ => panic!("unexpected command {command:?}"),
         };
+        let slowdown = if matches!(command, GroupCommand::MoveLoad { is_urgent: false, .. }) { 4 } else { 1 };
         for leaf in leaves.iter_mut().filter(|leaf| leaf.migration.is_none()) {
             if get_amount(leaf) > 0.0 && get_amount(leaf) < 2.0 * remainder {
                 remainder -= get_amount(leaf);
-                leaf.migration = Some((destination, self.now + MIGRATION_TIME));
+                leaf.migration = Some((destination, self.now + MIGRATION_TIME * slowdown));
             }
         }
     }

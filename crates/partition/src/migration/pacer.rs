@@ -1,6 +1,6 @@
 //! Paces the outgoing migrations of a group.
 //!
-//! Invariant: together they take no more from the group's requests than one migration alone. See
+//! Invariant: together they copy no faster than one migration alone may. See
 //! `journal/241-pacing-of-migrations.md`.
 
 use crate::leader::BACKGROUND_STEP_INTERVAL;

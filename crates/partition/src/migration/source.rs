@@ -1,7 +1,7 @@
 //! The sending side of a migration.
 //!
 //! The copy needs no snapshot. A cursor moves through the live items, and a key that is written behind the cursor is
-//! sent again. The changed keys and the range's growth are exempt from the rate limit, so a range that is written faster
+//! sent again. Those keys and the range's growth are exempt from the rate limit, so a range that is written faster
 //! than the limit still converges. A chunk grows with the writes of the previous round trip, so on an overloaded leader,
 //! whose round trips are long, the copy takes precedence over the writes that cause the overload.
 //!
