@@ -1,7 +1,7 @@
 //! An in-memory DynamoDB endpoint with injectable faults. It implements only what the generator sends.
 
 use std::collections::{BTreeMap, HashMap};
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -83,11 +83,23 @@ fn serve_connection(mut stream: &TcpStream, store: &Mutex<Store>) -> Option<()> 
             std::thread::sleep(Duration::from_millis(20));
         }
         let request = serde_json::from_slice(&body).unwrap();
-        let (status, response) = store.lock().unwrap().handle_request(&headers, &request)?;
+        let (status, response) = {
+            let mut store = store.lock().unwrap();
+            // A starved thread must not apply a write that its client has abandoned, and may already have read back.
+            is_connected(stream).then(|| store.handle_request(&headers, &request))??
+        };
         let response = response.to_string();
         let message = format!("HTTP/1.1 {status} Status\r\ncontent-length: {}\r\n\r\n{response}", response.len());
         stream.write_all(message.as_bytes()).ok()?;
     }
+}
+
+/// Returns whether the client still waits for a response.
+fn is_connected(stream: &TcpStream) -> bool {
+    stream.set_nonblocking(true).unwrap();
+    let result = stream.peek(&mut [0]);
+    stream.set_nonblocking(false).unwrap();
+    result.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
 }
 
 fn build_error(status: u16, name: &str) -> (u16, Value) {
