@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use tokio::sync::oneshot;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, sleep_until};
 
@@ -60,7 +61,9 @@ struct Driver<T> {
     share: LoadShare,
     recorder: RefCell<Recorder>,
     backlog: RefCell<VecDeque<Instant>>,
-    idle_exchanges: RefCell<Vec<Exchange>>,
+    /// Each starts a waiting task with an arrival. The last one is used first, because its state is in the CPU's cache.
+    idle_tasks: RefCell<Vec<oneshot::Sender<Instant>>>,
+    /// The tasks that are not idle.
     task_count: Cell<u32>,
 }
 
@@ -77,7 +80,7 @@ pub(crate) async fn drive_traffic<T: Traffic>(
         share,
         recorder: RefCell::new(recorder),
         backlog: RefCell::default(),
-        idle_exchanges: RefCell::default(),
+        idle_tasks: RefCell::default(),
         task_count: Cell::new(0),
     });
     sleep_until(schedule.start.into()).await;
@@ -92,6 +95,7 @@ pub(crate) async fn drive_traffic<T: Traffic>(
     while driver.task_count.get() > 0 {
         sleep(POLL_INTERVAL).await;
     }
+    driver.idle_tasks.take();
     ticker.abort();
     driver.recorder.borrow_mut().finish_run();
     Ok(())
@@ -173,7 +177,10 @@ impl<T: Traffic> Driver<T> {
         }
         while let Some(arrival) = backlog.pop_front_if(|_| self.task_count.get() < *task_limit) {
             self.task_count.set(self.task_count.get() + 1);
-            spawn_local(self.clone().serve_arrivals(arrival));
+            match self.idle_tasks.borrow_mut().pop() {
+                Some(sender) => _ = sender.send(arrival),
+                None => drop(spawn_local(self.clone().serve_arrivals(arrival))),
+            }
         }
     }
 
@@ -184,9 +191,9 @@ impl<T: Traffic> Driver<T> {
         }
     }
 
-    /// Serves `first_arrival`, then the backlog until it is empty.
+    /// Serves `first_arrival`, then the backlog until it is empty, and then waits for the next arrival.
     async fn serve_arrivals(self: Rc<Self>, first_arrival: Instant) {
-        let mut exchange = self.idle_exchanges.borrow_mut().pop().unwrap_or_default();
+        let mut exchange = Exchange::default();
         let mut next_arrival = Some(first_arrival);
         while let Some(arrival) = next_arrival {
             if !self.execute_request(&mut exchange, arrival).await && !self.traffic.is_exhausted() {
@@ -196,14 +203,19 @@ impl<T: Traffic> Driver<T> {
                 self.drop_expired_arrivals(Instant::now());
             }
             next_arrival = self.backlog.borrow_mut().pop_front();
+            if next_arrival.is_none() {
+                let (sender, receiver) = oneshot::channel();
+                self.idle_tasks.borrow_mut().push(sender);
+                self.task_count.set(self.task_count.get() - 1);
+                next_arrival = receiver.await.ok();
+            }
         }
-        self.idle_exchanges.borrow_mut().push(exchange);
-        self.task_count.set(self.task_count.get() - 1);
     }
 
     /// Returns whether a request was sent.
     async fn execute_request(&self, exchange: &mut Exchange, arrival: Instant) -> bool {
         let completion = self.traffic.execute_request(exchange, self.schedule.get_elapsed_fraction(arrival)).await;
+        exchange.release_response();
         completion.inspect(|completion| self.recorder.borrow_mut().record_completion(arrival, completion)).is_some()
     }
 }

@@ -3,6 +3,7 @@
 //! Invariant: a connection carries one request at a time, and returns to the pool only after a complete response.
 
 use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Instant;
@@ -10,6 +11,8 @@ use std::time::Instant;
 use anyhow::{Context as _, Result, ensure};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+
+use super::buffer::PooledBuffer;
 
 const INITIAL_READ_BYTES: usize = 16 << 10;
 /// Twice DynamoDB's largest response.
@@ -77,14 +80,17 @@ pub(super) struct ResponseHead {
     total_length: usize,
 }
 
-/// Sends `request` and reads the whole response into `response`.
+/// Sends `request` and reads the whole response into `response`. No buffer is held while the server works.
 pub(super) async fn exchange_messages(
     stream: &mut TcpStream,
-    request: &[u8],
-    response: &mut Vec<u8>,
+    request: PooledBuffer,
+    response: &mut PooledBuffer,
 ) -> Result<ResponseHead> {
-    stream.write_all(request).await?;
-    response.clear();
+    stream.write_all(&request).await?;
+    drop(request);
+    poll_fn(|context| stream.poll_read_ready(context)).await?;
+    *response = PooledBuffer::take_from_pool();
+    let response: &mut Vec<u8> = response;
     response.reserve(INITIAL_READ_BYTES);
     let head = loop {
         ensure!(stream.read_buf(response).await? > 0, "the connection closed before the response");

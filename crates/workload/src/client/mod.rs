@@ -3,6 +3,7 @@
 //! Invariant: all tries of a call carry the same body and `amz-sdk-invocation-id`, and a call is reported as not applied
 //! only if none of its tries can have applied.
 
+mod buffer;
 mod connection;
 mod error;
 mod signing;
@@ -15,6 +16,7 @@ use anyhow::{Context as _, Result, ensure};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use buffer::PooledBuffer;
 pub(crate) use connection::Endpoint;
 use connection::{ConnectionPool, exchange_messages};
 pub(crate) use error::CallError;
@@ -38,8 +40,7 @@ const TABLE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Default)]
 pub(crate) struct Exchange {
     body: String,
-    request: String,
-    response: Vec<u8>,
+    response: PooledBuffer,
     response_body_offset: usize,
 }
 
@@ -48,6 +49,11 @@ impl Exchange {
     pub fn start_body(&mut self) -> &mut String {
         self.body.clear();
         &mut self.body
+    }
+
+    /// Discards the response, so that another call can use its buffer.
+    pub fn release_response(&mut self) {
+        (self.response, self.response_body_offset) = Default::default();
     }
 
     pub fn from_json(body: &Value) -> Self {
@@ -146,18 +152,27 @@ impl Client {
         self.endpoint_index.set(endpoint_index);
         let mut attempt = 1;
         loop {
-            let Exchange { body, request, .. } = &mut *exchange;
-            request.clear();
-            request.push_str("POST / HTTP/1.1\r\n");
-            let host = &self.context.endpoints[endpoint_index].authority;
-            self.signer.borrow_mut().append_signed_headers(request, host, operation, body);
-            append!(
-                request,
-                "amz-sdk-invocation-id: {invocation_id}\r\namz-sdk-request: attempt={attempt}; max={max_attempts}\r\n\
-                 content-length: {}\r\n\r\n{body}",
-                body.len()
-            );
-            let Err(error) = self.send_request(endpoint_index, exchange).await else { return Ok(()) };
+            exchange.release_response();
+            let mut request = PooledBuffer::take_from_pool();
+            request.extend_from_slice(b"POST / HTTP/1.1\r\n");
+            let (host, body) = (&self.context.endpoints[endpoint_index].authority, &exchange.body);
+            self.signer.borrow_mut().append_signed_headers(&mut request, host, operation, body);
+            let [mut attempt_text, mut max_attempts_text, mut length_text] = [itoa::Buffer::new(); 3];
+            for part in [
+                "amz-sdk-invocation-id: ",
+                invocation_id.hyphenated().encode_lower(&mut uuid::Uuid::encode_buffer()),
+                "\r\namz-sdk-request: attempt=",
+                attempt_text.format(attempt),
+                "; max=",
+                max_attempts_text.format(max_attempts),
+                "\r\ncontent-length: ",
+                length_text.format(body.len()),
+                "\r\n\r\n",
+                body,
+            ] {
+                request.extend_from_slice(part.as_bytes());
+            }
+            let Err(error) = self.send_request(endpoint_index, request, exchange).await else { return Ok(()) };
             certainty = certainty.max(error.certainty);
             let has_time = setup_deadline.is_none_or(|deadline| Instant::now() < deadline);
             let will_retry = error.is_retryable() && attempt < max_attempts && has_time;
@@ -198,14 +213,19 @@ impl Client {
         indexes.clone().find(is_selectable).unwrap_or((previous_index + 1) % self.pools.len())
     }
 
-    async fn send_request(&self, endpoint_index: usize, exchange: &mut Exchange) -> Result<(), TryError> {
+    async fn send_request(
+        &self,
+        endpoint_index: usize,
+        request: PooledBuffer,
+        exchange: &mut Exchange,
+    ) -> Result<(), TryError> {
         let (endpoint, pool) = (&self.context.endpoints[endpoint_index], &self.pools[endpoint_index]);
         let timeout = self.context.arguments.request_timeout;
         let mut was_sent = false;
         let transfer = tokio::time::timeout(timeout, async {
             let mut stream = pool.take_stream(endpoint).await?;
             was_sent = true;
-            let head = exchange_messages(&mut stream, exchange.request.as_bytes(), &mut exchange.response).await?;
+            let head = exchange_messages(&mut stream, request, &mut exchange.response).await?;
             anyhow::Ok((stream, head))
         });
         pool.in_flight_count.update(|count| count + 1);

@@ -40,14 +40,16 @@ impl RequestSigner {
     }
 
     /// Signs the same four headers as boto3.
-    pub fn append_signed_headers(&mut self, request: &mut String, host: &str, operation: &str, body: &str) {
+    pub fn append_signed_headers(&mut self, request: &mut Vec<u8>, host: &str, operation: &str, body: &str) {
         self.target.clear();
         self.target.extend(["DynamoDB_20120810.", operation]);
         let headers = [("content-type", CONTENT_TYPE), ("host", host), ("x-amz-target", self.target.as_str())];
         let signature = self.signer.sign_request("POST", "/", &headers, body.as_bytes(), SystemTime::now());
         let signature_headers = [("x-amz-date", signature.timestamp), ("authorization", signature.authorization)];
         for (name, value) in headers.into_iter().chain(signature_headers) {
-            request.extend([name, ": ", value, "\r\n"]);
+            for part in [name, ": ", value, "\r\n"] {
+                request.extend_from_slice(part.as_bytes());
+            }
         }
     }
 }

@@ -30,7 +30,10 @@ impl ErrorCounts {
         self.error_response_count += u64::from(status.is_some());
         self.connection_error_count += u64::from(status.is_none());
         self.retry_count += u64::from(will_retry);
-        *self.by_type.entry(name.to_owned()).or_default() += 1;
+        match self.by_type.get_mut(name) {
+            Some(count) => *count += 1,
+            None => _ = self.by_type.insert(name.to_owned(), 1),
+        }
     }
 
     fn merge_from(&mut self, other: &Self) {
