@@ -97,6 +97,11 @@ def measure_fault(cluster: Cluster, rate: float, name: str) -> None:
     cluster.wait_until_replicated()
 
 
+def choose_rate(cluster: Cluster) -> float:
+    """Returns --rate, or else the share of the peak that the cluster has now."""
+    return float(cluster.options.rate or LOAD_FRACTION * cluster.measure_peak_rate())
+
+
 def run_measurement() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--preload-seconds", type=int, default=0, help="time of the same load before the first fault")
@@ -110,11 +115,11 @@ def run_measurement() -> None:
         for index in range(PROBE_TABLE_COUNT):
             create_table(RawClient(cluster.nodes[0].endpoint), f"probe-{index}")
         # The table spreads over the nodes during this run, which therefore understates the peak.
-        rate = LOAD_FRACTION * cluster.measure_peak_rate()
+        cluster.measure_peak_rate()
         if options.preload_seconds:
-            cluster.run_bench(f"purlane --rate={rate:.0f} --duration={options.preload_seconds}")
+            cluster.run_bench(f"purlane --rate={choose_rate(cluster):.0f} --duration={options.preload_seconds}")
         for name in options.faults * options.repeat_count:
-            rate = options.rate or LOAD_FRACTION * cluster.measure_peak_rate()
+            rate = choose_rate(cluster)
             print(f"load: {rate:.0f} requests/s")
             measure_fault(cluster, rate, name)
         print(f"peak RSS {cluster.read_peak_rss_mib()} of {options.memory_mib} MiB")
