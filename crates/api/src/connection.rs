@@ -191,13 +191,24 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
             }
             received_at = Instant::now();
         };
+        let has_resumed_recently = server.has_resumed_recently(started_at);
+        if let Some(refusal) = server.find_refusal(&request, received_at) {
+            let (request_bytes, is_keep_alive) =
+                (request.size_bytes, request.is_keep_alive && !server.is_shutting_down());
+            let write_response = async |response: &mut ResponseBuffer| {
+                write_message(&mut self.stream, &mut self.timer, server, response.finish_message(is_keep_alive, true))
+                    .await
+            };
+            server.send_refusal(refusal, write_response).await?;
+            return self.finish_request(request_bytes, None, is_keep_alive);
+        }
         if self.previous_received_at.is_none_or(|previous| received_at > previous + MAX_UNMEASURED_AGE) {
             received_at -= get_input_age();
         }
         self.previous_received_at = Some(received_at);
 
         server.wait_for_large_step(request.size_bytes).await;
-        if server.has_resumed_recently(started_at) {
+        if has_resumed_recently {
             // The socket's readiness may date from before the pause. Yielding lets the runtime poll it again.
             tokio::task::yield_now().await;
         }
@@ -211,12 +222,21 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
         output_reservation.grow_to(message.len(), usize::MAX);
         write_message(&mut self.stream, &mut self.timer, server, message).await?;
 
-        let request_bytes = request.size_bytes;
+        self.response.limit_capacity(UNCOUNTED_BUFFER_BYTES);
+        self.finish_request(request.size_bytes, pipelined_byte, is_keep_alive)
+    }
+
+    /// Removes the request that has been answered from the input.
+    fn finish_request(
+        &mut self,
+        request_bytes: usize,
+        pipelined_byte: Option<u8>,
+        is_keep_alive: bool,
+    ) -> Result<(), Termination> {
         let input = Arc::make_mut(&mut self.input);
         input.drain(..request_bytes);
         input.extend(pipelined_byte);
         input.shrink_to(UNCOUNTED_BUFFER_BYTES);
-        self.response.limit_capacity(UNCOUNTED_BUFFER_BYTES);
         if is_keep_alive { Ok(()) } else { Err(Termination::Close) }
     }
 

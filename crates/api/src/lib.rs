@@ -12,6 +12,7 @@ mod expiry;
 mod large_requests;
 mod message;
 mod operations;
+mod refusal;
 mod server;
 mod sigv4;
 mod table_cache;

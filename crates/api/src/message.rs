@@ -117,6 +117,11 @@ impl<'a> Request<'a> {
         Ok(Some(request))
     }
 
+    /// Returns whether this is a request of the DynamoDB protocol.
+    pub fn is_operation(&self) -> bool {
+        self.method == "POST" && self.path_and_query == "/"
+    }
+
     /// Returns the attempt number in `amz-sdk-request: attempt=2; max=4`, from 1. A legacy header has the form
     /// `RETRY_COUNT/DELAY`.
     pub fn get_try_number(&self) -> u32 {

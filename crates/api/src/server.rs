@@ -7,6 +7,7 @@ use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::large_requests::WRITE_CAPACITY_BYTES;
 use crate::message::{JSON_CONTENT_TYPE, Request, ResponseBuffer};
 use crate::operations::execute_operation;
+use crate::refusal::{OVERLOAD_MESSAGE, RefusalState};
 use crate::sigv4::compute_digest;
 use crate::table_cache::TableCache;
 use crate::{Backend, CredentialStore, Operation, OtherRequest};
@@ -32,6 +33,8 @@ pub struct ServerConfig {
     pub transfer_timeout: Duration,
     /// The time after which a connection without requests is closed.
     pub idle_timeout: Duration,
+    /// Whether refusals are delayed once they keep outnumbering admissions, which slows clients with a limited connection pool.
+    pub delays_refusals: bool,
     /// The number of items per second that [`Server::run_expiry`] reads.
     pub expiry_scan_rate: u32,
     /// The minimum time between the starts of two passes of [`Server::run_expiry`].
@@ -49,6 +52,7 @@ impl ServerConfig {
             max_buffered_bytes: 128 << 20,
             transfer_timeout: Duration::from_secs(20),
             idle_timeout: Duration::from_secs(300),
+            delays_refusals: true,
             expiry_scan_rate: 500,
             expiry_interval: Duration::from_secs(5),
             buffered_bytes: Arc::default(),
@@ -64,6 +68,7 @@ pub struct Server<B> {
     pub(crate) backend: B,
     pub(crate) config: ServerConfig,
     pub(crate) table_cache: RefCell<TableCache>,
+    pub(crate) refusals: RefusalState,
     verifier: Option<RefCell<Verifier>>,
     /// Starts at a random value, so that ids are unique across threads and processes.
     id_counter: Cell<u128>,
@@ -85,6 +90,7 @@ impl<B: Backend> Server<B> {
             verifier: config.credentials.clone().map(|store| RefCell::new(Verifier::new(store))),
             config,
             table_cache: RefCell::default(),
+            refusals: RefusalState::new(),
             id_counter: Cell::new(u128::from_le_bytes(seed)),
             latest_request_at: Cell::new(Instant::now()),
             resumed_at: Cell::new(Instant::now()),
@@ -105,6 +111,7 @@ impl<B: Backend> Server<B> {
     pub fn begin_shutdown(&self) {
         self.is_shutting_down.set(true);
         self.shutdown.notify_waiters();
+        self.refusals.release.notify_waiters();
     }
 
     pub(crate) fn is_shutting_down(&self) -> bool {
@@ -141,7 +148,7 @@ impl<B: Backend> Server<B> {
         {
             return self.write_error(&error, response);
         }
-        if request.method != "POST" || request.path_and_query != "/" {
+        if !request.is_operation() {
             return Box::pin(self.handle_other_request(request, response)).await;
         }
         let operation = match Operation::from_target(request.target) {
@@ -166,12 +173,12 @@ impl<B: Backend> Server<B> {
         self.backend.record_request(operation, error_name, received_at.elapsed());
     }
 
-    /// Decides whether a request is decoded. Load is shed before the signature is verified, which costs more.
+    /// Decides whether a request is decoded. The memory limit is checked before the signature, which costs more.
     async fn admit_request(&self, operation: Operation, request: &Request<'_>) -> ApiResult {
         // Operations on one item are refused later, so that unread large responses do not starve them.
         let limit_multiple = if operation.is_multi_item_read() { 1 } else { 2 };
-        if self.backend.is_overloaded(request.get_try_number() > 1) || self.is_buffer_limit_exceeded(limit_multiple) {
-            return Err(ApiError::new(ErrorKind::NotSubmitted, "the node is overloaded"));
+        if self.is_buffer_limit_exceeded(limit_multiple) {
+            return Err(ApiError::new(ErrorKind::NotSubmitted, OVERLOAD_MESSAGE));
         }
         self.verify_signature(request).await
     }

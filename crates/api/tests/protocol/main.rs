@@ -9,5 +9,6 @@ mod expiry;
 mod fuzz;
 mod items;
 mod pages;
+mod refusals;
 mod tables;
 mod transactions;

@@ -3,36 +3,42 @@
 //! If most answers are slow, the queue is in front of all requests, and not at one item or group. A short backlog is
 //! served, since a refusal would only return as a retry. When it lasts, the thread keeps just enough requests
 //! outstanding to occupy the node, and refuses the others before it verifies or decodes them. The choice ignores the
-//! operation, so writes keep their share (journal/142-overload.md).
+//! operation, so writes keep their share (journal/230-overload.md).
 
 use coppicedb_protocol::MonotonicTime;
 use std::time::Duration;
 
 /// The limit outside an overload.
 const MAX_LIMIT: usize = 16_384;
-/// With a higher minimum the backlog in the sockets drains too slowly, and many busy sockets cause cache misses.
+/// A lower limit would make batches too small.
 const MIN_LIMIT: usize = 64;
 /// Retries may exceed the limit by this many requests, so that a moderate overload delays calls and fails none.
 const RESERVED_COUNT: usize = 2_048;
-/// After this many refusals in a row, a first try gets the limit of retries. A refusal costs a fifth of a request, so a
-/// thread that refused without bound would have no time for anything else.
-const MAX_REFUSAL_RUN_LENGTH: u32 = 1;
+/// After this many refusals in a row, a first try gets the limit of retries. Requests that wait for one slow group would
+/// otherwise hold the whole limit, and block all others.
+const MAX_REFUSAL_RUN_LENGTH: u32 = 3;
 const WINDOW_DURATION: Duration = Duration::from_millis(100);
-/// Limiting starts once most answers of every window have taken longer than this for `OVERLOAD_DURATION`.
+/// A window is slow if most of its answers took longer than this.
 const OVERLOAD_LATENCY: Duration = Duration::from_millis(150);
-/// The requests that have waited for the successor of a silent leader take about a second to drain.
+/// Limiting starts after slow windows of this duration. The requests that have waited for the successor of a silent leader
+/// take about a second to drain.
 const OVERLOAD_DURATION: Duration = Duration::from_millis(1_500);
-/// The limit shrinks after a window in which most answers took longer than this, and grows after any other. While
-/// clients retry, `OVERLOAD_LATENCY` applies instead: their retries would keep the latency above this one for ever.
-const TARGET_LATENCY: Duration = Duration::from_millis(30);
-/// Limiting ends this long after the last refusal.
+/// The limit aims at a mean latency that exceeds the base latency by this much.
+const TARGET_QUEUE_DURATION: Duration = Duration::from_millis(40);
+/// The base latency rises by at most this much in a window, so the start of an overload hardly changes it.
+const BASE_LATENCY_STEP: Duration = Duration::from_micros(500);
+/// Limiting ends after this long without a refusal, and with the latency below its target.
 const RECOVERY_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Window {
     end: MonotonicTime,
-    /// The number of slow answers minus that of the others.
-    slow_excess: i64,
+    answer_count: u32,
+    slow_answer_count: u32,
+    latency_sum: Duration,
+    /// Each latency counts as at most twice the target, so that a few slow requests do not lower the limit for all.
+    clipped_latency_sum: Duration,
+    max_outstanding_count: usize,
     refusal_count: u64,
     retry_count: u64,
 }
@@ -42,9 +48,11 @@ pub struct RequestLimit {
     /// Present during an overload.
     limit: Option<usize>,
     window: Window,
-    refusal_run_length: u32,
+    /// The lowest recent mean latency outside an overload. A distant replica or a slow disk adds to it.
+    base_latency: Duration,
     /// In the previous window, most refusals were matched by retries.
     are_refusals_retried: bool,
+    refusal_run_length: u32,
     /// The end of the first window of the present run of slow windows, or of those without a refusal while limiting.
     changed_at: Option<MonotonicTime>,
 }
@@ -52,9 +60,12 @@ pub struct RequestLimit {
 impl RequestLimit {
     /// Returns whether a new request may join `outstanding_count` others.
     pub fn admit_request(&mut self, outstanding_count: usize, is_retry: bool) -> bool {
-        let may_use_reserve = is_retry || self.refusal_run_length >= MAX_REFUSAL_RUN_LENGTH;
+        // A refusal that returns as a retry only adds work.
+        let max_run_length = if self.are_refusals_retried { 1 } else { MAX_REFUSAL_RUN_LENGTH };
+        let may_use_reserve = is_retry || self.refusal_run_length >= max_run_length;
         let excess_count = if may_use_reserve { RESERVED_COUNT } else { 0 };
         let is_admitted = outstanding_count < self.limit.map_or(MAX_LIMIT, |limit| MAX_LIMIT.min(limit + excess_count));
+        self.window.max_outstanding_count = self.window.max_outstanding_count.max(outstanding_count);
         self.window.refusal_count += u64::from(!is_admitted);
         self.window.retry_count += u64::from(is_retry);
         self.refusal_run_length = if is_admitted { 0 } else { self.refusal_run_length.saturating_add(1) };
@@ -63,27 +74,46 @@ impl RequestLimit {
 
     /// Records the latency of an operation that was executed.
     pub fn record_latency(&mut self, now: MonotonicTime, latency: Duration) {
-        let slow_latency =
-            if self.limit.is_some() && !self.are_refusals_retried { TARGET_LATENCY } else { OVERLOAD_LATENCY };
-        self.window.slow_excess += if latency > slow_latency { 1 } else { -1 };
+        self.window.answer_count += 1;
+        self.window.slow_answer_count += u32::from(latency > OVERLOAD_LATENCY);
+        self.window.latency_sum += latency;
+        self.window.clipped_latency_sum += latency.min(2 * self.get_target_latency());
         if now >= self.window.end {
             self.finish_window(now);
         }
     }
 
+    /// While clients retry, their retries would keep the latency above a lower target for ever.
+    fn get_target_latency(&self) -> Duration {
+        let min_latency = if self.are_refusals_retried { OVERLOAD_LATENCY } else { Duration::ZERO };
+        min_latency.max(self.base_latency + TARGET_QUEUE_DURATION)
+    }
+
     fn finish_window(&mut self, now: MonotonicTime) {
-        let next_window = Window { end: now + WINDOW_DURATION, ..Window::default() };
-        let Window { end, slow_excess, refusal_count, retry_count } = std::mem::replace(&mut self.window, next_window);
-        self.are_refusals_retried = 2 * retry_count > refusal_count;
-        let previous_limit = self.limit;
+        let window = std::mem::replace(&mut self.window, Window { end: now + WINDOW_DURATION, ..Window::default() });
+        let mean_latency = window.latency_sum / window.answer_count;
         // A time without answers is a pause of the process or of the traffic, and continues no run of slow windows.
-        let is_overloaded = slow_excess > 0 && now < end + OVERLOAD_DURATION;
-        self.limit = match previous_limit {
-            None => self.has_lasted(now, is_overloaded, OVERLOAD_DURATION).then_some(MIN_LIMIT),
-            Some(_) if self.has_lasted(now, refusal_count == 0, RECOVERY_DURATION) => None,
-            Some(limit) if slow_excess > 0 => Some((limit - limit / 4).max(MIN_LIMIT)),
-            Some(limit) => Some((limit + limit / 4).min(MAX_LIMIT)),
+        let is_slow = 2 * window.slow_answer_count > window.answer_count && now < window.end + OVERLOAD_DURATION;
+        let target_latency = self.get_target_latency();
+        let latency_ratio = (window.clipped_latency_sum / window.answer_count).div_duration_f64(target_latency);
+        let has_recovered = window.refusal_count == 0 && latency_ratio < 1.0;
+        let previous_limit = self.limit;
+        let limit = match previous_limit {
+            None => {
+                self.base_latency = mean_latency.min(self.base_latency + BASE_LATENCY_STEP).min(OVERLOAD_LATENCY);
+                // As many as were answered in a window take about that long, so the node stays busy while its backlog drains.
+                self.has_lasted(now, is_slow, OVERLOAD_DURATION).then_some(window.answer_count as usize)
+            }
+            Some(_) if self.has_lasted(now, has_recovered, RECOVERY_DURATION) => None,
+            Some(limit) => {
+                // A limit that was not reached would take many windows to have an effect.
+                let limit = if latency_ratio > 1.0 { limit.min(window.max_outstanding_count) } else { limit };
+                // The factor falls from 1.25 for instant answers, through 1 at the target, to 0.75.
+                Some((limit as f64 * (1.25 - latency_ratio / 4.0)) as usize)
+            }
         };
+        self.limit = limit.map(|limit| limit.clamp(MIN_LIMIT, MAX_LIMIT));
+        self.are_refusals_retried = 2 * window.retry_count > window.refusal_count;
     }
 
     /// Returns whether `condition` has held in every window for `duration`, and if so starts to count anew.
@@ -137,14 +167,27 @@ mod tests {
         assert!(!thread.limit.admit_request(MIN_LIMIT, false));
         assert!(!thread.limit.admit_request(MIN_LIMIT + RESERVED_COUNT, true));
         assert!(thread.run_windows(12, &[50], MIN_LIMIT - 1));
+        assert!(!thread.limit.admit_request(5_000, false), "the latency is above its target");
+        assert!(thread.run_windows(12, &[5], MIN_LIMIT - 1));
         assert!(thread.limit.admit_request(5_000, false));
     }
 
     #[test]
-    fn test_every_second_request_is_admitted_above_the_limit() {
+    fn test_every_fourth_request_is_admitted_above_the_limit_and_every_second_if_clients_retry() {
         let mut thread = Thread::default();
         thread.run_windows(18, &[200], 5_000);
+        assert_eq!((0..80).filter(|_| thread.limit.admit_request(MIN_LIMIT, false)).count(), 20);
+        assert!((0..80).all(|_| thread.limit.admit_request(MIN_LIMIT, true)));
+        thread.run_windows(1, &[200], 5_000);
         assert_eq!((0..80).filter(|_| thread.limit.admit_request(MIN_LIMIT, false)).count(), 40);
+    }
+
+    #[test]
+    fn test_base_latency_does_not_keep_the_limit_low() {
+        let mut thread = Thread::default();
+        thread.run_windows(200, &[70], 500);
+        assert!(!thread.run_windows(18, &[400], 500));
+        assert!(thread.run_windows(50, &[70], 500));
     }
 
     #[test]
