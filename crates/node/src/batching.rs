@@ -15,6 +15,9 @@ use std::time::Duration;
 const HOLD_FACTOR: f64 = 2.0;
 /// Each sample moves the median by this factor.
 const MEDIAN_STEP: f64 = 1.01;
+/// While the median is reported, a lower sample counts once for each such interval since the previous sample. Otherwise the
+/// median would sustain itself, because the peers hold the frames that are its samples.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_MEDIAN_NS: f64 = 1e4;
 /// A peer's least transit time rises by one part in this many of the elapsed time, since the two clocks drift apart.
 const DRIFT_DIVISOR: f64 = 5_000.0;
@@ -37,12 +40,14 @@ pub(crate) struct TransitBaseline {
 pub(crate) struct Batching {
     config: BatchingConfig,
     median_delay_ns: f64,
+    sampled_at: MonotonicTime,
     next_batch_at: MonotonicTime,
 }
 
 impl Batching {
     pub fn new(config: BatchingConfig) -> Self {
-        Self { config, median_delay_ns: MIN_MEDIAN_NS, next_batch_at: MonotonicTime::default() }
+        let (sampled_at, next_batch_at) = Default::default();
+        Self { config, median_delay_ns: MIN_MEDIAN_NS, sampled_at, next_batch_at }
     }
 
     /// Records a direct frame, and returns the new baseline of its sender.
@@ -57,7 +62,10 @@ impl Batching {
         let elapsed_ns = (now - baseline.observed_at).as_nanos() as f64;
         let excess_ns = offset_ns.wrapping_sub(baseline.offset_ns) as f64 - elapsed_ns / DRIFT_DIVISOR;
         let delay_ns = excess_ns.max(0.0) * (1.0 - elapsed_ns / BASELINE_LIFETIME_NS).max(0.0);
-        let step = if delay_ns > self.median_delay_ns { MEDIAN_STEP } else { 1.0 / MEDIAN_STEP };
+        let interval_count = (now - std::mem::replace(&mut self.sampled_at, now)).div_duration_f64(SAMPLE_INTERVAL);
+        let weight = if self.get_queueing_delay() > self.config.max_hold { interval_count.max(1.0) } else { 1.0 };
+        let step =
+            if delay_ns > self.median_delay_ns { MEDIAN_STEP } else { 1.0 / (1.0 + (MEDIAN_STEP - 1.0) * weight) };
         self.median_delay_ns = (self.median_delay_ns * step).max(MIN_MEDIAN_NS);
         TransitBaseline { offset_ns: offset_ns.wrapping_sub(delay_ns as i64), observed_at: now }
     }
@@ -143,5 +151,17 @@ mod tests {
         assert_eq!(measure_hold(10_000_000, 3), Duration::ZERO);
         let hold = measure_hold(10_000_000, 100);
         assert!((7..=12).contains(&hold.as_millis()), "hold={hold:?}");
+    }
+
+    #[test]
+    fn test_report_of_saturation_ends_although_peers_hold_their_frames() {
+        let mut batching = Batching { median_delay_ns: 500e6, ..Batching::new(BatchingConfig::default()) };
+        let (mut now, mut baseline) = (MonotonicTime::default(), None);
+        assert!(batching.get_reported_delay(100).is_some());
+        while now - MonotonicTime::default() < Duration::from_secs(4) {
+            now = now + MAX_PEER_HOLD;
+            baseline = Some(batching.observe_frame(baseline, now, now));
+        }
+        assert_eq!(batching.get_reported_delay(100), None);
     }
 }

@@ -175,6 +175,16 @@ impl Links {
         Some(relay)
     }
 
+    /// Returns whether this node can be a relay to `node_id`. If a detour prevents that, the direct connection is probed,
+    /// because it may have healed while the node had no traffic for that peer.
+    pub fn check_direct_path(&mut self, node_id: NodeId) -> bool {
+        let Some(detoured_link) = self.links.get_mut(&node_id).filter(|link| link.detour.is_some()) else {
+            return true;
+        };
+        detoured_link.has_traffic = true;
+        false
+    }
+
     /// Records that a frame of `origin` is forwarded to `node_id`.
     pub fn observe_forward(&mut self, origin: NodeId, node_id: NodeId) {
         self.links.entry(node_id).or_default().origins.insert(origin);
@@ -392,6 +402,19 @@ mod tests {
         let relays: Vec<_> = (0..500).flat_map(|_| links.choose_relays(&map, Some(&grid), peer)).collect();
         let dial_count = relays.iter().filter(|&&relay| !grid.are_neighbours(relay, peer)).count();
         assert!(relays.len() == 1_000 && (1..50).contains(&dial_count), "dial_count={dial_count}");
+    }
+
+    #[test]
+    fn test_idle_detour_is_checked_when_it_prevents_relaying() {
+        let (mut links, map, peer) = (Links::new(NodeId(1), 0), ClusterMap::default(), NodeId(2));
+        let now = MonotonicTime::default() + Duration::from_secs(10);
+        links.adopt_detour(peer, NodeId(3), now);
+        links.events.clear();
+        links.handle_tick(&map, None, now + Duration::from_secs(10));
+        assert_eq!(links.events, []);
+        assert!(!links.check_direct_path(peer));
+        links.handle_tick(&map, None, now + Duration::from_secs(11));
+        assert_eq!(links.events, [LinkEvent::SendProbe { node_id: peer, relay: None }]);
     }
 
     #[test]

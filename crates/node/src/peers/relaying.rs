@@ -164,7 +164,7 @@ impl Peers {
     ) -> bool {
         let path = match purpose {
             RelayPurpose::Grid { .. } => Path::Current,
-            _ if self.links.get_detour(node_id).is_some() => return false,
+            _ if !self.links.check_direct_path(node_id) => return false,
             RelayPurpose::Detour => Path::Direct,
             RelayPurpose::Probe => {
                 self.send_link_message(map, node_id, None, message);
