@@ -110,7 +110,7 @@ pub struct SharedOptions {
     #[arg(long, env = "COPPICE_REJOIN_TIMEOUT", value_name = "SECONDS", help_heading = "Switches")]
     pub rejoin_timeout: Option<u64>,
     /// Always sleep between turns. A lightly loaded node with no more cores than --threads otherwise polls on one core,
-    /// which shortens a write by a quarter; use this where idle CPU time has a price; see journal/221-polling-between-turns.md
+    /// which shortens a write by a fifth. Use this where CPU time is billed; see journal/221-polling-between-turns.md
     #[arg(long, env = "COPPICE_NO_POLLING", help_heading = "Switches", value_parser = BoolishValueParser::new())]
     pub no_polling: bool,
     /// Refuse and retry a transaction that meets another, as DynamoDB's paper does. It holds no item while it waits, but

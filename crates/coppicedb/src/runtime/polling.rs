@@ -4,12 +4,13 @@
 //! with a reserved CPU therefore polls for a moment before it sleeps. The log thread joins it on that CPU meanwhile, so
 //! its three wake-ups for each sync find the CPU running too. See `journal/221-polling-between-turns.md`.
 //!
-//! Invariant: a node that is nearly idle or has much work never polls, so polling takes no CPU from requests.
+//! Invariant: polling uses only CPU time that nothing else needs. It ends within one measurement of the balancer when
+//! the node has much work, or when another program uses the reserved CPU.
 
 use super::shared::SharedState;
 use crate::affinity::{join_reserved_cpu, leave_reserved_cpu};
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 use std::{future::poll_fn, thread};
@@ -18,6 +19,11 @@ use std::{future::poll_fn, thread};
 const POLL_DURATION: Duration = Duration::from_micros(500);
 /// The utilization of all request threads together at which the core thread polls. Below it, most turns are heartbeats.
 const POLLED_UTILIZATION: Range<f64> = 0.05..0.5;
+/// A yield that takes longer has given a time slice to another program. A sleeping thread would have preempted that.
+const LONG_YIELD_DURATION: Duration = Duration::from_millis(1);
+/// With this many long yields between two measurements, polling is suspended for the given number of measurements.
+const MAX_LONG_YIELD_COUNT: u32 = 4;
+const SUSPENDED_MEASUREMENT_COUNT: u32 = 30;
 
 /// What the core thread, the log thread and the balancer share.
 #[derive(Default)]
@@ -26,6 +32,10 @@ pub struct PollingState {
     is_active: AtomicBool,
     /// The part of the core thread's busy time that it spent polling.
     total_nanoseconds: AtomicU64,
+    /// Since the last measurement.
+    long_yield_count: AtomicU32,
+    /// The number of measurements that are left of a suspension.
+    suspension_count: AtomicU32,
 }
 
 impl PollingState {
@@ -44,7 +54,14 @@ impl PollingState {
 
     /// Starts or ends polling. `utilization` is that of all request threads together, without polling.
     pub fn update_activity(&self, utilization: f64) {
-        self.is_active.store(self.is_allowed && POLLED_UTILIZATION.contains(&utilization), Ordering::Relaxed);
+        let suspension_count = if self.long_yield_count.swap(0, Ordering::Relaxed) >= MAX_LONG_YIELD_COUNT {
+            SUSPENDED_MEASUREMENT_COUNT
+        } else {
+            self.suspension_count.load(Ordering::Relaxed).saturating_sub(1)
+        };
+        self.suspension_count.store(suspension_count, Ordering::Relaxed);
+        let is_active = self.is_allowed && suspension_count == 0 && POLLED_UTILIZATION.contains(&utilization);
+        self.is_active.store(is_active, Ordering::Relaxed);
     }
 
     /// Moves the calling thread to the reserved CPU while polling is active, and back afterwards.
@@ -69,8 +86,12 @@ pub async fn wait_for_inputs(shared: &SharedState, mut poll_inputs: impl FnMut(&
             let polled_duration =
                 busy_duration - previous_busy_duration.replace(busy_duration).unwrap_or(busy_duration);
             shared.polling.total_nanoseconds.fetch_add(polled_duration.as_nanos() as u64, Ordering::Relaxed);
-            // The first call runs any other thread that waits for this CPU, and the second polls the sockets.
+            let yielded_at = Instant::now();
             thread::yield_now();
+            if yielded_at.elapsed() > LONG_YIELD_DURATION {
+                shared.polling.long_yield_count.fetch_add(1, Ordering::Relaxed);
+            }
+            // This polls the sockets.
             tokio::task::yield_now().await;
         }
     }
@@ -91,6 +112,18 @@ mod tests {
                 assert_eq!(state.is_active(), is_allowed && is_light, "utilization={utilization}");
             }
         }
+    }
+
+    #[test]
+    fn test_only_repeated_long_yields_suspend_polling() {
+        let state = PollingState::new(true);
+        let update_activity = |long_yield_count| {
+            state.long_yield_count.store(long_yield_count, Ordering::Relaxed);
+            state.update_activity(0.2);
+            state.is_active()
+        };
+        assert_eq!([1, MAX_LONG_YIELD_COUNT - 1, MAX_LONG_YIELD_COUNT].map(update_activity), [true, true, false]);
+        assert_eq!((1..100).find(|_| update_activity(0)), Some(SUSPENDED_MEASUREMENT_COUNT));
     }
 
     #[tokio::test]
