@@ -1,8 +1,8 @@
 //! The global allocator: mimalloc, behind stacks of recently freed blocks on the threads that serve requests.
 //!
-//! mimalloc reuses a page's blocks only when that page is exhausted, and returns a block that another thread frees to its
-//! owner. Most allocations therefore missed the CPU's caches. The block that this thread freed last is still in them. See
-//! `journal/220-allocator-cache.md`.
+//! mimalloc reuses a page's blocks only when that page is exhausted, and returns a block that another thread frees to
+//! its owner. Most allocations therefore missed the CPU's caches. The block that this thread freed last is still in
+//! them. See `journal/220-allocator-cache.md`.
 //!
 //! Invariant: every thread allocates and frees a cacheable layout with the layout of its size class, so any block of a
 //! class can serve any layout of that class. A block in a stack is allocated in mimalloc, and has no other owner.
@@ -39,7 +39,8 @@ impl SizeClass {
     }
 }
 
-/// The classes are mimalloc's own: multiples of 16 up to 128, and then four for each power of two. `size_bytes` is not 0.
+/// The classes are mimalloc's own: multiples of 16 up to 128, and then four for each power of two. `size_bytes` is not
+/// 0.
 #[inline(always)]
 const fn find_size_class(size_bytes: usize) -> SizeClass {
     let last_offset = size_bytes - 1;
@@ -88,7 +89,8 @@ pub fn enable_thread_cache() {
 
 pub struct Allocator;
 
-// SAFETY: each block comes from mimalloc with at least the size and alignment of its layout; see the module's invariant.
+// SAFETY: each block comes from mimalloc with at least the size and alignment of its layout; see the module's
+// invariant.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {

@@ -1,8 +1,8 @@
 //! Keeps the core thread's CPU awake between the turns of a light load.
 //!
-//! A write wakes threads about ten times in sequence, and waking an idle CPU takes longer than most turns. A core thread
-//! with a reserved CPU therefore polls for a moment before it sleeps. The log thread joins it on that CPU meanwhile, so
-//! its three wake-ups for each sync find the CPU running too. See `journal/221-polling-between-turns.md`.
+//! A write wakes threads about ten times in sequence, and waking an idle CPU takes longer than most turns. A core
+//! thread with a reserved CPU therefore polls for a moment before it sleeps. The log thread joins it on that CPU
+//! meanwhile, so its three wake-ups for each sync find the CPU running too. See `journal/221-polling-between-turns.md`.
 //!
 //! Invariant: polling uses only CPU time that nothing else needs. It ends within one measurement of the balancer when
 //! the node has much work, or when another program uses the reserved CPU.
