@@ -33,7 +33,7 @@ columns show where the time is, not a gain. The four stages are still at three t
 | --- | --- | --- |
 | **Keys of up to 54 bytes are inline**, and are compared by words (6e69e34) | CPU 0.85, 0.96, 0.96, 0.96 of the build before. The allocator's share fell from 10.2% to 8.0% | Yes |
 | Item locks in a hash table (fa10c04) | Locking and unlocking 2.9% of the samples, then 1.5%. The allocator's cache arrived between the two profiles | Yes |
-| Staged items bypass the leader's overlay | CPU 0.96, 0.93, 1.01, 1.02, which is noise. The overlay's functions lost about 1.1% of the samples | Yes |
+| Staged items bypass the leader's overlay (c929ea6) | CPU 0.96, 0.93, 1.01, 1.02, which is noise. The overlay's functions lost about 1.1% of the samples | Yes |
 | A move searches the write buffer once for its source (8215b6d) | Search and removal 1.9% of the samples, then 1.2-1.7% | Yes |
 | `RangeMap` compares keys in place of slices | 0.09 of applying's share, before and after. Entry 120 found the same | No, and never committed |
 

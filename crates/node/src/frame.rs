@@ -145,8 +145,8 @@ impl Message {
     }
 }
 
-/// Returns how long a commit or a reply may wait for other traffic, unless a request waits for it. In a cluster so large
-/// that gateways pace their calls, it would rarely meet another message, and would occupy its group's window.
+/// Returns how long a commit or a reply may wait for other traffic, unless a request waits for it. In a cluster so
+/// large that gateways pace their calls, it would rarely meet another message, and would occupy its group's window.
 pub(crate) fn get_background_delay(map: &ClusterMap) -> Duration {
     if is_paced(map) { Duration::ZERO } else { MAX_BACKGROUND_DELAY }
 }

@@ -115,24 +115,21 @@ pub(crate) struct Holder {
     is_awaited: bool,
 }
 
-impl Holder {
-    /// The holder's intent must have a staged item, and the slot `slot`.
-    fn read_staged_item(&self, store: &mut dyn GroupStore, slot: Slot) -> Bytes {
-        let value = self.staged_item.clone().map(Item::into_bytes).or_else(|| store.get(STAGED_ITEMS, &slot.to_key()));
-        value.expect("a put's item is logged with its intent")
-    }
-}
-
 /// The item of a put that has committed.
 pub(crate) struct StagedItem {
     slot: Slot,
-    value: Bytes,
+    /// As in [`Holder::staged_item`].
+    item: Option<Item>,
 }
 
 impl StagedItem {
     /// Makes it the value of `key`, without logging it again.
     pub(crate) fn move_to_key(self, store: &mut dyn GroupStore, key: &Key) {
-        store.move_staged_value((STAGED_ITEMS, self.slot.to_key()), ITEMS, key.clone(), self.value);
+        let (source_key, key) = (self.slot.to_key(), key.clone());
+        match self.item {
+            Some(item) => store.move_staged_value((STAGED_ITEMS, source_key), ITEMS, key, item.into_bytes()),
+            None => store.write(Effect::Move { source_column: STAGED_ITEMS, source_key, column: ITEMS, key }),
+        }
     }
 }
 
@@ -334,22 +331,20 @@ impl Intents {
         }
     }
 
-    /// Turns an intent into a marker and unlocks its item. Returns what the caller must apply, and its staged item.
+    /// Turns an intent into a marker and unlocks its item. Returns what the caller must apply, and the item of a put.
     pub(crate) fn commit_intent(
         &mut self,
         store: &mut dyn GroupStore,
         now: MonotonicTime,
         attempt: Stamp,
         key: &Key,
-    ) -> Option<(IntentState, Option<StagedItem>)> {
+    ) -> Option<(IntentState, StagedItem)> {
         let intent = self.table.find_intent(attempt, key).filter(|intent| !intent.is_marker())?;
         let (state, slot) = (std::mem::replace(&mut intent.record.state, IntentState::Committed), intent.slot);
         intent.checked_at = now;
         self.log.append_event(store, Event::Committed(slot));
-        let holder = self.unlock_item(attempt, key).expect("an intent that is no marker holds its item");
-        let staged_item =
-            state.has_staged_item().then(|| StagedItem { slot, value: holder.read_staged_item(store, slot) });
-        Some((state, staged_item))
+        let item = self.unlock_item(attempt, key).and_then(|holder| holder.staged_item);
+        Some((state, StagedItem { slot, item }))
     }
 
     fn unlock_item(&mut self, attempt: Stamp, key: &Key) -> Option<Holder> {
@@ -412,11 +407,12 @@ impl Intents {
     ) -> Vec<(IntentRecord, Option<Bytes>)> {
         let selected = self.iter().filter(|intent| range.contains(&intent.record.key)).map(|intent| {
             let IntentRecord { attempt, ref key, ref state, .. } = intent.record;
-            let staged_item = state.has_staged_item().then(|| {
-                let holder = self.locks[key].holders.iter().find(|holder| holder.attempt == attempt);
-                holder.expect("an intent that is no marker holds its item").read_staged_item(store, intent.slot)
-            });
-            ((attempt, key.clone()), staged_item)
+            let read_value = || {
+                let holder = self.locks.get(key)?.holders.iter().find(|holder| holder.attempt == attempt)?;
+                let value = holder.staged_item.clone().map(Item::into_bytes);
+                value.or_else(|| store.get(STAGED_ITEMS, &intent.slot.to_key()))
+            };
+            ((attempt, key.clone()), state.has_staged_item().then(read_value).flatten())
         });
         let selected: Vec<_> = selected.collect();
         let remove = |((attempt, key), item)| Some((self.remove_intent(store, attempt, &key)?.record, item));

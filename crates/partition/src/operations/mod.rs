@@ -169,13 +169,8 @@ impl PartitionLeader {
             Change::Delete => (Effect::Delete { column: ITEMS, key: key.clone() }, None),
             Change::Keep => return,
         };
-        self.write_item(
-            context,
-            key,
-            |store| store.write(effect),
-            Usage::from_item(current),
-            Usage::from_item(new_item),
-        );
+        let (old, new) = (Usage::from_item(current), Usage::from_item(new_item));
+        self.write_item(context, key, |store| store.write(effect), old, new);
     }
 
     /// The only writer of owned items: leaf sizes, surveys and migrations follow the changes from here.

@@ -43,7 +43,7 @@ impl PartitionLeader {
         let Some((state, staged_item)) = self.intents.commit_intent(context.store, context.now, attempt, key) else {
             return;
         };
-        let move_item = |store: &mut dyn GroupStore| staged_item.expect("a put has an item").move_to_key(store, key);
+        let move_item = |store: &mut dyn GroupStore| staged_item.move_to_key(store, key);
         match state {
             IntentState::StagedPut { old, new } => self.write_item(context, key, move_item, old, new),
             IntentState::OrderedPut { new } => {
