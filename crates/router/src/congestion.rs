@@ -16,6 +16,11 @@ const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// The limit changes at most this often.
 const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_CALL_LIMIT: usize = 1;
+/// A gateway that has had no request for this long has no limit.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Below this fraction of the tolerated latency, the limit grows by `UNCONGESTED_GROWTH_FACTOR` in each interval.
+const UNCONGESTED_DIVISOR: u32 = 4;
+const UNCONGESTED_GROWTH_FACTOR: usize = 4;
 
 pub(crate) struct ClusterCongestion {
     /// The limit shrinks while most replies take longer.
@@ -61,11 +66,7 @@ impl ClusterCongestion {
     /// the items of a batch, costs little and is left to its group's window.
     pub fn admit_request(&mut self, call_count: usize, group_ids: &[GroupId], now: MonotonicTime) -> bool {
         if now >= self.next_adjustment_at {
-            self.next_adjustment_at = now + ADJUSTMENT_INTERVAL;
-            self.call_limit = match std::mem::take(&mut self.slow_excess) {
-                1.. => (self.call_limit.min(call_count) * 2 / 3).max(MIN_CALL_LIMIT),
-                _ => self.call_limit.saturating_add(1 + self.call_limit / 4),
-            };
+            self.adjust_limit(call_count, now);
         }
         if call_count < self.call_limit {
             self.last_admission = group_ids.first().map(|&group_id| (now, group_id));
@@ -73,16 +74,56 @@ impl ClusterCongestion {
         }
         self.last_admission.is_some_and(|(time, group_id)| time == now && group_ids == [group_id])
     }
+
+    /// Lowers the limit only if both the latest interval and the median are slow, so one reply on a quiet gateway does not.
+    fn adjust_limit(&mut self, call_count: usize, now: MonotonicTime) {
+        let (slow_excess, round_trip) = (std::mem::take(&mut self.slow_excess), self.get_round_trip());
+        let is_stale = now - self.next_adjustment_at >= IDLE_TIMEOUT;
+        self.next_adjustment_at = now + ADJUSTMENT_INTERVAL;
+        self.call_limit = if is_stale {
+            usize::MAX
+        } else if round_trip <= self.max_latency / UNCONGESTED_DIVISOR {
+            self.call_limit.saturating_mul(UNCONGESTED_GROWTH_FACTOR)
+        } else if slow_excess > 0 && round_trip > self.max_latency {
+            (self.call_limit.min(call_count) * 2 / 3).max(MIN_CALL_LIMIT)
+        } else {
+            self.call_limit.saturating_add(1 + self.call_limit / 4)
+        };
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn create_congestion(slow_reply_count: usize) -> ClusterCongestion {
+        let mut congestion = ClusterCongestion::new(Duration::from_millis(200));
+        (0..slow_reply_count).for_each(|_| congestion.observe_reply(Duration::from_secs(1)));
+        congestion
+    }
+
+    #[test]
+    fn test_few_or_old_slow_replies_do_not_limit_a_burst() {
+        let now = MonotonicTime(1);
+        assert!(create_congestion(3).admit_request(1_000, &[], now));
+        let mut congestion = create_congestion(SAMPLE_COUNT);
+        assert!(!congestion.admit_request(1, &[], now));
+        congestion.observe_reply(Duration::from_secs(1));
+        assert!(congestion.admit_request(1_000, &[], now + ADJUSTMENT_INTERVAL + IDLE_TIMEOUT));
+    }
+
+    #[test]
+    fn test_limit_ends_soon_after_replies_become_fast() {
+        let (mut congestion, now) = (create_congestion(SAMPLE_COUNT), MonotonicTime(1));
+        assert!(!congestion.admit_request(1, &[], now));
+        (0..SAMPLE_COUNT).for_each(|_| congestion.observe_reply(Duration::from_millis(5)));
+        let first_step = (1..20).find(|&step| congestion.admit_request(1_000, &[], now + step * ADJUSTMENT_INTERVAL));
+        assert_eq!(first_step, Some(5));
+    }
+
     #[test]
     fn test_only_requests_that_share_a_frame_exceed_the_limit() {
-        let (mut congestion, now) = (ClusterCongestion::new(Duration::ZERO), MonotonicTime(1));
-        congestion.observe_reply(Duration::from_secs(1));
+        let (mut congestion, now) = (create_congestion(SAMPLE_COUNT), MonotonicTime(1));
         assert!(congestion.admit_request(0, &[GroupId(1)], now));
         assert!(congestion.admit_request(1, &[GroupId(1)], now));
         assert!(!congestion.admit_request(2, &[GroupId(2)], now));
@@ -92,8 +133,7 @@ mod tests {
 
     #[test]
     fn test_limit_grows_without_replies() {
-        let (mut congestion, now) = (ClusterCongestion::new(Duration::ZERO), MonotonicTime(1));
-        congestion.observe_reply(Duration::from_secs(1));
+        let (mut congestion, now) = (create_congestion(SAMPLE_COUNT), MonotonicTime(1));
         assert!(!congestion.admit_request(30, &[], now));
         assert!(!congestion.admit_request(30, &[], now + ADJUSTMENT_INTERVAL));
         assert!(congestion.admit_request(30, &[], now + 2 * ADJUSTMENT_INTERVAL));
