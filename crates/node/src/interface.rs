@@ -136,6 +136,8 @@ pub struct PeerCounters {
     pub grid_frame_count: u64,
     /// Frames that reported this node as saturated, so that their receiver sends it fewer.
     pub saturation_report_count: u64,
+    /// Probes and their replies that got no frame of their own, because one of the two nodes is saturated.
+    pub shared_probe_count: u64,
 }
 
 /// Counters since the node was opened, and current sizes.

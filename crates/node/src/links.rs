@@ -34,8 +34,10 @@ const GRID_AVOIDANCE: Duration = Duration::from_secs(10);
 const ROUND_TRIP_FACTOR: u32 = 4;
 const ROUND_TRIP_DECAY: f64 = 0.995;
 
-/// A saturated peer reports its queueing delay in each of its own frames.
-const HOLD_LIFETIME: Duration = Duration::from_secs(2);
+/// A saturated peer reports its queueing delay in each of its own frames, but can take seconds for one turn.
+const HOLD_LIFETIME: Duration = Duration::from_secs(10);
+/// A hold ends this long after a frame without such a report.
+const SHORT_HOLD_LIFETIME: Duration = Duration::from_millis(250);
 
 /// What the node must do for a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,6 +113,13 @@ impl Links {
     /// Returns how long a frame for `node_id` waits for more messages, because that node is saturated.
     pub fn get_hold(&self, node_id: NodeId, now: MonotonicTime) -> Duration {
         self.holds.get(&node_id).filter(|(_, end)| now < *end).map_or(Duration::ZERO, |(hold, _)| *hold)
+    }
+
+    /// Precedes the messages of each direct frame, of which the last may renew the hold.
+    pub fn shorten_hold(&mut self, node_id: NodeId, now: MonotonicTime) {
+        if let Some((_, end)) = self.holds.get_mut(&node_id) {
+            *end = (*end).min(now + SHORT_HOLD_LIFETIME);
+        }
     }
 
     pub fn set_hold(&mut self, node_id: NodeId, hold: Duration, now: MonotonicTime) {

@@ -1,5 +1,4 @@
-//! Runs the scale scenario on clusters that are just large enough to be paced. Each run fails as soon as a transaction
-//! has been in doubt for 30 s.
+//! Runs the scale scenario on small clusters. Each run fails as soon as a transaction has been in doubt for 30 s.
 
 use clap::Parser;
 use coppicedb_sim::{ScaleOptions, run_scale};
@@ -15,14 +14,33 @@ fn test_large_cluster_keeps_every_item_through_all_phases() {
     assert!(report.counters["migration finished"] >= 36, "counters={:?}", report.counters);
 }
 
-/// Six cores are offered 1,500 requests/s for 45 simulated seconds, and can serve about 570.
-#[test]
-fn test_sustained_overload_resolves_transactions_and_keeps_goodput() {
-    let arguments = "scale --nodes 60 --nodes-per-core 10 --leaves-per-node 10 --write-rate 2 --frame-cost-us 350 \
-        --slow-machine-percent 0 --slow-connection-percent 0 --start-seconds 3 --load-seconds 10 --overload-factor 6 \
-        --overload-seconds 35 --skip inspection,controller-down,partial-partition,machine-loss,zone-loss,cold-start";
+/// Runs an overload with destroyed machines, and returns the requests served in each second after their loss.
+fn run_overload(cluster_arguments: &str) -> u64 {
+    let arguments = format!(
+        "scale {cluster_arguments} --slow-connection-percent 0 --start-seconds 3 --overload-seconds 35 \
+        --skip inspection,controller-down,partial-partition,machine-loss,zone-loss,cold-start"
+    );
     let report = run_scale(ScaleOptions::parse_from(arguments.split(' ')), |line| println!("{line}"));
     assert_eq!(report.failure, None);
-    let served_rate = report.counters["served in the overload"] / 35;
+    report.counters["served in the overload"] / 35
+}
+
+/// Six cores are offered 1,500 requests/s, about twice what they can serve.
+#[test]
+fn test_sustained_overload_resolves_transactions_and_keeps_goodput() {
+    let served_rate = run_overload(
+        "--nodes 60 --nodes-per-core 10 --leaves-per-node 10 --write-rate 2 --frame-cost-us 350 \
+        --slow-machine-percent 0 --load-seconds 10 --overload-factor 6",
+    );
     assert!((400..1_000).contains(&served_rate), "served_rate={served_rate}");
+}
+
+/// The cluster is offered 4,800 requests/s, and its slow machines can handle 280 frames/s.
+#[test]
+fn test_saturated_nodes_of_an_unpaced_cluster_resolve_transactions() {
+    let served_rate = run_overload(
+        "--nodes 24 --leaves-per-node 20 --write-rate 8 --frame-cost-us 1200 --slow-machine-percent 15 \
+        --load-seconds 15 --overload-factor 12 --seed 2",
+    );
+    assert!((2_400..4_500).contains(&served_rate), "served_rate={served_rate}");
 }

@@ -178,6 +178,7 @@ impl Peers {
         let previous_incarnation = peer.reading.replace(reading).map(|previous| previous.incarnation);
         peer.baseline.take_if(|_| previous_incarnation != Some(header.incarnation));
         if purpose.is_none() {
+            self.links.shorten_hold(header.sender, now);
             peer.baseline = Some(self.batching.observe_frame(peer.baseline, header.sent_at, now));
         }
         previous_incarnation.is_some_and(|incarnation| incarnation != header.incarnation)
@@ -238,7 +239,8 @@ impl Peers {
         self.closed_frames.push((node_id.unwrap_or_default(), address, frame));
     }
 
-    /// Queues `message` in a frame of its own, which goes through `relay` or else directly, whatever the current path.
+    /// Queues `message` for the path through `relay` or else the direct one, whatever the current path. It gets a frame
+    /// of its own, unless either node is saturated: probes would then take most of its time.
     pub fn send_link_message(
         &mut self,
         map: &ClusterMap,
@@ -246,7 +248,13 @@ impl Peers {
         relay: Option<NodeId>,
         message: LinkMessage,
     ) {
-        if let Some(peer) = find_peer(&mut self.peers, map, node_id) {
+        let is_saturated = !self.links.get_hold(node_id, self.now).is_zero()
+            || self.batching.get_reported_delay(map.nodes.len()).is_some();
+        let has_direct_path = self.links.is_connected(node_id) && self.links.get_detour(node_id).is_none();
+        if is_saturated && has_direct_path && relay.is_none() {
+            self.counters.shared_probe_count += 1;
+            self.append_message(map, node_id, Path::Direct, Duration::ZERO, |_| Message::<()>::Link(message));
+        } else if let Some(peer) = find_peer(&mut self.peers, map, node_id) {
             let frame = Frame::from_message(&Message::Link(message), Path::Fixed(relay), None);
             self.counters.sent_message_count += 1;
             self.closed_frames.push((node_id, peer.address.clone(), frame));

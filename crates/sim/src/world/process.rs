@@ -184,6 +184,7 @@ impl Process {
             ("detour started", metrics.peers.detour_count),
             ("frame forwarded", metrics.peers.forwarded_frame_count),
             ("frames held", metrics.peers.holding_turn_count),
+            ("probe shared a frame", metrics.peers.shared_probe_count),
             ("saturation reported", metrics.peers.saturation_report_count),
             ("frame sent through the grid", metrics.peers.grid_frame_count),
             ("prefetch", metrics.storage.prefetch_count),
