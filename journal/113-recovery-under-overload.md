@@ -38,6 +38,8 @@ The last three are kept. The probes' gain by itself is not shown; afterwards the
 
 ## What remains
 
+Entries 250 and 251 continue from here.
+
 - The real overload was not repeated, so it is not known that this was its cause.
 - Nothing slows new transactions while old ones are in doubt. During a sustained overload they stay in doubt for as long as their groups
   cannot answer, and simulated goodput can fall to almost nothing. The simulator has no API threads, which shed first on real nodes.
