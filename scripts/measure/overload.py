@@ -1,14 +1,15 @@
 """Offers `purlane` at multiples of its peak rate, and reports the goodput, the recovery time and the peak RSS.
 
-Peak: the most answers per second that the same cluster gives in a closed loop just before, over several client counts.
-Offered: Poisson arrivals at the multiple of the peak for 20 s, between two steps at half the peak. Arrivals do not depend on
-the nodes. One that finds all --concurrency connections busy for 20 ms is dropped and counts as failed.
-Goodput: the checked answers and the committed item writes per second of those 20 s, relative to the peak's. The
-request class with the least goodput shows whether the mix was kept.
-Reached the nodes: the share of the offered calls that was sent. The nodes answered or refused all of these.
-Latency: that of the answered calls from their arrival, as the median over the seconds.
-Recovery: the whole seconds after the overload until no further call fails, and a second's median is within twice the worst
-of the step before the overload.
+- Peak: the most answers per second that the same cluster gives in a closed loop just before, of three client counts.
+- Offered: Poisson arrivals at the multiple of the peak for 20 s, between two steps at half the peak. They do not depend
+  on the nodes. An arrival that finds all --concurrency connections busy for 20 ms is dropped and counts as failed.
+- Goodput: the checked answers and the committed item writes per second of those 20 s, relative to the peak's. The
+  request class with the least goodput shows whether the mix was kept.
+- Reached the nodes: the share of the offered calls that was sent. Nodes that delay their refusals occupy the
+  generator's connections, which lowers it; --prompt-refusals measures them without delays.
+- Latency: that of the answered calls from their arrival, as the median over the seconds.
+- Recovery: the whole seconds after the overload until no further call fails, and a second's median is within twice
+  the worst of the step before the overload.
 """
 
 import statistics

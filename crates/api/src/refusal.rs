@@ -1,8 +1,8 @@
 //! Refuses requests while the backend is overloaded, before anything but their head is parsed.
 //!
-//! Invariant: a prompt refusal allocates nothing, and costs one read and one write. That is still a quarter of a request, so
-//! at four times its capacity a thread would do nothing else. Once refusals keep outnumbering admissions, they are therefore
-//! delayed: a client sends nothing on a connection that waits for a response (journal/230-overload.md).
+//! Invariant: a prompt refusal allocates nothing, and costs one read and one write. That is still a quarter of a
+//! request, so at four times its capacity a thread would do nothing else. Refusals that keep outnumbering admissions
+//! are therefore delayed: a client sends nothing on a connection that waits for a response (journal/230-overload.md).
 
 use crate::connection::UNCOUNTED_BUFFER_BYTES;
 use crate::error::{ApiError, ErrorKind};
@@ -32,7 +32,7 @@ pub(crate) struct RefusalState {
     errors: [ApiError; 2],
     /// It stays in the CPU's cache, unlike the buffers of thousands of connections.
     response: Cell<ResponseBuffer>,
-    /// The weight of the refusals minus that of the admissions since `excess_started_at`, when that difference was last zero.
+    /// The weight of the refusals minus that of the admissions since `excess_started_at`, when it was last zero.
     excess_weight: Cell<u64>,
     excess_started_at: Cell<Instant>,
     latest_refusal_at: Cell<Instant>,

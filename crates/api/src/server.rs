@@ -33,7 +33,7 @@ pub struct ServerConfig {
     pub transfer_timeout: Duration,
     /// The time after which a connection without requests is closed.
     pub idle_timeout: Duration,
-    /// Whether refusals are delayed once they keep outnumbering admissions, which slows clients with a limited connection pool.
+    /// Whether refusals are delayed once they keep outnumbering admissions, which slows the clients.
     pub delays_refusals: bool,
     /// The number of items per second that [`Server::run_expiry`] reads.
     pub expiry_scan_rate: u32,

@@ -14,14 +14,18 @@ const MAX_LIMIT: usize = 16_384;
 const MIN_LIMIT: usize = 64;
 /// Retries may exceed the limit by this many requests, so that a moderate overload delays calls and fails none.
 const RESERVED_COUNT: usize = 2_048;
-/// After this many refusals in a row, a first try gets the limit of retries. Requests that wait for one slow group would
-/// otherwise hold the whole limit, and block all others.
+/// After this many refusals in a row, a first try gets the limit of retries. Requests that wait for one slow group
+/// would otherwise hold the whole limit, and block all others.
 const MAX_REFUSAL_RUN_LENGTH: u32 = 3;
 const WINDOW_DURATION: Duration = Duration::from_millis(100);
 /// A window is slow if most of its answers took longer than this.
 const OVERLOAD_LATENCY: Duration = Duration::from_millis(150);
-/// Limiting starts after slow windows of this duration. The requests that have waited for the successor of a silent leader
-/// take about a second to drain.
+/// It is also slow with more outstanding requests than this, and a latency of this multiple of the target. Otherwise a
+/// thread that others have relieved would keep a queue just below `OVERLOAD_LATENCY`.
+const LONG_QUEUE_COUNT: usize = 1_024;
+const LONG_QUEUE_LATENCY_RATIO: f64 = 1.5;
+/// Limiting starts after slow windows of this duration. The requests that have waited for the successor of a silent
+/// leader take about a second to drain.
 const OVERLOAD_DURATION: Duration = Duration::from_millis(1_500);
 /// The limit aims at a mean latency that exceeds the base latency by this much.
 const TARGET_QUEUE_DURATION: Duration = Duration::from_millis(40);
@@ -92,16 +96,18 @@ impl RequestLimit {
     fn finish_window(&mut self, now: MonotonicTime) {
         let window = std::mem::replace(&mut self.window, Window { end: now + WINDOW_DURATION, ..Window::default() });
         let mean_latency = window.latency_sum / window.answer_count;
-        // A time without answers is a pause of the process or of the traffic, and continues no run of slow windows.
-        let is_slow = 2 * window.slow_answer_count > window.answer_count && now < window.end + OVERLOAD_DURATION;
         let target_latency = self.get_target_latency();
         let latency_ratio = (window.clipped_latency_sum / window.answer_count).div_duration_f64(target_latency);
+        let is_queue_long = window.max_outstanding_count > LONG_QUEUE_COUNT && latency_ratio > LONG_QUEUE_LATENCY_RATIO;
+        // A time without answers is a pause of the process or of the traffic, and continues no run of slow windows.
+        let is_slow = (2 * window.slow_answer_count > window.answer_count || is_queue_long)
+            && now < window.end + OVERLOAD_DURATION;
         let has_recovered = window.refusal_count == 0 && latency_ratio < 1.0;
         let previous_limit = self.limit;
         let limit = match previous_limit {
             None => {
                 self.base_latency = mean_latency.min(self.base_latency + BASE_LATENCY_STEP).min(OVERLOAD_LATENCY);
-                // As many as were answered in a window take about that long, so the node stays busy while its backlog drains.
+                // As many as were answered in a window keep the node busy while its backlog drains.
                 self.has_lasted(now, is_slow, OVERLOAD_DURATION).then_some(window.answer_count as usize)
             }
             Some(_) if self.has_lasted(now, has_recovered, RECOVERY_DURATION) => None,
@@ -180,6 +186,12 @@ mod tests {
         assert!((0..80).all(|_| thread.limit.admit_request(MIN_LIMIT, true)));
         thread.run_windows(1, &[200], 5_000);
         assert_eq!((0..80).filter(|_| thread.limit.admit_request(MIN_LIMIT, false)).count(), 40);
+    }
+
+    #[test]
+    fn test_moderate_latency_is_limited_only_with_a_long_queue() {
+        assert!(Thread::default().run_windows(50, &[100], LONG_QUEUE_COUNT));
+        assert!(!Thread::default().run_windows(18, &[100], 5_000));
     }
 
     #[test]
