@@ -3,7 +3,7 @@
 //! Two limits apply. A group may hold no more bytes than remain free, so one unavailable group takes at most half of
 //! the capacity, and its requests wait for a new leader instead of failing. A group that does answer, but only slowly,
 //! has a standing queue: more requests would add latency and no throughput, so they are refused. The limit for such a
-//! group halves with each slow round trip, down to one call, because a thousand gateways may share that queue.
+//! group halves with each slow round trip, down to one call where a thousand gateways may share that queue.
 //!
 //! A group that has had no leader for longer than an election takes keeps only a few calls, which notice its return.
 //! Others would hold their clients' connections until the deadline, and those clients would get to no other key
@@ -27,6 +27,8 @@ const CONGESTION_INTERVAL: Duration = Duration::from_millis(500);
 /// In a cluster without pacing, congestion starts only when a new call would wait for this many times the congestion
 /// latency. A failover causes shorter queues, which drain by themselves (journal/141-shedding-after-a-failover.md).
 const TOLERATED_LATENCY_FACTOR: u32 = 4;
+/// In a cluster without pacing, so few calls of each gateway are no standing queue. They can all be waiting for one item.
+const MIN_UNPACED_CALL_LIMIT: u32 = 16;
 /// In a cluster without pacing, retries of writes may exceed a congested group's limit by this many calls. SDKs back off
 /// only briefly after such a retry is shed, so one congestion would use up all tries of a call.
 const RETRY_RESERVE_CALL_COUNT: u32 = 1_024;
@@ -273,7 +275,8 @@ impl Admission {
         }
         if sent_at >= slow_since || (!is_congested && now - slow_since >= DETECTION_INTERVAL) {
             let previous_limit = if is_congested { congestion.max_call_count } else { u32::MAX };
-            congestion.max_call_count = (previous_limit.min(group.call_count) / 2).max(1);
+            let min_limit = if is_paced(context.map) { 1 } else { MIN_UNPACED_CALL_LIMIT };
+            congestion.max_call_count = (previous_limit.min(group.call_count) / 2).max(min_limit);
             (congestion.slow_since, congestion.first_reply_count) = (Some(now), group.reply_count);
             congestion.congested_until = now + CONGESTION_INTERVAL + 2 * latency.min(self.try_timeout);
             self.limited_until = self.limited_until.max(congestion.congested_until);

@@ -222,19 +222,32 @@ fn test_bounded_queue_of_a_small_cluster_is_not_shed() {
     assert_eq!(fixture.router.get_counters().shed_request_count, 0);
 }
 
-#[test]
-fn test_congested_group_admits_a_bounded_number_of_retries() {
+/// Returns a gateway that started `call_count` writes to one group, and has had two slow replies.
+fn create_congested_gateway(call_count: usize) -> Fixture {
     let mut fixture = Fixture::new();
-    (0..10).for_each(|_| fixture.submit_write(1, 1));
+    (0..call_count).for_each(|_| fixture.submit_write(1, 1));
     for delay_ms in [900, 150] {
         fixture.advance_time(delay_ms);
         fixture.answer_request(1, WRITTEN);
         assert!(matches!(fixture.take_response(), Some(Ok(_))));
     }
+    fixture
+}
+
+#[test]
+fn test_few_slow_calls_of_a_small_cluster_are_no_queue() {
+    let mut fixture = create_congested_gateway(10);
+    fixture.submit_write(1, 1);
+    assert_eq!(fixture.router.get_counters().shed_request_count, 0);
+}
+
+#[test]
+fn test_congested_group_admits_a_bounded_number_of_retries() {
+    let mut fixture = create_congested_gateway(40);
     fixture.submit_write(1, 1);
     assert!(matches!(fixture.take_response(), Some(Err(ClientError::Refused(_)))));
     (0..2_000).for_each(|_| fixture.submit_write(1, 2));
-    assert!((1_024..1_034).contains(&fixture.router.get_call_count()), "count={}", fixture.router.get_call_count());
+    assert!((1_039..1_049).contains(&fixture.router.get_call_count()), "count={}", fixture.router.get_call_count());
 }
 
 #[test]
@@ -271,7 +284,7 @@ fn test_gossip_reaches_every_node_in_pages() {
 #[test]
 fn test_wait_for_an_item_is_no_congestion() {
     let mut fixture = Fixture::new();
-    (0..10).for_each(|_| fixture.submit_write(1, 1));
+    (0..40).for_each(|_| fixture.submit_write(1, 1));
     for (delay_ms, wait_ms) in [(900, 900), (150, 1_050)] {
         fixture.advance_time(delay_ms);
         let sent = fixture.take_request(1);
