@@ -353,13 +353,6 @@ impl RetentionLog {
         records
     }
 
-    /// Returns whether [`Self::import_records`] should run now. If not, the bundles that it will read are being prefetched.
-    pub(crate) fn prepare_import(&self, store: &mut dyn GroupStore, records: &[Record], step_bytes: usize) -> bool {
-        let first_sequence = records.iter().filter_map(|(header, _)| self.find_sequence(header.id)).min();
-        first_sequence
-            .is_none_or(|sequence| store.prepare_scan_step(self.column, &self.get_range_from(sequence), step_bytes))
-    }
-
     /// Skips the records that the log still has from an earlier stay of their range. Otherwise their number would grow
     /// exponentially while a range moves back and forth.
     pub(crate) fn import_records(&mut self, store: &mut dyn GroupStore, elapsed_ms: u64, records: Vec<Record>) {

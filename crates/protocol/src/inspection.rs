@@ -75,8 +75,6 @@ pub struct PartitionCounters {
     pub aborted_migration_count: u64,
     /// Seals that waited for another round trip, because the handoff would have been large.
     pub deferred_seal_count: u64,
-    /// Chunks that the source had to send again, because the records that they duplicate were being prefetched.
-    pub deferred_import_count: u64,
     /// Moves of load that were not urgent, and copied slowly.
     pub slowed_move_count: u64,
     /// Requests that waited in an item's queue.

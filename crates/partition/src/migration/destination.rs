@@ -74,12 +74,6 @@ impl PartitionLeader {
         if context.is_storage_saturated {
             return Reply::Busy;
         }
-        let imports = [(&self.retry_records, &chunk.retry_records), (&self.ledger_records, &chunk.ledger_records)];
-        let step_bytes = self.config.chunk_size_bytes;
-        if imports.map(|(log, records)| log.prepare_import(context.store, records, step_bytes)).contains(&false) {
-            context.counters.deferred_import_count += 1;
-            return Reply::Busy;
-        }
         incoming.record.next_sequence += 1;
         incoming.save(context.store);
         self.apply_chunk(context, chunk);

@@ -155,7 +155,6 @@ impl Process {
             ("migration finished", partition.migration_count),
             ("migration aborted", partition.aborted_migration_count),
             ("move of an idle leaf deferred", partition.deferred_move_count),
-            ("import of records deferred", partition.deferred_import_count),
             ("seal deferred", partition.deferred_seal_count),
             ("move slowed", partition.slowed_move_count),
             ("request queued", partition.queued_request_count),

@@ -100,6 +100,8 @@ struct Window {
     start: Key,
     /// The last key at which a step can start. `None` while the job runs.
     last_key: Option<Key>,
+    /// A step has run in it.
+    is_used: bool,
 }
 
 #[derive(Default)]
@@ -161,12 +163,16 @@ impl Storage {
         if let Some(window) = windows.iter_mut().find(is_covering) {
             // The part behind the scan can have left memory by the time that another scan reads it.
             window.start = range.start.clone();
-            return window.last_key.is_some();
+            window.is_used = window.last_key.is_some();
+            return window.is_used;
         }
-        if windows.len() >= MAX_WINDOW_COUNT && windows.pop_front_if(|window| window.last_key.is_some()).is_none() {
+        // With more scans than windows, each would evict another's unused window, and none would run.
+        if windows.len() >= MAX_WINDOW_COUNT
+            && !windows.pop_front_if(|window| window.last_key.is_some()).is_some_and(|window| window.is_used)
+        {
             return true;
         }
-        windows.push_back(Window { space, start: range.start.clone(), last_key: None });
+        windows.push_back(Window { space, start: range.start.clone(), last_key: None, is_used: false });
         self.add_prefetch_job(space, Target::Window(range.clone(), step_bytes), None);
         false
     }

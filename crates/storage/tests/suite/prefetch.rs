@@ -60,6 +60,20 @@ fn test_long_scan_waits_once_for_each_window() {
 }
 
 #[test]
+fn test_scans_that_outnumber_the_windows_all_run() {
+    let mut opened = open_cold_storage();
+    let mut waiting_spaces: Vec<_> = (1..=100).map(SpaceId).collect();
+    for _ in 0..10 {
+        waiting_spaces.retain(|&space| {
+            let can_run = opened.storage.prepare_scan_step(space, &KeyRange::ALL, 100);
+            run_prefetch_jobs(&mut opened.storage);
+            !can_run
+        });
+    }
+    assert_eq!(waiting_spaces, []);
+}
+
+#[test]
 fn test_prefetched_range_and_absent_key_are_not_read_again() {
     let mut opened = open_cold_storage();
     opened.storage.put(SpaceId(1), &[7; 14], b"checkpointed");
