@@ -1,6 +1,6 @@
 //! Streams the leader's store to a node that needs a new replica, or whose replica is behind the retained log.
 //!
-//! Invariant: the log after a snapshot's latest chunk is retained until the receiver is a member with a progress of its own.
+//! Invariant: the log after a snapshot's last chunk is retained until the receiver is a member with a progress of its own.
 //! If the memory limit removes those entries anyway, the transfer starts again.
 
 use std::collections::VecDeque;
@@ -178,6 +178,9 @@ impl Leadership {
                 && let Some(chunk) = stream.read_chunk(core, context)
             {
                 send_chunk(core, context, sender.target, chunk);
+            }
+            if !stream.is_exhausted {
+                stream.copy.collect_changes(core);
             }
         }
     }

@@ -1,11 +1,11 @@
 //! Reads a group's store in chunks while it changes.
 //!
-//! Each chunk first covers the log entries that were applied since the previous one, with their range deletions and
-//! the current values of the copied keys that they wrote. The log is therefore needed for one chunk at a time, however
-//! long the whole copy takes.
+//! The range deletions of applied entries, and the copied keys that they wrote, are collected in each turn. Each chunk
+//! first sends those, with the keys' current values. The copy therefore needs no old log entries, however long it takes
+//! or its receiver pauses.
 //!
-//! Invariant: after a chunk that covers every applied entry, the copy equals the store below the cursor and is empty
-//! from there on.
+//! Invariant: after a chunk that sends the changes of every applied entry, the copy equals the store below the cursor
+//! and is empty from there on.
 
 use std::collections::BTreeSet;
 
@@ -18,10 +18,15 @@ use crate::log::Payload;
 use crate::replica::Core;
 use crate::spaces::StoreEntry;
 
+/// Further changes stay in the log, whose memory is limited.
+const MAX_UNSENT_CHANGE_COUNT: usize = 65_536;
+
 pub(super) struct StoreCopy {
     cursor: SnapshotCursor,
-    /// The chunks so far cover the entries up to this one.
+    /// The changes of the entries up to this one are sent or collected.
     pub index: LogIndex,
+    unsent_deletions: Vec<Effect>,
+    unsent_keys: BTreeSet<(Column, Key)>,
 }
 
 /// The receiver applies `changes`, and then adds `entries`, whose keys it lacks.
@@ -34,7 +39,8 @@ pub(super) struct CopyChunk {
 
 impl StoreCopy {
     pub fn new(core: &Core) -> Self {
-        Self { cursor: SnapshotCursor::default(), index: core.raft.raft_log.applied }
+        let (cursor, unsent_deletions, unsent_keys) = Default::default();
+        Self { cursor, index: core.raft.raft_log.applied, unsent_deletions, unsent_keys }
     }
 
     /// Returns false while the next chunk is being prefetched.
@@ -55,8 +61,9 @@ impl StoreCopy {
         if self.index < core.get_log().get_base_index() {
             return None;
         }
+        self.collect_changes(core);
         let changes = self.read_changes(core, storage, max_bytes);
-        if !may_advance || self.index < core.raft.raft_log.applied {
+        if !may_advance || self.index < core.raft.raft_log.applied || !self.unsent_keys.is_empty() {
             return (!changes.is_empty()).then_some(CopyChunk { changes, entries: Vec::new(), is_last: false });
         }
         let snapshot = storage.create_snapshot(core.store_id.get_spaces());
@@ -66,25 +73,18 @@ impl StoreCopy {
         Some(CopyChunk { changes, entries, is_last })
     }
 
-    /// A value can be newer than the covered entries. The entry that wrote it is then covered by a later chunk.
-    fn read_changes(&mut self, core: &Core, storage: &mut Storage, max_bytes: usize) -> Vec<Effect> {
-        let (mut deleted_ranges, mut changes) = (Vec::new(), Vec::new());
-        let mut changed_keys: BTreeSet<(Column, Key)> = BTreeSet::new();
-        let mut size_bytes = 0;
-        while self.index < core.raft.raft_log.applied && size_bytes < max_bytes {
+    /// Notes what the entries that were applied since the last call have changed. Must not be called after the last chunk.
+    pub fn collect_changes(&mut self, core: &Core) {
+        while (core.get_log().get_base_index()..core.raft.raft_log.applied).contains(&self.index)
+            && self.unsent_keys.len() + self.unsent_deletions.len() < MAX_UNSENT_CHANGE_COUNT
+        {
             self.index += 1;
             let Some(Payload::Effects(effects)) = Payload::from_entry(core.get_log().get_entry(self.index)) else {
                 continue;
             };
             let mut add_key = |column, key: &[u8]| {
-                let space = core.store_id.get_space(column);
-                if self.cursor.has_passed(space, key) && changed_keys.insert((column, Key::copy_from_slice(key))) {
-                    let (value, key) = (storage.get_uncached(space, key), Key::copy_from_slice(key));
-                    size_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
-                    changes.push(match value {
-                        Some(value) => Effect::Put { column, key, value },
-                        None => Effect::Delete { column, key },
-                    });
+                if self.cursor.has_passed(core.store_id.get_space(column), key) {
+                    self.unsent_keys.insert((column, Key::copy_from_slice(key)));
                 }
             };
             for effect in effects {
@@ -92,7 +92,9 @@ impl StoreCopy {
                     Effect::Put { column, key, .. }
                     | Effect::Insert { column, key, .. }
                     | Effect::Delete { column, key } => add_key(column, key),
-                    Effect::DeleteRange { column, range } => deleted_ranges.push(Effect::DeleteRange { column, range }),
+                    Effect::DeleteRange { column, range } => {
+                        self.unsent_deletions.push(Effect::DeleteRange { column, range });
+                    }
                     Effect::Move { source_column, source_key, column, key } => {
                         add_key(source_column, source_key);
                         add_key(column, key);
@@ -100,7 +102,21 @@ impl StoreCopy {
                 }
             }
         }
-        deleted_ranges.extend(changes);
-        deleted_ranges
+    }
+
+    /// A value can be newer than the collected entries. The entry that wrote it then adds its key again.
+    fn read_changes(&mut self, core: &Core, storage: &mut Storage, max_bytes: usize) -> Vec<Effect> {
+        let (mut changes, mut size_bytes) = (std::mem::take(&mut self.unsent_deletions), 0);
+        while size_bytes < max_bytes
+            && let Some((column, key)) = self.unsent_keys.pop_first()
+        {
+            let value = storage.get_uncached(core.store_id.get_space(column), &key);
+            size_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
+            changes.push(match value {
+                Some(value) => Effect::Put { column, key, value },
+                None => Effect::Delete { column, key },
+            });
+        }
+        changes
     }
 }
