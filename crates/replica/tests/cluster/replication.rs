@@ -170,8 +170,8 @@ fn test_lagging_follower_needs_snapshot_only_beyond_log_memory() {
     }
 }
 
-#[test]
-fn test_snapshot_finishes_although_the_writes_meanwhile_exceed_the_log_memory() {
+/// Returns a cluster with a small log, whose group is about to be copied slowly to machine 3.
+fn start_slow_snapshot() -> Cluster {
     let config = ReplicaConfig {
         log_memory_bytes: 16 << 10,
         snapshot_chunk_bytes: 128,
@@ -181,6 +181,29 @@ fn test_snapshot_finishes_although_the_writes_meanwhile_exceed_the_log_memory() 
     let mut cluster = Cluster::with_group(4, config);
     write_many(&mut cluster, 100);
     cluster.set_placement(GROUP, vec![0, 1, 3]);
+    cluster
+}
+
+#[test]
+fn test_snapshot_finishes_although_its_receiver_pauses_while_the_log_is_trimmed() {
+    let mut cluster = start_slow_snapshot();
+    for round in 0.. {
+        assert!(round < 100, "the snapshot never finishes");
+        cluster.run_for(SECOND);
+        if cluster.get_host(3).has_replica(GROUP) {
+            assert!(round > 1, "the snapshot was not paused");
+            break;
+        }
+        cluster.isolate_machine(3);
+        write_many(&mut cluster, 200);
+        cluster.network.cut_links.clear();
+    }
+    cluster.verify_groups();
+}
+
+#[test]
+fn test_snapshot_finishes_although_the_writes_meanwhile_exceed_the_log_memory() {
+    let mut cluster = start_slow_snapshot();
     let mut write_count = 0;
     while !cluster.get_host(3).has_replica(GROUP) {
         assert!(write_count < 10_000, "the snapshot never finishes");
