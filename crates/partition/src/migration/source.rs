@@ -57,6 +57,8 @@ struct CopyProgress {
     written_bytes: usize,
     /// The growth of the range since the last chunk was read.
     grown_bytes: i64,
+    /// The group's write index at the previous step.
+    write_index: LogIndex,
     /// The pacer allows the next step at this time.
     resume_at: MonotonicTime,
 }
@@ -211,8 +213,15 @@ impl PartitionLeader {
         copy: &mut CopyProgress,
     ) -> ChunkState {
         let configured_bytes = self.config.chunk_size_bytes;
-        let usual_bytes = ((context.map.settings.migration_rate / CHUNKS_PER_SECOND) as usize)
-            .clamp(configured_bytes.div_ceil(MIN_CHUNK_DIVISOR), configured_bytes);
+        let write_index = context.store.get_write_index();
+        let is_group_idle = std::mem::replace(&mut copy.write_index, write_index) == write_index;
+        // Records are exempt from the rate limit, so their steps are small only for the sake of the group's writes.
+        let usual_bytes = if is_group_idle && copy.item_cursor >= range.end {
+            configured_bytes
+        } else {
+            ((context.map.settings.migration_rate / CHUNKS_PER_SECOND) as usize)
+                .clamp(configured_bytes.div_ceil(MIN_CHUNK_DIVISOR), configured_bytes)
+        };
         let is_complete = self.fill_chunk(context, range, copy, usual_bytes);
         let size_bytes = get_encoded_bytes(&copy.chunk);
         if !is_complete {
