@@ -58,4 +58,5 @@ each, and the old binary did not collapse at this size.
 - One slow reply on a quiet gateway set its limit to one, which then took 14 s to reach a thousand. A review found that. The limit now needs a slow
   median too, grows fourfold while replies are fast, and ends with the traffic.
 - The scenario's final reads tried three times without a pause, and a gateway that they overloaded refused all three (entry 113 has the same failure).
-  They now wait 2 s between tries.
+  A pause of 2 s between the tries was added, which loosened the test. It is removed again: at 8af3fa2 the three scale tests pass without it.
+  The larger runs above had the pause.

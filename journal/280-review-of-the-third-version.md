@@ -45,7 +45,7 @@ The search for repeated runs of six lines, at 858e7d5, found one test's set-up a
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| Scale scenario, final reads | 2 s between the three tries of a read | **Looser, and still so.** A missing item fails as before, but the cluster may now refuse reads for 4 s. It was not tried without the delay after 8ce4580. |
+| Scale scenario, final reads | 2 s between the three tries of a read | **Looser.** A missing item failed as before, but the cluster could refuse reads for 4 s. The delay was removed after this review. |
 | Scale scenario, otherwise | No intent may be 30 s old; an overload phase | Stricter |
 | `test_old_disk_does_not_vote_twice_in_a_term` | Neither candidate may win the term | As strict: it failed when the rejoin's vote for itself was removed. |
 | Two congestion tests of the router | 40 calls, not 10 | As strict, by calculation: the limit becomes 19, which 38 calls exceed, and the asserted range has the same width. |

@@ -96,6 +96,16 @@ fn found_one_node_cluster(seed: u64, address_count: usize) -> (Cluster, Table) {
     (cluster, table)
 }
 
+/// Returns a backup of the only node, after which two nodes have joined and every item has a newer version.
+fn back_up_and_grow(cluster: &mut Cluster, table: &Table) -> coppicedb_storage::memory::DiskImage {
+    let backup = cluster.disks[0].create_image();
+    (0..2).for_each(|_| cluster.add_node());
+    cluster.advance_time(Duration::from_secs(10));
+    cluster.wait_for_replication();
+    table.put_items(cluster, 1, 0..8, 1);
+    backup
+}
+
 fn reboot_node(cluster: &mut Cluster, index: usize) {
     cluster.crash_node(index);
     cluster.disks[index].lose_power();
@@ -106,11 +116,7 @@ fn reboot_node(cluster: &mut Cluster, index: usize) {
 fn test_backup_of_one_node_cluster_that_later_grew_serves_no_old_value() {
     for seed in 40..50 {
         let (mut cluster, table) = found_one_node_cluster(seed, 2);
-        let backup = cluster.disks[0].create_image();
-        (0..2).for_each(|_| cluster.add_node());
-        cluster.advance_time(Duration::from_secs(10));
-        cluster.wait_for_replication();
-        table.put_items(&mut cluster, 1, 0..8, 1);
+        let backup = back_up_and_grow(&mut cluster, &table);
 
         cluster.crash_node(0);
         cluster.advance_time(Duration::from_secs(20 * (seed % 5)));
@@ -249,11 +255,7 @@ fn test_first_try_that_follows_its_retry_does_not_apply_to_a_table_that_was_crea
 #[test]
 fn test_backup_of_one_node_cluster_serves_no_old_value_without_its_join_addresses() {
     let (mut cluster, table) = found_one_node_cluster(52, 2);
-    let backup = cluster.disks[0].create_image();
-    (0..2).for_each(|_| cluster.add_node());
-    cluster.advance_time(Duration::from_secs(10));
-    cluster.wait_for_replication();
-    table.put_items(&mut cluster, 1, 0..8, 1);
+    let backup = back_up_and_grow(&mut cluster, &table);
 
     cluster.crash_node(0);
     cluster.disks[0].restore_image(&backup);

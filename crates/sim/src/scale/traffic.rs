@@ -30,8 +30,6 @@ const TRANSACTION_ITEM_COUNT: u64 = 4;
 const WRITES_PER_REQUEST: f64 = 0.48;
 const BURST_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_VERIFICATION_TRY_COUNT: usize = 3;
-/// The verification itself overloads a slow cluster, whose refusals are immediate.
-const VERIFICATION_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 pub(super) struct Traffic {
     simulation: Simulation,
@@ -156,7 +154,6 @@ impl Traffic {
             if let Some(Ok(ClientResponse::Items(items))) = self.send_request(machine, request).await {
                 return items[0].as_ref().map(drop).with_context(|| format!("the acknowledged key={key:?} is missing"));
             }
-            self.simulation.sleep_for(VERIFICATION_RETRY_DELAY).await;
         }
         anyhow::bail!("no progress: key={key:?} was not read in try_count={MAX_VERIFICATION_TRY_COUNT}")
     }
