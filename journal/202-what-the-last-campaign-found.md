@@ -18,3 +18,8 @@ No limit, workload or seed of the simulator changed. Seeds 0..10000 are clean at
   Only printing each migration's range showed a finite series and no loop.
 
 A leaf can still migrate twice on its way to a merge, because it follows a neighbour that then moves too.
+
+## Planted bugs
+
+At 8af3fa2, 62 of 63 were caught. `item-wait-counts-as-congestion` survived 3,000 seeds, probably because the simulator's bursts stay below the new
+limit of 16 calls. So the simulator no longer covers that rule. `item-wait-not-discounted` removes the same rule and was caught by its test, so the first entry is deleted.
