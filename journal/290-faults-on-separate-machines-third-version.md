@@ -3,7 +3,8 @@
 **Result.** With the optimized build of 8af3fa2, P1 to P11 held and the six criteria of entry [182](182-faults-on-separate-machines-again.md) were met, in one run of 760 s.
 
 **The run is less independent than that of entry 182.** Its plan, criteria, client and checker are that entry's, written without reading the implementation.
-But an author of the code ran them, and added the two changes below. The list of promises in entry 180 was not made again for this version.
+But an author of the code ran them, and added the two changes below. A model that had read no code then judged the clients' records again, with the same
+verdicts, and listed the changed promises. It had no server logs, so what is said here about those rests on that author.
 
 ## Changes to the plan
 
@@ -39,5 +40,28 @@ The checker judged 177,958 calls, of which 2,475 started a migration.
 Both probes of the partial partitions passed, and time to live behaved as required. No server logged an error. After each late fault, replication was full at the
 first check, 6-8 s after the server's start.
 
-The overload was mild: 8,892 and 9,418 requests/s were answered, with a p99 of 1.1-12 s, and 15,933 calls failed. Both tables verified. The oldest intent in 486
-readings was 0.98 s. That says nothing about the 1,000 nodes of entry 251.
+The overload was mild: 8,892 and 9,418 requests/s were answered, with a p99 of 1.1-12 s, and 15,933 calls failed. Both tables verified. Until the kill, nearly all of the load was served. The oldest
+intent in that phase was 0.98 s. That says nothing about the 1,000 nodes of entry 251.
+
+**The slowest read-back of an in-doubt transaction took 26.5 s, against P6's 30 s;** the median was 39 ms. It followed that kill. Since no intent was old,
+refused or delayed reads are the likely cause, which was not confirmed. Each `purlane` also failed or dropped about 730 requests while the destroyed
+server was away, and the status once showed four groups as unavailable just before. Entry 182's first client had no failure in that part.
+
+## Changes to the promises since 02cdc8d
+
+The list comes from the README, the changelog, `docs/guarantees.md`, `docs/cli.md`, `docs/operations.md` and the restart and overload sections of
+the other manuals, without reading the implementation. [180](180-promise-audit-of-the-second-version.md) has the rest.
+
+| Promise | Change |
+| --- | --- |
+| P1-P5 | Stronger. They now hold when a data directory returns with a valid restart marker after its copy ran elsewhere. Two restores are excluded: memory that is rolled back with the disk, and a backup of a one-node cluster that never had `--join`. |
+| P5 | Reworded. `ResourceNotFoundException` says nothing about an earlier or later table of that name. An overloaded node can delay a refusal by up to 4 s. |
+| P6 | Its known violation is now 146 s on 1,000 overloaded nodes, and the fix has not run at that size. `coppice_oldest_intent_milliseconds` is new. |
+| P8 | Stronger. Attempts need not arrive in order across the deletion and creation of a table. |
+| Full disk | Stronger. A node starts, and serves reads, on a full disk. |
+| Two replicas down | Weaker. A write to any key can fail if another table had its table's name in the last 310 s. |
+| Slow disk | New. A leader whose syncs keep taking over 200 ms hands off its groups before it refuses writes. |
+| `--direct-io` | New. Table files bypass the page cache, and `--memory` is all that a node uses. |
+| Relays | New. A node that once needed a relay to a peer can be a relay to it after the link heals. |
+| Restores and upgrades | New. A one-node cluster remembers its `--join` addresses. Older directories are upgraded to version 3. |
+| Overload above 32 nodes | New. The cluster does not collapse. |
