@@ -23,3 +23,12 @@ A leaf can still migrate twice on its way to a merge, because it follows a neigh
 
 At 8af3fa2, 62 of 63 were caught. `item-wait-counts-as-congestion` survived 3,000 seeds, probably because the simulator's bursts stay below the new
 limit of 16 calls. So the simulator no longer covers that rule. `item-wait-not-discounted` removes the same rule and was caught by its test, so the first entry is deleted.
+
+## A process test that failed on two cores
+
+`make test` at 8af3fa2 passed on 32 cores. Confined to two, with its builds done beforehand, `cargo test` took about 7 minutes, and
+**`test_rolling_restart_causes_no_client_error` failed**: five tries of its eight clients got a `ThrottlingException` for too many requests in flight. That is
+retryable, but the test allows none, and it ended before it compared the balances. The later steps of `make test` did not run. The test was not rerun there, and the cause is not fixed.
+
+The guess: a gateway's limit for a slow group also counts the commits that no client waits for, which entry 211 made more numerous, so eight clients can
+reach the 16 calls of seed 2823's fix. If so, that fix only raised the threshold, and the limit should count clients' calls alone.
