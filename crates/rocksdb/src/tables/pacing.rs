@@ -22,7 +22,7 @@ const LAG_FACTOR: f64 = 16.0;
 const MAX_LAG: f64 = 2.0;
 /// Compaction keeps an even rate up to this backlog, by which it has usually finished.
 const EVEN_BACKLOG: f64 = 1.5;
-/// From this compaction backlog on, a byte of the log needs `MIN_COMPACTION_RATIO` bytes of compaction.
+/// From this compaction backlog on, a byte of a checkpoint needs `MIN_COMPACTION_RATIO` bytes of compaction.
 const THROTTLE_BACKLOG: f64 = 2.0;
 const MIN_COMPACTION_RATIO: f64 = 2.0;
 /// That ratio grows by this factor for each further unit of backlog, so it settles at the write amplification.
@@ -35,10 +35,11 @@ const SUSTAINED_SECONDS: f64 = 5.0;
 
 struct State {
     reported_at: Instant,
-    log_bytes: u64,
+    load: WriteLoad,
     /// Written by compactions since `reported_at`.
     compacted_bytes: u64,
-    /// The bytes that the log may grow by before client writes are shed.
+    /// The bytes that checkpoints may grow by before client writes are shed. The log is no measure of compaction's work: at
+    /// a moderate rate it is more than half padding and short-lived entries.
     credit_bytes: f64,
     recent_rate: f64,
     sustained_rate: f64,
@@ -71,7 +72,7 @@ impl Pacing {
         let now = Instant::now();
         Self(Mutex::new(State {
             reported_at: now,
-            log_bytes: 0,
+            load: WriteLoad::default(),
             compacted_bytes: 0,
             credit_bytes: 0.0,
             recent_rate: 0.0,
@@ -86,9 +87,10 @@ impl Pacing {
     pub fn update_rates(&self, now: Instant, load: WriteLoad, compaction_backlog: f64) {
         let state = &mut *self.0.lock();
         let seconds = (now - state.reported_at).as_secs_f64().max(0.001);
-        let logged_bytes = (load.log_bytes - state.log_bytes) as f64;
+        let logged_bytes = (load.log_bytes - state.load.log_bytes) as f64;
+        let added_bytes = load.checkpoint_bytes as f64 - state.load.checkpoint_bytes as f64;
         let ratio = MIN_COMPACTION_RATIO * RATIO_GROWTH_FACTOR.powf(compaction_backlog - THROTTLE_BACKLOG);
-        let credit_bytes = state.credit_bytes + mem::take(&mut state.compacted_bytes) as f64 / ratio - logged_bytes;
+        let credit_bytes = state.credit_bytes + mem::take(&mut state.compacted_bytes) as f64 / ratio - added_bytes;
         state.credit_bytes = if compaction_backlog < THROTTLE_BACKLOG {
             MAX_CREDIT_BYTES
         } else {
@@ -100,7 +102,7 @@ impl Pacing {
         {
             *average += (rate - *average) * (1.0 - (-seconds / period).exp());
         }
-        (state.reported_at, state.log_bytes) = (now, load.log_bytes);
+        (state.reported_at, state.load) = (now, load);
         state.backlogs = [load.checkpoint_backlog, compaction_backlog];
     }
 
@@ -161,7 +163,11 @@ mod tests {
         let mut measure_rates = |log_mib_per_second: u64, checkpoint_backlog, compaction_backlog| {
             for _ in 0..20 {
                 (now, log_bytes) = (now + Duration::from_secs(1), log_bytes + (log_mib_per_second << 20));
-                pacing.update_rates(now, WriteLoad { log_bytes, checkpoint_backlog }, compaction_backlog);
+                pacing.update_rates(
+                    now,
+                    WriteLoad { log_bytes, checkpoint_bytes: 0, checkpoint_backlog },
+                    compaction_backlog,
+                );
             }
             [FileKind::Checkpoint, FileKind::Compaction].map(|kind| (pacing.0.lock().compute_rate(kind) / MIB).round())
         };
@@ -177,18 +183,25 @@ mod tests {
         for (compaction_backlog, compacted_mib, expected_mib) in
             [(1.9, 0, 1_000), (2.0, 0, 33), (2.0, 1, 533), (3.0, 1, 95)]
         {
-            let (pacing, now, mut log_mib) = (Pacing::new(), Instant::now(), 0);
+            let (pacing, now, mut admitted_mib) = (Pacing::new(), Instant::now(), 0);
             pacing.update_rates(now, WriteLoad::default(), 0.0);
             for _ in 0..1_000 {
-                log_mib += u64::from(!pacing.is_backlogged());
+                admitted_mib += u64::from(!pacing.is_backlogged());
                 pacing.0.lock().compacted_bytes = compacted_mib << 20;
                 pacing.update_rates(
                     now,
-                    WriteLoad { log_bytes: log_mib << 20, checkpoint_backlog: 0.0 },
+                    WriteLoad {
+                        log_bytes: admitted_mib << 21,
+                        checkpoint_bytes: admitted_mib << 20,
+                        checkpoint_backlog: 0.0,
+                    },
                     compaction_backlog,
                 );
             }
-            assert!(log_mib.abs_diff(expected_mib) <= 1, "compaction_backlog={compaction_backlog}, log_mib={log_mib}");
+            assert!(
+                admitted_mib.abs_diff(expected_mib) <= 1,
+                "compaction_backlog={compaction_backlog}, admitted_mib={admitted_mib}"
+            );
         }
     }
 }
