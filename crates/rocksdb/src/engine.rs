@@ -27,7 +27,7 @@ use crate::options::{
 };
 use crate::range_compactor::RangeCompactor;
 use crate::read_monitor::ReadMonitor;
-use crate::tables::{PARTIAL_FILE_NAME, TableFiles, create_env};
+use crate::tables::{MAX_READ_COUNT, PARTIAL_FILE_NAME, TableFiles, create_env, run_lookups};
 
 /// The prefix of the reserved space, which sorts after every other key.
 const METADATA_KEY: [u8; 8] = u64::MAX.to_be_bytes();
@@ -141,13 +141,29 @@ impl RocksEngine {
     }
 
     fn read_value(&self, key: &[u8], options: &ReadOptions) -> Result<Option<Bytes>, StorageError> {
-        let result = self.read_monitor.time_read(|| self.database.get_pinned_opt(key, options));
-        Ok(result.map_err(|error| self.classify_error(error))?.map(|value| Bytes::copy_from_slice(&value)))
+        self.read_monitor.time_read(|| self.copy_value(key, options)).map_err(|error| self.classify_error(error))
+    }
+
+    fn copy_value(&self, key: &[u8], options: &ReadOptions) -> Result<Option<Bytes>, rocksdb::Error> {
+        Ok(self.database.get_pinned_opt(key, options)?.map(|value| Bytes::copy_from_slice(&value)))
+    }
+
+    /// Returns the result of `look_up` for each of `keys`, for whose blocks the thread waits together.
+    fn look_up_all<K, T>(&self, keys: &[K], look_up: impl Fn(&K) -> T) -> Vec<T> {
+        let time_lookup = |key: &K| self.read_monitor.time_read(|| look_up(key));
+        let results = keys.chunks(MAX_READ_COUNT).flat_map(|keys| run_lookups(keys, time_lookup));
+        let record_wait = |(result, has_waited)| {
+            if has_waited {
+                self.read_monitor.record_read(true);
+            }
+            result
+        };
+        results.map(record_wait).collect()
     }
 
     fn scan_range(
         &self,
-        mut options: ReadOptions,
+        create_options: impl Fn() -> ReadOptions,
         (space, range): (SpaceId, &KeyRange),
         direction: Direction,
         visit: &mut Visitor<'_>,
@@ -155,18 +171,23 @@ impl RocksEngine {
         let (start, end) = (encode_key(space, &range.start), encode_key(space, &range.end));
         // A forward scan of one hash key skips the files whose filters lack it.
         let has_one_prefix = start.get(..PREFIX_BYTES).is_some_and(|prefix| end.starts_with(prefix));
-        options.set_prefix_same_as_start(has_one_prefix && direction == Direction::Forward);
-        options.set_iterate_lower_bound(&start[..]);
-        options.set_iterate_upper_bound(&end[..]);
-        options.set_background_purge_on_iterator_cleanup(true);
-        let mut iterator = self.database.raw_iterator_opt(options);
-        let mut perf_context = PerfContext::default();
-        perf_context.reset();
-        self.read_monitor.time_read(|| match direction {
-            Direction::Forward => iterator.seek(&start),
-            Direction::Backward => iterator.seek_to_last(),
-        });
-        let skipped_count = perf_context.metric(PerfMetric::InternalDeleteSkippedCount) as usize;
+        let seek_first_entry = |(): &()| {
+            let mut options = create_options();
+            options.set_prefix_same_as_start(has_one_prefix && direction == Direction::Forward);
+            options.set_iterate_lower_bound(&start[..]);
+            options.set_iterate_upper_bound(&end[..]);
+            options.set_background_purge_on_iterator_cleanup(true);
+            let mut iterator = self.database.raw_iterator_opt(options);
+            let mut perf_context = PerfContext::default();
+            perf_context.reset();
+            match direction {
+                Direction::Forward => iterator.seek(&start),
+                Direction::Backward => iterator.seek_to_last(),
+            }
+            (iterator, perf_context.metric(PerfMetric::InternalDeleteSkippedCount) as usize)
+        };
+        // The seek reads one block of each sorted run.
+        let (mut iterator, skipped_count) = self.look_up_all(&[()], seek_first_entry).remove(0);
         while iterator.item().is_some_and(|(key, value)| visit(&key[size_of::<SpaceId>()..], value)) {
             match direction {
                 Direction::Forward => iterator.next(),
@@ -265,7 +286,7 @@ impl EngineReader for RocksEngine {
         direction: Direction,
         visit: &mut Visitor<'_>,
     ) -> Result<usize, StorageError> {
-        self.scan_range(ReadOptions::default(), (space, range), direction, visit)
+        self.scan_range(ReadOptions::default, (space, range), direction, visit)
     }
 
     fn find_space(&self, start: SpaceId) -> Result<Option<SpaceId>, StorageError> {
@@ -276,6 +297,12 @@ impl EngineReader for RocksEngine {
 impl Engine for RocksEngine {
     fn read_metadata(&self) -> Result<Option<Bytes>, StorageError> {
         self.read_value(&METADATA_KEY, &self.get_options)
+    }
+
+    fn get_values(&self, keys: &[(SpaceId, &[u8])]) -> Vec<Result<Option<Bytes>, StorageError>> {
+        let look_up = |(space, key): &(SpaceId, &[u8])| self.copy_value(&encode_key(*space, key), &self.get_options);
+        let results = self.look_up_all(keys, look_up).into_iter();
+        results.map(|result| result.map_err(|error| self.classify_error(error))).collect()
     }
 
     fn write_checkpoint(&self, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), StorageError> {
@@ -343,7 +370,7 @@ impl EngineReader for RocksSnapshot {
         direction: Direction,
         visit: &mut Visitor<'_>,
     ) -> Result<usize, StorageError> {
-        self.borrow_owner().scan_range(self.create_read_options(), (space, range), direction, visit)
+        self.borrow_owner().scan_range(|| self.create_read_options(), (space, range), direction, visit)
     }
 
     fn find_space(&self, start: SpaceId) -> Result<Option<SpaceId>, StorageError> {

@@ -32,7 +32,7 @@ impl ReadMonitor {
         self.slow_fraction.load(Ordering::Relaxed) > COLD_FRACTION
     }
 
-    fn record_read(&self, is_slow: bool) {
+    pub fn record_read(&self, is_slow: bool) {
         let fraction = self.slow_fraction.load(Ordering::Relaxed);
         let fraction = fraction - fraction / SAMPLE_COUNT + u32::from(is_slow) * (FRACTION_SCALE / SAMPLE_COUNT);
         self.slow_fraction.store(fraction, Ordering::Relaxed);

@@ -113,6 +113,10 @@ pub struct WriteLoad {
 pub trait Engine: EngineReader {
     /// Returns the `metadata` of the last checkpoint.
     fn read_metadata(&self) -> Result<Option<Bytes>, StorageError>;
+    /// Like [`EngineReader::get`] for each of `keys`. An engine can wait for the disk once for all of them.
+    fn get_values(&self, keys: &[(SpaceId, &[u8])]) -> Vec<Result<Option<Bytes>, StorageError>> {
+        keys.iter().map(|(space, key)| self.get(*space, key)).collect()
+    }
     /// Applies `changes` and stores `metadata`, atomically and durably. Repeating a failed call is harmless.
     fn write_checkpoint(&self, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), StorageError>;
     /// Is called on every tick. Must not block.

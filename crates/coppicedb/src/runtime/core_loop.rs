@@ -13,7 +13,7 @@ use coppicedb_controller::AdminResult;
 use coppicedb_node::{Node, NodeError, Output};
 use coppicedb_protocol::{ClientResult, MonotonicTime};
 use coppicedb_rpc::{Event, Transport};
-use coppicedb_storage::{CheckpointJob, CheckpointWorker, LogJob, LogWorker, PrefetchJob, StorageEvent};
+use coppicedb_storage::{CheckpointJob, CheckpointWorker, LogJob, LogWorker, PrefetchJob};
 use slab::Slab;
 use std::pin::Pin;
 use std::sync::{Arc, atomic::Ordering};
@@ -22,14 +22,18 @@ use std::{io, thread, time::Duration};
 use tokio::sync::oneshot;
 use tokio::time::Sleep;
 
-/// The number of reads that can wait for the disk at once.
-const PREFETCH_THREAD_COUNT: usize = 16;
+/// The number of scans that can wait for the disk at once.
+const SCAN_THREAD_COUNT: usize = 12;
+/// The number of batches of point reads that can wait for the disk at once, and the most jobs in one.
+const POINT_READ_THREAD_COUNT: usize = 4;
+const POINT_READ_BATCH_SIZE: usize = 16;
 
 /// The queues of the threads that use the disk.
 pub struct StorageThreads {
     log_jobs: Arc<JobQueue<LogJob>>,
     checkpoint_jobs: Arc<JobQueue<CheckpointJob>>,
-    prefetch_jobs: Arc<JobQueue<PrefetchJob>>,
+    scan_jobs: Arc<JobQueue<PrefetchJob>>,
+    point_read_jobs: Arc<JobQueue<PrefetchJob>>,
 }
 
 impl StorageThreads {
@@ -38,19 +42,34 @@ impl StorageThreads {
         mut log_worker: LogWorker,
         checkpoint_worker: CheckpointWorker,
     ) -> io::Result<Self> {
-        let (log_jobs, checkpoint_jobs, prefetch_jobs) = Default::default();
+        let (log_jobs, checkpoint_jobs, scan_jobs) = Default::default();
+        let point_read_jobs = Arc::new(JobQueue::with_batch_size(POINT_READ_BATCH_SIZE));
         let (log_shared, mut is_on_reserved_cpu) = (Arc::clone(shared), false);
-        spawn_worker("log", shared, &log_jobs, shorten_time_slice, move |job| {
+        spawn_worker("log", shared, &log_jobs, shorten_time_slice, move |jobs, inputs| {
             log_shared.polling.follow_core_thread(&mut is_on_reserved_cpu);
-            log_worker.run(job)
+            inputs.extend(jobs.drain(..).map(|job| CoreInput::Storage(log_worker.run(job))));
         })?;
         for mut worker in [checkpoint_worker.clone(), checkpoint_worker] {
-            spawn_worker("checkpoint", shared, &checkpoint_jobs, lower_thread_priority, move |job| worker.run(job))?;
+            spawn_worker("checkpoint", shared, &checkpoint_jobs, lower_thread_priority, move |jobs, inputs| {
+                inputs.extend(jobs.drain(..).map(|job| CoreInput::Storage(worker.run(job))));
+            })?;
         }
-        for _ in 0..PREFETCH_THREAD_COUNT {
-            spawn_worker("prefetch", shared, &prefetch_jobs, share_reserved_cpu, PrefetchJob::run)?;
+        let run_prefetches = |jobs: &mut _, inputs: &mut Vec<_>| {
+            inputs.extend(PrefetchJob::run_batch(jobs).map(CoreInput::Storage));
+        };
+        for _ in 0..SCAN_THREAD_COUNT {
+            spawn_worker("prefetch-scan", shared, &scan_jobs, share_reserved_cpu, run_prefetches)?;
         }
-        Ok(Self { log_jobs, checkpoint_jobs, prefetch_jobs })
+        for _ in 0..POINT_READ_THREAD_COUNT {
+            spawn_worker("prefetch", shared, &point_read_jobs, share_reserved_cpu, run_prefetches)?;
+        }
+        Ok(Self { log_jobs, checkpoint_jobs, scan_jobs, point_read_jobs })
+    }
+
+    fn send_prefetch_jobs(&self, jobs: &mut Vec<PrefetchJob>) {
+        let mut scans = jobs.extract_if(.., |job| !job.is_point_read()).collect();
+        self.point_read_jobs.send_jobs(jobs);
+        self.scan_jobs.send_jobs(&mut scans);
     }
 }
 
@@ -59,14 +78,16 @@ fn spawn_worker<Job: Send + 'static>(
     shared: &Arc<SharedState>,
     jobs: &Arc<JobQueue<Job>>,
     prepare_thread: fn(),
-    mut run_job: impl FnMut(Job) -> StorageEvent + Send + 'static,
+    mut run_jobs: impl FnMut(&mut Vec<Job>, &mut Vec<CoreInput>) + Send + 'static,
 ) -> io::Result<()> {
     let (shared, jobs) = (Arc::clone(shared), Arc::clone(jobs));
     thread::Builder::new().name(name.into()).spawn(move || {
         prepare_thread();
-        loop {
-            shared.core_inputs.send_item(CoreInput::Storage(run_job(jobs.wait_for_job())));
-        }
+        let mut inputs = Vec::new();
+        jobs.run_worker(|batch| {
+            run_jobs(batch, &mut inputs);
+            shared.core_inputs.send_batch(&mut inputs);
+        })
     })?;
     Ok(())
 }
@@ -177,7 +198,7 @@ impl CoreLoop {
             self.storage_threads.log_jobs.send_jobs(&mut self.output.log_jobs);
         }
         self.storage_threads.checkpoint_jobs.send_jobs(&mut self.output.checkpoint_jobs);
-        self.storage_threads.prefetch_jobs.send_jobs(&mut self.output.prefetch_jobs);
+        self.storage_threads.send_prefetch_jobs(&mut self.output.prefetch_jobs);
         // A client that is told of a new table must find it in the map on its next request.
         self.shared.publish_map(self.node.get_map());
         let is_overloaded = self.node.is_overloaded();

@@ -2,38 +2,77 @@
 //!
 //! The channels of `std` and `crossbeam` spin and call `sched_yield` first. The next job of the log arrives a whole turn
 //! later, so that only wastes CPU.
+//!
+//! Invariant: a queued job waits only while a worker is running a batch. An idle worker takes less than a full batch only
+//! if none is, so batches grow with the load, and a job of a light load starts at once.
 
 use std::collections::VecDeque;
-use std::sync::{Condvar, Mutex};
+use std::sync::{Condvar, Mutex, MutexGuard};
+
+struct State<Job> {
+    jobs: VecDeque<Job>,
+    running_count: usize,
+}
 
 pub struct JobQueue<Job> {
-    jobs: Mutex<VecDeque<Job>>,
-    has_job: Condvar,
+    state: Mutex<State<Job>>,
+    has_batch: Condvar,
+    batch_size: usize,
 }
 
 impl<Job> Default for JobQueue<Job> {
     fn default() -> Self {
-        Self { jobs: Mutex::default(), has_job: Condvar::new() }
+        Self::with_batch_size(1)
     }
 }
 
 impl<Job> JobQueue<Job> {
+    /// A worker takes up to `batch_size` jobs at once.
+    pub fn with_batch_size(batch_size: usize) -> Self {
+        let state = Mutex::new(State { jobs: VecDeque::new(), running_count: 0 });
+        Self { state, has_batch: Condvar::new(), batch_size }
+    }
+
     /// Moves all of `jobs` into the queue. Wakes one worker, which wakes the next, so the caller pays for one wake-up.
     pub fn send_jobs(&self, jobs: &mut Vec<Job>) {
         if !jobs.is_empty() {
-            self.jobs.lock().expect("a panic ends the process").extend(jobs.drain(..));
-            self.has_job.notify_one();
+            let mut state = self.lock_state();
+            state.jobs.extend(jobs.drain(..));
+            self.wake_worker(state);
         }
     }
 
-    pub fn wait_for_job(&self) -> Job {
-        let jobs = self.jobs.lock().expect("a panic ends the process");
-        let mut jobs = self.has_job.wait_while(jobs, |jobs| jobs.is_empty()).expect("a panic ends the process");
-        let (job, has_next_job) = (jobs.pop_front().expect("the queue is not empty"), !jobs.is_empty());
-        drop(jobs);
-        if has_next_job {
-            self.has_job.notify_one();
+    /// Passes each batch that this thread takes to `run_batch`, which must empty it.
+    pub fn run_worker(&self, mut run_batch: impl FnMut(&mut Vec<Job>)) -> ! {
+        let (mut batch, mut state) = (Vec::new(), self.lock_state());
+        loop {
+            state = self
+                .has_batch
+                .wait_while(state, |state| !self.is_batch_ready(state))
+                .expect("a panic ends the process");
+            let job_count = state.jobs.len().min(self.batch_size);
+            batch.extend(state.jobs.drain(..job_count));
+            state.running_count += 1;
+            self.wake_worker(state);
+            run_batch(&mut batch);
+            state = self.lock_state();
+            state.running_count -= 1;
         }
-        job
+    }
+
+    fn is_batch_ready(&self, state: &State<Job>) -> bool {
+        state.jobs.len() >= if state.running_count == 0 { 1 } else { self.batch_size }
+    }
+
+    fn wake_worker(&self, state: MutexGuard<'_, State<Job>>) {
+        let is_ready = self.is_batch_ready(&state);
+        drop(state);
+        if is_ready {
+            self.has_batch.notify_one();
+        }
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State<Job>> {
+        self.state.lock().expect("a panic ends the process")
     }
 }

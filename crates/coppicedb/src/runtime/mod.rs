@@ -8,7 +8,7 @@
 //! | `log` | Writes and syncs the log |
 //! | `checkpoint` | Two threads that write checkpoints and prewrite log segments, at a lower priority |
 //! | `prefault` | Faults in free memory while the process grows, and returns it near the limit |
-//! | `prefetch` | Several threads that wait for reads from the disk, while the data exceeds the page cache |
+//! | `prefetch`, `prefetch-scan` | Several threads that wait for reads from the disk, while the data exceeds the page cache |
 //! | main | Accepts and balances API connections, reloads credentials and handles signals |
 
 mod api_thread;

@@ -1,5 +1,5 @@
-// Forwards the creation, writing and deletion of table files to `adapter.rs`. RocksDB's C interface cannot replace the
-// file system. Every other file, and every read, uses RocksDB's own implementation.
+// Forwards the creation, writing, reading and deletion of table files to `adapter.rs`. RocksDB's C interface cannot replace the
+// file system. Every other file uses RocksDB's own implementation.
 
 #include <rocksdb/env.h>
 #include <rocksdb/file_system.h>
@@ -25,6 +25,10 @@ struct Callbacks {
     int (*append_data)(void* writer, const char* data, size_t size_bytes);
     int (*finish_file)(void* writer);
     void (*release_writer)(void* writer);
+    int (*open_reader)(const char* path, bool is_direct, const void** reader);
+    int (*read_data)(const void* reader, uint64_t offset, char* data, size_t* size_bytes);
+    void (*start_readahead)(const void* reader, uint64_t offset, size_t size_bytes);
+    void (*release_reader)(const void* reader);
 };
 
 namespace {
@@ -32,6 +36,8 @@ namespace {
 // RocksDB resumes a compaction only after a retryable `NoSpace`.
 IOStatus convert_error(int error_number, const std::string& path) {
     if (error_number == 0) return IOStatus::OK();
+    // A deferred read is frequent, and nobody reads its message.
+    if (error_number == EAGAIN) return IOStatus::IOError();
     const std::string message = std::generic_category().message(error_number);
     if (error_number == ENOENT) return IOStatus::PathNotFound(path, message);
     if (error_number != ENOSPC) return IOStatus::IOError(path, message);
@@ -66,6 +72,38 @@ class TableWriter final : public FSWritableFile {
     uint64_t size_bytes_ = 0;
 };
 
+class TableReader final : public FSRandomAccessFile {
+  public:
+    // `original` is RocksDB's own reader of the file, which knows the alignment that the device needs.
+    TableReader(Callbacks callbacks, const void* reader, std::string path, const FSRandomAccessFile& original)
+        : callbacks_(callbacks),
+          reader_(reader),
+          path_(std::move(path)),
+          is_direct_(original.use_direct_io()),
+          alignment_bytes_(original.GetRequiredBufferAlignment()) {}
+    ~TableReader() override { callbacks_.release_reader(reader_); }
+
+    IOStatus Read(uint64_t offset, size_t size_bytes, const IOOptions&, Slice* result, char* data,
+                  IODebugContext*) const override {
+        const int error_number = size_bytes == 0 ? 0 : callbacks_.read_data(reader_, offset, data, &size_bytes);
+        *result = Slice(data, error_number == 0 ? size_bytes : 0);
+        return convert_error(error_number, path_);
+    }
+    IOStatus Prefetch(uint64_t offset, size_t size_bytes, const IOOptions&, IODebugContext*) override {
+        callbacks_.start_readahead(reader_, offset, size_bytes);
+        return IOStatus::OK();
+    }
+    bool use_direct_io() const override { return is_direct_; }
+    size_t GetRequiredBufferAlignment() const override { return alignment_bytes_; }
+
+  private:
+    Callbacks callbacks_;
+    const void* reader_;
+    std::string path_;
+    bool is_direct_;
+    size_t alignment_bytes_;
+};
+
 class TableFileSystem final : public FileSystemWrapper {
   public:
     TableFileSystem(Callbacks callbacks, const void* files)
@@ -79,6 +117,15 @@ class TableFileSystem final : public FileSystemWrapper {
         void* writer = nullptr;
         const int error_number = callbacks_.create_file(files_, path.c_str(), &writer);
         if (error_number == 0) *file = std::make_unique<TableWriter>(callbacks_, writer, path);
+        return convert_error(error_number, path);
+    }
+    IOStatus NewRandomAccessFile(const std::string& path, const FileOptions& options,
+                                 std::unique_ptr<FSRandomAccessFile>* file, IODebugContext* context) override {
+        const IOStatus status = target()->NewRandomAccessFile(path, options, file, context);
+        if (!status.ok() || !callbacks_.is_table(path.c_str())) return status;
+        const void* reader = nullptr;
+        const int error_number = callbacks_.open_reader(path.c_str(), (*file)->use_direct_io(), &reader);
+        *file = error_number == 0 ? std::make_unique<TableReader>(callbacks_, reader, path, **file) : nullptr;
         return convert_error(error_number, path);
     }
     IOStatus DeleteFile(const std::string& path, const IOOptions& options, IODebugContext* context) override {

@@ -12,6 +12,7 @@ use std::{io, slice};
 use librocksdb_sys::rocksdb_env_t;
 use rocksdb::Env;
 
+use super::reader::TableReader;
 use super::writer::TableWriter;
 use super::{FileKind, TableFiles};
 
@@ -24,16 +25,31 @@ struct Callbacks {
     append_data: unsafe extern "C" fn(*mut c_void, *const u8, usize) -> c_int,
     finish_file: unsafe extern "C" fn(*mut c_void) -> c_int,
     release_writer: unsafe extern "C" fn(*mut c_void),
+    open_reader: unsafe extern "C" fn(*const c_char, bool, *mut *const c_void) -> c_int,
+    read_data: unsafe extern "C" fn(*const c_void, u64, *mut u8, *mut usize) -> c_int,
+    start_readahead: unsafe extern "C" fn(*const c_void, u64, usize),
+    release_reader: unsafe extern "C" fn(*const c_void),
 }
 
 unsafe extern "C" {
     fn coppicedb_create_env(callbacks: &Callbacks, files: *const c_void) -> *mut rocksdb_env_t;
 }
 
-/// Returns an environment that writes and deletes table files through `files`.
+/// Returns an environment that reads table files itself, and writes and deletes them through `files`.
 pub(crate) fn create_env(files: Arc<TableFiles>) -> Env {
-    let callbacks =
-        Callbacks { is_table, create_file, delete_file, release_files, append_data, finish_file, release_writer };
+    let callbacks = Callbacks {
+        is_table,
+        create_file,
+        delete_file,
+        release_files,
+        append_data,
+        finish_file,
+        release_writer,
+        open_reader,
+        read_data,
+        start_readahead,
+        release_reader,
+    };
     // SAFETY: the adapter copies `callbacks` and returns a new environment, which nothing else frees.
     unsafe { Env::from_raw(coppicedb_create_env(&callbacks, Box::into_raw(Box::new(files)).cast())) }
 }
@@ -76,4 +92,24 @@ unsafe extern "C" fn finish_file(writer: *mut c_void) -> c_int {
 
 unsafe extern "C" fn release_writer(writer: *mut c_void) {
     drop(unsafe { Box::from_raw(writer.cast::<TableWriter>()) });
+}
+
+unsafe extern "C" fn open_reader(path: *const c_char, is_direct: bool, output: *mut *const c_void) -> c_int {
+    let (path, output) = unsafe { (borrow_path(path), &mut *output) };
+    convert_result(TableReader::open(path, is_direct).map(|reader| *output = Box::into_raw(Box::new(reader)).cast()))
+}
+
+/// `size_bytes` is the size of `data` before the call, and the number of bytes read after a successful one.
+unsafe extern "C" fn read_data(reader: *const c_void, offset: u64, data: *mut u8, size_bytes: *mut usize) -> c_int {
+    let (reader, size_bytes) = unsafe { (&*reader.cast::<Arc<TableReader>>(), &mut *size_bytes) };
+    let output = unsafe { slice::from_raw_parts_mut(data, *size_bytes) };
+    convert_result(reader.read_data(offset, output).map(|read_bytes| *size_bytes = read_bytes))
+}
+
+unsafe extern "C" fn start_readahead(reader: *const c_void, offset: u64, size_bytes: usize) {
+    unsafe { &*reader.cast::<Arc<TableReader>>() }.start_readahead(offset, size_bytes);
+}
+
+unsafe extern "C" fn release_reader(reader: *const c_void) {
+    drop(unsafe { Box::from_raw(reader.cast::<Arc<TableReader>>().cast_mut()) });
 }

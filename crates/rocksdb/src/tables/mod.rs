@@ -1,10 +1,12 @@
-//! Writes and deletes RocksDB's table files without delaying the log, which shares their disk.
+//! Reads, writes and deletes RocksDB's table files without delaying the log, which shares their disk.
 //!
 //! A table is written in small paced steps, stays in the page cache unless I/O is direct, and overwrites an obsolete table where there is
 //! one. See `journal/110-table-file-io.md`.
 
 mod adapter;
+mod async_io;
 mod pacing;
+mod reader;
 mod spares;
 mod writer;
 
@@ -16,6 +18,7 @@ use std::{fs, io, thread};
 
 pub(crate) use adapter::create_env;
 use pacing::Pacing;
+pub(crate) use reader::{MAX_READ_COUNT, run_lookups};
 use spares::SpareFiles;
 
 use crate::TableIo;

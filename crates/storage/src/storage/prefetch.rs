@@ -13,7 +13,7 @@ use coppicedb_model::{Direction, Key, KeyRange};
 
 use super::EventKind;
 use crate::key_list::{RangeCollector, RangeEntries};
-use crate::{Engine, SpaceId, Storage, StorageEvent, Visitor};
+use crate::{Engine, SpaceId, Storage, StorageError, StorageEvent, Visitor};
 
 /// With this many jobs outstanding, callers read for themselves.
 const MAX_PENDING_JOB_COUNT: usize = 4_096;
@@ -59,11 +59,34 @@ pub struct PrefetchJob {
 }
 
 impl PrefetchJob {
+    /// Returns whether the job reads single values. Such jobs cost less CPU in one batch, while a scan would delay it.
+    pub fn is_point_read(&self) -> bool {
+        matches!(self.target, Target::Values(..))
+    }
+
     /// Reads the data, and returns the event for [`Storage::handle_event`].
-    pub fn run(mut self) -> StorageEvent {
+    pub fn run(self) -> StorageEvent {
+        Self::run_batch(&mut vec![self]).next().expect("each job has an event")
+    }
+
+    /// Like [`Self::run`] for all `jobs` of one storage. Their point reads wait for the disk together.
+    pub fn run_batch(jobs: &mut Vec<Self>) -> impl Iterator<Item = StorageEvent> {
+        let mut keys = Vec::new();
+        for job in &*jobs {
+            if let Target::Values(entries, _) = &job.target {
+                keys.extend(entries.iter().map(|(key, _)| (job.space, &key[..])));
+            }
+        }
+        let mut results = jobs.first().map(|job| job.engine.get_values(&keys)).unwrap_or_default().into_iter();
+        jobs.drain(..).map(move |job| job.complete_job(&mut results))
+    }
+
+    /// `results` starts with those of this job's point reads.
+    fn complete_job(mut self, results: &mut impl Iterator<Item = Result<Option<Bytes>, StorageError>>) -> StorageEvent {
         match &mut self.target {
             Target::Values(entries, _) => {
-                entries.retain_mut(|(key, value)| self.engine.get(self.space, key).map(|found| *value = found).is_ok());
+                entries
+                    .retain_mut(|(_, value)| results.next().and_then(Result::ok).map(|found| *value = found).is_some());
             }
             Target::Range(extent, entries) => {
                 let mut collector = RangeCollector::new(&extent.range);

@@ -1,0 +1,181 @@
+//! Reads table files, and lets one thread wait for the blocks of many lookups at once.
+//!
+//! RocksDB's lookups block, and sleeping costs more CPU than the lookup. [`run_lookups`] therefore runs each one twice.
+//! The first pass fails the lookup at the read that would wait, and records that read. All recorded reads then run
+//! together, and the second pass finds its block in memory. See `journal/321-batched-cold-reads.md`.
+//!
+//! Invariant: the result of a lookup with a deferred read is discarded, whatever RocksDB made of the error. A fetched
+//! block serves only the reader that deferred it. RocksDB has kept that reader open since, so the file is unchanged.
+
+use std::cell::RefCell;
+use std::io::{self, IoSliceMut};
+use std::num::NonZeroU64;
+use std::os::fd::AsFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::{Arc, Once};
+use std::{fs, mem};
+
+use coppicedb_storage::{AlignedBuffer, BLOCK_BYTES};
+use rustix::fs::{Advice, fadvise};
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
+
+use super::async_io::{AsyncContext, ReadRequest};
+
+/// The most direct reads that one call of [`run_lookups`] defers. Further ones block.
+pub(crate) const MAX_READ_COUNT: usize = 32;
+/// A direct read that does not fit in a thread's buffer of this size blocks.
+const BUFFER_BYTES: usize = 1 << 20;
+
+pub(super) struct TableReader {
+    file: fs::File,
+    is_direct: bool,
+}
+
+/// A direct read of the first pass.
+struct DeferredRead {
+    reader: Arc<TableReader>,
+    offset: u64,
+    size_bytes: usize,
+    buffer_offset: usize,
+    /// `None` until it has succeeded.
+    read_bytes: Option<usize>,
+}
+
+#[derive(Default)]
+struct ReadBatch {
+    /// The running lookup is in its first pass.
+    may_defer: bool,
+    /// The running lookup has failed with a deferred read.
+    has_deferred: bool,
+    reads: Vec<DeferredRead>,
+    buffer: AlignedBuffer,
+    /// Created for the first direct read. The inner value is `None` if the kernel refused.
+    context: Option<Option<AsyncContext>>,
+}
+
+thread_local!(static BATCH: RefCell<ReadBatch> = RefCell::default());
+
+impl ReadBatch {
+    /// Returns whether the read was recorded.
+    fn defer_direct_read(&mut self, reader: &Arc<TableReader>, offset: u64, size_bytes: usize) -> bool {
+        let used_bytes = self.reads.last().map_or(0, |read| read.buffer_offset + read.size_bytes);
+        let buffer_offset = used_bytes.next_multiple_of(BLOCK_BYTES);
+        let can_defer = self.reads.len() < MAX_READ_COUNT
+            && buffer_offset + size_bytes <= BUFFER_BYTES
+            && self.context.get_or_insert_with(create_context).is_some();
+        if can_defer {
+            let reader = Arc::clone(reader);
+            self.reads.push(DeferredRead { reader, offset, size_bytes, buffer_offset, read_bytes: None });
+        }
+        can_defer
+    }
+
+    fn run_reads(&mut self) {
+        let Some(Some(context)) = self.context.as_mut().filter(|_| !self.reads.is_empty()) else { return };
+        let mut free_buffer = self.buffer.get_blocks(BUFFER_BYTES);
+        let mut requests = Vec::with_capacity(self.reads.len());
+        for DeferredRead { reader, offset, size_bytes, read_bytes, .. } in &mut self.reads {
+            let blocks = free_buffer.split_off_mut(..size_bytes.next_multiple_of(BLOCK_BYTES)).expect("the read fits");
+            let buffer = &mut blocks[..*size_bytes];
+            requests.push(ReadRequest { file: reader.file.as_fd(), offset: *offset, buffer, read_bytes });
+        }
+        context.read_all(&mut requests);
+    }
+
+    /// Returns false unless the batch has fetched all of `output`. A short or failed read is repeated by the caller.
+    fn copy_block(&mut self, reader: &Arc<TableReader>, offset: u64, output: &mut [u8]) -> bool {
+        let is_match = |read: &&DeferredRead| {
+            Arc::ptr_eq(&read.reader, reader) && (read.offset, read.read_bytes) == (offset, Some(output.len()))
+        };
+        let Some(read) = self.reads.iter().find(is_match) else { return false };
+        output.copy_from_slice(&self.buffer.get_blocks(BUFFER_BYTES)[read.buffer_offset..][..output.len()]);
+        true
+    }
+}
+
+fn create_context() -> Option<AsyncContext> {
+    static WARNING: Once = Once::new();
+    let warn = |error: &io::Error| {
+        WARNING.call_once(|| tracing::warn!("reads of the disk are slower, because io_setup failed: {error}"));
+    };
+    AsyncContext::create(MAX_READ_COUNT).inspect_err(warn).ok()
+}
+
+/// Returns the result of `look_up` for each of `keys`, and whether it waited for the disk.
+pub(crate) fn run_lookups<K, T>(keys: &[K], look_up: impl Fn(&K) -> T) -> Vec<(T, bool)> {
+    BATCH.with_borrow_mut(|batch| batch.may_defer = true);
+    let try_lookup =
+        |key| Some(look_up(key)).filter(|_| !BATCH.with_borrow_mut(|batch| mem::take(&mut batch.has_deferred)));
+    let first_results: Vec<_> = keys.iter().map(try_lookup).collect();
+    BATCH.with_borrow_mut(|batch| {
+        batch.may_defer = false;
+        batch.run_reads();
+    });
+    let finish_lookup =
+        |(key, result): (_, Option<T>)| result.map_or_else(|| (look_up(key), true), |result| (result, false));
+    let results = keys.iter().zip(first_results).map(finish_lookup).collect();
+    BATCH.with_borrow_mut(|batch| batch.reads.clear());
+    results
+}
+
+impl TableReader {
+    pub fn open(path: &Path, is_direct: bool) -> io::Result<Arc<Self>> {
+        let flags = if is_direct { libc::O_DIRECT } else { 0 };
+        let file = fs::File::options().read(true).custom_flags(flags).open(path)?;
+        // RocksDB reads ahead itself.
+        fadvise(&file, 0, None, Advice::Random).ok();
+        Ok(Arc::new(Self { file, is_direct }))
+    }
+
+    /// Fills `output` unless the file ends, and returns the number of bytes read. A deferred read fails with `EAGAIN`.
+    pub fn read_data(self: &Arc<Self>, offset: u64, output: &mut [u8]) -> io::Result<usize> {
+        // A thread that is ending has no batch.
+        let result = BATCH.try_with(|batch| self.read_in_batch(&mut batch.borrow_mut(), offset, output));
+        result.ok().flatten().unwrap_or_else(|| self.read_blocking(offset, output))
+    }
+
+    /// Starts to read a part of the file into the page cache.
+    pub fn start_readahead(&self, offset: u64, size_bytes: usize) {
+        if let Some(size_bytes) = NonZeroU64::new(size_bytes as u64).filter(|_| !self.is_direct) {
+            fadvise(&self.file, offset, Some(size_bytes), Advice::WillNeed).ok();
+        }
+    }
+
+    /// Returns `None` if the read has to block.
+    fn read_in_batch(
+        self: &Arc<Self>,
+        batch: &mut ReadBatch,
+        offset: u64,
+        output: &mut [u8],
+    ) -> Option<io::Result<usize>> {
+        if !batch.may_defer {
+            return batch.copy_block(self, offset, output).then_some(Ok(output.len()));
+        }
+        if self.is_direct {
+            batch.defer_direct_read(self, offset, output.len()).then_some(())?;
+        } else {
+            match preadv2(&self.file, &mut [IoSliceMut::new(output)], offset, ReadWriteFlags::NOWAIT) {
+                Ok(read_bytes) if read_bytes == output.len() => return Some(Ok(read_bytes)),
+                Ok(_) | Err(Errno::AGAIN) => self.start_readahead(offset, output.len()),
+                Err(_) => return None,
+            }
+        }
+        batch.has_deferred = true;
+        Some(Err(Errno::AGAIN.into()))
+    }
+
+    fn read_blocking(&self, offset: u64, output: &mut [u8]) -> io::Result<usize> {
+        let mut read_bytes = 0;
+        // A direct read ends within a sector only at the end of the file, and cannot continue there.
+        while read_bytes < output.len() && (!self.is_direct || read_bytes.is_multiple_of(512)) {
+            match self.file.read_at(&mut output[read_bytes..], offset + read_bytes as u64) {
+                Ok(0) => break,
+                Ok(size_bytes) => read_bytes += size_bytes,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(read_bytes)
+    }
+}
