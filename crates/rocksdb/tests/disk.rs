@@ -197,6 +197,39 @@ fn test_flipped_bit_in_a_table_is_latched_and_reported_by_the_next_start() {
 }
 
 #[test]
+fn test_batch_of_cold_reads_returns_each_value_and_the_damage() {
+    for table_io in [TableIo::Buffered, TableIo::Direct] {
+        let directories = Directories::new();
+        let path = directories.write_table_file();
+        let mut opened = directories.open_storage().unwrap();
+        opened.storage.put(SPACE, &500u32.to_be_bytes(), b"new");
+        opened.storage.delete(SPACE, &600u32.to_be_bytes());
+        complete_checkpoint(&mut opened);
+        drop(opened);
+        let mut contents = fs::read(&path).unwrap();
+        contents[100] ^= 1;
+        fs::write(&path, contents).unwrap();
+        let file = fs::File::open(path).unwrap();
+        file.sync_all().unwrap();
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+
+        let engine = open_disk(directories.0.path(), directories.1.path(), BUDGET_BYTES, table_io).unwrap().engine;
+        let numbers: Vec<u32> = (100..1_100).step_by(10).chain([0]).collect();
+        let keys: Vec<_> = numbers.iter().map(|number| number.to_be_bytes()).collect();
+        let mut results = engine.get_values(&keys.iter().map(|key| (SPACE, &key[..])).collect::<Vec<_>>());
+        assert!(matches!(results.pop(), Some(Err(StorageError::Damaged(_)))), "table_io={table_io:?}");
+        for (number, result) in numbers.into_iter().zip(results) {
+            let expected = match number {
+                500 => Some(&b"new"[..]),
+                600 | 1_000.. => None,
+                _ => Some(&[7; 500][..]),
+            };
+            assert_eq!(result.unwrap().as_deref(), expected, "table_io={table_io:?}, number={number}");
+        }
+    }
+}
+
+#[test]
 fn test_missing_or_truncated_file_is_damage() {
     let faults: [fn(&Path) -> std::io::Result<()>; 5] = [
         |table_path| fs::remove_file(table_path),

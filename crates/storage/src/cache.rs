@@ -204,9 +204,8 @@ impl ItemCache {
     pub fn delete_range(&mut self, space: SpaceId, range: &KeyRange) {
         let Some(state) = self.spaces.get_mut(&space) else { return };
         self.epoch += 1;
-        let range = range.clone();
         state.deleted_ranges.retain(|(_, other)| other.start < range.start || other.end > range.end);
-        state.deleted_ranges.push_back((self.epoch, range));
+        state.deleted_ranges.push_back((self.epoch, range.clone()));
         if state.deleted_ranges.len() > MAX_DELETED_RANGES
             && let Some((epoch, _)) = state.deleted_ranges.pop_front()
         {

@@ -76,3 +76,32 @@ impl<Job> JobQueue<Job> {
         self.state.lock().expect("a panic ends the process")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::{Arc, mpsc};
+
+    #[test]
+    fn test_jobs_wait_for_the_running_worker_until_they_fill_a_batch() {
+        let (queue, (batch_sender, batches)) = (Arc::new(JobQueue::with_batch_size(3)), mpsc::channel());
+        for _ in 0..2 {
+            let (queue, batch_sender) = (Arc::clone(&queue), batch_sender.clone());
+            std::thread::spawn(move || {
+                queue.run_worker(|batch| {
+                    // The batch runs until the test drops `guard`.
+                    let (guard, receiver) = mpsc::channel::<()>();
+                    batch_sender.send((std::mem::take(batch), guard)).unwrap();
+                    receiver.recv().ok();
+                })
+            });
+        }
+        queue.send_jobs(&mut vec![1]);
+        let first = batches.recv().unwrap();
+        (2..=5).for_each(|job| queue.send_jobs(&mut vec![job]));
+        let second = batches.recv().unwrap();
+        assert_eq!((&first.0, &second.0), (&vec![1], &vec![2, 3, 4]));
+        drop((first, second));
+        assert_eq!(batches.recv().unwrap().0, [5]);
+    }
+}

@@ -6,6 +6,7 @@
 //!
 //! Invariant: the result of a lookup with a deferred read is discarded, whatever RocksDB made of the error. A fetched
 //! block serves only the reader that deferred it. RocksDB has kept that reader open since, so the file is unchanged.
+//! A lookup opens no table, whose metadata a deferred read would leave incomplete, because RocksDB keeps all of them open.
 
 use std::cell::RefCell;
 use std::io::{self, IoSliceMut};
@@ -177,5 +178,60 @@ impl TableReader {
             }
         }
         Ok(read_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    /// Returns a reader of a file that is not in the page cache, and the file's content. It ends within a sector.
+    fn create_reader(path: &Path, is_direct: bool, seed: u64) -> (Arc<TableReader>, Vec<u8>) {
+        let mut content = vec![0; 2 * BUFFER_BYTES + 100];
+        fastrand::Rng::with_seed(seed).fill(&mut content);
+        fs::write(path, &content).unwrap();
+        let reader = TableReader::open(path, is_direct).unwrap();
+        reader.file.sync_all().unwrap();
+        fadvise(&reader.file, 0, None, Advice::DontNeed).unwrap();
+        (reader, content)
+    }
+
+    /// Returns no bytes after an error, like a caller that ignores it.
+    fn read_part(reader: &Arc<TableReader>, offset: usize, size_bytes: usize) -> Vec<u8> {
+        let mut buffer = AlignedBuffer::default();
+        let output = buffer.get_blocks(size_bytes);
+        let read_bytes = reader.read_data(offset as u64, output).unwrap_or(0);
+        output[..read_bytes].to_vec()
+    }
+
+    #[test]
+    fn test_lookups_return_the_content_beyond_the_limits_of_a_batch_and_at_the_end_of_the_file() {
+        let (directory, mut rng) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(1));
+        for is_direct in [false, true] {
+            let (reader, content) = create_reader(&directory.path().join("1.sst"), is_direct, 1);
+            for (count, max_block_count) in [(1, 1), (2 * MAX_READ_COUNT, 3), (8, 300), (0, 1)] {
+                let generate_part = |_| (rng.usize(..512) * BLOCK_BYTES, rng.usize(1..=max_block_count) * BLOCK_BYTES);
+                let parts: Vec<_> =
+                    [(2 * BUFFER_BYTES, BLOCK_BYTES)].into_iter().chain((0..count).map(generate_part)).collect();
+                let results = run_lookups(&parts, |&(offset, size_bytes)| read_part(&reader, offset, size_bytes));
+                for (&(offset, size_bytes), (actual, _)) in parts.iter().zip(results) {
+                    let expected = &content[offset..content.len().min(offset + size_bytes)];
+                    assert!(actual == expected, "is_direct={is_direct}, offset={offset}, size_bytes={size_bytes}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn test_fetched_block_does_not_serve_the_file_that_replaced_its_own() {
+        let directory = tempfile::tempdir().unwrap();
+        let tables = [1, 2].map(|seed| create_reader(&directory.path().join(format!("{seed}.sst")), true, seed));
+        let pass_index = Cell::new(0);
+        let results = run_lookups(&[()], |()| read_part(&tables[pass_index.replace(1)].0, 0, BLOCK_BYTES));
+        let (actual, has_waited) = &results[0];
+        assert!(*actual == tables[usize::from(*has_waited)].1[..BLOCK_BYTES]);
+        assert_eq!(*has_waited, AsyncContext::create(1).is_ok());
     }
 }

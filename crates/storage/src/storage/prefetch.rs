@@ -256,16 +256,13 @@ impl Storage {
         Some(Target::Range(ScanExtent { range, ..extent }, None))
     }
 
-    /// The cache gets copies. The allocator keeps a heap for each thread, and free blocks in one cannot serve another.
     fn keep_values(&mut self, space: SpaceId, entries: Vec<(Key, Option<Bytes>)>) {
         if self.prefetches.absent_keys.len() >= MAX_ABSENT_KEY_COUNT {
             self.prefetches.absent_keys.clear();
         }
         for (key, value) in entries {
             match value {
-                Some(value) if !self.is_in_memory(space, &key) => {
-                    self.cache.insert(space, &key, Bytes::copy_from_slice(&value))
-                }
+                Some(value) if !self.is_in_memory(space, &key) => self.cache.insert(space, &key, value),
                 Some(_) => {}
                 None => _ = self.prefetches.absent_keys.insert((space, Key::copy_from_slice(&key))),
             }

@@ -3,7 +3,7 @@
 use coppicedb_model::{Direction, Key, KeyRange};
 use coppicedb_storage::memory::MemoryDisk;
 use coppicedb_storage::model_check::{StoreModel, generate_range};
-use coppicedb_storage::{Opened, ScanExtent, SpaceId, Storage, StorageConfig};
+use coppicedb_storage::{Opened, PrefetchJob, ScanExtent, SpaceId, Storage, StorageConfig};
 
 use crate::{complete_checkpoint, create_config};
 
@@ -158,4 +158,29 @@ fn test_prefetch_that_is_overtaken_twice_ends() {
         assert_eq!(opened.storage.pop_finished_prefetch(), expected_tag);
     }
     assert_eq!(opened.storage.get(SpaceId(1), b"key"), Some("value".into()));
+}
+
+#[test]
+fn test_each_job_of_a_batch_gets_its_own_values() {
+    let mut opened = open_cold_storage();
+    let keys = [b"a", b"b", b"c"].map(|key| Key::copy_from_slice(key));
+    let entries = [(1, 0, Some("1a")), (1, 1, None), (1, 2, Some("1c")), (3, 0, None), (3, 1, Some("3b"))];
+    for (space, index, value) in entries {
+        value.inspect(|value| opened.storage.put(SpaceId(space), &keys[index], value.as_bytes()));
+    }
+    complete_checkpoint(&mut opened, "state");
+    let storage = &mut opened.storage;
+    let extent =
+        ScanExtent { range: KeyRange::ALL, direction: Direction::Forward, max_entry_count: 9, max_size_bytes: 99 };
+    assert!(storage.prefetch_values(SpaceId(1), &mut keys.iter(), (0, 1)));
+    assert!(storage.prefetch_range(SpaceId(2), || extent, (0, 2)));
+    assert!(storage.prefetch_values(SpaceId(3), &mut keys.iter(), (0, 3)));
+    let mut jobs = storage.take_prefetch_jobs().collect();
+    PrefetchJob::run_batch(&mut jobs).for_each(|event| storage.handle_event(event));
+
+    assert!(std::iter::from_fn(|| storage.pop_finished_prefetch()).eq([(0, 1), (0, 2), (0, 3)]));
+    for (space, index, expected) in entries {
+        assert_eq!(storage.get(SpaceId(space), &keys[index]), expected.map(Into::into), "space={space}, index={index}");
+    }
+    assert_eq!(storage.get_statistics().engine_read_count, 0);
 }
