@@ -7,7 +7,7 @@ use crate::barriers::{BarrierQueues, WaitKind};
 use crate::frame::Message;
 use crate::peers::Peers;
 use coppicedb_controller::Controller;
-use coppicedb_partition::{PartitionConfig, PartitionLeader};
+use coppicedb_partition::{ITEM_COLUMN, PartitionConfig, PartitionLeader};
 use coppicedb_protocol::*;
 use coppicedb_replica::{ReplicaEvent, ReplicaHost, Witness};
 use coppicedb_router::{RouteCache, RouterMessage, TryId};
@@ -411,6 +411,15 @@ impl LedGroups {
             pending.execute_output(context, &mut self.shared.tasks, output);
         }
     }
+}
+
+/// Overlaps the processor's cache misses for the items of all requests among `messages`, which are handled next.
+pub(crate) fn preload_items<'a>(host: &ReplicaHost, messages: impl Iterator<Item = &'a Message>) {
+    let keys = messages.filter_map(|message| match message {
+        Message::Request { group_id, request, .. } => Some(request.iterate_item_keys().map(|key| (*group_id, key))),
+        _ => None,
+    });
+    host.preload_values(ITEM_COLUMN, keys.flatten());
 }
 
 /// Only client writes are shed. Commits, releases and recovery free resources, so they always proceed.

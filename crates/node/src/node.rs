@@ -6,7 +6,7 @@
 
 use crate::control::AGENT_RECORD_KEY;
 use crate::frame::{Header, Message, get_background_delay};
-use crate::groups::{GroupContext, LeadershipId, LedGroups};
+use crate::groups::{GroupContext, LeadershipId, LedGroups, preload_items};
 use crate::peers::{Peers, RouterTransport};
 use crate::reception::{Relay, Sender};
 use crate::retries::{PendingWrite, Retries};
@@ -289,6 +289,9 @@ impl Node {
     fn process_inputs(&mut self) {
         let mut inputs = std::mem::take(&mut self.inputs);
         let (mut sender, mut relay_id) = (Sender::Foreign, None);
+        let messages =
+            inputs.iter().filter_map(|input| if let Input::Message(message) = input { Some(message) } else { None });
+        preload_items(&self.host, messages);
         for input in inputs.drain(..) {
             match input {
                 Input::Header(address, header, relay) => {
@@ -333,6 +336,7 @@ impl Node {
                 groups.resume_held_requests(context);
             });
             let mut has_worked = false;
+            preload_items(&self.host, self.peers.loopback.iter());
             while let Some(message) = self.peers.loopback.pop_front() {
                 self.handle_message(Sender::Member(self.get_node_id()), message);
                 has_worked = true;

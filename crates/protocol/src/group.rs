@@ -179,6 +179,17 @@ impl GroupRequest {
         matches!(self, Self::Write { .. } | Self::Prepare(_))
     }
 
+    /// Returns the keys of the items that a read, a write or a prepare looks up.
+    pub fn iterate_item_keys(&self) -> impl Iterator<Item = &Key> {
+        let (keys, writes): (&[Key], &[ItemWrite]) = match self {
+            Self::Read { keys, .. } => (keys, &[]),
+            Self::Write { write, .. } => (&[], std::slice::from_ref(write)),
+            Self::Prepare(prepare) => (&[], &prepare.writes),
+            _ => (&[], &[]),
+        };
+        keys.iter().chain(writes.iter().map(|write| &write.key))
+    }
+
     /// Returns whether the request only reads items, so that a witness can confirm the leadership for it.
     pub fn is_item_read(&self) -> bool {
         matches!(self, Self::Read { .. } | Self::Validate { .. } | Self::Scan(_))

@@ -57,6 +57,16 @@ impl StoreId {
         }
     }
 
+    /// Speeds up [`Self::apply_effects`] on a leader, whose writes also replace the values in its item cache.
+    pub fn preload_written_values(self, storage: &Storage, effects: &[Effect]) {
+        storage.preload_values(effects.iter().filter_map(|effect| match effect {
+            Effect::Put { column, key, .. } | Effect::Move { column, key, .. } => {
+                Some((self.get_space(*column), &key[..]))
+            }
+            Effect::Insert { .. } | Effect::Delete { .. } | Effect::DeleteRange { .. } => None,
+        }));
+    }
+
     pub fn apply_effects(self, storage: &mut Storage, effects: &[Effect<impl AsRef<[u8]>, impl AsRef<[u8]>>]) {
         for effect in effects {
             match effect {

@@ -5,9 +5,13 @@
 
 use bytes::{Bytes, BytesMut};
 
+use crate::cpu_cache::preload_memory;
+
 const MAX_CHUNK_BYTES: usize = 256 << 10;
 /// A new chunk holds at most this fraction of the bytes so far, which bounds the unused memory.
 const CHUNK_DIVISOR: usize = 8;
+/// The memory for the next value is preloaded up to this size. The processor detects a longer copy by itself.
+const MAX_PRELOADED_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ValueArena {
@@ -33,7 +37,10 @@ impl ValueArena {
             self.chunk = BytesMut::with_capacity(chunk_bytes);
         }
         self.chunk.extend_from_slice(value);
-        self.chunk.split().freeze()
+        let copy = self.chunk.split().freeze();
+        let unused_bytes = self.chunk.spare_capacity_mut();
+        preload_memory(&unused_bytes[..value.len().min(unused_bytes.len()).min(MAX_PRELOADED_BYTES)]);
+        copy
     }
 }
 

@@ -11,9 +11,11 @@ use bytes::Bytes;
 use coppicedb_model::{Key, KeyPosition, KeyRange};
 use hashbrown::HashTable;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::SpaceId;
+use crate::cpu_cache::preload_memory;
 use crate::key_list::{KeyList, RangeEntries, find_shared_position};
 use crate::probation::{Candidate, Probation};
 use crate::write_buffer::get_entry_bytes;
@@ -27,6 +29,8 @@ const MAX_DELETED_RANGES: usize = 32;
 const PROBATION_DIVISOR: usize = 16;
 /// A candidate with this use count stays. One request can read an item twice, so two reads prove nothing.
 const MAX_USE_COUNT: u8 = 4;
+/// The processor detects the sequential read of the rest of a value by itself.
+const PRELOADED_VALUE_BYTES: usize = 256;
 
 /// Repeats the hash, so that a rehash does not read every slot.
 struct TableEntry {
@@ -139,6 +143,20 @@ impl ItemCache {
         }
     }
 
+    /// Starts to load the entries of `keys` into the processor's cache. A lookup has a chain of four cache misses. Each
+    /// loop here takes one step for all keys, so that their misses overlap (`journal/330-overlapping-cache-misses.md`).
+    pub fn preload_entries<'a>(&self, keys: impl Iterator<Item = (SpaceId, &'a [u8])>) {
+        let compute_hash = |(space, key)| widen_hash(self.compute_hash(SlotKey(SlotKind::Value, space, key)));
+        let hashes: SmallVec<[u64; 128]> = keys.map(compute_hash).collect();
+        let entries = hashes.iter().filter_map(|&hash| self.table.iter_hash(hash).next());
+        let entries: SmallVec<[&TableEntry; 128]> = entries.collect();
+        let get_slot = |entry: &&TableEntry| &self.slots[entry.slot_index as usize];
+        entries.iter().map(get_slot).for_each(|slot| preload_memory(std::slice::from_ref(slot)));
+        for slot in entries.iter().flat_map(get_slot) {
+            preload_memory(&slot.value[..slot.value.len().min(PRELOADED_VALUE_BYTES)]);
+        }
+    }
+
     /// Returns whether [`Self::get`] would know. It does not count as a read.
     pub fn contains_key(&mut self, space: SpaceId, key: &[u8]) -> bool {
         self.find_valid_index(SlotKey(SlotKind::Value, space, key)).is_some() || self.is_absent(space, key)
@@ -148,7 +166,9 @@ impl ItemCache {
     pub fn get_range(&mut self, space: SpaceId, range: &KeyRange) -> Option<Vec<(Bytes, Bytes)>> {
         let position = find_shared_position(range)?.to_bytes();
         let list = KeyList(self.read_slot(SlotKey(SlotKind::KeyList, space, &position))?);
-        list.list_keys(range)?.map(|key| Some((list.0.slice_ref(key), self.get(space, key)??))).collect()
+        let keys: SmallVec<[&[u8]; 128]> = list.list_keys(range)?.collect();
+        self.preload_entries(keys.iter().map(|&key| (space, key)));
+        keys.iter().map(|key| Some((list.0.slice_ref(key), self.get(space, key)??))).collect()
     }
 
     /// Returns the keys of `range` whose values are not cached, if a key list covers it. It does not count as a read.

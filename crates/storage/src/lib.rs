@@ -11,6 +11,7 @@ mod arena;
 mod cache;
 mod checkpoint;
 mod config;
+mod cpu_cache;
 mod disk;
 mod error;
 mod key_list;

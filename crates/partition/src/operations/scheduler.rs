@@ -128,13 +128,8 @@ impl PartitionLeader {
 /// Returns whether the request waits for its items to be read from the disk.
 fn prefetch_items(store: &mut dyn GroupStore, request: &GroupRequest, ticket: Ticket) -> bool {
     match request {
-        GroupRequest::Read { keys, .. } => store.prefetch_values(ITEMS, &mut keys.iter(), ticket),
-        GroupRequest::Write { write, .. } => store.prefetch_values(ITEMS, &mut std::iter::once(&write.key), ticket),
-        GroupRequest::Prepare(prepare) => {
-            store.prefetch_values(ITEMS, &mut prepare.writes.iter().map(|write| &write.key), ticket)
-        }
         GroupRequest::Scan(request) => store.prefetch_range(ITEMS, request, ticket),
-        _ => false,
+        _ => store.prefetch_values(ITEMS, &mut request.iterate_item_keys(), ticket),
     }
 }
 

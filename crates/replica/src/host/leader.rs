@@ -1,6 +1,7 @@
 //! The host's interface to the logic that runs on a leader.
 
-use coppicedb_protocol::{Barrier, GroupId, LogIndex, NodeId, Ticket};
+use coppicedb_model::Key;
+use coppicedb_protocol::{Barrier, Column, GroupId, LogIndex, NodeId, Ticket};
 
 use super::ReplicaHost;
 use crate::leadership::Leadership;
@@ -35,6 +36,12 @@ impl ReplicaHost {
         }
         let leadership = replica.leadership.as_mut().filter(|leadership| leadership.is_serving)?;
         Some(LeaderStore::new(&replica.core, &mut leadership.overlay, &mut self.context.storage))
+    }
+
+    /// See [`coppicedb_storage::Storage::preload_values`].
+    pub fn preload_values<'a>(&self, column: Column, keys: impl Iterator<Item = (GroupId, &'a Key)>) {
+        let find_space = |group_id| Some(self.replicas.get_replica(group_id)?.core.store_id.get_space(column));
+        self.context.storage.preload_values(keys.filter_map(|(group_id, key)| Some((find_space(group_id)?, &key[..]))));
     }
 
     /// Returns the group and the ticket of a prefetch that a [`LeaderStore`] has started, once it has finished.

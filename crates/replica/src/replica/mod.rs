@@ -306,6 +306,7 @@ impl Replica {
             self.core.raft.commit_apply(index);
             if let Some(effects) = self.leadership.as_mut().and_then(|leadership| leadership.overlay.take_batch(index))
             {
+                store_id.preload_written_values(&context.storage, &effects);
                 store_id.apply_effects(&mut context.storage, &effects);
                 continue;
             }

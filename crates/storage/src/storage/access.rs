@@ -28,6 +28,11 @@ impl Storage {
         Some(value)
     }
 
+    /// Makes the next reads and writes of those of `keys` that are in the item cache faster. It changes nothing.
+    pub fn preload_values<'a>(&self, keys: impl Iterator<Item = (SpaceId, &'a [u8])>) {
+        self.cache.preload_entries(keys);
+    }
+
     /// Like [`Self::get`], for a value that is read once. It does not make `space` a cached one.
     pub fn get_uncached(&mut self, space: SpaceId, key: &[u8]) -> Option<Bytes> {
         let buffered = self.layers.get_buffered(space, key).map(Option::<&Bytes>::cloned);
