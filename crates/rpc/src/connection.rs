@@ -3,9 +3,9 @@
 //! Invariant: a connection holds a buffer only while it has an incomplete frame or unwritten bytes, so an idle one
 //! costs little more than its socket.
 
-use crate::frame::{encode_header, take_frame};
+use crate::frame::take_frame;
 use crate::handshake::Stream;
-use std::io::{self, IoSlice};
+use std::io;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 use tokio::io::{AsyncReadExt, AsyncWrite};
@@ -59,17 +59,6 @@ impl Connection {
         if self.input.is_empty() {
             self.input = Vec::new();
         }
-        Ok(())
-    }
-
-    /// Writes a frame without copying it, and queues what the socket does not accept. The output must be empty.
-    pub(crate) fn write_frame(&mut self, context: &mut Context<'_>, payload: &[u8]) -> io::Result<()> {
-        let header = encode_header(payload);
-        let mut parts = &mut [header.as_flattened(), payload].map(IoSlice::new)[..];
-        if let Poll::Ready(size_bytes) = Pin::new(&mut self.stream).poll_write_vectored(context, parts)? {
-            IoSlice::advance_slices(&mut parts, size_bytes);
-        }
-        parts.iter().for_each(|part| self.output.extend_from_slice(part));
         Ok(())
     }
 

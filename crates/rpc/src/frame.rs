@@ -12,13 +12,10 @@ fn compute_checksum(payload: &[u8]) -> [u8; 4] {
     (xxh3_64(payload) as u32).to_le_bytes()
 }
 
-pub(crate) fn encode_header(payload: &[u8]) -> [[u8; 4]; 2] {
-    [(payload.len() as u32).to_le_bytes(), compute_checksum(payload)]
-}
-
 pub(crate) fn append_frame(payload: &[u8], buffer: &mut Vec<u8>) {
     buffer.reserve(HEADER_SIZE_BYTES + payload.len());
-    buffer.extend_from_slice(encode_header(payload).as_flattened());
+    buffer.extend_from_slice(&(payload.len() as u32).to_le_bytes());
+    buffer.extend_from_slice(&compute_checksum(payload));
     buffer.extend_from_slice(payload);
 }
 

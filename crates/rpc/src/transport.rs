@@ -25,8 +25,6 @@ use tokio::time::{Instant, sleep, sleep_until};
 const MAX_QUEUE_SIZE_BYTES: usize = 2 * MAX_FRAME_SIZE_BYTES;
 /// A peer with this many unwritten bytes is backlogged.
 const BACKLOG_SIZE_BYTES: usize = 32 << 20;
-/// A frame of this size is written at once, since copying it costs more than sharing a write with a later frame saves.
-const MIN_UNCOPIED_FRAME_BYTES: usize = 16 << 10;
 /// Dials beyond a burst of `DIAL_BURST_COUNT` start this far apart.
 const DIAL_INTERVAL: Duration = Duration::from_millis(2);
 const DIAL_BURST_COUNT: u32 = 32;
@@ -170,7 +168,7 @@ impl Transport {
         self.backlogged_indexes.iter().map(|&index| self.peers[index].address.clone()).collect()
     }
 
-    /// Queues a frame until [`Self::flush_frames`] at the latest, and dials the peer if there is no connection.
+    /// Queues a frame until [`Self::flush_frames`], and dials the peer if there is no connection.
     pub fn send_frame(&mut self, address: &PeerAddress, payload: &[u8]) {
         let index = self.get_or_insert_peer(address);
         let index = self.peers[index].canonical_index.unwrap_or(index);
@@ -180,17 +178,8 @@ impl Transport {
             tracing::warn!(peer = %address, size_bytes, queue_size_bytes, "the send queue is full");
             return self.end_session(index);
         }
-        if queue_size_bytes == 0
-            && size_bytes >= MIN_UNCOPIED_FRAME_BYTES
-            && let Peer { waker, connections, .. } = &mut self.peers[index]
-            && let Some(connection) = connections.first_mut()
-        {
-            let result = connection.write_frame(&mut Context::from_waker(waker), payload);
-            self.check_io_result(index, result);
-        } else if let Some(output) = self.open_output(index) {
-            append_frame(payload, output);
-        }
-        if queue_size_bytes + size_bytes >= BACKLOG_SIZE_BYTES && !self.backlogged_indexes.contains(&index) {
+        append_frame(payload, output);
+        if output.len() >= BACKLOG_SIZE_BYTES && !self.backlogged_indexes.contains(&index) {
             self.backlogged_indexes.push(index);
         }
         self.counters.sent_frame_count += 1;

@@ -13,7 +13,6 @@ mod checkpoint;
 mod config;
 mod cpu_cache;
 mod disk;
-mod entry_map;
 mod error;
 mod key_list;
 mod log;

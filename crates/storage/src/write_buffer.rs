@@ -14,7 +14,6 @@ use coppicedb_model::{Direction, Key, KeyRange};
 use smallvec::SmallVec;
 
 use crate::arena::ValueArena;
-use crate::entry_map::{Entry, EntryMap};
 
 /// Estimated memory that an entry occupies beside its key and value.
 const ENTRY_OVERHEAD_BYTES: usize = 160;
@@ -31,10 +30,18 @@ impl SpaceId {
 /// Receives a key and its value, and returns whether the scan continues.
 pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> bool + 'a;
 
+#[derive(Clone, Debug)]
+struct Entry {
+    /// `None` is a tombstone.
+    value: Option<Bytes>,
+    /// The base lacks the key, so deleting it needs no tombstone.
+    is_new: bool,
+}
+
 /// The buffered changes of one space.
 #[derive(Clone, Debug, Default)]
 pub struct SpaceBuffer {
-    entries: EntryMap,
+    entries: BTreeMap<Key, Entry>,
     /// Start to end of ranges that neither overlap nor touch.
     deleted_ranges: BTreeMap<Key, Key>,
     index_bytes: usize,
@@ -49,7 +56,7 @@ pub(crate) fn get_entry_bytes(key: &[u8]) -> usize {
 impl SpaceBuffer {
     /// Returns the keys in ascending order, each with its value or `None` for a deletion.
     pub fn iterate_entries(&self) -> impl Iterator<Item = (&[u8], Option<&Bytes>)> {
-        self.entries.iterate_entries().map(|(key, value)| (&key[..], value))
+        self.entries.iter().map(|(key, entry)| (&key[..], entry.value.as_ref()))
     }
 
     /// Returns the inclusive start and exclusive end of each deleted range, in ascending order.
@@ -63,12 +70,7 @@ impl SpaceBuffer {
     }
 
     fn write_entry(&mut self, key: &[u8], value: Option<Bytes>, is_new: bool) {
-        if !is_new && self.entries.can_append() {
-            // Like an overwritten value, an overwritten entry stays counted until the checkpoint.
-            self.index_bytes += get_entry_bytes(key);
-            return self.entries.append_write(key, value);
-        }
-        match self.entries.get_tree_mut().entry(Key::copy_from_slice(key)) {
+        match self.entries.entry(Key::copy_from_slice(key)) {
             btree_map::Entry::Vacant(slot) => {
                 self.index_bytes += get_entry_bytes(key);
                 slot.insert(Entry { value, is_new });
@@ -83,9 +85,7 @@ impl SpaceBuffer {
 
     /// Deletes `key` and returns its value, if this buffer has one.
     fn take_value(&mut self, key: &[u8]) -> Option<Bytes> {
-        let btree_map::Entry::Occupied(mut slot) = self.entries.get_tree_mut().entry(Key::copy_from_slice(key)) else {
-            return None;
-        };
+        let btree_map::Entry::Occupied(mut slot) = self.entries.entry(Key::copy_from_slice(key)) else { return None };
         if !slot.get().is_new {
             return slot.get_mut().value.take();
         }
@@ -100,7 +100,7 @@ impl SpaceBuffer {
 
     fn delete_range(&mut self, range: &KeyRange) {
         let keys = &range.start..&range.end;
-        for (key, _) in self.entries.get_tree_mut().extract_if(keys, |_, _| true) {
+        for (key, _) in self.entries.extract_if(keys, |_, _| true) {
             self.index_bytes -= get_entry_bytes(&key);
         }
         let (mut start, mut end) = (range.start.clone(), range.end.clone());
@@ -151,7 +151,7 @@ impl WriteBuffer {
     /// Returns `None` if the base decides, `Some(None)` if `key` is deleted, and otherwise its value.
     pub fn get(&self, space: SpaceId, key: &[u8]) -> Option<Option<&Bytes>> {
         if let Some(buffer) = self.spaces.get(&space) {
-            if let Some(entry) = buffer.entries.get_tree().get(&Key::copy_from_slice(key)) {
+            if let Some(entry) = buffer.entries.get(&Key::copy_from_slice(key)) {
                 return Some(entry.value.as_ref());
             }
             if buffer.find_deleted_range(key).is_some_and(|(_, end)| *key < **end) {
@@ -183,8 +183,7 @@ impl WriteBuffer {
             return;
         };
         let parts = if self.is_dropped(space) { Default::default() } else { buffer.subtract_deleted_ranges(range) };
-        let entries =
-            buffer.entries.get_tree().range::<[u8], _>((Included(&range.start[..]), Excluded(&range.end[..])));
+        let entries = buffer.entries.range::<[u8], _>((Included(&range.start[..]), Excluded(&range.end[..])));
         let entries = entries.map(|(key, entry)| (&key[..], entry.value.as_deref()));
         match direction {
             Direction::Forward => merge_entries(entries, parts.iter(), |a, b| a <= b, scan_base, visit),
@@ -272,9 +271,7 @@ impl WriteBuffer {
     /// Returns the number of keys in the non-empty `range` that the buffer sets or deletes, up to `max_count`.
     pub(crate) fn count_entries(&self, space: SpaceId, range: &KeyRange, max_count: usize) -> usize {
         let bounds = (Included(&range.start[..]), Excluded(&range.end[..]));
-        self.spaces
-            .get(&space)
-            .map_or(0, |buffer| buffer.entries.get_tree().range::<[u8], _>(bounds).take(max_count).count())
+        self.spaces.get(&space).map_or(0, |buffer| buffer.entries.range::<[u8], _>(bounds).take(max_count).count())
     }
 
     /// Returns `range` without the range deletions at its ends, or `None` if nothing remains.

@@ -274,7 +274,7 @@ impl Peers {
         let Some(peer) = find_peer(&mut self.peers, map, node_id) else { return false };
         let (message, frame) = (create_message(peer.reading), &mut peer.frame);
         if frame.bytes.is_empty() {
-            frame.bytes.reserve((2 * peer.previous_frame_bytes + 512).next_power_of_two().min(MAX_INITIAL_FRAME_BYTES));
+            frame.bytes.reserve((peer.previous_frame_bytes + 512).min(MAX_INITIAL_FRAME_BYTES));
             frame.bytes.resize(HEADER_BYTES, 0);
         }
         if !matches!(message, Message::Replica(_)) {
