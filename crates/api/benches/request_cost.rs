@@ -45,8 +45,10 @@ impl Backend for ConstantBackend {
         tokio::task::yield_now().await;
         let timestamp = Timestamp(1);
         Ok(match request {
-            ClientRequest::Read(keys) => ClientResponse::Items(keys.iter().map(|_| Some(self.item.clone())).collect()),
-            ClientRequest::Scan(_) => ClientResponse::Page(Page {
+            ClientRequest::Read(keys, _) => {
+                ClientResponse::Items(keys.iter().map(|_| Some(self.item.clone())).collect())
+            }
+            ClientRequest::Scan(_, _) => ClientResponse::Page(Page {
                 items: vec![self.item.clone(); INVENTORY_ITEM_COUNT],
                 is_limit_reached: false,
             }),
@@ -58,7 +60,7 @@ impl Backend for ConstantBackend {
         })
     }
 
-    fn is_overloaded(&self, _: bool) -> bool {
+    fn is_overloaded(&self, _: u32) -> bool {
         false
     }
 

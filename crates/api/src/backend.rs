@@ -3,7 +3,7 @@
 use crate::Operation;
 use bytes::Bytes;
 use coppicedb_model::TableId;
-use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap};
+use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, TryNumber};
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
@@ -24,7 +24,7 @@ pub trait Backend: 'static {
 
     /// Returns whether new requests are refused. Called once for every request, before authentication and parsing.
     /// An implementation may favor a retry, whose call has already waited.
-    fn is_overloaded(&self, is_retry: bool) -> bool;
+    fn is_overloaded(&self, try_number: TryNumber) -> bool;
 
     /// Returns whether a connection that has just become idle should leave this thread. Called after every response.
     fn should_release_connection(&self) -> bool {

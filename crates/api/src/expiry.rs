@@ -78,7 +78,7 @@ impl<B: Backend> Server<B> {
         let mut is_any_due = false;
         for table in map.tables.values().filter(|table| !table.is_deleting) {
             let Some(attribute) = &table.settings.time_to_live_attribute else { continue };
-            let Some(hashes) = self.backend.get_expiry_range().filter(|_| !self.backend.is_overloaded(false)) else {
+            let Some(hashes) = self.backend.get_expiry_range().filter(|_| !self.backend.is_overloaded(1)) else {
                 return false;
             };
             let pass = passes.entry(table.id).or_insert_with(Pass::start);
@@ -107,7 +107,7 @@ impl<B: Backend> Server<B> {
         range: KeyRange,
         pass: &mut Pass,
     ) -> ApiResult<usize> {
-        let page = read_page(&self.backend, range, Direction::Forward, PAGE_ITEM_COUNT).await?;
+        let page = read_page(&self.backend, range, Direction::Forward, PAGE_ITEM_COUNT, 1).await?;
         let local_condition = build_expiry_condition(attribute, get_unix_seconds(SystemTime::now()))?;
         let candidates: Vec<_> = page.items.iter().filter(|item| local_condition.evaluate(Some(item))).collect();
         if !candidates.is_empty()

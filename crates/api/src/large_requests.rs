@@ -4,10 +4,11 @@
 //! | --- | --- |
 //! | The API thread | One large step runs in each pass, and another thread hashes and decodes a large body |
 //! | Turns, peer connections and logs | Few bytes of large writes are in the cluster at once; the others wait here |
-//! | Memory | A multi-item read reserves the largest result that it could have |
+//! | Memory | A multi-item read reserves the largest result that it could have, and soon only the expected one |
 //!
 //! Requests wait for capacity in arrival order. One that is slow gives its reservation back, so that an unavailable
-//! group does not block the requests for the others. See `journal/133-large-writes.md`.
+//! group does not block the requests for the others. See `journal/133-large-writes.md` and
+//! `journal/300-calls-that-failed-after-a-restart.md`.
 
 use crate::connection::{Reservation, UNCOUNTED_BUFFER_BYTES};
 use crate::error::{ApiError, ApiResult, ErrorKind};
@@ -25,7 +26,17 @@ const LARGE_BODY_BYTES: usize = 512 << 10;
 /// The size of the writes of large requests that a node submits at once.
 pub(crate) const WRITE_CAPACITY_BYTES: usize = 2 << 20;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(2);
-const READ_RESERVATION_TIMEOUT: Duration = Duration::from_millis(500);
+/// A read keeps the reservation for its largest possible result this long. That limits how many reads of a burst start
+/// before the first of their results corrects the expected size.
+const FULL_RESERVATION_TIMEOUT: Duration = Duration::from_millis(10);
+/// The expected size of a result is this multiple of the recent results' share of their largest possible sizes.
+const EXPECTED_SIZE_FACTOR: f64 = 2.0;
+/// Bounds the excess over the capacity when results become large during a stall.
+const MIN_EXPECTED_SHARE: f64 = 1.0 / 16.0;
+/// The weight of the latest result in the recent share.
+const RESULT_WEIGHT: f64 = 1.0 / 8.0;
+/// With the full reservation, 500 ms in all.
+const READ_RESERVATION_TIMEOUT: Duration = Duration::from_millis(490);
 const WRITE_RESERVATION_TIMEOUT: Duration = Duration::from_millis(100);
 /// The reservations of reads share this fraction of [`crate::ServerConfig::max_buffered_bytes`]. A result exists in several
 /// copies on its way from the leader.
@@ -107,12 +118,27 @@ impl<B: Backend> Server<B> {
         let semaphore = self.config.read_capacity.get_or_init(|| Semaphore::new(capacity_bytes));
         let reservation = timeout(WAIT_TIMEOUT, semaphore.acquire_many(size_bytes)).await.ok().and_then(Result::ok);
         // Responses can have accumulated during the wait.
-        if reservation.is_none() || self.is_buffer_limit_exceeded(1) {
+        let Some(mut reservation) = reservation.filter(|_| !self.is_buffer_limit_exceeded(1)) else {
             let message = format!("the node is overloaded: multi-item reads exceed limit_bytes={capacity_bytes}");
             return Err(ApiError::new(ErrorKind::NotSubmitted, message));
-        }
-        let result = run_with_reservation(reservation, READ_RESERVATION_TIMEOUT, read).await;
-        self.wait_for_large_step(measure_result(&result)).await;
+        };
+        let mut read = pin!(read);
+        let result = match timeout(FULL_RESERVATION_TIMEOUT, &mut read).await {
+            Ok(result) => {
+                drop(reservation);
+                result
+            }
+            Err(_) => {
+                let expected_share =
+                    (EXPECTED_SIZE_FACTOR * self.result_size_share.get()).clamp(MIN_EXPECTED_SHARE, 1.0);
+                drop(reservation.split((f64::from(size_bytes) * (1.0 - expected_share)) as usize));
+                run_with_reservation(Some(reservation), READ_RESERVATION_TIMEOUT, read).await
+            }
+        };
+        let result_bytes = measure_result(&result);
+        let share = (result_bytes as f64 / f64::from(size_bytes.max(1))).min(1.0);
+        self.result_size_share.update(|mean| mean + RESULT_WEIGHT * (share - mean));
+        self.wait_for_large_step(result_bytes).await;
         Ok(result)
     }
 }

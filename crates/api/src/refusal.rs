@@ -80,13 +80,13 @@ pub(crate) struct Refusal<'a> {
 impl<B: Backend> Server<B> {
     /// Returns the refusal of `request` if it is a DynamoDB operation and the backend is overloaded.
     pub(crate) fn find_refusal(&self, request: &Request<'_>, received_at: Instant) -> Option<Refusal<'_>> {
-        let is_retry = request.get_try_number() > 1;
-        if !request.is_operation() || !self.backend.is_overloaded(is_retry) {
+        let try_number = request.get_try_number();
+        if !request.is_operation() || !self.backend.is_overloaded(try_number) {
             self.refusals.excess_weight.update(|weight| weight.saturating_sub(ADMISSION_WEIGHT));
             return None;
         }
         let operation = Operation::from_target(request.target).ok()?;
-        let error = &self.refusals.errors[usize::from(is_retry && operation.is_mutation())];
+        let error = &self.refusals.errors[usize::from(try_number > 1 && operation.is_mutation())];
         // A large request would hold its share of the memory limit during the delay.
         let may_delay = self.config.delays_refusals && request.size_bytes <= UNCOUNTED_BUFFER_BYTES;
         Some(Refusal {

@@ -12,8 +12,17 @@ pub struct CallIdentity {
     /// item of a batch has its own.
     #[serde(with = "postcard::fixint::le")]
     pub id: u128,
-    /// The attempt number of the `amz-sdk-request` header, from 1. Above 1, an earlier try may still be in flight.
-    pub try_number: u32,
+    /// Above 1, an earlier try may still be in flight.
+    pub try_number: TryNumber,
+}
+
+/// The attempt number of the `amz-sdk-request` header, from 1.
+pub type TryNumber = u32;
+
+/// Returns how many reserves above a limit on load a try may use. Each of the first retries has one more than the try
+/// before it, so a call fails only if its last try is not among the few that have failed as often.
+pub fn count_reserves(try_number: TryNumber) -> u32 {
+    try_number.clamp(1, 4) - 1
 }
 
 /// Which versions of the item a write returns.
@@ -204,15 +213,26 @@ pub enum CatalogResponse {
 #[derive(Clone, Debug, PartialEq)]
 pub enum ClientRequest {
     /// Reads distinct keys at one point in time. Answered by [`ClientResponse::Items`].
-    Read(smallvec::SmallVec<[Key; 1]>),
+    Read(smallvec::SmallVec<[Key; 1]>, TryNumber),
     /// Answered by [`ClientResponse::Page`].
-    Scan(ScanRequest),
+    Scan(ScanRequest, TryNumber),
     /// Answered by [`ClientResponse::Write`].
     Write(ItemWrite, CallIdentity),
     /// Answered by [`ClientResponse::Transaction`].
     Transaction(WriteTransaction),
     /// Answered by [`ClientResponse::Catalog`].
     Catalog(CatalogRequest),
+}
+
+impl ClientRequest {
+    /// Returns which try of its SDK call the request is. A catalog request counts as a first try.
+    pub fn get_try_number(&self) -> TryNumber {
+        match self {
+            Self::Read(_, try_number) | Self::Scan(_, try_number) => *try_number,
+            Self::Write(_, call) | Self::Transaction(WriteTransaction { call, .. }) => call.try_number,
+            Self::Catalog(_) => 1,
+        }
+    }
 }
 
 /// The items of a read, in the order of its keys.

@@ -10,10 +10,11 @@
 //! (journal/143-unavailable-groups.md). Commits and recoveries take turns to try it, or their retries would keep its
 //! members too busy to elect a leader (journal/113-recovery-under-overload.md).
 
+use crate::addressing::is_client_request;
 use crate::pacing::is_paced;
 use crate::{RouterConfig, RouterContext};
 use coppicedb_protocol::{
-    ClientRequest, ClusterMap, GroupError, GroupId, GroupRequest, GroupResult, MonotonicTime, WriteTransaction,
+    ClientRequest, ClusterMap, GroupError, GroupId, GroupRequest, GroupResult, MonotonicTime, count_reserves,
 };
 use rustc_hash::FxHashMap;
 use std::time::Duration;
@@ -29,8 +30,8 @@ const CONGESTION_INTERVAL: Duration = Duration::from_millis(500);
 const TOLERATED_LATENCY_FACTOR: u32 = 4;
 /// In a cluster without pacing, so few calls of each gateway are no standing queue. They can all be waiting for one item.
 const MIN_UNPACED_CALL_LIMIT: u32 = 16;
-/// In a cluster without pacing, retries of writes may exceed a congested group's limit by this many calls. SDKs back off
-/// only briefly after such a retry is shed, so one congestion would use up all tries of a call.
+/// In a cluster without pacing, the size of each reserve by which retries may exceed a congested group's limit. One
+/// congestion would otherwise use up all tries of a call (journal/300-calls-that-failed-after-a-restart.md).
 const RETRY_RESERVE_CALL_COUNT: u32 = 1_024;
 /// A group is unavailable once tries have found no leader for this long. A silent leader is replaced sooner.
 const UNAVAILABILITY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -64,13 +65,16 @@ struct Congestion {
     /// The group's `reply_count` at that time.
     first_reply_count: u64,
     congested_until: MonotonicTime,
-    /// The limit on the group's calls until `congested_until`.
+    /// The limit on the group's `client_call_count` until `congested_until`.
     max_call_count: u32,
 }
 
 #[derive(Default)]
 struct GroupUsage {
     call_count: u32,
+    /// The calls that a client waits for. Only these count against a congested group's limit, since each client can leave
+    /// several commits behind.
+    client_call_count: u32,
     size_bytes: u64,
     /// Of reads, and of writes. Fast reads must not hide a slow log.
     congestion: [Congestion; 2],
@@ -90,7 +94,8 @@ impl GroupUsage {
         if is_unavailable && self.call_count >= MAX_UNAVAILABLE_CALL_COUNT {
             return Some(Refusal::Unavailable);
         }
-        let is_congested = now < congested_until && self.call_count >= max_call_count.saturating_add(reserve_count);
+        let is_congested =
+            now < congested_until && self.client_call_count >= max_call_count.saturating_add(reserve_count);
         (is_congested || self.size_bytes >= free_bytes).then_some(Refusal::Overloaded)
     }
 }
@@ -117,6 +122,7 @@ pub(crate) struct Admission {
 #[derive(Clone, Copy)]
 pub(crate) struct Charge {
     size_bytes: u64,
+    is_client_call: bool,
     group_id: Option<GroupId>,
 }
 
@@ -148,13 +154,9 @@ impl Admission {
         if self.size_bytes < free_bytes && now >= self.limited_until {
             return None;
         }
-        let (is_write, is_retry) = match request {
-            ClientRequest::Write(_, call) | ClientRequest::Transaction(WriteTransaction { call, .. }) => {
-                (true, call.try_number > 1)
-            }
-            _ => (false, false),
-        };
-        let reserve_count = if is_retry && !is_paced(context.map) { RETRY_RESERVE_CALL_COUNT } else { 0 };
+        let is_write = matches!(request, ClientRequest::Write(..) | ClientRequest::Transaction(_));
+        let reserve_size = if is_paced(context.map) { 0 } else { RETRY_RESERVE_CALL_COUNT };
+        let reserve_count = reserve_size * count_reserves(request.get_try_number());
         let mut groups = group_ids.filter_map(|group_id| self.groups.get(&group_id));
         groups.find_map(|group| group.find_refusal(free_bytes, is_write, reserve_count, now))
     }
@@ -222,16 +224,18 @@ impl Admission {
         };
         let size_bytes = REQUEST_OVERHEAD_BYTES + encoded_size_bytes as u64;
         self.size_bytes += size_bytes;
-        Charge { size_bytes, group_id: None }
+        Charge { size_bytes, is_client_call: is_client_request(request), group_id: None }
     }
 
     pub fn move_charge(&mut self, charge: &mut Charge, group_id: Option<GroupId>) {
         if let Some(group) = charge.group_id.and_then(|group_id| self.groups.get_mut(&group_id)) {
             group.call_count -= 1;
+            group.client_call_count -= u32::from(charge.is_client_call);
             group.size_bytes -= charge.size_bytes;
         }
         if let Some(group) = group_id.map(|group_id| self.groups.entry(group_id).or_default()) {
             group.call_count += 1;
+            group.client_call_count += u32::from(charge.is_client_call);
             group.size_bytes += charge.size_bytes;
         }
         charge.group_id = group_id;
@@ -276,7 +280,7 @@ impl Admission {
         if sent_at >= slow_since || (!is_congested && now - slow_since >= DETECTION_INTERVAL) {
             let previous_limit = if is_congested { congestion.max_call_count } else { u32::MAX };
             let min_limit = if is_paced(context.map) { 1 } else { MIN_UNPACED_CALL_LIMIT };
-            congestion.max_call_count = (previous_limit.min(group.call_count) / 2).max(min_limit);
+            congestion.max_call_count = (previous_limit.min(group.client_call_count) / 2).max(min_limit);
             (congestion.slow_since, congestion.first_reply_count) = (Some(now), group.reply_count);
             congestion.congested_until = now + CONGESTION_INTERVAL + 2 * latency.min(self.try_timeout);
             self.limited_until = self.limited_until.max(congestion.congested_until);

@@ -146,23 +146,23 @@ impl Router {
                 let request = GroupRequest::Write { write, call_id: id, is_retry: try_number > 1 };
                 self.calls.start_call(Owner::Client { token, try_number }, None, request, None, deadline);
             }
-            ClientRequest::Read(keys) if keys.is_empty() => {
+            ClientRequest::Read(keys, _) if keys.is_empty() => {
                 self.respond(token, Ok(ClientResponse::Items(ReadItems::new())), 0);
             }
-            ClientRequest::Read(keys) if keys.len() == 1 => {
+            ClientRequest::Read(keys, _) if keys.len() == 1 => {
                 let priority = Stamp { time: context.clock.issue_timestamp(), node_id: self.node_id };
                 let request = GroupRequest::Read { keys, mode: ReadMode::Complete, priority };
                 self.calls.start_call(Owner::Client { token, try_number: 1 }, None, request, None, deadline);
             }
-            ClientRequest::Read(keys) => {
+            ClientRequest::Read(keys, _) => {
                 self.start_operation(context, token, |step| {
                     Operation::Read(ReadTransaction::start(step, keys, deadline))
                 });
             }
-            ClientRequest::Scan(scan) if scan.range.is_empty() => {
+            ClientRequest::Scan(scan, _) if scan.range.is_empty() => {
                 self.respond(token, Ok(ClientResponse::Page(Page::default())), 0);
             }
-            ClientRequest::Scan(scan) => {
+            ClientRequest::Scan(scan, _) => {
                 self.start_operation(context, token, |step| Operation::Scan(Scan::start(step, scan, deadline)));
             }
             ClientRequest::Transaction(transaction) => {
@@ -393,8 +393,8 @@ impl Router {
     ) -> impl Iterator<Item = GroupId> + 'a {
         let resolver = move || Resolver { routes: &self.calls.routes, map };
         let (keys, writes, scan): (&[Key], &[ItemWrite], _) = match request {
-            ClientRequest::Read(keys) => (keys, &[], None),
-            ClientRequest::Scan(scan) => (&[], &[], Some(scan)),
+            ClientRequest::Read(keys, _) => (keys, &[], None),
+            ClientRequest::Scan(scan, _) => (&[], &[], Some(scan)),
             ClientRequest::Write(write, _) => (&[], std::slice::from_ref(write), None),
             ClientRequest::Transaction(transaction) => {
                 (std::slice::from_ref(&transaction.ledger_key), &transaction.writes, None)

@@ -119,7 +119,7 @@ impl Simulation {
     }
 
     pub async fn read_items(&self, keys: impl IntoIterator<Item = Key>) -> Option<Vec<Option<Item>>> {
-        match self.send_request(ClientRequest::Read(keys.into_iter().collect()), self.choose_deadline()).await? {
+        match self.send_request(ClientRequest::Read(keys.into_iter().collect(), 1), self.choose_deadline()).await? {
             Ok(ClientResponse::Items(items)) => Some(items.into_vec()),
             _ => None,
         }
@@ -134,7 +134,7 @@ impl Simulation {
         loop {
             let (max_item_count, max_size_bytes) = (1 << rng.u32(..8), 200 << rng.u32(..8));
             let request = ScanRequest { range: range.clone(), direction, max_item_count, max_size_bytes };
-            let result = self.send_request(ClientRequest::Scan(request), self.choose_deadline()).await;
+            let result = self.send_request(ClientRequest::Scan(request, 1), self.choose_deadline()).await;
             let Some(Ok(ClientResponse::Page(Page { items: page, is_limit_reached }))) = result else {
                 return Ok(None);
             };

@@ -16,7 +16,7 @@ use coppicedb_model::{
     Condition, Direction, ExpressionBinder, ExpressionNames, ExpressionValues, Item, KeyPosition, KeyRange, Projection,
     TableId, get_hash_prefix, get_next_key,
 };
-use coppicedb_protocol::{ClientRequest, ClientResponse, Page, ScanRequest};
+use coppicedb_protocol::{ClientRequest, ClientResponse, Page, ScanRequest, TryNumber};
 use serde::Deserialize;
 use std::ops::RangeInclusive;
 
@@ -137,12 +137,13 @@ pub(crate) async fn read_page(
     range: KeyRange,
     direction: Direction,
     max_item_count: u32,
+    try_number: TryNumber,
 ) -> ApiResult<Page> {
     if range.is_empty() {
         return Ok(Page::default());
     }
     let request = ScanRequest { range, direction, max_item_count, max_size_bytes: MAX_PAGE_BYTES };
-    match backend.execute(ClientRequest::Scan(request)).await? {
+    match backend.execute(ClientRequest::Scan(request, try_number)).await? {
         ClientResponse::Page(page) => Ok(page),
         _ => Err(ApiError::from_unexpected_response()),
     }
@@ -191,7 +192,7 @@ impl<B: Backend> Call<'_, B> {
         let max_item_count = require_range("Limit", input.limit.unwrap_or(max_limit), 1..=max_limit)? as u32;
         let measure_page =
             |page: &ApiResult<Page>| page.iter().flat_map(|page| &page.items).map(Item::get_size_bytes).sum();
-        let read = read_page(&self.server.backend, range, direction, max_item_count);
+        let read = read_page(&self.server.backend, range, direction, max_item_count, self.request.get_try_number());
         let page =
             self.server.run_large_read(max_item_count as usize, MAX_PAGE_BYTES as usize, read, measure_page).await??;
         let size_bytes = page.items.iter().map(Item::get_size_bytes).sum();

@@ -66,7 +66,7 @@ impl<B: Backend> Call<'_, B> {
     /// Returns one entry for each key, as of one point in time.
     pub async fn read_keys(&self, keys: SmallVec<[Key; 1]>) -> ApiResult<ReadItems> {
         let key_count = keys.len();
-        match self.server.backend.execute(ClientRequest::Read(keys)).await? {
+        match self.server.backend.execute(ClientRequest::Read(keys, self.request.get_try_number())).await? {
             ClientResponse::Items(items) if items.len() == key_count => Ok(items),
             _ => Err(ApiError::from_unexpected_response()),
         }

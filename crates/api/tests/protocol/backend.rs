@@ -159,11 +159,11 @@ impl Backend for MemoryBackend {
             return Err(error);
         }
         Ok(match request {
-            ClientRequest::Read(keys) => {
+            ClientRequest::Read(keys, _) => {
                 keys.iter().try_for_each(|key| self.check_table(key))?;
                 ClientResponse::Items(keys.iter().map(|key| self.items.borrow().get(key).cloned()).collect())
             }
-            ClientRequest::Scan(request) => {
+            ClientRequest::Scan(request, _) => {
                 self.check_table(&request.range.start)?;
                 ClientResponse::Page(self.scan_range(request))
             }
@@ -179,7 +179,7 @@ impl Backend for MemoryBackend {
         })
     }
 
-    fn is_overloaded(&self, _: bool) -> bool {
+    fn is_overloaded(&self, _: u32) -> bool {
         self.is_overloaded.get()
     }
 

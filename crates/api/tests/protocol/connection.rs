@@ -150,6 +150,9 @@ fn test_pages_wait_for_capacity_and_slow_ones_release_it() {
         config.max_buffered_bytes = 8 << 20;
         let fixture = Fixture::new(config);
         fixture.call_successfully("CreateTable", build_table_definition(TABLE)).await;
+        for index in 0..2 {
+            fixture.put_item(build_key("a", index), json!({ "text": { "S": "x".repeat(300_000) } })).await;
+        }
         for (latency_ms, expected_ms) in [(100, 300), (3_000, 4_000)] {
             fixture.latency.set(Duration::from_millis(latency_ms));
             let started_at = Instant::now();
@@ -160,6 +163,24 @@ fn test_pages_wait_for_capacity_and_slow_ones_release_it() {
         let responses = futures_util::future::join_all((0..12).map(|_| fixture.call_table("Scan", json!({})))).await;
         let refusal = responses.iter().find(|response| response.status != 200).expect("the last pages wait too long");
         refusal.assert_error("ThrottlingException", "multi-item reads");
+    });
+}
+
+#[test]
+fn test_small_pages_of_a_slow_group_do_not_wait_for_each_other() {
+    run_test(async {
+        let mut config = ServerConfig::new(None);
+        config.max_buffered_bytes = 8 << 20;
+        let fixture = Fixture::new(config);
+        fixture.call_successfully("CreateTable", build_table_definition(TABLE)).await;
+        for _ in 0..30 {
+            fixture.call_table("Scan", json!({})).await;
+        }
+        fixture.latency.set(Duration::from_millis(400));
+        let started_at = Instant::now();
+        let responses = futures_util::future::join_all((0..16).map(|_| fixture.call_table("Scan", json!({})))).await;
+        assert!(responses.iter().all(|response| response.status == 200), "responses={responses:?}");
+        assert!(started_at.elapsed() < Duration::from_millis(600), "elapsed={:?}", started_at.elapsed());
     });
 }
 

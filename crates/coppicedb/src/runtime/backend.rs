@@ -7,7 +7,9 @@ use coppicedb_api::{Backend, Operation, OtherRequest, OtherResponse, TableStatis
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_model::TableId;
 use coppicedb_node::REQUEST_TIMEOUT;
-use coppicedb_protocol::{ClientError, ClientRequest, ClientResult, ClusterMap, MonotonicTime, NodeId, NodeState};
+use coppicedb_protocol::{
+    ClientError, ClientRequest, ClientResult, ClusterMap, MonotonicTime, NodeId, NodeState, TryNumber,
+};
 use slab::Slab;
 use std::cell::{Cell, RefCell};
 use std::sync::{Arc, atomic::Ordering};
@@ -106,9 +108,9 @@ impl Backend for NodeBackend {
         self.submit_request(request, MonotonicTime::default() + time_since_start)
     }
 
-    fn is_overloaded(&self, is_retry: bool) -> bool {
+    fn is_overloaded(&self, try_number: TryNumber) -> bool {
         self.shared.is_overloaded.load(Ordering::Relaxed)
-            || !self.request_limit.borrow_mut().admit_request(self.replies.borrow().len(), is_retry)
+            || !self.request_limit.borrow_mut().admit_request(self.replies.borrow().len(), try_number)
     }
 
     fn should_release_connection(&self) -> bool {

@@ -5,16 +5,16 @@
 //! outstanding to occupy the node, and refuses the others before it verifies or decodes them. The choice ignores the
 //! operation, so writes keep their share (journal/230-overload.md).
 
-use coppicedb_protocol::MonotonicTime;
+use coppicedb_protocol::{MonotonicTime, TryNumber, count_reserves};
 use std::time::Duration;
 
 /// The limit outside an overload.
 const MAX_LIMIT: usize = 16_384;
 /// A lower limit would make batches too small.
 const MIN_LIMIT: usize = 64;
-/// Retries may exceed the limit by this many requests, so that a moderate overload delays calls and fails none.
+/// The size of each reserve by which retries may exceed the limit, so that a moderate overload delays calls and fails none.
 const RESERVED_COUNT: usize = 2_048;
-/// After this many refusals in a row, a first try gets the limit of retries. Requests that wait for one slow group
+/// After this many refusals in a row, a first try gets the limit of a second one. Requests that wait for one slow group
 /// would otherwise hold the whole limit, and block all others.
 const MAX_REFUSAL_RUN_LENGTH: u32 = 3;
 const WINDOW_DURATION: Duration = Duration::from_millis(100);
@@ -63,15 +63,15 @@ pub struct RequestLimit {
 
 impl RequestLimit {
     /// Returns whether a new request may join `outstanding_count` others.
-    pub fn admit_request(&mut self, outstanding_count: usize, is_retry: bool) -> bool {
+    pub fn admit_request(&mut self, outstanding_count: usize, try_number: TryNumber) -> bool {
         // A refusal that returns as a retry only adds work.
         let max_run_length = if self.are_refusals_retried { 1 } else { MAX_REFUSAL_RUN_LENGTH };
-        let may_use_reserve = is_retry || self.refusal_run_length >= max_run_length;
-        let excess_count = if may_use_reserve { RESERVED_COUNT } else { 0 };
+        let reserve_count = count_reserves(try_number).max(u32::from(self.refusal_run_length >= max_run_length));
+        let excess_count = reserve_count as usize * RESERVED_COUNT;
         let is_admitted = outstanding_count < self.limit.map_or(MAX_LIMIT, |limit| MAX_LIMIT.min(limit + excess_count));
         self.window.max_outstanding_count = self.window.max_outstanding_count.max(outstanding_count);
         self.window.refusal_count += u64::from(!is_admitted);
-        self.window.retry_count += u64::from(is_retry);
+        self.window.retry_count += u64::from(try_number > 1);
         self.refusal_run_length = if is_admitted { 0 } else { self.refusal_run_length.saturating_add(1) };
         is_admitted
     }
@@ -144,13 +144,13 @@ mod tests {
         /// is then admitted beside `outstanding_count` others.
         fn run_windows(&mut self, window_count: u32, latencies_ms: &[u64], outstanding_count: usize) -> bool {
             for _ in 0..window_count {
-                self.limit.admit_request(outstanding_count, false);
+                self.limit.admit_request(outstanding_count, 1);
                 for &latency_ms in latencies_ms {
                     self.now = self.now + WINDOW_DURATION / latencies_ms.len() as u32;
                     self.limit.record_latency(self.now, Duration::from_millis(latency_ms));
                 }
             }
-            self.limit.admit_request(outstanding_count, false)
+            self.limit.admit_request(outstanding_count, 1)
         }
     }
 
@@ -169,23 +169,25 @@ mod tests {
         let mut thread = Thread::default();
         assert!(!thread.run_windows(18, &[200], 5_000));
         assert!(!thread.run_windows(50, &[50], 5_000));
-        assert!(thread.limit.admit_request(MIN_LIMIT, true));
-        assert!(!thread.limit.admit_request(MIN_LIMIT, false));
-        assert!(!thread.limit.admit_request(MIN_LIMIT + RESERVED_COUNT, true));
+        assert!(thread.limit.admit_request(MIN_LIMIT, 2));
+        assert!(!thread.limit.admit_request(MIN_LIMIT, 1));
+        assert!(!thread.limit.admit_request(MIN_LIMIT + RESERVED_COUNT, 2));
+        assert!(thread.limit.admit_request(MIN_LIMIT + RESERVED_COUNT, 3));
+        assert!(!thread.limit.admit_request(MIN_LIMIT + 3 * RESERVED_COUNT, 10));
         assert!(thread.run_windows(12, &[50], MIN_LIMIT - 1));
-        assert!(!thread.limit.admit_request(5_000, false), "the latency is above its target");
+        assert!(!thread.limit.admit_request(5_000, 1), "the latency is above its target");
         assert!(thread.run_windows(12, &[5], MIN_LIMIT - 1));
-        assert!(thread.limit.admit_request(5_000, false));
+        assert!(thread.limit.admit_request(5_000, 1));
     }
 
     #[test]
     fn test_every_fourth_request_is_admitted_above_the_limit_and_every_second_if_clients_retry() {
         let mut thread = Thread::default();
         thread.run_windows(18, &[200], 5_000);
-        assert_eq!((0..80).filter(|_| thread.limit.admit_request(MIN_LIMIT, false)).count(), 20);
-        assert!((0..80).all(|_| thread.limit.admit_request(MIN_LIMIT, true)));
+        assert_eq!((0..80).filter(|_| thread.limit.admit_request(MIN_LIMIT, 1)).count(), 20);
+        assert!((0..80).all(|_| thread.limit.admit_request(MIN_LIMIT, 2)));
         thread.run_windows(1, &[200], 5_000);
-        assert_eq!((0..80).filter(|_| thread.limit.admit_request(MIN_LIMIT, false)).count(), 40);
+        assert_eq!((0..80).filter(|_| thread.limit.admit_request(MIN_LIMIT, 1)).count(), 40);
     }
 
     #[test]
@@ -207,10 +209,10 @@ mod tests {
         let mut thread = Thread::default();
         thread.run_windows(18, &[200], 5_000);
         for _ in 0..20 {
-            assert!(thread.limit.admit_request(300, true) && thread.limit.admit_request(300, true));
+            assert!(thread.limit.admit_request(300, 2) && thread.limit.admit_request(300, 2));
             thread.run_windows(1, &[70], 300);
         }
-        assert!((0..10).all(|_| thread.limit.admit_request(300, false)));
+        assert!((0..10).all(|_| thread.limit.admit_request(300, 1)));
     }
 
     #[test]

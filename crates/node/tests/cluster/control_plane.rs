@@ -125,7 +125,7 @@ fn test_backup_of_one_node_cluster_that_later_grew_serves_no_old_value() {
         if seed >= 45 {
             cluster.isolate_node(0);
             cluster.advance_time(Duration::from_secs(20));
-            let result = cluster.execute_request(0, ClientRequest::Read([table.build_key(0)].into()));
+            let result = cluster.execute_request(0, ClientRequest::Read([table.build_key(0)].into(), 1));
             assert!(matches!(result, Err(ClientError::Refused(_))), "seed={seed}, result={result:?}");
             let result = cluster.execute_admin_request(0, AdminRequest::Status);
             let Ok(AdminResponse::Status(status)) = result else { panic!("result={result:?}") };
@@ -266,7 +266,7 @@ fn test_backup_of_one_node_cluster_serves_no_old_value_without_its_join_addresse
         cluster.crash_node(0);
         cluster.start_node(0);
         cluster.advance_time(Duration::from_secs(20));
-        let result = cluster.execute_request(0, ClientRequest::Read([table.build_key(0)].into()));
+        let result = cluster.execute_request(0, ClientRequest::Read([table.build_key(0)].into(), 1));
         assert!(matches!(result, Err(ClientError::Refused(_))), "result={result:?}");
     }
     cluster.heal_network();

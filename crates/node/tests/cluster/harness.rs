@@ -330,7 +330,7 @@ impl Table {
     }
 
     pub fn read_items(&self, cluster: &mut Cluster, gateway: usize, ids: std::ops::Range<u32>) -> Vec<Option<Item>> {
-        match cluster.execute_request(gateway, ClientRequest::Read(ids.map(|id| self.build_key(id)).collect())) {
+        match cluster.execute_request(gateway, ClientRequest::Read(ids.map(|id| self.build_key(id)).collect(), 1)) {
             Ok(ClientResponse::Items(items)) => items.into_vec(),
             result => panic!("result={result:?}"),
         }

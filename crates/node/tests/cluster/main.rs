@@ -48,7 +48,7 @@ fn test_items_are_served_through_every_node_after_split_and_migration() {
             ScanRequest { range: table.0.id.get_range(), direction, max_item_count: 35, max_size_bytes: 1 << 20 };
         let page =
             Page { items: expected_ids[..35].iter().map(|&id| create_item(id, 2)).collect(), is_limit_reached: true };
-        assert_eq!(cluster.execute_request(2, ClientRequest::Scan(scan)), Ok(ClientResponse::Page(page)));
+        assert_eq!(cluster.execute_request(2, ClientRequest::Scan(scan, 1)), Ok(ClientResponse::Page(page)));
         expected_ids.reverse();
     }
     let result = cluster.execute_admin_request(1, AdminRequest::CheckReplicas);
@@ -252,7 +252,7 @@ fn test_mutated_frames_of_every_kind_are_decoded_or_dropped() {
     cluster.isolate_node(0);
     for (gateway, id) in (0..3).zip(0..) {
         table.submit_put(&mut cluster, gateway, id, 1);
-        cluster.submit_request(gateway, ClientRequest::Read([table.build_key(id)].into()));
+        cluster.submit_request(gateway, ClientRequest::Read([table.build_key(id)].into(), 1));
         cluster.submit_request(gateway, table.create_transaction(id.into(), vec![table.create_write(id + 3, 1)]));
     }
     cluster.advance_time(Duration::from_secs(3));
@@ -308,7 +308,7 @@ fn test_large_reads_do_not_fill_the_connection_to_a_peer() {
     cluster.execute_request(0, ClientRequest::Write(write, CallIdentity { id: 1, try_number: 1 })).unwrap();
     table.put_items(&mut cluster, 0, 1..2, 0);
     let leader = cluster.find_leader(table.0.root_group_id);
-    let (gateway, request) = ((leader + 1) % 3, ClientRequest::Read([table.build_key(0)].into()));
+    let (gateway, request) = ((leader + 1) % 3, ClientRequest::Read([table.build_key(0)].into(), 1));
 
     for token in (0..200).map(|_| cluster.submit_request(gateway, request.clone())).collect::<Vec<_>>() {
         let expected_items = [Some(item.clone())].into();

@@ -15,7 +15,7 @@ fn create_large_fixture() -> Fixture {
 }
 
 fn submit_read(fixture: &mut Fixture, group: u32) {
-    fixture.submit_request(ClientRequest::Read([create_key(group, 0)].into()));
+    fixture.submit_request(ClientRequest::Read([create_key(group, 0)].into(), 1));
 }
 
 fn recover_attempt(fixture: &mut Fixture) {

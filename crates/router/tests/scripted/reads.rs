@@ -16,7 +16,7 @@ fn create_items_response(numbers: &[u32]) -> Option<ClientResult> {
 #[test]
 fn test_read_of_one_group_takes_one_round() {
     let mut fixture = Fixture::new();
-    fixture.submit_request(ClientRequest::Read(vec![create_key(2, 0), create_key(2, 1)].into()));
+    fixture.submit_request(ClientRequest::Read(vec![create_key(2, 0), create_key(2, 1)].into(), 1));
     let request = fixture.answer_request(2, create_items_reply(2, &[1, 2]));
     assert!(matches!(request, GroupRequest::Read { mode: ReadMode::Complete, .. }));
     assert_eq!(fixture.take_response(), create_items_response(&[1, 2]));
@@ -26,7 +26,7 @@ fn test_read_of_one_group_takes_one_round() {
 #[test]
 fn test_read_of_two_groups_is_validated_and_retried_with_holds() {
     let mut fixture = Fixture::new();
-    fixture.submit_request(ClientRequest::Read(vec![create_key(1, 0), create_key(2, 0), create_key(1, 1)].into()));
+    fixture.submit_request(ClientRequest::Read(vec![create_key(1, 0), create_key(2, 0), create_key(1, 1)].into(), 1));
     let request = fixture.answer_request(1, create_items_reply(1, &[1, 3]));
     let GroupRequest::Read { mode: ReadMode::Tentative, priority: first_priority, .. } = request else { panic!() };
     assert_eq!(fixture.transport.requests.len(), 1, "validation waits for every read");
@@ -59,7 +59,7 @@ fn test_scan_continues_in_next_group_with_remaining_limits() {
     let mut fixture = Fixture::new();
     let scan =
         ScanRequest { range: create_range(3), direction: Direction::Backward, max_item_count: 2, max_size_bytes: 100 };
-    fixture.submit_request(ClientRequest::Scan(scan.clone()));
+    fixture.submit_request(ClientRequest::Scan(scan.clone(), 1));
     fixture.answer_request(3, create_page(1, Some(create_range(2))));
     let max_size_bytes = 100 - create_item(1).get_size_bytes() as u32;
     let expected_scan = ScanRequest { range: create_range(2), max_item_count: 1, max_size_bytes, ..scan };

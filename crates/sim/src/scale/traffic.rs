@@ -102,7 +102,7 @@ impl Traffic {
         let get_address = |offset| ItemAddress::new(table_id, (hash_key + offset) % self.item_count, 0);
         let build_put = |offset| -> ItemWrite { get_address(offset).build_put(0, 0, None) };
         match rng.u8(..100) {
-            percent if percent < READ_PERCENT => ClientRequest::Read([get_address(0).build_key()].into()),
+            percent if percent < READ_PERCENT => ClientRequest::Read([get_address(0).build_key()].into(), 1),
             percent if percent < READ_PERCENT + TRANSACTION_PERCENT => {
                 let writes = (0..TRANSACTION_ITEM_COUNT).map(build_put).collect();
                 ClientRequest::Transaction(self.simulation.build_transaction(writes))
@@ -150,7 +150,7 @@ impl Traffic {
     async fn verify_item(&self, key: Key) -> Result<()> {
         for _ in 0..MAX_VERIFICATION_TRY_COUNT {
             let machine = self.choose_running_machine(&mut self.simulation.fork_rng());
-            let request = ClientRequest::Read([key.clone()].into());
+            let request = ClientRequest::Read([key.clone()].into(), 1);
             if let Some(Ok(ClientResponse::Items(items))) = self.send_request(machine, request).await {
                 return items[0].as_ref().map(drop).with_context(|| format!("the acknowledged key={key:?} is missing"));
             }

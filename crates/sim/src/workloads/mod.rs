@@ -162,7 +162,7 @@ impl Workloads {
             })
             .await?;
             let items = require_success(&format!("a read through machine={machine}"), async || {
-                let result = send(ClientRequest::Read(addresses.iter().map(ItemAddress::build_key).collect())).await;
+                let result = send(ClientRequest::Read(addresses.iter().map(ItemAddress::build_key).collect(), 1)).await;
                 Ok(if let Some(Ok(ClientResponse::Items(items))) = result { Some(items) } else { None })
             })
             .await?;
