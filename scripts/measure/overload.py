@@ -5,8 +5,8 @@
   on the nodes. An arrival that finds all --concurrency connections busy for 20 ms is dropped and counts as failed.
 - Goodput: the checked answers and the committed item writes per second of those 20 s, relative to the peak's. The
   request class with the least goodput shows whether the mix was kept.
-- Reached the nodes: the share of the offered calls that was sent. Nodes that delay their refusals occupy the
-  generator's connections, which lowers it; --prompt-refusals measures them without delays.
+- Reached the nodes: the share of the offered calls that was sent. Requests that wait for admission occupy the
+  generator's connections, which lowers it.
 - Latency: that of the answered calls from their arrival, as the median over the seconds.
 - Recovery: the whole seconds after the overload until no further call fails, and a second's median is within twice
   the worst of the step before the overload.
@@ -96,9 +96,8 @@ def run_measurement() -> None:
     parser.add_argument("--concurrency", type=int, default=16_000, help="the most requests in flight")
     parser.add_argument("--max-attempts", type=int, default=1, help="tries of each call")
     parser.add_argument("--timeline", action="store_true", help="print every second")
-    parser.add_argument("--prompt-refusals", action="store_true", help="start the nodes with this switch")
     options = parser.parse_args()
-    with start_cluster(options, ["--prompt-refusals"] if options.prompt_refusals else []) as cluster:
+    with start_cluster(options) as cluster:
         # The table spreads over the nodes during this run, which therefore understates the peak.
         cluster.measure_peak_rate()
         for multiple in options.multiples:

@@ -60,7 +60,7 @@ impl Backend for ConstantBackend {
         })
     }
 
-    fn is_overloaded(&self, _: u32) -> bool {
+    fn is_overloaded(&self) -> bool {
         false
     }
 

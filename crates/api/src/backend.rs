@@ -3,7 +3,7 @@
 use crate::Operation;
 use bytes::Bytes;
 use coppicedb_model::TableId;
-use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, TryNumber};
+use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap};
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
@@ -23,8 +23,7 @@ pub trait Backend: 'static {
     fn execute_write(&self, request: ClientRequest, received_at: Instant) -> impl Future<Output = ClientResult>;
 
     /// Returns whether new requests are refused. Called once for every request, before authentication and parsing.
-    /// An implementation may favor a retry, whose call has already waited.
-    fn is_overloaded(&self, try_number: TryNumber) -> bool;
+    fn is_overloaded(&self) -> bool;
 
     /// Returns whether a connection that has just become idle should leave this thread. Called after every response.
     fn should_release_connection(&self) -> bool {

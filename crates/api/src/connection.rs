@@ -191,21 +191,32 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
             }
             received_at = Instant::now();
         };
-        let has_resumed_recently = server.has_resumed_recently(started_at);
-        if let Some(refusal) = server.find_refusal(&request, received_at) {
+        let mut has_resumed_recently = server.has_resumed_recently(started_at);
+        let read_at = received_at;
+        if self.previous_received_at.is_none_or(|previous| received_at > previous + MAX_UNMEASURED_AGE) {
+            received_at -= get_input_age();
+        }
+        self.previous_received_at = Some(received_at);
+
+        let mut permit = None;
+        if request.is_operation() && !server.backend.is_overloaded() {
+            permit = server.admission.try_acquire_permit(read_at);
+            if permit.is_none() {
+                // Boxed, because the size of this future is part of every connection.
+                permit = Box::pin(server.admission.wait_for_permit(request.get_try_number())).await;
+                has_resumed_recently = server.has_resumed_recently(Instant::now());
+            }
+        }
+        if request.is_operation() && permit.is_none() {
             let (request_bytes, is_keep_alive) =
                 (request.size_bytes, request.is_keep_alive && !server.is_shutting_down());
             let write_response = async |response: &mut ResponseBuffer| {
                 write_message(&mut self.stream, &mut self.timer, server, response.finish_message(is_keep_alive, true))
                     .await
             };
-            server.send_refusal(refusal, write_response).await?;
+            server.send_refusal(&request, received_at, write_response).await?;
             return self.finish_request(request_bytes, None, is_keep_alive);
         }
-        if self.previous_received_at.is_none_or(|previous| received_at > previous + MAX_UNMEASURED_AGE) {
-            received_at -= get_input_age();
-        }
-        self.previous_received_at = Some(received_at);
 
         server.wait_for_large_step(request.size_bytes).await;
         if has_resumed_recently {
@@ -214,6 +225,7 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
         }
         let pipelined_byte = probe_stream(&mut self.stream).await?;
         server.handle_request(&request, &mut self.response, received_at).await;
+        drop(permit);
 
         let is_keep_alive = request.is_keep_alive && !server.is_shutting_down();
         let message = self.response.finish_message(is_keep_alive, request.method != "HEAD");

@@ -78,7 +78,11 @@ impl<B: Backend> Server<B> {
         let mut is_any_due = false;
         for table in map.tables.values().filter(|table| !table.is_deleting) {
             let Some(attribute) = &table.settings.time_to_live_attribute else { continue };
-            let Some(hashes) = self.backend.get_expiry_range().filter(|_| !self.backend.is_overloaded(1)) else {
+            let Some(hashes) = self
+                .backend
+                .get_expiry_range()
+                .filter(|_| !self.backend.is_overloaded() && !self.admission.is_limiting())
+            else {
                 return false;
             };
             let pass = passes.entry(table.id).or_insert_with(Pass::start);

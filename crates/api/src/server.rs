@@ -2,6 +2,7 @@
 //!
 //! Threads share only values that change rarely, so a small request takes no lock and writes no shared cache line.
 
+use crate::admission::Admission;
 use crate::authentication::{Authorization, Verifier, check_local_origin};
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::large_requests::WRITE_CAPACITY_BYTES;
@@ -33,8 +34,6 @@ pub struct ServerConfig {
     pub transfer_timeout: Duration,
     /// The time after which a connection without requests is closed.
     pub idle_timeout: Duration,
-    /// Whether refusals are delayed once they keep outnumbering admissions, which slows the clients.
-    pub delays_refusals: bool,
     /// The number of items per second that [`Server::run_expiry`] reads.
     pub expiry_scan_rate: u32,
     /// The minimum time between the starts of two passes of [`Server::run_expiry`].
@@ -52,7 +51,6 @@ impl ServerConfig {
             max_buffered_bytes: 128 << 20,
             transfer_timeout: Duration::from_secs(20),
             idle_timeout: Duration::from_secs(300),
-            delays_refusals: true,
             expiry_scan_rate: 500,
             expiry_interval: Duration::from_secs(5),
             buffered_bytes: Arc::default(),
@@ -68,6 +66,7 @@ pub struct Server<B> {
     pub(crate) backend: B,
     pub(crate) config: ServerConfig,
     pub(crate) table_cache: RefCell<TableCache>,
+    pub(crate) admission: Admission,
     pub(crate) refusals: RefusalState,
     verifier: Option<RefCell<Verifier>>,
     /// Starts at a random value, so that ids are unique across threads and processes.
@@ -92,6 +91,7 @@ impl<B: Backend> Server<B> {
             verifier: config.credentials.clone().map(|store| RefCell::new(Verifier::new(store))),
             config,
             table_cache: RefCell::default(),
+            admission: Admission::new(),
             refusals: RefusalState::new(),
             id_counter: Cell::new(u128::from_le_bytes(seed)),
             latest_request_at: Cell::new(Instant::now()),
@@ -114,7 +114,6 @@ impl<B: Backend> Server<B> {
     pub fn begin_shutdown(&self) {
         self.is_shutting_down.set(true);
         self.shutdown.notify_waiters();
-        self.refusals.release.notify_waiters();
     }
 
     pub(crate) fn is_shutting_down(&self) -> bool {

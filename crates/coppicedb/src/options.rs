@@ -100,10 +100,6 @@ pub struct SharedOptions {
     /// see journal/270-direct-io.md
     #[arg(long, env = "COPPICE_DIRECT_IO", help_heading = "Switches", value_parser = BoolishValueParser::new())]
     pub direct_io: bool,
-    /// Send every refusal of an overloaded node at once. A client learns of the overload about a second sooner, but the
-    /// refusals can take all the CPU, so use it only if clients then turn elsewhere; see journal/230-overload.md
-    #[arg(long, env = "COPPICE_PROMPT_REFUSALS", help_heading = "Switches", value_parser = BoolishValueParser::new())]
-    pub prompt_refusals: bool,
     /// Trust a rebooted node's disk after waiting this long for peers that are down. It restores service without an
     /// operator, but a disk restored from a backup can then lose acknowledged writes; see
     /// journal/026-replica-identity-and-rejoin.md [default: wait]
@@ -172,7 +168,6 @@ impl SharedOptions {
         }
         arguments.extend(self.direct_io.then(|| "--direct-io".into()));
         arguments.extend(self.no_polling.then(|| "--no-polling".into()));
-        arguments.extend(self.prompt_refusals.then(|| "--prompt-refusals".into()));
         arguments.extend(self.fail_fast_conflicts.then(|| "--fail-fast-conflicts".into()));
         arguments.extend(self.freeze_routes.then(|| "--freeze-routes".into()));
         Ok(arguments)

@@ -19,10 +19,13 @@ pub struct CallIdentity {
 /// The attempt number of the `amz-sdk-request` header, from 1.
 pub type TryNumber = u32;
 
-/// Returns how many reserves above a limit on load a try may use. Each of the first retries has one more than the try
-/// before it, so a call fails only if its last try is not among the few that have failed as often.
-pub fn count_reserves(try_number: TryNumber) -> u32 {
-    try_number.clamp(1, 4) - 1
+/// The rank of the fourth and all later tries.
+pub const MAX_RETRY_RANK: usize = 3;
+
+/// Returns the priority of a try under load, from 0. The last try of a call thus competes only with the few that have
+/// failed as often.
+pub fn get_retry_rank(try_number: TryNumber) -> usize {
+    (try_number.saturating_sub(1) as usize).min(MAX_RETRY_RANK)
 }
 
 /// Which versions of the item a write returns.

@@ -14,7 +14,7 @@ use crate::addressing::is_client_request;
 use crate::pacing::is_paced;
 use crate::{RouterConfig, RouterContext};
 use coppicedb_protocol::{
-    ClientRequest, ClusterMap, GroupError, GroupId, GroupRequest, GroupResult, MonotonicTime, count_reserves,
+    ClientRequest, ClusterMap, GroupError, GroupId, GroupRequest, GroupResult, MonotonicTime, get_retry_rank,
 };
 use rustc_hash::FxHashMap;
 use std::time::Duration;
@@ -30,7 +30,7 @@ const CONGESTION_INTERVAL: Duration = Duration::from_millis(500);
 const TOLERATED_LATENCY_FACTOR: u32 = 4;
 /// In a cluster without pacing, so few calls of each gateway are no standing queue. They can all be waiting for one item.
 const MIN_UNPACED_CALL_LIMIT: u32 = 16;
-/// In a cluster without pacing, the size of each reserve by which retries may exceed a congested group's limit. One
+/// In a cluster without pacing, a retry may exceed a congested group's limit by this many calls for each rank. One
 /// congestion would otherwise use up all tries of a call (journal/300-calls-that-failed-after-a-restart.md).
 const RETRY_RESERVE_CALL_COUNT: u32 = 1_024;
 /// A group is unavailable once tries have found no leader for this long. A silent leader is replaced sooner.
@@ -156,7 +156,7 @@ impl Admission {
         }
         let is_write = matches!(request, ClientRequest::Write(..) | ClientRequest::Transaction(_));
         let reserve_size = if is_paced(context.map) { 0 } else { RETRY_RESERVE_CALL_COUNT };
-        let reserve_count = reserve_size * count_reserves(request.get_try_number());
+        let reserve_count = reserve_size * get_retry_rank(request.get_try_number()) as u32;
         let mut groups = group_ids.filter_map(|group_id| self.groups.get(&group_id));
         groups.find_map(|group| group.find_refusal(free_bytes, is_write, reserve_count, now))
     }

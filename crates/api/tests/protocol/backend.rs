@@ -179,7 +179,7 @@ impl Backend for MemoryBackend {
         })
     }
 
-    fn is_overloaded(&self, _: u32) -> bool {
+    fn is_overloaded(&self) -> bool {
         self.is_overloaded.get()
     }
 

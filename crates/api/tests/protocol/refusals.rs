@@ -1,90 +1,76 @@
-//! The refusals of an overloaded server, and their delays.
+//! The requests that an overloaded server makes wait, and those that it refuses.
 
-use crate::client::{Fixture, build_key, encode_request, run_test};
-use coppicedb_api::ServerConfig;
+use crate::client::{Fixture, TABLE, build_key, encode_request, format_sdk_headers, run_test};
 use futures_util::future::join_all;
+use serde_json::json;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
-/// Returns an overloaded server that has refused every request for 1 s.
-async fn start_refusing_server(delays_refusals: bool) -> Fixture {
-    let mut config = ServerConfig::new(None);
-    config.delays_refusals = delays_refusals;
-    let fixture = Fixture::new(config);
-    fixture.is_overloaded.set(true);
-    for _ in 0..10 {
-        assert_eq!(measure_refusal(&fixture, "{}").await, Duration::ZERO);
-        sleep(Duration::from_millis(100)).await;
+/// Returns the time until the response to a `GetItem` that is sent after `delay_ms`, and whether it is a refusal.
+async fn measure_read(fixture: &Fixture, delay_ms: u64, try_number: u32) -> (Duration, bool) {
+    sleep(Duration::from_millis(delay_ms)).await;
+    let body = json!({ "TableName": TABLE, "Key": build_key("a", 1) }).to_string();
+    let started_at = Instant::now();
+    let response = fixture.send_request(encode_request("GetItem", &format_sdk_headers("call", try_number), body)).await;
+    if response.status != 200 {
+        response.assert_error("ThrottlingException", "overloaded");
     }
+    (started_at.elapsed(), response.status != 200)
+}
+
+/// Returns a server that answers after 100 ms, and so limits itself to 64 requests at a time, or 640 a second.
+async fn start_slow_server() -> Fixture {
+    let fixture = Fixture::start_with_table().await;
+    fixture.latency.set(Duration::from_millis(100));
+    join_all((0..600).map(|_| measure_read(&fixture, 0, 1))).await;
     fixture
 }
 
-/// Returns the time until a request with `body` is refused.
-async fn measure_refusal(fixture: &Fixture, body: &str) -> Duration {
-    let started_at = Instant::now();
-    fixture.send_request(encode_request("GetItem", "", body)).await.assert_error("ThrottlingException", "overloaded");
-    started_at.elapsed()
-}
-
 #[test]
-fn test_refusals_are_delayed_until_the_overload_ends() {
+fn test_backlog_is_served_in_arrival_order() {
     run_test(async {
-        let fixture = start_refusing_server(true).await;
-        assert_eq!(
-            measure_refusal(&fixture, &" ".repeat(20_000)).await,
-            Duration::ZERO,
-            "a large request holds memory"
-        );
-        let delays = join_all((0..500).map(|_| measure_refusal(&fixture, "{}"))).await;
-        let max_delay = delays.into_iter().max().unwrap();
-        assert!((300..2_000).contains(&max_delay.as_millis()), "max_delay={max_delay:?}");
-        assert_eq!(measure_refusal(&fixture, "{}").await, Duration::ZERO);
+        let fixture = start_slow_server().await;
+        let results = join_all((0..500).map(|index| measure_read(&fixture, index / 10, 1))).await;
+        assert!(results.iter().all(|(_, is_refused)| !is_refused), "results={results:?}");
+        let (first_latency, last_latency) = (results[0].0, results[499].0);
+        assert!(first_latency.as_millis() == 100 && last_latency.as_millis() > 500, "results={results:?}");
     });
 }
 
 #[test]
-fn test_delays_are_bounded_while_the_overload_lasts() {
+fn test_lasting_overload_serves_retries_and_new_requests_and_refuses_old_ones() {
     run_test(async {
-        let fixture = start_refusing_server(true).await;
-        let continue_overload = async {
-            for _ in 0..50 {
-                sleep(Duration::from_millis(100)).await;
-                measure_refusal(&fixture, &" ".repeat(20_000)).await;
-            }
-        };
-        let (delays, ()) = tokio::join!(join_all((0..200).map(|_| measure_refusal(&fixture, "{}"))), continue_overload);
-        let max_delay = delays.into_iter().max().unwrap();
-        assert!((3_000..=4_001).contains(&max_delay.as_millis()), "max_delay={max_delay:?}");
+        let fixture = start_slow_server().await;
+        let first_tries = join_all((0..8_000).map(|index| measure_read(&fixture, index / 2, 1)));
+        let retries = join_all((0..40).map(|index| measure_read(&fixture, index * 100, 2)));
+        let (first_tries, retries) = tokio::join!(first_tries, retries);
+        assert!(retries.iter().all(|&(latency, is_refused)| !is_refused && latency.as_millis() <= 200), "{retries:?}");
+        let refusal_delays: Vec<_> = first_tries.iter().filter(|result| result.1).map(|result| result.0).collect();
+        assert!(refusal_delays.len() > 2_000, "refusal_count={}", refusal_delays.len());
+        assert!(refusal_delays.iter().all(|delay| (3_000..=3_101).contains(&delay.as_millis())));
+        let prompt_count = first_tries[6_000..].iter().filter(|(latency, _)| latency.as_millis() <= 200).count();
+        assert!(prompt_count >= 500, "prompt_count={prompt_count}");
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(measure_read(&fixture, 0, 1).await, (Duration::from_millis(100), false));
     });
 }
 
 #[test]
-fn test_refusals_are_prompt_with_the_switch_and_at_shutdown() {
-    for delays_refusals in [false, true] {
-        run_test(async {
-            let fixture = start_refusing_server(delays_refusals).await;
-            let shutdown_delay = Duration::from_millis(10);
-            let begin_shutdown = async {
-                sleep(shutdown_delay).await;
-                fixture.0.begin_shutdown();
-            };
-            let (delays, ()) = tokio::join!(join_all((0..20).map(|_| measure_refusal(&fixture, "{}"))), begin_shutdown);
-            let expected_delay = if delays_refusals { shutdown_delay } else { Duration::ZERO };
-            assert_eq!(delays.into_iter().max(), Some(expected_delay), "delays_refusals={delays_refusals}");
-        });
-    }
+fn test_requests_for_a_silent_group_do_not_block_the_others() {
+    run_test(async {
+        let fixture = start_slow_server().await;
+        fixture.latency.set(Duration::from_secs(5));
+        let stuck_reads = join_all((0..200).map(|_| measure_read(&fixture, 0, 1)));
+        let (_, (latency, is_refused)) = tokio::join!(stuck_reads, measure_read(&fixture, 10, 1));
+        assert!(!is_refused && latency < Duration::from_secs(6), "latency={latency:?}");
+    });
 }
 
 #[test]
-fn test_refusals_are_prompt_while_as_many_requests_are_admitted() {
+fn test_full_backend_refuses_at_once() {
     run_test(async {
         let fixture = Fixture::start_with_table().await;
-        for _ in 0..50 {
-            fixture.is_overloaded.set(true);
-            assert_eq!(measure_refusal(&fixture, "{}").await, Duration::ZERO);
-            fixture.is_overloaded.set(false);
-            fixture.get_item(build_key("a", 1)).await;
-            sleep(Duration::from_millis(100)).await;
-        }
+        fixture.is_overloaded.set(true);
+        assert_eq!(measure_read(&fixture, 0, 1).await, (Duration::ZERO, true));
     });
 }

@@ -1,15 +1,12 @@
 //! The node as one API thread sees it: requests go to the core thread in batches, and responses return in batches.
 
-use super::request_limit::RequestLimit;
 use super::routes;
 use super::shared::{ApiThreadState, CoreInput, RequestToken, SharedState};
 use coppicedb_api::{Backend, Operation, OtherRequest, OtherResponse, TableStatistics};
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_model::TableId;
 use coppicedb_node::REQUEST_TIMEOUT;
-use coppicedb_protocol::{
-    ClientError, ClientRequest, ClientResult, ClusterMap, MonotonicTime, NodeId, NodeState, TryNumber,
-};
+use coppicedb_protocol::{ClientError, ClientRequest, ClientResult, ClusterMap, MonotonicTime, NodeId, NodeState};
 use slab::Slab;
 use std::cell::{Cell, RefCell};
 use std::sync::{Arc, atomic::Ordering};
@@ -29,9 +26,7 @@ pub struct NodeBackend {
     unsent_requests: RefCell<Vec<CoreInput>>,
     /// Wakes [`Self::exchange_batches`].
     exchange_waker: Cell<Option<Waker>>,
-    /// The outstanding item operations, with the times at which they started.
-    replies: RefCell<Slab<(oneshot::Sender<ClientResult>, MonotonicTime)>>,
-    request_limit: RefCell<RequestLimit>,
+    replies: RefCell<Slab<oneshot::Sender<ClientResult>>>,
 }
 
 impl NodeBackend {
@@ -42,7 +37,6 @@ impl NodeBackend {
             unsent_requests: RefCell::default(),
             exchange_waker: Cell::new(None),
             replies: RefCell::default(),
-            request_limit: RefCell::default(),
         }
     }
 
@@ -59,14 +53,9 @@ impl NodeBackend {
             self.exchange_waker.set(Some(context.waker().clone()));
             self.get_thread_state().receive_responses(&mut responses, context.waker());
             if !responses.is_empty() {
-                let (mut replies, mut request_limit) = (self.replies.borrow_mut(), self.request_limit.borrow_mut());
-                let now = self.shared.read_clock();
+                let mut replies = self.replies.borrow_mut();
                 for (token, result) in responses.drain(..) {
-                    let (reply, started_at) = replies.remove(token.get_slot_index());
-                    if result.is_ok() {
-                        request_limit.record_latency(now, now - started_at);
-                    }
-                    reply.send(result).ok();
+                    replies.remove(token.get_slot_index()).send(result).ok();
                 }
                 context.waker().wake_by_ref();
             }
@@ -77,7 +66,7 @@ impl NodeBackend {
 
     fn submit_request(&self, request: ClientRequest, started_at: MonotonicTime) -> impl Future<Output = ClientResult> {
         let (sender, receiver) = oneshot::channel();
-        let token = RequestToken::new(self.thread_index, self.replies.borrow_mut().insert((sender, started_at)));
+        let token = RequestToken::new(self.thread_index, self.replies.borrow_mut().insert(sender));
         let mut requests = self.unsent_requests.borrow_mut();
         requests.push(CoreInput::Request { token, request, deadline: started_at + REQUEST_TIMEOUT });
         // On the core thread, the core loop is itself queued behind the connections that are ready.
@@ -108,9 +97,8 @@ impl Backend for NodeBackend {
         self.submit_request(request, MonotonicTime::default() + time_since_start)
     }
 
-    fn is_overloaded(&self, try_number: TryNumber) -> bool {
+    fn is_overloaded(&self) -> bool {
         self.shared.is_overloaded.load(Ordering::Relaxed)
-            || !self.request_limit.borrow_mut().admit_request(self.replies.borrow().len(), try_number)
     }
 
     fn should_release_connection(&self) -> bool {

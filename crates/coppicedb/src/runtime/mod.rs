@@ -23,7 +23,6 @@ mod mailbox;
 mod memory;
 mod metrics;
 mod polling;
-mod request_limit;
 mod routes;
 mod shared;
 
@@ -73,7 +72,6 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     let budget_bytes = options.shared.get_memory_bytes(1);
     let memory_bytes = budget_bytes - FIXED_MEMORY_BYTES.min(budget_bytes / 8 * 3);
     let mut server_config = ServerConfig::new(credentials.clone());
-    server_config.delays_refusals = !options.shared.prompt_refusals;
     server_config.max_buffered_bytes = (memory_bytes / 8).max(MIN_API_BUFFER_BYTES) as usize;
 
     // The ports are bound early to report a conflict, and listen only after recovery, so that until then clients and

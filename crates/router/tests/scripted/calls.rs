@@ -242,6 +242,36 @@ fn test_few_slow_calls_of_a_small_cluster_are_no_queue() {
 }
 
 #[test]
+fn test_calls_that_no_client_waits_for_do_not_fill_a_congested_group() {
+    let mut fixture = create_congested_gateway(10);
+    for token in 0..20 {
+        let request = GroupRequest::FindWrite { call_id: 1 };
+        fixture.run_router(|router, context| {
+            router.submit_call(context, token, GroupId(1), request, context.now + TIMEOUT);
+        });
+    }
+    fixture.submit_write(1, 1);
+    assert_eq!(fixture.router.get_counters().shed_request_count, 0);
+}
+
+#[test]
+fn test_each_retry_of_a_read_has_a_higher_limit() {
+    let mut fixture = Fixture::new();
+    let submit_reads = |fixture: &mut Fixture, read_count, try_number| {
+        let request = ClientRequest::Read([create_key(1, 0)].into(), try_number);
+        (0..read_count).for_each(|_| fixture.submit_request(request.clone()));
+        fixture.router.get_call_count()
+    };
+    submit_reads(&mut fixture, 40, 1);
+    for delay_ms in [900, 150] {
+        fixture.advance_time(delay_ms);
+        fixture.answer_request(1, Ok(GroupResponse::Done));
+    }
+    let call_counts = [1, 2, 3, 4, 9].map(|try_number| submit_reads(&mut fixture, 2_000, try_number));
+    assert_eq!(call_counts, [38, 1_043, 2_067, 3_091, 3_091]);
+}
+
+#[test]
 fn test_congested_group_admits_a_bounded_number_of_retries() {
     let mut fixture = create_congested_gateway(40);
     fixture.submit_write(1, 1);

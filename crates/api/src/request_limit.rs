@@ -1,0 +1,188 @@
+//! Computes how many requests one API thread may have in progress while the node cannot keep up.
+//!
+//! If most answers are slow, the queue is in front of all requests, and not at one item or group. More requests in
+//! progress then only lengthen the node's turns, until transactions are recovered and tries are repeated. The limit keeps
+//! just enough of them to occupy the node (journal/301-waiting-for-admission.md).
+
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// The limit outside an overload.
+const MAX_LIMIT: usize = 16_384;
+/// A lower limit would make batches too small.
+const MIN_LIMIT: usize = 64;
+const WINDOW_DURATION: Duration = Duration::from_millis(100);
+/// A window is slow if most of its answers took longer than this.
+const SLOW_LATENCY: Duration = Duration::from_millis(150);
+/// Limiting starts after slow windows of this duration.
+const SLOW_DURATION: Duration = Duration::from_millis(1_500);
+/// It also starts after one window with more requests in progress than this, and a latency above the target.
+const LONG_QUEUE_COUNT: usize = 512;
+/// The limit aims at a mean latency that exceeds the base latency by this much.
+const TARGET_QUEUE_DURATION: Duration = Duration::from_millis(40);
+/// The base latency rises by at most this much in a window, so the start of an overload hardly changes it.
+const BASE_LATENCY_STEP: Duration = Duration::from_micros(500);
+/// Limiting ends after this long without a waiting request, and with the latency below its target.
+const RECOVERY_DURATION: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+struct Window {
+    answer_count: u32,
+    slow_answer_count: u32,
+    latency_sum: Duration,
+    /// Each latency counts as at most twice the target, so that a few slow requests do not lower the limit for all.
+    clipped_latency_sum: Duration,
+    max_request_count: usize,
+    was_limit_reached: bool,
+}
+
+pub(crate) struct RequestLimit {
+    /// Present during an overload.
+    limit: Option<usize>,
+    window: Window,
+    window_end: Instant,
+    /// The lowest recent mean latency outside an overload. A distant replica or a slow disk adds to it.
+    base_latency: Duration,
+    /// The end of the first window of the present run of slow windows, or of recovered ones while limiting.
+    changed_at: Option<Instant>,
+}
+
+impl RequestLimit {
+    pub fn new(now: Instant) -> Self {
+        Self { limit: None, window: Window::default(), window_end: now, base_latency: Duration::ZERO, changed_at: None }
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.limit.is_some()
+    }
+
+    /// Returns whether a request may join `request_count` others.
+    pub fn admit_request(&mut self, request_count: usize) -> bool {
+        let is_admitted = request_count < self.limit.unwrap_or(MAX_LIMIT);
+        self.window.max_request_count = self.window.max_request_count.max(request_count);
+        self.window.was_limit_reached |= !is_admitted;
+        is_admitted
+    }
+
+    /// Records the time from the admission of a request to its answer.
+    pub fn record_latency(&mut self, latency: Duration) {
+        self.window.answer_count += 1;
+        self.window.slow_answer_count += u32::from(latency > SLOW_LATENCY);
+        self.window.latency_sum += latency;
+        self.window.clipped_latency_sum += latency.min(2 * self.get_target_latency());
+    }
+
+    /// Returns the time at which [`Self::update_limit`] is due.
+    pub fn get_next_deadline(&self) -> Instant {
+        self.window_end
+    }
+
+    pub fn update_limit(&mut self, now: Instant) {
+        if now < self.window_end {
+            return;
+        }
+        let window = std::mem::take(&mut self.window);
+        // A time without answers is a pause of the process or of the traffic, and is no overload.
+        let is_pause = now >= std::mem::replace(&mut self.window_end, now + WINDOW_DURATION) + SLOW_DURATION;
+        // Without answers the ratio is zero, so the limit outgrows the requests that wait for an unavailable group.
+        let answer_count = window.answer_count.max(1);
+        let latency_ratio = (window.clipped_latency_sum / answer_count).div_duration_f64(self.get_target_latency());
+        let has_recovered = !window.was_limit_reached && latency_ratio < 1.0;
+        let previous_limit = self.limit;
+        let limit = match previous_limit {
+            None => {
+                self.base_latency = (window.latency_sum / answer_count).min(self.base_latency + BASE_LATENCY_STEP);
+                let is_slow = 2 * window.slow_answer_count > answer_count && !is_pause;
+                let is_queue_long = window.max_request_count > LONG_QUEUE_COUNT && latency_ratio > 1.0 && !is_pause;
+                // As many as were answered in a window keep the node busy while its backlog drains.
+                (self.has_lasted(now, is_slow, SLOW_DURATION) || is_queue_long).then_some(answer_count as usize)
+            }
+            Some(_) if self.has_lasted(now, has_recovered, RECOVERY_DURATION) => None,
+            Some(limit) => {
+                // A limit that was not reached would take many windows to have an effect.
+                let limit = if latency_ratio > 1.0 { limit.min(window.max_request_count) } else { limit };
+                // The factor falls from 1.25 for instant answers, through 1 at the target, to 0.75.
+                Some((limit as f64 * (1.25 - latency_ratio / 4.0)) as usize)
+            }
+        };
+        self.limit = limit.map(|limit| limit.clamp(MIN_LIMIT, MAX_LIMIT));
+        if self.limit.is_some() != previous_limit.is_some() {
+            self.changed_at = None;
+        }
+    }
+
+    fn get_target_latency(&self) -> Duration {
+        self.base_latency + TARGET_QUEUE_DURATION
+    }
+
+    /// Returns whether `condition` has held in every window for `duration`.
+    fn has_lasted(&mut self, now: Instant, condition: bool, duration: Duration) -> bool {
+        self.changed_at = condition.then(|| self.changed_at.unwrap_or(now));
+        self.changed_at.is_some_and(|changed_at| now - changed_at >= duration)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_limit() -> RequestLimit {
+        RequestLimit::new(Instant::now())
+    }
+
+    /// Runs `window_count` windows with an answer for each of `latencies_ms`. Returns whether a request is then admitted
+    /// beside `request_count` others.
+    fn run_windows(limit: &mut RequestLimit, window_count: u32, latencies_ms: &[u64], request_count: usize) -> bool {
+        for _ in 0..window_count {
+            limit.admit_request(request_count);
+            latencies_ms.iter().for_each(|&latency_ms| limit.record_latency(Duration::from_millis(latency_ms)));
+            limit.update_limit(limit.get_next_deadline());
+        }
+        limit.admit_request(request_count)
+    }
+
+    #[test]
+    fn test_short_or_partial_backlog_is_not_limited() {
+        let limit = &mut create_limit();
+        assert!(run_windows(limit, 14, &[900], LONG_QUEUE_COUNT));
+        assert!(run_windows(limit, 50, &[2, 2, 900, 2], 5_000), "most answers are fast");
+        assert!(run_windows(limit, 50, &[100], LONG_QUEUE_COUNT));
+        limit.record_latency(Duration::from_secs(8));
+        limit.admit_request(5_000);
+        limit.update_limit(limit.get_next_deadline() + Duration::from_secs(8));
+        assert!(limit.admit_request(5_000), "a pause is no overload");
+    }
+
+    #[test]
+    fn test_long_queue_is_limited_at_once() {
+        assert!(!run_windows(&mut create_limit(), 1, &[50], LONG_QUEUE_COUNT + 1));
+    }
+
+    #[test]
+    fn test_lasting_backlog_is_limited_until_nothing_waits() {
+        let limit = &mut create_limit();
+        assert!(!run_windows(limit, 18, &[200], 500));
+        assert!(!run_windows(limit, 50, &[60], 500));
+        assert!(run_windows(limit, 12, &[60], MIN_LIMIT - 1));
+        assert!(!limit.admit_request(5_000), "the latency is above its target");
+        assert!(run_windows(limit, 12, &[5], MIN_LIMIT - 1));
+        assert!(limit.admit_request(5_000));
+    }
+
+    #[test]
+    fn test_base_latency_does_not_keep_the_limit_low() {
+        let limit = &mut create_limit();
+        run_windows(limit, 200, &[70], 500);
+        assert!(!run_windows(limit, 18, &[400], 500));
+        assert!(run_windows(limit, 50, &[70], 500));
+    }
+
+    #[test]
+    fn test_limit_outgrows_the_requests_of_an_unavailable_group() {
+        for latencies_ms in [&[2][..], &[]] {
+            let limit = &mut create_limit();
+            assert!(!run_windows(limit, 18, &[200], 2_000));
+            assert!(run_windows(limit, 20, latencies_ms, 2_000), "latencies_ms={latencies_ms:?}");
+        }
+    }
+}
