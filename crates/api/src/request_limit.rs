@@ -18,9 +18,9 @@ const SLOW_LATENCY: Duration = Duration::from_millis(150);
 const SLOW_DURATION: Duration = Duration::from_millis(1_500);
 /// It also starts after one window with more requests in progress than this, and a latency above the target.
 const LONG_QUEUE_COUNT: usize = 512;
-/// The limit aims at a mean latency that exceeds the base latency by this much.
+/// The limit aims at a mean latency that exceeds the base latency by a quarter and this much.
 const TARGET_QUEUE_DURATION: Duration = Duration::from_millis(40);
-/// The base latency rises by at most this much in a window, so the start of an overload hardly changes it.
+/// Without a limit, the base latency rises by at most this much in a window, so the start of an overload hardly changes it.
 const BASE_LATENCY_STEP: Duration = Duration::from_micros(500);
 /// Limiting ends after this long without a waiting request, and with the latency below its target.
 const RECOVERY_DURATION: Duration = Duration::from_secs(1);
@@ -41,7 +41,7 @@ pub(crate) struct RequestLimit {
     limit: Option<usize>,
     window: Window,
     window_end: Instant,
-    /// The lowest recent mean latency outside an overload. A distant replica or a slow disk adds to it.
+    /// The lowest recent mean latency. A distant replica or a slow disk adds to it.
     base_latency: Duration,
     /// The end of the first window of the present run of slow windows, or of recovered ones while limiting.
     changed_at: Option<Instant>,
@@ -87,11 +87,18 @@ impl RequestLimit {
         // Without answers the ratio is zero, so the limit outgrows the requests that wait for an unavailable group.
         let answer_count = window.answer_count.max(1);
         let latency_ratio = (window.clipped_latency_sum / answer_count).div_duration_f64(self.get_target_latency());
+        if let Some(mean_latency) = window.latency_sum.checked_div(window.answer_count) {
+            self.base_latency = match self.limit {
+                None => mean_latency.min(self.base_latency + BASE_LATENCY_STEP),
+                // A latency that the lowest limit does not remove is no queue of this thread's requests.
+                Some(MIN_LIMIT) if window.max_request_count <= MIN_LIMIT => mean_latency,
+                Some(_) => mean_latency.min(self.base_latency),
+            };
+        }
         let has_recovered = !window.was_limit_reached && latency_ratio < 1.0;
         let previous_limit = self.limit;
         let limit = match previous_limit {
             None => {
-                self.base_latency = (window.latency_sum / answer_count).min(self.base_latency + BASE_LATENCY_STEP);
                 let is_slow = 2 * window.slow_answer_count > answer_count && !is_pause;
                 let is_queue_long = window.max_request_count > LONG_QUEUE_COUNT && latency_ratio > 1.0 && !is_pause;
                 // As many as were answered in a window keep the node busy while its backlog drains.
@@ -112,7 +119,7 @@ impl RequestLimit {
     }
 
     fn get_target_latency(&self) -> Duration {
-        self.base_latency + TARGET_QUEUE_DURATION
+        self.base_latency + self.base_latency / 4 + TARGET_QUEUE_DURATION
     }
 
     /// Returns whether `condition` has held in every window for `duration`.
@@ -146,7 +153,7 @@ mod tests {
         let limit = &mut create_limit();
         assert!(run_windows(limit, 14, &[900], LONG_QUEUE_COUNT));
         assert!(run_windows(limit, 50, &[2, 2, 900, 2], 5_000), "most answers are fast");
-        assert!(run_windows(limit, 50, &[100], LONG_QUEUE_COUNT));
+        assert!(run_windows(&mut create_limit(), 50, &[100], LONG_QUEUE_COUNT));
         limit.record_latency(Duration::from_secs(8));
         limit.admit_request(5_000);
         limit.update_limit(limit.get_next_deadline() + Duration::from_secs(8));
@@ -163,8 +170,6 @@ mod tests {
         let limit = &mut create_limit();
         assert!(!run_windows(limit, 18, &[200], 500));
         assert!(!run_windows(limit, 50, &[60], 500));
-        assert!(run_windows(limit, 12, &[60], MIN_LIMIT - 1));
-        assert!(!limit.admit_request(5_000), "the latency is above its target");
         assert!(run_windows(limit, 12, &[5], MIN_LIMIT - 1));
         assert!(limit.admit_request(5_000));
     }

@@ -18,10 +18,10 @@ async fn measure_read(fixture: &Fixture, delay_ms: u64, try_number: u32) -> (Dur
     (started_at.elapsed(), response.status != 200)
 }
 
-/// Returns a server that answers after 100 ms, and so limits itself to 64 requests at a time, or 640 a second.
+/// Returns a server that answers 1,000 requests a second, and has begun to limit them.
 async fn start_slow_server() -> Fixture {
     let fixture = Fixture::start_with_table().await;
-    fixture.latency.set(Duration::from_millis(100));
+    fixture.service_time.set(Duration::from_millis(1));
     join_all((0..600).map(|_| measure_read(&fixture, 0, 1))).await;
     fixture
 }
@@ -30,10 +30,9 @@ async fn start_slow_server() -> Fixture {
 fn test_backlog_is_served_in_arrival_order() {
     run_test(async {
         let fixture = start_slow_server().await;
-        let results = join_all((0..500).map(|index| measure_read(&fixture, index / 10, 1))).await;
+        let results = join_all((0..900).map(|index| measure_read(&fixture, index / 10, 1))).await;
         assert!(results.iter().all(|(_, is_refused)| !is_refused), "results={results:?}");
-        let (first_latency, last_latency) = (results[0].0, results[499].0);
-        assert!(first_latency.as_millis() == 100 && last_latency.as_millis() > 500, "results={results:?}");
+        assert!(results.iter().step_by(20).is_sorted(), "results={results:?}");
     });
 }
 
@@ -41,17 +40,17 @@ fn test_backlog_is_served_in_arrival_order() {
 fn test_lasting_overload_serves_retries_and_new_requests_and_refuses_old_ones() {
     run_test(async {
         let fixture = start_slow_server().await;
-        let first_tries = join_all((0..8_000).map(|index| measure_read(&fixture, index / 2, 1)));
+        let first_tries = join_all((0..12_000).map(|index| measure_read(&fixture, index / 3, 1)));
         let retries = join_all((0..40).map(|index| measure_read(&fixture, index * 100, 2)));
         let (first_tries, retries) = tokio::join!(first_tries, retries);
         assert!(retries.iter().all(|&(latency, is_refused)| !is_refused && latency.as_millis() <= 200), "{retries:?}");
         let refusal_delays: Vec<_> = first_tries.iter().filter(|result| result.1).map(|result| result.0).collect();
         assert!(refusal_delays.len() > 2_000, "refusal_count={}", refusal_delays.len());
         assert!(refusal_delays.iter().all(|delay| (3_000..=3_101).contains(&delay.as_millis())));
-        let prompt_count = first_tries[6_000..].iter().filter(|(latency, _)| latency.as_millis() <= 200).count();
+        let prompt_count = first_tries[9_000..].iter().filter(|(latency, _)| latency.as_millis() <= 200).count();
         assert!(prompt_count >= 500, "prompt_count={prompt_count}");
         sleep(Duration::from_secs(1)).await;
-        assert_eq!(measure_read(&fixture, 0, 1).await, (Duration::from_millis(100), false));
+        assert_eq!(measure_read(&fixture, 0, 1).await, (Duration::from_millis(1), false));
     });
 }
 
@@ -63,6 +62,17 @@ fn test_requests_for_a_silent_group_do_not_block_the_others() {
         let stuck_reads = join_all((0..200).map(|_| measure_read(&fixture, 0, 1)));
         let (_, (latency, is_refused)) = tokio::join!(stuck_reads, measure_read(&fixture, 10, 1));
         assert!(!is_refused && latency < Duration::from_secs(6), "latency={latency:?}");
+    });
+}
+
+#[test]
+fn test_distant_replicas_do_not_limit_the_rate() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        fixture.latency.set(Duration::from_millis(150));
+        let results = join_all((0..40_000).map(|index| measure_read(&fixture, index / 4, 1))).await;
+        let slow_count = results[36_000..].iter().filter(|(latency, _)| latency.as_millis() > 150).count();
+        assert_eq!(slow_count, 0);
     });
 }
 
