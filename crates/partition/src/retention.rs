@@ -24,6 +24,8 @@ const EXPIRY_STEP_COUNT: u64 = 20;
 const SKIPPED_RECORD_BYTES: usize = 16;
 /// A typical stored record is about this many times `SKIPPED_RECORD_BYTES`.
 const SKIPPED_RECORD_FACTOR: usize = 4;
+/// Scanning past this many records costs about as much as starting another scan.
+const MAX_SCANNED_GAP: u64 = 32;
 
 /// Identifies a record. The constructors keep the kinds apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -264,22 +266,23 @@ impl RetentionLog {
         sequence.filter(|sequence| *sequence >= self.first_sequence)
     }
 
-    /// `bundle` holds the numbered records that the previous call read, if any.
-    fn read_latest_record<'b>(
-        &self,
-        store: &mut dyn GroupStore,
-        id: RecordId,
-        bundle: &'b mut Vec<(u64, Record)>,
-    ) -> Option<&'b Record> {
-        let sequence = self.find_sequence(id)?;
-        let find_index = |bundle: &[(u64, Record)]| bundle.binary_search_by_key(&sequence, |entry| entry.0).ok();
-        if find_index(bundle).is_none() {
-            store.scan(self.column, &self.get_range_from(sequence), Direction::Forward, &mut |key, value| {
-                *bundle = decode_bundle(key, value, sequence).collect();
-                false
+    /// Returns the records with the ascending `sequences`, each with its number. Nearby records share one scan.
+    fn read_records(&self, store: &mut dyn GroupStore, mut sequences: &[u64]) -> Vec<(u64, Record)> {
+        let mut records = Vec::new();
+        while let Some(&first_sequence) = sequences.first() {
+            let mut unread = std::mem::take(&mut sequences);
+            store.scan(self.column, &self.get_range_from(first_sequence), Direction::Forward, &mut |key, value| {
+                let last_sequence = decode_sequence(key);
+                let (bundled, later) = unread.split_at(unread.partition_point(|&sequence| sequence <= last_sequence));
+                if !bundled.is_empty() {
+                    let bundle = decode_bundle(key, value, bundled[0]);
+                    records.extend(bundle.filter(|(sequence, _)| bundled.binary_search(sequence).is_ok()));
+                }
+                (unread, sequences) = (later, later);
+                later.first().is_some_and(|&sequence| sequence - last_sequence <= MAX_SCANNED_GAP)
             });
         }
-        Some(&bundle[find_index(bundle)?].1).filter(|(header, _)| header.id == id)
+        records
     }
 
     /// Drops expired records when a step is due. It then returns the attempt floor, which the caller logs together
@@ -356,13 +359,21 @@ impl RetentionLog {
     /// Skips the records that the log still has from an earlier stay of their range. Otherwise their number would grow
     /// exponentially while a range moves back and forth.
     pub(crate) fn import_records(&mut self, store: &mut dyn GroupStore, elapsed_ms: u64, records: Vec<Record>) {
-        let mut bundle = Vec::new();
+        let mut sequences: Vec<u64> = records.iter().filter_map(|(header, _)| self.find_sequence(header.id)).collect();
+        sequences.sort_unstable();
+        let mut stored_records = self.read_records(store, &sequences);
         for (header, content) in records {
-            let latest = self.read_latest_record(store, header.id, &mut bundle);
-            if latest.is_some_and(|latest| latest.0.position == header.position && latest.1 == content) {
+            let find_index = |sequence| stored_records.binary_search_by_key(&sequence, |entry| entry.0).ok();
+            let latest = self.find_sequence(header.id).and_then(find_index).map(|index| &stored_records[index].1);
+            if latest.is_some_and(|(latest_header, latest_content)| {
+                (latest_header.id, latest_header.position, latest_content) == (header.id, header.position, &content)
+            }) {
                 continue;
             }
-            self.append_record(store, &(RecordHeader { expiry_ms: elapsed_ms + header.expiry_ms, ..header }, content));
+            let sequence = self.open_block.end_sequence;
+            let record = (RecordHeader { expiry_ms: elapsed_ms + header.expiry_ms, ..header }, content);
+            self.append_record(store, &record);
+            stored_records.push((sequence, record));
         }
     }
 }

@@ -243,6 +243,17 @@ fn test_handoff_is_small_after_burst_of_writes() {
 }
 
 #[test]
+fn test_records_of_idle_group_travel_in_small_chunks() {
+    let (mut cluster, key) = (Cluster::new(), create_key("player", 0));
+    (0..20_000).for_each(|_| cluster.write_item(create_put(&key, 0)));
+    cluster.start_migration(&key);
+    let steps = cluster.run_for(Duration::from_secs(1));
+    let sizes_bytes: Vec<_> = steps.iter().map(|(_, request)| encode(request).len()).collect();
+    assert_eq!(cluster.find_owner(&key), OTHER);
+    assert!(sizes_bytes.iter().all(|&size_bytes| size_bytes < 100 << 10), "sizes_bytes={sizes_bytes:?}");
+}
+
+#[test]
 fn test_records_of_other_ranges_cost_few_round_trips() {
     let mut cluster = create_filled_cluster(2);
     let (key, other_key) = (create_key("player", 0), create_key("other", 0));
