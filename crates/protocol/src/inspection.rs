@@ -26,7 +26,7 @@ pub struct GroupLoad {
     pub write_rate: f64,
     /// Item reads.
     pub read_rate: f64,
-    /// The load of the busiest leaf, which a migration cannot divide.
+    /// The load of the busiest leaf.
     pub max_leaf_load: f64,
     /// The size of all owned items.
     pub size_bytes: u64,
@@ -77,6 +77,8 @@ pub struct PartitionCounters {
     pub deferred_seal_count: u64,
     /// Moves of load that were not urgent, and copied slowly.
     pub slowed_move_count: u64,
+    /// Splits of a leaf within its limits that was too large for an urgent move of load.
+    pub move_split_count: u64,
     /// Requests that waited in an item's queue.
     pub queued_request_count: u64,
     /// Prepares and reads that gave way to a younger transaction.

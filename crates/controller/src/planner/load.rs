@@ -19,10 +19,15 @@ const NOISE_FACTOR: f64 = 3.0;
 const LIGHT_LOAD_FRACTION: f64 = 0.4;
 /// A move is urgent above the mean by this fraction of the mean led load. Any other copies slowly.
 const URGENT_FRACTION: f64 = 0.25;
+/// The load of the parts into which a source splits a leaf that is too large for an urgent move, as a fraction of the
+/// write limit. See `journal/310-leaves-too-large-to-move.md`.
+const PART_FRACTION: f64 = 0.25;
 /// A very hot node keeps one share of its load and gives one to each of this many destinations.
 const MAX_DESTINATION_COUNT: usize = 7;
 /// The coolest nodes that are compared for one move.
 const CANDIDATE_COUNT: usize = 8;
+/// The busiest groups of a node that are compared for one move. The first ones may each have one hot item.
+const SOURCE_COUNT: usize = 4;
 /// Reports are not simultaneous, so a change of the total load looks like an imbalance for up to this long.
 const MIN_HOT_TIME: Duration = Duration::from_millis(600);
 /// The smallest excess of a hot node must last this long. One that is twice as large needs a quarter of it.
@@ -78,6 +83,22 @@ struct Node {
     is_available: bool,
 }
 
+/// A move between two groups that lowers the sum of squares.
+#[derive(Clone, Copy)]
+struct Move {
+    load: f64,
+    /// The decrease of the sum of squares.
+    gain: f64,
+    /// The source must split a leaf first, which it cannot if that has one hot item.
+    needs_split: bool,
+}
+
+impl Move {
+    fn is_better_than(self, other: Self) -> bool {
+        (!self.needs_split, self.gain) > (!other.needs_split, other.gain)
+    }
+}
+
 /// The state of one planning round.
 struct Round<'a> {
     nodes: Vec<Node>,
@@ -85,6 +106,7 @@ struct Round<'a> {
     mean_load: f64,
     /// The mean without the cost on followers.
     mean_led_load: f64,
+    limits: SplitLimits,
     light_load: f64,
     /// A smaller excess can be noise.
     min_excess: f64,
@@ -124,8 +146,8 @@ impl LoadBalancer {
         self.settling.retain(|node_id, _| map.nodes.contains_key(node_id));
 
         let mut order: Vec<usize> = (0..round.nodes.len()).collect();
-        order.sort_by(|&left, &right| round.nodes[right].load.total_cmp(&round.nodes[left].load));
-        let hot_count = order.partition_point(|&node| round.nodes[node].load > round.hot_load);
+        order.sort_by(|&left, &right| round.get_ranked_load(right).total_cmp(&round.get_ranked_load(left)));
+        let hot_count = order.partition_point(|&node| round.get_ranked_load(node) > round.hot_load);
         let (hot_nodes, other_nodes) = order.split_at(hot_count);
         let is_destination = |&node: &usize| {
             let node = &round.nodes[node];
@@ -137,7 +159,8 @@ impl LoadBalancer {
         let planned_at = std::mem::replace(&mut self.planned_at, now);
         for &source in hot_nodes {
             let Some(payback_time) = round.compute_payback_time(map, source) else { continue };
-            let Node { id, load, is_available, is_migrating, .. } = round.nodes[source];
+            let Node { id, is_available, is_migrating, .. } = round.nodes[source];
+            let load = round.get_ranked_load(source);
             let is_urgent = load - round.mean_load > URGENT_FRACTION * round.mean_led_load;
             // A slow copy outlasts the settling time, and the same excess must not move twice.
             let previous_period = previous_periods.get(&id).filter(|_| is_urgent || !is_migrating);
@@ -206,12 +229,20 @@ impl<'a> Round<'a> {
             groups,
             mean_load,
             mean_led_load,
+            limits: map.settings.split_limits,
             light_load,
             min_excess,
             hot_load,
             commands: Vec::new(),
             moved_nodes: Vec::new(),
         }
+    }
+
+    /// Returns the load by which a node is hot. It includes at least half of the mean cost of following, or a node that
+    /// follows nothing could lead 1.5 times the mean. Moves are judged by the real loads, so that none is undone.
+    fn get_ranked_load(&self, node: usize) -> f64 {
+        let Node { load, led_load, .. } = self.nodes[node];
+        load.max(led_load + (self.mean_load - self.mean_led_load) / 2.0)
     }
 
     /// Returns how long a hot node waits because of the bytes that it would copy, or `None` if no move is worth them.
@@ -265,8 +296,18 @@ impl<'a> Round<'a> {
         self.commands.push((self.groups[source].id, command));
     }
 
-    /// Returns the load to move between two groups and the resulting decrease of the sum of squares, if it is worth it.
-    fn evaluate_move(&self, source: usize, destination: usize, share: f64) -> Option<(f64, f64)> {
+    /// Returns the load of the parts of the group's busiest leaf, if a split is worth asking for. It is not on a node
+    /// that leads less than one leaf may have, and a leaf that stays above its limits cannot split.
+    fn estimate_part_load(&self, group: usize) -> Option<f64> {
+        let Group { members, summary, .. } = &self.groups[group];
+        let (write_limit, read_limit) = (f64::from(self.limits.write_rate), f64::from(self.limits.read_rate));
+        let is_useful = self.nodes[members[0]].led_load > write_limit
+            && (self.light_load..=compute_load(write_limit, read_limit)).contains(&summary.max_leaf_load);
+        is_useful.then_some(PART_FRACTION * write_limit)
+    }
+
+    /// Returns the move between two groups, if one is worth it.
+    fn evaluate_move(&self, source: usize, destination: usize, share: f64, is_urgent: bool) -> Option<Move> {
         let changes = self.compute_changes(source, destination);
         let slope: f64 = changes.iter().map(|&(node, change)| -self.nodes[node].load * change).sum();
         let curvature: f64 = changes.iter().map(|&(_, change)| change * change).sum();
@@ -285,24 +326,27 @@ impl<'a> Round<'a> {
         let max_leaf_load = group.summary.max_leaf_load.min(group.load);
         let other_load = group.load - max_leaf_load;
         let mean_leaf_load = other_load / f64::from(group.summary.leaf_count.max(2) - 1);
+        let part_load = self.estimate_part_load(source).filter(|&part_load| is_urgent && part_load <= 1.5 * best_load);
+        let (min_load, mut needs_split) = (self.min_excess / 4.0, false);
         if other_load < load / 2.0 && max_leaf_load <= 1.5 * best_load {
             load = load.max(max_leaf_load).min(group.load);
-        } else if mean_leaf_load <= 1.5 * best_load {
-            load = load.max(mean_leaf_load).min(other_load);
+        } else if mean_leaf_load <= 1.5 * best_load && other_load >= min_load {
+            // Idle leaves lower the mean, so the source can still find that it must split.
+            load = load.max(mean_leaf_load).max(part_load.unwrap_or(0.0)).min(other_load);
         } else {
-            return None;
+            (load, needs_split) = (load.max(part_load?).min(group.load), true);
         }
-        (load >= self.min_excess / 4.0).then_some((load, load * (2.0 * slope - load * curvature)))
+        (load >= min_load).then_some(Move { load, gain: load * (2.0 * slope - load * curvature), needs_split })
     }
 
     /// `cool_nodes` ends with the coolest.
     fn offload_node(&mut self, node: usize, is_urgent: bool, cool_nodes: &mut Vec<usize>) {
         let share = self.nodes[node].load / (MAX_DESTINATION_COUNT + 1) as f64;
         for _ in 0..MAX_DESTINATION_COUNT {
-            let mut best_move: Option<(f64, f64, usize, usize, usize)> = None;
+            let mut best_move: Option<(Move, usize, usize, usize)> = None;
             let mut sources = self.nodes[node].led_groups.clone();
             sources.sort_by(|&left, &right| self.groups[right].load.total_cmp(&self.groups[left].load));
-            for &source in sources.iter().take(2) {
+            for &source in sources.iter().take(SOURCE_COUNT) {
                 for (position, &candidate) in cool_nodes.iter().enumerate().rev().take(CANDIDATE_COUNT) {
                     // The coolest group of a node keeps its groups even, which a later leader change relies on.
                     let groups = self.nodes[candidate].led_groups.iter().copied();
@@ -310,14 +354,15 @@ impl<'a> Round<'a> {
                     let destination = groups.min_by(|&a, &b| self.groups[a].load.total_cmp(&self.groups[b].load));
                     if let Some(destination) = destination
                         && (is_urgent || !self.nodes[candidate].is_migrating)
-                        && let Some((load, gain)) = self.evaluate_move(source, destination, share)
-                        && gain > best_move.map_or(0.0, |best_move| best_move.0)
+                        && let Some(new_move) = self.evaluate_move(source, destination, share, is_urgent)
+                        && new_move.gain > 0.0
+                        && best_move.is_none_or(|best_move| new_move.is_better_than(best_move.0))
                     {
-                        best_move = Some((gain, load, source, destination, position));
+                        best_move = Some((new_move, source, destination, position));
                     }
                 }
             }
-            let Some((_, load, source, destination, position)) = best_move else { return };
+            let Some((Move { load, .. }, source, destination, position)) = best_move else { return };
             cool_nodes.remove(position);
             let command = GroupCommand::MoveLoad { destination: self.groups[destination].id, load, is_urgent };
             self.record_move(source, destination, load, command);

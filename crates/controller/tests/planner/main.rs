@@ -233,6 +233,56 @@ fn test_viral_range_spreads_within_ten_seconds() {
     });
 }
 
+/// Raises a hash key to `viral_rate` in 12 s beside twice that load, and holds it for 30 s. Returns the longest time for
+/// which a node leads over 1.5 times the mean.
+fn measure_uneven_time(model: &mut Model, viral_rate: f64) -> Duration {
+    let group_ids: Vec<_> = model.list_data_groups().map(|group| group.id).collect();
+    let weights: Vec<f64> = (0..48).map(|_| model.rng.f64().powi(3)).collect();
+    for weight in &weights {
+        let leaf = Leaf::new(2.0 * viral_rate * weight / weights.iter().sum::<f64>(), 1 << 20);
+        model.leaves.entry(group_ids[model.rng.usize(..group_ids.len())]).or_default().push(leaf);
+    }
+    model.run_for(Duration::from_secs(10));
+    let mut viral_leaf = Leaf::new(viral_rate / 120.0, 1 << 20);
+    viral_leaf.is_viral = true;
+    model.leaves.entry(group_ids[0]).or_default().extend([viral_leaf, Leaf::new(0.0, 1 << 20)]);
+    let (mut even_at, mut longest_time) = (model.now, Duration::ZERO);
+    for step in 1..420 {
+        let viral_leaves = model.leaves.values_mut().flatten().filter(|leaf| leaf.is_viral && step < 120);
+        viral_leaves.for_each(|leaf| leaf.write_rate *= f64::from(step + 1) / f64::from(step));
+        model.run_for(STEP);
+        if model.compute_led_imbalance() <= 1.5 {
+            even_at = model.now;
+        }
+        longest_time = longest_time.max(model.now - even_at);
+    }
+    longest_time
+}
+
+#[test]
+fn test_viral_range_of_few_leaves_spreads_and_then_stays() {
+    let mut slow_cases = Vec::new();
+    for (node_count, rate_per_node) in [3, 5, 7].into_iter().flat_map(|n| [140, 175, 250, 350].map(|rate| (n, rate))) {
+        let mut times = Vec::new();
+        for seed in 0..50 {
+            let mut model = Model::new(seed, node_count, 1);
+            model.converge_placement();
+            model.rate_noise = 0.1;
+            let uneven_time = measure_uneven_time(&mut model, (rate_per_node * node_count) as f64);
+            let move_count = model.migrated_leaf_count;
+            model.run_for(Duration::from_secs(120));
+            let late_move_count = model.migrated_leaf_count - move_count;
+            if uneven_time > Duration::from_secs(10) || late_move_count > 8 {
+                slow_cases.push((node_count, rate_per_node, seed, uneven_time, late_move_count));
+            }
+            times.push(uneven_time);
+        }
+        times.sort();
+        println!("node_count={node_count}, rate_per_node={rate_per_node}: median={:?}, max={:?}", times[25], times[49]);
+    }
+    assert_eq!(slow_cases, [], "(node_count, rate_per_node, seed, uneven_time, late_move_count)");
+}
+
 /// Runs for `duration`, and asserts that no node then leads more than `max_imbalance` times the mean, and that less than
 /// one leaf a minute moves from 20 s later on.
 fn assert_stable_spread(model: &mut Model, duration: Duration, max_imbalance: f64, case: &str) {
@@ -295,6 +345,20 @@ fn test_trivial_or_indivisible_load_does_not_move() {
         model.leaves.insert(GroupId(1), vec![Leaf::new(490.0, 1 << 20)]);
         model.run_for(Duration::from_secs(20));
         assert_eq!(model.migrated_leaf_count, 0, "{case}");
+    });
+}
+
+#[test]
+fn test_hot_items_do_not_keep_small_leaves_on_their_node() {
+    check_models(&[5], 1, |model, case| {
+        fill_groups(model, Leaf::new(15.0, 1 << 20), 8);
+        let node_id = model.map.groups[&GroupId(1)].members[0];
+        let led_groups = model.list_data_groups().filter(|group| group.members[0] == node_id);
+        let group_ids: Vec<_> = led_groups.map(|group| group.id).collect();
+        let mut hot_item = Leaf::new(300.0, 1 << 20);
+        hot_item.is_divisible = false;
+        model.leaves.extend(group_ids[..2].iter().map(|&group_id| (group_id, vec![hot_item])));
+        assert_stable_spread(model, Duration::from_secs(10), 1.25, case);
     });
 }
 

@@ -10,17 +10,32 @@ const MIGRATION_TIME: Duration = Duration::from_millis(600);
 /// Rates are measured over a second and reported twice a second.
 const REPORT_STEP_COUNT: u64 = 5;
 const RATE_STEP_COUNT: usize = 10;
+/// As in the partition crate's selection of leaves.
+const OVERSHOOT_FACTOR: f64 = 1.3;
 
 #[derive(Clone, Copy)]
 pub struct Leaf {
     pub write_rate: f64,
     pub size_bytes: u64,
+    /// Marks the descendants of one leaf, whose rates a test can then change.
+    pub is_viral: bool,
+    /// It is false for a single item.
+    pub is_divisible: bool,
     migration: Option<(GroupId, MonotonicTime)>,
 }
 
 impl Leaf {
     pub fn new(write_rate: f64, size_bytes: u64) -> Self {
-        Self { write_rate, size_bytes, migration: None }
+        Self { write_rate, size_bytes, is_viral: false, is_divisible: true, migration: None }
+    }
+
+    fn split_leaf(self, child_rate: f64, rng: &mut fastrand::Rng) -> Vec<Self> {
+        let weights: Vec<f64> =
+            (0..(self.write_rate / child_rate).max(2.0) as usize).map(|_| 0.5 + rng.f64()).collect();
+        let (total, size_bytes) = (weights.iter().sum::<f64>(), self.size_bytes / weights.len() as u64);
+        let build_child =
+            |weight| Self { write_rate: self.write_rate * weight / total, size_bytes, migration: None, ..self };
+        weights.iter().map(build_child).collect()
     }
 }
 
@@ -184,13 +199,9 @@ impl Model {
         let mut arrivals = Vec::new();
         for leaves in self.leaves.values_mut() {
             arrivals.extend(leaves.extract_if(.., |leaf| leaf.migration.is_some_and(|(_, end)| self.now >= end)));
-            let hot_leaves: Vec<_> = leaves.extract_if(.., |leaf| leaf.write_rate > 500.0).collect();
-            for leaf in hot_leaves {
-                let weights: Vec<f64> = (0..(leaf.write_rate / 250.0) as usize).map(|_| 0.5 + self.rng.f64()).collect();
-                let total: f64 = weights.iter().sum();
-                let size_bytes = leaf.size_bytes / weights.len() as u64;
-                leaves.extend(weights.iter().map(|weight| Leaf::new(leaf.write_rate * weight / total, size_bytes)));
-            }
+            let hot_leaves: Vec<_> =
+                leaves.extract_if(.., |leaf| leaf.is_divisible && leaf.write_rate > 500.0).collect();
+            leaves.extend(hot_leaves.into_iter().flat_map(|leaf| leaf.split_leaf(250.0, &mut self.rng)));
         }
         self.migrated_leaf_count += arrivals.len();
         for leaf in arrivals {
@@ -224,10 +235,26 @@ impl Model {
         }
     }
 
-    /// Takes leaves, the hottest or the coldest first, while each brings the total closer to the requested amount.
+    /// Takes leaves, the hottest or the coldest first, while they fit the requested amount. If too few fit an urgent
+    /// move, one splits first.
     fn start_migrations(&mut self, source: GroupId, command: &GroupCommand) {
         let leaves = self.leaves.entry(source).or_default();
-        leaves.sort_by(|left, right| right.write_rate.total_cmp(&left.write_rate));
+        let sort_leaves =
+            |leaves: &mut [Leaf]| leaves.sort_by(|left, right| right.write_rate.total_cmp(&left.write_rate));
+        sort_leaves(leaves);
+        if let GroupCommand::MoveLoad { load, is_urgent: true, .. } = *command {
+            let fits = |leaf: &Leaf| leaf.write_rate <= OVERSHOOT_FACTOR * load;
+            let fitting_leaves = leaves.iter().filter(|leaf| leaf.migration.is_none() && fits(leaf));
+            let can_split =
+                |leaf: &Leaf| leaf.migration.is_none() && leaf.is_divisible && leaf.write_rate > 500.0 / 3.0;
+            if fitting_leaves.map(|leaf| leaf.write_rate).sum::<f64>() < load / 2.0
+                && let Some(index) = leaves.iter().position(|leaf| can_split(leaf) && !fits(leaf))
+            {
+                let children = leaves.remove(index).split_leaf(100.0, &mut self.rng);
+                leaves.extend(children);
+                sort_leaves(leaves);
+            }
+        }
         let (destination, mut remainder, get_amount): (_, _, fn(&Leaf) -> f64) = match *command {
             GroupCommand::MoveLoad { destination, load, .. } => (destination, load, |leaf| leaf.write_rate),
             GroupCommand::MoveBytes { destination, size_bytes } => {
@@ -238,7 +265,7 @@ impl Model {
         };
         let slowdown = if matches!(command, GroupCommand::MoveLoad { is_urgent: false, .. }) { 4 } else { 1 };
         for leaf in leaves.iter_mut().filter(|leaf| leaf.migration.is_none()) {
-            if get_amount(leaf) > 0.0 && get_amount(leaf) < 2.0 * remainder {
+            if get_amount(leaf) > 0.0 && get_amount(leaf) <= OVERSHOOT_FACTOR * remainder {
                 remainder -= get_amount(leaf);
                 leaf.migration = Some((destination, self.now + MIGRATION_TIME * slowdown));
             }

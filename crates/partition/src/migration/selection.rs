@@ -15,6 +15,8 @@ const MAX_RUN_BYTES: u64 = 64 << 20;
 const MAX_MIGRATING_BYTES: u64 = 128 << 20;
 /// A leaf is chosen if it exceeds the remaining amount by at most this factor.
 const OVERSHOOT_FACTOR: f64 = 1.3;
+/// The splits for one move. The first can be a promotion, which leaves the load in one leaf.
+const MAX_SPLIT_COUNT: usize = 2;
 /// A leaf is similar to the first of a run if it has this fraction of its score.
 const SIMILAR_FRACTION: f64 = 0.5;
 /// A leaf stays this long after a migration, until its group's report shows it.
@@ -31,6 +33,9 @@ impl PartitionLeader {
         is_urgent: bool,
     ) -> Result<String, String> {
         let is_slowed = !is_urgent && (self.migrations.pacer.is_slowed || self.migrations.outgoing.is_empty());
+        if is_urgent {
+            self.split_until_leaves_fit(context, load);
+        }
         let get_score = |leaf: &Leaf| leaf.traffic.get_load() / (leaf.get_size_bytes() as f64 + OVERHEAD_BYTES);
         let result = self.migrate_runs(context, destination, load, |leaf| leaf.traffic.get_load(), get_score);
         self.migrations.pacer.is_slowed = is_slowed;
@@ -46,6 +51,29 @@ impl PartitionLeader {
     ) -> Result<String, String> {
         let get_score = |leaf: &Leaf| leaf.get_size_bytes() as f64 / (leaf.traffic.get_load() + 1.0);
         self.migrate_runs(context, destination, size_bytes as f64, |leaf| leaf.get_size_bytes() as f64, get_score)
+    }
+
+    fn can_migrate(&self, context: &LeaderContext<'_>, leaf: &Leaf) -> bool {
+        leaf.traffic.arrived_at.is_none_or(|time| context.now - time >= MIN_RESIDENCE)
+            && !self.migrations.overlaps(&leaf.record.shape.range)
+            && !context.map.is_table_dropped(leaf.get_table_id())
+    }
+
+    /// Splits the busiest leaf that can split, while the leaves that fit `load` have less than half of it. The controller
+    /// knows only a group's busiest leaf, and would repeat its request for ever.
+    fn split_until_leaves_fit(&mut self, context: &mut LeaderContext<'_>, load: f64) {
+        for _ in 0..MAX_SPLIT_COUNT {
+            let leaves = self.tree.leaves.iter().filter(|(_, leaf)| self.can_migrate(context, leaf));
+            let (fitting, mut large): (Vec<_>, Vec<_>) = leaves
+                .map(|(range, leaf)| (leaf.traffic.get_load(), range.clone()))
+                .partition(|(leaf_load, _)| *leaf_load <= load * OVERSHOOT_FACTOR);
+            large.sort_by(|left, right| right.0.total_cmp(&left.0));
+            if fitting.iter().map(|(leaf_load, _)| leaf_load).sum::<f64>() >= load / 2.0
+                || !large.iter().any(|(_, range)| self.split_for_move(context, range))
+            {
+                return;
+            }
+        }
     }
 
     /// Migrates leaves whose weights add up to about `amount`. Each run grows around the leaf with the best score.
@@ -64,10 +92,7 @@ impl PartitionLeader {
                 break;
             }
             let is_movable = |leaf: &Leaf, remaining: f64| {
-                get_weight(leaf) <= remaining * OVERSHOOT_FACTOR
-                    && leaf.traffic.arrived_at.is_none_or(|time| context.now - time >= MIN_RESIDENCE)
-                    && !self.migrations.overlaps(&leaf.record.shape.range)
-                    && !context.map.is_table_dropped(leaf.get_table_id())
+                get_weight(leaf) <= remaining * OVERSHOOT_FACTOR && self.can_migrate(context, leaf)
             };
             let leaves = self.tree.leaves.iter().map(|entry| entry.1);
             let seeds = leaves.filter(|leaf| get_weight(leaf) > 0.0 && is_movable(leaf, remaining));

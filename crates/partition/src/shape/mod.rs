@@ -19,6 +19,8 @@ use survey::Survey;
 
 /// The period at which sizes that changed only slightly are stored, and cold leaves are merged.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
+/// A split for a move divides the rate limits by this. Its children have a fifth of a limit, so they are not cold.
+const MOVE_LIMIT_DIVISOR: u32 = 3;
 
 /// Returns the boundary at which a hash leaf is cut before the hash key of `key`.
 fn get_hash_boundary(key: &[u8]) -> Key {
@@ -138,6 +140,19 @@ impl PartitionLeader {
         for (range, children) in splits {
             self.split_leaf(context, &range, children);
         }
+    }
+
+    /// Splits the leaf of `range` as if its rate limits were lower, so that a part of its load can migrate. Returns false
+    /// if it is within those too, or cannot split.
+    pub(crate) fn split_for_move(&mut self, context: &mut LeaderContext<'_>, range: &KeyRange) -> bool {
+        let (_, leaf) = self.tree.leaves.get(&range.start).expect("the range is that of a leaf");
+        let mut limits = context.map.get_split_limits(leaf.get_table_id());
+        limits.write_rate = limits.write_rate.div_ceil(MOVE_LIMIT_DIVISOR);
+        limits.read_rate = limits.read_rate.div_ceil(MOVE_LIMIT_DIVISOR);
+        let Some(children) = heat::plan_heat_split(leaf, limits, self.config.traffic_window) else { return false };
+        context.counters.move_split_count += 1;
+        self.split_leaf(context, range, children);
+        true
     }
 
     fn split_leaf(&mut self, context: &mut LeaderContext<'_>, range: &KeyRange, children: Vec<LeafShape>) {

@@ -110,6 +110,37 @@ fn test_move_load_migrates_requested_share() {
     assert!((1_600.0..2_400.0).contains(&moved_load), "moved_load={moved_load}");
 }
 
+#[test]
+fn test_urgent_move_splits_leaf_that_is_too_large() {
+    type KeyChoice = fn(u32) -> coppicedb_model::Key;
+    let (hash_keys, sort_keys): (KeyChoice, KeyChoice) =
+        (|index| create_key(&index.to_string(), 0), |index| create_key("guild", index));
+    let cases = [
+        (hash_keys, 4, true, true),
+        (sort_keys, 4, true, true),
+        (sort_keys, 4, false, false),
+        (sort_keys, 1, true, false),
+    ];
+    for (case_index, (choose_key, writes_per_step, is_urgent, is_move_expected)) in cases.into_iter().enumerate() {
+        let (mut cluster, mut rng) = (Cluster::new(), fastrand::Rng::with_seed(1));
+        let mut write_for_two_seconds = |cluster: &mut Cluster| {
+            for _ in 0..200 {
+                (0..writes_per_step).for_each(|_| cluster.write_item(create_put(&choose_key(rng.u32(..)), 0)));
+                cluster.run_for(Duration::from_millis(10));
+            }
+        };
+        write_for_two_seconds(&mut cluster);
+        let load = f64::from(writes_per_step * 50);
+        let command = GroupCommand::MoveLoad { destination: OTHER, load, is_urgent };
+        cluster.execute_request(ROOT, GroupRequest::Command(command)).unwrap();
+        write_for_two_seconds(&mut cluster);
+        let moved_load = cluster.call_leader(OTHER, |leader, context| leader.get_load(context.now).get_load());
+        let expected_loads = if is_move_expected { 150.0..=250.0 } else { 0.0..=0.0 };
+        assert!(expected_loads.contains(&moved_load), "case_index={case_index}, moved_load={moved_load}");
+        assert_eq!(cluster.counters.split_count > 0, is_move_expected, "case_index={case_index}");
+    }
+}
+
 /// Returns a cluster whose root group has four leaves of about 100 recently written items each, and a low rate limit.
 fn create_cluster_with_four_leaves() -> Cluster {
     let mut cluster = create_filled_cluster(0);

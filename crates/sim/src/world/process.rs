@@ -157,6 +157,7 @@ impl Process {
             ("move of an idle leaf deferred", partition.deferred_move_count),
             ("seal deferred", partition.deferred_seal_count),
             ("move slowed", partition.slowed_move_count),
+            ("split for a move", partition.move_split_count),
             ("request queued", partition.queued_request_count),
             ("request gave way", partition.give_way_count),
             ("old intent logged again", partition.relogged_intent_count),
