@@ -103,8 +103,6 @@ pub struct EngineStatus {
 pub struct WriteLoad {
     /// Bytes written to the log since it was opened.
     pub log_bytes: u64,
-    /// The checkpoints that were begun since then, and the part of the next one that is due, times the usual size of one.
-    pub checkpoint_bytes: u64,
     /// Grows from 0 when a checkpoint begins to 1 when the next one is due.
     pub checkpoint_backlog: f64,
 }

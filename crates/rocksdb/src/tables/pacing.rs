@@ -22,11 +22,15 @@ const LAG_FACTOR: f64 = 16.0;
 const MAX_LAG: f64 = 2.0;
 /// Compaction keeps an even rate up to this backlog, by which it has usually finished.
 const EVEN_BACKLOG: f64 = 1.5;
-/// From this compaction backlog on, a byte of a checkpoint needs `MIN_COMPACTION_RATIO` bytes of compaction.
+/// From this compaction backlog on, a byte of the log needs `MIN_COMPACTION_RATIO` bytes of compaction.
 const THROTTLE_BACKLOG: f64 = 2.0;
 const MIN_COMPACTION_RATIO: f64 = 2.0;
 /// That ratio grows by this factor for each further unit of backlog, so it settles at the write amplification.
 const RATIO_GROWTH_FACTOR: f64 = 8.0;
+/// Up to `PEAK_BACKLOG`, the ratio is at most this. A compaction's input counts as backlog until it ends, so bulk writes
+/// raise the backlog that far although compaction keeps up. See `journal/320-admission-after-bulk-writes.md`.
+const USUAL_COMPACTION_RATIO: f64 = 3.5;
+const PEAK_BACKLOG: f64 = 3.0;
 /// Limits the credit in both directions.
 const MAX_CREDIT_BYTES: f64 = 32.0 * MIB;
 /// The time constants of the two moving averages of the log's rate.
@@ -35,11 +39,10 @@ const SUSTAINED_SECONDS: f64 = 5.0;
 
 struct State {
     reported_at: Instant,
-    load: WriteLoad,
+    log_bytes: u64,
     /// Written by compactions since `reported_at`.
     compacted_bytes: u64,
-    /// The bytes that checkpoints may grow by before client writes are shed. The log is no measure of compaction's work: at
-    /// a moderate rate it is more than half padding and short-lived entries.
+    /// The bytes that the log may grow by before client writes are shed.
     credit_bytes: f64,
     recent_rate: f64,
     sustained_rate: f64,
@@ -65,6 +68,12 @@ impl State {
     }
 }
 
+/// Returns the bytes that compaction must write for each byte of the log at `backlog`.
+fn compute_compaction_ratio(backlog: f64) -> f64 {
+    let max_ratio = USUAL_COMPACTION_RATIO * RATIO_GROWTH_FACTOR.powf((backlog - PEAK_BACKLOG).max(0.0));
+    (MIN_COMPACTION_RATIO * RATIO_GROWTH_FACTOR.powf(backlog - THROTTLE_BACKLOG)).min(max_ratio)
+}
+
 pub(crate) struct Pacing(Mutex<State>);
 
 impl Pacing {
@@ -72,7 +81,7 @@ impl Pacing {
         let now = Instant::now();
         Self(Mutex::new(State {
             reported_at: now,
-            load: WriteLoad::default(),
+            log_bytes: 0,
             compacted_bytes: 0,
             credit_bytes: 0.0,
             recent_rate: 0.0,
@@ -87,10 +96,9 @@ impl Pacing {
     pub fn update_rates(&self, now: Instant, load: WriteLoad, compaction_backlog: f64) {
         let state = &mut *self.0.lock();
         let seconds = (now - state.reported_at).as_secs_f64().max(0.001);
-        let logged_bytes = (load.log_bytes - state.load.log_bytes) as f64;
-        let added_bytes = load.checkpoint_bytes as f64 - state.load.checkpoint_bytes as f64;
-        let ratio = MIN_COMPACTION_RATIO * RATIO_GROWTH_FACTOR.powf(compaction_backlog - THROTTLE_BACKLOG);
-        let credit_bytes = state.credit_bytes + mem::take(&mut state.compacted_bytes) as f64 / ratio - added_bytes;
+        let logged_bytes = (load.log_bytes - state.log_bytes) as f64;
+        let ratio = compute_compaction_ratio(compaction_backlog);
+        let credit_bytes = state.credit_bytes + mem::take(&mut state.compacted_bytes) as f64 / ratio - logged_bytes;
         state.credit_bytes = if compaction_backlog < THROTTLE_BACKLOG {
             MAX_CREDIT_BYTES
         } else {
@@ -102,7 +110,7 @@ impl Pacing {
         {
             *average += (rate - *average) * (1.0 - (-seconds / period).exp());
         }
-        (state.reported_at, state.load) = (now, load);
+        (state.reported_at, state.log_bytes) = (now, load.log_bytes);
         state.backlogs = [load.checkpoint_backlog, compaction_backlog];
     }
 
@@ -163,11 +171,7 @@ mod tests {
         let mut measure_rates = |log_mib_per_second: u64, checkpoint_backlog, compaction_backlog| {
             for _ in 0..20 {
                 (now, log_bytes) = (now + Duration::from_secs(1), log_bytes + (log_mib_per_second << 20));
-                pacing.update_rates(
-                    now,
-                    WriteLoad { log_bytes, checkpoint_bytes: 0, checkpoint_backlog },
-                    compaction_backlog,
-                );
+                pacing.update_rates(now, WriteLoad { log_bytes, checkpoint_backlog }, compaction_backlog);
             }
             [FileKind::Checkpoint, FileKind::Compaction].map(|kind| (pacing.0.lock().compute_rate(kind) / MIB).round())
         };
@@ -179,29 +183,32 @@ mod tests {
     }
 
     #[test]
+    fn test_moderate_writes_are_admitted_at_the_peak_backlog_of_bulk_writes() {
+        let (pacing, now) = (Pacing::new(), Instant::now());
+        for tick in 0..300 {
+            pacing.0.lock().compacted_bytes = 12 << 20;
+            pacing.update_rates(now, WriteLoad { log_bytes: tick * (3 << 20), checkpoint_backlog: 0.5 }, 2.75);
+            assert!(!pacing.is_backlogged(), "tick={tick}");
+        }
+    }
+
+    #[test]
     fn test_writes_are_admitted_in_proportion_to_compaction() {
         for (compaction_backlog, compacted_mib, expected_mib) in
-            [(1.9, 0, 1_000), (2.0, 0, 33), (2.0, 1, 533), (3.0, 1, 95)]
+            [(1.9, 0, 1_000), (2.0, 0, 33), (2.0, 1, 533), (3.0, 1, 318), (4.0, 1, 68)]
         {
-            let (pacing, now, mut admitted_mib) = (Pacing::new(), Instant::now(), 0);
+            let (pacing, now, mut log_mib) = (Pacing::new(), Instant::now(), 0);
             pacing.update_rates(now, WriteLoad::default(), 0.0);
             for _ in 0..1_000 {
-                admitted_mib += u64::from(!pacing.is_backlogged());
+                log_mib += u64::from(!pacing.is_backlogged());
                 pacing.0.lock().compacted_bytes = compacted_mib << 20;
                 pacing.update_rates(
                     now,
-                    WriteLoad {
-                        log_bytes: admitted_mib << 21,
-                        checkpoint_bytes: admitted_mib << 20,
-                        checkpoint_backlog: 0.0,
-                    },
+                    WriteLoad { log_bytes: log_mib << 20, checkpoint_backlog: 0.0 },
                     compaction_backlog,
                 );
             }
-            assert!(
-                admitted_mib.abs_diff(expected_mib) <= 1,
-                "compaction_backlog={compaction_backlog}, admitted_mib={admitted_mib}"
-            );
+            assert!(log_mib.abs_diff(expected_mib) <= 1, "compaction_backlog={compaction_backlog}, log_mib={log_mib}");
         }
     }
 }

@@ -78,8 +78,6 @@ pub struct Storage {
     durable_checkpoint: CheckpointId,
     /// Log growth since the last checkpoint began.
     uncheckpointed_log_bytes: u64,
-    /// [`WriteLoad::checkpoint_bytes`] when the last checkpoint began.
-    begun_checkpoint_bytes: u64,
     /// Ticks since the last checkpoint began.
     uncheckpointed_tick_count: u64,
     /// Disk space of the ranges that were deleted since the last checkpoint began.
@@ -164,7 +162,6 @@ impl Storage {
             position: self.log_progress.position,
             state,
         });
-        self.begun_checkpoint_bytes += self.measure_next_checkpoint_bytes();
         self.layers.frozen = mem::take(&mut self.layers.active);
         self.uncheckpointed_log_bytes = 0;
         self.uncheckpointed_tick_count = 0;
@@ -236,29 +233,16 @@ impl Storage {
         self.log_worker.is_paused = false;
         self.checkpoint_worker.is_paused = false;
         self.maintenance_worker.is_paused = false;
-        self.engine.report_load(WriteLoad {
-            log_bytes: self.log_progress.written_bytes,
-            checkpoint_bytes: self.begun_checkpoint_bytes + self.measure_next_checkpoint_bytes(),
-            checkpoint_backlog: self
-                .measure_checkpoint_backlog()
-                .max(mem::take(&mut self.is_checkpoint_awaited).into()),
-        });
+        let buffer_backlog = self.layers.active.get_size_bytes() as f64 / self.config.write_buffer_bytes as f64;
+        let log_backlog = self.uncheckpointed_log_bytes as f64 / self.config.checkpoint_log_bytes as f64;
+        let checkpoint_backlog = buffer_backlog.max(log_backlog).max(mem::take(&mut self.is_checkpoint_awaited).into());
+        self.engine.report_load(WriteLoad { log_bytes: self.log_progress.written_bytes, checkpoint_backlog });
         self.refresh_status();
     }
 
     /// Returns the first fatal error. Once there is one, reads can be wrong and the node must stop without output.
     pub fn get_failure(&self) -> Option<&StorageError> {
         self.layers.failure.get()
-    }
-
-    /// Returns a number that grows from 0 when a checkpoint begins to 1 when the next one is due.
-    fn measure_checkpoint_backlog(&self) -> f64 {
-        let buffer_backlog = self.layers.active.get_size_bytes() as f64 / self.config.write_buffer_bytes as f64;
-        buffer_backlog.max(self.uncheckpointed_log_bytes as f64 / self.config.checkpoint_log_bytes as f64)
-    }
-
-    fn measure_next_checkpoint_bytes(&self) -> u64 {
-        (self.measure_checkpoint_backlog() * self.config.write_buffer_bytes as f64) as u64
     }
 
     fn is_available(&self, worker: WorkerState) -> bool {

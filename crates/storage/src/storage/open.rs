@@ -109,7 +109,6 @@ impl Storage {
             pending_checkpoint: None,
             durable_checkpoint: checkpoint.id,
             uncheckpointed_log_bytes: log.size_bytes,
-            begun_checkpoint_bytes: 0,
             uncheckpointed_tick_count: 0,
             deleted_bytes: 0,
             reserved_cache_bytes: 0,
