@@ -148,7 +148,7 @@ impl Shared {
         action: impl FnOnce(&mut LeaderContext<'_>) -> T,
     ) -> Option<T> {
         let LeadershipId { group_id, term } = pending.id;
-        let is_storage_saturated = context.host.get_storage().is_saturated();
+        let health = context.host.get_storage().get_health();
         let mut store = context.host.get_leader_store(group_id).filter(|store| store.get_term() == term)?;
         let value = action(&mut LeaderContext {
             store: &mut store,
@@ -158,7 +158,7 @@ impl Shared {
             routes: context.routes,
             rng: &mut self.rng,
             counters: &mut self.counters,
-            is_storage_saturated,
+            is_storage_saturated: health.is_full || health.is_backlogged,
             outputs: &mut self.outputs,
         });
         let commit_index = store.get_commit_index();

@@ -53,7 +53,7 @@ pub struct LeaderContext<'a> {
     pub routes: &'a dyn RouteSource,
     pub rng: &'a mut fastrand::Rng,
     pub counters: &'a mut PartitionCounters,
-    /// Whether the node's disk is full or near a backlog, so that bulk writes must wait.
+    /// Whether the node's disk is full or backlogged, so that bulk writes must wait.
     pub is_storage_saturated: bool,
     /// Each output is executed once its barrier is passed, in any order.
     pub outputs: &'a mut Vec<(Barrier, LeaderOutput)>,

@@ -81,12 +81,6 @@ impl Storage {
         (self.pending_checkpoint.is_some() && is_buffer_filling) || self.engine_status.is_near_backlog
     }
 
-    /// Returns whether migrations to this node should wait. They would take the capacity that client writes need.
-    pub fn is_saturated(&self) -> bool {
-        let health = self.get_health();
-        health.is_full || health.is_backlogged || self.is_near_backlog()
-    }
-
     /// Returns the counters and current sizes. Disk figures are as of the last tick.
     pub fn get_statistics(&self) -> StorageStatistics {
         StorageStatistics {

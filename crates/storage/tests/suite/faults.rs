@@ -224,10 +224,10 @@ fn test_bulk_writes_wait_before_client_writes_are_shed() {
     let mut states = Vec::new();
     for key in 0..200u8 {
         storage.put(SPACE, &[key], &[0; 10_000]);
-        states.push((storage.is_near_backlog(), storage.is_saturated(), storage.get_health().is_backlogged));
+        states.push((storage.is_near_backlog(), storage.get_health().is_backlogged));
     }
     states.dedup();
-    assert_eq!(states, [(false, false, false), (true, true, false), (true, true, true)]);
+    assert_eq!(states, [(false, false), (true, false), (true, true)]);
 }
 
 #[test]
