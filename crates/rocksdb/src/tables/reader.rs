@@ -25,7 +25,7 @@ use super::async_io::{AsyncContext, ReadRequest};
 
 /// The most direct reads that one call of [`run_lookups`] defers. Further ones block.
 pub(crate) const MAX_READ_COUNT: usize = 32;
-/// A direct read that does not fit in a thread's buffer of this size blocks.
+/// A thread's buffer grows up to this size. A direct read that does not fit in it blocks.
 const BUFFER_BYTES: usize = 1 << 20;
 
 pub(super) struct TableReader {
@@ -58,10 +58,13 @@ struct ReadBatch {
 thread_local!(static BATCH: RefCell<ReadBatch> = RefCell::default());
 
 impl ReadBatch {
+    fn count_buffer_bytes(&self) -> usize {
+        self.reads.last().map_or(0, |read| read.buffer_offset + read.size_bytes).next_multiple_of(BLOCK_BYTES)
+    }
+
     /// Returns whether the read was recorded.
     fn defer_direct_read(&mut self, reader: &Arc<TableReader>, offset: u64, size_bytes: usize) -> bool {
-        let used_bytes = self.reads.last().map_or(0, |read| read.buffer_offset + read.size_bytes);
-        let buffer_offset = used_bytes.next_multiple_of(BLOCK_BYTES);
+        let buffer_offset = self.count_buffer_bytes();
         let can_defer = self.reads.len() < MAX_READ_COUNT
             && buffer_offset + size_bytes <= BUFFER_BYTES
             && self.context.get_or_insert_with(create_context).is_some();
@@ -73,8 +76,9 @@ impl ReadBatch {
     }
 
     fn run_reads(&mut self) {
+        let buffer_bytes = self.count_buffer_bytes();
         let Some(Some(context)) = self.context.as_mut().filter(|_| !self.reads.is_empty()) else { return };
-        let mut free_buffer = self.buffer.get_blocks(BUFFER_BYTES);
+        let mut free_buffer = self.buffer.get_blocks(buffer_bytes);
         let mut requests = Vec::with_capacity(self.reads.len());
         for DeferredRead { reader, offset, size_bytes, read_bytes, .. } in &mut self.reads {
             let blocks = free_buffer.split_off_mut(..size_bytes.next_multiple_of(BLOCK_BYTES)).expect("the read fits");
@@ -90,7 +94,7 @@ impl ReadBatch {
             Arc::ptr_eq(&read.reader, reader) && (read.offset, read.read_bytes) == (offset, Some(output.len()))
         };
         let Some(read) = self.reads.iter().find(is_match) else { return false };
-        output.copy_from_slice(&self.buffer.get_blocks(BUFFER_BYTES)[read.buffer_offset..][..output.len()]);
+        output.copy_from_slice(&self.buffer.get_blocks(read.buffer_offset + output.len())[read.buffer_offset..]);
         true
     }
 }
