@@ -123,6 +123,7 @@ class Topology:
     """The nodes of a temporary cluster, and the network between them."""
 
     node_count: int = 3
+    """With 0, the caller starts the nodes."""
     round_trip_ms: float = 0
     """Added by a proxy in front of each peer port."""
     skew_ms: float = 0
@@ -242,7 +243,7 @@ def start_cluster(
     with tempfile.TemporaryDirectory(prefix="coppice-", dir=options.parent_directory) as directory:
         cluster = Cluster(options, Path(directory))
         try:
-            if not cluster.endpoints:
+            if topology.node_count and not cluster.endpoints:
                 cluster.start_nodes(node_arguments, topology)
             yield cluster
         finally:

@@ -18,6 +18,8 @@ use tokio::time::{Instant, Sleep};
 
 /// Each of a connection's two buffers can keep this size without counting against the memory limit.
 pub(crate) const UNCOUNTED_BUFFER_BYTES: usize = MAX_HEAD_BYTES;
+/// Most requests fit. In an overload, thousands of new connections would otherwise fault in four times the memory.
+const INITIAL_INPUT_BYTES: usize = 4 << 10;
 /// How long input is discarded before a close. Unread input would reset the connection and lose the error response.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The kernel is asked for a request's age only if the previous one arrived longer ago than this. Otherwise the request
@@ -129,7 +131,7 @@ impl<B: Backend> Server<B> {
         get_input_age: impl Fn() -> Duration,
     ) -> Option<S> {
         let timer = DeadlineTimer(Box::pin(tokio::time::sleep(self.config.transfer_timeout)));
-        let input = Arc::new(Vec::with_capacity(UNCOUNTED_BUFFER_BYTES));
+        let input = Arc::new(Vec::with_capacity(INITIAL_INPUT_BYTES));
         let response = ResponseBuffer::default();
         let mut connection = Connection { server: self, stream, timer, input, response, previous_received_at: None };
         let mut shutdown = pin!(self.wait_for_shutdown());
@@ -255,7 +257,7 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
     /// Makes room for more input. The buffer grows with the bytes that have arrived, not with the declared length.
     fn grow_input(&mut self, size_bytes: usize, reservation: &mut Reservation<'_>) -> ApiResult {
         if self.input.len() == self.input.capacity() {
-            let capacity = size_bytes.min(self.input.len() * 4);
+            let capacity = size_bytes.max(UNCOUNTED_BUFFER_BYTES).min(self.input.len() * 4);
             let limit_bytes = self.server.config.max_buffered_bytes;
             if !reservation.grow_to(capacity, limit_bytes) {
                 let message = format!("buffered requests and responses exceed limit_bytes={limit_bytes}");
