@@ -31,6 +31,7 @@ SLOW_NICE_VALUE = 5
 KILLED_FRACTION = 0.02
 KILL_DELAY_SECONDS = 30
 SAMPLE_INTERVAL_SECONDS = 5
+SUMMARY_NAMES = ["item_writes_per_second", "failed_call_count", "dropped_count", "verified"]
 NODE_ARGUMENTS = ["--threads=1", "--split-size=1MB", "--split-write-rate=100", "--split-read-rate=300"]
 
 
@@ -103,7 +104,7 @@ def measure_run(cluster: Cluster, options: argparse.Namespace) -> Summary:
         "missed_reading_count": readings.count(None),
         "reading_count": len(readings),
         **{f"get_item_{name}": summary["steps"][0]["classes"]["get_item"][name] for name in ["p50_ms", "p99_ms"]},
-        **{name: summary[name] for name in ["item_writes_per_second", "failed_call_count", "dropped_count", "verified"]},
+        **{name: summary[name] for name in SUMMARY_NAMES},
     }
 
 
