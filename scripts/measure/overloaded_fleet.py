@@ -1,4 +1,4 @@
-"""Overloads hundreds of nodes on one machine, kills 2% of them, and reports the age of the oldest unresolved transaction.
+"""Overloads hundreds of nodes on one machine, kills 2% of them, and reports the age of the oldest intent.
 
 Ten nodes count as a machine. The nodes of one machine run at a lower priority, so that they fall behind, and those of
 others in the same zone are killed for good. Each node needs about 80 MiB and 26 threads.
