@@ -76,6 +76,7 @@ def measure_run(options: argparse.Namespace) -> Summary:
         "max_ms": max_ms,
         "max_ms_after_migrations": max((second["max_ms"] for second in later_seconds), default=None),
         "max_ms_by_second": [round(second["max_ms"]) for second in summary["timeline"]],
+        "start_time": start_time,
         "verified": summary["verified"],
         "is_target_met": refused_count == 0 and max_ms <= 50 and end_seconds < RUN_SECONDS,
     }
