@@ -61,13 +61,23 @@ pub(crate) struct Admission {
 pub(crate) struct Permit<'a> {
     admission: &'a Admission,
     admitted_at: Instant,
+    is_answered: bool,
+}
+
+impl Permit<'_> {
+    /// Ends a request that was executed, and whose latency therefore shows the node's queue.
+    pub fn record_answer(mut self) {
+        self.is_answered = true;
+    }
 }
 
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
         let (mut state, now) = (self.admission.state.borrow_mut(), Instant::now());
         state.admitted_count -= 1;
-        state.limit.record_latency(now - self.admitted_at);
+        if self.is_answered {
+            state.limit.record_latency(now - self.admitted_at);
+        }
         state.serve_queues(now);
     }
 }
@@ -81,7 +91,7 @@ struct PendingPermit<'a> {
 impl Drop for PendingPermit<'_> {
     fn drop(&mut self) {
         if self.receiver.try_recv().is_ok() {
-            drop(Permit { admission: self.admission, admitted_at: Instant::now() });
+            drop(self.admission.create_permit(Instant::now()));
         }
     }
 }
@@ -104,7 +114,7 @@ impl Admission {
         let state = &mut *self.state.borrow_mut();
         state.limit.admit_request(state.admitted_count).then(|| {
             state.admitted_count += 1;
-            Permit { admission: self, admitted_at: now }
+            self.create_permit(now)
         })
     }
 
@@ -123,6 +133,10 @@ impl Admission {
             }
         });
         let is_admitted = matches!(select(&mut pending.receiver, run_timer).await, Either::Left((Ok(()), _)));
-        is_admitted.then(|| Permit { admission: self, admitted_at: Instant::now() })
+        is_admitted.then(|| self.create_permit(Instant::now()))
+    }
+
+    fn create_permit(&self, admitted_at: Instant) -> Permit<'_> {
+        Permit { admission: self, admitted_at, is_answered: false }
     }
 }

@@ -4,6 +4,7 @@
 //! buffer beyond a small size counts against the memory limit that all connections share.
 
 use crate::error::{ApiError, ApiResult, ErrorKind};
+use crate::large_requests::LARGE_STEP_BYTES;
 use crate::message::{MAX_HEAD_BYTES, MAX_HEADER_COUNT, Request, ResponseBuffer};
 use crate::{Backend, Server};
 use std::future::poll_fn;
@@ -220,14 +221,15 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
             return self.finish_request(request_bytes, None, is_keep_alive);
         }
 
+        // Large requests wait for capacity of their own, and must not keep small ones out meanwhile.
+        let permit = permit.filter(|_| request.size_bytes < LARGE_STEP_BYTES);
         server.wait_for_large_step(request.size_bytes).await;
         if has_resumed_recently {
             // The socket's readiness may date from before the pause. Yielding lets the runtime poll it again.
             tokio::task::yield_now().await;
         }
         let pipelined_byte = probe_stream(&mut self.stream).await?;
-        server.handle_request(&request, &mut self.response, received_at).await;
-        drop(permit);
+        server.handle_request(&request, &mut self.response, received_at, permit).await;
 
         let is_keep_alive = request.is_keep_alive && !server.is_shutting_down();
         let message = self.response.finish_message(is_keep_alive, request.method != "HEAD");

@@ -13,6 +13,7 @@
 use crate::connection::{Reservation, UNCOUNTED_BUFFER_BYTES};
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::message::Request;
+use crate::refusal::OVERLOAD_MESSAGE;
 use crate::{Backend, Server};
 use coppicedb_model::MAX_ITEM_BYTES;
 use std::{pin::pin, sync::Arc, time::Duration};
@@ -20,7 +21,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout, timeout_at};
 
 /// Handling this many bytes takes a few hundred microseconds.
-const LARGE_STEP_BYTES: usize = 256 << 10;
+pub(crate) const LARGE_STEP_BYTES: usize = 256 << 10;
 /// A smaller body is hashed and decoded in about a millisecond, on the API thread.
 const LARGE_BODY_BYTES: usize = 512 << 10;
 /// The size of the writes of large requests that a node submits at once.
@@ -61,7 +62,7 @@ impl<B: Backend> Server<B> {
     pub(crate) async fn admit_response(&self, size_bytes: usize) -> ApiResult {
         if size_bytes > UNCOUNTED_BUFFER_BYTES {
             if self.is_buffer_limit_exceeded(2) {
-                return Err(ApiError::new(ErrorKind::NotSubmitted, "the node is overloaded"));
+                return Err(ApiError::new(ErrorKind::NotSubmitted, OVERLOAD_MESSAGE));
             }
             let mut reservation = Reservation::new(&self.config.buffered_bytes);
             reservation.grow_to(size_bytes, usize::MAX);
@@ -136,8 +137,11 @@ impl<B: Backend> Server<B> {
             }
         };
         let result_bytes = measure_result(&result);
-        let share = (result_bytes as f64 / f64::from(size_bytes.max(1))).min(1.0);
-        self.result_size_share.update(|mean| mean + RESULT_WEIGHT * (share - mean));
+        // A failed read has no size either, and says nothing about the next result.
+        if result_bytes > 0 {
+            let share = (result_bytes as f64 / f64::from(size_bytes)).min(1.0);
+            self.result_size_share.update(|mean| mean + RESULT_WEIGHT * (share - mean));
+        }
         self.wait_for_large_step(result_bytes).await;
         Ok(result)
     }

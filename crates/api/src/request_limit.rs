@@ -12,23 +12,25 @@ const MAX_LIMIT: usize = 16_384;
 /// A lower limit would make batches too small.
 const MIN_LIMIT: usize = 64;
 const WINDOW_DURATION: Duration = Duration::from_millis(100);
-/// A window is slow if most of its answers took longer than this.
-const SLOW_LATENCY: Duration = Duration::from_millis(150);
-/// Limiting starts after slow windows of this duration.
-const SLOW_DURATION: Duration = Duration::from_millis(1_500);
-/// It also starts after one window with more requests in progress than this, and a latency above the target.
+/// A window that ends this late contains a pause of the process or of the traffic, and shows no overload.
+const PAUSE_DURATION: Duration = Duration::from_millis(1_500);
+/// Limiting starts after one window with more requests in progress than this, and a latency above the target. Fewer do
+/// little harm, and may all wait for one item.
 const LONG_QUEUE_COUNT: usize = 512;
 /// The limit aims at a mean latency that exceeds the base latency by a quarter and this much.
 const TARGET_QUEUE_DURATION: Duration = Duration::from_millis(40);
-/// Without a limit, the base latency rises by at most this much in a window, so the start of an overload hardly changes it.
+/// The base latency rises by at most this much in a window, so the start of an overload hardly changes it.
 const BASE_LATENCY_STEP: Duration = Duration::from_micros(500);
+/// At the lowest limit, it rises by `DISTANT_STEP` while the latency exceeds this multiple of its target.
+const DISTANT_RATIO: f64 = 1.9;
+const DISTANT_STEP: Duration = Duration::from_millis(10);
+const MAX_BASE_LATENCY: Duration = Duration::from_millis(300);
 /// Limiting ends after this long without a waiting request, and with the latency below its target.
 const RECOVERY_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Window {
     answer_count: u32,
-    slow_answer_count: u32,
     latency_sum: Duration,
     /// Each latency counts as at most twice the target, so that a few slow requests do not lower the limit for all.
     clipped_latency_sum: Duration,
@@ -43,13 +45,19 @@ pub(crate) struct RequestLimit {
     window_end: Instant,
     /// The lowest recent mean latency. A distant replica or a slow disk adds to it.
     base_latency: Duration,
-    /// The end of the first window of the present run of slow windows, or of recovered ones while limiting.
-    changed_at: Option<Instant>,
+    /// The end of the first window of the present run in which nothing waited and the latency was below its target.
+    recovered_at: Option<Instant>,
 }
 
 impl RequestLimit {
     pub fn new(now: Instant) -> Self {
-        Self { limit: None, window: Window::default(), window_end: now, base_latency: Duration::ZERO, changed_at: None }
+        Self {
+            limit: None,
+            window: Window::default(),
+            window_end: now,
+            base_latency: Duration::ZERO,
+            recovered_at: None,
+        }
     }
 
     pub fn is_active(&self) -> bool {
@@ -67,7 +75,6 @@ impl RequestLimit {
     /// Records the time from the admission of a request to its answer.
     pub fn record_latency(&mut self, latency: Duration) {
         self.window.answer_count += 1;
-        self.window.slow_answer_count += u32::from(latency > SLOW_LATENCY);
         self.window.latency_sum += latency;
         self.window.clipped_latency_sum += latency.min(2 * self.get_target_latency());
     }
@@ -82,29 +89,20 @@ impl RequestLimit {
             return;
         }
         let window = std::mem::take(&mut self.window);
-        // A time without answers is a pause of the process or of the traffic, and is no overload.
-        let is_pause = now >= std::mem::replace(&mut self.window_end, now + WINDOW_DURATION) + SLOW_DURATION;
+        let is_pause = now >= std::mem::replace(&mut self.window_end, now + WINDOW_DURATION) + PAUSE_DURATION;
         // Without answers the ratio is zero, so the limit outgrows the requests that wait for an unavailable group.
-        let answer_count = window.answer_count.max(1);
-        let latency_ratio = (window.clipped_latency_sum / answer_count).div_duration_f64(self.get_target_latency());
-        if let Some(mean_latency) = window.latency_sum.checked_div(window.answer_count) {
-            self.base_latency = match self.limit {
-                None => mean_latency.min(self.base_latency + BASE_LATENCY_STEP),
-                // A latency that the lowest limit does not remove is no queue of this thread's requests.
-                Some(MIN_LIMIT) if window.max_request_count <= MIN_LIMIT => mean_latency,
-                Some(_) => mean_latency.min(self.base_latency),
-            };
-        }
-        let has_recovered = !window.was_limit_reached && latency_ratio < 1.0;
-        let previous_limit = self.limit;
-        let limit = match previous_limit {
+        let mean_latency = window.clipped_latency_sum.checked_div(window.answer_count).unwrap_or_default();
+        let latency_ratio = mean_latency.div_duration_f64(self.get_target_latency());
+        self.update_base_latency(&window, latency_ratio);
+        let is_recovered = !window.was_limit_reached && latency_ratio < 1.0;
+        self.recovered_at = is_recovered.then(|| self.recovered_at.unwrap_or(now));
+        let limit = match self.limit {
             None => {
-                let is_slow = 2 * window.slow_answer_count > answer_count && !is_pause;
                 let is_queue_long = window.max_request_count > LONG_QUEUE_COUNT && latency_ratio > 1.0 && !is_pause;
                 // As many as were answered in a window keep the node busy while its backlog drains.
-                (self.has_lasted(now, is_slow, SLOW_DURATION) || is_queue_long).then_some(answer_count as usize)
+                is_queue_long.then_some(window.answer_count as usize)
             }
-            Some(_) if self.has_lasted(now, has_recovered, RECOVERY_DURATION) => None,
+            Some(_) if self.recovered_at.is_some_and(|time| now - time >= RECOVERY_DURATION) => None,
             Some(limit) => {
                 // A limit that was not reached would take many windows to have an effect.
                 let limit = if latency_ratio > 1.0 { limit.min(window.max_request_count) } else { limit };
@@ -113,19 +111,23 @@ impl RequestLimit {
             }
         };
         self.limit = limit.map(|limit| limit.clamp(MIN_LIMIT, MAX_LIMIT));
-        if self.limit.is_some() != previous_limit.is_some() {
-            self.changed_at = None;
+    }
+
+    /// A latency that the lowest limit does not remove is distance, or the queue that other threads aim at. The second
+    /// is near this thread's own target, and must raise it only slowly, or the threads would outbid each other.
+    fn update_base_latency(&mut self, window: &Window, latency_ratio: f64) {
+        let step = match self.limit {
+            Some(MIN_LIMIT) if window.max_request_count <= MIN_LIMIT && latency_ratio > DISTANT_RATIO => DISTANT_STEP,
+            None | Some(MIN_LIMIT) => BASE_LATENCY_STEP,
+            Some(_) => Duration::ZERO,
+        };
+        if let Some(mean_latency) = window.latency_sum.checked_div(window.answer_count) {
+            self.base_latency = mean_latency.min(self.base_latency + step).min(MAX_BASE_LATENCY);
         }
     }
 
     fn get_target_latency(&self) -> Duration {
         self.base_latency + self.base_latency / 4 + TARGET_QUEUE_DURATION
-    }
-
-    /// Returns whether `condition` has held in every window for `duration`.
-    fn has_lasted(&mut self, now: Instant, condition: bool, duration: Duration) -> bool {
-        self.changed_at = condition.then(|| self.changed_at.unwrap_or(now));
-        self.changed_at.is_some_and(|changed_at| now - changed_at >= duration)
     }
 }
 
@@ -150,26 +152,19 @@ mod tests {
 
     #[test]
     fn test_short_or_partial_backlog_is_not_limited() {
+        assert!(run_windows(&mut create_limit(), 50, &[900], LONG_QUEUE_COUNT));
         let limit = &mut create_limit();
-        assert!(run_windows(limit, 14, &[900], LONG_QUEUE_COUNT));
         assert!(run_windows(limit, 50, &[2, 2, 900, 2], 5_000), "most answers are fast");
-        assert!(run_windows(&mut create_limit(), 50, &[100], LONG_QUEUE_COUNT));
         limit.record_latency(Duration::from_secs(8));
-        limit.admit_request(5_000);
         limit.update_limit(limit.get_next_deadline() + Duration::from_secs(8));
         assert!(limit.admit_request(5_000), "a pause is no overload");
     }
 
     #[test]
-    fn test_long_queue_is_limited_at_once() {
-        assert!(!run_windows(&mut create_limit(), 1, &[50], LONG_QUEUE_COUNT + 1));
-    }
-
-    #[test]
-    fn test_lasting_backlog_is_limited_until_nothing_waits() {
+    fn test_long_queue_is_limited_until_nothing_waits() {
         let limit = &mut create_limit();
-        assert!(!run_windows(limit, 18, &[200], 500));
-        assert!(!run_windows(limit, 50, &[60], 500));
+        assert!(!run_windows(limit, 1, &[50], LONG_QUEUE_COUNT + 1));
+        assert!(!run_windows(limit, 50, &[50], 5_000));
         assert!(run_windows(limit, 12, &[5], MIN_LIMIT - 1));
         assert!(limit.admit_request(5_000));
     }
@@ -177,9 +172,25 @@ mod tests {
     #[test]
     fn test_base_latency_does_not_keep_the_limit_low() {
         let limit = &mut create_limit();
-        run_windows(limit, 200, &[70], 500);
-        assert!(!run_windows(limit, 18, &[400], 500));
-        assert!(run_windows(limit, 50, &[70], 500));
+        run_windows(limit, 200, &[70], 600);
+        assert!(!run_windows(limit, 18, &[400], 600));
+        assert!(run_windows(limit, 50, &[70], 600));
+    }
+
+    #[test]
+    fn test_threads_that_share_a_queue_keep_it_short() {
+        const REQUESTS_PER_MS: usize = 20;
+        let mut limits = [create_limit(), create_limit(), create_limit()];
+        run_windows(&mut limits[0], 10, &[5], 10);
+        let mut latency_ms = 0;
+        for _ in 0..1_200 {
+            let counts = limits.each_ref().map(|limit| limit.limit.unwrap_or(MAX_LIMIT).min(5_000));
+            latency_ms = (counts.iter().sum::<usize>() / REQUESTS_PER_MS) as u64;
+            for (limit, request_count) in limits.iter_mut().zip(counts) {
+                run_windows(limit, 1, &[latency_ms], request_count);
+            }
+        }
+        assert!(latency_ms < 100, "latency_ms={latency_ms}");
     }
 
     #[test]

@@ -173,6 +173,7 @@ fn test_small_pages_of_a_slow_group_do_not_wait_for_each_other() {
         config.max_buffered_bytes = 8 << 20;
         let fixture = Fixture::new(config);
         fixture.call_successfully("CreateTable", build_table_definition(TABLE)).await;
+        fixture.put_item(build_key("a", 1), json!({})).await;
         for _ in 0..30 {
             fixture.call_table("Scan", json!({})).await;
         }

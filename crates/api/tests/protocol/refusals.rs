@@ -70,9 +70,20 @@ fn test_distant_replicas_do_not_limit_the_rate() {
     run_test(async {
         let fixture = Fixture::start_with_table().await;
         fixture.latency.set(Duration::from_millis(150));
-        let results = join_all((0..40_000).map(|index| measure_read(&fixture, index / 4, 1))).await;
-        let slow_count = results[36_000..].iter().filter(|(latency, _)| latency.as_millis() > 150).count();
+        let results = join_all((0..80_000).map(|index| measure_read(&fixture, index / 4, 1))).await;
+        let slow_count = results[76_000..].iter().filter(|(latency, _)| latency.as_millis() > 150).count();
         assert_eq!(slow_count, 0);
+    });
+}
+
+#[test]
+fn test_pages_that_wait_for_memory_do_not_delay_a_small_read() {
+    run_test(async {
+        let fixture = start_slow_server().await;
+        fixture.latency.set(Duration::from_millis(100));
+        let pages = join_all((0..800).map(|_| fixture.call_table("Scan", json!({}))));
+        let (_, (latency, is_refused)) = tokio::join!(pages, measure_read(&fixture, 550, 1));
+        assert!(!is_refused && latency < Duration::from_millis(150), "latency={latency:?}");
     });
 }
 
