@@ -19,6 +19,9 @@ supplies memory slowly, and the three nodes share their cores, so the cluster lo
 The second was entry 202's guess. A real-time busy loop of 0.2-0.9 s on the test's core made the old code fail two runs of four. Each refusal that was read listed 5-7 calls of
 clients for the group, and 10 or more commits. CPU contention alone, with six copies of the test on one core, had failed none of 18.
 
+Simulator seed 80 then failed by the same mistake: releases that waited for their turn held the two calls that a gateway keeps for a group without a leader, so it refused
+requests although the group was back. That limit now counts clients' calls too.
+
 ## Result
 
 | At 37,000 requests/s | Failed calls | Throttled tries | Highest p99 of a second after the return |

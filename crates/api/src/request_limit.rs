@@ -172,7 +172,7 @@ mod tests {
     #[test]
     fn test_base_latency_does_not_keep_the_limit_low() {
         let limit = &mut create_limit();
-        run_windows(limit, 200, &[70], 600);
+        run_windows(limit, 200, &[70], 500);
         assert!(!run_windows(limit, 18, &[400], 600));
         assert!(run_windows(limit, 50, &[70], 600));
     }

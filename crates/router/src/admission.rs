@@ -72,8 +72,8 @@ struct Congestion {
 #[derive(Default)]
 struct GroupUsage {
     call_count: u32,
-    /// The calls that a client waits for. Only these count against a congested group's limit, since each client can leave
-    /// several commits behind.
+    /// The calls that a client waits for. Only these count against a limit, since each client can leave several commits
+    /// behind, and those wait for their turn while the group is unavailable.
     client_call_count: u32,
     size_bytes: u64,
     /// Of reads, and of writes. Fast reads must not hide a slow log.
@@ -91,7 +91,7 @@ impl GroupUsage {
     fn find_refusal(&self, free_bytes: u64, is_write: bool, reserve_count: u32, now: MonotonicTime) -> Option<Refusal> {
         let Congestion { congested_until, max_call_count, .. } = self.congestion[usize::from(is_write)];
         let is_unavailable = self.get_outage(now).is_some_and(|outage| outage.is_unavailable);
-        if is_unavailable && self.call_count >= MAX_UNAVAILABLE_CALL_COUNT {
+        if is_unavailable && self.client_call_count >= MAX_UNAVAILABLE_CALL_COUNT {
             return Some(Refusal::Unavailable);
         }
         let is_congested =

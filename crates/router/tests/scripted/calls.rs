@@ -241,15 +241,28 @@ fn test_few_slow_calls_of_a_small_cluster_are_no_queue() {
     assert_eq!(fixture.router.get_counters().shed_request_count, 0);
 }
 
-#[test]
-fn test_calls_that_no_client_waits_for_do_not_fill_a_congested_group() {
-    let mut fixture = create_congested_gateway(10);
+fn submit_background_calls(fixture: &mut Fixture) {
     for token in 0..20 {
         let request = GroupRequest::FindWrite { call_id: 1 };
         fixture.run_router(|router, context| {
             router.submit_call(context, token, GroupId(1), request, context.now + TIMEOUT);
         });
     }
+}
+
+#[test]
+fn test_calls_that_no_client_waits_for_do_not_close_an_unavailable_group() {
+    let mut fixture = Fixture::new();
+    submit_background_calls(&mut fixture);
+    fixture.advance_time(3_000);
+    (0..3).for_each(|_| fixture.submit_write(1, 1));
+    assert_eq!(fixture.router.get_counters().unavailable_request_count, 1);
+}
+
+#[test]
+fn test_calls_that_no_client_waits_for_do_not_fill_a_congested_group() {
+    let mut fixture = create_congested_gateway(10);
+    submit_background_calls(&mut fixture);
     fixture.submit_write(1, 1);
     assert_eq!(fixture.router.get_counters().shed_request_count, 0);
 }
