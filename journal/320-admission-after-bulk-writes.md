@@ -6,7 +6,7 @@ With `--memory 1GB` and 37,000 players, one run failed 9,166 calls at 6,000 item
 
 From 24 files in level 0, a byte of the log was admitted for 2 bytes of compaction, and that price grew eightfold for each 12 further files. A compaction's input
 counts until it ends, so under bulk writes level 0 swings between 16 and 32 files, and the price between 0 and 8, around a write amplification of 3-4. A fill that
-ends near the peak leaves 120 MB/s of compaction, which then admits 15 MB/s of log. 9,000 item writes/s need 18. That lasts until the compaction ends, up to 20 s.
+ends near the peak leaves 120 MB/s of compaction, which then admits 15 MB/s of log. 9,000 item writes/s need 18. That lasts until the compaction ends, up to 30 s.
 So the failure depends on where in that cycle the fill ends.
 
 ## Measured
@@ -21,6 +21,8 @@ seconds 2 to 20 after the stop count. Three nodes on six cores, `--memory 1GB`, 
 | That, and migrations wait from 24 files on | 31, 31 | 138-258 | 0, 0 | 0, 0 |
 
 The peak under bulk writes rose from 32 files to 37. Beyond 36 the price grows as before, so level 0 stays bounded.
+
+One fill of 37,000 players with the chosen option ended at the peak: level 0 stayed at 29-32 files for the next 30 s. At 6,000 and then 9,000 item writes/s, no request was refused or retried.
 
 ## What remains
 
