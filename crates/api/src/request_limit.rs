@@ -19,12 +19,10 @@ const PAUSE_DURATION: Duration = Duration::from_millis(1_500);
 const LONG_QUEUE_COUNT: usize = 512;
 /// The limit aims at a mean latency that exceeds the base latency by a quarter and this much.
 const TARGET_QUEUE_DURATION: Duration = Duration::from_millis(40);
-/// The base latency rises by at most this much in a window, so the start of an overload hardly changes it.
+/// The base latency usually rises by at most this much in a window, so the start of an overload hardly changes it.
 const BASE_LATENCY_STEP: Duration = Duration::from_micros(500);
-/// At the lowest limit, it rises by `DISTANT_STEP` while the latency exceeds this multiple of its target.
-const DISTANT_RATIO: f64 = 1.9;
-const DISTANT_STEP: Duration = Duration::from_millis(10);
-const MAX_BASE_LATENCY: Duration = Duration::from_millis(300);
+/// Bounds the drift of threads that share a queue, each of which sees the others' target as its base latency.
+const MAX_BASE_LATENCY: Duration = Duration::from_millis(150);
 /// Limiting ends after this long without a waiting request, and with the latency below its target.
 const RECOVERY_DURATION: Duration = Duration::from_secs(1);
 
@@ -45,6 +43,8 @@ pub(crate) struct RequestLimit {
     window_end: Instant,
     /// The lowest recent mean latency. A distant replica or a slow disk adds to it.
     base_latency: Duration,
+    /// Since limiting began. A higher latency is then the queue of other threads, which must not be outbid.
+    has_met_target: bool,
     /// The end of the first window of the present run in which nothing waited and the latency was below its target.
     recovered_at: Option<Instant>,
 }
@@ -56,6 +56,7 @@ impl RequestLimit {
             window: Window::default(),
             window_end: now,
             base_latency: Duration::ZERO,
+            has_met_target: false,
             recovered_at: None,
         }
     }
@@ -93,7 +94,9 @@ impl RequestLimit {
         // Without answers the ratio is zero, so the limit outgrows the requests that wait for an unavailable group.
         let mean_latency = window.clipped_latency_sum.checked_div(window.answer_count).unwrap_or_default();
         let latency_ratio = mean_latency.div_duration_f64(self.get_target_latency());
-        self.update_base_latency(&window, latency_ratio);
+        self.update_base_latency(&window);
+        self.has_met_target =
+            self.limit.is_some() && (self.has_met_target || window.answer_count > 0 && latency_ratio <= 1.0);
         let is_recovered = !window.was_limit_reached && latency_ratio < 1.0;
         self.recovered_at = is_recovered.then(|| self.recovered_at.unwrap_or(now));
         let limit = match self.limit {
@@ -113,17 +116,16 @@ impl RequestLimit {
         self.limit = limit.map(|limit| limit.clamp(MIN_LIMIT, MAX_LIMIT));
     }
 
-    /// A latency that the lowest limit does not remove is distance, or the queue that other threads aim at. The second
-    /// is near this thread's own target, and must raise it only slowly, or the threads would outbid each other.
-    fn update_base_latency(&mut self, window: &Window, latency_ratio: f64) {
-        let step = match self.limit {
-            Some(MIN_LIMIT) if window.max_request_count <= MIN_LIMIT && latency_ratio > DISTANT_RATIO => DISTANT_STEP,
-            None | Some(MIN_LIMIT) => BASE_LATENCY_STEP,
-            Some(_) => Duration::ZERO,
+    fn update_base_latency(&mut self, window: &Window) {
+        let Some(mean_latency) = window.latency_sum.checked_div(window.answer_count) else { return };
+        let max_latency = match self.limit {
+            None => self.base_latency + BASE_LATENCY_STEP,
+            // A latency that the lowest limit does not remove is no queue of this thread's requests.
+            Some(MIN_LIMIT) if window.max_request_count <= MIN_LIMIT && !self.has_met_target => MAX_BASE_LATENCY,
+            Some(MIN_LIMIT) => self.base_latency + BASE_LATENCY_STEP,
+            Some(_) => self.base_latency,
         };
-        if let Some(mean_latency) = window.latency_sum.checked_div(window.answer_count) {
-            self.base_latency = mean_latency.min(self.base_latency + step).min(MAX_BASE_LATENCY);
-        }
+        self.base_latency = mean_latency.min(max_latency).min(MAX_BASE_LATENCY);
     }
 
     fn get_target_latency(&self) -> Duration {
@@ -178,7 +180,7 @@ mod tests {
     }
 
     #[test]
-    fn test_threads_that_share_a_queue_keep_it_short() {
+    fn test_threads_that_share_a_queue_keep_it_bounded() {
         const REQUESTS_PER_MS: usize = 20;
         let mut limits = [create_limit(), create_limit(), create_limit()];
         run_windows(&mut limits[0], 10, &[5], 10);
@@ -190,7 +192,7 @@ mod tests {
                 run_windows(limit, 1, &[latency_ms], request_count);
             }
         }
-        assert!(latency_ms < 100, "latency_ms={latency_ms}");
+        assert!(latency_ms < 250, "latency_ms={latency_ms}");
     }
 
     #[test]

@@ -70,8 +70,8 @@ fn test_distant_replicas_do_not_limit_the_rate() {
     run_test(async {
         let fixture = Fixture::start_with_table().await;
         fixture.latency.set(Duration::from_millis(150));
-        let results = join_all((0..80_000).map(|index| measure_read(&fixture, index / 4, 1))).await;
-        let slow_count = results[76_000..].iter().filter(|(latency, _)| latency.as_millis() > 150).count();
+        let results = join_all((0..40_000).map(|index| measure_read(&fixture, index / 4, 1))).await;
+        let slow_count = results[36_000..].iter().filter(|(latency, _)| latency.as_millis() > 150).count();
         assert_eq!(slow_count, 0);
     });
 }
