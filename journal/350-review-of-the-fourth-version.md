@@ -16,7 +16,7 @@ None loses data, gives a wrong answer, or weakens P5 or P7.
 | B1 | API threads that share a queue took each other's target as their base latency. In a model of the limit, latency rose from 46 to 450 ms within a minute. | |
 | B2 | Large requests held permits while they waited for their own capacity, so small ones queued behind them. | |
 | B3 | Failed multi-item reads counted as empty results, which cut the reservation to a sixteenth. | |
-| B4 | Commit 8425ded lets threads that share a queue settle near 227 ms, where b9a231c stayed under 100. Evenly spread answers slower than 227 ms also hold a limited thread at 64 requests. | |
+| B4 | Commit 8425ded caps the base latency at 150 ms. In the model, a round trip of 250 ms then holds each limited thread at 64 requests, against 1,600-1,900 before. It also raised a test's bound on a shared queue from 100 to 250 ms. | |
 | L1 | Closed connections and invalid requests counted as fast answers. | |
 | L2 | Refusals for the router's memory are no longer delayed, which no doc said. | |
 | L3 | A read can wait for 3 s and then run for 5 s, while a shutdown drains for 6 s. | |
@@ -30,7 +30,7 @@ None loses data, gives a wrong answer, or weakens P5 or P7.
 
 A search for repeated code found five pairs of the same shape, none of which shares logic.
 
-## A wrong guess
+## Wrong guesses
 
-B4 came from the review's own second proposal for B1: raise the base at once, but only until the target is first met. That proposal had not been modelled. A thread that reaches the lowest limit while the others' backlog
-drains takes their queue for distance.
+- The review's first proposal for B1 learned a distant round trip too slowly for its test. Its second, which led to 8425ded, was passed on before it was modelled.
+- That 8425ded lets a shared queue settle near 227 ms. That was inferred from the test's new bound, and the model stays at 51 ms. The test's own value was not measured.
