@@ -36,7 +36,7 @@ The base latency rises by 5 ms a second, and did so only while nothing was limit
 fourth request had hidden that. Now a latency that the lowest limit does not remove raises the base (`test_distant_replicas_do_not_limit_the_rate`).
 
 The review of entry 350 showed in a model that threads which share a queue then outbid each other, to 450 ms within a minute. Raising the base slowly near the target stopped that (b9a231c), but
-the distant cluster was then still limited after 20 s. So it rises at once only until the target is first met, and is capped at 150 ms. A long overload can settle at 230 ms. The same review found that large requests kept their permits while they waited for memory. They no longer count, and 1.5 s of slow answers no longer start the limit
+the distant cluster was then still limited after 20 s. So it rises at once only until the target is first met, and is capped at 300 ms, which its slow drift reaches after some tens of minutes in that model. The same review found that large requests kept their permits while they waited for memory. They no longer count, and 1.5 s of slow answers no longer start the limit
 without a long queue: that rule only limited the clients of one hot item.
 
 ## What the measurement does not show

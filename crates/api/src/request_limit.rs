@@ -22,7 +22,7 @@ const TARGET_QUEUE_DURATION: Duration = Duration::from_millis(40);
 /// The base latency usually rises by at most this much in a window, so the start of an overload hardly changes it.
 const BASE_LATENCY_STEP: Duration = Duration::from_micros(500);
 /// Bounds the drift of threads that share a queue, each of which sees the others' target as its base latency.
-const MAX_BASE_LATENCY: Duration = Duration::from_millis(150);
+const MAX_BASE_LATENCY: Duration = Duration::from_millis(300);
 /// Limiting ends after this long without a waiting request, and with the latency below its target.
 const RECOVERY_DURATION: Duration = Duration::from_secs(1);
 
@@ -180,7 +180,7 @@ mod tests {
     }
 
     #[test]
-    fn test_threads_that_share_a_queue_keep_it_bounded() {
+    fn test_threads_that_share_a_queue_keep_it_short() {
         const REQUESTS_PER_MS: usize = 20;
         let mut limits = [create_limit(), create_limit(), create_limit()];
         run_windows(&mut limits[0], 10, &[5], 10);
@@ -192,7 +192,7 @@ mod tests {
                 run_windows(limit, 1, &[latency_ms], request_count);
             }
         }
-        assert!(latency_ms < 250, "latency_ms={latency_ms}");
+        assert!(latency_ms < 100, "latency_ms={latency_ms}");
     }
 
     #[test]

@@ -11,8 +11,6 @@ use std::time::Duration;
 const SLOWDOWN_FACTOR: u32 = 4;
 /// With longer pauses, a busy group could append retry records faster than a migration reads them.
 const MAX_RECORD_PAUSE: Duration = Duration::from_millis(16);
-/// A group without writes shortens its pauses. Larger steps would delay the other groups of both leaders' nodes.
-const IDLE_PAUSE_DIVISOR: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Pacer {
@@ -36,8 +34,7 @@ impl Pacer {
     }
 
     /// Returns the pause between two steps through the retry records, all of which each migration reads.
-    pub(super) fn get_record_pause(&self, migration_count: usize, is_group_idle: bool) -> Duration {
-        let pause = (BACKGROUND_STEP_INTERVAL * migration_count as u32 * self.get_slowdown()).min(MAX_RECORD_PAUSE);
-        if is_group_idle { pause / IDLE_PAUSE_DIVISOR } else { pause }
+    pub(super) fn get_record_pause(&self, migration_count: usize) -> Duration {
+        (BACKGROUND_STEP_INTERVAL * migration_count as u32 * self.get_slowdown()).min(MAX_RECORD_PAUSE)
     }
 }

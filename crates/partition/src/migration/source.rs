@@ -33,6 +33,8 @@ const MIN_CHUNK_DIVISOR: usize = 4;
 const MAX_CHUNK_GROWTH: usize = 32;
 /// A large last chunk is sent like any other this many times, so that the handoff has only one round trip's writes.
 const MAX_DEFERRED_SEAL_COUNT: u32 = 3;
+/// A group is idle after this long without a write. One that takes 500 writes/s has many shorter gaps.
+const IDLE_DURATION: Duration = Duration::from_millis(30);
 
 /// Stored from the seal until the activation.
 #[derive(Serialize, Deserialize)]
@@ -59,6 +61,8 @@ struct CopyProgress {
     grown_bytes: i64,
     /// The group's write index at the previous step.
     write_index: LogIndex,
+    /// The group counts as idle from this time, unless it takes a write.
+    idle_at: MonotonicTime,
     /// The pacer allows the next step at this time.
     resume_at: MonotonicTime,
 }
@@ -183,7 +187,7 @@ impl PartitionLeader {
                 && context.store.prepare_scan_step(ITEMS, &unsent, self.config.chunk_size_bytes)
             {
                 match self.advance_copy(context, &outgoing.range, copy) {
-                    ChunkState::Open => next_step_at = copy.resume_at,
+                    ChunkState::Open => next_step_at = next_step_at.max(copy.resume_at),
                     ChunkState::Full => {
                         let next_chunk = Chunk { sequence: copy.chunk.sequence + 1, ..Chunk::default() };
                         outgoing.pending_step = Some(Step::Stage(std::mem::replace(&mut copy.chunk, next_chunk)));
@@ -213,8 +217,17 @@ impl PartitionLeader {
         copy: &mut CopyProgress,
     ) -> ChunkState {
         let configured_bytes = self.config.chunk_size_bytes;
-        let usual_bytes = ((context.map.settings.migration_rate / CHUNKS_PER_SECOND) as usize)
-            .clamp(configured_bytes.div_ceil(MIN_CHUNK_DIVISOR), configured_bytes);
+        let write_index = context.store.get_write_index();
+        if std::mem::replace(&mut copy.write_index, write_index) != write_index {
+            copy.idle_at = context.now + IDLE_DURATION;
+        }
+        // Records are exempt from the rate limit, so their steps are small only for the sake of the group's writes.
+        let usual_bytes = if context.now >= copy.idle_at && copy.item_cursor >= range.end {
+            configured_bytes
+        } else {
+            ((context.map.settings.migration_rate / CHUNKS_PER_SECOND) as usize)
+                .clamp(configured_bytes.div_ceil(MIN_CHUNK_DIVISOR), configured_bytes)
+        };
         let is_complete = self.fill_chunk(context, range, copy, usual_bytes);
         let size_bytes = get_encoded_bytes(&copy.chunk);
         if !is_complete {
@@ -236,8 +249,6 @@ impl PartitionLeader {
         copy: &mut CopyProgress,
         usual_bytes: usize,
     ) -> bool {
-        let write_index = context.store.get_write_index();
-        let is_group_idle = std::mem::replace(&mut copy.write_index, write_index) == write_index;
         let chunk = &mut copy.chunk;
         let grown_bytes = usize::try_from(std::mem::take(&mut copy.grown_bytes)).unwrap_or(0);
         let catch_up_bytes = CATCH_UP_FACTOR * std::mem::take(&mut copy.written_bytes) + grown_bytes;
@@ -267,7 +278,7 @@ impl PartitionLeader {
         }
         if budget_bytes == 0 {
             if copy.item_cursor >= range.end {
-                let pause = self.migrations.pacer.get_record_pause(self.migrations.outgoing.len() + 1, is_group_idle);
+                let pause = self.migrations.pacer.get_record_pause(self.migrations.outgoing.len() + 1);
                 copy.resume_at = copy.resume_at.max(context.now + pause);
             }
             return false;

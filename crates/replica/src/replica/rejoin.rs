@@ -135,10 +135,11 @@ impl Replica {
         }
     }
 
-    /// Asks `id` for its report if this replica is rejoining and lacks it, at most once per tick.
+    /// Asks `id` for its report if this replica is rejoining and lacks it, at most once per tick. Once in each election
+    /// timeout it asks again, since an awaited member can be replaced meanwhile.
     pub(super) fn query_member(&mut self, context: &mut Context, id: ReplicaId) {
         if let Some(rejoin) = &mut self.rejoin
-            && !rejoin.answered.contains(&id)
+            && (!rejoin.answered.contains(&id) || rejoin.elapsed_ticks.is_multiple_of(context.election_ticks))
             && rejoin.queried.insert(id)
         {
             context.send_message(self.core.get_address(id), Body::Query { nonce: rejoin.nonce }, NO_RECORD);
