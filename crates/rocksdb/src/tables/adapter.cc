@@ -1,5 +1,5 @@
-// Forwards the creation, writing, reading and deletion of table files to `adapter.rs`. RocksDB's C interface cannot replace the
-// file system. Every other file uses RocksDB's own implementation.
+// Forwards the creation, writing, reading and deletion of table files to `adapter.rs`. RocksDB's C interface cannot
+// replace the file system. Every other file uses RocksDB's own implementation.
 
 #include <rocksdb/env.h>
 #include <rocksdb/file_system.h>
