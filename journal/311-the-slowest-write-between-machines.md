@@ -16,6 +16,7 @@ that undid the first change of entry 150 at any moderate rate. A destination tha
 7,000 records, because at a low write rate each bundle holds one. The merges of earlier tables' cold leaves did the same, on the same thread.
 
 An idle group now shortens its pauses and keeps its chunks small, and an import reads nearby records in one scan. I did not measure the two apart.
+Entry 351 replaces the shorter pauses.
 Five alternating runs of each build, on two clusters that shared the machines:
 
 | | Before | After |

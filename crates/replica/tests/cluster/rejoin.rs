@@ -161,6 +161,20 @@ fn test_removed_node_is_not_awaited() {
 }
 
 #[test]
+fn test_rejoin_ends_when_the_awaited_member_is_replaced() {
+    let mut cluster = Cluster::with_group(5, ReplicaConfig::default());
+    cluster.cut_power(2);
+    cluster.set_placement(GROUP, vec![0, 1, 3]);
+    cluster.run_for(5 * SECOND);
+    cluster.cut_power(1);
+    cluster.start_machine(2);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_status(2, GROUP).unwrap().awaited_nodes, [cluster.machines[1].node_id]);
+    cluster.set_placement(GROUP, vec![0, 3, 4]);
+    cluster.wait_until(|cluster| !cluster.get_host(2).has_replica(GROUP));
+}
+
+#[test]
 fn test_rejoin_timeout_trusts_the_disk() {
     let config = ReplicaConfig { rejoin_timeout: Some(5 * SECOND), ..ReplicaConfig::default() };
     let mut cluster = Cluster::with_group(3, config);
