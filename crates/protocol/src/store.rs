@@ -51,6 +51,11 @@ pub trait GroupStore {
         visitor: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     );
 
+    /// Returns whether a read has failed. Its result was meaningless, and the node stops without the turn's output.
+    fn has_failed(&self) -> bool {
+        false
+    }
+
     /// Starts to fetch those of `keys` whose read would wait for the disk. Returns whether
     /// [`crate::GroupLeader::handle_prefetch`] will receive `ticket`. A prefetch changes only how long a read takes.
     fn prefetch_values(&mut self, _column: Column, _keys: &mut dyn Iterator<Item = &Key>, _ticket: Ticket) -> bool {

@@ -52,7 +52,8 @@ impl PartitionLeader {
         };
         let (rejections, current_items): (SmallVec<[_; 4]>, SmallVec<[_; 4]>) =
             prepare.writes.iter().map(evaluate).unzip();
-        let vote = if rejections.iter().any(Option::is_some) {
+        // After a failed read, an item can differ from the one for which its escrow was checked.
+        let vote = if rejections.iter().any(Option::is_some) || context.store.has_failed() {
             Vote::No(rejections.into_vec())
         } else {
             Vote::Yes(self.log_intents(context, prepare, &current_items))

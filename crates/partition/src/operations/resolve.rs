@@ -53,8 +53,10 @@ impl PartitionLeader {
             }
             IntentState::Action(action) => {
                 let current = read_item(context.store, key);
-                let change = action.evaluate(current.as_ref()).expect("the lock keeps a prepared action valid");
-                self.apply_change(context, key, current.as_ref(), &change);
+                match action.evaluate(current.as_ref()) {
+                    Ok(change) => self.apply_change(context, key, current.as_ref(), &change),
+                    Err(failure) => assert!(context.store.has_failed(), "a prepared action has failure={failure:?}"),
+                }
             }
             IntentState::Ledger { .. } | IntentState::Committed => unreachable!("both states have returned above"),
         }

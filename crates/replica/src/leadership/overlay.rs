@@ -185,6 +185,10 @@ impl<'a> LeaderStore<'a> {
 }
 
 impl GroupStore for LeaderStore<'_> {
+    fn has_failed(&self) -> bool {
+        self.storage.get_failure().is_some()
+    }
+
     fn get(&mut self, column: Column, key: &[u8]) -> Option<Bytes> {
         let (value, index) = self.find_value(column, key, Storage::get);
         self.overlay.read_dependency = self.overlay.read_dependency.max(index);
