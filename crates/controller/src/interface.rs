@@ -76,6 +76,8 @@ pub enum AgentOutput {
     /// Delivers `message` to [`crate::Agent::handle_message`] on the node at `address`, whatever its cluster id. The
     /// message may be lost. `address` is never the node's own. With `needs_reply`, silence makes the path suspect.
     Send { address: PeerAddress, message: Bytes, needs_reply: bool },
+    /// A query to the node at this address has timed out, so the path is suspect even if that node's frames arrive.
+    SuspectPath(PeerAddress),
     /// Sends an idempotent request to the leader of `group_id`. The node retries it for `timeout`, and passes the
     /// result to [`crate::Agent::handle_call_result`] exactly once.
     Call { call_id: u64, group_id: GroupId, request: GroupRequest, timeout: Duration },

@@ -73,6 +73,7 @@ impl Node {
                 AgentOutput::Send { address, message, needs_reply } => {
                     self.peers.send_agent_message(address, message, needs_reply);
                 }
+                AgentOutput::SuspectPath(address) => self.peers.suspect_path(&address),
                 AgentOutput::Call { call_id, group_id, request, timeout } => {
                     self.start_call(CallOrigin::Agent { call_id }, group_id, request, Some(self.now + timeout));
                 }

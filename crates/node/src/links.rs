@@ -158,6 +158,13 @@ impl Links {
         }
     }
 
+    /// Starts probes of `node_id`. Its unrelated frames may have hidden from [`Self::handle_tick`] that a reply is overdue.
+    pub fn observe_lost_reply(&mut self, node_id: NodeId, now: MonotonicTime) {
+        let link = self.links.entry(node_id).or_default();
+        link.reply_due_at = Some(now);
+        link.mark_suspect(now);
+    }
+
     pub fn is_connected(&self, node_id: NodeId) -> bool {
         self.links.get(&node_id).is_some_and(|link| link.is_connected)
     }

@@ -83,6 +83,11 @@ impl Agent {
     }
 
     pub(super) fn run_task_timers(&mut self, now: MonotonicTime) {
+        for call in self.tasks.calls.values().filter(|call| now >= call.expires_at) {
+            if let Target::Node(address, _) = &call.target {
+                self.outputs.push(AgentOutput::SuspectPath(address.clone()));
+            }
+        }
         self.fail_calls(now, |call| now >= call.expires_at);
         let tasks = self.tasks.by_request_id.iter().filter(|(_, task)| task.resumes_at.is_some_and(|time| now >= time));
         for request_id in tasks.map(|(&request_id, _)| request_id).collect::<Vec<_>>() {

@@ -458,6 +458,7 @@ impl Cluster {
                     let group = Group { voters: vec![node_id], ..Group::default() };
                     assert!(self.groups.insert(group_id, group).is_none(), "group_id={group_id} was created twice");
                 }
+                AgentOutput::SuspectPath(_) => {}
                 AgentOutput::StartChecksum(group_id) => self.groups.get_mut(&group_id).unwrap().checksum_index += 1,
                 AgentOutput::AdminResponse { request_id, result } => {
                     drop(self.admin_results.insert(request_id, result))

@@ -197,6 +197,13 @@ impl Peers {
         lost_node_ids
     }
 
+    /// Starts probes of the node that the map expects at `address`.
+    pub fn suspect_path(&mut self, address: &PeerAddress) {
+        if let Some(&node_id) = self.node_ids_by_address.get(address) {
+            self.links.observe_lost_reply(node_id, self.now);
+        }
+    }
+
     /// Queues the events of the links that are due for a probe.
     pub fn check_links(&mut self, map: &ClusterMap) {
         let sparse_grid = self.batching.is_sparse(map.nodes.len()).then_some(&self.grid);

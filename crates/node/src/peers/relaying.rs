@@ -3,7 +3,7 @@
 //! Invariant: a relay passes a frame on unchanged and at most once.
 
 use super::{Frame, Path, Peers};
-use crate::frame::{Header, LinkMessage, Message, RelayPurpose};
+use crate::frame::{Header, LinkMessage, Message, RelayPurpose, decode_messages};
 use crate::links::Links;
 use bytes::Bytes;
 use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId, PeerAddress, encode_into};
@@ -20,6 +20,14 @@ impl Frame {
     fn is_small_and_relayable(&self) -> bool {
         self.is_relayable() && (1..MAX_GRID_FRAME_BYTES).contains(&self.bytes.len())
     }
+}
+
+/// Returns whether `message` relays a frame with a Raft message.
+fn contains_replica_message(message: &LinkMessage) -> bool {
+    let (LinkMessage::Forward { frame, .. } | LinkMessage::Forwarded { frame, .. }) = message else { return false };
+    let Some((_, messages)) = Header::read_from(frame) else { return false };
+    let mut is_found = false;
+    decode_messages(messages, |message| is_found |= matches!(message, Message::Replica(_))).is_ok() && is_found
 }
 
 impl Peers {
@@ -171,6 +179,13 @@ impl Peers {
                 return true;
             }
         };
-        self.append_message(map, node_id, path, Duration::ZERO, |_| Message::<()>::Link(message))
+        // As on a direct connection, Raft messages are exempt from the hold for a saturated node.
+        let is_held = !self.links.get_hold(node_id, self.now).is_zero();
+        let ends_hold = is_held && purpose == RelayPurpose::Detour && contains_replica_message(&message);
+        let has_address = self.append_message(map, node_id, path, Duration::ZERO, |_| Message::<()>::Link(message));
+        if ends_hold {
+            self.expedite_frame(node_id);
+        }
+        has_address
     }
 }
