@@ -189,3 +189,37 @@ impl Peers {
         has_address
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::BatchingConfig;
+    use crate::frame::HEADER_BYTES;
+    use coppicedb_protocol::NodeRecord;
+
+    /// Returns the number of frames that a relay sends at once when it gets `message` for a saturated node.
+    fn count_forwarded_frames(message: &Message) -> usize {
+        let (origin, relay, receiver) = (NodeId(1), NodeId(2), NodeId(3));
+        let nodes = [origin, relay, receiver].map(|id| (id, NodeRecord::from_id(id))).into();
+        let map = ClusterMap { nodes, ..ClusterMap::default() };
+        let header = Header { sender: origin, receiver, ..Header::default() };
+        let mut peers = Peers::new(relay, 1, BatchingConfig::default());
+        peers.observe_header("origin".into(), &header, None, peers.now);
+        peers.links.set_hold(receiver, Duration::from_millis(200), peers.now);
+        let mut frame = vec![0; HEADER_BYTES];
+        encode_into(message, &mut frame);
+        header.write_to(&mut frame);
+        peers.forward_frame(&map, origin, RelayPurpose::Detour, frame.into());
+        let mut frames = Vec::new();
+        peers.flush_frames(&map, Header::default(), &mut frames);
+        frames.len()
+    }
+
+    #[test]
+    fn test_relay_does_not_hold_raft_messages_for_a_saturated_node() {
+        // Only the replica crate can construct one, but zero bytes are a valid encoding.
+        let (replica_message, _) = postcard::take_from_bytes(&[0; 64]).unwrap();
+        assert_eq!(count_forwarded_frames(&Message::Replica(replica_message)), 1);
+        assert_eq!(count_forwarded_frames(&Message::Agent(Bytes::new())), 0);
+    }
+}

@@ -191,6 +191,35 @@ fn test_check_replicas_succeeds_after_a_node_misses_a_query() {
 }
 
 #[test]
+fn test_query_takes_a_detour_although_the_unreachable_peer_sends_frames() {
+    const HEADER_BYTES: usize = 57;
+    let mut cluster = Cluster::found_cluster(NODE_COUNT, 71, |_, _| {});
+    // Neither node sends requests to the other, whose lost replies would reveal the failure.
+    let mut nodes = cluster.iterate_nodes().map(|(index, node)| (index, node.get_replica_host().list_groups()));
+    let (sender, sender_groups) = nodes.find(|(_, groups)| !groups.contains(&GroupId::CONTROLLER)).unwrap();
+    let is_unrelated = |group_id: &GroupId| *group_id != GroupId::CONTROLLER && !sender_groups.contains(group_id);
+    let (peer, _) = nodes.find(|(_, groups)| groups.iter().all(is_unrelated)).unwrap();
+    drop(nodes);
+
+    // The header of the peer's answer serves as a frame without messages.
+    cluster.blocked_links.insert((peer, sender));
+    let token = cluster.submit_admin_request(sender, AdminRequest::Status);
+    cluster.wait_until(|cluster| !cluster.held_frames.is_empty());
+    let empty_frame = cluster.held_frames[0].2[..HEADER_BYTES].to_vec();
+    cluster.heal_network();
+    cluster.wait_for_admin_response(token).unwrap();
+
+    cluster.blocked_links.insert((sender, peer));
+    let token = cluster.submit_admin_request(sender, AdminRequest::CheckReplicas);
+    for _ in 0..250 {
+        cluster.get_node(sender).handle_frame(&create_address(peer), &empty_frame);
+        cluster.advance_time(Duration::from_millis(100));
+    }
+    let result = cluster.wait_for_admin_response(token);
+    assert!(matches!(&result, Ok(AdminResponse::ReplicaCheck(check)) if check.is_consistent), "result={result:?}");
+}
+
+#[test]
 fn test_retry_does_not_apply_again_to_a_table_that_was_created_again() {
     let mut cluster = Cluster::found_cluster(3, 80, |_, _| {});
     let send_try = |cluster: &mut Cluster, table: &Table, id: u32, try_number| {
