@@ -221,20 +221,15 @@ impl PartitionLeader {
         if std::mem::replace(&mut copy.write_index, write_index) != write_index {
             copy.idle_at = context.now + IDLE_DURATION;
         }
-        let usual_bytes = ((context.map.settings.migration_rate / CHUNKS_PER_SECOND) as usize)
-            .clamp(configured_bytes.div_ceil(MIN_CHUNK_DIVISOR), configured_bytes);
-        // Records are exempt from the rate limit, so an idle group skips more of them at once. Its chunks stay small,
-        // since the destination may be busy.
-        let is_idle = context.now >= copy.idle_at && copy.item_cursor >= range.end;
-        let step_count = if is_idle { configured_bytes / usual_bytes } else { 1 };
-        let (mut is_complete, mut size_bytes) = (false, 0);
-        for _ in 0..step_count {
-            is_complete = self.fill_chunk(context, range, copy, usual_bytes);
-            size_bytes = get_encoded_bytes(&copy.chunk);
-            if is_complete || size_bytes >= usual_bytes / 2 {
-                break;
-            }
-        }
+        // Records are exempt from the rate limit, so their steps are small only for the sake of the group's writes.
+        let usual_bytes = if context.now >= copy.idle_at && copy.item_cursor >= range.end {
+            configured_bytes
+        } else {
+            ((context.map.settings.migration_rate / CHUNKS_PER_SECOND) as usize)
+                .clamp(configured_bytes.div_ceil(MIN_CHUNK_DIVISOR), configured_bytes)
+        };
+        let is_complete = self.fill_chunk(context, range, copy, usual_bytes);
+        let size_bytes = get_encoded_bytes(&copy.chunk);
         if !is_complete {
             return if size_bytes < usual_bytes / 2 { ChunkState::Open } else { ChunkState::Full };
         }
