@@ -274,14 +274,22 @@ fn test_handoff_is_small_after_burst_of_writes() {
 }
 
 #[test]
-fn test_records_of_idle_group_travel_in_small_chunks() {
-    let (mut cluster, key) = (Cluster::new(), create_key("player", 0));
-    (0..20_000).for_each(|_| cluster.write_item(create_put(&key, 0)));
-    cluster.start_migration(&key);
-    let steps = cluster.run_for(Duration::from_secs(1));
-    let sizes_bytes: Vec<_> = steps.iter().map(|(_, request)| encode(request).len()).collect();
-    assert_eq!(cluster.find_owner(&key), OTHER);
-    assert!(sizes_bytes.iter().all(|&size_bytes| size_bytes < 100 << 10), "sizes_bytes={sizes_bytes:?}");
+fn test_records_travel_in_small_chunks_unless_the_group_is_idle() {
+    for is_idle in [false, true] {
+        let (mut cluster, key) = (Cluster::new(), create_key("player", 0));
+        (0..40_000).for_each(|_| cluster.write_item(create_put(&key, 0)));
+        cluster.start_migration(&key);
+        let mut sizes_bytes = Vec::new();
+        for _ in 0..100 {
+            if !is_idle {
+                cluster.submit_write(create_put(&key, 0));
+            }
+            let steps = cluster.run_for(Duration::from_millis(10));
+            sizes_bytes.extend(steps.iter().map(|(_, request)| encode(request).len()));
+        }
+        assert_eq!(cluster.find_owner(&key), OTHER);
+        assert_eq!(sizes_bytes.iter().any(|&size_bytes| size_bytes >= 100 << 10), is_idle, "{sizes_bytes:?}");
+    }
 }
 
 #[test]
