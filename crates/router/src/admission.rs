@@ -30,6 +30,8 @@ const CONGESTION_INTERVAL: Duration = Duration::from_millis(500);
 const TOLERATED_LATENCY_FACTOR: u32 = 4;
 /// In a cluster without pacing, so few calls of each gateway are no standing queue. They can all be waiting for one item.
 const MIN_UNPACED_CALL_LIMIT: u32 = 16;
+/// Nor are so few of all gateways together. Each client of a slow group leaves several commits behind.
+const MIN_TOTAL_CALL_LIMIT: u32 = 192;
 /// In a cluster without pacing, a retry may exceed a congested group's limit by this many calls for each rank. One
 /// congestion would otherwise use up all tries of a call (journal/300-calls-that-failed-after-a-restart.md).
 const RETRY_RESERVE_CALL_COUNT: u32 = 1_024;
@@ -65,15 +67,15 @@ struct Congestion {
     /// The group's `reply_count` at that time.
     first_reply_count: u64,
     congested_until: MonotonicTime,
-    /// The limit on the group's `client_call_count` until `congested_until`.
+    /// The limit on the group's calls until `congested_until`.
     max_call_count: u32,
 }
 
 #[derive(Default)]
 struct GroupUsage {
     call_count: u32,
-    /// The calls that a client waits for. Only these count against a limit, since each client can leave several commits
-    /// behind, and those wait for their turn while the group is unavailable.
+    /// The calls that a client waits for. The others take turns while the group is unavailable, so they notice its return
+    /// late. They do count against a congested group's limit, so that new work starts only as old work ends.
     client_call_count: u32,
     size_bytes: u64,
     /// Of reads, and of writes. Fast reads must not hide a slow log.
@@ -94,8 +96,7 @@ impl GroupUsage {
         if is_unavailable && self.client_call_count >= MAX_UNAVAILABLE_CALL_COUNT {
             return Some(Refusal::Unavailable);
         }
-        let is_congested =
-            now < congested_until && self.client_call_count >= max_call_count.saturating_add(reserve_count);
+        let is_congested = now < congested_until && self.call_count >= max_call_count.saturating_add(reserve_count);
         (is_congested || self.size_bytes >= free_bytes).then_some(Refusal::Overloaded)
     }
 }
@@ -279,8 +280,10 @@ impl Admission {
         }
         if sent_at >= slow_since || (!is_congested && now - slow_since >= DETECTION_INTERVAL) {
             let previous_limit = if is_congested { congestion.max_call_count } else { u32::MAX };
-            let min_limit = if is_paced(context.map) { 1 } else { MIN_UNPACED_CALL_LIMIT };
-            congestion.max_call_count = (previous_limit.min(group.client_call_count) / 2).max(min_limit);
+            let unpaced_limit =
+                MIN_UNPACED_CALL_LIMIT.max(MIN_TOTAL_CALL_LIMIT / context.map.nodes.len().max(1) as u32);
+            let min_limit = if is_paced(context.map) { 1 } else { unpaced_limit };
+            congestion.max_call_count = (previous_limit.min(group.call_count) / 2).max(min_limit);
             (congestion.slow_since, congestion.first_reply_count) = (Some(now), group.reply_count);
             congestion.congested_until = now + CONGESTION_INTERVAL + 2 * latency.min(self.try_timeout);
             self.limited_until = self.limited_until.max(congestion.congested_until);
