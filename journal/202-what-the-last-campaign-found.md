@@ -31,4 +31,4 @@ limit of 16 calls. So the simulator no longer covers that rule. `item-wait-not-d
 retryable, but the test allows none, and it ended before it compared the balances. The later steps of `make test` did not run. The test was not rerun there, and the cause is not fixed.
 
 The guess: a gateway's limit for a slow group also counts the commits that no client waits for, which entry 211 made more numerous, so eight clients can
-reach the 16 calls of seed 2823's fix. If so, that fix only raised the threshold, and the limit should count clients' calls alone. Entry 300 confirms and fixes that.
+reach the 16 calls of seed 2823's fix. If so, that fix only raised the threshold, and the limit should count clients' calls alone. Entry 300 confirms the guess, and shows why that remedy is wrong.

@@ -13,14 +13,17 @@ supplies memory slowly, and the three nodes share their cores, so the cluster lo
 | Limit | Fault | Change |
 | --- | --- | --- |
 | A gateway's calls to a slow group | Only writes said which try they were, so every try of a read was refused alike. All retries of writes shared one reserve. | Reads carry their try number, and each of the first three retries has a reserve more |
-| The same | It counted commits, for which no client waits | It counts clients' calls |
+| The same | It counts commits too, so eight clients reached its floor of 16 | The floor is 192 for all gateways together, so 64 on three nodes |
 | Memory for multi-item reads | Each reserved its largest result, 1-1.6 MB, so about 40 ran at once. At a latency of 0.3 s that is a third of `purlane`'s. They waited for 2 s, and were refused. | After 10 ms a read keeps only twice the recent results' share of that, and at least a sixteenth |
 
 The second was entry 202's guess. A real-time busy loop of 0.2-0.9 s on the test's core made the old code fail two runs of four. Each refusal that was read listed 5-7 calls of
 clients for the group, and 10 or more commits. CPU contention alone, with six copies of the test on one core, had failed none of 18.
 
 Simulator seed 80 then failed by the same mistake: releases that waited for their turn held the two calls that a gateway keeps for a group without a leader, so it refused
-requests although the group was back. That limit now counts clients' calls too.
+requests although the group was back. That limit now counts only clients' calls.
+
+**My first fix stopped counting commits against a congested group's limit too, and broke P6 in simulation.** `test_saturated_nodes_of_an_unpaced_cluster_resolve_transactions` failed. Over its seeds 0-15, the oldest intent was
+7-30 s, and over 22 s in eight of them. With commits counted it was 7-21 s: they are what makes new work wait for old work. The failover runs below have that first fix.
 
 ## Result
 

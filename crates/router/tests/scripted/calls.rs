@@ -260,11 +260,14 @@ fn test_calls_that_no_client_waits_for_do_not_close_an_unavailable_group() {
 }
 
 #[test]
-fn test_calls_that_no_client_waits_for_do_not_fill_a_congested_group() {
+fn test_commits_of_few_clients_do_not_fill_a_congested_group() {
     let mut fixture = create_congested_gateway(10);
     submit_background_calls(&mut fixture);
     fixture.submit_write(1, 1);
     assert_eq!(fixture.router.get_counters().shed_request_count, 0);
+    (0..2).for_each(|_| submit_background_calls(&mut fixture));
+    fixture.submit_write(1, 1);
+    assert_eq!(fixture.router.get_counters().shed_request_count, 1, "old work ends before new work starts");
 }
 
 #[test]
@@ -275,22 +278,22 @@ fn test_each_retry_of_a_read_has_a_higher_limit() {
         (0..read_count).for_each(|_| fixture.submit_request(request.clone()));
         fixture.router.get_call_count()
     };
-    submit_reads(&mut fixture, 40, 1);
+    submit_reads(&mut fixture, 160, 1);
     for delay_ms in [900, 150] {
         fixture.advance_time(delay_ms);
         fixture.answer_request(1, Ok(GroupResponse::Done));
     }
     let call_counts = [1, 2, 3, 4, 9].map(|try_number| submit_reads(&mut fixture, 2_000, try_number));
-    assert_eq!(call_counts, [38, 1_043, 2_067, 3_091, 3_091]);
+    assert_eq!(call_counts, [158, 1_103, 2_127, 3_151, 3_151]);
 }
 
 #[test]
 fn test_congested_group_admits_a_bounded_number_of_retries() {
-    let mut fixture = create_congested_gateway(40);
+    let mut fixture = create_congested_gateway(160);
     fixture.submit_write(1, 1);
     assert!(matches!(fixture.take_response(), Some(Err(ClientError::Refused(_)))));
     (0..2_000).for_each(|_| fixture.submit_write(1, 2));
-    assert!((1_039..1_049).contains(&fixture.router.get_call_count()), "count={}", fixture.router.get_call_count());
+    assert!((1_099..1_109).contains(&fixture.router.get_call_count()), "count={}", fixture.router.get_call_count());
 }
 
 #[test]
