@@ -1,6 +1,6 @@
 # The baseline
 
-Commit 3320b36, tag `baseline`, is the first that does the main job end to end. Three nodes with two threads on six cores of
+Commit 3320b36, called `baseline`, is the first that does the main job end to end. Three nodes with two threads on six cores of
 an idle AMD EPYC VM, signed requests, thin LTO, runs of 4 s:
 
 | Workload | Thousands/s | p99 ms | CPU us each |
