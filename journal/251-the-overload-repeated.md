@@ -31,7 +31,8 @@ reproduce the failure: the oldest intent was 5.5 s before and 5.2 s after, at 1,
 
 ## What remains
 
-- Neither change has run on 1,000 real nodes, so it is not known that they are enough there.
+- Neither change has run on 1,000 real nodes, so it is not known that they are enough there. At cccc7bf, `overloaded_fleet.py` ran 600 processes on 19 cores at 2.6 times what they served. Single
+  intents aged steadily to 26, 28 and 24 s, and may have passed 30 s between readings. Where they waited was not recorded. With 150 processes on four cores the oldest was 3 s.
 - A group hands its leadership back to its preferred node even if that node is saturated. In the run, one did so three times.
 - The slowest machines' gateways get the lowest limits. 80 s into the run, one had filled nothing and the median one over half; all had finished 45 s later.
 - Inspection during the run added load to every machine, and coincides with the two dips of its rate.

@@ -3,6 +3,7 @@
 **Result.** At commit 9d9007a, P1 to P11 held and the six criteria of entry [182](182-faults-on-separate-machines-again.md) were met, in one run of 760 s.
 The plan was that of entry 182, with the two additions of entry [290](290-faults-on-separate-machines-third-version.md). A model that had read no code wrote its scripts
 again, ran them and judged the records and logs. The client and checker are unchanged. **Availability with one server away was far worse than in entry 290;** see below.
+**The repetition on the last commit failed one criterion;** see the end.
 
 ## Changes to the promises since 8af3fa2
 
@@ -66,4 +67,15 @@ after it, and through the return of the old disk. Most of their time went to tri
 
 It is one run. The population of the earlier runs was not recorded; each table here had 200 players. Slow steps delayed the later faults by up to 17 s, and the second power loss of all
 lasted for up to 18 s with the stop before it, so failure counts are not strictly comparable. The server with the full disk freed 133 MB by itself within 7 s. Few writes that timed out or got a 500 had applied: 19 keys.
-The overload was mild, and says nothing about 1,000 nodes. The limits of entry 182 on power loss and time to live apply too. Later commits were not run.
+The overload was mild, and says nothing about 1,000 nodes. The limits of entry 182 on power loss and time to live apply too.
+
+## Repeated at cccc7bf
+
+Another model that had read no code ran the same scripts on the last commit. **P1 to P11 held over 169,490 calls, but criterion 4 failed.** The run was not repeated, and nothing is fixed.
+
+- **Time to live.** At 265 s, 9 of the 100 expired items still existed, 74 s after they were written. No live item was deleted early, and none was left at the end. One server's clock had been 300 s behind
+  until 3.7 s before the check, and a pass starts at most every 5 s, so that server probably had not yet deleted its share. The check records no keys, so this is not confirmed. If it holds, the criterion
+  races with documented behaviour, and needs a replacement that is as strict.
+- After a timeout or a 500, 1,261 transactions were read back and 2,390 keys were read. Both `purlane` runs and both overload tables verified, both probes passed, and replication was full within 10 s of each late start.
+- All three findings recurred. With one server destroyed, 48,509 and 46,514 requests failed or were dropped in 37 s, and five servers logged the limit on retry records. The false readings were 291 s and 315 s. An intent reached 26 s,
+  and the slowest read-back took 17.9 s.
