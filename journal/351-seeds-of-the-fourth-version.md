@@ -20,3 +20,5 @@ That campaign was stopped at about 17,000. It also failed seed 12551 with the sy
 
 Seeds 3410 and 8012 also pass if their fix is enabled only once the failing phase has begun, so that the schedule until then is the same. The saturation in seed 3410 was not real: the transit time
 of the relay's frames jumped by 1.5 s, as after a clock that stood still, and the baseline forgets such a step with a time constant of 10 s. That is unchanged, so other frames can still be held for some tens of seconds after one.
+
+Seeds 0..10000 are clean at cccc7bf. There, 66 of 67 planted bugs were caught. The test of `item-wait-not-discounted` had fewer calls than the new floor of entry 300, and now has more.

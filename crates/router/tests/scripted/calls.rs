@@ -330,7 +330,7 @@ fn test_gossip_reaches_every_node_in_pages() {
 #[test]
 fn test_wait_for_an_item_is_no_congestion() {
     let mut fixture = Fixture::new();
-    (0..40).for_each(|_| fixture.submit_write(1, 1));
+    (0..160).for_each(|_| fixture.submit_write(1, 1));
     for (delay_ms, wait_ms) in [(900, 900), (150, 1_050)] {
         fixture.advance_time(delay_ms);
         let sent = fixture.take_request(1);
