@@ -143,13 +143,18 @@ fn test_unread_responses_refuse_large_reads_before_small_ones() {
     });
 }
 
+async fn start_with_capacity_for_two_pages() -> Fixture {
+    let mut config = ServerConfig::new(None);
+    config.max_buffered_bytes = 8 << 20;
+    let fixture = Fixture::new(config);
+    fixture.call_successfully("CreateTable", build_table_definition(TABLE)).await;
+    fixture
+}
+
 #[test]
 fn test_pages_wait_for_capacity_and_slow_ones_release_it() {
     run_test(async {
-        let mut config = ServerConfig::new(None);
-        config.max_buffered_bytes = 8 << 20;
-        let fixture = Fixture::new(config);
-        fixture.call_successfully("CreateTable", build_table_definition(TABLE)).await;
+        let fixture = start_with_capacity_for_two_pages().await;
         for index in 0..2 {
             fixture.put_item(build_key("a", index), json!({ "text": { "S": "x".repeat(300_000) } })).await;
         }
@@ -169,10 +174,7 @@ fn test_pages_wait_for_capacity_and_slow_ones_release_it() {
 #[test]
 fn test_small_pages_of_a_slow_group_do_not_wait_for_each_other() {
     run_test(async {
-        let mut config = ServerConfig::new(None);
-        config.max_buffered_bytes = 8 << 20;
-        let fixture = Fixture::new(config);
-        fixture.call_successfully("CreateTable", build_table_definition(TABLE)).await;
+        let fixture = start_with_capacity_for_two_pages().await;
         fixture.put_item(build_key("a", 1), json!({})).await;
         for _ in 0..30 {
             fixture.call_table("Scan", json!({})).await;
