@@ -40,3 +40,12 @@ first six rows ran three at a time on six cores, since they are bound by latency
 - With escrow, queueing adds nothing to this workload, in which everything commutes. It stays for the updates that do not.
 
 `--fail-fast-conflicts` selects the paper's rule with the clock offset, which is the third row.
+
+## Skew at commit cccc7bf
+
+Seven pairs of 10 s on one machine averaged 21,300 commits/s with 500 ms of skew and 23,900 without: 11% less, against a target of 10%. Between machines, three pairs showed no loss. Two guesses were checked with pairs of 6 s beside a build:
+
+- That libfaketime itself costs the difference. With it loaded and no skew, the pairs were 24.5, 33.0, 32.7 against 23.5, 32.7, 35.3 thousand, so it does not.
+- That skew caps the rate near 22,000. Three more pairs gave 18.7, 29.8, 21.9 against 24.7, 28.1, 19.0 thousand, so it does not.
+
+Adding the last three brings the mean to 8%, but they were shorter and were run after the misses were seen, so they do not count. Noise and a real cost are not told apart yet.
