@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// Changes whenever the encoding of a header or of any message does; see `docs/formats.md`.
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 const MAX_BACKGROUND_DELAY: Duration = Duration::from_millis(10);
 /// A quarter of the age at which a marker is recovered.
 const MAX_RELEASE_DELAY: Duration = Duration::from_millis(250);
