@@ -1,6 +1,6 @@
 //! Time to live.
 
-use crate::client::{Fixture, build_key, merge_objects, run_test};
+use crate::client::{Fixture, build_key, build_table_definition, merge_objects, run_test};
 use coppicedb_model::Item;
 use coppicedb_protocol::ClientRequest;
 use serde_json::{Value, json};
@@ -102,5 +102,32 @@ fn test_clock_that_is_ahead_of_the_other_machines_deletes_no_live_item() {
         fixture.agreed_unix_seconds.set(Some(get_unix_seconds() - 3_600));
         assert_eq!(run_expiry(&fixture, Duration::from_secs(60)).await, 1);
         assert!(fixture.items.borrow().values().all(|item| item.to_json().contains("player0")));
+    });
+}
+
+#[test]
+fn test_clock_that_is_behind_the_other_machines_delays_no_deletion() {
+    run_test(async {
+        let fixture = start_with_expired_items(0).await;
+        fixture.put_item(build_key("expired", 0), build_expiry(200)).await;
+        fixture.put_item(build_key("live", 0), build_expiry(3_600)).await;
+        fixture.agreed_unix_seconds.set(Some(get_unix_seconds() + 300));
+        assert_eq!(run_expiry(&fixture, Duration::from_secs(1)).await, 1);
+        assert!(fixture.items.borrow().values().all(|item| item.to_json().contains("live")));
+    });
+}
+
+#[test]
+fn test_empty_tables_do_not_slow_deletions() {
+    run_test(async {
+        let fixture = start_with_expired_items(2_000).await;
+        for index in 0..2_000 {
+            let table_name = format!("empty{index}");
+            fixture.call_successfully("CreateTable", build_table_definition(&table_name)).await;
+            let specification = json!({ "Enabled": true, "AttributeName": "expires" });
+            let input = json!({ "TableName": table_name, "TimeToLiveSpecification": specification });
+            fixture.call_successfully("UpdateTimeToLive", input).await;
+        }
+        assert_eq!(run_expiry(&fixture, Duration::from_millis(2_999)).await, 500);
     });
 }

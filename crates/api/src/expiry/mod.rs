@@ -1,0 +1,144 @@
+//! Deletes expired items in the background, at a bounded rate.
+//!
+//! Invariant: each deletion is conditional on the item's expiry time, and is sent only after the catalog has
+//! confirmed the table's setting and two machines the time. A stale cluster map, a concurrent update or one wrong
+//! clock therefore never loses an item. The node's own clock is only one of the readings, so it delays no deletion.
+
+mod schedule;
+
+use crate::error::{ApiError, ApiResult};
+use crate::operations::{build_hash_range, read_page};
+use crate::{Backend, Server};
+use coppicedb_model::{
+    Condition, Direction, ExpressionBinder, ExpressionNames, Item, KeyRange, WriteAction, WriteKind, get_next_key,
+    parse_json,
+};
+use coppicedb_protocol::{
+    CallIdentity, CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, ItemWrite, ReturnedItems, TableRecord,
+};
+use futures_util::future::{join_all, select};
+use schedule::{PageResult, Schedule};
+use std::pin::pin;
+use std::time::Duration;
+use tokio::time::{Instant, sleep_until};
+
+const PAGE_ITEM_COUNT: u32 = 100;
+/// The agreed time is fetched again after this long. An old one is safe, because it is earlier.
+const AGREED_TIME_LIFETIME: Duration = Duration::from_secs(1);
+/// An older value is assumed not to be a time, as in DynamoDB.
+const MAX_AGE_SECONDS: u64 = 5 * 365 * 24 * 60 * 60;
+
+/// A result of [`Backend::fetch_agreed_unix_seconds`].
+struct AgreedTime {
+    unix_seconds: u64,
+    fetched_at: Instant,
+}
+
+/// Returns the condition that is true for an item that has expired by the Unix time `now`.
+fn build_expiry_condition(attribute: &str, now: u64) -> ApiResult<Condition> {
+    let (oldest, latest) = (now.saturating_sub(MAX_AGE_SECONDS), now.saturating_sub(1));
+    let values = parse_json(format!(r#"{{":oldest":{{"N":"{oldest}"}},":latest":{{"N":"{latest}"}}}}"#).as_bytes())?;
+    let names = ExpressionNames::from_entries([("#expiry", attribute)]);
+    Ok(ExpressionBinder::new(Some(&names), Some(&values)).bind_condition("#expiry BETWEEN :oldest AND :latest")?)
+}
+
+fn build_deletion(table: &TableRecord, item: &Item, condition: &Condition) -> ApiResult<ItemWrite> {
+    Ok(ItemWrite {
+        key: table.key_schema.build_item_key(table.id, item)?,
+        action: WriteAction { kind: WriteKind::Delete, condition: Some(condition.clone()) },
+        returned_items: ReturnedItems::default(),
+    })
+}
+
+fn get_expiry_attribute(table: &TableRecord) -> Option<&str> {
+    table.settings.time_to_live_attribute.as_deref().filter(|_| !table.is_deleting)
+}
+
+impl<B: Backend> Server<B> {
+    /// Deletes expired items until shutdown. One thread of each node runs it.
+    pub async fn run_expiry(&self) {
+        select(pin!(self.scan_tables()), pin!(self.wait_for_shutdown())).await;
+    }
+
+    async fn scan_tables(&self) {
+        let mut schedule = Schedule::new(Instant::now(), self.config.expiry_interval, self.config.expiry_scan_rate);
+        let mut map_version = None;
+        let mut agreed_time = None;
+        loop {
+            let (now, map) = (Instant::now(), self.backend.get_cluster_map());
+            if map_version.replace(map.version) != Some(map.version) {
+                let tables = map.tables.values().filter(|table| get_expiry_attribute(table).is_some());
+                schedule.set_tables(now, tables.map(|table| table.id).collect());
+            }
+            let next_check_at = now + self.config.expiry_interval;
+            let is_overloaded = self.backend.is_overloaded() || self.admission.is_limiting();
+            let Some(hashes) = self.backend.get_expiry_range().filter(|_| !is_overloaded) else {
+                sleep_until(next_check_at).await;
+                continue;
+            };
+            let Some(scan) = schedule.take_due_scan(now) else {
+                sleep_until(schedule.get_due_time().map_or(next_check_at, |due_at| due_at.min(next_check_at))).await;
+                continue;
+            };
+            let table = &map.tables[&scan.table_id];
+            let unread_keys = KeyRange { start: scan.next_key.clone(), ..KeyRange::ALL };
+            let range = build_hash_range(table.id, &hashes).intersect(&unread_keys);
+            let result = self.expire_page(table, range, &mut agreed_time).await.unwrap_or_else(|error| {
+                tracing::debug!(table = table.name, error = error.message, "a page of the expiry scan failed");
+                let item_count = PAGE_ITEM_COUNT as usize;
+                PageResult { item_count, has_expired_item: false, next_key: Some(unread_keys.start) }
+            });
+            schedule.finish_page(scan, now, result);
+        }
+    }
+
+    /// Deletes the expired items of the first page of `range`.
+    async fn expire_page(
+        &self,
+        table: &TableRecord,
+        range: KeyRange,
+        agreed_time: &mut Option<AgreedTime>,
+    ) -> ApiResult<PageResult> {
+        let page = read_page(&self.backend, range, Direction::Forward, PAGE_ITEM_COUNT, 1).await?;
+        let mut deletions = Vec::new();
+        if let Some(attribute) = get_expiry_attribute(table).filter(|_| !page.items.is_empty())
+            && let Some(unix_seconds) = self.refresh_agreed_time(agreed_time).await
+        {
+            let condition = build_expiry_condition(attribute, unix_seconds)?;
+            let expired_items = page.items.iter().filter(|item| condition.evaluate(Some(item)));
+            deletions = expired_items.map(|item| build_deletion(table, item, &condition)).collect::<ApiResult<_>>()?;
+        }
+        let has_expired_item = !deletions.is_empty();
+        if has_expired_item && self.is_setting_current(table).await? {
+            // The next pass repeats a deletion that fails, so the results are not needed.
+            join_all(deletions.into_iter().map(|write| {
+                let id = self.generate_unique_id();
+                self.backend.execute(ClientRequest::Write(write, CallIdentity { id, try_number: 1 }))
+            }))
+            .await;
+        }
+        let next_key = match page.items.last().filter(|_| page.is_limit_reached) {
+            Some(item) => Some(get_next_key(&table.key_schema.build_item_key(table.id, item)?)),
+            None => None,
+        };
+        Ok(PageResult { item_count: page.items.len(), has_expired_item, next_key })
+    }
+
+    async fn refresh_agreed_time(&self, agreed_time: &mut Option<AgreedTime>) -> Option<u64> {
+        if agreed_time.as_ref().is_none_or(|time| time.fetched_at.elapsed() >= AGREED_TIME_LIFETIME) {
+            let unix_seconds = self.backend.fetch_agreed_unix_seconds().await?;
+            *agreed_time = Some(AgreedTime { unix_seconds, fetched_at: Instant::now() });
+        }
+        agreed_time.as_ref().map(|time| time.unix_seconds)
+    }
+
+    async fn is_setting_current(&self, table: &TableRecord) -> ApiResult<bool> {
+        let request = ClientRequest::Catalog(CatalogRequest::Describe { name: table.name.clone() });
+        match self.backend.execute(request).await? {
+            ClientResponse::Catalog(CatalogResponse::Table(current)) => Ok(current.id == table.id
+                && current.settings.time_to_live_attribute == table.settings.time_to_live_attribute),
+            ClientResponse::Catalog(_) => Ok(false),
+            _ => Err(ApiError::from_unexpected_response()),
+        }
+    }
+}
