@@ -1,5 +1,6 @@
 //! The messages between an agent and the controller, and between agents.
 
+use crate::agent::ClusterSummary;
 use crate::versioned_map::MapDelta;
 use crate::{DiskSpace, HostedReplica, LedGroup};
 use coppicedb_protocol::*;
@@ -117,6 +118,11 @@ pub(crate) enum PeerMessage {
     },
     /// The sender is a cluster of one node, whose join addresses name no other.
     Standalone,
+    /// The sender is in another cluster than the receiver.
+    OtherCluster {
+        summary: ClusterSummary,
+        needs_reply: bool,
+    },
 }
 
 /// A part of an admin request, for one node.

@@ -129,6 +129,7 @@ impl GroupLeader for PartitionLeader {
                 let result = self.execute_command(context, command);
                 context.reply_now(ticket, Ok(GroupResponse::Command(result)));
             }
+            GroupRequest::Ping => context.reply_durably(ticket, Ok(GroupResponse::Done)),
             GroupRequest::Inspect(request) => {
                 let inspection = self.inspect_group(context, &request);
                 context.reply_durably(ticket, Ok(GroupResponse::Inspection(inspection)));

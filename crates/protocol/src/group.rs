@@ -153,6 +153,8 @@ pub enum GroupRequest {
     Decide { attempt: Stamp, ledger_key: Key, proposal: Option<Verdict> },
     /// An instruction from an operator or the controller. Answered by `Command`.
     Command(GroupCommand),
+    /// Answered by `Done` once a quorum has confirmed the leadership.
+    Ping,
     /// Answered by `Inspection`.
     Inspect(InspectionRequest),
     /// An idempotent message that the leader's own crate defines: a migration step, or a controller request. Answered

@@ -62,6 +62,7 @@ impl Resolver<'_> {
             GroupRequest::Validate { .. }
             | GroupRequest::OtherVotes { .. }
             | GroupRequest::Command(_)
+            | GroupRequest::Ping
             | GroupRequest::Inspect(_)
             | GroupRequest::FindWrite { .. }
             | GroupRequest::ListRetriedWrites { .. }

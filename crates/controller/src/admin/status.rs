@@ -110,5 +110,6 @@ pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, Nod
         groups,
         tables: tables.into_iter().collect(),
         awaited_addresses: Vec::new(),
+        conflicting_clusters: Vec::new(),
     }
 }

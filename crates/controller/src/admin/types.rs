@@ -99,12 +99,15 @@ pub struct Health {
     pub node_id: NodeId,
     /// The node has joined a cluster.
     pub is_in_cluster: bool,
-    /// The node is a member of a cluster that has data groups, so it can serve requests.
+    /// The node is a member of the cluster and reaches a data group's quorum, so it can serve requests.
     pub is_ready: bool,
     /// The controller has recently found every group healthy and at its target placement.
     pub is_fully_replicated: bool,
     /// The version of the node's map.
     pub map_version: u64,
+    /// Why the node is not ready.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub problem: Option<String>,
 }
 
 /// The state of a cluster. Totals cover the groups whose leaders answered.
@@ -133,6 +136,9 @@ pub struct ClusterStatus {
     /// The peer addresses that must answer this node before it leads a group alone after a reboot.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub awaited_addresses: Vec<String>,
+    /// The peer address of one node of each other cluster that was founded with this cluster's join addresses.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub conflicting_clusters: Vec<String>,
 }
 
 /// One node of a [`ClusterStatus`].

@@ -6,16 +6,18 @@
 mod clocks;
 mod founding;
 mod gossip;
+mod health;
 mod isolation;
 mod map_copy;
 mod operations;
 mod reporting;
+mod split_brain;
 mod tasks;
 
 use crate::messages::*;
-use crate::{AgentConfig, AgentOutput, Health, LocalNode};
-use coppicedb_model::TableId;
+use crate::{AgentConfig, AgentOutput, LocalNode};
 use coppicedb_protocol::*;
+pub(crate) use split_brain::ClusterSummary;
 use std::sync::Arc;
 
 /// Joins the cluster, reports to the controller, keeps and spreads the map, and executes admin requests.
@@ -29,6 +31,8 @@ pub struct Agent {
     gossip: gossip::Gossip,
     isolation: isolation::Isolation,
     reporting: reporting::Reporting,
+    quorum_monitor: health::QuorumMonitor,
+    conflicting_clusters: split_brain::ConflictingClusters,
     tasks: tasks::Tasks,
     /// Messages that the node sent to itself.
     loopback: Vec<Envelope>,
@@ -51,6 +55,8 @@ impl Agent {
             founding: founding::Founding::new(now, stored.is_none()),
             gossip: gossip::Gossip::default(),
             reporting: reporting::Reporting::default(),
+            quorum_monitor: health::QuorumMonitor::default(),
+            conflicting_clusters: split_brain::ConflictingClusters::default(),
             tasks: tasks::Tasks::default(),
             loopback: Vec::new(),
             outputs: Vec::new(),
@@ -72,20 +78,6 @@ impl Agent {
         std::mem::take(&mut self.outputs)
     }
 
-    /// Returns the node's own view of its health.
-    pub fn get_health(&self, now: MonotonicTime) -> Health {
-        let map = self.get_map();
-        let is_member = map.nodes.get(&self.config.node.id).is_some_and(|node| node.state != NodeState::Removed);
-        let is_ready = is_member && map.tables.contains_key(&TableId::LEDGER);
-        Health {
-            node_id: self.config.node.id,
-            is_in_cluster: self.is_in_cluster(),
-            is_ready,
-            is_fully_replicated: is_ready && self.is_fully_replicated(now),
-            map_version: map.version,
-        }
-    }
-
     /// Receives the message of another node's [`AgentOutput::Send`]. A malformed one is ignored.
     pub fn handle_message(&mut self, now: MonotonicTime, node: &dyn LocalNode, message: &[u8]) {
         match decode(message) {
@@ -98,7 +90,7 @@ impl Agent {
     pub fn handle_call_result(&mut self, now: MonotonicTime, call_id: u64, result: GroupResult) {
         if self.reporting.update_calls.remove(&call_id) {
             self.handle_update_result(now, call_id, result);
-        } else {
+        } else if !self.quorum_monitor.finish_probe(now, call_id, &result) {
             self.finish_call(now, call_id, result.ok().map(tasks::Reply::Group));
         }
     }
@@ -126,6 +118,7 @@ impl Agent {
         }
         if self.is_in_cluster() && now >= self.reporting.next_poll_at {
             self.poll_node(now, node);
+            self.check_quorum(now, node);
         }
         self.persist_if_due(now);
         self.run_task_timers(now);
@@ -174,7 +167,7 @@ impl Agent {
         } else if own_cluster_id == 0 {
             self.founding.observe_contact(now, &address, cluster_id);
         } else if cluster_id != 0 {
-            return tracing::debug!(address = &*address, cluster_id, "ignoring a node of another cluster");
+            return self.handle_foreign_message(now, address, body);
         }
         match body {
             PeerMessage::Hello { needs_reply } => {
@@ -193,6 +186,7 @@ impl Agent {
             PeerMessage::ProbeReply { nonce, address } => {
                 self.handle_probe_reply(sender_id, map_version, nonce, address);
             }
+            PeerMessage::OtherCluster { .. } => {}
             PeerMessage::Standalone => self.log_refusal(&address),
             PeerMessage::PullMap { known_version } => self.serve_map(address.clone(), known_version),
             PeerMessage::Map(delta) => {

@@ -259,6 +259,7 @@ impl Agent {
             Operation::AwaitReplication { .. } => Ok(Step::Wait(operation, now + LOCAL_CHECK_INTERVAL)),
             Operation::Status(descriptions) => {
                 let mut status = build_status(self.get_map(), &descriptions);
+                status.conflicting_clusters = self.conflicting_clusters.list_addresses(now);
                 if status.unavailable_group_count > 0 {
                     status.awaited_addresses = self.list_awaited_addresses().iter().map(ToString::to_string).collect();
                 }

@@ -410,6 +410,7 @@ impl Cluster {
             };
         };
         match call.request.clone() {
+            GroupRequest::Ping => self.finish_call(call, Ok(GroupResponse::Done)),
             GroupRequest::Inspect(_) => {
                 let response = GroupResponse::Inspection(group.inspection.clone());
                 self.finish_call(call, Ok(response));

@@ -5,6 +5,7 @@ mod cluster;
 mod demo;
 mod keygen;
 mod salvage;
+mod status;
 
 use crate::admin_client::ClientOptions;
 use crate::options::NodeOptions;
@@ -45,8 +46,10 @@ pub enum Command {
   coppice keygen --credentials-file /etc/coppice/credentials --cluster-key-file /etc/coppice/cluster.key")]
     Keygen(keygen::KeygenOptions),
     /// Show the nodes and the health of replication
-    #[command(after_help = "Example:\n  coppice status --endpoint http://db1:8000 --json")]
-    Status(ClientOptions),
+    #[command(after_help = "Examples:
+  coppice status --endpoint http://db1:8000 --json
+  coppice status --wait-healthy --wait-timeout 600")]
+    Status(status::StatusOptions),
     /// Show the partitions of a table
     #[command(after_help = "Example:\n  coppice tree inventory")]
     Tree {
@@ -96,9 +99,7 @@ pub fn run_command(command: Command) -> Result<()> {
         Command::Node(options) => run_node_process(&options),
         Command::Init(client) => admin::found_cluster(&client),
         Command::Keygen(options) => keygen::write_key_files(&options),
-        Command::Status(client) => {
-            admin::print_response(&client, &AdminRequest::Status, report::format_status).map(drop)
-        }
+        Command::Status(options) => status::print_status(&options),
         Command::Tree { table, limit, client } => {
             admin::print_response(&client, &AdminRequest::Tree { table }, |tree| report::format_tree(tree, limit))
                 .map(drop)

@@ -114,6 +114,12 @@ pub fn format_status(status: &ClusterStatus) -> String {
     text += &format_table(header, rows);
     text += "\n";
     text += &format_unhealthy_groups(status);
+    for address in &status.conflicting_clusters {
+        text += &format!(
+            "WARNING: `coppice init` ran twice, so the node at {address} is in another cluster, and one of the two refuses \
+             requests. Stop the nodes of the cluster that you do not need, and start them with empty data directories.\n"
+        );
+    }
     if !status.awaited_addresses.is_empty() {
         text += &format!(
             "WARNING: requests fail until the nodes at {} answer, because this node has rebooted and its data could be a \

@@ -6,6 +6,7 @@ mod commands;
 mod connections;
 mod failures;
 mod harness;
+mod health;
 mod partial_partition;
 mod salvage;
 mod security;

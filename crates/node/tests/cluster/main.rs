@@ -2,6 +2,7 @@
 
 mod control_plane;
 mod harness;
+mod health;
 mod heat;
 mod memory;
 mod salvage;

@@ -120,6 +120,7 @@ impl PartitionLeader {
                 self.try_decide(context, *attempt, ledger_key, *proposal)
             }
             GroupRequest::Command(_)
+            | GroupRequest::Ping
             | GroupRequest::Inspect(_)
             | GroupRequest::Internal(_)
             | GroupRequest::FindWrite { .. }

@@ -1,0 +1,101 @@
+//! Decides whether a load balancer should send requests to this node.
+//!
+//! A node is ready while it has recent evidence that it reaches the quorum of at least one data group. One group is
+//! enough, so a group without a quorum ejects no gateway. A node that leads a group with a quorum sends no probe.
+
+use super::Agent;
+use crate::{AgentOutput, Health, LocalNode};
+use coppicedb_model::TableId;
+use coppicedb_protocol::{GroupId, GroupRequest, GroupResult, MonotonicTime, NodeState};
+use std::{collections::BTreeMap, time::Duration};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Longer than the replacement of a silent leader plus `CHECK_INTERVAL`.
+const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The random groups that a check probes if no group answered the previous one.
+const SEARCH_GROUP_COUNT: usize = 3;
+
+/// The evidence that the node reaches a data group's quorum.
+#[derive(Default)]
+pub(super) struct QuorumMonitor {
+    confirmed_at: Option<MonotonicTime>,
+    next_check_at: MonotonicTime,
+    /// A group that has answered since the last check.
+    responsive_group: Option<GroupId>,
+    /// The probes in flight, by call id.
+    probes: BTreeMap<u64, GroupId>,
+}
+
+impl QuorumMonitor {
+    /// Returns whether `call_id` belongs to a probe.
+    pub fn finish_probe(&mut self, now: MonotonicTime, call_id: u64, result: &GroupResult) -> bool {
+        let Some(group_id) = self.probes.remove(&call_id) else { return false };
+        if result.is_ok() {
+            self.confirmed_at = Some(now);
+            self.responsive_group = Some(group_id);
+        }
+        true
+    }
+
+    fn has_evidence(&self, now: MonotonicTime) -> bool {
+        self.confirmed_at.is_some_and(|confirmed_at| now - confirmed_at < EVIDENCE_TIMEOUT)
+    }
+}
+
+impl Agent {
+    /// Returns the node's own view of its health.
+    pub fn get_health(&self, now: MonotonicTime) -> Health {
+        let problem = self.describe_problem(now);
+        Health {
+            node_id: self.config.node.id,
+            is_in_cluster: self.is_in_cluster(),
+            is_ready: problem.is_none(),
+            is_fully_replicated: problem.is_none() && self.is_fully_replicated(now),
+            map_version: self.get_map().version,
+            problem,
+        }
+    }
+
+    fn describe_problem(&self, now: MonotonicTime) -> Option<String> {
+        let map = self.get_map();
+        let state = map.nodes.get(&self.config.node.id).map(|node| node.state);
+        Some(if !self.is_in_cluster() {
+            "the node is waiting for `coppice init`, or for a cluster at its --join addresses".into()
+        } else if state == Some(NodeState::Removed) {
+            "the node was removed from the cluster; start it with an empty data directory".into()
+        } else if state.is_none() || !map.tables.contains_key(&TableId::LEDGER) {
+            "the node is joining the cluster".into()
+        } else if let Some(address) = self.find_preferred_cluster(now) {
+            format!("`coppice init` ran twice, and the cluster of the node at {address} serves instead of this one")
+        } else if !self.quorum_monitor.has_evidence(now) {
+            "the node reaches no data group's quorum; check its peers, the network and --cluster-key-file".into()
+        } else {
+            return None;
+        })
+    }
+
+    pub(super) fn check_quorum(&mut self, now: MonotonicTime, node: &dyn LocalNode) {
+        let map = self.get_map().clone();
+        if now < self.quorum_monitor.next_check_at || !map.tables.contains_key(&TableId::LEDGER) {
+            return;
+        }
+        self.quorum_monitor.next_check_at = now + CHECK_INTERVAL;
+        let mut data_groups = node.list_led_groups().into_iter().filter(|group| group.id != GroupId::CONTROLLER);
+        if data_groups.any(|group| 2 * group.healthy_voters.len() > group.voters.len()) {
+            self.quorum_monitor.confirmed_at = Some(now);
+            return;
+        }
+        let group_ids = match self.quorum_monitor.responsive_group.take() {
+            Some(group_id) => vec![group_id],
+            None => {
+                self.rng.choose_multiple(map.iterate_active_data_groups().map(|group| group.id), SEARCH_GROUP_COUNT)
+            }
+        };
+        for group_id in group_ids {
+            let call_id = self.allocate_call_id();
+            self.quorum_monitor.probes.insert(call_id, group_id);
+            let timeout = EVIDENCE_TIMEOUT / 2;
+            self.outputs.push(AgentOutput::Call { call_id, group_id, request: GroupRequest::Ping, timeout });
+        }
+    }
+}
