@@ -1,6 +1,7 @@
 //! Connects the control plane's agent to the replicas and the router, and forwards catalog requests.
 
 use crate::groups::{LedGroups, apply_placement};
+use crate::message::Message;
 use crate::node::{CallOrigin, Node};
 use crate::stalls::StallMonitor;
 use coppicedb_controller::*;
@@ -71,9 +72,9 @@ impl Node {
         for output in self.agent.take_outputs() {
             match output {
                 AgentOutput::Send { address, message, needs_reply } => {
-                    self.peers.send_agent_message(address, message, needs_reply);
+                    self.peers.network.send_to_address(address, &<Message>::Agent(message), needs_reply);
                 }
-                AgentOutput::SuspectPath(address) => self.peers.suspect_path(&address),
+                AgentOutput::SuspectPath(address) => self.peers.network.suspect_path(&address),
                 AgentOutput::Call { call_id, group_id, request, timeout } => {
                     self.start_call(CallOrigin::Agent { call_id }, group_id, request, Some(self.now + timeout));
                 }
@@ -102,7 +103,7 @@ impl Node {
     pub(crate) fn apply_map(&mut self, map: Arc<ClusterMap>) {
         self.router.apply_map(&map, self.now);
         self.retries.apply_map(&map, self.now);
-        self.peers.apply_map(&map);
+        self.peers.network.apply_map(map.clone());
         let removed_nodes = map.nodes.values().filter(|node| node.state == NodeState::Removed);
         self.host.set_removed_nodes(removed_nodes.map(|node| node.id));
         for group_id in self.host.list_groups() {

@@ -4,7 +4,7 @@
 //! `NotLeader`, and any other whose barrier has not passed gets `Unknown`.
 
 use crate::barriers::{BarrierQueues, WaitKind};
-use crate::frame::Message;
+use crate::message::Message;
 use crate::peers::Peers;
 use coppicedb_controller::Controller;
 use coppicedb_partition::{ITEM_COLUMN, PartitionConfig, PartitionLeader};
@@ -64,7 +64,7 @@ impl GroupContext<'_> {
         if let Err(GroupError::Redirect(routes)) = &mut result {
             self.routes.add_newer_routes(routes, MAX_ADDED_ROUTE_COUNT);
         } else if result.as_ref().is_ok_and(|response| response.count_item_bytes() > LARGE_REPLY_BYTES)
-            && self.peers.is_backlogged(requester.node_id)
+            && self.peers.network.is_backlogged(requester.node_id)
         {
             // A write was executed, so its reply counts as lost. The gateway then gets the result through a retry.
             let is_write = matches!(result, Ok(GroupResponse::Write(_) | GroupResponse::Vote(_)));

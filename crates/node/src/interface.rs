@@ -1,6 +1,7 @@
 //! The configuration, output, errors and metrics of a [`crate::Node`].
 
 use coppicedb_controller::AdminResult;
+use coppicedb_network::{BatchingConfig, PeerCounters};
 use coppicedb_partition::PartitionConfig;
 use coppicedb_protocol::*;
 use coppicedb_replica::{ReplicaConfig, ReplicaStatistics};
@@ -64,33 +65,6 @@ impl NodeConfig {
     }
 }
 
-/// The thresholds above which a node trades latency for fewer frames.
-#[derive(Clone, Copy, Debug)]
-pub struct BatchingConfig {
-    /// In a smaller cluster, each turn already has many messages for each peer.
-    pub min_node_count: usize,
-    /// Frames are held only while their median queueing delay is at least this.
-    pub min_queueing_delay: Duration,
-    /// The longest time between two batches.
-    pub max_hold: Duration,
-    /// A batch uses the grid if it has this many frames for each column.
-    pub grid_frames_per_column: f64,
-    /// In a larger cluster, a frame goes through the grid unless a direct connection is already open.
-    pub max_mesh_node_count: usize,
-}
-
-impl Default for BatchingConfig {
-    fn default() -> Self {
-        Self {
-            min_node_count: 9,
-            min_queueing_delay: Duration::from_millis(1),
-            max_hold: Duration::from_millis(30),
-            grid_frames_per_column: 1.25,
-            max_mesh_node_count: 200,
-        }
-    }
-}
-
 /// What the runtime must do after a turn. [`crate::Node::finish_turn`] appends, and the runtime drains.
 #[derive(Default)]
 pub struct Output {
@@ -117,27 +91,6 @@ pub enum NodeError {
     /// The stored copy of the cluster map has a valid checksum and an unknown format.
     #[error("cannot decode the stored cluster map: {0}")]
     StoredMap(#[from] DecodeError),
-}
-
-/// Counts of the traffic with peers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct PeerCounters {
-    /// Messages in the frames that were sent.
-    pub sent_message_count: u64,
-    /// Frames that were malformed or had another format version.
-    pub malformed_frame_count: u64,
-    /// Frames of other nodes that this node passed on as a relay.
-    pub forwarded_frame_count: u64,
-    /// Times that the frames for an unreachable peer moved to a relay.
-    pub detour_count: u64,
-    /// Turns that left frames for a later batch.
-    pub holding_turn_count: u64,
-    /// Frames that this node sent through the grid.
-    pub grid_frame_count: u64,
-    /// Frames that reported this node as saturated, so that their receiver sends it fewer.
-    pub saturation_report_count: u64,
-    /// Probes and their replies that got no frame of their own, because one of the two nodes is saturated.
-    pub shared_probe_count: u64,
 }
 
 /// Counters since the node was opened, and current sizes.

@@ -8,20 +8,18 @@
 //! two nodes can overtake each other.
 
 mod barriers;
-mod batching;
 mod control;
-mod frame;
-mod grid;
+mod dispatch;
 mod groups;
 mod interface;
-mod links;
+mod message;
 mod node;
 mod peers;
-mod reception;
 mod retries;
 mod salvage;
 mod stalls;
 
+pub use coppicedb_network::{BatchingConfig, PeerCounters};
 pub use interface::*;
 pub use node::Node;
 pub use salvage::Salvage;

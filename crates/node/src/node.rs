@@ -5,15 +5,15 @@
 //! storage has failed.
 
 use crate::control::AGENT_RECORD_KEY;
-use crate::frame::{Header, Message, get_background_delay};
 use crate::groups::{GroupContext, LeadershipId, LedGroups, preload_items};
+use crate::message::{Message, get_background_delay};
 use crate::peers::{Peers, RouterTransport};
-use crate::reception::{Relay, Sender};
 use crate::retries::{PendingWrite, Retries};
 use crate::stalls::StallMonitor;
-use crate::{NodeConfig, NodeError, NodeMetrics, Output, PeerCounters};
+use crate::{NodeConfig, NodeError, NodeMetrics, Output};
 use coppicedb_controller::{AdminRequest, AdminResult, Agent, AgentConfig};
 use coppicedb_model::TableId;
+use coppicedb_network::{Received, Sender};
 use coppicedb_partition::PartitionLeader;
 use coppicedb_protocol::*;
 use coppicedb_replica::{ReplicaHost, ReplicaMessage};
@@ -29,19 +29,16 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const SHUTDOWN_COMMIT_TIMEOUT: Duration = Duration::from_millis(300);
 
 pub(crate) enum Input {
-    /// Precedes the messages of its frame.
-    Header(PeerAddress, Header, Option<Relay>),
-    Message(Message),
+    Peer(Received<Message>),
     Disconnect(PeerAddress),
-    Request {
-        token: u64,
-        request: ClientRequest,
-        deadline: MonotonicTime,
-    },
-    Admin {
-        token: u64,
-        request: Box<AdminRequest>,
-    },
+    Request { token: u64, request: ClientRequest, deadline: MonotonicTime },
+    Admin { token: u64, request: Box<AdminRequest> },
+}
+
+impl From<Received<Message>> for Input {
+    fn from(received: Received<Message>) -> Self {
+        Self::Peer(received)
+    }
 }
 
 /// Who receives the result of a call through the router.
@@ -130,7 +127,7 @@ impl Node {
 
     /// Replaces the set of peers whose connections have a backlog. Their large reads are refused.
     pub fn set_backlogged_peers(&mut self, addresses: Vec<PeerAddress>) {
-        self.peers.backlogged_addresses = addresses;
+        self.peers.network.set_backlogged_addresses(addresses);
     }
 
     /// Queues a client's request. It gets exactly one entry in [`Output::responses`], at the latest about half a second
@@ -169,11 +166,11 @@ impl Node {
     pub fn finish_turn(&mut self, now: MonotonicTime, output: &mut Output) -> Result<(), NodeError> {
         self.check_storage()?;
         self.now = self.now.max(now);
-        self.peers.now = self.now;
+        self.peers.network.begin_turn(self.now);
         self.clock.advance_to(now);
         self.process_inputs();
-        self.peers.check_links(&self.map);
-        self.handle_link_events();
+        self.peers.network.check_links();
+        self.handle_network_events();
         self.run_groups(|groups, context| {
             groups.handle_events(context);
             groups.handle_prefetches(context);
@@ -204,7 +201,7 @@ impl Node {
             .get_next_deadline()
             .min(self.groups.get_next_deadline())
             .min(self.agent.get_next_tick())
-            .min(self.peers.get_next_flush());
+            .min(self.peers.network.get_next_flush());
         [self.router.get_next_deadline(), self.retries.get_next_deadline()]
             .into_iter()
             .flatten()
@@ -249,10 +246,10 @@ impl Node {
             router: self.router.get_counters(),
             replica: self.host.get_statistics(),
             storage: self.host.get_storage().get_statistics(),
-            peers: PeerCounters { detour_count: self.peers.links.detour_count, ..self.peers.counters },
-            queueing_delay: self.peers.batching.get_queueing_delay(),
+            peers: self.peers.network.get_counters(),
+            queueing_delay: self.peers.network.get_queueing_delay(),
             oldest_intent_age: self.measure_oldest_intent_age(),
-            relayed_peer_count: self.peers.links.count_detours(),
+            relayed_peer_count: self.peers.network.count_detours(),
             route_count: self.router.get_routes().get_route_count(),
             call_count: self.router.get_call_count(),
             led_group_count: self.groups.get_group_count(),
@@ -288,18 +285,19 @@ impl Node {
 
     fn process_inputs(&mut self) {
         let mut inputs = std::mem::take(&mut self.inputs);
-        let (mut sender, mut relay_id) = (Sender::Foreign, None);
-        let messages =
-            inputs.iter().filter_map(|input| if let Input::Message(message) = input { Some(message) } else { None });
+        let mut sender = Sender::Foreign;
+        let messages = inputs
+            .iter()
+            .filter_map(|input| if let Input::Peer(Received::Payload(message)) = input { Some(message) } else { None });
         preload_items(&self.host, messages);
         for input in inputs.drain(..) {
             match input {
-                Input::Header(address, header, relay) => {
-                    (sender, relay_id) =
-                        (self.handle_header(address, &header, relay), relay.map(|relay| relay.node_id));
+                Input::Peer(Received::Header(header)) => sender = self.handle_header(header),
+                Input::Peer(Received::Link(message)) => {
+                    self.peers.network.handle_link_message::<Message>(message);
+                    self.handle_network_events();
                 }
-                Input::Message(Message::Link(message)) => self.handle_link_message(sender, relay_id, message),
-                Input::Message(message) => self.handle_message(sender, message),
+                Input::Peer(Received::Payload(message)) => self.handle_message(sender, message),
                 Input::Disconnect(address) => self.handle_lost_address(&address),
                 Input::Request { token, request, deadline } => self.start_request(token, request, deadline),
                 Input::Admin { token, request } => {
@@ -398,16 +396,7 @@ impl Node {
     }
 
     fn fill_output(&mut self, output: &mut Output) {
-        let header = Header {
-            cluster_id: self.map.cluster_id,
-            sender: self.get_node_id(),
-            receiver: NodeId::default(),
-            incarnation: self.peers.incarnation,
-            sent_at: self.now,
-            clock: self.clock.get_latest(),
-            map_version: self.map.version,
-        };
-        self.peers.flush_frames(&self.map, header, &mut output.frames);
+        self.peers.network.flush_frames(self.clock.get_latest(), &mut output.frames);
         output.responses.append(&mut self.router.get_output_mut().responses);
         output.admin_responses.append(&mut self.admin_responses);
         let storage = self.host.get_storage_mut();

@@ -75,9 +75,9 @@ struct Link {
 }
 
 pub(crate) struct Links {
-    pub events: Vec<LinkEvent>,
+    events: Vec<LinkEvent>,
     /// The number of times that a peer's frames moved to a new detour.
-    pub detour_count: u64,
+    detour_count: u64,
     node_id: NodeId,
     links: FxHashMap<NodeId, Link>,
     /// For each saturated peer, how long its frames are held, and until when that applies.
@@ -104,6 +104,14 @@ impl Links {
             next_check_at: MonotonicTime::default(),
             rng: fastrand::Rng::with_seed(seed),
         }
+    }
+
+    pub fn pop_event(&mut self) -> Option<LinkEvent> {
+        self.events.pop()
+    }
+
+    pub fn get_started_detour_count(&self) -> u64 {
+        self.detour_count
     }
 
     pub fn get_detour(&self, node_id: NodeId) -> Option<NodeId> {

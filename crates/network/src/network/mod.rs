@@ -4,20 +4,22 @@
 //! gateway's own deadline passes, provided that both clocks run and their rates differ by less than the drift margin.
 //! A reading was taken before it was received, so transit time only makes the deadline earlier.
 
-mod relaying;
+mod flushing;
+mod receiving;
+
+pub use receiving::{Received, ReceivedHeader};
 
 use crate::batching::{Batching, TransitBaseline};
-use crate::frame::{Deadline, HEADER_BYTES, Header, LinkMessage, Message, RelayPurpose, get_background_delay};
+use crate::frame::{Deadline, Envelope, HEADER_BYTES, LinkMessage};
 use crate::grid::Grid;
 use crate::links::Links;
-use crate::{BatchingConfig, PeerCounters};
-use bytes::Bytes;
-use coppicedb_protocol::*;
-use coppicedb_replica::ReplicaHost;
-use coppicedb_router::{Delivery, RouterMessage, Transport, TryId};
+use crate::{BatchingConfig, Payload, PeerCounters, RelayPurpose, TrafficClass};
+use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId, NodeState, PeerAddress, encode_into};
 use rustc_hash::FxHashMap;
+use serde::Serialize;
+use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// A frame ends with the message that takes it beyond this size.
@@ -59,18 +61,24 @@ enum Path {
     Fixed(Option<NodeId>),
 }
 
+struct SendOptions {
+    /// One message with [`Path::Direct`] makes its whole frame direct.
+    path: Path,
+    class: TrafficClass,
+    max_delay: Duration,
+    reply_delay: Option<Duration>,
+}
+
 /// A frame whose header is still blank.
 #[derive(Default)]
 struct Frame {
     bytes: Vec<u8>,
     path: Path,
-    /// The least [`Message::get_reply_delay`] of its messages.
+    /// The least [`Payload::get_reply_delay`] of its messages.
     reply_delay: Option<Duration>,
     message_count: usize,
-    /// It is never held or sent through the grid, since every request of a group waits for its Raft messages.
-    has_replica_message: bool,
-    /// It is itself a hop of other frames, or gossip, whose few fixed peers are worth a connection.
-    avoids_grid: bool,
+    /// The highest class of its messages.
+    class: TrafficClass,
     /// It leaves with the next batch.
     is_urgent: bool,
     /// When it leaves at the latest, if it was opened by a message that can wait.
@@ -78,7 +86,7 @@ struct Frame {
 }
 
 impl Frame {
-    fn from_message(message: &Message, path: Path, reply_delay: Option<Duration>) -> Self {
+    fn from_message(message: &Envelope<impl Serialize>, path: Path, reply_delay: Option<Duration>) -> Self {
         let mut bytes = vec![0; HEADER_BYTES];
         encode_into(message, &mut bytes);
         Self { bytes, path, reply_delay, ..Self::default() }
@@ -114,15 +122,19 @@ impl Peer {
     }
 }
 
-pub(crate) struct Peers {
-    pub node_id: NodeId,
-    pub incarnation: u64,
-    /// Messages from this node to itself. They are never encoded.
-    pub loopback: VecDeque<Message>,
-    pub links: Links,
-    pub batching: Batching,
-    pub counters: PeerCounters,
-    pub backlogged_addresses: Vec<PeerAddress>,
+/// One node's end of the network: the addresses, clocks and paths of its peers, and the frames that wait for them.
+pub struct Network {
+    node_id: NodeId,
+    incarnation: u64,
+    map: Arc<ClusterMap>,
+    links: Links,
+    batching: Batching,
+    counters: PeerCounters,
+    backlogged_addresses: Vec<PeerAddress>,
+    /// The sender and the relay of the frame whose messages are being handled, if the sender is a member.
+    current_origin: Option<(NodeId, Option<NodeId>)>,
+    /// The peers whose [`crate::NetworkEvent::PeerStopped`] has yet to be polled.
+    stopped_node_ids: Vec<NodeId>,
     grid: Grid,
     peers: FxHashMap<NodeId, Peer>,
     /// The other node that the map expects at each address.
@@ -132,18 +144,21 @@ pub(crate) struct Peers {
     /// The open frames that have a `flush_at`.
     flush_timers: BTreeSet<(MonotonicTime, NodeId)>,
     /// The time of the current turn.
-    pub now: MonotonicTime,
+    now: MonotonicTime,
     closed_frames: Vec<(NodeId, PeerAddress, Frame)>,
 }
 
-impl Peers {
+impl Network {
+    /// Creates a network without peers. `incarnation` must be random for each process.
     pub fn new(node_id: NodeId, incarnation: u64, batching: BatchingConfig) -> Self {
         Self {
             batching: Batching::new(batching),
             grid: Grid::default(),
             node_id,
             incarnation,
-            loopback: VecDeque::new(),
+            map: Arc::default(),
+            current_origin: None,
+            stopped_node_ids: Vec::new(),
             links: Links::new(node_id, incarnation),
             counters: PeerCounters::default(),
             backlogged_addresses: Vec::new(),
@@ -157,44 +172,48 @@ impl Peers {
     }
 
     /// Indexes the addresses of `map`. Of several nodes with one address, the one that is most probably running wins.
-    pub fn apply_map(&mut self, map: &ClusterMap) {
+    pub fn apply_map(&mut self, map: Arc<ClusterMap>) {
         let mut nodes: Vec<_> = map.nodes.values().filter(|node| node.id != self.node_id).collect();
         nodes.sort_by_key(|node| (node.state == NodeState::Up, node.state != NodeState::Removed));
         self.node_ids_by_address = nodes.into_iter().map(|node| (node.peer_address.clone(), node.id)).collect();
+        self.map = map;
     }
 
-    /// Records a frame that arrived no later than `now`. Returns whether the sender has restarted since its last one.
-    pub fn observe_header(
-        &mut self,
-        address: PeerAddress,
-        header: &Header,
-        purpose: Option<RelayPurpose>,
-        now: MonotonicTime,
-    ) -> bool {
-        self.links.observe_frame(header.sender, purpose);
-        let peer = self.peers.entry(header.sender).or_insert_with(|| Peer::new(address.clone()));
-        (peer.address, peer.is_disconnected) = (address, false);
-        let reading = ClockReading { incarnation: header.incarnation, remote_time: header.sent_at, received_at: now };
-        let previous_incarnation = peer.reading.replace(reading).map(|previous| previous.incarnation);
-        peer.baseline.take_if(|_| previous_incarnation != Some(header.incarnation));
-        if purpose.is_none() {
-            self.links.shorten_hold(header.sender, now);
-            peer.baseline = Some(self.batching.observe_frame(peer.baseline, header.sent_at, now));
-        }
-        previous_incarnation.is_some_and(|incarnation| incarnation != header.incarnation)
+    /// Sets the time of the turn, which must have been read after the turn's last frame arrived.
+    pub fn begin_turn(&mut self, now: MonotonicTime) {
+        assert!(now >= self.now, "now={now:?} precedes the previous turn at {:?}", self.now);
+        self.now = now;
     }
 
-    /// Returns the nodes whose frames used the connection to `address`, and forgets their clocks. A write that is sent
-    /// to a dead node then cannot be executed, so its outcome is known.
-    pub fn observe_disconnect(&mut self, address: &PeerAddress, now: MonotonicTime) -> Vec<NodeId> {
-        let mut lost_node_ids = Vec::new();
-        for (&node_id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.address == *address) {
-            if self.links.observe_disconnect(node_id, now) {
-                (peer.is_disconnected, peer.reading) = (true, None);
-                lost_node_ids.push(node_id);
-            }
-        }
-        lost_node_ids
+    /// Replaces the set of addresses whose connections have a backlog.
+    pub fn set_backlogged_addresses(&mut self, addresses: Vec<PeerAddress>) {
+        self.backlogged_addresses = addresses;
+    }
+
+    /// Returns the value that identifies this process and its monotonic clock.
+    pub fn get_incarnation(&self) -> u64 {
+        self.incarnation
+    }
+
+    /// Returns the counters.
+    pub fn get_counters(&self) -> PeerCounters {
+        PeerCounters { detour_count: self.links.get_started_detour_count(), ..self.counters }
+    }
+
+    /// Returns the median time that recent frames from peers spent in queues.
+    pub fn get_queueing_delay(&self) -> Duration {
+        self.batching.get_queueing_delay()
+    }
+
+    /// Returns the number of peers that are reached only through a relay.
+    pub fn count_detours(&self) -> usize {
+        self.links.count_detours()
+    }
+
+    /// Expresses the local time `deadline` in the clock of `node_id`, where it passes no later.
+    pub fn convert_deadline(&self, node_id: NodeId, deadline: MonotonicTime) -> Deadline {
+        let reading = self.peers.get(&node_id).and_then(|peer| peer.reading);
+        reading.map_or(Deadline::Expired, |reading| reading.convert_deadline(deadline))
     }
 
     /// Starts probes of the node that the map expects at `address`.
@@ -205,9 +224,9 @@ impl Peers {
     }
 
     /// Queues the events of the links that are due for a probe.
-    pub fn check_links(&mut self, map: &ClusterMap) {
-        let sparse_grid = self.batching.is_sparse(map.nodes.len()).then_some(&self.grid);
-        self.links.handle_tick(map, sparse_grid, self.now);
+    pub fn check_links(&mut self) {
+        let sparse_grid = self.batching.is_sparse(self.map.nodes.len()).then_some(&self.grid);
+        self.links.handle_tick(&self.map, sparse_grid, self.now);
     }
 
     /// Returns whether the frames for a node at `address` take a detour.
@@ -225,81 +244,80 @@ impl Peers {
             || next_hop.is_some_and(|peer| self.backlogged_addresses.contains(&peer.address))
     }
 
-    /// Queues `message`, or drops it if the node's address is unknown.
-    pub fn send_message(&mut self, map: &ClusterMap, node_id: NodeId, message: Message) {
-        if node_id == self.node_id {
-            self.loopback.push_back(message);
-        } else {
-            self.append_message(map, node_id, Path::Current, message.get_max_delay(map), |_| message);
-        }
+    /// Queues `message` for another node. It leaves with other traffic, or else after `max_delay`. Returns false, and
+    /// drops it, if the node's address is unknown.
+    pub fn send_message(&mut self, node_id: NodeId, message: &impl Payload, max_delay: Duration) -> bool {
+        let (class, reply_delay) = (message.get_class(), message.get_reply_delay());
+        let options = SendOptions { path: Path::Current, class, max_delay, reply_delay };
+        self.append_message(node_id, &Envelope::Payload(message), options)
     }
 
     /// Queues a message for whichever node listens at `address`. Only a node in the map can be reached by a detour.
-    pub fn send_agent_message(&mut self, address: PeerAddress, message: Bytes, needs_reply: bool) {
+    pub fn send_to_address(&mut self, address: PeerAddress, message: &impl Payload, needs_reply: bool) {
         let node_id = self.node_ids_by_address.get(&address).copied();
         if let Some(node_id) = node_id {
             self.peers.entry(node_id).or_insert_with(|| Peer::new(address.clone()));
         }
         let path = if node_id.is_some() { Path::Current } else { Path::Fixed(None) };
-        let frame = Frame::from_message(&Message::Agent(message), path, needs_reply.then_some(Duration::ZERO));
+        let frame = Frame::from_message(&Envelope::Payload(message), path, needs_reply.then_some(Duration::ZERO));
         self.counters.sent_message_count += 1;
         self.closed_frames.push((node_id.unwrap_or_default(), address, frame));
     }
 
     /// Queues `message` for the path through `relay` or else the direct one, whatever the current path. It gets a frame
     /// of its own, unless either node is saturated: probes would then take most of its time.
-    pub fn send_link_message(
-        &mut self,
-        map: &ClusterMap,
-        node_id: NodeId,
-        relay: Option<NodeId>,
-        message: LinkMessage,
-    ) {
+    fn send_link_message(&mut self, node_id: NodeId, relay: Option<NodeId>, message: LinkMessage) {
         let is_saturated = !self.links.get_hold(node_id, self.now).is_zero()
-            || self.batching.get_reported_delay(map.nodes.len()).is_some();
+            || self.batching.get_reported_delay(self.map.nodes.len()).is_some();
         let has_direct_path = self.links.is_connected(node_id) && self.links.get_detour(node_id).is_none();
         if is_saturated && has_direct_path && relay.is_none() {
             self.counters.shared_probe_count += 1;
-            self.append_message(map, node_id, Path::Direct, Duration::ZERO, |_| Message::<()>::Link(message));
-        } else if let Some(peer) = find_peer(&mut self.peers, map, node_id) {
-            let frame = Frame::from_message(&Message::Link(message), Path::Fixed(relay), None);
+            self.append_link_message(node_id, Path::Direct, message);
+        } else if let Some(peer) = find_peer(&mut self.peers, &self.map, node_id) {
+            let frame = Frame::from_message(&Envelope::<()>::Link(message), Path::Fixed(relay), None);
             self.counters.sent_message_count += 1;
             self.closed_frames.push((node_id, peer.address.clone(), frame));
         }
     }
 
-    /// Encodes the message that `create_message` derives from the peer's clock. Returns whether there is an address.
-    /// One message with [`Path::Direct`] makes its whole frame direct. The frame leaves within `max_delay`.
-    fn append_message<R: serde::Serialize>(
-        &mut self,
-        map: &ClusterMap,
-        node_id: NodeId,
-        path: Path,
-        mut max_delay: Duration,
-        create_message: impl FnOnce(Option<ClockReading>) -> Message<R>,
-    ) -> bool {
-        let Some(peer) = find_peer(&mut self.peers, map, node_id) else { return false };
-        let (message, frame) = (create_message(peer.reading), &mut peer.frame);
+    fn append_link_message(&mut self, node_id: NodeId, path: Path, message: LinkMessage) -> bool {
+        let needs_reply = matches!(
+            message,
+            LinkMessage::Forward { purpose: RelayPurpose::Grid { needs_reply: true }, .. }
+                | LinkMessage::Forwarded { purpose: RelayPurpose::Grid { needs_reply: true }, .. }
+        );
+        let reply_delay = needs_reply.then_some(Duration::ZERO);
+        let options = SendOptions { path, class: TrafficClass::Direct, max_delay: Duration::ZERO, reply_delay };
+        self.append_message(node_id, &Envelope::<()>::Link(message), options)
+    }
+
+    /// Encodes `message` into the open frame for `node_id`. Returns whether there is an address.
+    fn append_message(&mut self, node_id: NodeId, message: &Envelope<impl Serialize>, options: SendOptions) -> bool {
+        let SendOptions { path, class, mut max_delay, reply_delay } = options;
+        let Some(peer) = find_peer(&mut self.peers, &self.map, node_id) else { return false };
+        let frame = &mut peer.frame;
         if frame.bytes.is_empty() {
             frame.bytes.reserve((peer.previous_frame_bytes + 512).min(MAX_INITIAL_FRAME_BYTES));
             frame.bytes.resize(HEADER_BYTES, 0);
         }
-        if !matches!(message, Message::Replica(_)) {
+        if class != TrafficClass::Immediate {
             max_delay = max_delay.max(self.links.get_hold(node_id, self.now));
         }
         if max_delay.is_zero() {
-            self.pending_node_ids.extend((!std::mem::replace(&mut frame.is_urgent, true)).then_some(node_id));
+            if !frame.is_urgent {
+                frame.is_urgent = true;
+                self.pending_node_ids.push(node_id);
+            }
         } else if !frame.is_urgent && frame.flush_at.is_none_or(|flush_at| self.now + max_delay < flush_at) {
             if let Some(flush_at) = frame.flush_at.replace(self.now + max_delay) {
                 self.flush_timers.remove(&(flush_at, node_id));
             }
             self.flush_timers.insert((self.now + max_delay, node_id));
         }
-        encode_into(&message, &mut frame.bytes);
-        frame.reply_delay = frame.reply_delay.into_iter().chain(message.get_reply_delay()).min();
+        encode_into(message, &mut frame.bytes);
+        frame.reply_delay = frame.reply_delay.into_iter().chain(reply_delay).min();
         frame.message_count += 1;
-        frame.has_replica_message |= matches!(message, Message::Replica(_));
-        frame.avoids_grid |= matches!(message, Message::Link(_) | Message::Router(RouterMessage::GetRoutes(_)));
+        frame.class = frame.class.max(class);
         if path == Path::Direct {
             frame.path = path;
         }
@@ -322,58 +340,6 @@ fn find_peer<'a>(peers: &'a mut FxHashMap<NodeId, Peer>, map: &ClusterMap, node_
         peer.address = address;
     }
     Some(peer)
-}
-
-/// The router's view of the node.
-pub(crate) struct RouterTransport<'a> {
-    pub peers: &'a mut Peers,
-    pub host: &'a ReplicaHost,
-    pub map: &'a ClusterMap,
-    pub now: MonotonicTime,
-}
-
-impl Transport for RouterTransport<'_> {
-    fn send_request(
-        &mut self,
-        node_id: NodeId,
-        try_id: TryId,
-        group_id: GroupId,
-        request: &GroupRequest,
-        deadline: MonotonicTime,
-    ) -> Delivery {
-        if node_id == self.peers.node_id {
-            let deadline = Deadline::At { incarnation: self.peers.incarnation, time: deadline };
-            let message = Message::Request { try_id, group_id, deadline, witness: None, request: request.clone() };
-            self.peers.loopback.push_back(message);
-            return Delivery::Executable;
-        }
-        let witness = if request.is_item_read() { self.host.get_witness(group_id) } else { None };
-        let mut delivery = Delivery::Unaddressable;
-        let is_commit = matches!(request, GroupRequest::Commit { .. });
-        let max_delay = if is_commit { get_background_delay(self.map) } else { Duration::ZERO };
-        self.peers.append_message(self.map, node_id, Path::Current, max_delay, |reading| {
-            // A late catalog change could delete a table that was created after its timeout.
-            let deadline = match request.is_client_write() || group_id == GroupId::CONTROLLER {
-                true => reading.map_or(Deadline::Expired, |reading| reading.convert_deadline(deadline)),
-                false => Deadline::AfterMicros((deadline - self.now).as_micros() as u64),
-            };
-            delivery = if deadline == Deadline::Expired { Delivery::Expired } else { Delivery::Executable };
-            Message::Request { try_id, group_id, deadline, witness, request }
-        });
-        delivery
-    }
-
-    fn send_message(&mut self, node_id: NodeId, message: RouterMessage) {
-        self.peers.send_message(self.map, node_id, Message::Router(message));
-    }
-
-    fn flush_messages(&mut self, node_id: NodeId) {
-        self.peers.expedite_frame(node_id);
-    }
-
-    fn get_local_leader(&self, group_id: GroupId) -> Option<NodeId> {
-        self.host.get_leader_node(group_id)
-    }
 }
 
 #[cfg(test)]

@@ -4,24 +4,23 @@
 //! messages.
 
 use bytes::{Buf, BufMut, Bytes};
-use coppicedb_protocol::*;
-use coppicedb_replica::{ReplicaMessage, Witness};
-use coppicedb_router::{RouterMessage, TryId, is_paced};
+use coppicedb_protocol::{DecodeError, MonotonicTime, NodeId, PeerAddress, Timestamp};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// Changes whenever the encoding of a header or of any message does; see `docs/formats.md`.
 const FORMAT_VERSION: u8 = 4;
-const MAX_BACKGROUND_DELAY: Duration = Duration::from_millis(10);
-/// A quarter of the age at which a marker is recovered.
-const MAX_RELEASE_DELAY: Duration = Duration::from_millis(250);
 const HEADER_FIELD_COUNT: usize = 7;
-pub(crate) const HEADER_BYTES: usize = 1 + 8 * HEADER_FIELD_COUNT;
+/// The size of an encoded [`Header`], with the version byte.
+pub const HEADER_BYTES: usize = 1 + 8 * HEADER_FIELD_COUNT;
 
+/// The start of every frame.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Header {
+pub struct Header {
     /// 0 until the sender has joined a cluster.
     pub cluster_id: u64,
+    /// The node that built the frame. A relay does not change it.
     pub sender: NodeId,
     /// The node that the sender expects at the address, or 0.
     pub receiver: NodeId,
@@ -29,7 +28,9 @@ pub(crate) struct Header {
     pub incarnation: u64,
     /// No later than the time at which the frame left.
     pub sent_at: MonotonicTime,
+    /// The sender's hybrid clock.
     pub clock: Timestamp,
+    /// The version of the sender's cluster map.
     pub map_version: u64,
 }
 
@@ -64,7 +65,8 @@ impl Header {
 
 /// When a request expires.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Deadline {
+#[allow(missing_docs)]
+pub enum Deadline {
     /// A time in the clock of the receiver's process with that incarnation. No delay in transit extends it.
     At {
         #[serde(with = "postcard::fixint::le")]
@@ -77,30 +79,17 @@ pub(crate) enum Deadline {
     Expired,
 }
 
-/// A message in a frame. `R` is a [`GroupRequest`], or a reference to one while encoding.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Message<R = GroupRequest> {
-    Request {
-        try_id: TryId,
-        group_id: GroupId,
-        deadline: Deadline,
-        witness: Option<Witness>,
-        request: R,
-    },
-    Reply {
-        try_id: TryId,
-        result: GroupResult,
-    },
-    Replica(ReplicaMessage),
-    Router(RouterMessage),
-    /// The only message that crosses cluster ids, since a node joins through it.
-    Agent(Bytes),
+/// A message in a frame. `M` is a payload, or a reference to one while encoding.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Envelope<M> {
+    Payload(M),
     Link(LinkMessage),
 }
 
 /// Why a frame goes through a relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum RelayPurpose {
+#[allow(missing_docs)]
+pub enum RelayPurpose {
     /// It tests that path. The relay does not count it as traffic, or probes of a dead node would cause each other.
     Probe,
     /// Its sender cannot reach its receiver, whose replies should take the same relay.
@@ -111,7 +100,8 @@ pub(crate) enum RelayPurpose {
 
 /// A message that finds or uses a path between two nodes.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum LinkMessage {
+#[allow(missing_docs)]
+pub enum LinkMessage {
     /// Asks a relay to pass a whole frame to the receiver that its header names.
     Forward {
         purpose: RelayPurpose,
@@ -134,39 +124,11 @@ pub(crate) enum LinkMessage {
     Saturated(Duration),
 }
 
-impl Message {
-    /// Returns how long the message may wait for another one to the same node, so that it needs no frame of its own.
-    pub fn get_max_delay(&self, map: &ClusterMap) -> Duration {
-        match self {
-            Self::Router(RouterMessage::ReleaseMarkers(..)) => MAX_RELEASE_DELAY,
-            Self::Reply { result: Ok(GroupResponse::Done), .. } => get_background_delay(map),
-            _ => Duration::ZERO,
-        }
-    }
-}
-
-/// Returns how long a commit or a reply may wait for other traffic, unless a request waits for it. In a cluster so
-/// large that gateways pace their calls, it would rarely meet another message, and would occupy its group's window.
-pub(crate) fn get_background_delay(map: &ClusterMap) -> Duration {
-    if is_paced(map) { Duration::ZERO } else { MAX_BACKGROUND_DELAY }
-}
-
-impl<R> Message<R> {
-    /// Returns the time for which a working receiver may send nothing back, unless it may never do so.
-    pub fn get_reply_delay(&self) -> Option<Duration> {
-        match self {
-            Self::Request { group_id: GroupId::CONTROLLER, .. } => Some(coppicedb_controller::HOLD_TIMEOUT),
-            Self::Request { .. } | Self::Replica(_) => Some(Duration::ZERO),
-            Self::Link(LinkMessage::Forward { purpose, .. } | LinkMessage::Forwarded { purpose, .. }) => {
-                (*purpose == RelayPurpose::Grid { needs_reply: true }).then_some(Duration::ZERO)
-            }
-            Self::Reply { .. } | Self::Router(_) | Self::Agent(_) | Self::Link(_) => None,
-        }
-    }
-}
-
 /// Passes each message in `bytes` to `receive`.
-pub(crate) fn decode_messages(mut bytes: &[u8], mut receive: impl FnMut(Message)) -> Result<(), DecodeError> {
+pub(crate) fn decode_messages<M: DeserializeOwned>(
+    mut bytes: &[u8],
+    mut receive: impl FnMut(Envelope<M>),
+) -> Result<(), DecodeError> {
     while !bytes.is_empty() {
         let (message, remainder) = postcard::take_from_bytes(bytes)?;
         receive(message);

@@ -2,19 +2,20 @@
 //!
 //! Invariant: a relay passes a frame on unchanged and at most once.
 
-use super::{Frame, Path, Peers};
-use crate::frame::{Header, LinkMessage, Message, RelayPurpose, decode_messages};
+use super::{Frame, Network, Path};
+use crate::frame::{Envelope, Header, LinkMessage, RelayPurpose, decode_messages};
 use crate::links::Links;
+use crate::{Payload, TrafficClass};
 use bytes::Bytes;
-use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId, PeerAddress, encode_into};
-use std::time::Duration;
+use coppicedb_protocol::{MonotonicTime, NodeId, PeerAddress, Timestamp, encode_into};
+use serde::de::DeserializeOwned;
 
 /// A larger frame costs more to copy through a relay than to send alone.
 const MAX_GRID_FRAME_BYTES: usize = 32 << 10;
 
 impl Frame {
     fn is_relayable(&self) -> bool {
-        self.path == Path::Current && !self.has_replica_message && !self.avoids_grid
+        self.path == Path::Current && self.class == TrafficClass::Relayable
     }
 
     fn is_small_and_relayable(&self) -> bool {
@@ -22,24 +23,33 @@ impl Frame {
     }
 }
 
-/// Returns whether `message` relays a frame with a Raft message.
-fn contains_replica_message(message: &LinkMessage) -> bool {
-    let (LinkMessage::Forward { frame, .. } | LinkMessage::Forwarded { frame, .. }) = message else { return false };
+/// Returns whether `frame` has a message of [`TrafficClass::Immediate`].
+fn contains_immediate_message<M: Payload + DeserializeOwned>(frame: &[u8]) -> bool {
     let Some((_, messages)) = Header::read_from(frame) else { return false };
     let mut is_found = false;
-    decode_messages(messages, |message| is_found |= matches!(message, Message::Replica(_))).is_ok() && is_found
+    let check_message = |envelope: Envelope<M>| {
+        is_found |= matches!(envelope, Envelope::Payload(message) if message.get_class() == TrafficClass::Immediate);
+    };
+    decode_messages(messages, check_message).is_ok() && is_found
 }
 
-impl Peers {
+impl Network {
     /// Passes a frame of `origin` on to its receiver, or tells `origin` that it is dropped. A relay therefore queues no
     /// more for a peer than its backlog limit.
-    pub fn forward_frame(&mut self, map: &ClusterMap, origin: NodeId, purpose: RelayPurpose, frame: Bytes) {
+    pub(super) fn forward_frame<M: Payload + DeserializeOwned>(
+        &mut self,
+        origin: NodeId,
+        purpose: RelayPurpose,
+        frame: Bytes,
+    ) {
         let Some((Header { receiver, .. }, _)) = Header::read_from(&frame) else { return };
         let Some(origin_address) = self.peers.get(&origin).map(|peer| peer.address.clone()) else { return };
+        let is_held = !self.links.get_hold(receiver, self.now).is_zero();
+        let is_immediate = is_held && purpose == RelayPurpose::Detour && contains_immediate_message::<M>(&frame);
         let message = LinkMessage::Forwarded { origin: origin_address, purpose, frame };
         let is_sent = receiver != self.node_id
             && !self.is_backlogged(receiver)
-            && self.send_relay_message(map, receiver, purpose, message);
+            && self.send_relay_message(receiver, purpose, message, is_immediate);
         if purpose == RelayPurpose::Probe {
             return;
         }
@@ -47,34 +57,44 @@ impl Peers {
             self.links.observe_forward(origin, receiver);
             self.counters.forwarded_frame_count += 1;
         } else {
-            self.send_message(map, origin, Message::Link(LinkMessage::ForwardFailed(receiver)));
+            self.append_link_message(origin, Path::Current, LinkMessage::ForwardFailed(receiver));
         }
     }
 
-    /// Completes the frames that are due with `header`, whose receiver is replaced.
-    pub fn flush_frames(&mut self, map: &ClusterMap, header: Header, frames: &mut Vec<(PeerAddress, Vec<u8>)>) {
+    /// Appends the frames that are due to `frames`. `clock` must cover every timestamp in their messages.
+    pub fn flush_frames(&mut self, clock: Timestamp, frames: &mut Vec<(PeerAddress, Vec<u8>)>) {
+        let header = Header {
+            cluster_id: self.map.cluster_id,
+            sender: self.node_id,
+            receiver: NodeId::default(),
+            incarnation: self.incarnation,
+            sent_at: self.now,
+            clock,
+            map_version: self.map.version,
+        };
         while let Some(&(_, node_id)) = self.flush_timers.first().filter(|timer| timer.0 <= self.now) {
             self.flush_timers.pop_first();
             self.expedite_frame(node_id);
         }
-        let is_batch_due = !self.pending_node_ids.is_empty() && self.batching.start_batch(map.nodes.len(), self.now);
-        let uses_grid = is_batch_due && self.should_use_grid(map);
+        let is_batch_due =
+            !self.pending_node_ids.is_empty() && self.batching.start_batch(self.map.nodes.len(), self.now);
+        let uses_grid = is_batch_due && self.should_use_grid();
         // Frames that are relayed close first, so that each joins the open frame of its relay.
-        if is_batch_due && (uses_grid || self.batching.is_sparse(map.nodes.len())) {
-            self.close_grid_frames(uses_grid, self.batching.is_sparse(map.nodes.len()));
-            self.write_frames(map, header, frames);
+        if is_batch_due && (uses_grid || self.batching.is_sparse(self.map.nodes.len())) {
+            self.close_grid_frames(uses_grid, self.batching.is_sparse(self.map.nodes.len()));
+            self.write_frames(header, frames);
         }
         self.close_frames(|links, node_id, frame| {
             (frame.path == Path::Current && links.get_detour(node_id).is_some()).then_some(Path::Current)
         });
-        self.write_frames(map, header, frames);
-        self.close_frames(|_, _, frame| (is_batch_due || frame.has_replica_message).then_some(frame.path));
+        self.write_frames(header, frames);
+        self.close_frames(|_, _, frame| (is_batch_due || frame.class == TrafficClass::Immediate).then_some(frame.path));
         self.counters.holding_turn_count += u64::from(!self.pending_node_ids.is_empty());
-        self.write_frames(map, header, frames);
+        self.write_frames(header, frames);
     }
 
     /// Makes the open frame for `node_id`, if there is one, leave with the next batch.
-    pub(super) fn expedite_frame(&mut self, node_id: NodeId) {
+    pub fn expedite_frame(&mut self, node_id: NodeId) {
         let frame = self.peers.get_mut(&node_id).map(|peer| &mut peer.frame);
         if let Some(frame) = frame.filter(|frame| !frame.is_urgent && !frame.bytes.is_empty()) {
             frame.is_urgent = true;
@@ -89,11 +109,11 @@ impl Peers {
         next_batch.into_iter().chain(next_timer).min().unwrap_or(MonotonicTime(u64::MAX))
     }
 
-    fn should_use_grid(&mut self, map: &ClusterMap) -> bool {
-        if !self.batching.is_enabled(map.nodes.len()) {
+    fn should_use_grid(&mut self) -> bool {
+        if !self.batching.is_enabled(self.map.nodes.len()) {
             return false;
         }
-        self.grid.apply_map(map, self.node_id, self.now);
+        self.grid.apply_map(&self.map, self.node_id, self.now);
         let node_ids = self.pending_node_ids.iter().filter(|&&node_id| self.grid.list_relays(node_id).next().is_some());
         let frames = node_ids.filter_map(|node_id| self.peers.get(node_id)).map(|peer| &peer.frame);
         let frames = frames.filter(|frame| frame.is_small_and_relayable());
@@ -129,11 +149,12 @@ impl Peers {
     }
 
     /// Moves each closed frame to `frames`, or into a frame for its relay.
-    fn write_frames(&mut self, map: &ClusterMap, header: Header, frames: &mut Vec<(PeerAddress, Vec<u8>)>) {
+    fn write_frames(&mut self, header: Header, frames: &mut Vec<(PeerAddress, Vec<u8>)>) {
         let mut index = 0;
         while let Some((receiver, address, frame)) = self.closed_frames.get_mut(index) {
             index += 1;
-            let (receiver, Frame { mut bytes, path, reply_delay, flush_at, .. }) = (*receiver, std::mem::take(frame));
+            let (receiver, Frame { mut bytes, path, reply_delay, flush_at, class, .. }) =
+                (*receiver, std::mem::take(frame));
             if let Some(flush_at) = flush_at {
                 self.flush_timers.remove(&(flush_at, receiver));
             }
@@ -149,15 +170,16 @@ impl Peers {
                 }
                 (Path::Fixed(Some(relay)), _) => (relay, RelayPurpose::Probe),
                 (Path::Current | Path::Direct | Path::Fixed(None), _) => {
-                    if let Some(delay) = self.batching.get_reported_delay(map.nodes.len()) {
+                    if let Some(delay) = self.batching.get_reported_delay(self.map.nodes.len()) {
                         self.counters.saturation_report_count += 1;
-                        encode_into(&Message::<()>::Link(LinkMessage::Saturated(delay)), &mut bytes);
+                        encode_into(&Envelope::<()>::Link(LinkMessage::Saturated(delay)), &mut bytes);
                     }
                     frames.push((address.clone(), bytes));
                     continue;
                 }
             };
-            self.send_relay_message(map, relay, purpose, LinkMessage::Forward { purpose, frame: bytes.into() });
+            let message = LinkMessage::Forward { purpose, frame: bytes.into() };
+            self.send_relay_message(relay, purpose, message, class == TrafficClass::Immediate);
         }
         self.closed_frames.clear();
     }
@@ -165,24 +187,24 @@ impl Peers {
     /// Queues one hop of a relayed frame. Returns whether there is a path for it.
     fn send_relay_message(
         &mut self,
-        map: &ClusterMap,
         node_id: NodeId,
         purpose: RelayPurpose,
         message: LinkMessage,
+        is_immediate: bool,
     ) -> bool {
         let path = match purpose {
             RelayPurpose::Grid { .. } => Path::Current,
             _ if !self.links.check_direct_path(node_id) => return false,
             RelayPurpose::Detour => Path::Direct,
             RelayPurpose::Probe => {
-                self.send_link_message(map, node_id, None, message);
+                self.send_link_message(node_id, None, message);
                 return true;
             }
         };
         // As on a direct connection, Raft messages are exempt from the hold for a saturated node.
         let is_held = !self.links.get_hold(node_id, self.now).is_zero();
-        let ends_hold = is_held && purpose == RelayPurpose::Detour && contains_replica_message(&message);
-        let has_address = self.append_message(map, node_id, path, Duration::ZERO, |_| Message::<()>::Link(message));
+        let ends_hold = is_held && purpose == RelayPurpose::Detour && is_immediate;
+        let has_address = self.append_link_message(node_id, path, message);
         if ends_hold {
             self.expedite_frame(node_id);
         }
@@ -195,31 +217,45 @@ mod tests {
     use super::*;
     use crate::BatchingConfig;
     use crate::frame::HEADER_BYTES;
-    use coppicedb_protocol::NodeRecord;
+    use crate::network::Peer;
+    use coppicedb_protocol::{ClusterMap, NodeRecord};
+    use std::time::Duration;
+
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct TestMessage {
+        is_immediate: bool,
+    }
+
+    impl Payload for TestMessage {
+        fn get_class(&self) -> TrafficClass {
+            if self.is_immediate { TrafficClass::Immediate } else { TrafficClass::Relayable }
+        }
+
+        fn get_reply_delay(&self) -> Option<Duration> {
+            None
+        }
+    }
 
     /// Returns the number of frames that a relay sends at once when it gets `message` for a saturated node.
-    fn count_forwarded_frames(message: &Message) -> usize {
+    fn count_forwarded_frames(message: TestMessage) -> usize {
         let (origin, relay, receiver) = (NodeId(1), NodeId(2), NodeId(3));
         let nodes = [origin, relay, receiver].map(|id| (id, NodeRecord::from_id(id))).into();
-        let map = ClusterMap { nodes, ..ClusterMap::default() };
-        let header = Header { sender: origin, receiver, ..Header::default() };
-        let mut peers = Peers::new(relay, 1, BatchingConfig::default());
-        peers.observe_header("origin".into(), &header, None, peers.now);
-        peers.links.set_hold(receiver, Duration::from_millis(200), peers.now);
+        let mut network = Network::new(relay, 1, BatchingConfig::default());
+        network.apply_map(ClusterMap { nodes, ..ClusterMap::default() }.into());
+        network.peers.insert(origin, Peer::new("origin".into()));
+        network.links.set_hold(receiver, Duration::from_millis(200), network.now);
         let mut frame = vec![0; HEADER_BYTES];
-        encode_into(message, &mut frame);
-        header.write_to(&mut frame);
-        peers.forward_frame(&map, origin, RelayPurpose::Detour, frame.into());
+        encode_into(&Envelope::Payload(message), &mut frame);
+        Header { sender: origin, receiver, ..Header::default() }.write_to(&mut frame);
+        network.forward_frame::<TestMessage>(origin, RelayPurpose::Detour, frame.into());
         let mut frames = Vec::new();
-        peers.flush_frames(&map, Header::default(), &mut frames);
+        network.flush_frames(Timestamp::default(), &mut frames);
         frames.len()
     }
 
     #[test]
     fn test_relay_does_not_hold_raft_messages_for_a_saturated_node() {
-        // Only the replica crate can construct one, but zero bytes are a valid encoding.
-        let (replica_message, _) = postcard::take_from_bytes(&[0; 64]).unwrap();
-        assert_eq!(count_forwarded_frames(&Message::Replica(replica_message)), 1);
-        assert_eq!(count_forwarded_frames(&Message::Agent(Bytes::new())), 0);
+        assert_eq!(count_forwarded_frames(TestMessage { is_immediate: true }), 1);
+        assert_eq!(count_forwarded_frames(TestMessage { is_immediate: false }), 0);
     }
 }

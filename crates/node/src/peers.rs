@@ -1,0 +1,82 @@
+//! Sends the messages of a node's components, to a peer through the network or to the node itself.
+
+use crate::message::{Message, get_background_delay};
+use coppicedb_network::{BatchingConfig, Deadline, Network};
+use coppicedb_protocol::{ClusterMap, GroupId, GroupRequest, MonotonicTime, NodeId};
+use coppicedb_replica::ReplicaHost;
+use coppicedb_router::{Delivery, RouterMessage, Transport, TryId};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+pub(crate) struct Peers {
+    pub node_id: NodeId,
+    /// Messages from this node to itself. They are never encoded.
+    pub loopback: VecDeque<Message>,
+    pub network: Network,
+}
+
+impl Peers {
+    pub fn new(node_id: NodeId, incarnation: u64, batching: BatchingConfig) -> Self {
+        Self { node_id, loopback: VecDeque::new(), network: Network::new(node_id, incarnation, batching) }
+    }
+
+    /// Queues `message`, or drops it if the node's address is unknown.
+    pub fn send_message(&mut self, map: &ClusterMap, node_id: NodeId, message: Message) {
+        if node_id == self.node_id {
+            self.loopback.push_back(message);
+        } else {
+            self.network.send_message(node_id, &message, message.get_max_delay(map));
+        }
+    }
+}
+
+/// The router's view of the node.
+pub(crate) struct RouterTransport<'a> {
+    pub peers: &'a mut Peers,
+    pub host: &'a ReplicaHost,
+    pub map: &'a ClusterMap,
+    pub now: MonotonicTime,
+}
+
+impl Transport for RouterTransport<'_> {
+    fn send_request(
+        &mut self,
+        node_id: NodeId,
+        try_id: TryId,
+        group_id: GroupId,
+        request: &GroupRequest,
+        deadline: MonotonicTime,
+    ) -> Delivery {
+        if node_id == self.peers.node_id {
+            let deadline = Deadline::At { incarnation: self.peers.network.get_incarnation(), time: deadline };
+            let message = Message::Request { try_id, group_id, deadline, witness: None, request: request.clone() };
+            self.peers.loopback.push_back(message);
+            return Delivery::Executable;
+        }
+        let witness = if request.is_item_read() { self.host.get_witness(group_id) } else { None };
+        let is_commit = matches!(request, GroupRequest::Commit { .. });
+        let max_delay = if is_commit { get_background_delay(self.map) } else { Duration::ZERO };
+        // A late catalog change could delete a table that was created after its timeout.
+        let deadline = match request.is_client_write() || group_id == GroupId::CONTROLLER {
+            true => self.peers.network.convert_deadline(node_id, deadline),
+            false => Deadline::AfterMicros((deadline - self.now).as_micros() as u64),
+        };
+        let message = Message::Request { try_id, group_id, deadline, witness, request };
+        if !self.peers.network.send_message(node_id, &message, max_delay) {
+            return Delivery::Unaddressable;
+        }
+        if deadline == Deadline::Expired { Delivery::Expired } else { Delivery::Executable }
+    }
+
+    fn send_message(&mut self, node_id: NodeId, message: RouterMessage) {
+        self.peers.send_message(self.map, node_id, Message::Router(message));
+    }
+
+    fn flush_messages(&mut self, node_id: NodeId) {
+        self.peers.network.expedite_frame(node_id);
+    }
+
+    fn get_local_leader(&self, group_id: GroupId) -> Option<NodeId> {
+        self.host.get_leader_node(group_id)
+    }
+}
