@@ -15,6 +15,7 @@ use fastrand::Rng;
 
 use crate::profile::{MAX_MACHINE_COUNT, choose_duration};
 use crate::simulation::Simulation;
+use crate::topology::DomainKind;
 use crate::world::{Input, MachineIndex, Termination};
 
 const MIN_MACHINE_COUNT: usize = 3;
@@ -29,6 +30,8 @@ pub(crate) enum Fault {
     CrashProcess,
     RestartProcess,
     CutPower,
+    CutHostPower,
+    CutZonePower,
     CutAllPower,
     PauseProcess,
     FreezeMachine,
@@ -48,7 +51,7 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 23] = [
+    pub const ALL: [Self; 25] = [
         Self::ResetConnections,
         Self::DelayLinks,
         Self::StallLinks,
@@ -56,6 +59,8 @@ impl Fault {
         Self::CrashProcess,
         Self::RestartProcess,
         Self::CutPower,
+        Self::CutHostPower,
+        Self::CutZonePower,
         Self::CutAllPower,
         Self::PauseProcess,
         Self::FreezeMachine,
@@ -77,7 +82,7 @@ impl Fault {
     /// Faults that leave the cluster available are more frequent, so that most of a run carries traffic.
     fn get_weight(self) -> usize {
         match self {
-            Self::CutAllPower | Self::StopController | Self::AddMachine => 1,
+            Self::CutHostPower | Self::CutZonePower | Self::CutAllPower | Self::StopController | Self::AddMachine => 1,
             Self::ResetConnections | Self::DelayLinks | Self::StallLinks | Self::BlockLinks => 6,
             _ => 3,
         }
@@ -151,6 +156,8 @@ impl Injection {
                 self.stop_machines(&[machine], Termination::Crash).await;
             }
             Fault::CutPower => self.stop_machines(&[machine], Termination::PowerLoss).await,
+            Fault::CutHostPower => self.cut_domain_power(DomainKind::Host).await,
+            Fault::CutZonePower => self.cut_domain_power(DomainKind::Zone).await,
             Fault::CutAllPower => self.cut_all_power(&machines).await,
             Fault::PauseProcess | Fault::FreezeMachine => {
                 self.pause_process(end, fault == Fault::FreezeMachine);
@@ -247,6 +254,15 @@ impl Injection {
             self.simulation.get_world().start_process(machine);
             self.simulation.sleep_randomly(0.1..500.0).await;
         }
+    }
+
+    /// Half of the outages outlast the replacement timeout, so that repairs begin.
+    async fn cut_domain_power(&mut self, kind: DomainKind) {
+        if self.rng.bool() {
+            self.duration += self.simulation.profile.settings.replacement_timeout;
+        }
+        let machines = self.simulation.get_world().list_domain_machines(kind, self.machine);
+        self.stop_machines(&machines, Termination::PowerLoss).await;
     }
 
     /// The disks usually stall first, so that much is unsynced.

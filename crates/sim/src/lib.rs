@@ -12,6 +12,7 @@ mod profile;
 mod scale;
 mod scenario;
 mod simulation;
+mod topology;
 mod workloads;
 mod world;
 

@@ -12,6 +12,7 @@ use coppicedb_storage::StorageConfig;
 use fastrand::Rng;
 
 use crate::faults::Fault;
+use crate::topology::Topology;
 
 pub(crate) const MAX_MACHINE_COUNT: usize = 7;
 /// Two clocks then differ by less than the margin that nodes apply to deadlines.
@@ -46,7 +47,7 @@ pub(crate) struct Profile {
     /// Nodes are given the addresses of this many machines.
     pub max_join_address_count: usize,
     pub hardware: Hardware,
-    pub zone_count: usize,
+    pub topology: Topology,
     /// Faults begin with the first start and last this long. They pause until the cluster is fully replicated.
     pub founding_fault_duration: Duration,
     pub fault_phase_duration: Duration,
@@ -83,7 +84,7 @@ impl Profile {
             max_join_address_count: MAX_MACHINE_COUNT,
             hardware: Hardware::default(),
             machine_count: [3, 3, 3, 4, 4, 5, 5, 6, MAX_MACHINE_COUNT][rng.usize(..9)],
-            zone_count: rng.usize(1..=4),
+            topology: Topology::generate(rng),
             founding_fault_duration: if rng.u8(..4) == 0 { choose_duration(rng, 1e3..5e3) } else { Duration::ZERO },
             fault_phase_duration: choose_duration(rng, 8e3..25e3),
             fault_interval_ms: choose_magnitude(rng, 150.0..2e3),

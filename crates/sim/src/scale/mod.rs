@@ -25,6 +25,7 @@ use crate::operator::POLL_INTERVAL;
 use crate::partial_partition::NEVER;
 use crate::profile::{Hardware, Profile};
 use crate::simulation::{Simulation, run_simulation};
+use crate::topology::Topology;
 use crate::world::{Input, MachineIndex, Termination};
 
 const ZONE_COUNT: usize = 3;
@@ -127,7 +128,7 @@ fn build_profile(options: &ScaleOptions, rng: &mut Rng) -> Profile {
             request_cost: Duration::from_micros(100),
             slow_connection_percent: options.slow_connection_percent,
         },
-        zone_count: ZONE_COUNT,
+        topology: Topology::with_separate_hosts(ZONE_COUNT),
         network_latency: Duration::from_micros(500),
         disk_latency: Duration::from_millis(1),
         turn_delay: Duration::ZERO,

@@ -14,6 +14,7 @@ use coppicedb_storage::{OpenError, Opened, Storage};
 use super::process::Process;
 use super::{Event, ProcessId, Usage, World};
 use crate::profile::{MAX_CLOCK_DRIFT, choose_duration};
+use crate::topology::DomainKind;
 
 pub(crate) type MachineIndex = usize;
 
@@ -99,6 +100,12 @@ impl World {
         (0..self.machines.len()).filter(|&index| !self.machines[index].is_retired).collect()
     }
 
+    /// Returns the machines that are not retired and share the host or the zone of `machine`.
+    pub fn list_domain_machines(&self, kind: DomainKind, machine: MachineIndex) -> Vec<MachineIndex> {
+        let get_domain = |index| self.profile.topology.get_domain(kind, index);
+        self.list_machines().into_iter().filter(|&index| get_domain(index) == get_domain(machine)).collect()
+    }
+
     pub fn choose_machine(&mut self) -> MachineIndex {
         let indexes = self.list_machines();
         indexes[self.rng.usize(..indexes.len())]
@@ -133,8 +140,8 @@ impl World {
         let machine_count = self.machines.len().max(self.profile.machine_count);
         NodeConfig {
             join_addresses: (0..machine_count.min(self.profile.max_join_address_count)).map(build_address).collect(),
-            machine: format!("machine-{index}"),
-            zone: format!("zone-{}", index % self.profile.zone_count),
+            machine: format!("host-{}", self.profile.topology.get_domain(DomainKind::Host, index)),
+            zone: format!("zone-{}", self.profile.topology.get_domain(DomainKind::Zone, index)),
             thread_count: 1,
             settings: self.profile.settings.clone(),
             partition: self.profile.partition.clone(),
