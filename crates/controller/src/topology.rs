@@ -41,10 +41,21 @@ pub(crate) fn find_superseded_nodes(map: &ClusterMap) -> BTreeSet<NodeId> {
     superseded.map(|node| node.id).collect()
 }
 
-/// Returns the number of replicas that each group should have. A node that is merely down still counts.
+/// Returns the number of replicas that each group should have: at most one for each process that can host any. A node
+/// that is merely down still counts.
 pub(crate) fn get_expected_replica_count(map: &ClusterMap) -> usize {
-    let member_count = map.nodes.values().filter(|node| matches!(node.state, NodeState::Up | NodeState::Down)).count();
-    (member_count - find_superseded_nodes(map).len()).clamp(1, REPLICA_COUNT)
+    let superseded_nodes = find_superseded_nodes(map);
+    let mut processes = Vec::new();
+    for node in map.nodes.values() {
+        let is_member = matches!(node.state, NodeState::Up | NodeState::Down) && !superseded_nodes.contains(&node.id);
+        if is_member && !node.is_gateway_only && !processes.contains(&&node.process) {
+            processes.push(&node.process);
+        }
+        if processes.len() == REPLICA_COUNT {
+            break;
+        }
+    }
+    processes.len().max(1)
 }
 
 /// Returns whether two lists without duplicates hold the same nodes.

@@ -25,10 +25,32 @@ pub(crate) enum RecordKey {
 /// A record, or its tombstone if the value is `None`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Record {
-    Node(NodeId, Option<NodeRecord>),
+    /// It is only decoded.
+    Version3Node(NodeId, Option<Version3NodeRecord>),
     Group(GroupId, Option<GroupRecord>),
     Table(TableId, Option<Arc<TableRecord>>),
     DeletedTable(TableId, Option<Arc<str>>),
+    Node(NodeId, Option<NodeRecord>),
+}
+
+/// A node as data directories up to version 3 store it. Such a node is a process of its own.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Version3NodeRecord {
+    id: NodeId,
+    peer_address: PeerAddress,
+    api_url: String,
+    machine: String,
+    zone: String,
+    thread_count: u32,
+    state: NodeState,
+}
+
+impl From<Version3NodeRecord> for NodeRecord {
+    fn from(node: Version3NodeRecord) -> Self {
+        let Version3NodeRecord { id, peer_address, api_url, machine, zone, thread_count, state } = node;
+        let process = peer_address.to_string();
+        Self { id, peer_address, api_url, process, machine, zone, thread_count, is_gateway_only: false, state }
+    }
 }
 
 impl Record {
@@ -43,7 +65,7 @@ impl Record {
 
     pub fn get_key(&self) -> RecordKey {
         match self {
-            Self::Node(id, _) => RecordKey::Node(*id),
+            Self::Node(id, _) | Self::Version3Node(id, _) => RecordKey::Node(*id),
             Self::Group(id, _) => RecordKey::Group(*id),
             Self::Table(id, _) => RecordKey::Table(*id),
             Self::DeletedTable(id, _) => RecordKey::DeletedTable(*id),
@@ -61,6 +83,7 @@ impl Record {
             is_tombstone
         }
         match self {
+            Self::Version3Node(id, node) => write_entry(&mut map.nodes, id, node.map(NodeRecord::from)),
             Self::Node(id, node) => write_entry(&mut map.nodes, id, node),
             Self::Group(id, group) => write_entry(&mut map.groups, id, group),
             Self::Table(id, table) => write_entry(&mut map.tables, id, table),
@@ -210,6 +233,29 @@ impl VersionedMap {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn test_version_3_node_is_its_own_process_and_is_rewritten_in_the_current_format() {
+        let stored_node = b"\x05\x00\x09\x01\x09\x03h:1\x03url\x01m\x01z\x04\x02";
+        let stored_tombstone = b"\x06\x00\x08\x00";
+        let records = vec![decode(stored_node).unwrap(), decode(stored_tombstone).unwrap()];
+        let mut copy = VersionedMap::default();
+        copy.apply_delta(MapDelta { base_version: 0, header: copy.build_header(), records });
+
+        let expected_node = NodeRecord {
+            peer_address: "h:1".into(),
+            api_url: "url".into(),
+            process: "h:1".into(),
+            machine: "m".into(),
+            zone: "z".into(),
+            thread_count: 4,
+            state: NodeState::Draining,
+            ..NodeRecord::from_id(NodeId(9))
+        };
+        let expected_records = [(5, Record::Node(NodeId(9), Some(expected_node))), (6, Record::Node(NodeId(8), None))];
+        let rewritten: MapDelta = decode(&encode(&copy.build_delta(0))).unwrap();
+        assert_eq!(rewritten.records, expected_records);
+    }
 
     #[test]
     fn test_copies_converge_through_each_other_despite_dropped_tombstones() {

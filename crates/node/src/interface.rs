@@ -21,12 +21,16 @@ pub struct NodeConfig {
     pub api_url: String,
     /// Peer addresses of other nodes. The list may contain this node's own address.
     pub join_addresses: Vec<PeerAddress>,
+    /// Equal for the nodes that run in one process. Two replicas of a group never share a process.
+    pub process: String,
     /// Replicas of one group avoid nodes with the same machine.
     pub machine: String,
     /// Replicas of one group avoid nodes with the same zone.
     pub zone: String,
     /// The node's share of groups is proportional to this.
     pub thread_count: u32,
+    /// The node hosts no replica and is never a relay.
+    pub is_gateway_only: bool,
     /// The node's memory budget. The Raft logs and the requests in flight each get at most an eighth, whatever
     /// `replica` and `router` allow. The indexes of retry records take up to a quarter, from the item cache.
     pub memory_bytes: u64,
@@ -50,9 +54,11 @@ impl NodeConfig {
         Self {
             api_url: String::new(),
             join_addresses: Vec::new(),
+            process: peer_address.to_string(),
             machine: peer_address.to_string(),
             zone: String::new(),
             thread_count: 1,
+            is_gateway_only: false,
             memory_bytes: 2 << 30,
             settings: ClusterSettings::default(),
             partition: PartitionConfig::default(),

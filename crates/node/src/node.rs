@@ -89,7 +89,17 @@ impl Node {
         let host = ReplicaHost::open(storage, recovery, replica, NodeId(rng.u64(1..1 << 40)), rng.u64(..), now);
         let id = host.get_node_id();
         let agent_config = AgentConfig {
-            node: NodeRecord { id, peer_address, api_url, machine, zone, thread_count, state: NodeState::Up },
+            node: NodeRecord {
+                id,
+                peer_address,
+                api_url,
+                process: config.process,
+                machine,
+                zone,
+                thread_count,
+                is_gateway_only: config.is_gateway_only,
+                state: NodeState::Up,
+            },
             join_addresses: config.join_addresses,
             cluster_settings: config.settings,
             read_unix_seconds: config.read_unix_seconds,

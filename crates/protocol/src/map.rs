@@ -65,17 +65,36 @@ pub struct NodeRecord {
     pub id: NodeId,
     pub peer_address: PeerAddress,
     pub api_url: String,
+    /// Equal for the nodes that run in one process. Two replicas of a group never share a process.
+    pub process: String,
     pub machine: String,
     pub zone: String,
     pub thread_count: u32,
+    /// The node hosts no replica and is never a relay.
+    pub is_gateway_only: bool,
     pub state: NodeState,
 }
 
 impl NodeRecord {
-    /// Returns the record of a running node without a location, whose address is its id. It is meant for tests.
+    /// Returns the record of a running node without a location, whose address and process are its id. It is meant for
+    /// tests.
     pub fn from_id(id: NodeId) -> Self {
-        let (api_url, machine, zone) = Default::default();
-        Self { id, peer_address: id.to_string().into(), api_url, machine, zone, thread_count: 1, state: NodeState::Up }
+        Self {
+            id,
+            peer_address: id.to_string().into(),
+            api_url: String::new(),
+            process: id.to_string(),
+            machine: String::new(),
+            zone: String::new(),
+            thread_count: 1,
+            is_gateway_only: false,
+            state: NodeState::Up,
+        }
+    }
+
+    /// Returns whether the node is up and may be given replicas.
+    pub fn can_receive_replicas(&self) -> bool {
+        self.state == NodeState::Up && !self.is_gateway_only
     }
 }
 

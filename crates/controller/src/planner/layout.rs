@@ -23,10 +23,11 @@ type Fill = (bool, u32);
 #[derive(Debug, Default)]
 pub(super) struct NodeSlot {
     pub id: NodeId,
+    /// It is up, and is not gateway-only.
     pub is_up: bool,
     /// It is lost, draining or removed.
     pub must_evacuate: bool,
-    /// It is draining, removed or superseded, so a group gives it up even without a replacement.
+    /// It is draining, removed, superseded or gateway-only, so a group gives it up even without a replacement.
     pub is_leaving: bool,
     pub disk: DiskSpace,
     /// Replicas of data groups.
@@ -35,6 +36,7 @@ pub(super) struct NodeSlot {
     pub outgoing_count: u32,
     zone: usize,
     machine: usize,
+    process: usize,
     /// Each peer with the number of shared groups.
     peers: Vec<(NodeIndex, u32)>,
 }
@@ -81,20 +83,22 @@ fn intern_name<'a>(indexes: &mut FxHashMap<&'a str, usize>, name: &'a str) -> us
 
 impl Layout {
     pub fn new(map: &ClusterMap, observations: &Observations) -> Self {
-        let (mut zone_indexes, mut machine_indexes) = Default::default();
+        let (mut zone_indexes, mut machine_indexes, mut process_indexes) = Default::default();
         let superseded_nodes = crate::topology::find_superseded_nodes(map);
         let nodes: Vec<NodeSlot> = (map.nodes.values())
             .map(|node| {
                 let is_leaving = matches!(node.state, NodeState::Draining | NodeState::Removed)
+                    || node.is_gateway_only
                     || superseded_nodes.contains(&node.id);
                 NodeSlot {
                     id: node.id,
-                    is_up: node.state == NodeState::Up,
+                    is_up: node.can_receive_replicas(),
                     must_evacuate: is_leaving || observations.nodes.get(&node.id).is_some_and(|node| node.is_lost),
                     is_leaving,
                     disk: observations.get_disk(node.id),
                     zone: intern_name(&mut zone_indexes, &node.zone),
                     machine: intern_name(&mut machine_indexes, &node.machine),
+                    process: intern_name(&mut process_indexes, &node.process),
                     ..NodeSlot::default()
                 }
             })
@@ -207,17 +211,19 @@ impl Layout {
 
     /// Returns the cheapest accepted addition to `members`, among their peers and the emptiest nodes of a few zones.
     pub fn choose_node(&self, members: &[NodeIndex], size_bytes: u64, accept: impl Fn(&Cost) -> bool) -> Option<Cost> {
+        let is_in_other_process =
+            |&node: &NodeIndex| members.iter().all(|&member| self.nodes[member].process != self.nodes[node].process);
         let member_zones = members.iter().map(|&member| self.nodes[member].zone);
         let other_zones = self.zone_order.iter().map(|&(_, zone)| zone);
         let other_zones = other_zones.filter(|&zone| member_zones.clone().all(|used_zone| used_zone != zone));
         let separate_count = if self.domain_counts.1 > 1 { CANDIDATES_PER_ZONE } else { 0 };
         let emptiest_nodes = other_zones.take(CANDIDATE_ZONE_COUNT).chain(member_zones.clone()).flat_map(|zone| {
-            let nodes = self.zones[zone].iter().map(|&(_, node)| node).filter(|node| !members.contains(node));
+            let nodes = self.zones[zone].iter().map(|&(_, node)| node).filter(is_in_other_process);
             let on_other_machines = nodes.clone().filter(|&node| self.count_conflicts(node, members).1 == 0);
             nodes.take(CANDIDATES_PER_ZONE).chain(on_other_machines.take(separate_count))
         });
         let peers = members.iter().flat_map(|&member| self.nodes[member].peers.iter().take(2 * MAX_PEER_COUNT));
-        let peers = peers.map(|&(peer, _)| peer).filter(|&peer| self.nodes[peer].is_up && !members.contains(&peer));
+        let peers = peers.map(|&(peer, _)| peer).filter(|&peer| self.nodes[peer].is_up).filter(is_in_other_process);
         emptiest_nodes.chain(peers).map(|node| self.compute_cost(node, members, size_bytes)).filter(accept).min()
     }
 }

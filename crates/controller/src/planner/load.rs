@@ -198,7 +198,7 @@ fn find_planned_leader<'a>(map: &ClusterMap, record: &'a GroupRecord) -> Option<
 
 impl<'a> Round<'a> {
     fn new(map: &ClusterMap, observations: &'a Observations) -> Self {
-        let up_nodes = map.nodes.values().filter(|node| node.state == NodeState::Up);
+        let up_nodes = map.nodes.values().filter(|node| node.can_receive_replicas());
         let mut nodes: Vec<Node> =
             up_nodes.map(|node| Node { id: node.id, is_available: true, ..Node::default() }).collect();
         let mut groups = Vec::new();

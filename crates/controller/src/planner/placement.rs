@@ -7,7 +7,7 @@ use super::Observations;
 use super::layout::{Cost, Layout, MAX_MOVE_COUNT, MAX_PEER_COUNT, NodeIndex};
 use super::leaders::balance_leaders;
 use crate::topology::{get_expected_replica_count, has_same_nodes};
-use coppicedb_protocol::{ClusterMap, GroupId, GroupRecord, NodeId, NodeState};
+use coppicedb_protocol::{ClusterMap, GroupId, GroupRecord, NodeId};
 use std::{cmp::Reverse, collections::BinaryHeap};
 
 /// Above this many nodes, each leads fewer groups, which keeps its peers few and its batches large.
@@ -207,7 +207,7 @@ fn improve_groups(
 }
 
 fn count_missing_groups(map: &ClusterMap, observations: &Observations) -> usize {
-    let up_nodes = map.nodes.values().filter(|node| node.state == NodeState::Up);
+    let up_nodes = map.nodes.values().filter(|node| node.can_receive_replicas());
     let max_leader_count = if map.nodes.len() <= SMALL_CLUSTER_NODE_COUNT { 4 } else { 1 };
     let groups_per_thread = map.settings.groups_per_thread.max(1);
     let count_for_threads: u64 = up_nodes

@@ -189,13 +189,11 @@ impl Cluster {
     pub fn add_node(&mut self) {
         let index = self.nodes.len();
         let node = NodeRecord {
-            id: NodeId(0),
             peer_address: format_address(index),
             api_url: format!("http://host{index}:8000"),
             machine: format!("host{index}"),
-            zone: String::new(),
-            thread_count: 1,
-            state: NodeState::Up,
+            process: format!("process{index}"),
+            ..NodeRecord::from_id(NodeId(0))
         };
         let config = AgentConfig {
             node,

@@ -80,13 +80,12 @@ impl Model {
         let add_node = |index| {
             let id = NodeId(self.rng.u64(1..1 << 40));
             let node = NodeRecord {
-                id,
                 peer_address: format!("host{index}:7000").into(),
                 api_url: format!("http://host{index}:8000"),
                 machine: format!("host{index}"),
                 zone: format!("zone{}", index % zone_count),
                 thread_count: 2,
-                state: NodeState::Up,
+                ..NodeRecord::from_id(id)
             };
             self.map.nodes.insert(id, node);
             self.observations.nodes.insert(id, NodeObservation::default());
