@@ -29,6 +29,8 @@ pub enum Workload {
 /// A variation of one workload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Variant {
+    /// For `purlane`: each created or traded item gets a sort key that was never used, as item ids do.
+    NewKeys,
     /// For `viral`: the hot hash key gets ascending sort keys.
     Ascending,
     /// For `hot-item`: adds reads and plain increments of the shared item.
@@ -169,7 +171,11 @@ impl BenchArguments {
         );
         ensure!(round_trip_ms.is_finite() && round_trip_ms >= 0.0, "invalid --round-trip-ms={round_trip_ms}");
         if let Some(variant) = self.variant {
-            let variant_workload = if variant == Variant::Ascending { Workload::Viral } else { Workload::HotItem };
+            let variant_workload = match variant {
+                Variant::NewKeys => Workload::Purlane,
+                Variant::Ascending => Workload::Viral,
+                Variant::Mixed | Variant::NonCommuting => Workload::HotItem,
+            };
             let variant = get_value_name(&variant);
             ensure!(workload == variant_workload, "--variant={variant} does not apply to workload={name}");
         }
@@ -191,6 +197,10 @@ impl BenchArguments {
             );
         }
         Ok(())
+    }
+
+    pub(crate) fn uses_new_keys(&self) -> bool {
+        self.variant == Some(Variant::NewKeys)
     }
 
     pub(crate) fn get_table_names(&self) -> Vec<String> {

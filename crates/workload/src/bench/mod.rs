@@ -157,6 +157,7 @@ impl Bench<'_> {
         let context = &self.context.clone();
         let manifest = self.wait_for_other_processes(&population.tables[0])?;
         ensure!(manifest.shard_count > 0, "table={} was never filled", population.tables[0]);
+        let population = &Arc::new(manifest.population);
         let verify_thread = async |(shard, inventory)| {
             verify_share(&Client::new(context), population, shard, manifest.shard_count, inventory).await
         };

@@ -65,6 +65,7 @@ impl Bench<'_> {
                 tables: arguments.get_table_names(),
                 player_count: get_requested_player_count(arguments).unwrap_or(DEFAULT_PLAYER_COUNT),
                 slots_per_player: if arguments.workload == Workload::HotItem { 0 } else { SLOTS_PER_PLAYER },
+                has_new_keys: false,
             };
             check_population(arguments, &population)?;
             for table in &population.tables {

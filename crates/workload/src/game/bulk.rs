@@ -13,6 +13,7 @@ use serde::de::IgnoredAny;
 use super::inventory::Inventory;
 use super::key::{Holder, Key};
 use super::population::{Population, Shard};
+use super::query::InventoryQuery;
 use super::record::{Record, append_new_account, decode_slot};
 use super::request::{append_batch, append_batch_put};
 use super::writes::is_batch_complete;
@@ -21,6 +22,7 @@ use crate::client::{Client, Exchange};
 const KEYS_PER_READ: usize = 100;
 const ITEMS_PER_WRITE: usize = 25;
 const CONCURRENT_BATCH_COUNT: usize = 4;
+pub(super) const CONCURRENT_QUERY_COUNT: usize = 32;
 const UNPROCESSED_BACKOFF: Duration = Duration::from_millis(50);
 
 #[derive(Deserialize)]
@@ -96,6 +98,9 @@ pub(crate) async fn read_inventory(client: &Client, inventory: Inventory) -> Res
         Ok(())
     })
     .await?;
+    if population.has_new_keys {
+        find_new_keys(client, &population, &inventory).await?;
+    }
     let inventory = inventory.into_inner();
     let mut items: Vec<(u64, usize)> =
         (0..slot_count).map(|index| (inventory.get_state(index).item_id, index)).collect();
@@ -109,6 +114,20 @@ pub(crate) async fn read_inventory(client: &Client, inventory: Inventory) -> Res
         }
     }
     Ok(inventory)
+}
+
+/// Reads the slots that have no item under their key without a suffix.
+async fn find_new_keys(client: &Client, population: &Population, inventory: &RefCell<Inventory>) -> Result<()> {
+    let query_slot = async |slot_index: usize| {
+        let key = inventory.borrow().get_key(slot_index);
+        if let Some(&(_, state)) = InventoryQuery::for_slot(population, key).read_items(client).await?.first() {
+            inventory.borrow_mut().set_state(slot_index, state);
+        }
+        Ok(())
+    };
+    let slot_count = inventory.borrow().player_slot_count;
+    let empty_slots = (0..slot_count).filter(|&slot_index| inventory.borrow().get_state(slot_index).is_empty());
+    stream::iter(empty_slots).map(query_slot).buffer_unordered(CONCURRENT_QUERY_COUNT).try_collect().await
 }
 
 /// Writes the accounts of `shard` with their initial balances.

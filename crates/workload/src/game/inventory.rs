@@ -23,10 +23,10 @@ pub(crate) struct ViralKeys {
 
 #[derive(Clone, Copy, Default)]
 struct Slot {
-    item_id: u64,
-    version: u32,
-    /// The item that the pending write stores as the next version.
+    state: SlotState,
+    /// The item that the pending write stores as the next version, and the suffix of its key.
     pending_item_id: u64,
+    pending_key_suffix: u64,
     is_pending: bool,
     /// The highest version that was acknowledged or read.
     visible_version: u32,
@@ -34,12 +34,30 @@ struct Slot {
     last_empty_version: Option<u32>,
 }
 
-/// What a read knew about a slot when it started.
+impl Slot {
+    fn get_pending_state(&self) -> Option<SlotState> {
+        self.is_pending.then_some(SlotState {
+            item_id: self.pending_item_id,
+            version: self.state.version + 1,
+            key_suffix: self.pending_key_suffix,
+        })
+    }
+}
+
+/// What a read of `key` knew about its slot when it started.
 #[derive(Clone, Copy)]
 pub(crate) struct ReadStart {
+    pub key: Key,
     slot_index: usize,
     state: SlotState,
     visible_version: u32,
+}
+
+impl ReadStart {
+    /// Returns the start of a read of another `key` of the same slot.
+    pub fn with_key(self, key: Key) -> Self {
+        Self { key, ..self }
+    }
 }
 
 /// The players' slots, followed by those of the viral guild bank.
@@ -69,14 +87,16 @@ impl Inventory {
         self.slots.len() - 1
     }
 
+    /// Returns the key of the slot's item, or of its last item if it is empty.
     pub fn get_key(&self, slot_index: usize) -> Key {
         let Some(viral_index) = slot_index.checked_sub(self.player_slot_count) else {
-            return self.population.get_slot_key(self.shard.get_position(slot_index));
+            let suffix = self.slots[slot_index].state.key_suffix;
+            return Key { suffix, ..self.population.get_slot_key(self.shard.get_position(slot_index)) };
         };
         let position = self.shard.get_position(viral_index);
         // Reversing the bits spreads consecutive positions evenly over the sort keys.
         let number = if self.viral_keys.is_ascending { position } else { position.reverse_bits() };
-        Key { holder: Holder::ViralGuild(self.viral_keys.run_id), slot_number: Some(number) }
+        Key { holder: Holder::ViralGuild(self.viral_keys.run_id), slot_number: Some(number), suffix: 0 }
     }
 
     pub fn get_player_slots(&self, player: u32) -> Range<usize> {
@@ -85,60 +105,65 @@ impl Inventory {
     }
 
     pub fn get_state(&self, slot_index: usize) -> SlotState {
-        let Slot { item_id, version, .. } = self.slots[slot_index];
-        SlotState { item_id, version }
+        self.slots[slot_index].state
     }
 
     /// Adopts the content that a read returned, while nothing writes the slot.
     pub fn set_state(&mut self, slot_index: usize, state: SlotState) {
-        let (SlotState { item_id, version }, last_empty_version) = (state, state.is_empty().then_some(state.version));
-        self.slots[slot_index] =
-            Slot { item_id, version, visible_version: version, last_empty_version, ..Slot::default() };
+        let last_empty_version = state.is_empty().then_some(state.version);
+        self.slots[slot_index] = Slot { state, visible_version: state.version, last_empty_version, ..Slot::default() };
     }
 
     /// Returns whether the slot has an item and no pending write.
     pub fn has_available_item(&self, slot_index: usize) -> bool {
-        self.slots[slot_index].item_id != 0 && !self.slots[slot_index].is_pending
+        !self.slots[slot_index].state.is_empty() && !self.slots[slot_index].is_pending
     }
 
     /// Starts a write that stores `item_id`, or empties the slot if that is zero. Returns the resulting state.
-    pub fn begin_write(&mut self, slot_index: usize, item_id: u64) -> SlotState {
+    pub fn begin_write(&mut self, slot_index: usize, item_id: u64, key_suffix: u64) -> SlotState {
         let slot = &mut self.slots[slot_index];
         assert!(!slot.is_pending, "slot_index={slot_index} already has a pending write");
-        (slot.pending_item_id, slot.is_pending) = (item_id, true);
-        SlotState { item_id, version: slot.version + 1 }
+        slot.pending_item_id = item_id;
+        slot.pending_key_suffix = key_suffix;
+        slot.is_pending = true;
+        SlotState { item_id, version: slot.state.version + 1, key_suffix }
     }
 
     /// Ends the pending write.
     pub fn end_write(&mut self, slot_index: usize, is_applied: bool) -> Result<()> {
         let slot = &mut self.slots[slot_index];
-        slot.is_pending = false;
         if is_applied {
-            (slot.item_id, slot.version) = (slot.pending_item_id, slot.version + 1);
-            slot.last_empty_version = (slot.item_id == 0).then_some(slot.version).or(slot.last_empty_version);
+            slot.state = slot.get_pending_state().expect("only a pending write can be applied");
+            if slot.state.is_empty() {
+                slot.last_empty_version = Some(slot.state.version);
+            }
         }
-        let is_consistent = std::mem::replace(&mut slot.visible_version, slot.version) <= slot.version;
+        slot.is_pending = false;
+        let is_consistent = std::mem::replace(&mut slot.visible_version, slot.state.version) <= slot.state.version;
         ensure!(is_consistent, "dirty read: a write to {:?} was read but not applied", self.get_key(slot_index));
         Ok(())
     }
 
     pub fn begin_read(&self, slot_index: usize) -> ReadStart {
         ReadStart {
+            key: self.get_key(slot_index),
             slot_index,
             state: self.get_state(slot_index),
             visible_version: self.slots[slot_index].visible_version,
         }
     }
 
-    /// Checks that the slot held `observed` at some time since `start`.
+    /// Checks that the slot held `observed` at some time since `start`. An empty `observed` means no item at
+    /// `start.key`.
     pub fn check_read(&mut self, start: ReadStart, observed: SlotState) -> Result<()> {
         let slot = self.slots[start.slot_index];
-        let pending = slot.is_pending.then_some(SlotState { item_id: slot.pending_item_id, version: slot.version + 1 });
+        let pending = slot.get_pending_state();
         let current = self.get_state(start.slot_index);
         let version = if observed.is_empty() {
-            let acknowledged_version = slot.last_empty_version.filter(|&version| version >= start.visible_version);
-            let pending_version = pending.filter(|state| state.is_empty()).map(|state| state.version);
-            acknowledged_version.or(pending_version)
+            let known_states = [start.state, current].into_iter().chain(pending);
+            let absent_states = known_states.filter(|state| state.is_empty() || state.key_suffix != start.key.suffix);
+            let absent_versions = absent_states.map(|state| state.version).chain(slot.last_empty_version);
+            absent_versions.filter(|&version| version >= start.visible_version).min()
         } else {
             // The items of versions between the start and now are not remembered; their content was checked.
             let is_intermediate = start.state.version < observed.version && observed.version < current.version;
@@ -148,7 +173,7 @@ impl Inventory {
         ensure!(
             version.is_some(),
             "stale read or lost write: {:?} returned {observed:?}; expected at least version={}, current={current:?}",
-            self.get_key(start.slot_index),
+            start.key,
             start.visible_version
         );
         self.slots[start.slot_index].visible_version = slot.visible_version.max(version.unwrap_or_default());
@@ -159,9 +184,9 @@ impl Inventory {
     pub fn compute_digest(&self) -> Option<u64> {
         let mut hasher = Xxh3::new();
         for slot in &self.slots {
-            let version = if slot.item_id == 0 { 0 } else { slot.version };
-            hasher.update(&slot.item_id.to_le_bytes());
-            hasher.update(&version.to_le_bytes());
+            let state = if slot.state.is_empty() { SlotState::default() } else { slot.state };
+            hasher.update(&(state.item_id ^ state.key_suffix).to_le_bytes());
+            hasher.update(&state.version.to_le_bytes());
         }
         self.slots.iter().all(|slot| !slot.is_pending).then(|| hasher.digest())
     }
@@ -171,11 +196,11 @@ impl Inventory {
 mod tests {
     use super::*;
 
-    const EMPTY: SlotState = SlotState { item_id: 0, version: 0 };
-    const ORIGINAL: SlotState = SlotState { item_id: 5, version: 1 };
+    const EMPTY: SlotState = SlotState { item_id: 0, version: 0, key_suffix: 0 };
+    const ORIGINAL: SlotState = SlotState { item_id: 5, version: 1, key_suffix: 0 };
 
     fn create_inventory(shard: Shard) -> Inventory {
-        Inventory::new(&Arc::new(Population { tables: Vec::new(), player_count: 9, slots_per_player: 75 }), shard)
+        Inventory::new(&Arc::new(Population { player_count: 9, slots_per_player: 75, ..Population::default() }), shard)
     }
 
     fn create_occupied_slot() -> Inventory {
@@ -202,7 +227,7 @@ mod tests {
         for new_item_id in [0, 6] {
             let mut inventory = create_occupied_slot();
             let early_start = inventory.begin_read(0);
-            let written = inventory.begin_write(0, new_item_id);
+            let written = inventory.begin_write(0, new_item_id, 0);
             let observed = if written.is_empty() { EMPTY } else { written };
             assert!(inventory.check_read(early_start, observed).is_ok());
             assert!(inventory.check_read(inventory.begin_read(0), ORIGINAL).is_err());
@@ -213,12 +238,28 @@ mod tests {
     }
 
     #[test]
+    fn test_replaced_key_is_absent_and_new_key_is_present() {
+        let mut inventory = create_occupied_slot();
+        let old_key_start = inventory.begin_read(0);
+        let written = inventory.begin_write(0, 6, 77);
+        assert!(inventory.check_read(old_key_start, EMPTY).is_ok());
+        assert!(inventory.check_read(inventory.begin_read(0), ORIGINAL).is_err());
+        inventory.end_write(0, true).unwrap();
+        let new_key_start = inventory.begin_read(0);
+        assert_eq!(new_key_start.key.suffix, 77);
+        assert!(inventory.check_read(old_key_start, EMPTY).is_ok());
+        assert!(inventory.check_read(new_key_start, written).is_ok());
+        assert!(inventory.check_read(new_key_start, EMPTY).is_err());
+        assert!(inventory.check_read(new_key_start, ORIGINAL).is_err());
+    }
+
+    #[test]
     fn test_unwritten_and_refused_states_are_violations() {
         let mut inventory = create_occupied_slot();
-        for observed in [EMPTY, SlotState { item_id: 6, version: 1 }, SlotState { item_id: 5, version: 2 }] {
+        for observed in [EMPTY, SlotState { item_id: 6, ..ORIGINAL }, SlotState { version: 2, ..ORIGINAL }] {
             assert!(inventory.check_read(inventory.begin_read(0), observed).is_err(), "observed={observed:?}");
         }
-        let written = inventory.begin_write(0, 6);
+        let written = inventory.begin_write(0, 6, 0);
         inventory.check_read(inventory.begin_read(0), written).unwrap();
         assert!(inventory.end_write(0, false).is_err());
     }

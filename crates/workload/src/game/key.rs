@@ -36,11 +36,13 @@ impl fmt::Display for Holder {
 pub(crate) struct Key {
     pub holder: Holder,
     pub slot_number: Option<u64>,
+    /// The random suffix that `new-keys` gives the sort key of each item that enters a slot; zero for no suffix.
+    pub suffix: u64,
 }
 
 impl Key {
     pub fn for_account(holder: Holder) -> Self {
-        Self { holder, slot_number: None }
+        Self { holder, slot_number: None, suffix: 0 }
     }
 
     pub fn parse_key(hash_key: &str, sort_key: &str) -> Option<Self> {
@@ -50,19 +52,28 @@ impl Key {
             Some(("viral-guild", number)) => Holder::ViralGuild(number.parse().ok()?),
             _ => (hash_key == "market").then_some(Holder::Market)?,
         };
-        let slot_number = if sort_key == "wallet" { None } else { Some(sort_key.strip_prefix("slot#")?.parse().ok()?) };
-        Some(Self { holder, slot_number })
+        if sort_key == "wallet" {
+            return Some(Self::for_account(holder));
+        }
+        let slot_name = sort_key.strip_prefix("slot#")?;
+        let (number, suffix) = slot_name.split_once('#').unwrap_or((slot_name, "0"));
+        Some(Self { holder, slot_number: Some(number.parse().ok()?), suffix: u64::from_str_radix(suffix, 16).ok()? })
+    }
+
+    /// Slot numbers and suffixes are padded, so that they sort numerically.
+    pub fn format_sort_key(self) -> impl fmt::Display {
+        fmt::from_fn(move |formatter| match (self.holder, self.slot_number, self.suffix) {
+            (_, None, _) => formatter.write_str("wallet"),
+            (Holder::ViralGuild(_), Some(number), _) => write!(formatter, "slot#{number:020}"),
+            (_, Some(number), 0) => write!(formatter, "slot#{number:02}"),
+            (_, Some(number), suffix) => write!(formatter, "slot#{number:02}#{suffix:016x}"),
+        })
     }
 }
 
-/// Displays the two key attributes as JSON members. Slot numbers are padded, so that they sort numerically.
+/// Displays the two key attributes as JSON members.
 impl fmt::Display for Key {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, r#""pk":{{"S":"{}"}},"sk":{{"S":""#, self.holder)?;
-        match (self.holder, self.slot_number) {
-            (_, None) => formatter.write_str(r#"wallet"}"#),
-            (Holder::ViralGuild(_), Some(number)) => write!(formatter, r#"slot#{number:020}"}}"#),
-            (_, Some(number)) => write!(formatter, r#"slot#{number:02}"}}"#),
-        }
+        write!(formatter, r#""pk":{{"S":"{}"}},"sk":{{"S":"{}"}}"#, self.holder, self.format_sort_key())
     }
 }

@@ -94,7 +94,7 @@ pub(crate) async fn read_manifest(client: &Client, table: &str) -> Result<Manife
         unfilled_process_indexes: (0..get_count("fill_process_count")?)
             .filter(|i| !filled_indexes.contains(i))
             .collect(),
-        population: parse_document(&item)?,
+        population: Population { has_new_keys: get_count("new_keys_run_count")? > 0, ..parse_document(&item)? },
         shard_count: get_count("shard_count")?.try_into()?,
         open_run_count: get_count("open_run_count")?,
         finished_run_count: get_count("finished_run_count")?,
@@ -105,8 +105,13 @@ pub(crate) async fn read_manifest(client: &Client, table: &str) -> Result<Manife
 
 /// Records that this process starts a fill or a run with `shard_count` shards over all processes.
 pub(crate) async fn record_start(client: &Client, table: &str, shard_count: u32, is_run: bool) -> Result<()> {
-    let values = json!({":shards": build_number(shard_count), ":opened": build_number(u8::from(is_run))});
-    update_item(client, table, "manifest", "SET shard_count = :shards ADD open_run_count :opened", values).await
+    let values = json!({
+        ":shards": build_number(shard_count),
+        ":opened": build_number(u8::from(is_run)),
+        ":new_keys": build_number(u8::from(is_run && client.context.arguments.uses_new_keys())),
+    });
+    let expression = "SET shard_count = :shards ADD open_run_count :opened, new_keys_run_count :new_keys";
+    update_item(client, table, "manifest", expression, values).await
 }
 
 /// Records that a fill needs all of this benchmark's processes, and whether this one has finished its share.

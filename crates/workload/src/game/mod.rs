@@ -10,6 +10,7 @@ pub(crate) mod manifest;
 mod mix;
 mod planner;
 mod population;
+mod query;
 mod reads;
 mod record;
 mod request;

@@ -2,6 +2,9 @@
 //!
 //! Invariant: a plan conserves currency and never copies an item: it moves it, or replaces it with a new one. Emptied
 //! slots are refilled first, so inventories keep their size and new items follow the players' popularity.
+//!
+//! With `new-keys`, an item that enters a slot gets a new sort key, so replacing an item takes a delete and a put. The
+//! actions are adjusted to keep their numbers of item writes.
 
 use std::collections::VecDeque;
 
@@ -18,18 +21,33 @@ use crate::report::RequestClass;
 
 /// With this many empty slots, a craft replaces its ingredient instead of deleting it.
 const MAX_EMPTY_SLOT_COUNT: usize = 16;
+/// The same for `new-keys`, where each put in flight needs an empty slot.
+const MAX_EMPTY_SLOT_COUNT_WITH_NEW_KEYS: usize = 48;
 const MAX_SAMPLE_COUNT: usize = 200;
 const MAX_PRICE: i64 = 100;
 /// Withdrawals are a ninth as frequent as deposits and six times as large, so the market's balance grows slowly.
 const MAX_WITHDRAWAL: i64 = 600;
 const VIRAL_UPDATE_PERCENT: u32 = 30;
 
-/// A write to one slot, on the condition that it is in `old_state`.
+/// A write to one slot, on the condition that it is in `old_state`. `key` has the suffix of `new_state`.
+#[derive(Clone, Copy)]
 pub(crate) struct SlotWrite {
     pub slot_index: usize,
     pub key: Key,
     pub old_state: SlotState,
     pub new_state: SlotState,
+}
+
+impl SlotWrite {
+    /// Returns one write for each key: a delete and a put if the slot's item is replaced under a new key.
+    fn split_by_key(self) -> impl Iterator<Item = Self> + Clone {
+        let old_key = Key { suffix: self.old_state.key_suffix, ..self.key };
+        if self.old_state.is_empty() || old_key == self.key {
+            return std::iter::once(self).chain(None);
+        }
+        let delete = Self { key: old_key, new_state: SlotState::default(), ..self };
+        std::iter::once(delete).chain(Some(Self { old_state: SlotState::default(), ..self }))
+    }
 }
 
 /// Adds `amount` to an account; a debit has the condition that the balance suffices.
@@ -38,7 +56,7 @@ pub(crate) struct AccountWrite {
     pub amount: i64,
 }
 
-/// One write request. Its actions are the slot writes followed by the account writes.
+/// One write request. Its actions are those of `list_item_writes` followed by the account writes.
 pub(crate) struct WritePlan {
     pub class: RequestClass,
     /// Whether the slot writes are unconditional puts of the bulk fill.
@@ -48,6 +66,15 @@ pub(crate) struct WritePlan {
 }
 
 impl WritePlan {
+    /// Returns the writes of `slots`, one for each key.
+    pub fn list_item_writes(&self) -> impl Iterator<Item = SlotWrite> + Clone {
+        self.slots.iter().flat_map(|write| write.split_by_key())
+    }
+
+    pub fn count_item_writes(&self) -> usize {
+        self.list_item_writes().count() + self.accounts.len()
+    }
+
     fn add_transfer(&mut self, payer: Holder, payee: Holder, amount: i64) {
         self.accounts.extend([AccountWrite { holder: payer, amount: -amount }, AccountWrite { holder: payee, amount }]);
     }
@@ -62,18 +89,19 @@ pub(crate) struct Planner {
     /// The slots that the bulk fill has yet to write.
     unfilled_slots: std::ops::Range<usize>,
     batch_size: usize,
+    uses_new_keys: bool,
 }
 
 impl Planner {
     /// Creates a planner; with `batch_size`, one that first overwrites every slot in batches of that size.
-    pub fn new(inventory: Inventory, popularity: Popularity, batch_size: Option<u8>) -> Self {
+    pub fn new(inventory: Inventory, popularity: Popularity, batch_size: Option<u8>, uses_new_keys: bool) -> Self {
         let all_slots = 0..inventory.player_slot_count;
         let (empty_slots, unfilled_slots) = match batch_size {
             Some(_) => (VecDeque::new(), all_slots),
             None => (all_slots.filter(|&index| inventory.get_state(index).is_empty()).collect(), 0..0),
         };
         let batch_size = batch_size.map_or(0, usize::from);
-        Self { inventory, popularity, rng: Rng::new(), empty_slots, unfilled_slots, batch_size }
+        Self { inventory, popularity, rng: Rng::new(), empty_slots, unfilled_slots, batch_size, uses_new_keys }
     }
 
     /// Returns the number of slots for which the bulk fill has no write applied or pending.
@@ -122,6 +150,7 @@ impl Planner {
                 let slot_index = self.find_item(None)?;
                 self.add_update(plan, slot_index);
             }
+            Action::PutItem if self.lacks_empty_slot() => self.add_action(plan, Action::DeleteItem)?,
             Action::PutItem => {
                 plan.class = RequestClass::PutItem;
                 let slot_index = self.take_destination()?;
@@ -150,7 +179,9 @@ impl Planner {
                 plan.add_transfer(Holder::Player(buyer), Holder::Player(seller), price);
                 if action == Action::Barter {
                     self.add_exchange(plan, false)?;
-                    self.add_exchange(plan, false)?;
+                    if !self.uses_new_keys {
+                        self.add_exchange(plan, false)?;
+                    }
                 }
             }
             Action::MarketDeposit => plan.add_transfer(Holder::Player(self.sample_player()), Holder::Market, price),
@@ -174,12 +205,19 @@ impl Planner {
         Some(())
     }
 
+    /// Returns whether a put has no slot for its new key. It then becomes a delete, which adds to the empty slots.
+    fn lacks_empty_slot(&self) -> bool {
+        self.uses_new_keys && self.empty_slots.is_empty()
+    }
+
     /// Swaps the contents of two slots, which is a move if the second is empty. Returns their players.
     fn add_exchange(&mut self, plan: &mut WritePlan, prefers_move: bool) -> Option<(u32, u32)> {
         let source = self.find_item(None)?;
+        let should_delete = prefers_move && self.lacks_empty_slot();
         let empty_slot = self.empty_slots.pop_front_if(|_| prefers_move);
         let destination = empty_slot.or_else(|| self.find_item(Some(source)))?;
-        let [source_id, destination_id] = [source, destination].map(|index| self.inventory.get_state(index).item_id);
+        let get_item_id = |index| if should_delete { 0 } else { self.inventory.get_state(index).item_id };
+        let [source_id, destination_id] = [source, destination].map(get_item_id);
         let source_player = self.add_slot_write(plan, source, destination_id).get_player()?;
         Some((source_player, self.add_slot_write(plan, destination, source_id).get_player()?))
     }
@@ -188,11 +226,16 @@ impl Planner {
     fn add_craft(&mut self, plan: &mut WritePlan) -> Option<u32> {
         let product = self.find_item(None)?;
         let player = self.add_new_item(plan, product).get_player()?;
-        let tool = self.find_player_item(player)?;
-        self.add_update(plan, tool);
+        if !self.uses_new_keys {
+            let tool = self.find_player_item(player)?;
+            self.add_update(plan, tool);
+        }
         let ingredient = self.find_player_item(player)?;
-        if self.empty_slots.len() < MAX_EMPTY_SLOT_COUNT {
+        let max_count = if self.uses_new_keys { MAX_EMPTY_SLOT_COUNT_WITH_NEW_KEYS } else { MAX_EMPTY_SLOT_COUNT };
+        if self.empty_slots.len() < max_count {
             self.add_slot_write(plan, ingredient, 0);
+        } else if self.uses_new_keys {
+            self.add_update(plan, ingredient);
         } else {
             self.add_new_item(plan, ingredient);
         }
@@ -251,8 +294,17 @@ impl Planner {
     }
 
     fn add_slot_write(&mut self, plan: &mut WritePlan, slot_index: usize, item_id: u64) -> Holder {
-        let (key, old_state) = (self.inventory.get_key(slot_index), self.inventory.get_state(slot_index));
-        let new_state = self.inventory.begin_write(slot_index, item_id);
+        let old_state = self.inventory.get_state(slot_index);
+        let is_entering = item_id != 0 && item_id != old_state.item_id;
+        let suffix = if is_entering && self.uses_new_keys {
+            self.rng.u64(1..)
+        } else if old_state.is_empty() {
+            0
+        } else {
+            old_state.key_suffix
+        };
+        let key = Key { suffix, ..self.inventory.get_key(slot_index) };
+        let new_state = self.inventory.begin_write(slot_index, item_id, suffix);
         plan.slots.push(SlotWrite { slot_index, key, old_state, new_state });
         key.holder
     }
@@ -267,20 +319,22 @@ mod tests {
     use super::super::mix::Mix;
     use super::super::population::{Population, Shard};
     use super::*;
-    use crate::arguments::{BenchArguments, Workload};
+    use crate::arguments::BenchArguments;
 
     const PLAYER_COUNT: u32 = 20_000;
 
     /// Plans and applies `request_count` requests, and returns the plans of the writes.
-    fn plan_requests(workload: Workload, shard: Shard, request_count: usize) -> (Planner, Vec<WritePlan>) {
-        let population = Population { tables: Vec::new(), player_count: PLAYER_COUNT, slots_per_player: 75 };
+    fn plan_requests(command: &str, shard: Shard, request_count: usize) -> (Planner, Vec<WritePlan>) {
+        let arguments = BenchArguments::parse_from(std::iter::once("bench").chain(command.split(' ')));
+        let population = Population { player_count: PLAYER_COUNT, slots_per_player: 75, ..Population::default() };
         let mut inventory = Inventory::new(&Arc::new(population), shard);
         for index in 0..inventory.player_slot_count {
-            inventory.set_state(index, SlotState { item_id: index as u64 + 1, version: 1 });
+            inventory.set_state(index, SlotState { item_id: index as u64 + 1, version: 1, key_suffix: 0 });
         }
-        let mut planner = Planner::new(inventory, Popularity::new(PLAYER_COUNT, 250_000.0), None);
+        let mut planner =
+            Planner::new(inventory, Popularity::new(PLAYER_COUNT, 250_000.0), None, arguments.uses_new_keys());
         planner.rng.seed(u64::from(shard.index));
-        let mut mix = Mix::new(workload, &BenchArguments::parse_from(["bench", "purlane"]));
+        let mut mix = Mix::new(arguments.workload, &arguments);
         let mut plans = Vec::new();
         for _ in 0..request_count {
             let action = mix.draw_action(&mut planner.rng, 0.5);
@@ -294,13 +348,13 @@ mod tests {
     }
 
     fn count_writes<'a>(plans: impl IntoIterator<Item = &'a WritePlan>) -> usize {
-        plans.into_iter().map(|plan| plan.slots.len() + plan.accounts.len()).sum()
+        plans.into_iter().map(WritePlan::count_item_writes).sum()
     }
 
     #[test]
     fn test_purlane_mix_is_exact_and_inventories_keep_their_size() {
         use RequestClass::{DeleteItem, PutItem, TransactWrite, UpdateItem};
-        let (planner, plans) = plan_requests(Workload::Purlane, Shard { index: 1, count: 4 }, 100_000);
+        let (planner, plans) = plan_requests("purlane", Shard { index: 1, count: 4 }, 100_000);
         let count_plans = |class| plans.iter().filter(|plan| plan.class == class).count();
         assert_eq!([UpdateItem, PutItem, DeleteItem, TransactWrite].map(count_plans), [12_000, 7000, 5000, 6000]);
         assert_eq!(count_writes(&plans), 48_000);
@@ -308,8 +362,24 @@ mod tests {
     }
 
     #[test]
+    fn test_new_keys_keeps_the_mix_and_never_puts_a_key_twice() {
+        let (planner, plans) = plan_requests("purlane --variant new-keys", Shard { index: 1, count: 4 }, 100_000);
+        let count_plans = |class| plans.iter().filter(|plan| plan.class == class).count();
+        assert_eq!([RequestClass::UpdateItem, RequestClass::TransactWrite].map(count_plans), [12_000, 6000]);
+        assert!((6990..=7000).contains(&count_plans(RequestClass::PutItem)));
+        assert_eq!(count_writes(&plans), 48_000);
+        assert!(planner.empty_slots.len() <= MAX_EMPTY_SLOT_COUNT_WITH_NEW_KEYS);
+        let mut keys = rustc_hash::FxHashSet::default();
+        for write in plans.iter().flat_map(WritePlan::list_item_writes) {
+            let is_put = !write.new_state.is_empty() && write.new_state.item_id != write.old_state.item_id;
+            assert!(!is_put || write.key.suffix != 0 && keys.insert(write.key), "key={:?}", write.key);
+        }
+        assert!(keys.len() > 13_900, "key_count={}", keys.len());
+    }
+
+    #[test]
     fn test_viral_hash_key_peaks_at_half_of_the_writes() {
-        let (_, plans) = plan_requests(Workload::Viral, Shard { index: 0, count: 1 }, 100_000);
+        let (_, plans) = plan_requests("viral", Shard { index: 0, count: 1 }, 100_000);
         let viral_count = count_writes(plans.iter().filter(|plan| plan.class == RequestClass::ViralWrite));
         assert!((2 * viral_count).abs_diff(count_writes(&plans)) < 100, "viral_count={viral_count}");
     }
@@ -318,7 +388,7 @@ mod tests {
     fn test_skew_survives_a_thousand_shards() {
         let mut write_counts = vec![0.0; PLAYER_COUNT as usize];
         for index in 0..1000 {
-            for plan in plan_requests(Workload::Purlane, Shard { index, count: 1000 }, 1000).1 {
+            for plan in plan_requests("purlane", Shard { index, count: 1000 }, 1000).1 {
                 let holders = plan.slots.iter().map(|write| write.key.holder);
                 let holders = holders.chain(plan.accounts.iter().map(|write| write.holder));
                 holders.filter_map(Holder::get_player).for_each(|player| write_counts[player as usize] += 1.0);

@@ -40,12 +40,15 @@ impl Shard {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Population {
     pub tables: Vec<String>,
     pub player_count: u32,
     /// Zero for a population with wallets only.
     pub slots_per_player: u32,
+    /// Whether a run of `new-keys` has started, so that sort keys may have a suffix. The manifest stores it separately.
+    #[serde(skip)]
+    pub has_new_keys: bool,
 }
 
 impl Population {
@@ -64,7 +67,7 @@ impl Population {
     pub fn get_slot_key(&self, position: u64) -> Key {
         let slots_per_player = u64::from(self.slots_per_player);
         let holder = Holder::Player((position / slots_per_player) as u32);
-        Key { holder, slot_number: Some(position % slots_per_player) }
+        Key { holder, slot_number: Some(position % slots_per_player), suffix: 0 }
     }
 
     pub fn get_player_positions(&self, player: u32) -> Range<u64> {

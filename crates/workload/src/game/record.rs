@@ -34,6 +34,8 @@ pub(crate) struct SlotState {
     pub item_id: u64,
     /// Grows with each write to the slot.
     pub version: u32,
+    /// The suffix of the item's sort key. An empty slot keeps that of its last item.
+    pub key_suffix: u64,
 }
 
 impl SlotState {
@@ -66,7 +68,8 @@ impl SlotState {
 }
 
 pub(crate) fn append_item(body: &mut String, key: Key, state: SlotState) {
-    let (SlotState { item_id, version }, [first_gem, second_gem]) = (state, state.get_gems());
+    let SlotState { item_id, version, .. } = state;
+    let [first_gem, second_gem] = state.get_gems();
     append!(body, r#"{{{key},"item_id":{{"N":"{item_id}"}},"version":{{"N":"{version}"}},"#);
     append!(body, r#""kind":{{"S":"{}"}},"is_tradable":{{"BOOL":true}},"#, state.get_kind());
     append!(body, r#""stats":{{"M":{{"attack":{{"N":"{}"}},"#, state.get_attack());
@@ -155,9 +158,9 @@ impl Record<'_> {
     }
 
     /// Checks that the attributes belong to one version of one item, and returns which.
-    fn decode_item(&self) -> Option<SlotState> {
+    fn decode_item(&self, key_suffix: u64) -> Option<SlotState> {
         let item_id = parse_number(self.item_id.as_ref()).filter(|&item_id| item_id != 0)?;
-        let state = SlotState { item_id, version: parse_number(self.version.as_ref())? };
+        let state = SlotState { item_id, version: parse_number(self.version.as_ref())?, key_suffix };
         let Map::M(stats) = self.stats.as_ref()?;
         let is_intact = self.kind == Some(Text::S(state.get_kind()))
             && self.is_tradable == Some(Flag::Bool(true))
@@ -179,7 +182,9 @@ impl Record<'_> {
 pub(crate) fn decode_slot(key: Key, record: Option<&Record>) -> Result<SlotState> {
     let Some(record) = record else { return Ok(SlotState::default()) };
     record.check_key(key)?;
-    record.decode_item().with_context(|| format!("damaged item: the attributes at {key:?} were never written together"))
+    record
+        .decode_item(key.suffix)
+        .with_context(|| format!("damaged item: the attributes at {key:?} were never written together"))
 }
 
 /// Checks the answer to a read of `holder`'s account.
@@ -200,11 +205,11 @@ mod tests {
 
     use super::*;
 
-    const KEY: Key = Key { holder: Holder::Player(1234), slot_number: Some(7) };
+    const KEY: Key = Key { holder: Holder::Player(1234), slot_number: Some(7), suffix: 0 };
 
     fn encode_item(item_id: u64) -> String {
         let mut text = String::new();
-        append_item(&mut text, KEY, SlotState { item_id, version: 3 });
+        append_item(&mut text, KEY, SlotState { item_id, version: 3, key_suffix: 0 });
         text
     }
 
@@ -222,7 +227,7 @@ mod tests {
 
     #[test]
     fn test_any_changed_attribute_is_detected() {
-        let state = SlotState { item_id: 0x1234_5678_9abc_def0, version: 3 };
+        let state = SlotState { item_id: 0x1234_5678_9abc_def0, version: 3, key_suffix: 0 };
         let text = encode_item(state.item_id);
         let decode_text = |text: &str| decode_slot(KEY, Some(&serde_json::from_str(text).unwrap())).ok();
         assert_eq!(decode_text(&text), Some(state));

@@ -77,9 +77,9 @@ pub(crate) fn append_write_request(
         }
         (RequestClass::TransactWrite, _) => {
             append!(body, r#"{{"ClientRequestToken":"{}","TransactItems":["#, generate_uuid());
-            for write in &plan.slots {
-                append!(body, r#"{{"{}":"#, get_operation(write).trim_end_matches("Item"));
-                append_slot_write(body, population, write, false);
+            for write in plan.list_item_writes() {
+                append!(body, r#"{{"{}":"#, get_operation(&write).trim_end_matches("Item"));
+                append_slot_write(body, population, &write, false);
                 body.push_str("},");
             }
             for write in &plan.accounts {

@@ -57,10 +57,11 @@ impl GameTraffic {
         let population = inventory.population.clone();
         let popularity = Popularity::new(population.player_count, INITIAL_WRITE_RATE);
         let batch_size = (workload == Workload::Load).then_some(context.arguments.batch_size);
+        let uses_new_keys = workload != Workload::Load && context.arguments.uses_new_keys();
         Rc::new(Self {
             client: Client::new(context),
             population,
-            planner: RefCell::new(Planner::new(inventory, popularity, batch_size)),
+            planner: RefCell::new(Planner::new(inventory, popularity, batch_size, uses_new_keys)),
             workload,
             mix: RefCell::new(Mix::new(workload, &context.arguments)),
             market_update_count: Cell::new(0),

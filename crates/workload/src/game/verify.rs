@@ -7,12 +7,14 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::bulk::{read_all_records, read_inventory};
+use super::bulk::{CONCURRENT_QUERY_COUNT, read_all_records, read_inventory};
 use super::inventory::Inventory;
 use super::key::{Holder, Key};
 use super::manifest::read_checkpoint;
 use super::population::{Population, Shard, get_initial_gold};
+use super::query::InventoryQuery;
 use super::record::decode_account;
 use crate::client::Client;
 use crate::report::Verification;
@@ -27,6 +29,9 @@ pub(crate) async fn verify_share(
     mut known_inventory: Option<Inventory>,
 ) -> Result<Verification> {
     let mut totals = sum_accounts(client, population, verifier).await?;
+    if population.has_new_keys {
+        check_one_key_per_slot(client, population, verifier).await?;
+    }
     for shard in verifier.list_members(shard_count).map(|index| Shard { index, count: shard_count }) {
         let checkpoint = read_checkpoint(client, &population.tables[0], shard.index).await?;
         let checkpoint = checkpoint.filter(|checkpoint| checkpoint.shard_count == shard_count).unwrap_or_default();
@@ -48,6 +53,21 @@ pub(crate) async fn verify_share(
         }
     }
     Ok(totals)
+}
+
+/// Finds items that should have been deleted or never written, under keys that no shard remembers.
+async fn check_one_key_per_slot(client: &Client, population: &Population, verifier: Shard) -> Result<()> {
+    let check_player = async |player: u32| {
+        let items = InventoryQuery::for_holder(population, Holder::Player(player)).read_items(client).await?;
+        for [(key, _), (next_key, _)] in items.array_windows() {
+            if key.slot_number == next_key.slot_number {
+                client.context.report_violation(format!("extra item: one slot has both {key:?} and {next_key:?}"));
+            }
+        }
+        Ok(())
+    };
+    let players = stream::iter(verifier.list_members(population.player_count));
+    players.map(check_player).buffer_unordered(CONCURRENT_QUERY_COUNT).try_collect().await
 }
 
 async fn sum_accounts(client: &Client, population: &Population, verifier: Shard) -> Result<Verification> {

@@ -13,7 +13,7 @@ use serde_json::Value;
 
 use super::bulk::read_records;
 use super::key::{Holder, Key};
-use super::planner::WritePlan;
+use super::planner::{SlotWrite, WritePlan};
 use super::record::{Record, decode_slot};
 use super::request::append_write_request;
 use super::traffic::GameTraffic;
@@ -55,12 +55,12 @@ impl GameTraffic {
         let context = &self.client.context;
         let is_non_commuting = context.arguments.variant == Some(Variant::NonCommuting);
         let operation = append_write_request(exchange.start_body(), &self.population, &plan, is_non_commuting);
-        let slot_holders = plan.slots.iter().map(|write| write.key.holder);
+        let slot_holders = plan.list_item_writes().map(|write| write.key.holder);
         let holders = slot_holders.chain(plan.accounts.iter().map(|write| write.holder));
         let mut completion = Completion {
             class: plan.class,
             result: RequestResult::Failed,
-            item_write_count: plan.slots.len() + plan.accounts.len(),
+            item_write_count: plan.count_item_writes(),
             written_players: holders.filter_map(Holder::get_player).collect(),
         };
         let previous_market_count = self.market_update_count.get();
@@ -129,12 +129,14 @@ impl GameTraffic {
         if self.resolution_deadline.get().is_some_and(|deadline| Instant::now() > deadline) {
             return;
         }
-        let keys: Vec<_> = plan.slots.iter().map(|write| write.key).collect();
-        let begin_read = |slot_index| self.planner.borrow().inventory.begin_read(slot_index);
-        let starts: Vec<_> = plan.slots.iter().map(|write| begin_read(write.slot_index)).collect();
+        let writes: Vec<SlotWrite> = plan.list_item_writes().collect();
+        let keys: Vec<Key> = writes.iter().map(|write| write.key).collect();
+        let begin_read =
+            |write: &SlotWrite| self.planner.borrow().inventory.begin_read(write.slot_index).with_key(write.key);
+        let starts: Vec<_> = writes.iter().map(begin_read).collect();
         let mut applied_flags = vec![false; keys.len()];
         let result = read_records(&self.client, &self.population, &keys, |index, record| {
-            let (observed, new_state) = (decode_slot(keys[index], record)?, plan.slots[index].new_state);
+            let (observed, new_state) = (decode_slot(keys[index], record)?, writes[index].new_state);
             applied_flags[index] = observed == new_state || observed.is_empty() && new_state.is_empty();
             // A fill may overwrite unknown content.
             if plan.is_fill { Ok(()) } else { self.planner.borrow_mut().inventory.check_read(starts[index], observed) }
@@ -150,10 +152,10 @@ impl GameTraffic {
 
 /// Only the market's balance can fail a condition. Any other failure means that the stored data is wrong.
 fn check_failed_condition(plan: &WritePlan, action_index: usize) -> Result<()> {
-    if let Some(write) = plan.slots.get(action_index) {
+    if let Some(write) = plan.list_item_writes().nth(action_index) {
         anyhow::bail!("stale read or lost write: a condition found {:?} not in state {:?}", write.key, write.old_state);
     }
-    let account = plan.accounts.get(action_index - plan.slots.len());
+    let account = plan.accounts.get(action_index - plan.list_item_writes().count());
     let is_withdrawal = account.is_some_and(|write| write.holder == Holder::Market && write.amount < 0);
     ensure!(is_withdrawal, "a true condition failed on the account of {:?}", account.map(|write| write.holder));
     Ok(())

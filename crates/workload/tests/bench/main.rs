@@ -52,6 +52,7 @@ fn test_every_workload_verifies_on_correct_server() {
     let commands = [
         ("purlane --tables first,second", 7),
         ("purlane --writes-only --write-rate 500,1000 --warmup 1", 4),
+        ("purlane --variant new-keys", 7),
         ("viral", 8),
         ("viral --variant ascending --rate 1000", 8),
         ("hot-item", 1),
@@ -136,6 +137,39 @@ fn test_verification_alone_finds_one_changed_item() {
     assert_violation(&run_small_bench(&server, "purlane --phases verify"), "has two owners");
     server.lock_store().items.insert(key, item);
     assert_verified(&try_command(&server, "purlane --phases verify --threads 3").unwrap());
+}
+
+#[test]
+fn test_new_keys_survive_unknown_outcomes_and_later_runs() {
+    let server = MockServer::start_server(Fault::Unreliable);
+    assert_verified(&run_small_bench(&server, "purlane --variant new-keys --max-attempts 1"));
+    server.lock_store().fault = Fault::None;
+    assert_verified(&try_command(&server, "purlane --variant new-keys --threads 3 --duration 1").unwrap());
+    assert_verified(&run_small_bench(&server, "purlane"));
+}
+
+#[test]
+fn test_new_keys_report_injected_faults() {
+    for (fault, expected_text) in
+        [(Fault::LoseWrite, "lost write"), (Fault::StaleRead, "stale read"), (Fault::DuplicateItem, "stale read")]
+    {
+        let summary = run_small_bench(&MockServer::start_server(fault), "purlane --variant new-keys");
+        assert_violation(&summary, expected_text);
+    }
+}
+
+#[test]
+fn test_verification_alone_finds_extra_and_lost_new_key() {
+    let server = MockServer::start_server(Fault::None);
+    assert_verified(&run_small_bench(&server, "purlane --variant new-keys"));
+    let key = server.lock_store().items.keys().find(|key| key.2.matches('#').count() == 2).unwrap().clone();
+    let extra_sort_key = format!("{}#{:x}", key.2.rsplit_once('#').unwrap().0, u64::MAX);
+    let extra_item = Item::from_json(&server.lock_store().items[&key].to_json().replace(&key.2, &extra_sort_key));
+    let extra_key = (key.0.clone(), key.1.clone(), extra_sort_key);
+    server.lock_store().items.insert(extra_key.clone(), extra_item.unwrap());
+    assert_violation(&run_small_bench(&server, "purlane --phases verify"), "extra item");
+    server.lock_store().items.retain(|stored_key, _| ![&key, &extra_key].contains(&stored_key));
+    assert_violation(&run_small_bench(&server, "purlane --phases verify"), "differ from its checkpoint");
 }
 
 #[test]

@@ -216,6 +216,8 @@ impl Store {
                 let start = (get_text(&request["TableName"]), hash_key, format!("{start_sort_key}\0"));
                 let entries =
                     self.items.range(&start..).take_while(|(key, _)| (&key.0, &key.1) == (&start.0, &start.1));
+                let prefix = request["ExpressionAttributeValues"][":prefix"]["S"].as_str().unwrap_or_default();
+                let entries = entries.filter(|(key, _)| key.2.starts_with(prefix));
                 let items: Vec<Value> = entries.take(PAGE_SIZE).map(|(_, item)| convert_item(item)).collect();
                 match items.get(PAGE_SIZE - 1) {
                     Some(last) => json!({"Items": items, "LastEvaluatedKey": {"pk": last["pk"], "sk": last["sk"]}}),
