@@ -2,6 +2,7 @@
 //!
 //! Invariant: nodes have their default timeouts, so what goes wrong here goes wrong on real machines of this speed.
 
+mod disturbances;
 mod monitor;
 mod traffic;
 
@@ -18,6 +19,7 @@ use coppicedb_router::RouterConfig;
 use coppicedb_storage::StorageConfig;
 use fastrand::Rng;
 
+use self::disturbances::Disturbance;
 use self::monitor::{Monitor, RESOLUTION_TIMEOUT, count_in_doubt_transactions};
 use self::traffic::{SMALL_LEAF_TABLE_NAME, Traffic};
 use crate::SeedReport;
@@ -98,6 +100,9 @@ pub struct ScaleOptions {
     /// The phases to leave out.
     #[arg(long, value_delimiter = ',')]
     pub skip: Vec<Phase>,
+    /// The conditions to apply before the first fault, each for 10 s.
+    #[arg(long, value_delimiter = ',')]
+    pub disturbances: Vec<Disturbance>,
     /// Determines the run.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -159,6 +164,9 @@ impl Scenario {
         let traffic = Traffic::create_tables(simulation.clone(), Rc::clone(&self.monitor), &self.options).await?;
         let requests = simulation.spawn_task(Rc::clone(&traffic).send_requests());
         self.observe_cluster("cold tables", Duration::from_secs(self.options.load_seconds.into())).await;
+        for &disturbance in &self.options.disturbances {
+            self.run_disturbance(disturbance, &traffic).await?;
+        }
         for phase in <Phase as clap::ValueEnum>::value_variants() {
             if !self.options.skip.contains(phase) {
                 self.run_optional_phase(*phase, &traffic).await?;

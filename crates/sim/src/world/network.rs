@@ -35,6 +35,8 @@ pub(crate) struct Link {
     pub stalled_until: Duration,
     /// Frames take this many times longer until the given time.
     pub slowdown: (u32, Duration),
+    /// Every frame takes this much longer.
+    pub added_latency: Duration,
     connection: Option<Connection>,
     /// The connection has failed, and the sender does not know yet.
     is_failed: bool,
@@ -93,7 +95,7 @@ impl World {
             return self.fail_link(sender, receiver, false);
         };
         let latency = if self.now < link.slowdown.1 { latency * link.slowdown.0 } else { latency };
-        link.last_arrival = (sent_at + latency).max(link.stalled_until).max(link.last_arrival);
+        link.last_arrival = (sent_at + latency + link.added_latency).max(link.stalled_until).max(link.last_arrival);
         let arrival = link.last_arrival;
         self.schedule_event(arrival, Event::DeliverFrame(Frame { sender, receiver, connection, bytes }));
     }
