@@ -22,6 +22,7 @@ from node_process import (
     build_address_flags,
     found_cluster,
     wait_until_replicated,
+    write_cluster_key_file,
     write_credentials_file,
 )
 from node_process import Node as Node
@@ -141,6 +142,7 @@ class Cluster:
         self.options, self.directory = options, directory
         self.credentials_file = directory / "credentials"
         write_credentials_file(self.credentials_file, ACCESS_KEY_ID, SECRET_ACCESS_KEY)
+        self.cluster_key_file = write_cluster_key_file(directory)
         self.runtime_directory = Path("/dev/shm") / directory.name
         self.nodes: list[Node] = []
         self.auxiliary_processes: list[subprocess.Popen[str]] = []
@@ -162,6 +164,7 @@ class Cluster:
                 "--data-dir": data_directory,
                 "--runtime-dir": self.runtime_directory,
                 "--credentials-file": self.credentials_file,
+                "--cluster-key-file": self.cluster_key_file,
                 **build_address_flags(ports, index, advertised_offset=advertised_offset),
                 "--threads": 2,
                 "--memory": f"{self.options.memory_mib}MB",

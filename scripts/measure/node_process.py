@@ -4,6 +4,7 @@ The measurements, tests/clients and tests/promises share this module; the two te
 """
 
 import json
+import secrets
 import signal
 import subprocess
 import time
@@ -30,6 +31,12 @@ def wait_until(condition: Callable[[], object], description: str, timeout_second
 
 def write_credentials_file(path: Path, access_key_id: str, secret_access_key: str) -> None:
     path.write_text(f"[default]\naws_access_key_id = {access_key_id}\naws_secret_access_key = {secret_access_key}\n")
+
+
+def write_cluster_key_file(directory: Path) -> Path:
+    path = directory / "cluster.key"
+    path.write_text(secrets.token_hex(32))
+    return path
 
 
 def build_address_flags(

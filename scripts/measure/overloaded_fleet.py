@@ -47,6 +47,7 @@ def create_nodes(cluster: Cluster) -> list[Node]:
             "--data-dir": data_directory,
             "--runtime-dir": cluster.runtime_directory,
             "--credentials-file": cluster.credentials_file,
+            "--cluster-key-file": cluster.cluster_key_file,
             "--machine": f"machine-{machine_index}",
             "--zone": f"zone-{machine_index % ZONE_COUNT}",
             "--memory": f"{options.memory_mib}MB",

@@ -9,7 +9,14 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from node_process import PEER_PORT_OFFSET, Node, build_address_flags, found_cluster, write_credentials_file
+from node_process import (
+    PEER_PORT_OFFSET,
+    Node,
+    build_address_flags,
+    found_cluster,
+    write_cluster_key_file,
+    write_credentials_file,
+)
 
 NODE_COUNT = 3
 PORT_RANGE = range(9400, 9500)
@@ -53,6 +60,7 @@ def start_cluster(binary: str, directory: Path) -> Iterator[Cluster]:
     """Runs the nodes with their files in `directory`, and stops them on exit."""
     credentials_file = directory / "credentials"
     write_credentials_file(credentials_file, ACCESS_KEY_ID, SECRET_ACCESS_KEY)
+    cluster_key_file = write_cluster_key_file(directory)
     first_port = find_first_port()
     nodes = []
     for index in range(NODE_COUNT):
@@ -60,6 +68,7 @@ def start_cluster(binary: str, directory: Path) -> Iterator[Cluster]:
             "--data-dir": directory / f"node-{index}",
             "--runtime-dir": directory / "runtime",
             "--credentials-file": credentials_file,
+            "--cluster-key-file": cluster_key_file,
             **build_address_flags(range(first_port, first_port + NODE_COUNT), index),
             "--threads": 2,
             "--memory": "512MB",

@@ -5,6 +5,7 @@
 
 use crate::admin_client::AdminClient;
 use crate::affinity::{choose_node_cpus, confine_thread};
+use crate::commands::keygen::write_cluster_key;
 use crate::options::{SharedOptions, derive_peer_port, format_absolute_path};
 use anyhow::{Context, Result, bail, ensure};
 use coppicedb_controller::{AdminRequest, ClusterStatus};
@@ -25,6 +26,7 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 const JOIN_ADDRESS_COUNT: usize = 5;
 const MANIFEST_FILE_NAME: &str = "cluster.json";
 const FOUNDED_FILE_NAME: &str = "founded.json";
+const CLUSTER_KEY_FILE_NAME: &str = "cluster.key";
 
 /// What must stay the same when a directory is reopened.
 #[derive(Deserialize, Serialize)]
@@ -140,6 +142,7 @@ impl LocalCluster {
         let join_addresses =
             (0..node_count.min(JOIN_ADDRESS_COUNT)).map(|index| format_address(first_peer_port, index));
         let join_addresses = join_addresses.collect::<Vec<_>>().join(",");
+        let options = add_cluster_key(options, &cluster.directory)?;
         let shared_arguments = [&options.build_arguments(node_count)?, extra_arguments].concat();
         for index in 0..node_count {
             let data_dir = format_absolute_path(&cluster.directory.join(format!("node-{index}")))?;
@@ -247,6 +250,19 @@ impl Drop for LocalCluster {
             node.kill_process();
         }
     }
+}
+
+/// Returns `options` with the key of `directory`, which is created if absent, if they have credentials and no cluster key.
+fn add_cluster_key(options: &SharedOptions, directory: &Path) -> Result<SharedOptions> {
+    let mut options = options.clone();
+    if options.credentials_file.is_some() && options.cluster_key_file.is_none() {
+        let path = directory.join(CLUSTER_KEY_FILE_NAME);
+        if !path.exists() {
+            write_cluster_key(&path)?;
+        }
+        options.cluster_key_file = Some(path);
+    }
+    Ok(options)
 }
 
 /// Returns one more than the highest index of a node directory in `directory`.

@@ -92,7 +92,8 @@ pub struct SharedOptions {
     /// Access keys in AWS credentials file format; changes apply without a restart
     #[arg(long, env = "COPPICE_CREDENTIALS_FILE", value_name = "FILE")]
     pub credentials_file: Option<PathBuf>,
-    /// Secret that authenticates and encrypts the traffic between nodes
+    /// Secret that authenticates and encrypts the traffic between nodes; a node with --credentials-file requires it, and
+    /// `cluster` then writes its own
     #[arg(long, env = "COPPICE_CLUSTER_KEY_FILE", value_name = "FILE")]
     pub cluster_key_file: Option<PathBuf>,
     /// Bypass the page cache, so that --memory is all the memory that a node uses. It saves CPU, but free memory no
@@ -229,7 +230,7 @@ pub struct NodeAddresses {
 }
 
 impl NodeOptions {
-    /// Applies the defaults, and refuses a node that other machines could reach without authentication.
+    /// Applies the defaults, and refuses a node whose ports need authentication and lack it.
     pub fn resolve_addresses(&self) -> Result<NodeAddresses> {
         let advertised_port = self.advertise.as_ref().and_then(|address| address.rsplit_once(':')?.1.parse().ok());
         let peer_port = advertised_port.unwrap_or(derive_peer_port(self.listen.port()));
@@ -243,6 +244,11 @@ impl NodeOptions {
                  required; `coppice keygen` writes them"
             );
         }
+        ensure!(
+            has_keys || self.shared.credentials_file.is_none(),
+            "--credentials-file requires --cluster-key-file, because a node without a key could otherwise join and \
+             serve the data unsigned; `coppice keygen` writes both"
+        );
         ensure!(
             self.advertise.is_some() || !peer_listen.ip().is_unspecified(),
             "other nodes cannot connect to {peer_listen}; give this machine's address with --advertise HOST:{}",

@@ -65,7 +65,13 @@ impl Hello {
     async fn read_from(stream: &mut dyn Stream) -> io::Result<Self> {
         let create_error = |message: String| io::Error::new(io::ErrorKind::InvalidData, message);
         let mut preamble = [0; MAGIC.len() + 1];
-        stream.read_exact(&mut preamble).await?;
+        // A peer that expects TLS closes the connection after a plaintext hello.
+        stream.read_exact(&mut preamble).await.map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => {
+                create_error("the peer sent no hello: it stopped, or only one side has a --cluster-key-file".into())
+            }
+            _ => error,
+        })?;
         let [magic @ .., version] = &preamble;
         if magic != MAGIC {
             return Err(create_error("not a CoppiceDB peer, or only one side has a --cluster-key-file".into()));

@@ -3,7 +3,7 @@
 //! Every node derives the same Ed25519 key pair from the cluster key, presents it as a raw public key (RFC 7250), and
 //! accepts no other. There are no certificates, so nothing expires and no clock is involved.
 
-use ring::rand::SecureRandom;
+use ring::{hmac, rand::SecureRandom};
 use std::sync::Arc;
 use tokio_rustls::rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use tokio_rustls::rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
@@ -42,6 +42,13 @@ impl ClusterKey {
         let mut key = [0; KEY_SIZE_BYTES];
         hex::decode_to_slice(text.trim_start_matches('\u{feff}').trim(), &mut key).map_err(|_| ClusterKeyError)?;
         Ok(Self(key))
+    }
+
+    /// Returns the key of the nodes that have this key and accept unsigned requests. It differs from this key, so they
+    /// cannot join nodes that require signatures.
+    pub fn derive_unsigned_api_key(&self) -> Self {
+        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0), b"unsigned API");
+        Self(tag.as_ref().try_into().expect("an HMAC-SHA256 tag has 32 bytes"))
     }
 
     /// Returns the text of a key file.
@@ -103,7 +110,8 @@ impl PublicKeyVerifier {
         if *presented_key == self.public_key {
             return Ok(());
         }
-        Err(rustls::Error::General("the peer has a different --cluster-key-file".into()))
+        let message = "the peer has a different --cluster-key-file, or only one side has a --credentials-file";
+        Err(rustls::Error::General(message.into()))
     }
 }
 

@@ -32,10 +32,15 @@ pub fn write_key_files(options: &KeygenOptions) -> Result<()> {
     write_private_file(credentials_file, &credentials)?;
     println!("Wrote {}: the access key for clients and nodes (--credentials-file)", credentials_file.display());
     if let Some(path) = cluster_key_file {
-        write_private_file(path, &ClusterKey::generate_key().format_text())?;
+        write_cluster_key(path)?;
         println!("Wrote {}: the secret for nodes only (--cluster-key-file)", path.display());
     }
     Ok(())
+}
+
+/// Writes a new cluster key to `path`, which must not exist.
+pub fn write_cluster_key(path: &Path) -> Result<()> {
+    write_private_file(path, &ClusterKey::generate_key().format_text())
 }
 
 fn write_private_file(path: &Path, text: &str) -> Result<()> {

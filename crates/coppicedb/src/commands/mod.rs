@@ -3,7 +3,7 @@
 mod admin;
 mod cluster;
 mod demo;
-mod keygen;
+pub mod keygen;
 mod salvage;
 mod status;
 

@@ -1,5 +1,6 @@
 //! Loading a node's key files.
 
+use crate::options::SharedOptions;
 use anyhow::{Context, Result};
 use coppicedb_api::CredentialStore;
 use coppicedb_rpc::{ClusterKey, create_crypto_provider};
@@ -10,9 +11,12 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObj
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
-pub fn load_cluster_key(path: &Path) -> Result<ClusterKey> {
+/// Returns the key with which a node with `options` authenticates its peers.
+pub fn load_cluster_key(options: &SharedOptions) -> Result<Option<ClusterKey>> {
+    let Some(path) = &options.cluster_key_file else { return Ok(None) };
     let load = || anyhow::Ok(ClusterKey::parse_text(&std::fs::read_to_string(path)?)?);
-    load().with_context(|| format!("cannot use --cluster-key-file {}", path.display()))
+    let key = load().with_context(|| format!("cannot use --cluster-key-file {}", path.display()))?;
+    Ok(Some(if options.credentials_file.is_some() { key } else { key.derive_unsigned_api_key() }))
 }
 
 pub fn load_credentials(path: &Path) -> Result<Arc<CredentialStore>> {

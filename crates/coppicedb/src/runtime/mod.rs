@@ -66,7 +66,7 @@ const MIN_API_BUFFER_BYTES: u64 = 24 << 20;
 pub fn run_node(options: &NodeOptions) -> Result<()> {
     let addresses = options.resolve_addresses()?;
     let credentials = options.shared.credentials_file.as_deref().map(keys::load_credentials).transpose()?;
-    let cluster_key = options.shared.cluster_key_file.as_deref().map(keys::load_cluster_key).transpose()?;
+    let cluster_key = keys::load_cluster_key(&options.shared)?;
     let tls_files = options.tls_cert_file.as_deref().zip(options.tls_key_file.as_deref());
     let tls_acceptor = tls_files.map(|(certificate, key)| keys::load_tls_acceptor(certificate, key)).transpose()?;
     let budget_bytes = options.shared.get_memory_bytes(1);

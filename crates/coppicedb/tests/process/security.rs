@@ -40,6 +40,44 @@ fn test_node_refuses_public_address_without_both_keys() {
 }
 
 #[test]
+fn test_node_with_credentials_requires_cluster_key() {
+    let sandbox = Sandbox::new();
+    sandbox.expect_success("keygen");
+    // A node that passed the check would fail on this directory instead of running.
+    let port = sandbox.first_port;
+    let command = format!("node --data-dir credentials/data --listen 127.0.0.1:{port} --credentials-file credentials");
+    sandbox.expect_failure(&command, "--credentials-file requires --cluster-key-file");
+}
+
+#[test]
+fn test_node_without_credentials_cannot_join_cluster_with_credentials() {
+    let sandbox = Sandbox::new();
+    sandbox.expect_success("keygen --access-key-only");
+    let mut cluster = Cluster::start_in(sandbox, "--credentials-file credentials");
+    let sandbox = &cluster.sandbox;
+    let join = format!("--join 127.0.0.1:{}", sandbox.first_port + PEER_PORT_OFFSET);
+    let is_ready = || matches!(send_get(&sandbox.get_url(3), "/health"), Some((200, _)));
+    for (arguments, expected_text) in [
+        ("", "only one side has a --cluster-key-file"),
+        ("--cluster-key-file cluster.key", "only one side has a --credentials-file"),
+    ] {
+        let _node = sandbox.spawn_node(3, &format!("{join} {arguments}"));
+        wait_until("the refusal is logged", || {
+            assert!(!is_ready(), "a node with arguments={arguments:?} has joined");
+            fs::read_to_string(sandbox.get_path("commands.log")).unwrap().contains(expected_text)
+        });
+    }
+    assert_eq!(cluster.query_json(0, "status --credentials-file credentials")["nodes"].as_array().unwrap().len(), 3);
+
+    let key_path = sandbox.get_path("cluster.key");
+    assert_eq!(fs::metadata(&key_path).unwrap().permissions().mode() & 0o777, 0o600);
+    let expected_key = fs::read(&key_path).unwrap();
+    cluster.stop_supervisor();
+    cluster.start_supervisor(4);
+    assert_eq!(fs::read(&key_path).unwrap(), expected_key);
+}
+
+#[test]
 fn test_requests_need_current_access_key() {
     let sandbox = Sandbox::new();
     sandbox.expect_success("keygen");
