@@ -48,8 +48,8 @@ pub(crate) fn get_expected_replica_count(map: &ClusterMap) -> usize {
     let mut processes = Vec::new();
     for node in map.nodes.values() {
         let is_member = matches!(node.state, NodeState::Up | NodeState::Down) && !superseded_nodes.contains(&node.id);
-        if is_member && !node.is_gateway_only && !processes.contains(&&node.process) {
-            processes.push(&node.process);
+        if is_member && !node.is_gateway_only && !processes.contains(&node.process_id) {
+            processes.push(node.process_id);
         }
         if processes.len() == REPLICA_COUNT {
             break;

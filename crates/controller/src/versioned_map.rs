@@ -48,8 +48,18 @@ pub(crate) struct Version3NodeRecord {
 impl From<Version3NodeRecord> for NodeRecord {
     fn from(node: Version3NodeRecord) -> Self {
         let Version3NodeRecord { id, peer_address, api_url, machine, zone, thread_count, state } = node;
-        let process = peer_address.to_string();
-        Self { id, peer_address, api_url, process, machine, zone, thread_count, is_gateway_only: false, state }
+        Self {
+            id,
+            peer_address,
+            api_url,
+            process_id: id,
+            shard_index: 0,
+            machine,
+            zone,
+            thread_count,
+            is_gateway_only: false,
+            state,
+        }
     }
 }
 
@@ -245,7 +255,6 @@ mod tests {
         let expected_node = NodeRecord {
             peer_address: "h:1".into(),
             api_url: "url".into(),
-            process: "h:1".into(),
             machine: "m".into(),
             zone: "z".into(),
             thread_count: 4,

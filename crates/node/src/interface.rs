@@ -21,8 +21,10 @@ pub struct NodeConfig {
     pub api_url: String,
     /// Peer addresses of other nodes. The list may contain this node's own address.
     pub join_addresses: Vec<PeerAddress>,
-    /// Equal for the nodes that run in one process. Two replicas of a group never share a process.
-    pub process: String,
+    /// The id of the first of the nodes that run in this process, or `None` for that node itself.
+    pub process_id: Option<NodeId>,
+    /// The node's index among those nodes.
+    pub shard_index: u32,
     /// Replicas of one group avoid nodes with the same machine.
     pub machine: String,
     /// Replicas of one group avoid nodes with the same zone.
@@ -54,7 +56,8 @@ impl NodeConfig {
         Self {
             api_url: String::new(),
             join_addresses: Vec::new(),
-            process: peer_address.to_string(),
+            process_id: None,
+            shard_index: 0,
             machine: peer_address.to_string(),
             zone: String::new(),
             thread_count: 1,

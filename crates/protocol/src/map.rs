@@ -65,8 +65,10 @@ pub struct NodeRecord {
     pub id: NodeId,
     pub peer_address: PeerAddress,
     pub api_url: String,
-    /// Equal for the nodes that run in one process. Two replicas of a group never share a process.
-    pub process: String,
+    /// The id of the first of the nodes that run in its process. Two replicas of a group never share a process.
+    pub process_id: NodeId,
+    /// Its index among those nodes.
+    pub shard_index: u32,
     pub machine: String,
     pub zone: String,
     pub thread_count: u32,
@@ -83,7 +85,8 @@ impl NodeRecord {
             id,
             peer_address: id.to_string().into(),
             api_url: String::new(),
-            process: id.to_string(),
+            process_id: id,
+            shard_index: 0,
             machine: String::new(),
             zone: String::new(),
             thread_count: 1,

@@ -36,7 +36,7 @@ pub(super) struct NodeSlot {
     pub outgoing_count: u32,
     zone: usize,
     machine: usize,
-    process: usize,
+    process_id: NodeId,
     /// Each peer with the number of shared groups.
     peers: Vec<(NodeIndex, u32)>,
 }
@@ -83,7 +83,7 @@ fn intern_name<'a>(indexes: &mut FxHashMap<&'a str, usize>, name: &'a str) -> us
 
 impl Layout {
     pub fn new(map: &ClusterMap, observations: &Observations) -> Self {
-        let (mut zone_indexes, mut machine_indexes, mut process_indexes) = Default::default();
+        let (mut zone_indexes, mut machine_indexes) = Default::default();
         let superseded_nodes = crate::topology::find_superseded_nodes(map);
         let nodes: Vec<NodeSlot> = (map.nodes.values())
             .map(|node| {
@@ -98,7 +98,7 @@ impl Layout {
                     disk: observations.get_disk(node.id),
                     zone: intern_name(&mut zone_indexes, &node.zone),
                     machine: intern_name(&mut machine_indexes, &node.machine),
-                    process: intern_name(&mut process_indexes, &node.process),
+                    process_id: node.process_id,
                     ..NodeSlot::default()
                 }
             })
@@ -211,8 +211,9 @@ impl Layout {
 
     /// Returns the cheapest accepted addition to `members`, among their peers and the emptiest nodes of a few zones.
     pub fn choose_node(&self, members: &[NodeIndex], size_bytes: u64, accept: impl Fn(&Cost) -> bool) -> Option<Cost> {
-        let is_in_other_process =
-            |&node: &NodeIndex| members.iter().all(|&member| self.nodes[member].process != self.nodes[node].process);
+        let is_in_other_process = |&node: &NodeIndex| {
+            members.iter().all(|&member| self.nodes[member].process_id != self.nodes[node].process_id)
+        };
         let member_zones = members.iter().map(|&member| self.nodes[member].zone);
         let other_zones = self.zone_order.iter().map(|&(_, zone)| zone);
         let other_zones = other_zones.filter(|&zone| member_zones.clone().all(|used_zone| used_zone != zone));

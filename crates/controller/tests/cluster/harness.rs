@@ -192,7 +192,6 @@ impl Cluster {
             peer_address: format_address(index),
             api_url: format!("http://host{index}:8000"),
             machine: format!("host{index}"),
-            process: format!("process{index}"),
             ..NodeRecord::from_id(NodeId(0))
         };
         let config = AgentConfig {
@@ -233,7 +232,9 @@ impl Cluster {
     pub fn wipe_node(&mut self, index: usize) {
         self.stop_node(index);
         self.nodes[index].stored = None;
-        self.nodes[index].config.node.id = NodeId(self.get_rng().u64(1..1 << 40));
+        let node_id = NodeId(self.get_rng().u64(1..1 << 40));
+        self.nodes[index].config.node.id = node_id;
+        self.nodes[index].config.node.process_id = node_id;
         self.start_node(index);
     }
 
