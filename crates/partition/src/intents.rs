@@ -149,6 +149,13 @@ struct ItemLock {
     sharing: Sharing,
 }
 
+impl ItemLock {
+    /// Commuting writes apply in any order, so the stored value of a shared item need not be a state of the serial order.
+    fn is_shared(&self) -> bool {
+        matches!(self.sharing, Sharing::Shared(_))
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Intents {
     table: IntentTable,
@@ -447,12 +454,12 @@ impl Intents {
         self.import_ordinal = self.next_ordinal;
     }
 
-    /// Returns the first key of the non-empty `range`, in scan order, whose intent can be older than `ordinal`.
-    /// It visits every lock, which costs far less than keeping them in order.
+    /// Returns the first key of the non-empty `range`, in scan order, that is shared or whose intent can be older than
+    /// `ordinal`. It visits every lock, which costs far less than keeping them in order.
     pub(crate) fn find_locked_key(&self, range: &KeyRange, direction: Direction, ordinal: u64) -> Option<Key> {
         let ordinal = ordinal.max(self.import_ordinal);
         let locks = self.locks.iter().filter(|(key, _)| (&range.start..&range.end).contains(key));
-        let keys = locks.filter(|(_, lock)| lock.holders[0].ordinal < ordinal).map(|(key, _)| key);
+        let keys = locks.filter(|(_, lock)| lock.is_shared() || lock.holders[0].ordinal < ordinal).map(|(key, _)| key);
         match direction {
             Direction::Forward => keys.min().cloned(),
             Direction::Backward => keys.max().cloned(),

@@ -2,7 +2,8 @@
 //!
 //! An item's queue is in priority order, and a prepare never passes an earlier entry. Plain reads and writes hold
 //! nothing and finish at once, so they rank first: a contended item is served in phases, all of them when it settles
-//! and then every prepare that commutes. A request joins only the queues of items that have blocked it.
+//! and then every prepare that commutes. A request joins only the queues of items that have blocked it, and a scan
+//! leaves each queue before it joins the next.
 //!
 //! Invariant: there is no lasting cycle of waits. A cycle needs an older request that waits on an item with a younger
 //! holder. Such a request wounds the holder, which then commits or, if it waits itself, releases the item and retries.
@@ -21,8 +22,8 @@ const FIRST_RANK: Stamp = Stamp { time: coppicedb_protocol::Timestamp(0), node_i
 /// How a request waits.
 #[derive(Clone, Copy)]
 pub(crate) struct WaitPolicy {
-    /// Its position in a queue, where it blocks later prepares. A scan has none.
-    rank: Option<Stamp>,
+    /// Its position in a queue, where it blocks later prepares.
+    rank: Stamp,
     /// It is tried at every change of the item, whatever its position.
     is_eager: bool,
 }
@@ -30,18 +31,18 @@ pub(crate) struct WaitPolicy {
 impl WaitPolicy {
     pub(crate) fn from_request(request: &GroupRequest) -> Self {
         let (rank, is_eager) = match request {
-            GroupRequest::Prepare(prepare) => (Some(prepare.priority), false),
-            GroupRequest::Read { mode: ReadMode::Holding, priority, .. } => (Some(*priority), false),
-            GroupRequest::Read { keys, priority, .. } if keys.len() > 1 => (Some(*priority), true),
-            GroupRequest::Scan(_) => (None, true),
-            _ => (Some(FIRST_RANK), false),
+            GroupRequest::Prepare(prepare) => (prepare.priority, false),
+            GroupRequest::Read { mode: ReadMode::Holding, priority, .. } => (*priority, false),
+            GroupRequest::Read { keys, priority, .. } if keys.len() > 1 => (*priority, true),
+            GroupRequest::Scan(_) => (FIRST_RANK, true),
+            _ => (FIRST_RANK, false),
         };
         Self { rank, is_eager }
     }
 
     /// Returns the priority of a request that can be part of a cycle of waits.
     pub(crate) fn get_priority(self) -> Option<Stamp> {
-        self.rank.filter(|rank| *rank != FIRST_RANK)
+        (self.rank != FIRST_RANK).then_some(self.rank)
     }
 }
 
@@ -99,10 +100,18 @@ impl Queues {
         let Some(waiter) = self.waiters.get_mut(&ticket).filter(|waiter| !waiter.keys.contains(&key)) else {
             return false;
         };
+        let policy = waiter.policy;
+        // A request without a priority wounds nobody, so it must not block one item while it waits for another.
+        let previous_key = if policy.get_priority().is_none() { waiter.keys.pop() } else { None };
         waiter.keys.push(key.clone());
+        if let Some(previous_key) = previous_key {
+            self.leave_queue(&previous_key, policy, ticket);
+        }
         let queue = self.items.entry(key).or_default();
-        queue.ranked.extend(waiter.policy.rank.map(|rank| (rank, ticket)));
-        queue.eager.extend(waiter.policy.is_eager.then_some(ticket));
+        queue.ranked.insert((policy.rank, ticket));
+        if policy.is_eager {
+            queue.eager.push(ticket);
+        }
         true
     }
 
@@ -110,15 +119,17 @@ impl Queues {
         let Some(waiter) = self.waiters.get_mut(&ticket) else { return };
         let policy = waiter.policy;
         for key in std::mem::take(&mut waiter.keys) {
-            self.update_queue(&key, |queue| {
-                if let Some(rank) = policy.rank {
-                    queue.ranked.remove(&(rank, ticket));
-                }
-                if policy.is_eager {
-                    queue.eager.retain(|other| *other != ticket);
-                }
-            });
+            self.leave_queue(&key, policy, ticket);
         }
+    }
+
+    fn leave_queue(&mut self, key: &Key, policy: WaitPolicy, ticket: Ticket) {
+        self.update_queue(key, |queue| {
+            queue.ranked.remove(&(policy.rank, ticket));
+            if policy.is_eager {
+                queue.eager.retain(|other| *other != ticket);
+            }
+        });
     }
 
     pub(crate) fn remove_waiter(&mut self, ticket: Ticket) {
@@ -133,7 +144,7 @@ impl Queues {
     fn update_queue(&mut self, key: &Key, update: impl FnOnce(&mut ItemQueue)) {
         let Some(queue) = self.items.get_mut(key) else { return };
         update(queue);
-        if queue.ranked.is_empty() && queue.eager.is_empty() && queue.holds.is_empty() {
+        if queue.ranked.is_empty() && queue.holds.is_empty() {
             self.items.remove(key);
         } else if self.changed_keys.last() != Some(key) {
             self.changed_keys.push(key.clone());
@@ -158,7 +169,7 @@ impl Queues {
     }
 
     pub(crate) fn get_queue_length(&self, key: &[u8]) -> usize {
-        self.items.get(key).map_or(0, |queue| queue.ranked.len().max(queue.eager.len()))
+        self.items.get(key).map_or(0, |queue| queue.ranked.len())
     }
 
     pub(crate) fn has_earlier_waiter(&self, key: &[u8], priority: Stamp, ticket: Ticket) -> bool {

@@ -1,5 +1,6 @@
 //! Scenario tests of data group leaders on an in-memory store.
 
+mod escrow_reads;
 mod harness;
 mod migration;
 mod ordered_puts;

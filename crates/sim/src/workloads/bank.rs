@@ -2,6 +2,7 @@
 //!
 //! Every write also adds 1 to an attribute named after it, so an item shows exactly which writes it contains. The
 //! accounts form branches, and a branch is retired after a fixed number of writes, which keeps the items small.
+//! The accounts of every other branch share a hash key, so that one page holds them all.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -12,7 +13,7 @@ use coppicedb_model::{Item, TableId, WriteFailure, WriteKind};
 use coppicedb_protocol::{ItemWrite, ReturnedItems};
 
 use super::replay::{AccountState, Branch, Entry, Observation, Posting, Status};
-use super::{ItemAddress, format_numbers, get_number, parse_condition, require_success};
+use super::{ItemAddress, format_numbers, get_number, get_sort_number, parse_condition, require_success};
 use crate::client::WriteOutcome;
 use crate::profile::choose_magnitude;
 use crate::simulation::Simulation;
@@ -45,7 +46,8 @@ impl Bank {
     }
 
     fn build_address(&self, branch: usize, account: usize) -> ItemAddress {
-        ItemAddress::new(self.table_id, (branch * self.account_count + account) as u64, 0)
+        let hash_key = branch * self.account_count + if branch.is_multiple_of(2) { 0 } else { account };
+        ItemAddress::new(self.table_id, hash_key as u64, account as u64)
     }
 
     pub async fn run_traffic(self: &Rc<Self>) -> Result<()> {
@@ -67,14 +69,36 @@ impl Bank {
         let deposit = Posting { account: accounts[1], change: amount, min_balance: None };
         let check = accounts.get(2).map(|&account| Posting { account, change: 0, min_balance: Some(rng.i64(1..=20)) });
         let postings = match rng.u8(..100) {
-            0..12 => return self.read_accounts(branch, &accounts[..1]).await.map(drop),
-            12..25 => return self.read_accounts(branch, &accounts).await.map(drop),
-            25..42 => vec![deposit],
-            42..52 => vec![withdrawal],
+            0..8 => return self.read_accounts(branch, &accounts[..1]).await.map(drop),
+            8..18 => return self.read_accounts(branch, &accounts).await.map(drop),
+            18..30 => return self.scan_accounts(branch, accounts[0]).await,
+            30..44 => vec![deposit],
+            44..52 => vec![withdrawal],
             52..62 => [withdrawal, deposit].into_iter().chain(check).collect(),
             _ => vec![withdrawal, deposit],
         };
-        self.post_entry(branch, postings, rng.u8(..4) == 0).await
+        let is_transfer = postings.len() > 1;
+        self.post_entry(branch, postings).await?;
+        if is_transfer && rng.u8(..4) == 0 {
+            // This deposit can reach the account before the commit of the acknowledged transfer.
+            self.post_entry(branch, vec![deposit]).await?;
+        }
+        Ok(())
+    }
+
+    /// Reads the hash key of `account` in pages. Each item is an observation of its own.
+    async fn scan_accounts(&self, branch: usize, account: usize) -> Result<()> {
+        let invoked_at = self.simulation.get_time();
+        let range = self.build_address(branch, account).build_range();
+        let Some(items) = self.simulation.scan_items(range.clone()).await? else { return Ok(()) };
+        for account in 0..self.account_count {
+            if range.contains(&self.build_address(branch, account).build_key()) {
+                let item = items.iter().find(|item| get_sort_number(item) == Some(account as u64));
+                let observation = Observation { invoked_at, states: vec![(account, read_state(item)?)] };
+                self.branches.borrow_mut()[branch].observations.push(observation);
+            }
+        }
+        Ok(())
     }
 
     async fn read_accounts(&self, branch: usize, accounts: &[usize]) -> Result<Option<()>> {
@@ -100,13 +124,16 @@ impl Bank {
         ItemWrite { returned_items: ReturnedItems { old_on_failure: true, ..ReturnedItems::default() }, ..write }
     }
 
-    async fn post_entry(&self, branch: usize, postings: Vec<Posting>, returns_item: bool) -> Result<()> {
+    async fn post_entry(&self, branch: usize, postings: Vec<Posting>) -> Result<()> {
         let invoked_at = self.simulation.get_time();
         let index = self.branches.borrow()[branch].entries.len();
-        self.branches.borrow_mut()[branch].entries.push(Entry { postings: postings.clone(), status: Status::Unknown });
+        let entry = Entry { postings: postings.clone(), invoked_at, status: Status::Unknown };
+        self.branches.borrow_mut()[branch].entries.push(entry);
         let mut writes: Vec<_> = postings.iter().map(|posting| self.build_write(branch, index, posting)).collect();
         let outcome = if writes.len() == 1 {
-            writes[0].returned_items.new = returns_item;
+            let mut rng = self.simulation.fork_rng();
+            writes[0].returned_items.old = rng.u8(..8) == 0;
+            writes[0].returned_items.new = rng.u8(..6) == 0;
             self.simulation.write_item(writes.swap_remove(0)).await?
         } else {
             self.simulation.write_transaction(writes).await?
@@ -117,9 +144,9 @@ impl Bank {
             branch.observations.push(Observation { invoked_at, states: vec![(account, state)] });
         };
         let status = match outcome {
-            WriteOutcome::Applied { timestamp, new_item, .. } => {
-                if new_item.is_some() {
-                    add_observation(postings[0].account, read_state(new_item.as_ref())?);
+            WriteOutcome::Applied { timestamp, old_item, new_item, .. } => {
+                for item in old_item.iter().chain(&new_item) {
+                    add_observation(postings[0].account, read_state(Some(item))?);
                 }
                 Status::Applied { timestamp, acknowledged_at: self.simulation.get_time() }
             }

@@ -28,6 +28,7 @@ pub(super) enum Status {
 #[derive(Debug)]
 pub(super) struct Entry {
     pub postings: Vec<Posting>,
+    pub invoked_at: Duration,
     pub status: Status,
 }
 
@@ -82,8 +83,8 @@ impl Branch {
         Ok(())
     }
 
-    /// An account holds a prefix of its entries in timestamp order, and an entry is in all its accounts or in none.
-    /// Together with exact balances, that conserves money.
+    /// An account holds a prefix of its entries, both in timestamp order and in real time, and an entry is in all its
+    /// accounts or in none. Together with exact balances, that conserves money.
     fn check_observation(&self, observation: &Observation) -> Result<()> {
         for (account, state) in &observation.states {
             let included = state.entry_indexes.iter().map(|&index| &self.entries[index]);
@@ -92,6 +93,7 @@ impl Branch {
                 state.balance == expected && expected >= 0,
                 "account={account} should have balance={expected} >= 0"
             );
+            let latest_invocation = included.clone().map(|entry| entry.invoked_at).max().unwrap_or_default();
             let latest_timestamp = included.filter_map(Entry::get_timestamp).max();
             for (index, entry) in self.entries.iter().enumerate().filter(|(_, entry)| entry.get_change(*account) != 0) {
                 let is_included = state.entry_indexes.contains(&index);
@@ -99,6 +101,7 @@ impl Branch {
                     Status::NotApplied => ensure!(!is_included, "the refused entry={index} was applied"),
                     Status::Applied { timestamp, acknowledged_at } if !is_included => {
                         ensure!(acknowledged_at >= observation.invoked_at, "the acknowledged entry={index} is missing");
+                        ensure!(acknowledged_at >= latest_invocation, "entry={index} is missing before a later one");
                         ensure!(Some(timestamp) > latest_timestamp, "entry={index} took effect out of timestamp order");
                     }
                     Status::Applied { .. } | Status::Unknown => {}
