@@ -115,6 +115,9 @@ class Checker:
             self.assert_promise("P4", "failed conditions", not is_condition_true(write, observation), name)
         elif write and write.kind == "append":
             self.assert_promise("P4", "returned new values", write_ids[-1:] == [write.id], name)
+        elif write and write.kind == "add":
+            is_new = observation.call.get_result().request["ReturnValues"] == "ALL_NEW"
+            self.assert_promise("P4", "returned accounts", (write.id in write_ids) == is_new, name)
 
     def check_outcomes(self) -> None:
         final_states = {observation.key: observation for observation in self.observations if observation.call.is_final}

@@ -17,25 +17,40 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from progress import probe_endpoint
-from record import REQUEST_LIFETIME_SECONDS, Call, Json, encode_call
+from record import LARGE_HASH_KEY, REQUEST_LIFETIME_SECONDS, Call, Json, encode_call, get_table_name
 from sdk import Endpoints, Sdk, Signer, VectorClock
-from workload import SharedState, Worker
+from workload import SharedState, Worker, encode_key
 
 FINAL_TIMEOUT_SECONDS = 60
+PADDING_ITEM_COUNT = 20_000
+MAX_BATCH_SIZE = 25
 
 
-def create_table(sdk: Sdk, table: str) -> None:
+def require_success(sdk: Sdk, operation: str, request: Json) -> None:
+    result = sdk.execute_call(Call(operation), request).get_result()
+    if result.status != 200:
+        sys.exit(f"{operation} failed: status={result.status}, response={result.response}")
+
+
+def create_table(sdk: Sdk, table: str, limits: Json) -> None:
     schema = {
         "TableName": table,
         "BillingMode": "PAY_PER_REQUEST",
         "KeySchema": [{"AttributeName": "pk", "KeyType": "HASH"}, {"AttributeName": "sk", "KeyType": "RANGE"}],
         "AttributeDefinitions": [{"AttributeName": name, "AttributeType": "S"} for name in ("pk", "sk")],
     }
-    limits = {"table": table, "size_bytes": 256 * 1024, "write_rate": 30, "read_rate": 100}
-    for operation, request in (("CreateTable", schema), ("set_limits", limits)):
-        result = sdk.execute_call(Call(operation), request).get_result()
-        if result.status != 200:
-            sys.exit(f"{operation} of table={table} failed: status={result.status}, response={result.response}")
+    require_success(sdk, "CreateTable", schema)
+    require_success(sdk, "set_limits", {"table": table, **limits})
+
+
+def create_tables(sdk: Sdk, table: str) -> None:
+    create_table(sdk, table, {"size_bytes": 256 * 1024, "write_rate": 30, "read_rate": 100})
+    large_table = get_table_name(table, LARGE_HASH_KEY)
+    create_table(sdk, large_table, dict.fromkeys(("size_bytes", "write_rate", "read_rate"), 100_000_000))
+    for start in range(0, PADDING_ITEM_COUNT, MAX_BATCH_SIZE):
+        keys = [f"{LARGE_HASH_KEY}/padding-{start + offset}" for offset in range(MAX_BATCH_SIZE)]
+        puts = [{"PutRequest": {"Item": encode_key(key)}} for key in keys]
+        require_success(sdk, "BatchWriteItem", {"RequestItems": {large_table: puts}})
 
 
 def migrate_leaves(sdk: Sdk, table: str, stop_event: threading.Event) -> None:
@@ -66,17 +81,21 @@ def run_load(create_sdk: Callable[[str], Sdk], arguments: argparse.Namespace) ->
 
 
 def read_final_state(sdk: Sdk, table: str) -> None:
-    def retry_until(operation: str, request: Json, is_complete: Callable[[Json], bool]) -> None:
+    def retry_until(
+        operation: str, request: Json, is_complete: Callable[[Json], bool], key_prefix: str | None = None
+    ) -> None:
         deadline = time.monotonic() + FINAL_TIMEOUT_SECONDS
         while time.monotonic() < deadline:
-            call = Call(operation, key_prefix="" if operation == "Scan" else None, is_final=True)
+            call = Call(operation, key_prefix=key_prefix, is_final=True)
             result = sdk.execute_call(call, request).get_result()
             if result.status == 200 and is_complete(result.response):
                 return
             time.sleep(0.5)
 
     retry_until("status", {}, lambda status: status["in_doubt_transaction_count"] == 0)
-    retry_until("Scan", {"TableName": table}, lambda _: True)
+    retry_until("Scan", {"TableName": table}, lambda _: True, "")
+    accounts = {"TableName": get_table_name(table, LARGE_HASH_KEY), "FilterExpression": "attribute_exists(gold)"}
+    retry_until("Scan", accounts, lambda _: True, f"{LARGE_HASH_KEY}/")
     retry_until("check_replicas", {}, lambda report: report["is_consistent"] or report["mismatched_groups"])
 
 
@@ -158,7 +177,7 @@ def run_client() -> None:
             return Sdk(endpoints, signer, clock, f"{arguments.seed}/{arguments.name}/{thread_name}", save_call)
 
         if arguments.command == "create":
-            create_table(create_sdk("main"), arguments.table)
+            create_tables(create_sdk("main"), arguments.table)
         elif arguments.command == "load":
             run_load(create_sdk, arguments)
         else:

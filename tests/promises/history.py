@@ -3,7 +3,7 @@
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from record import Call, Json, Outcome, Write, get_item_key, get_key_kind, get_log, get_returned_items
+from record import LARGE_HASH_KEY, Call, Json, Outcome, Write, get_item_key, get_key_kind, get_log, get_returned_items
 
 
 @dataclass
@@ -59,8 +59,10 @@ class History:
             self.add_mutations(call)
         self.keys_by_prefix: dict[str, list[str]] = defaultdict(list)
         for key in self.writes_by_key:
-            for prefix in ("", key[: key.index("-") + 1], key[: key.index("/") + 1]):
+            for prefix in (key[: key.index("-") + 1], key[: key.index("/") + 1]):
                 self.keys_by_prefix[prefix].append(key)
+            if not key.startswith(LARGE_HASH_KEY):
+                self.keys_by_prefix[""].append(key)
         for call in self.calls:
             if call.writes:
                 self.add_write_observations(call)

@@ -18,6 +18,8 @@ Outcome = Literal["acknowledged", "refused", "unknown"]
 
 # The documented bound on the life of a write is 6 s after it reaches the gateway's machine. 0.5 s are for the network.
 REQUEST_LIFETIME_SECONDS = 6.5
+# The only hash key of a second table, which never splits. A Query of it takes its leader many turns.
+LARGE_HASH_KEY = "large-0"
 
 
 @dataclass
@@ -62,7 +64,7 @@ class Call:
     operation: str
     writes: list[Write] = field(default_factory=list)
     read_keys: list[str] = field(default_factory=list)
-    # For Query and Scan: the call covers exactly the keys with this prefix.
+    # For Query and Scan: the call covers exactly the keys with this prefix. The empty one is the main table.
     key_prefix: str | None = None
     # The call repeats an earlier call's ClientRequestToken, with the same or with different actions.
     token_reuse: Literal["same", "different"] | None = None
@@ -131,6 +133,11 @@ def load_calls(paths: Iterable[Path]) -> list[Call]:
 
 def get_item_key(item: Json) -> str:
     return f"{item['pk']['S']}/{item['sk']['S']}"
+
+
+def get_table_name(table: str, key: str) -> str:
+    """Returns the table of `key`, given the name of the main `table`."""
+    return f"{table}-large" if key.startswith(LARGE_HASH_KEY) else table
 
 
 def get_key_kind(key: str) -> str:

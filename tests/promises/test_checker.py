@@ -228,6 +228,18 @@ class CheckerTest(unittest.TestCase):
             self.add_read([ACCOUNT], build_account(1, write_id)).start = {"a": 0}
         self.assert_violated({"P3"}, build_account(2, "12"))
 
+    def test_query_with_commuting_writes_out_of_real_time_order_violates_p3(self) -> None:
+        for write_id in "12":
+            self.add_write(Write(write_id, ACCOUNT, "add", amount=1))
+        self.add_query(build_account(1, "2")).start = {"a": 0}
+        self.assert_violated({"P3"}, build_account(2, "12"))
+
+    def test_new_account_without_its_write_violates_p4(self) -> None:
+        self.add_write(Write("1", ACCOUNT, "add", amount=1))
+        call = self.add_write(Write("2", ACCOUNT, "add", amount=1), response={"Attributes": build_account(1, "1")})
+        call.attempts[0].request["ReturnValues"] = "ALL_NEW"
+        self.assert_violated({"P4"}, build_account(2, "12"))
+
     def test_write_under_false_condition_violates_p4(self) -> None:
         self.add_appends("1", LIST_A)
         self.add_write(Write("2", LIST_A, "append", True))

@@ -3,6 +3,7 @@
 - A *list* holds the ids of its writes, in order.
 - An *object* has a unique key. It is created once, and threads race to delete or trade it.
 - An *account* is the hot item. Each write adds to `gold`, and adds 1 to an attribute that is named by its id.
+  A second account follows the padding items of a large hash key, so that writes overtake the queries that read it.
 - A *slot* is deleted and created again and again, by one thread at a time. The slots of all clients share a few hash
   keys, the *inventories*, which last for a minute and are queried all the time.
 - A *register* is overwritten by concurrent transactions, which put two registers and create an object.
@@ -19,7 +20,18 @@ from collections import defaultdict, deque
 from collections.abc import Callable
 from typing import Any
 
-from record import REQUEST_LIFETIME_SECONDS, Call, Json, Write, get_item_key, get_key_kind, get_log, get_returned_items
+from record import (
+    LARGE_HASH_KEY,
+    REQUEST_LIFETIME_SECONDS,
+    Call,
+    Json,
+    Write,
+    get_item_key,
+    get_key_kind,
+    get_log,
+    get_returned_items,
+    get_table_name,
+)
 from sdk import Sdk
 
 EPOCH_SECONDS = 5
@@ -29,7 +41,7 @@ INVENTORY_SECONDS = 60
 INVENTORY_COUNT = 4
 # The slots of each inventory that one client writes in turn.
 SLOTS_PER_INVENTORY = 3
-REGISTER_BURST_SIZE, REGISTER_BURST_INTERVAL_SECONDS = 3, 0.5
+BURST_SIZE, BURST_INTERVAL_SECONDS = 3, 0.5
 RESOLVE_TIMEOUT_SECONDS = 90
 
 
@@ -44,6 +56,7 @@ def encode_item(key: str, log: list[str]) -> Json:
 
 def encode_action(table: str, write: Write, replaced_log: list[str] | None = None) -> tuple[str, Json]:
     """Returns the action's name and parameters. With `replaced_log`, an append is a Put of the whole list."""
+    table = get_table_name(table, write.key)
     action: Json = {"TableName": table, "Key": encode_key(write.key)}
     values: Json = {}
     condition = "attribute_not_exists(head)"
@@ -72,6 +85,11 @@ def encode_action(table: str, write: Write, replaced_log: list[str] | None = Non
     if values:
         action["ExpressionAttributeValues"] = values
     return name, action
+
+
+def wait_for_burst() -> None:
+    """The threads start their bursts together, so that their calls overlap."""
+    time.sleep(-time.time() % BURST_INTERVAL_SECONDS)
 
 
 class SharedState:
@@ -124,6 +142,8 @@ class Worker:
             lambda: self.query_hash_key(self.choose_inventory()): 8,
             self.put_registers: 3,
             self.read_registers: 4,
+            self.deposit_and_withdraw: 4,
+            self.query_padded_account: 6,
         }
 
     def run_until_stopped(self, stop_event: threading.Event, mean_interval_seconds: float) -> None:
@@ -142,7 +162,7 @@ class Worker:
             return f"{self.state.client}.{next(self.state.write_numbers)}"
 
     def get_epoch_prefix(self) -> str:
-        return f"e{int((time.monotonic() - self.state.start_time) / EPOCH_SECONDS)}-"
+        return f"e{int((time.monotonic() - self.state.start_time) / EPOCH_SECONDS):05}-"
 
     def choose_hash_key(self) -> str:
         return f"{self.get_epoch_prefix()}{self.rng.randrange(HASH_KEY_COUNT)}"
@@ -157,6 +177,9 @@ class Worker:
 
     def get_account_key(self) -> str:
         return f"{self.get_epoch_prefix()}0/account"
+
+    def get_padded_account_key(self) -> str:
+        return f"{LARGE_HASH_KEY}/account-{self.get_epoch_prefix()}"
 
     def choose_list_keys(self, count: int) -> list[str]:
         indexes = self.rng.sample(range(HASH_KEY_COUNT * LISTS_PER_HASH_KEY), count)
@@ -176,7 +199,7 @@ class Worker:
 
     def read_keys(self, operation: str, keys: list[str], resolves: str | None = None) -> Call:
         is_consistent = self.rng.random() < 0.5
-        gets = [{"TableName": self.table, "Key": encode_key(key)} for key in keys]
+        gets = [{"TableName": get_table_name(self.table, key), "Key": encode_key(key)} for key in keys]
         batch = {"Keys": [get["Key"] for get in gets], "ConsistentRead": is_consistent}
         requests: dict[str, Json] = {
             "GetItem": {**gets[0], "ConsistentRead": is_consistent},
@@ -264,9 +287,31 @@ class Worker:
         amount = self.rng.choice([self.rng.randint(1, 10), -self.rng.randint(1, 14)])
         write = Write(self.create_write_id(), self.get_account_key(), "add", amount < 0, amount=amount)
         if self.rng.random() < 0.2:
-            self.write_item(write)
+            self.write_item(write, self.rng.choice(["NONE", "NONE", "ALL_OLD", "ALL_NEW"]))
         else:
             self.write_transaction([write, Write(write.id, self.choose_list_keys(1)[0], "append")])
+
+    def deposit_and_withdraw(self) -> None:
+        """The withdrawal has no condition, so it can apply before the commit of the acknowledged deposit."""
+        wait_for_burst()
+        key = self.get_padded_account_key()
+        for _ in range(BURST_SIZE):
+            calls = self.write_transaction([Write(self.create_write_id(), key, "add", amount=100)])
+            if calls[0].get_outcome() == "acknowledged":
+                self.write_item(Write(self.create_write_id(), key, "add", amount=-100))
+
+    def query_padded_account(self) -> None:
+        wait_for_burst()
+        key = self.get_padded_account_key()
+        request = {
+            "TableName": get_table_name(self.table, key),
+            "KeyConditionExpression": "pk = :pk AND sk >= :sk",
+            "FilterExpression": "attribute_exists(gold)",
+            "ExpressionAttributeValues": {f":{name}": value for name, value in encode_key(key).items()},
+            "ScanIndexForward": False,
+        }
+        for _ in range(BURST_SIZE):
+            self.sdk.execute_call(Call("Query", read_keys=[key]), request)
 
     def write_slot(self) -> None:
         inventory, write_id = self.choose_inventory(), self.create_write_id()
@@ -291,9 +336,8 @@ class Worker:
 
     def put_registers(self) -> None:
         """A put can follow a prepared transaction, so some transactions are cancelled and some expect one value."""
-        # The threads start their bursts together, so that their transactions overlap.
-        time.sleep(-time.time() % REGISTER_BURST_INTERVAL_SECONDS)
-        for _ in range(REGISTER_BURST_SIZE):
+        wait_for_burst()
+        for _ in range(BURST_SIZE):
             write_id = self.create_write_id()
             writes = [Write(write_id, key, "create") for key in self.get_register_keys()]
             draw = self.rng.random()
