@@ -18,8 +18,8 @@ pub trait Backend: 'static {
     /// Executes a request. The future must complete by the node's request deadline.
     fn execute(&self, request: ClientRequest) -> impl Future<Output = ClientResult>;
 
-    /// Executes a client's write, whose deadline starts at `received_at`. A write that waited through a pause of the
-    /// process therefore cannot apply after its client's timeout.
+    /// Executes a client's write or catalog change, whose deadline starts at `received_at`. One that waited through a
+    /// pause of the process therefore cannot apply after its client's timeout.
     fn execute_write(&self, request: ClientRequest, received_at: Instant) -> impl Future<Output = ClientResult>;
 
     /// Returns whether new requests are refused. Called once for every request, before authentication and parsing.

@@ -177,7 +177,7 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
                     if request.size_bytes > UNCOUNTED_BUFFER_BYTES {
                         server.check_request_head(&request).map_err(Termination::Reject)?;
                     }
-                    let progress = (request.size_bytes, request.get_try_number() > 1);
+                    let progress = (request.size_bytes, request.is_possible_retry());
                     if request.expects_continue {
                         write_message(&mut self.stream, &mut self.timer, server, b"HTTP/1.1 100 Continue\r\n\r\n")
                             .await?;

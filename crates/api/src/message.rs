@@ -4,6 +4,7 @@
 //! cannot disagree about where a request ends.
 
 use crate::error::{ApiError, ApiResult, ErrorKind};
+use coppicedb_protocol::{FENCING_TRY_NUMBER, TryNumber, UNKNOWN_TRY_NUMBER};
 use httparse::{Header, Status};
 use std::{mem::MaybeUninit, sync::Arc};
 
@@ -123,13 +124,21 @@ impl<'a> Request<'a> {
     }
 
     /// Returns the attempt number in `amz-sdk-request: attempt=2; max=4`, from 1. A legacy header has the form
-    /// `RETRY_COUNT/DELAY`.
-    pub fn get_try_number(&self) -> u32 {
+    /// `RETRY_COUNT/DELAY`. A request without a number and without an invocation id is a call of its own.
+    pub fn get_try_number(&self) -> TryNumber {
         let mut fields = self.retry_state.split(|&byte| byte == b';');
         let attempt = fields.find_map(|field| parse_decimal(field.trim_ascii().strip_prefix(b"attempt=")?));
         let retry_count = || parse_decimal(self.legacy_retry_state.split(|&byte| byte == b'/').next()?);
-        let attempt = attempt.or_else(|| Some(retry_count()?.saturating_add(1)));
-        attempt.map_or(1, |attempt| u32::try_from(attempt).unwrap_or(u32::MAX).max(1))
+        match attempt.or_else(|| Some(retry_count()?.saturating_add(1))) {
+            Some(attempt) => attempt.clamp(1, FENCING_TRY_NUMBER as usize - 1) as TryNumber,
+            None if self.invocation_id.is_empty() => 1,
+            None => UNKNOWN_TRY_NUMBER,
+        }
+    }
+
+    /// Returns whether the SDK may have sent an earlier try of the call.
+    pub fn is_possible_retry(&self) -> bool {
+        self.get_try_number() != 1
     }
 }
 

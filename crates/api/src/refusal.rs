@@ -38,7 +38,7 @@ impl<B: Backend> Server<B> {
         write_response: impl AsyncFnOnce(&mut ResponseBuffer) -> T,
     ) -> T {
         let operation = Operation::from_target(request.target).ok();
-        let is_retried_mutation = request.get_try_number() > 1 && operation.is_some_and(Operation::is_mutation);
+        let is_retried_mutation = request.is_possible_retry() && operation.is_some_and(Operation::is_mutation);
         let error = &self.refusals.errors[usize::from(is_retried_mutation)];
         if let Some(operation) = operation {
             self.backend.record_request(operation, Some(error.kind.get_name()), received_at.elapsed());

@@ -177,7 +177,7 @@ impl<B: Backend> Server<B> {
                 None
             }
             Err(error) => {
-                let error = error.account_for_retry(operation.is_mutation() && request.get_try_number() > 1);
+                let error = error.account_for_retry(operation.is_mutation() && request.is_possible_retry());
                 self.write_error(&error, response);
                 Some(error.kind.get_name())
             }

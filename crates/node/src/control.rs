@@ -114,16 +114,17 @@ impl Node {
 
     pub(crate) fn start_catalog_request(&mut self, token: u64, request: CatalogRequest, deadline: MonotonicTime) {
         if self.call_origins.len() >= MAX_CATALOG_REQUEST_COUNT {
-            return self.respond(token, Err(ClientError::Refused("too many table operations are in flight")));
+            let request = ClientRequest::Catalog(request);
+            return self.router.refuse_request(token, &request, "too many table operations are in flight");
         }
-        let is_read = request.get_call_id().is_none();
-        let origin = CallOrigin::Catalog { token, is_read };
+        let origin = CallOrigin::Catalog { token, call: request.get_call() };
         self.start_call(origin, GroupId::CONTROLLER, encode_catalog_request(request), Some(deadline));
     }
 
-    pub(crate) fn finish_catalog_request(&mut self, token: u64, is_read: bool, result: GroupResult) {
+    pub(crate) fn finish_catalog_request(&mut self, token: u64, call: Option<CallIdentity>, result: GroupResult) {
         const REASON: &str = "the controller did not answer before the deadline";
-        let is_maybe_applied = !is_read && matches!(result, Ok(_) | Err(GroupError::Unknown));
+        let is_maybe_executed = matches!(result, Ok(_) | Err(GroupError::Unknown));
+        let is_maybe_applied = call.is_some_and(|call| is_maybe_executed || call.is_possible_retry());
         let mut response = None;
         self.run_agent(|agent, now, _| {
             response = result.ok().and_then(|response| agent.handle_catalog_response(now, response));

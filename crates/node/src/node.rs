@@ -45,7 +45,7 @@ impl From<Received<Message>> for Input {
 pub(crate) enum CallOrigin {
     Leader { id: LeadershipId, call_id: u64 },
     Agent { call_id: u64 },
-    Catalog { token: u64, is_read: bool },
+    Catalog { token: u64, call: Option<CallIdentity> },
     RetryLookup { index: usize },
     RetryListing { table_id: TableId, group_id: GroupId },
 }
@@ -400,7 +400,7 @@ impl Node {
             CallOrigin::Agent { call_id } => {
                 self.run_agent(|agent, now, _| agent.handle_call_result(now, call_id, result))
             }
-            CallOrigin::Catalog { token, is_read } => self.finish_catalog_request(token, is_read, result),
+            CallOrigin::Catalog { token, call } => self.finish_catalog_request(token, call, result),
             CallOrigin::RetryLookup { index } => self.finish_lookup_call(index, result),
             CallOrigin::RetryListing { table_id, group_id } => self.finish_listing_call(table_id, group_id, result),
         }

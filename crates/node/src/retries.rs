@@ -93,7 +93,8 @@ impl Node {
             return self.hold_write(pending, "the node's cluster map does not have the table yet");
         }
         let Some(table) = self.retries.recreated_tables.get(&table_id) else { return self.route_write(pending) };
-        if pending.call.try_number > 1 || table.retried_calls.contains(&CallFingerprint::from_call_id(pending.call.id))
+        if pending.call.is_possible_retry()
+            || table.retried_calls.contains(&CallFingerprint::from_call_id(pending.call.id))
         {
             self.start_lookup(pending);
         } else if table.unlisted_groups.as_ref().is_some_and(Vec::is_empty) {
@@ -167,12 +168,13 @@ impl Node {
             return self.refuse_write(pending, "too many retries on a new table are in flight");
         }
         let group_ids: Vec<_> = self.map.iterate_active_data_groups().map(|group| group.id).collect();
-        let (call_id, deadline) = (pending.call.id, pending.deadline);
+        let PendingWrite { ref write, call, deadline, .. } = pending;
+        let table_id = TableId::from_key(&write.key);
+        let request = GroupRequest::FindWrite { call, table_id, returned_paths: write.get_returned_paths() };
         let lookup = Lookup { pending, unanswered_count: group_ids.len(), has_failed: false, recorded_result: None };
         let index = self.retries.lookups.insert(lookup);
         for group_id in group_ids {
-            let request = GroupRequest::FindWrite { call_id };
-            self.start_call(CallOrigin::RetryLookup { index }, group_id, request, Some(deadline));
+            self.start_call(CallOrigin::RetryLookup { index }, group_id, request.clone(), Some(deadline));
         }
     }
 

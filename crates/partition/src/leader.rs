@@ -134,8 +134,8 @@ impl GroupLeader for PartitionLeader {
                 let inspection = self.inspect_group(context, &request);
                 context.reply_durably(ticket, Ok(GroupResponse::Inspection(inspection)));
             }
-            GroupRequest::FindWrite { call_id } => {
-                let result = self.find_write_result(context.store, call_id);
+            GroupRequest::FindWrite { call, table_id, returned_paths } => {
+                let result = self.answer_from_earlier_table(context, call, table_id, returned_paths.as_ref());
                 context.reply_durably(ticket, Ok(result.map_or(GroupResponse::Done, GroupResponse::Write)));
             }
             GroupRequest::ListRetriedWrites { table_ids, cursor } => {

@@ -55,8 +55,8 @@ impl RecordId {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Retained {
-    /// The result of a plain write.
-    Write(WriteResult),
+    /// The result of a plain write, with whole items, as version 3 of the format stored it.
+    Version3Write(WriteResult),
     /// The attempt can no longer prepare.
     Fence { attempt: Stamp },
     /// Lower tries of a transaction's call can no longer prepare.
@@ -68,6 +68,20 @@ pub(crate) enum Retained {
         attempt: Stamp,
         timestamp: Timestamp,
     },
+    /// The result of a plain write.
+    Write(CallRecord<WriteResult>),
+    /// See [`crate::call_records::TransactionRecords`].
+    TransactionCall(CallRecord<u128>),
+    /// Content that has replaced a record with the same id. Lookups return only the content.
+    Replacement(Revision, Box<Retained>),
+}
+
+/// Orders the records of one id, so that an import can skip those that the log has already replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Revision {
+    /// A hash of the first content. It differs if the id has expired and is in use again.
+    origin_hash: u64,
+    replacement_count: u64,
 }
 
 impl Retained {
@@ -75,8 +89,25 @@ impl Retained {
     fn get_floor(&self) -> Timestamp {
         match self {
             Self::Fence { attempt } | Self::Token { attempt, .. } => attempt.time,
-            Self::Write(_) | Self::LatestTry { .. } => Timestamp::default(),
+            Self::Replacement(_, content) => content.get_floor(),
+            Self::Version3Write(_) | Self::Write(_) | Self::TransactionCall(_) | Self::LatestTry { .. } => {
+                Timestamp::default()
+            }
         }
+    }
+
+    fn get_revision(&self) -> Revision {
+        match self {
+            Self::Replacement(revision, _) => *revision,
+            _ => Revision { origin_hash: xxhash_rust::xxh3::xxh3_64(&encode(self)), replacement_count: 0 },
+        }
+    }
+
+    /// Returns whether this is `other` or one of its replacements.
+    fn supersedes(&self, other: &Self) -> bool {
+        let Self::Replacement(revision, _) = self else { return self == other };
+        let Revision { origin_hash, replacement_count } = other.get_revision();
+        revision.origin_hash == origin_hash && revision.replacement_count >= replacement_count
     }
 }
 
@@ -116,7 +147,7 @@ impl ExportCursor {
         match *content {
             Retained::Fence { .. } => self.sent_records.insert((header.id.0, header.position, 0)),
             Retained::LatestTry { try_number } => self.sent_records.insert((header.id.0, header.position, try_number)),
-            Retained::Write(_) | Retained::Token { .. } => true,
+            _ => true,
         }
     }
 }
@@ -133,6 +164,31 @@ pub(crate) struct RetentionLog {
     latest_attempt_time: Timestamp,
     next_expiry_ms: u64,
     unswept_shard_count: usize,
+}
+
+/// Reads records of a log, and adds records with one position and expiry time.
+pub(crate) struct RecordWriter<'a> {
+    log: &'a mut RetentionLog,
+    store: &'a mut dyn GroupStore,
+    position: KeyPosition,
+    expiry_ms: u64,
+}
+
+impl RecordWriter<'_> {
+    pub(crate) fn find_record(&mut self, id: RecordId) -> Option<Retained> {
+        self.log.find_record(self.store, id)
+    }
+
+    /// `may_replace` must be set if `id` can have a record with other content, or one that this renews.
+    pub(crate) fn write_record(&mut self, id: RecordId, mut content: Retained, may_replace: bool) {
+        if may_replace && let Some((_, previous)) = self.log.read_record(self.store, id) {
+            let mut revision = previous.get_revision();
+            revision.replacement_count += 1;
+            content = Retained::Replacement(revision, Box::new(content));
+        }
+        let header = RecordHeader { id, position: self.position, expiry_ms: self.expiry_ms };
+        self.log.append_record(self.store, &(header, content));
+    }
 }
 
 fn encode_sequence(sequence: u64) -> Key {
@@ -235,7 +291,17 @@ impl RetentionLog {
         }
     }
 
-    /// Adds a record that moves with `key`. It replaces an earlier one with the same id.
+    /// Returns a writer of records that move with the keys at `position`.
+    pub(crate) fn open_writer<'a>(
+        &'a mut self,
+        store: &'a mut dyn GroupStore,
+        elapsed_ms: u64,
+        position: KeyPosition,
+    ) -> RecordWriter<'a> {
+        RecordWriter { expiry_ms: elapsed_ms + self.lifetime_ms, log: self, store, position }
+    }
+
+    /// Adds a record that moves with `key`.
     pub(crate) fn insert_record(
         &mut self,
         store: &mut dyn GroupStore,
@@ -244,18 +310,27 @@ impl RetentionLog {
         key: &[u8],
         content: Retained,
     ) {
-        let header =
-            RecordHeader { id, position: KeyPosition::from_key(key), expiry_ms: elapsed_ms + self.lifetime_ms };
-        self.append_record(store, &(header, content));
+        self.open_writer(store, elapsed_ms, KeyPosition::from_key(key)).write_record(id, content, false);
     }
 
     pub(crate) fn find_record(&self, store: &mut dyn GroupStore, id: RecordId) -> Option<Retained> {
+        match self.read_record(store, id)? {
+            (_, Retained::Replacement(_, content)) => Some(*content),
+            (_, content) => Some(content),
+        }
+    }
+
+    pub(crate) fn find_position(&self, store: &mut dyn GroupStore, id: RecordId) -> Option<KeyPosition> {
+        self.read_record(store, id).map(|(header, _)| header.position)
+    }
+
+    fn read_record(&self, store: &mut dyn GroupStore, id: RecordId) -> Option<Record> {
         let (range, mut record) = (self.get_range_from(self.find_sequence(id)?), None);
         store.scan(self.column, &range, Direction::Forward, &mut |_, value| {
             record = iterate_stored::<Record>(value).filter(|(header, _)| header.id == id).last();
             false
         });
-        record.map(|(_, content)| content)
+        record
     }
 
     /// Returns the sequence number of the latest record whose index key is that of `id`.
@@ -366,7 +441,8 @@ impl RetentionLog {
             let find_index = |sequence| stored_records.binary_search_by_key(&sequence, |entry| entry.0).ok();
             let latest = self.find_sequence(header.id).and_then(find_index).map(|index| &stored_records[index].1);
             if latest.is_some_and(|(latest_header, latest_content)| {
-                (latest_header.id, latest_header.position, latest_content) == (header.id, header.position, &content)
+                (latest_header.id, latest_header.position) == (header.id, header.position)
+                    && latest_content.supersedes(&content)
             }) {
                 continue;
             }

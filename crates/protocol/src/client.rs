@@ -1,32 +1,9 @@
 //! Validated client operations: the interface between the API and a node's router.
 
-use crate::{SplitLimits, TableRecord, Timestamp};
-use coppicedb_model::{Direction, Item, Key, KeyRange, KeySchema, WriteAction, WriteFailure};
+use crate::{CallIdentity, SplitLimits, TableRecord, Timestamp, TryNumber};
+use coppicedb_model::{Direction, Item, Key, KeyRange, KeySchema, Projection, WriteAction, WriteFailure, WriteKind};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
-
-/// Identifies one SDK call over all its automatic retries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CallIdentity {
-    /// A digest of the `amz-sdk-invocation-id` header and the request, or a random value without that header. Each
-    /// item of a batch has its own.
-    #[serde(with = "postcard::fixint::le")]
-    pub id: u128,
-    /// Above 1, an earlier try may still be in flight.
-    pub try_number: TryNumber,
-}
-
-/// The attempt number of the `amz-sdk-request` header, from 1.
-pub type TryNumber = u32;
-
-/// The rank of the fourth and all later tries.
-pub const MAX_RETRY_RANK: usize = 3;
-
-/// Returns the priority of a try under load, from 0. The last try of a call thus competes only with the few that have
-/// failed as often.
-pub fn get_retry_rank(try_number: TryNumber) -> usize {
-    (try_number.saturating_sub(1) as usize).min(MAX_RETRY_RANK)
-}
 
 /// Which versions of the item a write returns.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +14,8 @@ pub struct ReturnedItems {
     pub new: bool,
     /// Return the current item if the condition is false.
     pub old_on_failure: bool,
+    /// Reduce the item of `old` or `new` to the paths that an update names.
+    pub only_updated_paths: bool,
 }
 
 /// An action on one item.
@@ -48,6 +27,16 @@ pub struct ItemWrite {
     pub action: WriteAction,
     /// In a transaction only `old_on_failure` applies.
     pub returned_items: ReturnedItems,
+}
+
+impl ItemWrite {
+    /// Returns the paths that the items of the receipt are reduced to, or `None` for whole items.
+    pub fn get_returned_paths(&self) -> Option<Projection> {
+        match &self.action.kind {
+            WriteKind::Update(update) if self.returned_items.only_updated_paths => Some(update.get_target_paths()),
+            _ => None,
+        }
+    }
 }
 
 /// A write that was evaluated and not applied.
@@ -70,6 +59,15 @@ pub struct WriteReceipt {
     pub new_item: Option<Item>,
     /// The greater of the sizes before and after, for consumed capacity.
     pub size_bytes: u32,
+}
+
+impl WriteReceipt {
+    /// Reduces whole items to `paths`, and omits an item that has none of them. It is not idempotent for list indexes.
+    pub fn select_paths(self, paths: Option<&Projection>) -> Self {
+        let Some(paths) = paths else { return self };
+        let project = |item: Option<Item>| item.map(|item| paths.apply(&item)).filter(|item| !item.is_empty());
+        Self { old_item: project(self.old_item), new_item: project(self.new_item), ..self }
+    }
 }
 
 /// The final result of a plain write. Every retry of the same call gets the same one.
@@ -140,16 +138,24 @@ pub struct TableSettings {
 }
 
 impl TableSettings {
-    /// Applies `change` without checking any limit.
-    pub fn apply_change(&mut self, change: TableChange) {
+    /// Applies `change` without checking any limit. The error is a message for the client.
+    pub fn apply_change(&mut self, change: TableChange) -> Result<(), String> {
         match change {
             TableChange::SetDeletionProtection(is_protected) => self.is_deletion_protected = is_protected,
-            TableChange::SetTimeToLive(attribute) => self.time_to_live_attribute = attribute,
+            TableChange::SetTimeToLive { attribute_name, is_enabled } => {
+                if let Some(current) = self.time_to_live_attribute.as_ref().filter(|name| **name != attribute_name) {
+                    return Err(format!(
+                        "TimeToLive is active on a different AttributeName={current:?}; disable that first"
+                    ));
+                }
+                self.time_to_live_attribute = is_enabled.then_some(attribute_name);
+            }
             TableChange::AddTags(tags) => self.tags.extend(tags),
             TableChange::RemoveTags(keys) => self.tags.retain(|key, _| !keys.contains(key)),
             TableChange::SetProvisionedThroughput(throughput) => self.provisioned_throughput = throughput,
             TableChange::SetSplitLimits(limits) => self.split_limits = limits,
         }
+        Ok(())
     }
 }
 
@@ -158,8 +164,9 @@ impl TableSettings {
 pub enum TableChange {
     /// Sets `is_deletion_protected`.
     SetDeletionProtection(bool),
-    /// Sets `time_to_live_attribute`.
-    SetTimeToLive(Option<String>),
+    /// Sets or clears `time_to_live_attribute`, unless it names another attribute.
+    #[allow(missing_docs)]
+    SetTimeToLive { attribute_name: String, is_enabled: bool },
     /// Adds or replaces tags.
     AddTags(BTreeMap<String, String>),
     /// Removes tags by key.
@@ -171,27 +178,27 @@ pub enum TableChange {
 }
 
 /// A linearizable operation on the table catalog, which the controller executes. A change runs once for each
-/// `call_id`, and every repetition gets the first response.
+/// `call`, and every further try gets the first response.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum CatalogRequest {
     /// Creates a table that is usable at once.
-    Create { name: String, key_schema: KeySchema, settings: TableSettings, created_unix_ms: u64, call_id: u128 },
+    Create { name: String, key_schema: KeySchema, settings: TableSettings, created_unix_ms: u64, call: CallIdentity },
     /// Returns a table, which may be in deletion.
     Describe { name: String },
     /// Returns up to `limit` names greater than `after`, in order.
     List { after: Option<String>, limit: u32 },
     /// Changes a table's settings.
-    Update { name: String, changes: Vec<TableChange>, call_id: u128 },
+    Update { name: String, changes: Vec<TableChange>, call: CallIdentity },
     /// Starts the deletion. The name stays in use until every group has logged it.
-    Delete { name: String, call_id: u128 },
+    Delete { name: String, call: CallIdentity },
 }
 
 impl CatalogRequest {
-    /// Returns the call id of a change, or `None` for a read.
-    pub fn get_call_id(&self) -> Option<u128> {
+    /// Returns the call of a change, or `None` for a read.
+    pub fn get_call(&self) -> Option<CallIdentity> {
         match *self {
-            Self::Create { call_id, .. } | Self::Update { call_id, .. } | Self::Delete { call_id, .. } => Some(call_id),
+            Self::Create { call, .. } | Self::Update { call, .. } | Self::Delete { call, .. } => Some(call),
             Self::Describe { .. } | Self::List { .. } => None,
         }
     }
@@ -228,12 +235,20 @@ pub enum ClientRequest {
 }
 
 impl ClientRequest {
-    /// Returns which try of its SDK call the request is. A catalog request counts as a first try.
+    /// Returns the call of a request that changes something, or `None` for a read.
+    pub fn get_call(&self) -> Option<CallIdentity> {
+        match self {
+            Self::Read(..) | Self::Scan(..) => None,
+            Self::Write(_, call) | Self::Transaction(WriteTransaction { call, .. }) => Some(*call),
+            Self::Catalog(request) => request.get_call(),
+        }
+    }
+
+    /// Returns which try of its SDK call the request is. A read of the catalog counts as a first try.
     pub fn get_try_number(&self) -> TryNumber {
         match self {
             Self::Read(_, try_number) | Self::Scan(_, try_number) => *try_number,
-            Self::Write(_, call) | Self::Transaction(WriteTransaction { call, .. }) => call.try_number,
-            Self::Catalog(_) => 1,
+            _ => self.get_call().map_or(1, |call| call.try_number),
         }
     }
 }

@@ -47,7 +47,8 @@ pub fn decode_stored<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> T {
     take_stored(&mut bytes)
 }
 
-fn take_stored<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> T {
+/// Like [`decode_stored`], and advances `bytes` past the record.
+pub fn take_stored<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> T {
     let (value, remainder) = postcard::take_from_bytes(bytes)
         .unwrap_or_else(|error| panic!("stored {} is malformed: {error}", std::any::type_name::<T>()));
     *bytes = remainder;

@@ -5,7 +5,7 @@
 
 use crate::*;
 use bytes::Bytes;
-use coppicedb_model::{Item, Key, KeyRange, TableId};
+use coppicedb_model::{Item, Key, KeyRange, Projection, TableId};
 use serde::{Deserialize, Deserializer, Serialize};
 use smallvec::SmallVec;
 
@@ -55,6 +55,8 @@ pub struct LedgerWrite {
     pub digest: u128,
     /// A yes vote for a try above 1 also bars the earlier tries of the call.
     pub call: CallIdentity,
+    /// The ledger key is derived from `call.id`, so it can belong to another call. See [`Vote::OtherCallId`].
+    pub is_key_ambiguous: bool,
     /// Every data key of the transaction, in all groups.
     pub keys: Vec<Key>,
 }
@@ -90,6 +92,8 @@ pub enum Vote {
     TokenMismatch,
     /// A later try of the call has taken over, so the outcome of the call is unknown to this try.
     Superseded,
+    /// The ledger key belongs to an earlier call with the same id. The coordinator starts again with this call id.
+    OtherCallId(u128),
 }
 
 /// The outcome of an attempt.
@@ -136,8 +140,7 @@ pub enum GroupRequest {
     /// Answered by `Page`.
     Scan(ScanRequest),
     /// Answered by `Write`. It can be sent again after any error, since a retry record makes it idempotent.
-    /// `is_retry` tells whether the client has sent an earlier try of the call.
-    Write { write: ItemWrite, call_id: u128, is_retry: bool },
+    Write { write: ItemWrite, call: CallIdentity },
     /// Answered by `Vote`. It is sent again only if it is known not to have been executed.
     Prepare(Prepare),
     /// Applies the attempt's intents and keeps outcome markers. The ledger key is committed alone, after every data
@@ -163,8 +166,9 @@ pub enum GroupRequest {
     /// Makes the attempt's prepares that wait in a queue vote [`Vote::Conflict`]. It never touches an intent, so it is
     /// safe at any time. Answered by `Done`.
     Withdraw { attempt: Stamp, keys: Keys },
-    /// Asks for the retry record of a plain write, whatever its table. Answered by `Write`, or by `Done` if there is none.
-    FindWrite { call_id: u128 },
+    /// Asks for the result of a plain write to `table_id` whose call was executed on an earlier table. Answered by
+    /// `Write`, or by `Done` if it was not.
+    FindWrite { call: CallIdentity, table_id: TableId, returned_paths: Option<Projection> },
     /// Asks which plain writes to these deleted tables were executed by a retry. `cursor` is empty for the first page.
     /// Answered by `RetriedWrites`.
     ListRetriedWrites { table_ids: Vec<TableId>, cursor: Key },

@@ -3,6 +3,7 @@
 //! A request passes through them in this order: [`ClientRequest`] from the API to the router, [`GroupRequest`] from the
 //! router to a group's leader, and [`Effect`] from the leader to the replicated store.
 
+mod call;
 mod client;
 mod codec;
 mod group;
@@ -15,6 +16,7 @@ mod range_map;
 mod store;
 mod time;
 
+pub use call::*;
 pub use client::*;
 pub use codec::*;
 pub use group::*;

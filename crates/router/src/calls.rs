@@ -36,7 +36,7 @@ const MAX_PREPARE_DELAY_COUNT: u32 = 6;
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Owner {
     /// A client's plain write or single-key read.
-    Client { token: u64, try_number: u32 },
+    Client { token: u64 },
     /// An operation, as long as it is in the same phase.
     Operation { index: usize, phase: u64 },
     /// The caller of [`crate::Router::submit_call`].

@@ -6,7 +6,8 @@
 //!   will not be sent again, or the ledger key's owner has answered with an abort.
 //! - After a lost vote, the coordinator proposes an abort and obeys the answer, since a recoverer may have committed.
 //! - "Not applied" is reported only if no earlier try of the SDK call can commit. A yes or no vote of the ledger key's
-//!   owner proves that.
+//!   owner proves that, unless the try has no number. Such a try fences all tries of its call in one more attempt
+//!   before it reports a cancellation.
 
 use crate::addressing::find_key_indices;
 use crate::operation::{Step, Transition, convert_error};
@@ -36,6 +37,10 @@ pub(crate) struct Coordinator {
     retry_count: u32,
     refusal_count: u32,
     are_earlier_tries_barred: bool,
+    /// See [`LedgerWrite::is_key_ambiguous`].
+    is_key_ambiguous: bool,
+    /// The reasons of a cancellation that is reported once all tries of the call are fenced.
+    deferred_rejections: Option<Vec<Option<WriteRejection>>>,
 
     attempt: Stamp,
     /// One entry for each write, and a last one for the ledger key.
@@ -56,7 +61,9 @@ impl Coordinator {
     pub fn start(step: &mut Step<'_>, transaction: WriteTransaction, deadline: MonotonicTime) -> Self {
         let priority = step.issue_stamp();
         let mut coordinator = Self {
-            are_earlier_tries_barred: transaction.call.try_number <= 1,
+            are_earlier_tries_barred: !transaction.call.is_possible_retry(),
+            is_key_ambiguous: transaction.ledger_key == transaction.call.build_ledger_key(),
+            deferred_rejections: None,
             transaction,
             deadline,
             priority,
@@ -124,7 +131,24 @@ impl Coordinator {
     /// Reports the cancellation with the reasons that have arrived.
     pub fn cancel_transaction(&mut self, step: &mut Step<'_>) -> Transition {
         let rejections = std::mem::take(&mut self.rejections);
-        self.finish_with_result(step, TransactionResult::Canceled(rejections))
+        if self.are_earlier_tries_barred {
+            return self.finish_with_result(step, TransactionResult::Canceled(rejections));
+        }
+        self.deferred_rejections = Some(rejections);
+        self.restart_transaction(step, |transaction| {
+            transaction.call.try_number = FENCING_TRY_NUMBER;
+            transaction.writes.clear();
+        })
+    }
+
+    /// Ends an attempt that can never commit, after a vote of the ledger, and starts one of the changed transaction.
+    fn restart_transaction(&mut self, step: &mut Step<'_>, change: impl FnOnce(&mut WriteTransaction)) -> Transition {
+        self.release_keys(step, |state| state != KeyState::Released);
+        change(&mut self.transaction);
+        self.is_key_ambiguous = false;
+        let attempt = step.issue_stamp();
+        self.start_attempt(step, attempt, None);
+        Transition::Continue
     }
 
     fn start_attempt(&mut self, step: &mut Step<'_>, attempt: Stamp, backoff_exponent: Option<u32>) {
@@ -142,7 +166,12 @@ impl Coordinator {
             attempt,
             priority: self.priority,
             ledger_key: ledger_key.clone(),
-            ledger_write: Some(LedgerWrite { digest: *digest, call: *call, keys }),
+            ledger_write: Some(LedgerWrite {
+                digest: *digest,
+                call: *call,
+                is_key_ambiguous: self.is_key_ambiguous,
+                keys,
+            }),
             writes: writes.clone(),
         };
         step.start_phase();
@@ -160,6 +189,10 @@ impl Coordinator {
                 }
             }
             Vote::No(rejections) => {
+                if let Some(deferred_rejections) = self.deferred_rejections.take() {
+                    self.record_result(prepare, KeyState::Released);
+                    return self.finish_with_result(step, TransactionResult::Canceled(deferred_rejections));
+                }
                 self.rejections.resize(self.transaction.writes.len(), None);
                 for (index, rejection) in self.record_result(prepare, KeyState::Released).into_iter().zip(rejections) {
                     self.rejections[index] = rejection;
@@ -173,9 +206,17 @@ impl Coordinator {
             Vote::Superseded => {
                 return self.finish_with_error(step, ClientError::Unknown("a later try of the call has taken over"));
             }
+            Vote::OtherCallId(call_id) => {
+                self.record_result(prepare, KeyState::Released);
+                return self.restart_transaction(step, |transaction| {
+                    transaction.call.id = call_id;
+                    transaction.ledger_key = transaction.call.build_ledger_key();
+                });
+            }
         }
         self.has_ledger_voted |= prepare.ledger_write.is_some();
-        self.are_earlier_tries_barred |= self.has_ledger_voted;
+        self.are_earlier_tries_barred |=
+            self.has_ledger_voted && self.transaction.call.try_number != UNKNOWN_TRY_NUMBER;
         if !self.rejections.is_empty() {
             self.release_keys(step, |state| state == KeyState::Prepared);
         }

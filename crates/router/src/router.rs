@@ -142,9 +142,14 @@ impl Router {
             None => {}
         }
         match request {
-            ClientRequest::Write(write, CallIdentity { id, try_number }) => {
-                let request = GroupRequest::Write { write, call_id: id, is_retry: try_number > 1 };
-                self.calls.start_call(Owner::Client { token, try_number }, None, request, None, deadline);
+            ClientRequest::Write(write, call) => {
+                self.calls.start_call(
+                    Owner::Client { token },
+                    None,
+                    GroupRequest::Write { write, call },
+                    None,
+                    deadline,
+                );
             }
             ClientRequest::Read(keys, _) if keys.is_empty() => {
                 self.respond(token, Ok(ClientResponse::Items(ReadItems::new())), 0);
@@ -152,7 +157,7 @@ impl Router {
             ClientRequest::Read(keys, _) if keys.len() == 1 => {
                 let priority = Stamp { time: context.clock.issue_timestamp(), node_id: self.node_id };
                 let request = GroupRequest::Read { keys, mode: ReadMode::Complete, priority };
-                self.calls.start_call(Owner::Client { token, try_number: 1 }, None, request, None, deadline);
+                self.calls.start_call(Owner::Client { token }, None, request, None, deadline);
             }
             ClientRequest::Read(keys, _) => {
                 self.start_operation(context, token, |step| {
@@ -177,12 +182,8 @@ impl Router {
 
     /// Fails `request` without executing it. The outcome of a write is unknown if an earlier try of its call exists.
     pub fn refuse_request(&mut self, token: u64, request: &ClientRequest, reason: &'static str) {
-        let error = match request {
-            ClientRequest::Write(_, call) | ClientRequest::Transaction(WriteTransaction { call, .. })
-                if call.try_number > 1 =>
-            {
-                ClientError::Unknown(reason)
-            }
+        let error = match request.get_call() {
+            Some(call) if call.is_possible_retry() => ClientError::Unknown(reason),
             _ => ClientError::Refused(reason),
         };
         self.output.responses.push((token, Err(error)));
@@ -535,14 +536,15 @@ impl Router {
     fn deliver_completion(&mut self, context: &mut RouterContext<'_>, completion: Completion) {
         let Completion { owner, request, result, redirect_count } = completion;
         match owner {
-            Owner::Client { token, try_number } => {
+            Owner::Client { token } => {
                 let result = match result {
                     Ok(GroupResponse::Items { items, .. }) => Ok(ClientResponse::Items(items)),
                     Ok(GroupResponse::Write(result)) => Ok(ClientResponse::Write(result)),
                     result => {
                         let error = result.err().unwrap_or(GroupError::Unknown);
                         let is_maybe_applied = request.is_client_write() && error == GroupError::Unknown;
-                        Err(convert_error(&error, is_maybe_applied || try_number > 1))
+                        let is_retry = matches!(request, GroupRequest::Write { call, .. } if call.is_possible_retry());
+                        Err(convert_error(&error, is_maybe_applied || is_retry))
                     }
                 };
                 self.respond(token, result, redirect_count);

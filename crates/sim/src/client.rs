@@ -1,7 +1,8 @@
 //! Sends requests as an SDK does: every try of a call has the same call id and token, and goes to any gateway.
 //!
-//! Invariant: all tries of a call end within the lifetime of its retry records, which is the condition of the promise
-//! that a retry never applies twice. An abandoned try stays in flight, and can arrive after its successor.
+//! Invariant: all tries of a call end within the lifetime of its retry records, counted from the last acknowledged try.
+//! That is the condition of the promise that a retry never applies twice. An abandoned try stays in flight, and can
+//! arrive after its successor.
 
 use std::time::Duration;
 
@@ -9,8 +10,8 @@ use anyhow::{Result, bail, ensure};
 use coppicedb_model::{Direction, Item, Key, KeyRange, TableId, build_key};
 use coppicedb_node::REQUEST_TIMEOUT;
 use coppicedb_protocol::{
-    CallIdentity, ClientError, ClientRequest, ClientResponse, ClientResult, ItemWrite, Page, ScanRequest, Timestamp,
-    TransactionResult, WriteRejection, WriteTransaction,
+    CallIdentity, CatalogRequest, ClientError, ClientRequest, ClientResponse, ClientResult, ItemWrite, Page,
+    ScanRequest, Timestamp, TransactionResult, TryNumber, UNKNOWN_TRY_NUMBER, WriteRejection, WriteTransaction,
 };
 use futures::FutureExt;
 use futures::channel::oneshot;
@@ -42,6 +43,15 @@ pub(crate) enum WriteOutcome {
     Unknown,
 }
 
+/// How an SDK identifies the tries of a call.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum CallHeaders {
+    Numbered,
+    Unnumbered,
+    /// Numbered, with the id of other calls, whose results its retries can get.
+    ReusedId,
+}
+
 /// The acknowledged one of the first two tries of a plain write.
 pub(crate) struct AcknowledgedTry {
     call: CallIdentity,
@@ -71,13 +81,26 @@ fn convert_result(result: Option<ClientResult>, try_number: u32) -> Result<Write
     })
 }
 
-fn set_try_number(request: &mut ClientRequest, try_number: u32) {
-    if let ClientRequest::Write(_, call) | ClientRequest::Transaction(WriteTransaction { call, .. }) = request {
-        call.try_number = try_number;
-    }
-}
-
 impl Simulation {
+    /// Returns the first try of a call with a new id.
+    pub fn create_call(&self) -> CallIdentity {
+        CallIdentity::new(self.fork_rng().u128(..), 1)
+    }
+
+    /// Makes `request` another HTTP request of its call.
+    pub fn start_try(&self, request: &mut ClientRequest, try_number: TryNumber) {
+        if let ClientRequest::Write(_, call)
+        | ClientRequest::Transaction(WriteTransaction { call, .. })
+        | ClientRequest::Catalog(
+            CatalogRequest::Create { call, .. }
+            | CatalogRequest::Update { call, .. }
+            | CatalogRequest::Delete { call, .. },
+        ) = request
+        {
+            *call = CallIdentity { id: call.id, try_number, nonce: self.fork_rng().u32(..) };
+        }
+    }
+
     /// Sends `request` to a random gateway. Returns `None` if the connection closed without a response.
     pub async fn send_request(&self, request: ClientRequest, deadline: Duration) -> Option<ClientResult> {
         let is_delayed = self.is_fault_phase() && self.fork_rng().u8(..20) == 0;
@@ -159,13 +182,12 @@ impl Simulation {
     }
 
     pub async fn write_item(&self, write: ItemWrite) -> Result<WriteOutcome> {
-        let call = CallIdentity { id: self.fork_rng().u128(..), try_number: 1 };
-        self.execute_call(ClientRequest::Write(write, call)).await
+        self.execute_call(ClientRequest::Write(write, self.create_call())).await
     }
 
     pub async fn send_one_try(&self, write: ItemWrite) -> Option<AcknowledgedTry> {
         let mut rng = self.fork_rng();
-        let call = CallIdentity { id: rng.u128(..), try_number: rng.u32(1..=2) };
+        let call = CallIdentity::new(rng.u128(..), rng.u32(1..=2));
         let record_expires_at = self.compute_expiry(self.profile.partition.retry_record_lifetime);
         let response = self.send_request(ClientRequest::Write(write, call), self.choose_deadline()).await?.ok()?;
         Some(AcknowledgedTry { call, response, record_expires_at })
@@ -175,7 +197,7 @@ impl Simulation {
     pub async fn send_other_try(self, acknowledged: AcknowledgedTry, write: ItemWrite) -> Result<()> {
         let AcknowledgedTry { call, response: expected, record_expires_at } = acknowledged;
         let try_number = 3 - call.try_number;
-        let request = ClientRequest::Write(write, CallIdentity { try_number, ..call });
+        let request = ClientRequest::Write(write, CallIdentity::new(call.id, try_number));
         if let Some(Ok(response)) = self.send_request(request, self.choose_deadline().min(record_expires_at)).await {
             self.count_branch(if try_number == 1 {
                 "late first try on a new table"
@@ -193,12 +215,16 @@ impl Simulation {
     pub fn build_transaction(&self, writes: Vec<ItemWrite>) -> WriteTransaction {
         let mut rng = self.fork_rng();
         let ledger_key = build_key(TableId::LEDGER, rng.u64(..).to_string().as_bytes(), &[]);
-        let call = CallIdentity { id: rng.u128(..), try_number: 1 };
+        let call = CallIdentity::new(rng.u128(..), 1);
         WriteTransaction { ledger_key, digest: rng.u128(..), call, writes }
     }
 
     pub async fn write_transaction(&self, writes: Vec<ItemWrite>) -> Result<WriteOutcome> {
-        let transaction = self.build_transaction(writes);
+        let mut transaction = self.build_transaction(writes);
+        if self.fork_rng().u8(..8) == 0 {
+            transaction.ledger_key = transaction.call.build_ledger_key();
+            return self.execute_call(ClientRequest::Transaction(transaction)).await;
+        }
         let expires_at = self.compute_expiry(self.profile.partition.ledger_lifetime);
         let outcome = self.execute_call(ClientRequest::Transaction(transaction.clone())).await?;
         if let WriteOutcome::Applied { timestamp, .. } = outcome
@@ -228,16 +254,27 @@ impl Simulation {
         Ok(())
     }
 
-    async fn execute_call(&self, mut request: ClientRequest) -> Result<WriteOutcome> {
+    async fn execute_call(&self, request: ClientRequest) -> Result<WriteOutcome> {
+        let headers = if self.fork_rng().u8(..8) == 0 { CallHeaders::Unnumbered } else { CallHeaders::Numbered };
+        Ok(self.send_tries(request, headers).await?.0)
+    }
+
+    /// Returns the outcome of the call, and whether its first try is known to have been acknowledged.
+    pub async fn send_tries(&self, mut request: ClientRequest, headers: CallHeaders) -> Result<(WriteOutcome, bool)> {
         let mut rng = self.fork_rng();
         let is_transaction = matches!(request, ClientRequest::Transaction(_));
-        let records_expire_at = self.compute_expiry(self.profile.partition.retry_record_lifetime);
+        let mut records_expire_at = self.compute_expiry(self.profile.partition.retry_record_lifetime);
+        let mut is_first_try_applied = false;
         let mut tries = Vec::new();
         for try_number in 1..=MAX_TRY_COUNT {
             // Without a retry by the client, a transaction depends on no record's lifetime.
             let is_only_try = is_transaction && try_number == 1 && rng.u8(..3) == 0;
             let deadline = self.choose_deadline().min(if is_only_try { Duration::MAX } else { records_expire_at });
-            set_try_number(&mut request, try_number);
+            let renewed_expiry = self.compute_expiry(self.profile.partition.retry_record_lifetime);
+            self.start_try(
+                &mut request,
+                if headers == CallHeaders::Unnumbered { UNKNOWN_TRY_NUMBER } else { try_number },
+            );
             let (simulation, request) = (self.clone(), request.clone());
             let result = self.spawn_task(async move { simulation.send_request(request, deadline).await }).shared();
             tries.push((result.clone(), deadline));
@@ -245,6 +282,10 @@ impl Simulation {
             let is_abandoned = is_retry_injected && rng.bool();
             let timeout = if is_abandoned { choose_duration(&mut rng, 0.1..300.0) } else { 2 * REQUEST_TIMEOUT };
             let received = self.await_until(self.get_time() + timeout, result).await.flatten();
+            if matches!(convert_result(received.clone(), try_number)?, WriteOutcome::Applied { .. }) {
+                is_first_try_applied |= try_number == 1;
+                records_expire_at = renewed_expiry;
+            }
             if is_only_try || (!is_retry_injected && matches!(received, Some(Ok(_) | Err(ClientError::TableDropped)))) {
                 break;
             }
@@ -270,7 +311,8 @@ impl Simulation {
                     self.sleep_until(deadline).await;
                 }
             }
-            return Ok(if self.get_world().has_frozen_clock { WriteOutcome::Unknown } else { outcome });
+            let outcome = if self.get_world().has_frozen_clock { WriteOutcome::Unknown } else { outcome };
+            return Ok((outcome, is_first_try_applied));
         }
         let final_outcome = outcome.clone();
         self.spawn_check(async move {
@@ -281,12 +323,12 @@ impl Simulation {
                 let is_recorded = matches!(earlier, WriteOutcome::Applied { .. })
                     || (matches!(earlier, WriteOutcome::Rejected(_)) && !is_transaction);
                 ensure!(
-                    !is_recorded || earlier == final_outcome,
+                    !is_recorded || earlier == final_outcome || headers == CallHeaders::ReusedId,
                     "try_number={try_number} got outcome={earlier:?}, but the last try got outcome={final_outcome:?}"
                 );
             }
             Ok(())
         });
-        Ok(outcome)
+        Ok((outcome, is_first_try_applied))
     }
 }

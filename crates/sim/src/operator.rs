@@ -7,7 +7,8 @@ use anyhow::{Result, bail, ensure};
 use coppicedb_controller::{AdminRequest, AdminResponse, ClusterStatus, GroupHealth, LEDGER_TABLE_NAME};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
-    CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, ClusterMap, NodeId, PartitionKind, TableSettings,
+    CatalogRequest, CatalogResponse, ClientError, ClientRequest, ClientResponse, ClusterMap, NodeId, PartitionKind,
+    TableSettings, UNKNOWN_TRY_NUMBER,
 };
 use futures::channel::oneshot;
 
@@ -38,16 +39,32 @@ impl Simulation {
         result.ok()
     }
 
-    /// Repeats `request` until it gets a response. Some tries are abandoned while they are in flight.
-    pub async fn execute_catalog_call(&self, request: CatalogRequest) -> CatalogResponse {
+    /// Repeats `request` until it gets a response. Some tries are abandoned while they are in flight, and some responses
+    /// are lost. A later try must get the same response, and must not be refused.
+    pub async fn execute_catalog_call(&self, request: CatalogRequest) -> Result<CatalogResponse> {
+        let mut rng = self.fork_rng();
+        let is_change = request.get_call().is_some();
+        let is_numbered = rng.u8(..4) > 0;
+        let mut request = ClientRequest::Catalog(request);
+        let mut lost_response = None;
+        let mut try_number = 0;
         loop {
-            let deadline = self.get_time() + REQUEST_TIMEOUT;
-            let timeout = choose_duration(&mut self.fork_rng(), 10.0..20e3);
-            let result = self.send_request(ClientRequest::Catalog(request.clone()), deadline);
-            if let Some(Some(Ok(ClientResponse::Catalog(response)))) =
-                self.await_until(self.get_time() + timeout, result).await
-            {
-                return response;
+            try_number += 1;
+            self.start_try(&mut request, if is_numbered { try_number } else { UNKNOWN_TRY_NUMBER });
+            let timeout = choose_duration(&mut rng, 10.0..20e3);
+            let result = self.send_request(request.clone(), self.get_time() + REQUEST_TIMEOUT);
+            match self.await_until(self.get_time() + timeout, result).await.flatten() {
+                Some(Ok(ClientResponse::Catalog(response))) => {
+                    let expected = lost_response.get_or_insert_with(|| response.clone());
+                    ensure!(response == *expected, "try_number={try_number} got {response:?}, expected={expected:?}");
+                    if !is_change || !self.is_fault_phase() || rng.bool() {
+                        return Ok(response);
+                    }
+                }
+                Some(Err(ClientError::Refused(reason))) if lost_response.is_some() => {
+                    bail!("try_number={try_number} of an executed catalog change was refused: {reason}")
+                }
+                _ => {}
             }
             self.sleep_randomly(1.0..300.0).await;
         }
@@ -57,9 +74,9 @@ impl Simulation {
     pub async fn create_table(&self, name: &str) -> Result<TableId> {
         loop {
             let (name, key_schema, settings) = (name.to_owned(), build_schema(), TableSettings::default());
-            let call_id = self.fork_rng().u128(..);
-            let request = CatalogRequest::Create { name, key_schema, settings, created_unix_ms: 0, call_id };
-            match self.execute_catalog_call(request).await {
+            let call = self.create_call();
+            let request = CatalogRequest::Create { name, key_schema, settings, created_unix_ms: 0, call };
+            match self.execute_catalog_call(request).await? {
                 CatalogResponse::Table(table) => return Ok(table.id),
                 CatalogResponse::InUse => self.sleep_for(POLL_INTERVAL).await,
                 response => bail!("the creation of a table got response={response:?}"),

@@ -13,6 +13,7 @@ const SEEDS_PER_CORE: u64 = 200;
 const MAX_SEED_COUNT: u64 = 2_000;
 /// The rare faults and outcomes that the simulator counts itself.
 const BRANCH_NAMES: &[&str] = &[
+    "call id reused",
     "damage detected",
     "late first try on a new table",
     "link cut for the rest of the run",

@@ -113,7 +113,7 @@ impl<B: Backend> Server<B> {
             // The next pass repeats a deletion that fails, so the results are not needed.
             join_all(deletions.into_iter().map(|write| {
                 let id = self.generate_unique_id();
-                self.backend.execute(ClientRequest::Write(write, CallIdentity { id, try_number: 1 }))
+                self.backend.execute(ClientRequest::Write(write, CallIdentity::new(id, 1)))
             }))
             .await;
         }

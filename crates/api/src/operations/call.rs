@@ -11,7 +11,7 @@ use crate::{Backend, Server};
 use coppicedb_model::{Item, Key, TableId};
 use coppicedb_protocol::{CallIdentity, CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, TableRecord};
 use smallvec::SmallVec;
-use std::{rc::Rc, sync::Arc, time::Duration};
+use std::{cell::OnceCell, rc::Rc, sync::Arc, time::Duration};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
@@ -50,6 +50,8 @@ pub(super) struct Call<'a, B> {
     pub received_at: Instant,
     /// Deleting one table of such a write leaves its effects on the others.
     pub writes_several_tables: bool,
+    /// See [`CallIdentity::nonce`]. Every execution of the request has the same one.
+    nonce: OnceCell<u32>,
     is_cache_bypassed: bool,
     used_tables: SmallVec<[UsedTable; 2]>,
 }
@@ -61,6 +63,7 @@ impl<'a, B: Backend> Call<'a, B> {
             request,
             received_at,
             writes_several_tables: false,
+            nonce: OnceCell::new(),
             is_cache_bypassed: false,
             used_tables: SmallVec::new(),
         }
@@ -70,7 +73,7 @@ impl<'a, B: Backend> Call<'a, B> {
     pub fn account_for_deleted_table(&self, error: ApiError) -> ApiError {
         let is_about_table =
             matches!(error.kind, ErrorKind::ResourceNotFound | ErrorKind::TableDropped | ErrorKind::SchemaMismatch);
-        if is_about_table && self.writes_several_tables && self.request.get_try_number() > 1 {
+        if is_about_table && self.writes_several_tables && self.request.is_possible_retry() {
             error.into_unknown_outcome()
         } else {
             error
@@ -83,7 +86,7 @@ impl<'a, B: Backend> Call<'a, B> {
         !std::mem::replace(&mut self.is_cache_bypassed, true)
     }
 
-    /// Returns the identity that all tries of this SDK call share.
+    /// Returns the identity of this try. All tries of the SDK call share its `id`.
     pub fn compute_identity(&self) -> CallIdentity {
         let Request { invocation_id, target, body, .. } = self.request;
         let id = if invocation_id.is_empty() {
@@ -92,7 +95,8 @@ impl<'a, B: Backend> Call<'a, B> {
             let digests = [invocation_id, target, body].map(|part| xxh3_128(part).to_le_bytes());
             xxh3_128(digests.as_flattened())
         };
-        CallIdentity { id, try_number: self.request.get_try_number() }
+        let nonce = *self.nonce.get_or_init(|| self.server.generate_unique_id() as u32);
+        CallIdentity { id, try_number: self.request.get_try_number(), nonce }
     }
 
     /// Returns the table with the name or ARN `reference`.
@@ -135,7 +139,12 @@ impl<'a, B: Backend> Call<'a, B> {
 
     /// Executes a catalog request about the table `name`, and returns the table afterwards.
     pub async fn execute_table_request(&self, name: &str, request: CatalogRequest) -> ApiResult<Arc<TableRecord>> {
-        match self.server.backend.execute(ClientRequest::Catalog(request)).await? {
+        let request = ClientRequest::Catalog(request);
+        let response = match request.get_call() {
+            Some(_) => self.server.backend.execute_write(request, self.received_at).await?,
+            None => self.server.backend.execute(request).await?,
+        };
+        match response {
             ClientResponse::Catalog(CatalogResponse::Table(record)) => Ok(record),
             ClientResponse::Catalog(CatalogResponse::NotFound) => Err(create_not_found_error(name)),
             ClientResponse::Catalog(CatalogResponse::InUse) => Err(ApiError::new(

@@ -193,7 +193,7 @@ impl<B: Backend> Call<'_, B> {
             key_schema: build_key_schema(&elements, &definitions.into_elements("AttributeDefinitions", 1)?)?,
             settings,
             created_unix_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
-            call_id: self.compute_identity().id,
+            call: self.compute_identity(),
         };
         self.change_table(name, request).await
     }
@@ -214,14 +214,13 @@ impl<B: Backend> Call<'_, B> {
             let message = "UpdateTable needs BillingMode, ProvisionedThroughput or DeletionProtectionEnabled";
             return Err(ApiError::from_invalid_input(message));
         }
-        let call_id = self.compute_identity().id;
-        self.change_table(name, CatalogRequest::Update { name: name.into(), changes, call_id }).await
+        let call = self.compute_identity();
+        self.change_table(name, CatalogRequest::Update { name: name.into(), changes, call }).await
     }
 
     pub async fn delete_table(&self) -> ApiResult<Value> {
         let name = self.decode_table_name()?;
-        self.change_table(&name, CatalogRequest::Delete { name: name.clone(), call_id: self.compute_identity().id })
-            .await
+        self.change_table(&name, CatalogRequest::Delete { name: name.clone(), call: self.compute_identity() }).await
     }
 
     async fn change_table(&self, name: &str, request: CatalogRequest) -> ApiResult<Value> {

@@ -73,8 +73,8 @@ pub(super) fn collect_tags(tags: TagList) -> ApiResult<BTreeMap<String, String>>
 
 impl<B: Backend> Call<'_, B> {
     async fn apply_change(&self, name: &str, change: TableChange) -> ApiResult {
-        let call_id = self.compute_identity().id;
-        let request = CatalogRequest::Update { name: name.into(), changes: vec![change], call_id };
+        let call = self.compute_identity();
+        let request = CatalogRequest::Update { name: name.into(), changes: vec![change], call };
         self.execute_table_request(name, request).await.map(drop)
     }
 
@@ -107,12 +107,8 @@ impl<B: Backend> Call<'_, B> {
         let name = parse_table_name("TableName", &input.table_name)?;
         let TimeToLiveSpecification { enabled, attribute_name } = &input.time_to_live_specification;
         require_length("AttributeName", attribute_name, 1..=MAX_KEY_NAME_LENGTH)?;
-        let record = self.fetch_record(name).await?;
-        if let Some(current) = record.settings.time_to_live_attribute.as_ref().filter(|name| *name != attribute_name) {
-            let message = format!("TimeToLive is active on a different AttributeName={current:?}; disable that first");
-            return Err(ApiError::from_invalid_input(message));
-        }
-        self.apply_change(name, TableChange::SetTimeToLive(enabled.then(|| attribute_name.clone()))).await?;
+        let change = TableChange::SetTimeToLive { attribute_name: attribute_name.clone(), is_enabled: *enabled };
+        self.apply_change(name, change).await?;
         Ok(json!({ "TimeToLiveSpecification": input.time_to_live_specification }))
     }
 

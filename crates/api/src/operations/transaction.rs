@@ -13,8 +13,7 @@ use crate::Backend;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use coppicedb_model::{Condition, Key, TableId, WriteFailure, build_key};
 use coppicedb_protocol::{
-    CallIdentity, ClientRequest, ClientResponse, ItemWrite, TransactionResult, WriteRejection, WriteTransaction,
-    encode_into,
+    ClientRequest, ClientResponse, ItemWrite, TransactionResult, WriteRejection, WriteTransaction, encode_into,
 };
 use serde::Deserialize;
 use smallvec::SmallVec;
@@ -59,17 +58,10 @@ impl<'a> TransactWriteItem<'a> {
     }
 }
 
-fn build_ledger_key(token: Option<&str>, call: CallIdentity) -> Key {
-    match token {
-        Some(token) => build_key(TableId::LEDGER, token.as_bytes(), &[]),
-        // No client can send this token, because UTF-8 has no byte 0xff.
-        None => build_key(TableId::LEDGER, &[&[0xff], &call.id.to_le_bytes()[..]].concat(), &[]),
-    }
-}
-
 /// Appends the canonical form of an action. It names the table, whose id changes when it is created again.
 fn encode_action(table_name: &str, write: &ItemWrite, buffer: &mut Vec<u8>) {
     let ItemWrite { key, action, returned_items } = write;
+    let returned_items = (returned_items.old, returned_items.new, returned_items.old_on_failure);
     encode_into(&(table_name, Key::copy_from_slice(&key[size_of::<TableId>()..]), action, returned_items), buffer);
 }
 
@@ -105,7 +97,10 @@ impl<B: Backend> Call<'_, B> {
         let (writes, digest) =
             self.build_actions(input.transact_items.into_elements("TransactItems", 1)?, output).await?;
         let call = self.compute_identity();
-        let ledger_key = build_ledger_key(token, call);
+        let ledger_key = match token {
+            Some(token) => build_key(TableId::LEDGER, token.as_bytes(), &[]),
+            None => call.build_ledger_key(),
+        };
 
         let transaction = WriteTransaction { ledger_key, digest, call, writes };
         match self.execute_write(self.request.body.len(), ClientRequest::Transaction(transaction)).await? {

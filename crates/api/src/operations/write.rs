@@ -126,6 +126,7 @@ impl WriteInput<'_> {
             old: matches!(return_values, ReturnValues::AllOld | ReturnValues::UpdatedOld),
             new: matches!(return_values, ReturnValues::AllNew | ReturnValues::UpdatedNew),
             old_on_failure: self.return_values_on_condition_check_failure == Some(ReturnValuesOnFailure::AllOld),
+            only_updated_paths: matches!(return_values, ReturnValues::UpdatedOld | ReturnValues::UpdatedNew),
         })
     }
 }
@@ -176,22 +177,11 @@ impl<B: Backend> Call<'_, B> {
 
     pub async fn write_item(&mut self, action_type: ActionType, output: &mut Vec<u8>) -> ApiResult {
         let input: WriteInput<'_> = decode_input(self.request.body)?;
-        let (return_values, capacity_mode) = (input.return_values, input.return_consumed_capacity);
+        let capacity_mode = input.return_consumed_capacity;
         let table = self.resolve_table(&input.table_name).await?;
         let write = input.build_write(action_type, &table)?;
-        let updated_paths = match (&write.action.kind, return_values) {
-            (WriteKind::Update(update), Some(ReturnValues::UpdatedOld | ReturnValues::UpdatedNew)) => {
-                Some(update.get_target_paths())
-            }
-            _ => None,
-        };
-
         let receipt = self.submit_write(write, self.compute_identity()).await?;
-        let attributes = match (receipt.old_item.or(receipt.new_item), updated_paths) {
-            (Some(item), Some(paths)) => Some(paths.apply(&item)).filter(|attributes| !attributes.is_empty()),
-            (item, _) => item,
-        };
-        if let Some(attributes) = attributes {
+        if let Some(attributes) = receipt.old_item.or(receipt.new_item) {
             attributes.write_json(begin_member(output, "Attributes"));
         }
         self.record_usage(table.id, Usage::Write { size_bytes: receipt.size_bytes as usize });

@@ -66,6 +66,7 @@ impl MemoryBackend {
             old_item: old_item.filter(|_| write.returned_items.old),
             new_item: new_item.filter(|_| write.returned_items.new),
         }
+        .select_paths(write.get_returned_paths().as_ref())
     }
 
     fn scan_range(&self, request: ScanRequest) -> Page {
@@ -123,11 +124,14 @@ impl MemoryBackend {
                 let names = names.into_iter().filter(|name| Some(name) > after.as_ref());
                 return CatalogResponse::Names(names.take(limit as usize).collect());
             }
-            CatalogRequest::Update { name, changes, .. } => find_table(&name).map(|table| {
+            CatalogRequest::Update { name, changes, .. } => {
+                let Some(table) = find_table(&name) else { return CatalogResponse::NotFound };
                 let mut settings = table.settings.clone();
-                changes.into_iter().for_each(|change| settings.apply_change(change));
-                TableRecord { settings, ..(*table).clone() }
-            }),
+                if let Err(message) = changes.into_iter().try_for_each(|change| settings.apply_change(change)) {
+                    return CatalogResponse::Invalid(message);
+                }
+                Some(TableRecord { settings, ..(*table).clone() })
+            }
             CatalogRequest::Delete { name, .. } => {
                 find_table(&name).map(|table| TableRecord { is_deleting: true, ..(*table).clone() })
             }

@@ -2,7 +2,7 @@
 
 use crate::client::{Fixture, TABLE, build_key, encode_request, format_sdk_headers, merge_objects, run_test};
 use coppicedb_api::Operation;
-use coppicedb_protocol::{ClientError, ClientRequest};
+use coppicedb_protocol::{ClientError, ClientRequest, UNKNOWN_TRY_NUMBER};
 use serde_json::{Value, json};
 
 #[test]
@@ -112,6 +112,8 @@ fn test_only_tries_of_one_call_share_an_identity() {
             ("DeleteItem", format_sdk_headers("second", 1), 1),
             ("DeleteItem", String::new(), 1),
             ("DeleteItem", String::new(), 1),
+            ("DeleteItem", format_sdk_headers("first", 1), 1),
+            ("DeleteItem", "amz-sdk-invocation-id: first\r\n".into(), 1),
         ] {
             let body = json!({ "TableName": TABLE, "Key": build_key("a", sort_key) }).to_string();
             fixture.send_request(encode_request(operation, &headers, body)).await;
@@ -121,8 +123,12 @@ fn test_only_tries_of_one_call_share_an_identity() {
             other => panic!("unexpected request={other:?}"),
         });
         let identities: Vec<_> = identities.collect();
-        assert_eq!(identities.iter().map(|identity| identity.try_number).collect::<Vec<_>>(), [1, 3, 1, 1, 1, 1, 1]);
+        assert_eq!(
+            identities.iter().map(|identity| identity.try_number).collect::<Vec<_>>(),
+            [1, 3, 1, 1, 1, 1, 1, 1, UNKNOWN_TRY_NUMBER]
+        );
         assert_eq!(identities[0].id, identities[1].id);
+        assert_ne!(identities[0].nonce, identities[7].nonce);
         assert_eq!(identities.iter().map(|identity| identity.id).collect::<std::collections::BTreeSet<_>>().len(), 6);
     });
 }
@@ -150,6 +156,8 @@ fn test_refusal_is_reported_only_if_no_try_was_applied() {
         assert_eq!(call_operation("DeleteItem", TABLE, 1).await, refused);
         assert_eq!(call_operation("DeleteItem", TABLE, 2).await, unknown);
         assert_eq!(call_operation("GetItem", TABLE, 2).await, refused);
+        let unnumbered_try = encode_request("DeleteItem", "amz-sdk-invocation-id: id\r\n", "{}");
+        assert_eq!(fixture.send_request(unnumbered_try).await.status, unknown.0);
         assert_eq!(fixture.requests.take(), []);
     });
 }

@@ -225,7 +225,8 @@ impl Agent {
                 }
                 let message = format!("leaves of table {table} split at {values}");
                 let changes = vec![TableChange::SetSplitLimits(limits)];
-                let request = CatalogRequest::Update { name: table, changes, call_id: self.rng.u128(..) };
+                let request =
+                    CatalogRequest::Update { name: table, changes, call: CallIdentity::new(self.rng.u128(..), 1) };
                 start_change(GroupId::CONTROLLER, encode_catalog_request(request), message)
             }
             AdminRequest::DrainNode { node_id } => self.start_drain(node_id, true),

@@ -4,7 +4,7 @@
 //! with a stale map therefore cannot use the old table once a new one has the name. A change is recorded with
 //! its response, a refusal included, so a delayed try cannot act on a later table with the same name.
 
-use super::state::{read_call_response, write_call_response};
+use super::call_records::CatalogRecords;
 use super::{Controller, HOLD_TIMEOUT, reply_confirmed};
 use crate::messages::ControllerResponse;
 use crate::topology::list_named_nodes;
@@ -91,10 +91,11 @@ impl Controller {
         ticket: Ticket,
         request: CatalogRequest,
     ) {
-        let call_id = request.get_call_id();
-        if let Some(response) = call_id.and_then(|call_id| read_call_response(context.store, call_id)) {
-            return self.reply_catalog(context, ticket, response);
-        }
+        let new_call = match request.get_call().map(|call| CatalogRecords(context.store).answer_try(call)) {
+            Some(Ok(response)) => return self.reply_catalog(context, ticket, response),
+            Some(Err(new_call)) => Some(new_call),
+            None => None,
+        };
         let is_deletion = matches!(request, CatalogRequest::Delete { .. });
         let response = match request {
             CatalogRequest::Create { name, key_schema, settings, created_unix_ms, .. } => {
@@ -127,8 +128,8 @@ impl Controller {
                 ),
             },
         };
-        if let Some(call_id) = call_id {
-            write_call_response(context.store, call_id, &response);
+        if let Some(new_call) = new_call {
+            CatalogRecords(context.store).record_result(new_call, response.clone());
         }
         match response {
             CatalogResponse::Table(table) if is_deletion => {
@@ -167,7 +168,9 @@ impl Controller {
             return CatalogResponse::InUse;
         }
         let mut table = (*table).clone();
-        changes.into_iter().for_each(|change| table.settings.apply_change(change));
+        if let Err(message) = changes.into_iter().try_for_each(|change| table.settings.apply_change(change)) {
+            return CatalogResponse::Invalid(message);
+        }
         match table.settings.tags.len() {
             0..=MAX_TAG_COUNT => CatalogResponse::Table(self.write_table(context, table)),
             tag_count => {

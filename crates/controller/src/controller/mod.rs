@@ -3,6 +3,7 @@
 //! Reports only update memory and the pending changes. A round, which runs at a bounded rate, then detects failures,
 //! plans, and writes everything as one version of the map. Catalog changes get a version at once.
 
+mod call_records;
 mod catalog;
 mod membership;
 mod state;

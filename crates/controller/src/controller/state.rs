@@ -14,13 +14,6 @@ const HEADER_COLUMN: Column = Column(0);
 const HEADER_KEY: Key = Key::from_short_slice(b"header");
 /// Each record and tombstone with its version.
 const RECORD_COLUMN: Column = Column(1);
-/// The response to each recent catalog change, by call id.
-const RESPONSE_COLUMN: Column = Column(2);
-/// The call ids of those responses in a ring, and the number of calls ever recorded under `CALL_COUNT_KEY`.
-const CALL_RING_COLUMN: Column = Column(3);
-const CALL_COUNT_KEY: Key = Key::from_short_slice(b"count");
-/// More than the changes that the largest catalog sees within the five minutes of an SDK's retries.
-const MAX_RECORDED_CALL_COUNT: u64 = 65_536;
 
 pub(super) struct MapState {
     /// The latest written version, with the pending changes.
@@ -149,28 +142,6 @@ impl MapState {
     }
 }
 
-/// Records the response to a catalog change, and drops the oldest one if the ring is full.
-pub(super) fn write_call_response(store: &mut dyn GroupStore, call_id: u128, response: &CatalogResponse) {
-    let call_count: u64 = store.get(CALL_RING_COLUMN, &CALL_COUNT_KEY).map_or(0, |value| decode_stored(&value));
-    let slot = encode_key(&(call_count % MAX_RECORDED_CALL_COUNT));
-    if let Some(key) = store.get(CALL_RING_COLUMN, &slot) {
-        store.write(Effect::Delete { column: RESPONSE_COLUMN, key: Key::copy_from_slice(&key) });
-    }
-    let key = build_call_key(call_id);
-    store.write(Effect::Put { column: RESPONSE_COLUMN, key: key.clone(), value: encode(response) });
-    store.write(Effect::Put { column: CALL_RING_COLUMN, key: slot, value: key.to_vec().into() });
-    store.write(Effect::Put { column: CALL_RING_COLUMN, key: CALL_COUNT_KEY, value: encode(&(call_count + 1)) });
-}
-
-pub(super) fn read_call_response(store: &mut dyn GroupStore, call_id: u128) -> Option<CatalogResponse> {
-    store.get(RESPONSE_COLUMN, &build_call_key(call_id)).map(|value| decode_stored(&value))
-}
-
 fn encode_key(key: &impl serde::Serialize) -> Key {
     Key::copy_from_slice(&encode(key))
-}
-
-/// The first byte keeps every id inside [`KeyRange::ALL`].
-fn build_call_key(call_id: u128) -> Key {
-    [&[0][..], &call_id.to_be_bytes()].concat().into()
 }

@@ -23,7 +23,7 @@ fn test_create_is_idempotent_per_call_and_list_hides_the_ledger() {
     assert_eq!(list_names(&mut cluster, None, 2), ["alpha", "bravo"]);
     assert_eq!(list_names(&mut cluster, Some("bravo"), 5), ["charlie"]);
     assert!(cluster.get_agent(1).get_map().tables.contains_key(&TableId::LEDGER));
-    let request = CatalogRequest::Delete { name: LEDGER_TABLE_NAME.into(), call_id: 100 };
+    let request = CatalogRequest::Delete { name: LEDGER_TABLE_NAME.into(), call: CallIdentity::new(100, 1) };
     assert_eq!(cluster.run_catalog(1, request), Some(CatalogResponse::NotFound));
 }
 
@@ -31,7 +31,8 @@ fn test_create_is_idempotent_per_call_and_list_hides_the_ledger() {
 fn test_delete_frees_the_name_before_it_returns_on_a_healthy_cluster() {
     let mut cluster = Cluster::found(2, 5);
     let old_table = create_table(&mut cluster, "inventory");
-    let response = cluster.run_catalog(3, CatalogRequest::Delete { name: "inventory".into(), call_id: 100 });
+    let response =
+        cluster.run_catalog(3, CatalogRequest::Delete { name: "inventory".into(), call: CallIdentity::new(100, 1) });
     assert!(matches!(response, Some(CatalogResponse::Table(table)) if table.is_deleting));
     assert!(list_names(&mut cluster, None, 5).is_empty());
     let response = cluster.run_catalog(0, build_create_request("inventory", 101));
@@ -56,7 +57,9 @@ fn test_name_stays_in_use_while_a_group_has_no_quorum() {
     let stopped = choices.find(|indexes| is_outside(controller, &cluster.get_id(indexes[0]))).unwrap();
     stopped.iter().for_each(|&index| cluster.stop_node(index));
 
-    cluster.run_catalog(0, CatalogRequest::Delete { name: "inventory".into(), call_id: 100 }).unwrap();
+    cluster
+        .run_catalog(0, CatalogRequest::Delete { name: "inventory".into(), call: CallIdentity::new(100, 1) })
+        .unwrap();
     cluster.run_for(60 * SECOND);
     assert_eq!(cluster.run_catalog(0, build_create_request("inventory", 9)), Some(CatalogResponse::InUse));
     stopped.iter().for_each(|&index| cluster.start_node(index));
@@ -71,18 +74,24 @@ fn test_update_applies_all_changes_or_none() {
     let build_update = |is_protected, tag_count| {
         let tags = (0..tag_count).map(|index: u32| (index.to_string(), String::new())).collect();
         let changes = vec![TableChange::SetDeletionProtection(is_protected), TableChange::AddTags(tags)];
-        CatalogRequest::Update { name: "inventory".into(), changes, call_id: 200 + u128::from(tag_count) }
+        CatalogRequest::Update {
+            name: "inventory".into(),
+            changes,
+            call: CallIdentity::new(200 + u128::from(tag_count), 1),
+        }
     };
     assert!(matches!(cluster.run_catalog(0, build_update(true, 50)), Some(CatalogResponse::Table(_))));
     assert!(matches!(cluster.run_catalog(0, build_update(false, 51)), Some(CatalogResponse::Invalid(_))));
-    let response = cluster.run_catalog(0, CatalogRequest::Delete { name: "inventory".into(), call_id: 100 });
+    let response =
+        cluster.run_catalog(0, CatalogRequest::Delete { name: "inventory".into(), call: CallIdentity::new(100, 1) });
     assert!(matches!(response, Some(CatalogResponse::Invalid(_))), "{response:?}");
 }
 
 #[test]
 fn test_delayed_try_does_not_act_on_later_table() {
     let mut cluster = Cluster::found(5, 3);
-    let build_delete = |call_id| CatalogRequest::Delete { name: "inventory".into(), call_id };
+    let build_delete =
+        |call_id| CatalogRequest::Delete { name: "inventory".into(), call: CallIdentity::new(call_id, 1) };
     let requests = [build_delete(1), build_create_request("inventory", 2), build_delete(3)];
     let responses = requests.clone().map(|request| cluster.run_catalog(0, request));
     assert_eq!(cluster.run_catalog(1, requests[1].clone()), responses[1]);

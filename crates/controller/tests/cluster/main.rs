@@ -36,7 +36,13 @@ fn wait_until_replicated(cluster: &mut Cluster, node_count: usize, timeout: Dura
 fn build_create_request(name: &str, call_id: u128) -> CatalogRequest {
     let build_attribute = |name: &str| KeyAttribute { name: name.into(), key_type: KeyType::String };
     let key_schema = KeySchema { hash_key: build_attribute("player"), sort_key: Some(build_attribute("item")) };
-    CatalogRequest::Create { name: name.into(), key_schema, settings: Default::default(), created_unix_ms: 1, call_id }
+    CatalogRequest::Create {
+        name: name.into(),
+        key_schema,
+        settings: Default::default(),
+        created_unix_ms: 1,
+        call: CallIdentity::new(call_id, 1),
+    }
 }
 
 fn create_table(cluster: &mut Cluster, name: &str) -> Arc<TableRecord> {

@@ -1,6 +1,7 @@
 //! Tests that run real `coppice` processes on loopback. They are one binary, so that it is linked once.
 
 mod bank;
+mod calls;
 mod client;
 mod commands;
 mod connections;

@@ -77,7 +77,7 @@ fn test_delayed_table_deletion_is_not_applied_after_timeout() {
     table.put_items(&mut cluster, 0, 0..8, 0);
     let gateway = (cluster.find_leader(GroupId::CONTROLLER) + 1) % 3;
     cluster.isolate_node(gateway);
-    let deletion = CatalogRequest::Delete { name: TABLE_NAME.into(), call_id: 1 };
+    let deletion = CatalogRequest::Delete { name: TABLE_NAME.into(), call: CallIdentity::new(1, 1) };
     let result = cluster.execute_request(gateway, ClientRequest::Catalog(deletion));
     assert!(matches!(result, Err(ClientError::Unknown(_))), "result={result:?}");
     cluster.heal_network();
@@ -223,13 +223,13 @@ fn test_query_takes_a_detour_although_the_unreachable_peer_sends_frames() {
 fn test_retry_does_not_apply_again_to_a_table_that_was_created_again() {
     let mut cluster = Cluster::found_cluster(3, 80, |_, _| {});
     let send_try = |cluster: &mut Cluster, table: &Table, id: u32, try_number| {
-        let call = CallIdentity { id: id.into(), try_number };
+        let call = CallIdentity::new(id.into(), try_number);
         cluster.execute_request(1, ClientRequest::Write(table.create_write(id, 7), call)).unwrap()
     };
     let old_table = Table::create_table(&mut cluster);
     old_table.split_and_migrate(&mut cluster, 0);
     let responses: Vec<_> = (0..8).map(|id| send_try(&mut cluster, &old_table, id, 1)).collect();
-    let deletion = CatalogRequest::Delete { name: TABLE_NAME.into(), call_id: 1 };
+    let deletion = CatalogRequest::Delete { name: TABLE_NAME.into(), call: CallIdentity::new(1, 1) };
     cluster.execute_request(0, ClientRequest::Catalog(deletion)).unwrap();
     cluster.advance_time(Duration::from_secs(1));
     let table = Table::create_table(&mut cluster);
@@ -254,7 +254,7 @@ fn test_first_try_that_follows_its_retry_does_not_apply_to_a_table_that_was_crea
         let mut responses = Vec::new();
         for first_id in (0..CALL_COUNT).step_by(100) {
             let submit_try = |id: u32| {
-                let call = CallIdentity { id: id.into(), try_number };
+                let call = CallIdentity::new(id.into(), try_number);
                 cluster.submit_request(1, ClientRequest::Write(table.create_write(id, 7), call))
             };
             let tokens: Vec<_> = (first_id..first_id + 100).rev().map(submit_try).collect();
@@ -264,7 +264,7 @@ fn test_first_try_that_follows_its_retry_does_not_apply_to_a_table_that_was_crea
     };
     let old_table = Table::create_table(&mut cluster);
     let responses = send_tries(&mut cluster, &old_table, 2);
-    let deletion = CatalogRequest::Delete { name: TABLE_NAME.into(), call_id: 1 };
+    let deletion = CatalogRequest::Delete { name: TABLE_NAME.into(), call: CallIdentity::new(1, 1) };
     cluster.execute_request(0, ClientRequest::Catalog(deletion)).unwrap();
     (0..3).for_each(|index| reboot_node(&mut cluster, index));
     cluster.advance_time(Duration::from_secs(285));
@@ -276,7 +276,7 @@ fn test_first_try_that_follows_its_retry_does_not_apply_to_a_table_that_was_crea
 
     assert!(send_tries(&mut cluster, &table, 1) == responses);
     assert_eq!(table.read_items(&mut cluster, 0, 0..100), vec![None; 100]);
-    let call = CallIdentity { id: CALL_COUNT.into(), try_number: 1 };
+    let call = CallIdentity::new(CALL_COUNT.into(), 1);
     cluster.execute_request(1, ClientRequest::Write(table.create_write(0, 8), call)).unwrap();
     table.assert_values(&mut cluster, 0, 0..1, 8);
 }

@@ -293,7 +293,7 @@ impl Table {
             },
             settings: TableSettings::default(),
             created_unix_ms: 0,
-            call_id: cluster.allocate_id().into(),
+            call: CallIdentity::new(cluster.allocate_id().into(), 1),
         };
         match cluster.execute_request(0, ClientRequest::Catalog(request)) {
             Ok(ClientResponse::Catalog(CatalogResponse::Table(table))) => Self(table),
@@ -311,7 +311,7 @@ impl Table {
     }
 
     pub fn submit_put(&self, cluster: &mut Cluster, gateway: usize, id: u32, value: u32) -> u64 {
-        let call = CallIdentity { id: cluster.allocate_id().into(), try_number: 1 };
+        let call = CallIdentity::new(cluster.allocate_id().into(), 1);
         cluster.submit_request(gateway, ClientRequest::Write(self.create_write(id, value), call))
     }
 
@@ -325,7 +325,7 @@ impl Table {
 
     pub fn create_transaction(&self, token: u64, writes: Vec<ItemWrite>) -> ClientRequest {
         let ledger_key = build_key(TableId::LEDGER, &token.to_le_bytes(), b"");
-        let call = CallIdentity { id: token.into(), try_number: 1 };
+        let call = CallIdentity::new(token.into(), 1);
         ClientRequest::Transaction(WriteTransaction { ledger_key, digest: writes.len() as u128, call, writes })
     }
 

@@ -26,7 +26,7 @@ fn test_hour_of_viral_ranges_leaves_bounded_leaves_and_routes() {
         for _ in 0..800 {
             for gateway in [rng.usize(..NODE_COUNT), rng.usize(..NODE_COUNT)] {
                 let key = build_key(table.0.id, &guild_index.to_be_bytes(), &[rng.u8(..)]);
-                let call = CallIdentity { id: cluster.allocate_id().into(), try_number: 1 };
+                let call = CallIdentity::new(cluster.allocate_id().into(), 1);
                 let write = ItemWrite { key, ..table.create_write(0, 0) };
                 tokens.push(cluster.submit_request(gateway, ClientRequest::Write(write, call)));
             }

@@ -1,5 +1,6 @@
 //! Tests of whole nodes in one process.
 
+mod calls;
 mod control_plane;
 mod harness;
 mod health;
@@ -306,7 +307,7 @@ fn test_large_reads_do_not_fill_the_connection_to_a_peer() {
     let item = Item::from_json(&format!(r#"{{"id":{{"N":"0"}},"text":{{"S":"{}"}}}}"#, "x".repeat(400_000))).unwrap();
     let mut write = table.create_write(0, 0);
     write.action.kind = WriteKind::Put(item.clone());
-    cluster.execute_request(0, ClientRequest::Write(write, CallIdentity { id: 1, try_number: 1 })).unwrap();
+    cluster.execute_request(0, ClientRequest::Write(write, CallIdentity::new(1, 1))).unwrap();
     table.put_items(&mut cluster, 0, 1..2, 0);
     let leader = cluster.find_leader(table.0.root_group_id);
     let (gateway, request) = ((leader + 1) % 3, ClientRequest::Read([table.build_key(0)].into(), 1));

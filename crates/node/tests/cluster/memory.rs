@@ -12,7 +12,7 @@ fn test_items_in_replies_to_writes_do_not_fill_the_connection_to_a_peer() {
     let item = Item::from_json(&format!(r#"{{"id":{{"N":"0"}},"text":{{"S":"{}"}}}}"#, "x".repeat(400_000))).unwrap();
     let mut write = table.create_write(0, 0);
     write.action.kind = WriteKind::Put(item.clone());
-    cluster.execute_request(0, ClientRequest::Write(write, CallIdentity { id: 1, try_number: 1 })).unwrap();
+    cluster.execute_request(0, ClientRequest::Write(write, CallIdentity::new(1, 1))).unwrap();
     let leader = cluster.find_leader(table.0.root_group_id);
     let gateway = (leader + 1) % 3;
     let mut write = table.create_write(0, 0);
@@ -20,7 +20,7 @@ fn test_items_in_replies_to_writes_do_not_fill_the_connection_to_a_peer() {
     write.returned_items.old_on_failure = true;
 
     // Each repetition is answered from one retry record, so the log does not limit them.
-    let request = ClientRequest::Write(write.clone(), CallIdentity { id: 2, try_number: 1 });
+    let request = ClientRequest::Write(write.clone(), CallIdentity::new(2, 1));
     for token in (0..200).map(|_| cluster.submit_request(gateway, request.clone())).collect::<Vec<_>>() {
         let Ok(ClientResponse::Write(Err(rejection))) = cluster.wait_for_response(token) else {
             panic!("no rejection")

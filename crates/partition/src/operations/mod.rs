@@ -2,6 +2,7 @@
 //!
 //! Invariant: a try checks the deadline and the ownership of every key, and then has all of its effects or none.
 
+mod ledger_write;
 mod prepare;
 mod read;
 mod resolve;
@@ -98,7 +99,7 @@ impl PartitionLeader {
                 let Operation { arrival_ordinal, scanned_items, read_dependency, .. } = operation;
                 self.try_scan(context, request, *arrival_ordinal, scanned_items, read_dependency)
             }
-            GroupRequest::Write { write, call_id, is_retry } => self.try_write(context, write, *call_id, *is_retry),
+            GroupRequest::Write { write, call } => self.try_write(context, write, *call),
             GroupRequest::Prepare(prepare) => {
                 let result = self.try_prepare(context, ticket, prepare);
                 match (&result, &operation.last_keys) {

@@ -7,7 +7,7 @@ use super::write::evaluate_write;
 use super::{Obstacle, Operation, Purpose, TryResult, get_durable_barrier, read_item};
 use crate::intents::{IntentRecord, IntentState};
 use crate::leader::PartitionLeader;
-use crate::retention::{RecordId, Retained};
+use crate::retention::RecordId;
 use crate::shape::Access;
 use crate::tree::Usage;
 use coppicedb_model::{Item, Key, WriteKind};
@@ -30,7 +30,7 @@ impl PartitionLeader {
         if prepare.attempt.time <= self.state.get_attempt_floor() || self.is_fenced(context.store, prepare.attempt) {
             return Ok(CONFLICT);
         }
-        if let Some(vote) = self.check_token(context.store, prepare) {
+        if let Some(vote) = self.check_ledger_write(context, prepare) {
             return Ok((GroupResponse::Vote(vote), get_durable_barrier(context)));
         }
         let rule = self.config.conflict_rule;
@@ -45,7 +45,10 @@ impl PartitionLeader {
         for key in keys() {
             self.record_access(context, key, Access::Write);
         }
-        self.bar_earlier_tries(context, prepare);
+        self.fence_earlier_tries(context, prepare);
+        if prepare.ledger_write.as_ref().is_some_and(|write| write.call.try_number == FENCING_TRY_NUMBER) {
+            return Ok((GroupResponse::Vote(Vote::No(Vec::new())), get_durable_barrier(context)));
+        }
         let evaluate = |write: &ItemWrite| {
             let current = read_item(context.store, &write.key);
             (evaluate_write(write, current.as_ref()).err(), current)
@@ -64,34 +67,6 @@ impl PartitionLeader {
     pub(super) fn is_fenced(&self, store: &mut dyn GroupStore, attempt: Stamp) -> bool {
         attempt.time <= self.retry_records.get_latest_attempt_time()
             && self.retry_records.find_record(store, RecordId::from_attempt(attempt)).is_some()
-    }
-
-    /// Returns the vote of a ledger write whose token is used, or whose call has a later try.
-    fn check_token(&self, store: &mut dyn GroupStore, prepare: &Prepare) -> Option<Vote> {
-        let ledger_write = prepare.ledger_write.as_ref()?;
-        let token = self.ledger_records.find_record(store, RecordId::from_ledger_key(&prepare.ledger_key));
-        if let Some(Retained::Token { digest, timestamp, .. }) = token {
-            return Some(if digest == ledger_write.digest {
-                Vote::AlreadyCommitted(timestamp)
-            } else {
-                Vote::TokenMismatch
-            });
-        }
-        let call = ledger_write.call;
-        let latest_try = self.retry_records.find_record(store, RecordId::from_transaction_call(call.id));
-        matches!(latest_try, Some(Retained::LatestTry { try_number }) if try_number > call.try_number)
-            .then_some(Vote::Superseded)
-    }
-
-    /// Lets a retry report a refusal: no earlier try of its call has committed, and none can from now on.
-    fn bar_earlier_tries(&mut self, context: &mut LeaderContext<'_>, prepare: &Prepare) {
-        if let Some(LedgerWrite { call, .. }) = prepare.ledger_write.as_ref().filter(|write| write.call.try_number > 1)
-        {
-            let (id, content) =
-                (RecordId::from_transaction_call(call.id), Retained::LatestTry { try_number: call.try_number });
-            let elapsed_ms = self.state.get_elapsed_ms(context.now);
-            self.retry_records.insert_record(context.store, elapsed_ms, id, &prepare.ledger_key, content);
-        }
     }
 
     fn find_blocking_keys(&mut self, store: &mut dyn GroupStore, ticket: Ticket, prepare: &Prepare) -> Keys {

@@ -1,10 +1,11 @@
 //! Plain writes. The result is logged with the change, so every try of one call gets the same answer.
 
 use super::{Obstacle, Purpose, TryResult, get_durable_barrier, read_item};
+use crate::call_records::WriteRecords;
 use crate::leader::PartitionLeader;
-use crate::retention::{RecordId, Retained};
+use crate::retention::RecordId;
 use crate::shape::Access;
-use coppicedb_model::{Change, Item, WriteKind};
+use coppicedb_model::{Change, Item, KeyPosition, Projection, TableId, WriteKind};
 use coppicedb_protocol::*;
 
 /// Evaluates `write` on the item's `current` value.
@@ -23,27 +24,46 @@ impl PartitionLeader {
             && self.intents.can_share_item(&write.key, &write.action, || read_item(store, &write.key))
     }
 
-    pub(crate) fn find_write_result(&self, store: &mut dyn GroupStore, call_id: u128) -> Option<WriteResult> {
-        match self.retry_records.find_record(store, RecordId::from_write_call(call_id))? {
-            Retained::Write(result) => Some(result),
-            _ => None,
-        }
+    fn open_write_records<'a>(
+        &'a mut self,
+        context: &'a mut LeaderContext<'_>,
+        position: KeyPosition,
+        returned_paths: Option<&'a Projection>,
+    ) -> WriteRecords<'a> {
+        let elapsed_ms = self.state.get_elapsed_ms(context.now);
+        WriteRecords { writer: self.retry_records.open_writer(context.store, elapsed_ms, position), returned_paths }
+    }
+
+    /// Returns the result of `call` if it was executed on a deleted table that `table_id` has replaced.
+    pub(crate) fn answer_from_earlier_table(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        call: CallIdentity,
+        table_id: TableId,
+        returned_paths: Option<&Projection>,
+    ) -> Option<WriteResult> {
+        let position = self.retry_records.find_position(context.store, RecordId::from_write_call(call.id));
+        let position = position.filter(|position| position.table_id < table_id)?;
+        self.open_write_records(context, position, returned_paths).answer_try(call).ok()
     }
 
     pub(super) fn try_write(
         &mut self,
         context: &mut LeaderContext<'_>,
         write: &ItemWrite,
-        call_id: u128,
-        is_retry: bool,
+        call: CallIdentity,
     ) -> TryResult {
         let ItemWrite { key, returned_items, .. } = write;
         self.check_ownership(context, [key], Purpose::Access)?;
-        let record_id = RecordId::from_write_call(call_id);
-        if let Some(result) = self.find_write_result(context.store, call_id) {
-            context.counters.repeated_write_count += 1;
-            return Ok((GroupResponse::Write(result), get_durable_barrier(context)));
-        }
+        let position = KeyPosition::from_key(key);
+        let returned_paths = write.get_returned_paths();
+        let new_call = match self.open_write_records(context, position, returned_paths.as_ref()).answer_try(call) {
+            Ok(result) => {
+                context.counters.repeated_write_count += 1;
+                return Ok((GroupResponse::Write(result), get_durable_barrier(context)));
+            }
+            Err(new_call) => new_call,
+        };
         let is_locked = self.intents.is_locked(key);
         let returns_item = returned_items.old || returned_items.new;
         if self.queues.is_held(key) || (is_locked && (returns_item || !self.can_share_item(context.store, write))) {
@@ -65,11 +85,12 @@ impl PartitionLeader {
             let size_bytes = current.iter().chain(&new_item).map(Item::get_size_bytes).max().unwrap_or(0) as u32;
             let old_item = current.filter(|_| returned_items.old);
             WriteReceipt { timestamp, old_item, new_item: new_item.filter(|_| returned_items.new), size_bytes }
+                .select_paths(returned_paths.as_ref())
         });
-        let elapsed_ms = self.state.get_elapsed_ms(context.now);
-        self.retry_records.insert_record(context.store, elapsed_ms, record_id, key, Retained::Write(result.clone()));
-        if is_retry {
-            self.retried_writes.insert_call(context.store, elapsed_ms, key, call_id);
+        self.open_write_records(context, position, None).record_result(new_call, result.clone());
+        if call.try_number > 1 {
+            let elapsed_ms = self.state.get_elapsed_ms(context.now);
+            self.retried_writes.insert_call(context.store, elapsed_ms, key, call.id);
         }
         Ok((GroupResponse::Write(result), get_durable_barrier(context)))
     }

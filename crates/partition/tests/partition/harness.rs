@@ -188,15 +188,28 @@ impl Cluster {
     pub fn count_stored_records(&mut self) -> usize {
         const FORWARDER_KIND: u8 = 3;
         let mut record_count = 0;
+        self.visit_stored_entries(|column, key, _| {
+            record_count += usize::from(column != Column(0) || key[0] != FORWARDER_KIND);
+        });
+        record_count
+    }
+
+    /// Returns the size of the values that both groups store.
+    pub fn count_stored_bytes(&mut self) -> usize {
+        let mut size_bytes = 0;
+        self.visit_stored_entries(|_, _, value| size_bytes += value.len());
+        size_bytes
+    }
+
+    fn visit_stored_entries(&mut self, mut visit: impl FnMut(Column, &[u8], &[u8])) {
         for (store, _) in self.groups.values_mut() {
             for column in (0..Column::COUNT).map(Column) {
-                store.scan(column, &KeyRange::ALL, Direction::Forward, &mut |key, _| {
-                    record_count += usize::from(column != Column(0) || key[0] != FORWARDER_KIND);
+                store.scan(column, &KeyRange::ALL, Direction::Forward, &mut |key, value| {
+                    visit(column, key, value);
                     true
                 });
             }
         }
-        record_count
     }
 
     /// Runs the timers, and delivers no call.
@@ -255,7 +268,10 @@ impl Cluster {
 
     pub fn submit_write(&mut self, write: ItemWrite) -> Ticket {
         let call_id = self.rng.u128(..);
-        self.submit_request(self.find_owner(&write.key), GroupRequest::Write { write, call_id, is_retry: false })
+        self.submit_request(
+            self.find_owner(&write.key),
+            GroupRequest::Write { write, call: CallIdentity::new(call_id, 1) },
+        )
     }
 
     pub fn write_item(&mut self, write: ItemWrite) {

@@ -5,5 +5,6 @@ mod harness;
 mod migration;
 mod ordered_puts;
 mod queues;
+mod retention;
 mod shape;
 mod transactions;

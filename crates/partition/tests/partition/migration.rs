@@ -44,7 +44,7 @@ fn test_failover_at_any_step_keeps_one_owner_with_intents_and_retry_records() {
         let mut cluster = create_filled_cluster(50);
         let [locked_key, counter_key] = [1, 2].map(|index| create_key("player", index));
         let attempt = cluster.prepare_write(create_put(&locked_key, 7));
-        let increment = GroupRequest::Write { write: create_add(&counter_key, 1), call_id: 1, is_retry: false };
+        let increment = GroupRequest::Write { write: create_add(&counter_key, 1), call: CallIdentity::new(1, 1) };
         let receipt = cluster.execute_request(ROOT, increment.clone());
         cluster.start_migration(&locked_key);
         for _ in 0..step_count {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 fn prepare_token(cluster: &mut Cluster, attempt: Stamp, digest: u128, try_number: u32) -> Option<Vote> {
-    let ledger_write = Some(LedgerWrite { digest, call: CallIdentity { id: 7, try_number }, keys: vec![] });
+    let ledger_write =
+        Some(LedgerWrite { digest, call: CallIdentity::new(7, try_number), is_key_ambiguous: false, keys: vec![] });
     let ledger_key = create_ledger_key("token");
     let owner = cluster.find_owner(&ledger_key);
     let prepare = Prepare { attempt, priority: attempt, ledger_key, ledger_write, writes: vec![] };
@@ -200,8 +201,7 @@ fn test_repeated_write_applies_once_and_keeps_failure() {
     cluster.write_item(create_put(&key, 5));
     let requests = [(1, -10), (2, 20)].map(|(call_id, amount)| GroupRequest::Write {
         write: create_add(&key, amount),
-        call_id,
-        is_retry: false,
+        call: CallIdentity::new(call_id, 1),
     });
     let results = requests.clone().map(|request| cluster.execute_request(ROOT, request));
     assert!(matches!(results, [Ok(GroupResponse::Write(Err(_))), Ok(GroupResponse::Write(Ok(_)))]));

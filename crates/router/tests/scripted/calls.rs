@@ -243,7 +243,11 @@ fn test_few_slow_calls_of_a_small_cluster_are_no_queue() {
 
 fn submit_background_calls(fixture: &mut Fixture) {
     for token in 0..20 {
-        let request = GroupRequest::FindWrite { call_id: 1 };
+        let request = GroupRequest::FindWrite {
+            call: CallIdentity::new(1, 1),
+            table_id: coppicedb_model::TableId(1),
+            returned_paths: None,
+        };
         fixture.run_router(|router, context| {
             router.submit_call(context, token, GroupId(1), request, context.now + TIMEOUT);
         });

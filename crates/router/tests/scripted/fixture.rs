@@ -138,10 +138,7 @@ impl Fixture {
     }
 
     pub fn submit_write(&mut self, group: u32, try_number: u32) {
-        self.submit_request(ClientRequest::Write(
-            create_write(create_key(group, 0)),
-            CallIdentity { id: 1, try_number },
-        ));
+        self.submit_request(ClientRequest::Write(create_write(create_key(group, 0)), CallIdentity::new(1, try_number)));
     }
 
     pub fn advance_time(&mut self, duration_ms: u64) {

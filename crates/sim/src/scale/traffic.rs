@@ -107,7 +107,7 @@ impl Traffic {
                 let writes = (0..TRANSACTION_ITEM_COUNT).map(build_put).collect();
                 ClientRequest::Transaction(self.simulation.build_transaction(writes))
             }
-            _ => ClientRequest::Write(build_put(0), CallIdentity { id: rng.u128(..), try_number: 1 }),
+            _ => ClientRequest::Write(build_put(0), CallIdentity::new(rng.u128(..), 1)),
         }
     }
 

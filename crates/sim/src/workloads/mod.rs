@@ -6,6 +6,7 @@ mod overwrites;
 mod queues;
 mod registers;
 mod replay;
+mod reused_ids;
 mod trades;
 
 use std::rc::Rc;
@@ -17,12 +18,13 @@ use coppicedb_model::{
 };
 use coppicedb_node::REQUEST_TIMEOUT;
 use coppicedb_protocol::{ClientRequest, ClientResponse, ItemWrite, ReturnedItems, TransactionResult};
-use futures::future::{try_join_all, try_join4, try_join5};
+use futures::future::{try_join, try_join_all, try_join4, try_join5};
 
 use self::bank::Bank;
 use self::overwrites::Overwrites;
 use self::queues::Queues;
 use self::registers::Registers;
+use self::reused_ids::check_reused_ids;
 use self::trades::Trades;
 use crate::simulation::Simulation;
 
@@ -135,9 +137,8 @@ impl Workloads {
     /// Returns when the fault phase has ended and every call has an outcome.
     pub async fn run_traffic(&self) -> Result<()> {
         let (registers, bank) = (self.registers.run_traffic(), self.bank.run_traffic());
-        try_join5(registers, bank, self.trades.run_traffic(), self.queues.run_traffic(), self.overwrites.run_traffic())
-            .await
-            .map(drop)
+        let queues = try_join(self.queues.run_traffic(), check_reused_ids(&self.simulation, self.table_ids[3]));
+        try_join5(registers, bank, self.trades.run_traffic(), queues, self.overwrites.run_traffic()).await.map(drop)
     }
 
     /// Reads everything, checks it against the recorded calls, and requires that new writes succeed.

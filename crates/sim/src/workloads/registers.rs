@@ -84,10 +84,10 @@ impl Registers {
             self.deleted_table_id.set(self.scratch_table_id.replace(Some(table_id)));
             self.simulation.sleep_randomly(300.0..10e3).await;
             acknowledged_try = self.simulation.send_one_try(build_put(table_id)).await;
-            let (name, call_id) = (SCRATCH_TABLE_NAME.to_owned(), self.simulation.fork_rng().u128(..));
-            for request in [CatalogRequest::Describe { name: name.clone() }, CatalogRequest::Delete { name, call_id }] {
-                let expected = (table_id, request.get_call_id().is_some());
-                let response = self.simulation.execute_catalog_call(request).await;
+            let (name, call) = (SCRATCH_TABLE_NAME.to_owned(), self.simulation.create_call());
+            for request in [CatalogRequest::Describe { name: name.clone() }, CatalogRequest::Delete { name, call }] {
+                let expected = (table_id, request.get_call().is_some());
+                let response = self.simulation.execute_catalog_call(request).await?;
                 ensure!(
                     matches!(&response, CatalogResponse::Table(table) if (table.id, table.is_deleting) == expected),
                     "catalog: response={response:?}, expected (id, is_deleting)={expected:?}"
@@ -96,7 +96,7 @@ impl Registers {
             self.simulation.count_branch("table deleted");
         }
         let request = CatalogRequest::Describe { name: SCRATCH_TABLE_NAME.into() };
-        while self.simulation.execute_catalog_call(request.clone()).await != CatalogResponse::NotFound {
+        while self.simulation.execute_catalog_call(request.clone()).await? != CatalogResponse::NotFound {
             self.simulation.sleep_randomly(100.0..500.0).await;
         }
         Ok(())

@@ -1,0 +1,137 @@
+//! The tries of one SDK call, and other calls with the same id.
+
+use crate::harness::{Cluster, TABLE_NAME, Table};
+use coppicedb_model::{Condition, TableId, Update, WriteKind, build_key};
+use coppicedb_protocol::{
+    CallIdentity, CatalogRequest, CatalogResponse, ClientError, ClientRequest, ClientResponse, ClientResult, ItemWrite,
+    TransactionResult, TryNumber, UNKNOWN_TRY_NUMBER, WriteTransaction,
+};
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum CallKind {
+    PlainWrite,
+    TransactionWithoutToken,
+    TransactionWithToken,
+}
+
+const CALL_KINDS: [CallKind; 3] =
+    [CallKind::PlainWrite, CallKind::TransactionWithoutToken, CallKind::TransactionWithToken];
+
+/// Each kind has an item of its own.
+fn create_increment(table: &Table, kind: CallKind) -> ItemWrite {
+    let key = format!(r#"{{"id":{{"N":"{}"}}}}"#, kind as u32);
+    let mut write = table.create_write(kind as u32, 0);
+    write.action.kind = WriteKind::Update(Update::parse("ADD n :one", &key, r#"{":one":{"N":"1"}}"#).unwrap());
+    write
+}
+
+fn read_counter(cluster: &mut Cluster, table: &Table, kind: CallKind) -> Option<i64> {
+    table.read_items(cluster, 0, kind as u32..kind as u32 + 1)[0].as_ref()?.get_attribute("n")?.as_i64()
+}
+
+fn create_try(cluster: &mut Cluster, id: u128, try_number: TryNumber) -> CallIdentity {
+    CallIdentity { id, try_number, nonce: cluster.allocate_id() as u32 }
+}
+
+/// Returns a new HTTP request with the call id of `kind`.
+fn create_request(cluster: &mut Cluster, kind: CallKind, write: ItemWrite, try_number: TryNumber) -> ClientRequest {
+    let call = create_try(cluster, u128::MAX / 3 + kind as u128, try_number);
+    let ledger_key = match kind {
+        CallKind::PlainWrite => return ClientRequest::Write(write, call),
+        CallKind::TransactionWithoutToken => call.build_ledger_key(),
+        CallKind::TransactionWithToken => build_key(TableId::LEDGER, b"token", &[]),
+    };
+    ClientRequest::Transaction(WriteTransaction { ledger_key, digest: 0, call, writes: vec![write] })
+}
+
+fn send_try(cluster: &mut Cluster, kind: CallKind, write: ItemWrite, try_number: TryNumber) -> ClientResult {
+    let request = create_request(cluster, kind, write, try_number);
+    cluster.execute_request(0, request)
+}
+
+fn send_deletion(cluster: &mut Cluster, try_number: TryNumber) -> ClientResult {
+    let call = create_try(cluster, u128::MAX, try_number);
+    cluster.execute_request(0, ClientRequest::Catalog(CatalogRequest::Delete { name: TABLE_NAME.into(), call }))
+}
+
+#[test]
+fn test_equal_try_number_is_a_new_call_unless_the_nonce_or_a_token_is_equal() {
+    let mut cluster = Cluster::found_cluster(3, 430, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    for kind in CALL_KINDS {
+        let try_numbers = [1, 1, 2, 2, 3, 1];
+        let requests =
+            try_numbers.map(|number| create_request(&mut cluster, kind, create_increment(&table, kind), number));
+        let responses = requests.clone().map(|request| cluster.execute_request(0, request).unwrap());
+        assert_eq!(requests.map(|request| cluster.execute_request(1, request).unwrap()), responses, "kind={kind:?}");
+        let expected = if kind == CallKind::TransactionWithToken { 1 } else { 3 };
+        assert_eq!(read_counter(&mut cluster, &table, kind), Some(expected), "kind={kind:?}");
+    }
+}
+
+#[test]
+fn test_each_retry_renews_its_record() {
+    const LIFETIME: Duration = Duration::from_secs(10);
+    for is_numbered in [true, false] {
+        let mut cluster = Cluster::found_cluster(1, 431, |_, config| {
+            config.partition.retry_record_lifetime = LIFETIME;
+            config.partition.ledger_lifetime = LIFETIME;
+        });
+        let table = Table::create_table(&mut cluster);
+        for try_number in (1..=5).map(|number| if is_numbered { number } else { UNKNOWN_TRY_NUMBER }) {
+            for kind in CALL_KINDS {
+                send_try(&mut cluster, kind, create_increment(&table, kind), try_number).unwrap();
+                assert_eq!(read_counter(&mut cluster, &table, kind), Some(1), "kind={kind:?}, try_number={try_number}");
+            }
+            cluster.advance_time(LIFETIME * 9 / 10);
+        }
+    }
+}
+
+#[test]
+fn test_unnumbered_try_reports_a_cancellation_only_after_fencing_the_other_tries() {
+    let mut cluster = Cluster::found_cluster(3, 432, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    for kind in [CallKind::TransactionWithoutToken, CallKind::TransactionWithToken] {
+        let mut write = create_increment(&table, kind);
+        write.action.condition = Some(Condition::parse("attribute_exists(id)", "{}").unwrap());
+        let result = send_try(&mut cluster, kind, write.clone(), UNKNOWN_TRY_NUMBER);
+        assert!(matches!(result, Ok(ClientResponse::Transaction(TransactionResult::Canceled(_)))), "result={result:?}");
+
+        table.put_items(&mut cluster, 0, kind as u32..kind as u32 + 1, 0);
+        let delayed_result = send_try(&mut cluster, kind, write, UNKNOWN_TRY_NUMBER);
+        assert!(matches!(delayed_result, Err(ClientError::Unknown(_))), "delayed_result={delayed_result:?}");
+        assert_eq!(read_counter(&mut cluster, &table, kind), None);
+    }
+}
+
+#[test]
+fn test_possible_retry_is_not_refused_without_a_quorum() {
+    let mut cluster = Cluster::found_cluster(3, 433, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    (1..3).for_each(|index| cluster.crash_node(index));
+    cluster.advance_time(Duration::from_secs(10));
+    for try_number in [1, 2, UNKNOWN_TRY_NUMBER] {
+        let results = CALL_KINDS.map(|kind| send_try(&mut cluster, kind, create_increment(&table, kind), try_number));
+        for result in results.into_iter().chain([send_deletion(&mut cluster, try_number)]) {
+            let is_refused = matches!(result.clone().unwrap_err(), ClientError::Refused(_));
+            assert_eq!(is_refused, try_number == 1, "try_number={try_number}, result={result:?}");
+        }
+    }
+}
+
+#[test]
+fn test_deletion_with_a_reused_id_deletes_the_new_table_and_a_retry_does_not() {
+    let mut cluster = Cluster::found_cluster(3, 434, |_, _| {});
+    let delete_table = |cluster: &mut Cluster, try_number| match send_deletion(cluster, try_number) {
+        Ok(ClientResponse::Catalog(CatalogResponse::Table(table))) => table.id,
+        result => panic!("result={result:?}"),
+    };
+    let old_table = Table::create_table(&mut cluster);
+    assert_eq!(delete_table(&mut cluster, 1), old_table.0.id);
+    cluster.advance_time(Duration::from_secs(1));
+    let new_table = Table::create_table(&mut cluster);
+    assert_eq!(delete_table(&mut cluster, 2), old_table.0.id);
+    assert_eq!(delete_table(&mut cluster, 1), new_table.0.id);
+}

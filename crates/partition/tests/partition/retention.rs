@@ -1,0 +1,53 @@
+//! The size and the lifetime of retry records.
+
+use crate::harness::{Cluster, create_add, create_key, create_put};
+use coppicedb_model::{Item, WriteKind};
+use coppicedb_protocol::{CallIdentity, GroupRequest, GroupResponse, GroupResult, ItemWrite, ReturnedItems, TryNumber};
+use std::time::Duration;
+
+fn send_try(cluster: &mut Cluster, write: &ItemWrite, id: u128, try_number: TryNumber) -> GroupResult {
+    let request = GroupRequest::Write { write: write.clone(), call: CallIdentity::new(id, try_number) };
+    cluster.execute_request(cluster.find_owner(&write.key), request)
+}
+
+#[test]
+fn test_record_of_an_update_keeps_only_the_returned_paths() {
+    let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
+    let mut put = create_put(&key, 0);
+    let item = format!(r#"{{"gold":{{"N":"0"}},"padding":{{"S":"{}"}}}}"#, "x".repeat(40_000));
+    put.action.kind = WriteKind::Put(Item::from_json(&item).unwrap());
+    cluster.write_item(put);
+    let initial_bytes = cluster.count_stored_bytes();
+    for id in 0..100 {
+        let returns_new = id % 2 == 0;
+        let returned_items =
+            ReturnedItems { old: !returns_new, new: returns_new, old_on_failure: false, only_updated_paths: true };
+        let write = ItemWrite { returned_items, ..create_add(&key, 1) };
+        let result = send_try(&mut cluster, &write, id, 1);
+        assert_eq!(send_try(&mut cluster, &write, id, 2), result);
+        let Ok(GroupResponse::Write(Ok(receipt))) = result else { panic!("result={result:?}") };
+        let expected = Item::from_json(&format!(r#"{{"gold":{{"N":"{}"}}}}"#, id + u128::from(returns_new))).unwrap();
+        assert_eq!(receipt.old_item.or(receipt.new_item), Some(expected));
+    }
+    let record_bytes = cluster.count_stored_bytes() - initial_bytes;
+    assert!(record_bytes < 200 * 128, "record_bytes={record_bytes}");
+}
+
+#[test]
+fn test_renewed_records_survive_migrations_without_multiplying() {
+    let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
+    let write = create_put(&key, 1);
+    let expected = send_try(&mut cluster, &write, 1, 1);
+    let retry_after_migration = |cluster: &mut Cluster, try_number| {
+        cluster.start_migration(&key);
+        cluster.run_for(Duration::from_secs(1));
+        assert_eq!(send_try(cluster, &write, 1, try_number), expected, "try_number={try_number}");
+    };
+    (2..20).for_each(|try_number| retry_after_migration(&mut cluster, try_number));
+    let record_count = cluster.count_stored_records();
+    assert!(record_count < 150, "record_count={record_count}");
+    for try_number in 20..24 {
+        cluster.advance_time(Duration::from_secs(250));
+        retry_after_migration(&mut cluster, try_number);
+    }
+}

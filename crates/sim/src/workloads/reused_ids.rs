@@ -1,0 +1,49 @@
+//! Several calls with one id and one body, as a forked SDK sends them. Each adds 1 to a counter.
+//!
+//! A retry cannot tell which of the calls it belongs to. So the counter is checked against two bounds: no call applies
+//! twice, and each call whose first try was acknowledged has applied.
+
+use anyhow::{Result, ensure};
+use coppicedb_model::TableId;
+use coppicedb_protocol::{ClientRequest, WriteTransaction};
+
+use super::{ItemAddress, format_numbers, get_number};
+use crate::client::CallHeaders;
+use crate::simulation::Simulation;
+
+/// Above the hash keys of the workload that owns the table.
+const FIRST_HASH_KEY: u64 = 1 << 40;
+
+pub(super) async fn check_reused_ids(simulation: &Simulation, table_id: TableId) -> Result<()> {
+    let mut rng = simulation.fork_rng();
+    for hash_key in (FIRST_HASH_KEY..).take_while(|_| simulation.is_fault_phase()) {
+        let address = ItemAddress::new(table_id, hash_key, 0);
+        let write = address.build_update("ADD n :one", &format_numbers(&[(":one", 1)]), None);
+        let call = simulation.create_call();
+        let request = if rng.bool() {
+            ClientRequest::Write(write, call)
+        } else {
+            let ledger_key = call.build_ledger_key();
+            ClientRequest::Transaction(WriteTransaction { ledger_key, digest: 0, call, writes: vec![write] })
+        };
+        let call_count = rng.i64(2..=4);
+        let mut acknowledged_count = 0;
+        for call_index in 0..call_count {
+            let (_, is_first_try_applied) = simulation.send_tries(request.clone(), CallHeaders::ReusedId).await?;
+            // A first try that follows an unacknowledged one can be mistaken for it.
+            acknowledged_count += i64::from(is_first_try_applied && acknowledged_count == call_index);
+        }
+        if let Some(items) = simulation.read_items([address.build_key()]).await {
+            let value = items[0].as_ref().and_then(|item| get_number(item, "n")).unwrap_or(0);
+            ensure!(
+                (acknowledged_count..=call_count).contains(&value),
+                "call_count={call_count} calls with one id added value={value}, acknowledged_count={acknowledged_count}"
+            );
+            if acknowledged_count > 1 {
+                simulation.count_branch("call id reused");
+            }
+        }
+        simulation.sleep_randomly(10.0..300.0).await;
+    }
+    Ok(())
+}
