@@ -1,10 +1,12 @@
-//! Compiles the adapter of RocksDB's file system interface against the headers of the linked version.
+//! Compiles the code that uses RocksDB's C++ interface against the headers of the linked version.
 
-const ADAPTER_PATH: &str = "src/tables/adapter.cc";
+const SOURCE_PATHS: [&str; 2] = ["src/cursor.cc", "src/tables/adapter.cc"];
 
 fn main() {
     let source_directory = std::env::var("DEP_ROCKSDB_CARGO_MANIFEST_DIR").expect("librocksdb-sys sets this variable");
-    println!("cargo::rerun-if-changed={ADAPTER_PATH}");
+    for path in SOURCE_PATHS {
+        println!("cargo::rerun-if-changed={path}");
+    }
     cc::Build::new()
         .cpp(true)
         .std("c++20")
@@ -13,6 +15,6 @@ fn main() {
         .flag(format!("-isystem{source_directory}/rocksdb/include"))
         .flags(["-Wconversion", "-Wshadow"])
         .warnings_into_errors(std::env::var_os("CLIPPY_ARGS").is_some())
-        .file(ADAPTER_PATH)
+        .files(SOURCE_PATHS)
         .compile("table_adapter");
 }

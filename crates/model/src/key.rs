@@ -108,6 +108,34 @@ impl KeyRange {
     /// Contains every key whose first 16 bytes are not all `0xff`, which holds for every stored key.
     pub const ALL: Self = Self { start: Key::EMPTY, end: Key::from_short_slice(&[0xff; 16]) };
 
+    /// Returns the bound at which a scan in `direction` starts.
+    pub fn get_first_bound(&self, direction: Direction) -> &Key {
+        match direction {
+            Direction::Forward => &self.start,
+            Direction::Backward => &self.end,
+        }
+    }
+
+    /// Returns the keys below `bound` and the others, in the order in which a scan in `direction` reads them.
+    pub fn split_at(&self, bound: &Key, direction: Direction) -> (Self, Self) {
+        let lower = Self { start: self.start.clone(), end: bound.clone() };
+        let upper = Self { start: bound.clone(), end: self.end.clone() };
+        match direction {
+            Direction::Forward => (lower, upper),
+            Direction::Backward => (upper, lower),
+        }
+    }
+
+    /// Calls `scan_step` with the unread keys for as long as it returns a bound for [`Self::split_at`].
+    pub fn scan_in_steps(&self, direction: Direction, mut scan_step: impl FnMut(&Self) -> Option<Key>) {
+        let mut unread = self.clone();
+        while !unread.is_empty()
+            && let Some(pause_key) = scan_step(&unread)
+        {
+            unread = unread.split_at(&pause_key, direction).1;
+        }
+    }
+
     /// Returns the range of all keys that start with `prefix`.
     pub fn from_prefix(prefix: &[u8]) -> Self {
         let end = match prefix.iter().rposition(|&byte| byte != 0xff) {

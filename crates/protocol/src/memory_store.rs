@@ -2,8 +2,11 @@
 
 use crate::{Column, Effect, GroupStore, LogIndex, Term};
 use bytes::Bytes;
-use coppicedb_model::{Direction, Key, KeyRange};
+use coppicedb_model::{Direction, Key, KeyRange, get_next_key};
 use std::collections::BTreeMap;
+
+/// A step of a scan pauses after this many entries, as a real store's does after many deleted keys.
+const STEP_ENTRY_COUNT: usize = 50;
 
 /// A group's store in memory, in which every write is committed at once.
 #[derive(Debug, Default)]
@@ -41,6 +44,26 @@ impl GroupStore for MemoryGroupStore {
             Direction::Forward => entries.all(|(key, value)| visitor(key, value)),
             Direction::Backward => entries.rev().all(|(key, value)| visitor(key, value)),
         };
+    }
+
+    fn scan_step(
+        &mut self,
+        column: Column,
+        range: &KeyRange,
+        direction: Direction,
+        visitor: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Option<Key> {
+        let (mut entry_count, mut pause_key) = (0, None);
+        self.scan(column, range, direction, &mut |key, value| {
+            entry_count += 1;
+            if entry_count <= STEP_ENTRY_COUNT {
+                return visitor(key, value);
+            }
+            pause_key =
+                Some(if direction == Direction::Forward { Key::copy_from_slice(key) } else { get_next_key(key) });
+            false
+        });
+        pause_key
     }
 
     fn write(&mut self, effect: Effect) {

@@ -42,7 +42,8 @@ pub trait GroupStore {
     /// Returns a value.
     fn get(&mut self, column: Column, key: &[u8]) -> Option<Bytes>;
 
-    /// Calls `visitor` with each key and value of `range` until it returns false.
+    /// Calls `visitor` with each key and value of `range` until it returns false. It passes every deleted key in one
+    /// turn, so it is not for items, of which clients can delete any number.
     fn scan(
         &mut self,
         column: Column,
@@ -50,6 +51,21 @@ pub trait GroupStore {
         direction: Direction,
         visitor: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     );
+
+    /// Like [`Self::scan`], up to the work of one turn. Deleted keys count as work, so the limit can come before the first
+    /// entry. It then returns the bound between the passed keys and the others, for [`KeyRange::split_at`]. Neither part
+    /// is empty.
+    #[must_use]
+    fn scan_step(
+        &mut self,
+        column: Column,
+        range: &KeyRange,
+        direction: Direction,
+        visitor: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Option<Key> {
+        self.scan(column, range, direction, visitor);
+        None
+    }
 
     /// Returns whether a read has failed. Its result was meaningless, and the node stops without the turn's output.
     fn has_failed(&self) -> bool {

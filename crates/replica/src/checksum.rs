@@ -59,7 +59,7 @@ impl Checksums {
         let Some(snapshot) = &checksum.snapshot else { return };
         // A read error is latched in the storage and stops the node.
         let Ok(entries) = snapshot.read_chunk(&mut checksum.cursor, BYTES_PER_TURN) else { return };
-        if entries.is_empty() {
+        if checksum.cursor.is_finished() {
             checksum.snapshot = None;
         }
         for StoreEntry { column, key, value } in entries.into_iter().map(StoreEntry::from) {

@@ -12,31 +12,32 @@ use std::time::Instant;
 use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange};
 use coppicedb_storage::{
-    Engine, EngineReader, EngineStatus, OpenError, SpaceId, StorageConfig, StorageError, Visitor, WriteBuffer,
-    WriteLoad,
+    Engine, EngineReader, EngineStatus, OpenError, ScanStep, SpaceId, StorageConfig, StorageError, Visitor,
+    WriteBuffer, WriteLoad,
 };
-use rocksdb::perf::{PerfContext, PerfMetric};
-use rocksdb::{DB, ErrorKind, IngestExternalFileOptions, Options, ReadOptions, Snapshot, SstFileWriter, properties};
+use rocksdb::{DB, ErrorKind, IngestExternalFileOptions, Options, ReadOptions, SstFileWriter, properties};
 use smallvec::SmallVec;
 
 use crate::TableIo;
+use crate::cursor::Snapshot;
 use crate::file_system::{DirectoryLock, ignore_not_found, read_volume_usage};
 use crate::options::{
-    MAX_COMPACTION_TRIGGER, PREFIX_BYTES, compute_base_level_bytes, compute_block_cache_bytes,
-    compute_compaction_trigger, compute_file_bytes, create_options, estimate_compaction_factor,
+    MAX_COMPACTION_TRIGGER, compute_base_level_bytes, compute_block_cache_bytes, compute_compaction_trigger,
+    compute_file_bytes, create_options, estimate_compaction_factor,
 };
 use crate::range_compactor::RangeCompactor;
 use crate::read_monitor::ReadMonitor;
-use crate::tables::{MAX_READ_COUNT, PARTIAL_FILE_NAME, TableFiles, create_env, run_lookups};
+use crate::scan::Scanner;
+use crate::tables::{PARTIAL_FILE_NAME, TableFiles, create_env};
 
 /// The prefix of the reserved space, which sorts after every other key.
-const METADATA_KEY: [u8; 8] = u64::MAX.to_be_bytes();
+pub(crate) const METADATA_KEY: [u8; 8] = u64::MAX.to_be_bytes();
 /// Records damage that was found while the node ran, so that the next start reports it instead of meeting it again.
 const DAMAGE_FILE_NAME: &str = "DAMAGED";
 
-type EncodedKey = SmallVec<[u8; 128]>;
+pub(crate) type EncodedKey = SmallVec<[u8; 128]>;
 
-fn encode_key(space: SpaceId, key: &[u8]) -> EncodedKey {
+pub(crate) fn encode_key(space: SpaceId, key: &[u8]) -> EncodedKey {
     let mut encoded = SmallVec::from_slice(&space.0.to_be_bytes());
     encoded.extend_from_slice(key);
     encoded
@@ -126,9 +127,9 @@ impl RocksEngine {
     }
 
     /// RocksDB's C interface reports a status only as text.
-    fn classify_error(&self, error: rocksdb::Error) -> StorageError {
-        let message = format!("store_directory={}: {error}", self.directory.display());
-        if error.kind() == ErrorKind::Corruption {
+    fn classify_error(&self, status: impl AsRef<str>) -> StorageError {
+        let message = format!("store_directory={}: {}", self.directory.display(), status.as_ref());
+        if status.as_ref().starts_with("Corruption") {
             if let Err(error) = fs::write(self.directory.join(DAMAGE_FILE_NAME), &message) {
                 tracing::warn!("cannot record the damage in store_directory={}: {error}", self.directory.display());
             }
@@ -140,69 +141,16 @@ impl RocksEngine {
         }
     }
 
-    fn read_value(&self, key: &[u8], options: &ReadOptions) -> Result<Option<Bytes>, StorageError> {
-        self.read_monitor.time_read(|| self.copy_value(key, options)).map_err(|error| self.classify_error(error))
+    fn read_value(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+        self.read_monitor.time_read(|| self.copy_value(key)).map_err(|error| self.classify_error(error))
     }
 
-    fn copy_value(&self, key: &[u8], options: &ReadOptions) -> Result<Option<Bytes>, rocksdb::Error> {
-        Ok(self.database.get_pinned_opt(key, options)?.map(|value| Bytes::copy_from_slice(&value)))
+    fn copy_value(&self, key: &[u8]) -> Result<Option<Bytes>, rocksdb::Error> {
+        Ok(self.database.get_pinned_opt(key, &self.get_options)?.map(|value| Bytes::copy_from_slice(&value)))
     }
 
-    /// Returns the result of `look_up` for each of `keys`, for whose blocks the thread waits together.
-    fn look_up_all<K, T>(&self, keys: &[K], look_up: impl Fn(&K) -> T) -> Vec<T> {
-        let time_lookup = |key: &K| self.read_monitor.time_read(|| look_up(key));
-        let results = keys.chunks(MAX_READ_COUNT).flat_map(|keys| run_lookups(keys, time_lookup));
-        let record_wait = |(result, has_waited)| {
-            if has_waited {
-                self.read_monitor.record_read(true);
-            }
-            result
-        };
-        results.map(record_wait).collect()
-    }
-
-    fn scan_range(
-        &self,
-        create_options: impl Fn() -> ReadOptions,
-        (space, range): (SpaceId, &KeyRange),
-        direction: Direction,
-        visit: &mut Visitor<'_>,
-    ) -> Result<usize, StorageError> {
-        let (start, end) = (encode_key(space, &range.start), encode_key(space, &range.end));
-        // A forward scan of one hash key skips the files whose filters lack it.
-        let has_one_prefix = start.get(..PREFIX_BYTES).is_some_and(|prefix| end.starts_with(prefix));
-        let seek_first_entry = |(): &()| {
-            let mut options = create_options();
-            options.set_prefix_same_as_start(has_one_prefix && direction == Direction::Forward);
-            options.set_iterate_lower_bound(&start[..]);
-            options.set_iterate_upper_bound(&end[..]);
-            options.set_background_purge_on_iterator_cleanup(true);
-            let mut iterator = self.database.raw_iterator_opt(options);
-            let mut perf_context = PerfContext::default();
-            perf_context.reset();
-            match direction {
-                Direction::Forward => iterator.seek(&start),
-                Direction::Backward => iterator.seek_to_last(),
-            }
-            (iterator, perf_context.metric(PerfMetric::InternalDeleteSkippedCount) as usize)
-        };
-        // The seek reads one block of each sorted run.
-        let (mut iterator, skipped_count) = self.look_up_all(&[()], seek_first_entry).remove(0);
-        while iterator.item().is_some_and(|(key, value)| visit(&key[size_of::<SpaceId>()..], value)) {
-            match direction {
-                Direction::Forward => iterator.next(),
-                Direction::Backward => iterator.prev(),
-            }
-        }
-        iterator.status().map(|()| skipped_count).map_err(|error| self.classify_error(error))
-    }
-
-    fn seek_space(&self, mut options: ReadOptions, start: SpaceId) -> Result<Option<SpaceId>, StorageError> {
-        options.set_iterate_upper_bound(METADATA_KEY);
-        let mut iterator = self.database.raw_iterator_opt(options);
-        iterator.seek(start.0.to_be_bytes());
-        iterator.status().map_err(|error| self.classify_error(error))?;
-        Ok(iterator.key().and_then(<[u8]>::first_chunk).map(|prefix| SpaceId(u64::from_be_bytes(*prefix))))
+    fn create_scanner<'a>(&'a self, snapshot: Option<&'a Snapshot>) -> Scanner<'a> {
+        Scanner { database: &self.database, snapshot, read_monitor: &self.read_monitor }
     }
 
     fn write_table(&self, path: &Path, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), rocksdb::Error> {
@@ -275,33 +223,35 @@ fn estimate_range_bytes(database: &DB, start: &[u8], end: &[u8]) -> u64 {
 }
 
 impl EngineReader for RocksEngine {
-    fn get(&self, space: SpaceId, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
-        self.read_value(&encode_key(space, key), &self.get_options)
-    }
-
-    fn scan(
+    fn scan_step(
         &self,
         space: SpaceId,
         range: &KeyRange,
         direction: Direction,
+        max_work: usize,
         visit: &mut Visitor<'_>,
-    ) -> Result<usize, StorageError> {
-        self.scan_range(ReadOptions::default, (space, range), direction, visit)
+    ) -> Result<ScanStep, StorageError> {
+        let result = self.create_scanner(None).scan_step((space, range), direction, max_work, visit);
+        result.map_err(|status| self.classify_error(status))
     }
 
     fn find_space(&self, start: SpaceId) -> Result<Option<SpaceId>, StorageError> {
-        self.seek_space(ReadOptions::default(), start)
+        self.create_scanner(None).find_space(start).map_err(|status| self.classify_error(status))
     }
 }
 
 impl Engine for RocksEngine {
     fn read_metadata(&self) -> Result<Option<Bytes>, StorageError> {
-        self.read_value(&METADATA_KEY, &self.get_options)
+        self.read_value(&METADATA_KEY)
+    }
+
+    fn get(&self, space: SpaceId, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+        self.read_value(&encode_key(space, key))
     }
 
     fn get_values(&self, keys: &[(SpaceId, &[u8])]) -> Vec<Result<Option<Bytes>, StorageError>> {
-        let look_up = |(space, key): &(SpaceId, &[u8])| self.copy_value(&encode_key(*space, key), &self.get_options);
-        let results = self.look_up_all(keys, look_up).into_iter();
+        let look_up = |(space, key): &(SpaceId, &[u8])| self.copy_value(&encode_key(*space, key));
+        let results = self.read_monitor.run_lookups(keys, look_up).into_iter();
         results.map(|result| result.map_err(|error| self.classify_error(error))).collect()
     }
 
@@ -327,7 +277,7 @@ impl Engine for RocksEngine {
     }
 
     fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader> {
-        Box::new(RocksSnapshot::new(self, |engine| engine.database.snapshot()))
+        Box::new(RocksSnapshot { snapshot: Snapshot::create(Arc::clone(&self.database)), engine: self })
     }
 
     fn get_status(&self) -> Result<EngineStatus, StorageError> {
@@ -342,38 +292,29 @@ impl Engine for RocksEngine {
     }
 }
 
-self_cell::self_cell!(
-    struct RocksSnapshot {
-        owner: Arc<RocksEngine>,
-        #[covariant]
-        dependent: Snapshot,
-    }
-);
-
-impl RocksSnapshot {
-    fn create_read_options(&self) -> ReadOptions {
-        let mut options = ReadOptions::default();
-        options.set_snapshot(self.borrow_dependent());
-        options
-    }
+struct RocksSnapshot {
+    snapshot: Snapshot,
+    engine: Arc<RocksEngine>,
 }
 
 impl EngineReader for RocksSnapshot {
-    fn get(&self, space: SpaceId, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
-        self.borrow_owner().read_value(&encode_key(space, key), &self.create_read_options())
-    }
-
-    fn scan(
+    fn scan_step(
         &self,
         space: SpaceId,
         range: &KeyRange,
         direction: Direction,
+        max_work: usize,
         visit: &mut Visitor<'_>,
-    ) -> Result<usize, StorageError> {
-        self.borrow_owner().scan_range(|| self.create_read_options(), (space, range), direction, visit)
+    ) -> Result<ScanStep, StorageError> {
+        let result =
+            self.engine.create_scanner(Some(&self.snapshot)).scan_step((space, range), direction, max_work, visit);
+        result.map_err(|status| self.engine.classify_error(status))
     }
 
     fn find_space(&self, start: SpaceId) -> Result<Option<SpaceId>, StorageError> {
-        self.borrow_owner().seek_space(self.create_read_options(), start)
+        self.engine
+            .create_scanner(Some(&self.snapshot))
+            .find_space(start)
+            .map_err(|status| self.engine.classify_error(status))
     }
 }

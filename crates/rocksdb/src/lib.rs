@@ -1,12 +1,14 @@
 //! The real disk under `coppicedb-storage`: RocksDB as the engine, log segments as files, and the restart marker on
 //! tmpfs.
 
+mod cursor;
 mod engine;
 mod file_system;
 mod marker;
 mod options;
 mod range_compactor;
 mod read_monitor;
+mod scan;
 mod start_reserve;
 mod tables;
 

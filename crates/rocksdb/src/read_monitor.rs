@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 
 use nix::sys::resource::{UsageWho, getrusage};
 
+use crate::tables::{MAX_READ_COUNT, run_lookups};
+
 /// A shorter read cannot have waited for a disk. A longer one can also have been preempted.
 const SLOW_READ_DURATION: Duration = Duration::from_micros(40);
 /// The moving average covers about this many reads.
@@ -28,11 +30,24 @@ impl ReadMonitor {
         result
     }
 
+    /// Returns the result of `look_up` for each of `keys`, for whose blocks the thread waits together.
+    pub fn run_lookups<K, T>(&self, keys: &[K], look_up: impl Fn(&K) -> T) -> Vec<T> {
+        let time_lookup = |key: &K| self.time_read(|| look_up(key));
+        let results = keys.chunks(MAX_READ_COUNT).flat_map(|keys| run_lookups(keys, time_lookup));
+        let record_wait = |(result, has_waited)| {
+            if has_waited {
+                self.record_read(true);
+            }
+            result
+        };
+        results.map(record_wait).collect()
+    }
+
     pub fn is_cold(&self) -> bool {
         self.slow_fraction.load(Ordering::Relaxed) > COLD_FRACTION
     }
 
-    pub fn record_read(&self, is_slow: bool) {
+    fn record_read(&self, is_slow: bool) {
         let fraction = self.slow_fraction.load(Ordering::Relaxed);
         let fraction = fraction - fraction / SAMPLE_COUNT + u32::from(is_slow) * (FRACTION_SCALE / SAMPLE_COUNT);
         self.slow_fraction.store(fraction, Ordering::Relaxed);

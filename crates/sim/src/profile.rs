@@ -110,6 +110,7 @@ impl Profile {
                 max_unsynced_bytes: choose_magnitude(rng, 30e3..8e6) as u64,
                 cache_bytes: choose_magnitude(rng, 1e3..1e6) as u64,
                 max_skipped_key_count: 2,
+                max_scan_step_work: 2,
                 reserved_disk_bytes: 1 << 20,
             },
             batching: BatchingConfig {

@@ -4,6 +4,8 @@
 //! because every write passes through the cache. A list can name a key of a deleted range, which then has no value.
 //! Only spaces that are read are cached, so a follower's writes cost no lookup and take no memory from the leaders.
 //! A range deletion cannot enumerate a hash table, so it is recorded with an epoch and checked at lookup.
+//!
+//! Invariant: the work of one call does not grow with the cache's capacity, or with an earlier one.
 
 use std::collections::VecDeque;
 
@@ -18,10 +20,17 @@ use crate::SpaceId;
 use crate::cpu_cache::preload_memory;
 use crate::key_list::{KeyList, RangeEntries, find_shared_position};
 use crate::probation::{Candidate, Probation};
+use crate::slot_pool::SlotPool;
 use crate::write_buffer::get_entry_bytes;
 
-/// The index is preallocated for entries of this size, because growing it stalls the core thread.
+/// The index is preallocated for entries of this size.
 const PREALLOCATED_ENTRY_BYTES: usize = 1024;
+/// The index is divided into hash tables that are preallocated for at most this many entries, which bounds a rehash.
+const TABLE_ENTRY_COUNT: usize = 16_384;
+/// One eviction visits at most this many entries, and takes the least used of them.
+const MAX_CLOCK_STEP_COUNT: usize = 64;
+/// One call evicts at most this many entries. The next calls evict the rest after the capacity has fallen.
+const MAX_EVICTION_COUNT: usize = 4_096;
 const PAGE_BYTES: usize = 4096;
 /// Range deletions remembered for a space. Entries last read before the oldest of them are invalid.
 const MAX_DELETED_RANGES: usize = 32;
@@ -95,10 +104,8 @@ struct SpaceState {
 }
 
 pub(crate) struct ItemCache {
-    table: HashTable<TableEntry>,
-    slots: Vec<Option<Slot>>,
-    free_indexes: Vec<u32>,
-    clock_index: usize,
+    tables: Vec<HashTable<TableEntry>>,
+    slots: SlotPool<Slot>,
     probation: Probation,
     /// A space without a state has no valid entry.
     spaces: FxHashMap<SpaceId, SpaceState>,
@@ -112,11 +119,10 @@ impl ItemCache {
     /// `seed` must be unknown to clients, who choose the keys.
     pub fn new(capacity_bytes: usize, seed: u64) -> Self {
         let entry_count = capacity_bytes / PREALLOCATED_ENTRY_BYTES;
+        let table_count = entry_count.div_ceil(TABLE_ENTRY_COUNT).next_power_of_two();
         Self {
-            table: create_resident_table(entry_count),
-            slots: Vec::with_capacity(entry_count),
-            free_indexes: Vec::new(),
-            clock_index: 0,
+            tables: (0..table_count).map(|_| create_resident_table(entry_count / table_count)).collect(),
+            slots: SlotPool::with_capacity(capacity_bytes / get_entry_bytes(&[])),
             probation: Probation::default(),
             spaces: FxHashMap::default(),
             epoch: 0,
@@ -132,7 +138,7 @@ impl ItemCache {
 
     pub fn set_capacity(&mut self, capacity_bytes: usize) {
         self.capacity_bytes = capacity_bytes;
-        self.evict_excess();
+        self.evict_excess(usize::MAX);
     }
 
     /// Returns `None` if the cache does not know, and `Some(None)` if `key` is absent.
@@ -146,13 +152,12 @@ impl ItemCache {
     /// Starts to load the entries of `keys` into the processor's cache. A lookup has a chain of four cache misses. Each
     /// loop here takes one step for all keys, so that their misses overlap (`journal/330-overlapping-cache-misses.md`).
     pub fn preload_entries<'a>(&self, keys: impl Iterator<Item = (SpaceId, &'a [u8])>) {
-        let compute_hash = |(space, key)| widen_hash(self.compute_hash(SlotKey(SlotKind::Value, space, key)));
-        let hashes: SmallVec<[u64; 128]> = keys.map(compute_hash).collect();
-        let entries = hashes.iter().filter_map(|&hash| self.table.iter_hash(hash).next());
-        let entries: SmallVec<[&TableEntry; 128]> = entries.collect();
-        let get_slot = |entry: &&TableEntry| &self.slots[entry.slot_index as usize];
-        entries.iter().map(get_slot).for_each(|slot| preload_memory(std::slice::from_ref(slot)));
-        for slot in entries.iter().flat_map(get_slot) {
+        let compute_hash = |(space, key)| self.compute_hash(SlotKey(SlotKind::Value, space, key));
+        let hashes: SmallVec<[u32; 128]> = keys.map(compute_hash).collect();
+        let find_entry = |&hash: &u32| self.tables[self.select_table(hash)].iter_hash(widen_hash(hash)).next();
+        let entries: SmallVec<[&TableEntry; 128]> = hashes.iter().filter_map(find_entry).collect();
+        entries.iter().for_each(|entry| self.slots.preload_slot(entry.slot_index as usize));
+        for slot in entries.iter().filter_map(|entry| self.slots.get(entry.slot_index as usize)) {
             preload_memory(&slot.value[..slot.value.len().min(PRELOADED_VALUE_BYTES)]);
         }
     }
@@ -189,6 +194,8 @@ impl ItemCache {
     pub fn insert_range(&mut self, space: SpaceId, range: &KeyRange, entries: RangeEntries) {
         self.register_space(space).has_key_lists = true;
         let list = KeyList::new(range, entries.iter().map(|(key, _)| &key[..]));
+        // A range with many deleted keys is read in several steps.
+        let list = self.find_key_list(space, &range.start).and_then(|other| list.join_list(&other)).unwrap_or(list);
         entries.into_iter().for_each(|(key, value)| self.store_slot(SlotKey(SlotKind::Value, space, &key), value));
         self.store_slot(SlotKey(SlotKind::KeyList, space, &KeyPosition::from_key(&range.start).to_bytes()), list.0);
     }
@@ -245,7 +252,7 @@ impl ItemCache {
     fn find_key_list(&mut self, space: SpaceId, key: &[u8]) -> Option<KeyList> {
         self.spaces.get(&space).filter(|state| state.has_key_lists)?;
         let index = self.find_valid_index(SlotKey(SlotKind::KeyList, space, &KeyPosition::from_key(key).to_bytes()))?;
-        Some(KeyList(self.slots[index].as_ref()?.value.clone()))
+        Some(KeyList(self.slots.get(index)?.value.clone()))
     }
 
     /// Returns whether a key list shows that `key` is absent. Makes `space` a cached one.
@@ -277,20 +284,26 @@ impl ItemCache {
         (xxh3_64_with_seed(key, self.seed ^ space.0) as u32).wrapping_add(kind as u32)
     }
 
+    fn select_table(&self, hash: u32) -> usize {
+        ((u64::from(hash) * self.tables.len() as u64) >> u32::BITS) as usize
+    }
+
     fn find_index(&self, slot_key @ SlotKey(kind, space, key): SlotKey<'_>) -> Option<usize> {
         let hash = self.compute_hash(slot_key);
         let is_match = |entry: &TableEntry| {
-            let slot = &self.slots[entry.slot_index as usize];
             entry.hash == hash
-                && slot.as_ref().is_some_and(|slot| (slot.kind, slot.space) == (kind, space) && *slot.key == *key)
+                && self
+                    .slots
+                    .get(entry.slot_index as usize)
+                    .is_some_and(|slot| (slot.kind, slot.space) == (kind, space) && *slot.key == *key)
         };
-        self.table.find(widen_hash(hash), is_match).map(|entry| entry.slot_index as usize)
+        self.tables[self.select_table(hash)].find(widen_hash(hash), is_match).map(|entry| entry.slot_index as usize)
     }
 
     /// Removes the slot if a deletion has invalidated it.
     fn find_valid_index(&mut self, slot_key @ SlotKey(_, space, key): SlotKey<'_>) -> Option<usize> {
         let index = self.find_index(slot_key)?;
-        let slot_epoch = std::mem::replace(&mut self.slots[index].as_mut()?.epoch, self.epoch);
+        let slot_epoch = std::mem::replace(&mut self.slots.get_mut(index)?.epoch, self.epoch);
         let is_valid = slot_epoch == self.epoch
             || self.spaces.get(&space).is_some_and(|state| {
                 let mut later_ranges = state.deleted_ranges.iter().rev().take_while(|(epoch, _)| *epoch > slot_epoch);
@@ -304,7 +317,7 @@ impl ItemCache {
 
     fn read_slot(&mut self, slot_key: SlotKey<'_>) -> Option<Bytes> {
         let index = self.find_valid_index(slot_key)?;
-        let slot = self.slots[index].as_mut()?;
+        let slot = self.slots.get_mut(index)?;
         slot.use_count = MAX_USE_COUNT.min(slot.use_count + 1);
         Some(slot.value.clone())
     }
@@ -317,11 +330,12 @@ impl ItemCache {
     }
 
     fn replace_value(&mut self, index: usize, value: Bytes) {
-        let Some(slot) = &mut self.slots[index] else { return };
+        let Some(slot) = self.slots.get_mut(index) else { return };
         self.size_bytes -= slot.get_size_bytes();
         slot.value = value;
-        self.size_bytes += slot.get_size_bytes();
-        self.evict_excess();
+        let size_bytes = slot.get_size_bytes();
+        self.size_bytes += size_bytes;
+        self.evict_excess(size_bytes);
     }
 
     /// `slot_key` must have no slot.
@@ -330,16 +344,13 @@ impl ItemCache {
         let slot = Slot { hash, kind, space, key: Key::copy_from_slice(key), value, epoch: self.epoch, use_count: 1 };
         let size_bytes = slot.get_size_bytes();
         self.size_bytes += size_bytes;
-        let slot_index = self.free_indexes.pop().unwrap_or_else(|| {
-            self.slots.push(None);
-            (self.slots.len() - 1) as u32
-        });
-        self.slots[slot_index as usize] = Some(slot);
-        self.table.insert_unique(widen_hash(hash), TableEntry { hash, slot_index }, |entry| widen_hash(entry.hash));
+        let (slot_index, table_index) = (self.slots.insert(slot), self.select_table(hash));
+        let entry = TableEntry { hash, slot_index };
+        self.tables[table_index].insert_unique(widen_hash(hash), entry, |entry| widen_hash(entry.hash));
         if !has_room {
-            self.probation.add_candidate(Candidate { hash, slot_index, size_bytes }, self.slots.len());
+            self.probation.add_candidate(Candidate { hash, slot_index, size_bytes }, self.slots.get_occupied_count());
         }
-        self.evict_excess();
+        self.evict_excess(size_bytes);
     }
 
     fn remove_key(&mut self, slot_key: SlotKey<'_>) {
@@ -349,20 +360,27 @@ impl ItemCache {
     }
 
     fn remove_slot(&mut self, index: usize) {
-        let Some(slot) = self.slots[index].take() else { return };
-        if let Ok(entry) = self.table.find_entry(widen_hash(slot.hash), |entry| entry.slot_index as usize == index) {
+        let Some(slot) = self.slots.remove(index) else { return };
+        let table_index = self.select_table(slot.hash);
+        if let Ok(entry) =
+            self.tables[table_index].find_entry(widen_hash(slot.hash), |entry| entry.slot_index as usize == index)
+        {
             entry.remove();
         }
         self.size_bytes -= slot.get_size_bytes();
-        self.free_indexes.push(index as u32);
     }
 
-    fn evict_excess(&mut self) {
-        while self.size_bytes > self.capacity_bytes {
-            if self.probation.get_size_bytes() > self.capacity_bytes / PROBATION_DIVISOR {
+    /// Evicts about twice `added_bytes` at most, so that writes shrink a cache that exceeds its capacity.
+    fn evict_excess(&mut self, added_bytes: usize) {
+        let target_bytes = self.capacity_bytes.max(self.size_bytes.saturating_sub(added_bytes.saturating_mul(2)));
+        for _ in 0..MAX_EVICTION_COUNT {
+            if self.size_bytes <= target_bytes {
+                break;
+            } else if self.probation.get_size_bytes() > self.capacity_bytes / PROBATION_DIVISOR {
                 self.end_oldest_probation();
             } else {
-                self.advance_clock();
+                let index = self.select_victim();
+                self.remove_slot(index);
             }
         }
     }
@@ -370,17 +388,37 @@ impl ItemCache {
     fn end_oldest_probation(&mut self) {
         let Some(Candidate { hash, slot_index, .. }) = self.probation.pop_candidate() else { return };
         let index = slot_index as usize;
-        if self.slots[index].as_ref().is_some_and(|slot| slot.hash == hash && slot.use_count < MAX_USE_COUNT) {
+        if self.slots.get(index).is_some_and(|slot| slot.hash == hash && slot.use_count < MAX_USE_COUNT) {
             self.remove_slot(index);
             self.probation.add_ghost(hash);
         }
     }
 
-    fn advance_clock(&mut self) {
-        self.clock_index = (self.clock_index + 1) % self.slots.len();
-        match &mut self.slots[self.clock_index] {
-            Some(slot) if slot.use_count > 0 => slot.use_count -= 1,
-            _ => self.remove_slot(self.clock_index),
+    fn select_victim(&mut self) -> usize {
+        let mut least_used = (u8::MAX, 0);
+        for _ in 0..MAX_CLOCK_STEP_COUNT {
+            let (index, slot) = self.slots.advance_clock();
+            if slot.use_count == 0 {
+                return index;
+            }
+            least_used = least_used.min((slot.use_count, index));
+            slot.use_count -= 1;
         }
+        least_used.1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_first_eviction_of_a_full_cache_visits_few_entries() {
+        const ENTRY_COUNT: u32 = 50_000;
+        let mut cache = ItemCache::new(ENTRY_COUNT as usize * get_entry_bytes(&[0; 4]), 1);
+        (0..ENTRY_COUNT).for_each(|number| cache.insert(SpaceId(1), &number.to_be_bytes(), Bytes::new()));
+        cache.select_victim();
+        let slots = (0..ENTRY_COUNT as usize).filter_map(|index| cache.slots.get(index));
+        assert_eq!(slots.filter(|slot| slot.use_count == 0).count(), MAX_CLOCK_STEP_COUNT);
     }
 }

@@ -22,6 +22,8 @@ pub struct StorageConfig {
     pub cache_bytes: u64,
     /// A scan that passes this many deleted keys before its first entry replaces them with one range deletion.
     pub max_skipped_key_count: usize,
+    /// The work of one step of a scan in each layer of the store. Passing one key, deleted or not, is one unit.
+    pub max_scan_step_work: usize,
     /// Free disk space below which the storage reports a full disk. At most an eighth of the disk is reserved.
     pub reserved_disk_bytes: u64,
 }
@@ -39,6 +41,7 @@ impl StorageConfig {
             max_unsynced_bytes: (write_buffer_bytes / 4).max(8 * MIB),
             cache_bytes: (budget_bytes - headroom_bytes).saturating_sub(compute_usual_buffer_bytes(write_buffer_bytes)),
             max_skipped_key_count: 256,
+            max_scan_step_work: 8_192,
             reserved_disk_bytes: 256 * MIB + 3 * write_buffer_bytes,
         }
     }

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coppicedb_model::{Direction, KeyRange};
+use coppicedb_model::{Direction, Key, KeyRange};
 
 use crate::{SpaceId, StorageError, Visitor, WriteBuffer};
 
@@ -66,20 +66,31 @@ pub trait MarkerStore: Send {
     fn remove_marker(&mut self, disk_identity: u64) -> io::Result<()>;
 }
 
-/// Synchronous reads of checkpointed data.
+/// The outcome of [`EngineReader::scan_step`].
+#[derive(Debug, Default)]
+pub struct ScanStep {
+    /// If the work limit ended the step, the bound between the passed keys and the others; see [`KeyRange::split_at`].
+    pub pause_key: Option<Key>,
+    /// The units of work that it did.
+    pub work: usize,
+    /// The number of deleted keys that it passed before its first entry.
+    pub leading_deleted_count: usize,
+}
+
+/// Synchronous scans of checkpointed data.
 pub trait EngineReader: Send + Sync {
-    /// Returns the value of `key`, in an allocation of its own.
-    fn get(&self, space: SpaceId, key: &[u8]) -> Result<Option<Bytes>, StorageError>;
-    /// Visits the entries of the non-empty `range` in order until `visit` returns false. Returns the number
-    /// of deleted keys that it had to pass before the first entry.
-    fn scan(
+    /// Visits the entries of the non-empty `range` in order, until `visit` returns false or about `max_work` units of
+    /// work are done. A step that pauses has passed some part of `range`.
+    fn scan_step(
         &self,
         space: SpaceId,
         range: &KeyRange,
         direction: Direction,
+        max_work: usize,
         visit: &mut Visitor<'_>,
-    ) -> Result<usize, StorageError>;
-    /// Returns the lowest space at or above `start` that holds a key.
+    ) -> Result<ScanStep, StorageError>;
+    /// Returns a space at or above `start` below which no such space holds a key, or `None` if none does. It can be
+    /// one with only deleted keys.
     fn find_space(&self, start: SpaceId) -> Result<Option<SpaceId>, StorageError>;
 }
 
@@ -111,7 +122,9 @@ pub struct WriteLoad {
 pub trait Engine: EngineReader {
     /// Returns the `metadata` of the last checkpoint.
     fn read_metadata(&self) -> Result<Option<Bytes>, StorageError>;
-    /// Like [`EngineReader::get`] for each of `keys`. An engine can wait for the disk once for all of them.
+    /// Returns the value of `key`, in an allocation of its own.
+    fn get(&self, space: SpaceId, key: &[u8]) -> Result<Option<Bytes>, StorageError>;
+    /// Like [`Self::get`] for each of `keys`. An engine can wait for the disk once for all of them.
     fn get_values(&self, keys: &[(SpaceId, &[u8])]) -> Vec<Result<Option<Bytes>, StorageError>> {
         keys.iter().map(|(space, key)| self.get(*space, key)).collect()
     }

@@ -125,6 +125,20 @@ impl KeyList {
         Some(Self(output.into()))
     }
 
+    /// Returns the list of both ranges, if they are adjacent and it is not too long.
+    pub fn join_list(&self, other: &Self) -> Option<Self> {
+        let mut parts = [self.split_parts(), other.split_parts()];
+        parts.sort_unstable();
+        let [(start, lower_end, lower_keys), (upper_start, end, upper_keys)] = parts;
+        if lower_end != upper_start {
+            return None;
+        }
+        let mut bounds = Vec::new();
+        append_key(&mut bounds, start);
+        append_key(&mut bounds, end);
+        Some(Self([&bounds, lower_keys, upper_keys].concat().into())).filter(|list| !list.is_too_long())
+    }
+
     /// Returns whether the list has outgrown [`MAX_KEY_COUNT`].
     pub fn is_too_long(&self) -> bool {
         let (_, _, mut input) = self.split_parts();

@@ -18,8 +18,10 @@ mod key_list;
 mod log;
 mod marker;
 pub mod memory;
+mod merge;
 pub mod model_check;
 mod probation;
+mod slot_pool;
 mod snapshot;
 mod storage;
 mod store;
@@ -28,7 +30,8 @@ mod write_buffer;
 pub use checkpoint::{CheckpointId, CheckpointJob, CheckpointWorker};
 pub use config::StorageConfig;
 pub use disk::{
-    BLOCK_BYTES, Disk, DiskUsage, Engine, EngineReader, EngineStatus, File, FileSystem, MarkerStore, WriteLoad,
+    BLOCK_BYTES, Disk, DiskUsage, Engine, EngineReader, EngineStatus, File, FileSystem, MarkerStore, ScanStep,
+    WriteLoad,
 };
 pub use error::{OpenError, StorageError};
 pub use log::{AlignedBuffer, LogJob, LogSequence, LogWorker, MAX_RECORD_BYTES};

@@ -94,9 +94,11 @@ impl StoreModel {
     /// Panics unless `snapshot`, read in chunks of `chunk_bytes`, holds exactly the model's `spaces`.
     pub fn check_snapshot(&self, snapshot: &StoreSnapshot, spaces: &Range<SpaceId>, chunk_bytes: usize) {
         let mut cursor = SnapshotCursor::default();
-        let chunks = std::iter::repeat_with(|| snapshot.read_chunk(&mut cursor, chunk_bytes).expect("read succeeds"));
-        let entries = chunks.take_while(|chunk| !chunk.is_empty()).flatten();
-        let actual: Vec<_> = entries.map(|entry| ((entry.space, entry.key), entry.value)).collect();
+        let mut actual = Vec::new();
+        while !cursor.is_finished() {
+            let entries = snapshot.read_chunk(&mut cursor, chunk_bytes).expect("read succeeds");
+            actual.extend(entries.into_iter().map(|entry| ((entry.space, entry.key), entry.value)));
+        }
         let expected: Vec<_> = self.0.clone().into_iter().filter(|((space, _), _)| spaces.contains(space)).collect();
         assert_eq!(actual, expected, "spaces={spaces:?}");
     }
@@ -108,4 +110,25 @@ impl StoreModel {
         expected_spaces.dedup();
         assert_eq!(storage.list_spaces(), expected_spaces);
     }
+}
+
+/// Scans `range` in steps, and returns its keys in ascending order and the number of steps.
+pub fn collect_keys_in_steps(
+    storage: &mut Storage,
+    space: SpaceId,
+    range: &KeyRange,
+    direction: Direction,
+) -> (Vec<Key>, usize) {
+    let (mut keys, mut step_count) = (Vec::new(), 0);
+    range.scan_in_steps(direction, |unread| {
+        step_count += 1;
+        storage.scan_step(space, unread, direction, &mut |key, _| {
+            keys.push(Key::copy_from_slice(key));
+            true
+        })
+    });
+    if direction == Direction::Backward {
+        keys.reverse();
+    }
+    (keys, step_count)
 }

@@ -21,9 +21,15 @@ pub struct StoreSnapshot {
 pub struct SnapshotCursor {
     space: SpaceId,
     key: Key,
+    is_finished: bool,
 }
 
 impl SnapshotCursor {
+    /// Returns whether every entry has been read.
+    pub fn is_finished(&self) -> bool {
+        self.is_finished
+    }
+
     /// Returns whether `key` of `space` is below the cursor.
     pub fn has_passed(&self, space: SpaceId, key: &[u8]) -> bool {
         (space, key) < (self.space, &self.key[..])
@@ -61,7 +67,7 @@ impl StoreSnapshot {
     }
 
     /// Returns the entries from `cursor` on until they reach `max_bytes`, and advances `cursor` past them.
-    /// The result is empty only at the end of the snapshot.
+    /// Deleted keys count as work, so a chunk can be short or empty before [`SnapshotCursor::is_finished`].
     pub fn read_chunk(
         &self,
         cursor: &mut SnapshotCursor,
@@ -69,23 +75,29 @@ impl StoreSnapshot {
     ) -> Result<Vec<SnapshotEntry>, StorageError> {
         let mut entries: Vec<SnapshotEntry> = Vec::new();
         let mut size_bytes = 0;
-        while let Some(space) = self.layers.find_space(cursor.space.max(self.spaces.start)..self.spaces.end) {
+        loop {
+            let Some(space) = self.layers.find_space(cursor.space.max(self.spaces.start)..self.spaces.end) else {
+                cursor.is_finished = true;
+                break;
+            };
             let start = if space == cursor.space { cursor.key.clone() } else { Key::EMPTY };
-            let mut next_cursor = SnapshotCursor { space: SpaceId(space.0 + 1), key: Key::EMPTY };
-            self.scan(space, &KeyRange { start, ..KeyRange::ALL }, Direction::Forward, &mut |key, value| {
+            let (range, mut next_key) = (KeyRange { start, ..KeyRange::ALL }, None);
+            let step = self.layers.scan_step(space, &range, Direction::Forward, &mut |key, value| {
                 let key = Key::copy_from_slice(key);
                 if size_bytes >= max_bytes && !entries.is_empty() {
-                    next_cursor = SnapshotCursor { space, key };
+                    next_key = Some(key);
                     return false;
                 }
                 size_bytes += key.len() + value.len();
                 entries.push(SnapshotEntry { space, key, value: Bytes::copy_from_slice(value) });
                 true
-            })?;
-            *cursor = next_cursor;
-            if cursor.space == space {
+            });
+            self.check_failure()?;
+            if let Some(key) = next_key.or(step.pause_key) {
+                *cursor = SnapshotCursor { space, key, is_finished: false };
                 break;
             }
+            *cursor = SnapshotCursor { space: SpaceId(space.0 + 1), key: Key::EMPTY, is_finished: false };
         }
         self.check_failure().map(|()| entries)
     }

@@ -7,9 +7,10 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use coppicedb_model::{Direction, KeyRange};
+use coppicedb_model::{Direction, Key, KeyRange};
 
-use crate::{EngineReader, SpaceId, StorageError, Visitor, WriteBuffer};
+use crate::merge::BaseScan;
+use crate::{EngineReader, ScanStep, SpaceId, StorageError, Visitor, WriteBuffer};
 
 /// Holds the first fatal error of a storage.
 pub(crate) type FailureLatch = OnceLock<StorageError>;
@@ -20,6 +21,8 @@ pub(crate) struct Layers {
     pub frozen: WriteBuffer,
     pub engine: Arc<dyn EngineReader>,
     pub failure: Arc<FailureLatch>,
+    /// See [`crate::StorageConfig::max_scan_step_work`].
+    pub max_step_work: usize,
 }
 
 impl Layers {
@@ -28,33 +31,51 @@ impl Layers {
         self.active.get(space, key).or_else(|| self.frozen.get(space, key))
     }
 
-    pub fn get_checkpointed(&self, space: SpaceId, key: &[u8]) -> Option<Bytes> {
-        self.latch_error(self.engine.get(space, key))
+    /// Visits the entries of `range` until `visit` returns false, without a limit of work.
+    pub fn scan(&self, space: SpaceId, range: &KeyRange, direction: Direction, visit: &mut Visitor<'_>) {
+        range.scan_in_steps(direction, |unread| self.scan_step(space, unread, direction, visit).pause_key);
     }
 
-    /// Returns the number of deleted keys that the engine passed before its first entries.
-    pub fn scan(&self, space: SpaceId, range: &KeyRange, direction: Direction, visit: &mut Visitor<'_>) -> usize {
-        let mut skipped_count = 0;
-        let mut scan_engine = |range: &KeyRange, visit: &mut Visitor<'_>| {
-            skipped_count += self.latch_error(self.engine.scan(space, range, direction, visit));
+    /// Like [`EngineReader::scan_step`], for all layers. The counts of the result are those of the engine.
+    pub fn scan_step(
+        &self,
+        space: SpaceId,
+        range: &KeyRange,
+        direction: Direction,
+        visit: &mut Visitor<'_>,
+    ) -> ScanStep {
+        let (mut work, mut leading_deleted_count) = (0, 0);
+        let mut scan_engine = |part: &KeyRange, visit: &mut Visitor<'_>| {
+            if work >= self.max_step_work {
+                return Some(part.get_first_bound(direction).clone());
+            }
+            let step =
+                self.latch_error(self.engine.scan_step(space, part, direction, self.max_step_work - work, visit));
+            work += step.work;
+            leading_deleted_count += step.leading_deleted_count;
+            step.pause_key
         };
-        self.scan_buffers(space, range, direction, &mut scan_engine, visit);
-        skipped_count
+        let pause_key = self.scan_buffers(space, range, direction, &mut scan_engine, visit);
+        ScanStep { pause_key, work, leading_deleted_count }
     }
 
-    /// Like [`Self::scan`], with `scan_base` in place of the engine.
+    /// Like [`Self::scan_step`], with `scan_base` in place of the engine. Returns the pause key.
     pub fn scan_buffers(
         &self,
         space: SpaceId,
         range: &KeyRange,
         direction: Direction,
-        scan_base: &mut dyn FnMut(&KeyRange, &mut Visitor<'_>),
+        scan_base: &mut BaseScan<'_>,
         visit: &mut Visitor<'_>,
-    ) {
-        let mut scan_frozen = |range: &KeyRange, visit: &mut Visitor<'_>| {
-            self.frozen.scan(space, range, direction, scan_base, visit);
+    ) -> Option<Key> {
+        let (mut active_work, mut frozen_work) = (self.max_step_work, self.max_step_work);
+        let mut scan_frozen = |part: &KeyRange, visit: &mut Visitor<'_>| {
+            self.frozen.scan_step((space, part), direction, &mut frozen_work, scan_base, visit)
         };
-        self.active.scan(space, range, direction, &mut scan_frozen, visit);
+        let pause_key = self.active.scan_step((space, range), direction, &mut active_work, &mut scan_frozen, visit)?;
+        let (passed, unread) = range.split_at(&pause_key, direction);
+        assert!(!passed.is_empty(), "a step of range={range:?} has paused at its first bound");
+        (!unread.is_empty()).then_some(pause_key)
     }
 
     /// Returns the lowest of `spaces` that any layer mentions. It can be empty.

@@ -11,9 +11,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
-use smallvec::SmallVec;
 
 use crate::arena::ValueArena;
+use crate::merge::{BaseScan, Merge};
 
 /// Estimated memory that an entry occupies beside its key and value.
 const ENTRY_OVERHEAD_BYTES: usize = 160;
@@ -120,22 +120,23 @@ impl SpaceBuffer {
         self.deleted_ranges.range::<[u8], _>((Unbounded, Included(key))).next_back()
     }
 
-    /// Returns the parts of `range` that no range deletion covers, in ascending order.
-    fn subtract_deleted_ranges(&self, range: &KeyRange) -> SmallVec<[KeyRange; 2]> {
-        let first = self.find_deleted_range(&range.start);
-        let others = self.deleted_ranges.range::<[u8], _>((Excluded(&range.start[..]), Excluded(&range.end[..])));
-        let mut parts = SmallVec::new();
-        let mut start = &range.start;
-        for (deleted_start, deleted_end) in first.into_iter().chain(others) {
-            if start < deleted_start {
-                parts.push(KeyRange { start: start.clone(), end: deleted_start.clone() });
+    /// Returns the first part of `range`, in `direction`, that no range deletion covers.
+    fn find_undeleted_part(&self, range: &KeyRange, direction: Direction) -> Option<KeyRange> {
+        let (mut start, mut end) = (&range.start, &range.end);
+        match direction {
+            Direction::Forward => {
+                start = self.find_deleted_range(start).map_or(start, |(_, deleted_end)| start.max(deleted_end));
+                let next_range = self.deleted_ranges.range::<Key, _>(start..).next();
+                end = next_range.map_or(end, |(deleted_start, _)| end.min(deleted_start));
             }
-            start = start.max(deleted_end);
+            Direction::Backward => {
+                let mut earlier_ranges = self.deleted_ranges.range::<Key, _>(..end).rev().peekable();
+                let last_range = earlier_ranges.next_if(|(_, deleted_end)| *deleted_end >= end);
+                end = last_range.map_or(end, |(deleted_start, _)| deleted_start);
+                start = earlier_ranges.next().map_or(start, |(_, deleted_end)| start.max(deleted_end));
+            }
         }
-        if *start < range.end {
-            parts.push(KeyRange { start: start.clone(), end: range.end.clone() });
-        }
-        parts
+        (start < end).then(|| KeyRange { start: start.clone(), end: end.clone() })
     }
 }
 
@@ -161,33 +162,41 @@ impl WriteBuffer {
         self.is_dropped(space).then_some(None)
     }
 
-    /// Visits the entries of `range` as they appear on top of a base, until `visit` returns false.
+    /// Visits the entries of `range` as they appear on top of a base, until `visit` returns false. Returns the pause key
+    /// if the base pauses, or once its deleted keys and ranges have used up `remaining_work`.
     ///
-    /// `scan_base` must visit the base's entries of the given non-empty range in `direction`, until its visitor returns
-    /// false. It is called once for each part of `range` that no range deletion covers.
-    pub fn scan(
+    /// `scan_base` is called once for each part of `range` that no range deletion covers.
+    pub(crate) fn scan_step(
         &self,
-        space: SpaceId,
-        range: &KeyRange,
+        (space, range): (SpaceId, &KeyRange),
         direction: Direction,
-        scan_base: &mut dyn FnMut(&KeyRange, &mut Visitor<'_>),
+        remaining_work: &mut usize,
+        scan_base: &mut BaseScan<'_>,
         visit: &mut Visitor<'_>,
-    ) {
+    ) -> Option<Key> {
         if range.is_empty() {
-            return;
+            return None;
         }
+        let has_base = !self.is_dropped(space);
         let Some(buffer) = self.spaces.get(&space) else {
-            if !self.is_dropped(space) {
-                scan_base(range, visit);
-            }
-            return;
+            return if has_base { scan_base(range, visit) } else { None };
         };
-        let parts = if self.is_dropped(space) { Default::default() } else { buffer.subtract_deleted_ranges(range) };
+        let mut unread = range.clone();
+        let base_parts = std::iter::from_fn(|| {
+            let part = buffer.find_undeleted_part(&unread, direction).filter(|_| has_base)?;
+            match direction {
+                Direction::Forward => unread.start = part.end.clone(),
+                Direction::Backward => unread.end = part.start.clone(),
+            }
+            Some(part)
+        });
         let entries = buffer.entries.range::<[u8], _>((Included(&range.start[..]), Excluded(&range.end[..])));
         let entries = entries.map(|(key, entry)| (&key[..], entry.value.as_deref()));
         match direction {
-            Direction::Forward => merge_entries(entries, parts.iter(), |a, b| a <= b, scan_base, visit),
-            Direction::Backward => merge_entries(entries.rev(), parts.iter().rev(), |a, b| a >= b, scan_base, visit),
+            Direction::Forward => Merge::new(entries, direction, remaining_work, visit).run(base_parts, scan_base),
+            Direction::Backward => {
+                Merge::new(entries.rev(), direction, remaining_work, visit).run(base_parts, scan_base)
+            }
         }
     }
 
@@ -278,8 +287,8 @@ impl WriteBuffer {
     pub(crate) fn trim_range(&self, space: SpaceId, range: KeyRange) -> Option<KeyRange> {
         let range = Some(range).filter(|range| !range.is_empty())?;
         let Some(buffer) = self.spaces.get(&space) else { return Some(range) };
-        let parts = buffer.subtract_deleted_ranges(&range);
-        Some(KeyRange { start: parts.first()?.start.clone(), end: parts.last()?.end.clone() })
+        let start = buffer.find_undeleted_part(&range, Direction::Forward)?.start;
+        Some(KeyRange { start, end: buffer.find_undeleted_part(&range, Direction::Backward)?.end })
     }
 
     /// Returns a copy that is valid only for reading `spaces`.
@@ -306,32 +315,4 @@ impl WriteBuffer {
         self.size_bytes += buffer.get_size_bytes();
         result
     }
-}
-
-/// Interleaves `entries` with the base's entries in `base_ranges`. An entry hides the base's entry of the same key.
-fn merge_entries<'a>(
-    entries: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
-    base_ranges: impl Iterator<Item = &'a KeyRange>,
-    is_not_after: impl Fn(&[u8], &[u8]) -> bool,
-    scan_base: &mut dyn FnMut(&KeyRange, &mut Visitor<'_>),
-    visit: &mut Visitor<'_>,
-) {
-    let mut entries = entries.peekable();
-    let mut should_continue = true;
-    for base_range in base_ranges {
-        scan_base(base_range, &mut |base_key, base_value| {
-            while let Some((key, value)) = entries.next_if(|(key, _)| is_not_after(key, base_key)) {
-                should_continue = value.is_none_or(|value| visit(key, value));
-                if !should_continue || key == base_key {
-                    return should_continue;
-                }
-            }
-            should_continue = visit(base_key, base_value);
-            should_continue
-        });
-        if !should_continue {
-            return;
-        }
-    }
-    entries.all(|(key, value)| value.is_none_or(|value| visit(key, value)));
 }

@@ -257,7 +257,7 @@ impl PartitionLeader {
             let unsent =
                 KeyRange { start: std::mem::replace(&mut copy.item_cursor, range.end.clone()), end: range.end.clone() };
             let mut size_bytes = 0;
-            context.store.scan(ITEMS, &unsent, Direction::Forward, &mut |key, value| {
+            let pause_key = context.store.scan_step(ITEMS, &unsent, Direction::Forward, &mut |key, value| {
                 chunk.items.push((Key::copy_from_slice(key), Some(Bytes::copy_from_slice(value))));
                 size_bytes += key.len() + value.len();
                 if size_bytes >= budget_bytes {
@@ -267,6 +267,10 @@ impl PartitionLeader {
             });
             budget_bytes = budget_bytes.saturating_sub(size_bytes);
             copy.resume_at = self.migrations.pacer.pace_items(context, size_bytes.saturating_sub(grown_bytes));
+            if let Some(pause_key) = pause_key {
+                copy.item_cursor = pause_key;
+                return false;
+            }
         }
         let elapsed_ms = self.state.get_elapsed_ms(context.now);
         let store = &mut *context.store;

@@ -54,6 +54,8 @@ enum Obstacle {
     Migration,
     /// A scan has read enough for one turn.
     StepLimit,
+    /// A scan has passed enough deleted keys for one turn. Its prefetch has ended near the same key.
+    WorkLimit,
     /// The request is refused, and was not executed.
     Refusal(GroupError),
 }

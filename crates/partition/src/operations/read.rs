@@ -119,9 +119,10 @@ impl PartitionLeader {
             let locked_key = self.intents.find_locked_key(&readable, request.direction, arrival_ordinal);
             stop_before_key(&mut readable, locked_key.as_ref(), request.direction);
             let (mut first_key, mut paused_key, mut step_bytes) = (None, None, 0);
+            let mut work_limit_key = None;
             if !readable.is_empty() {
                 let mut chunk = BytesMut::new();
-                context.store.scan(ITEMS, &readable, request.direction, &mut |key, value| {
+                work_limit_key = context.store.scan_step(ITEMS, &readable, request.direction, &mut |key, value| {
                     // The next step must start at an owned key. A redirect would discard the items so far.
                     if step_bytes >= self.config.chunk_size_bytes {
                         paused_key = Some(Key::copy_from_slice(key));
@@ -142,6 +143,9 @@ impl PartitionLeader {
                 });
             }
             stop_before_key(&mut readable, paused_key.as_ref(), request.direction);
+            if let Some(key) = &work_limit_key {
+                readable = readable.split_at(key, request.direction).0;
+            }
             if let Some(key) = first_key {
                 self.record_access(context, &key, Access::Read);
             }
@@ -152,6 +156,9 @@ impl PartitionLeader {
             }
             if paused_key.is_some() {
                 return Err(Obstacle::StepLimit);
+            }
+            if work_limit_key.is_some() {
+                return Err(Obstacle::WorkLimit);
             }
             if let Some(key) = locked_key.filter(|_| !is_limit_reached) {
                 return Err(Obstacle::Items([key].into()));

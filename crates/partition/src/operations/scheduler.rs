@@ -39,7 +39,10 @@ impl PartitionLeader {
     }
 
     fn wait_for_obstacle(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket, obstacle: Obstacle) {
-        if matches!(obstacle, Obstacle::StepLimit) {
+        let is_prefetching = matches!(obstacle, Obstacle::WorkLimit)
+            && (self.queues.get_waiter(ticket).and_then(|waiter| waiter.operation.as_ref()))
+                .is_some_and(|operation| prefetch_items(context.store, &operation.request, ticket));
+        if matches!(obstacle, Obstacle::StepLimit | Obstacle::WorkLimit) && !is_prefetching {
             self.paused_scans.push_back(ticket);
         }
         let Obstacle::Items(keys) = obstacle else { return self.queues.leave_queues(ticket) };

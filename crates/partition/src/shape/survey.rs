@@ -110,7 +110,7 @@ impl Survey {
             return false;
         }
         self.cursor = self.range.end.clone();
-        store.scan(ITEMS, &unscanned, Direction::Forward, &mut |key, value| {
+        let pause_key = store.scan_step(ITEMS, &unscanned, Direction::Forward, &mut |key, value| {
             self.count_item(key, Usage { size_bytes: Item::read_size_bytes(value) as i64, item_count: 1 });
             budget_bytes = budget_bytes.saturating_sub(key.len() + value.len());
             if budget_bytes == 0 {
@@ -118,6 +118,9 @@ impl Survey {
             }
             budget_bytes > 0
         });
+        if let Some(pause_key) = pause_key {
+            self.cursor = pause_key;
+        }
         self.cursor >= self.range.end
     }
 

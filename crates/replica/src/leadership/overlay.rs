@@ -39,8 +39,8 @@ struct ColumnOverlay {
 }
 
 impl ColumnOverlay {
-    fn find_range_deletion(&self, key: &[u8]) -> Option<LogIndex> {
-        self.deleted_ranges.iter().rfind(|(range, _)| range.contains(key)).map(|(_, index)| *index)
+    fn find_range_deletion(&self, key: &[u8]) -> Option<&(KeyRange, LogIndex)> {
+        self.deleted_ranges.iter().rfind(|(range, _)| range.contains(key))
     }
 }
 
@@ -164,7 +164,7 @@ impl<'a> LeaderStore<'a> {
         let overlay = self.overlay.get_column(column);
         if let Some(version) = overlay.versions.get(key) {
             (version.value.clone(), version.index)
-        } else if let Some(index) = overlay.find_range_deletion(key) {
+        } else if let Some(&(_, index)) = overlay.find_range_deletion(key) {
             (None, index)
         } else {
             (read_storage(self.storage, self.store_id.get_space(column), key), 0)
@@ -202,20 +202,37 @@ impl GroupStore for LeaderStore<'_> {
         direction: Direction,
         visitor: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) {
+        range.scan_in_steps(direction, |unread| self.scan_step(column, unread, direction, visitor));
+    }
+
+    fn scan_step(
+        &mut self,
+        column: Column,
+        range: &KeyRange,
+        direction: Direction,
+        visitor: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Option<Key> {
         if range.is_empty() {
-            return;
+            return None;
         }
         self.overlay.close_bundle(column, self.open_index);
         let overlay = &self.overlay.columns[usize::from(column.0)];
         let range_deletion = overlay.deleted_ranges.iter().rfind(|(deleted, _)| deleted.overlaps(range));
         let mut merge = Merge::new(overlay, range, direction, visitor);
-        self.storage.scan(self.store_id.get_space(column), range, direction, &mut |key, value| {
-            merge.visit_versions(Some(key))
-                && (merge.is_shadowed || overlay.find_range_deletion(key).is_some() || merge.visit_entry(key, value))
+        let mut deleted_range = None;
+        let pause_key = self.storage.scan_step(self.store_id.get_space(column), range, direction, &mut |key, value| {
+            deleted_range = overlay.find_range_deletion(key);
+            deleted_range.is_none() && merge.visit_through(key) && (merge.is_shadowed || merge.visit_entry(key, value))
         });
-        merge.visit_versions(None);
+        // The next step starts after a range whose deletion is not applied yet, and so passes none of its stored keys.
+        let pause_key = pause_key.or(deleted_range.and_then(|(deleted, _)| match direction {
+            Direction::Forward => (deleted.end < range.end).then(|| deleted.end.clone()),
+            Direction::Backward => (deleted.start > range.start).then(|| deleted.start.clone()),
+        }));
+        let should_continue = merge.visit_rest(pause_key.as_ref());
         let dependency = merge.dependency.max(range_deletion.map_or(0, |(_, index)| *index));
         self.overlay.read_dependency = self.overlay.read_dependency.max(dependency);
+        pause_key.filter(|_| should_continue)
     }
 
     fn prefetch_values(&mut self, column: Column, keys: &mut dyn Iterator<Item = &Key>, ticket: Ticket) -> bool {
@@ -305,7 +322,7 @@ struct Merge<'a, 'b> {
     direction: Direction,
     visitor: &'a mut Visitor<'b>,
     is_stopped: bool,
-    /// The overlay has a version of the stored key that was last passed to `visit_versions`.
+    /// The overlay has a version of the stored key that was last passed to `visit_through`.
     is_shadowed: bool,
     dependency: LogIndex,
 }
@@ -332,24 +349,32 @@ impl<'a, 'b> Merge<'a, 'b> {
         !self.is_stopped
     }
 
-    /// Visits the versions up to and including `stored_key`, or all of them, and returns whether the scan continues.
-    fn visit_versions(&mut self, stored_key: Option<&[u8]>) -> bool {
-        self.is_shadowed = false;
-        while let Some((key, version)) = self.next_version.filter(|_| !self.is_stopped) {
-            let is_later = stored_key.is_some_and(|stored_key| match self.direction {
-                Direction::Forward => key[..] > *stored_key,
-                Direction::Backward => key[..] < *stored_key,
-            });
-            if is_later {
-                break;
-            }
-            self.is_shadowed = stored_key == Some(key);
+    /// Visits the versions up to and including `stored_key`, and returns whether the scan continues.
+    fn visit_through(&mut self, stored_key: &[u8]) -> bool {
+        let is_forward = self.direction == Direction::Forward;
+        let last_key = self.visit_versions(|key| if is_forward { key <= stored_key } else { key >= stored_key });
+        self.is_shadowed = last_key == Some(stored_key);
+        !self.is_stopped
+    }
+
+    /// Visits the versions that precede `pause_key`, or all of them, and returns whether the scan continues.
+    fn visit_rest(&mut self, pause_key: Option<&Key>) -> bool {
+        let is_forward = self.direction == Direction::Forward;
+        self.visit_versions(|key| pause_key.is_none_or(|bound| (key < &bound[..]) == is_forward));
+        !self.is_stopped
+    }
+
+    /// Returns the key of the last version that it visited.
+    fn visit_versions(&mut self, is_due: impl Fn(&[u8]) -> bool) -> Option<&'a [u8]> {
+        let mut last_key = None;
+        while let Some((key, version)) = self.next_version.filter(|(key, _)| !self.is_stopped && is_due(key)) {
+            last_key = Some(&key[..]);
             self.dependency = self.dependency.max(version.index);
             if let Some(value) = &version.value {
                 self.visit_entry(key, value);
             }
             self.advance_version();
         }
-        !self.is_stopped
+        last_key
     }
 }

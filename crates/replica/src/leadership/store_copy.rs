@@ -69,8 +69,7 @@ impl StoreCopy {
         let snapshot = storage.create_snapshot(core.store_id.get_spaces());
         let entries = snapshot.read_chunk(&mut self.cursor, max_bytes).ok()?;
         let entries: Vec<_> = entries.into_iter().map(StoreEntry::from).collect();
-        let is_last = entries.iter().map(StoreEntry::get_size_bytes).sum::<usize>() < max_bytes;
-        Some(CopyChunk { changes, entries, is_last })
+        Some(CopyChunk { changes, entries, is_last: self.cursor.is_finished() })
     }
 
     /// Notes what the entries that were applied since the last call have changed. Must not be called after the last chunk.

@@ -18,7 +18,7 @@ use std::{fs, io, thread};
 
 pub(crate) use adapter::create_env;
 use pacing::Pacing;
-pub(crate) use reader::{MAX_READ_COUNT, run_lookups};
+pub(crate) use reader::{MAX_READ_COUNT, limit_reads, run_lookups};
 use spares::SpareFiles;
 
 use crate::TableIo;

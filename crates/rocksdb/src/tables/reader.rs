@@ -8,7 +8,7 @@
 //! block serves only the reader that deferred it. RocksDB has kept that reader open since, so the file is unchanged.
 //! A lookup opens no table, whose metadata a deferred read would leave incomplete, because RocksDB keeps all of them open.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::io::{self, IoSliceMut};
 use std::num::NonZeroU64;
 use std::os::fd::AsFd;
@@ -124,6 +124,23 @@ pub(crate) fn run_lookups<K, T>(keys: &[K], look_up: impl Fn(&K) -> T) -> Vec<(T
     results
 }
 
+/// The reads of one call of [`limit_reads`].
+#[derive(Clone, Copy)]
+pub(crate) struct LimitedReads {
+    pub read_bytes: usize,
+    pub has_refused_read: bool,
+    max_bytes: usize,
+}
+
+thread_local!(static LIMITED_READS: Cell<Option<LimitedReads>> = const { Cell::new(None) });
+
+/// Runs `operation`, whose reads of table files fail with `EAGAIN` once they have exceeded `max_bytes`.
+pub(crate) fn limit_reads(max_bytes: usize, operation: impl FnOnce()) -> LimitedReads {
+    LIMITED_READS.set(Some(LimitedReads { read_bytes: 0, has_refused_read: false, max_bytes }));
+    operation();
+    LIMITED_READS.take().expect("limits are not nested")
+}
+
 impl TableReader {
     pub fn open(path: &Path, is_direct: bool) -> io::Result<Arc<Self>> {
         let flags = if is_direct { libc::O_DIRECT } else { 0 };
@@ -135,6 +152,16 @@ impl TableReader {
 
     /// Fills `output` unless the file ends, and returns the number of bytes read. A deferred read fails with `EAGAIN`.
     pub fn read_data(self: &Arc<Self>, offset: u64, output: &mut [u8]) -> io::Result<usize> {
+        let Some(mut reads) = LIMITED_READS.get() else { return self.read_unlimited(offset, output) };
+        reads.has_refused_read = reads.read_bytes > reads.max_bytes;
+        let result =
+            if reads.has_refused_read { Err(Errno::AGAIN.into()) } else { self.read_unlimited(offset, output) };
+        reads.read_bytes += result.as_ref().unwrap_or(&0);
+        LIMITED_READS.set(Some(reads));
+        result
+    }
+
+    fn read_unlimited(self: &Arc<Self>, offset: u64, output: &mut [u8]) -> io::Result<usize> {
         // A thread that is ending has no batch.
         let result = BATCH.try_with(|batch| self.read_in_batch(&mut batch.borrow_mut(), offset, output));
         result.ok().flatten().unwrap_or_else(|| self.read_blocking(offset, output))
@@ -187,8 +214,6 @@ impl TableReader {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
-
     use super::*;
 
     /// Returns a reader of a file that is not in the page cache, and the file's content. It ends within a sector.

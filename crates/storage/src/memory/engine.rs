@@ -8,7 +8,7 @@ use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
 
 use super::MemoryDisk;
-use crate::{Engine, EngineReader, EngineStatus, SpaceId, StorageError, Visitor, WriteBuffer};
+use crate::{Engine, EngineReader, EngineStatus, ScanStep, SpaceId, StorageError, Visitor, WriteBuffer};
 
 type EngineKey = (SpaceId, Key);
 
@@ -66,25 +66,22 @@ impl EngineContents {
 struct EngineSnapshot(Arc<EngineContents>);
 
 impl EngineReader for EngineSnapshot {
-    fn get(&self, space: SpaceId, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
-        let key = (space, Key::copy_from_slice(key));
-        self.0.values.get(&key).map(|value| verify_value(&key, value).cloned()).transpose()
-    }
-
-    fn scan(
+    /// The engine keeps no deleted keys, so its work is that of the visitor, and it never pauses.
+    fn scan_step(
         &self,
         space: SpaceId,
         range: &KeyRange,
         direction: Direction,
+        _: usize,
         visit: &mut Visitor<'_>,
-    ) -> Result<usize, StorageError> {
+    ) -> Result<ScanStep, StorageError> {
         let mut entries = self.0.values.range((space, range.start.clone())..(space, range.end.clone()));
         while let Some((key, value)) = match direction {
             Direction::Forward => entries.next(),
             Direction::Backward => entries.next_back(),
         } && visit(&key.1, verify_value(key, value)?)
         {}
-        Ok(0)
+        Ok(ScanStep::default())
     }
 
     fn find_space(&self, start: SpaceId) -> Result<Option<SpaceId>, StorageError> {
@@ -99,18 +96,15 @@ impl MemoryDisk {
 }
 
 impl EngineReader for MemoryDisk {
-    fn get(&self, space: SpaceId, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
-        self.get_contents().get(space, key)
-    }
-
-    fn scan(
+    fn scan_step(
         &self,
         space: SpaceId,
         range: &KeyRange,
         direction: Direction,
+        max_work: usize,
         visit: &mut Visitor<'_>,
-    ) -> Result<usize, StorageError> {
-        self.get_contents().scan(space, range, direction, visit)
+    ) -> Result<ScanStep, StorageError> {
+        self.get_contents().scan_step(space, range, direction, max_work, visit)
     }
 
     fn find_space(&self, start: SpaceId) -> Result<Option<SpaceId>, StorageError> {
@@ -121,6 +115,11 @@ impl EngineReader for MemoryDisk {
 impl Engine for MemoryDisk {
     fn read_metadata(&self) -> Result<Option<Bytes>, StorageError> {
         Ok(self.0.lock().image.engine.metadata.clone())
+    }
+
+    fn get(&self, space: SpaceId, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+        let key = (space, Key::copy_from_slice(key));
+        self.get_contents().0.values.get(&key).map(|value| verify_value(&key, value).cloned()).transpose()
     }
 
     fn write_checkpoint(&self, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), StorageError> {

@@ -44,7 +44,7 @@ impl Storage {
             return None;
         }
         self.counters.engine_read_count += 1;
-        self.layers.get_checkpointed(space, key)
+        self.layers.latch_error(self.engine.get(space, key))
     }
 
     /// Stops caching `spaces` until their next [`Self::get`].
@@ -53,8 +53,22 @@ impl Storage {
     }
 
     /// Visits the entries of `range` in order until `visit` returns false. Errors are latched as in [`Self::get`].
-    /// A short range within one hash key is cached once it has been read to its end.
+    /// The work has no limit, however few entries there are, since it passes every deleted key of `range`.
     pub fn scan(&mut self, space: SpaceId, range: &KeyRange, direction: Direction, visit: &mut Visitor<'_>) {
+        range.scan_in_steps(direction, |unread| self.scan_step(space, unread, direction, visit));
+    }
+
+    /// Like [`Self::scan`], with a limit of work. At that limit it returns the bound between the passed keys and the
+    /// others, for [`KeyRange::split_at`]. Neither part is empty.
+    ///
+    /// A short range within one hash key is cached once it has been read to its end.
+    pub fn scan_step(
+        &mut self,
+        space: SpaceId,
+        range: &KeyRange,
+        direction: Direction,
+        visit: &mut Visitor<'_>,
+    ) -> Option<Key> {
         self.counters.scan_count += 1;
         if let Some(entries) = self.cache.get_range(space, range) {
             self.counters.cached_scan_count += 1;
@@ -62,25 +76,23 @@ impl Storage {
                 Direction::Forward => entries.iter().all(|(key, value)| visit(key, value)),
                 Direction::Backward => entries.iter().rev().all(|(key, value)| visit(key, value)),
             };
-            return;
+            return None;
         }
-        let mut collector = RangeCollector::new(range);
-        self.scan_layers(space, range, direction, &mut |key, value| collector.add_entry(key, value, visit(key, value)));
-        if let Some(entries) = collector.into_entries(direction) {
-            self.cache.insert_range(space, range, entries);
-        }
-    }
-
-    fn scan_layers(&mut self, space: SpaceId, range: &KeyRange, direction: Direction, visit: &mut Visitor<'_>) {
-        let mut empty_range = None;
-        let skipped_count = self.layers.scan(space, range, direction, &mut |key, value| {
+        let (mut collector, mut empty_range) = (RangeCollector::new(range), None);
+        let step = self.layers.scan_step(space, range, direction, &mut |key, value| {
             empty_range.get_or_insert_with(|| match direction {
                 Direction::Forward => KeyRange { start: range.start.clone(), end: Key::copy_from_slice(key) },
                 Direction::Backward => KeyRange { start: get_next_key(key), end: range.end.clone() },
             });
-            visit(key, value)
+            collector.add_entry(key, value, visit(key, value))
         });
-        self.collapse_deleted_keys(space, empty_range.as_ref().unwrap_or(range), skipped_count);
+        let passed_range = step.pause_key.as_ref().map(|pause_key| range.split_at(pause_key, direction).0);
+        let passed_range = passed_range.as_ref().unwrap_or(range);
+        self.collapse_deleted_keys(space, empty_range.as_ref().unwrap_or(passed_range), step.leading_deleted_count);
+        if let Some(entries) = collector.into_entries(direction) {
+            self.cache.insert_range(space, passed_range, entries);
+        }
+        step.pause_key
     }
 
     /// Deletes `empty_range` if it has many deleted keys, as the head of a queue does. That changes no content, and
@@ -160,6 +172,7 @@ impl Storage {
             frozen: self.layers.frozen.clone_spaces(&spaces),
             engine: Arc::clone(&self.engine).create_snapshot().into(),
             failure: Arc::clone(&self.layers.failure),
+            max_step_work: self.layers.max_step_work,
         };
         StoreSnapshot { layers, spaces }
     }

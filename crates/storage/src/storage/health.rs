@@ -3,6 +3,9 @@
 use crate::config::compute_usual_buffer_bytes;
 use crate::{Storage, StorageError};
 
+/// The item cache keeps this fraction of its capacity, since a prefetched value must stay until its request runs.
+const MIN_CACHE_DIVISOR: u64 = 16;
+
 /// Whether the node should admit client writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StorageHealth {
@@ -115,7 +118,8 @@ impl Storage {
         let excess_buffer_bytes = self.measure_write_buffers().saturating_sub(usual_buffer_bytes);
         let taken_bytes =
             excess_buffer_bytes + self.engine_status.memory_bytes + self.reserved_cache_bytes + self.raft_log_bytes;
-        self.cache.set_capacity(self.config.cache_bytes.saturating_sub(taken_bytes) as usize);
+        let min_cache_bytes = self.config.cache_bytes / MIN_CACHE_DIVISOR;
+        self.cache.set_capacity(self.config.cache_bytes.saturating_sub(taken_bytes).max(min_cache_bytes) as usize);
     }
 
     fn measure_write_buffers(&self) -> u64 {

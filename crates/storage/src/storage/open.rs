@@ -93,6 +93,7 @@ impl Storage {
                 frozen: WriteBuffer::default(),
                 engine: engine.clone(),
                 failure: Arc::default(),
+                max_step_work: config.max_scan_step_work,
             },
             cache: ItemCache::new(config.cache_bytes as usize, disk_identity),
             prefetches: Default::default(),

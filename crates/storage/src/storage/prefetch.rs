@@ -55,6 +55,7 @@ pub struct PrefetchJob {
     /// `None` for a window.
     tag: Option<PrefetchTag>,
     checkpoint_count: u64,
+    max_step_work: usize,
     is_repeated: bool,
 }
 
@@ -96,25 +97,40 @@ impl PrefetchJob {
                     let is_complete = entry_count >= extent.max_entry_count || size_bytes >= extent.max_size_bytes;
                     collector.add_entry(key, value, !is_complete)
                 };
-                let result = self.engine.scan(self.space, &extent.range, extent.direction, &mut visit);
-                *entries = result.ok().and(collector.into_entries(extent.direction));
+                // The caller's step reads no file, so it gets further with the same work.
+                let max_work = self.max_step_work.saturating_mul(2);
+                let result = self.engine.scan_step(self.space, &extent.range, extent.direction, max_work, &mut visit);
+                let is_complete = result.is_ok_and(|step| step.pause_key.is_none());
+                *entries = collector.into_entries(extent.direction).filter(|_| is_complete);
             }
             Target::Window(range, step_bytes) => {
-                let (window_bytes, mut size_bytes, mut last_key) =
-                    (step_bytes.saturating_mul(WINDOW_STEP_COUNT), 0, None);
-                let mut visit = |key: &[u8], value: &[u8]| {
-                    size_bytes += value.len();
-                    if last_key.is_none() && size_bytes >= window_bytes {
-                        (last_key, size_bytes) = (Some(Key::copy_from_slice(key)), 0);
-                    }
-                    last_key.is_none() || size_bytes < *step_bytes
-                };
-                self.engine.scan(self.space, range, Direction::Forward, &mut visit).ok();
-                range.end = last_key.unwrap_or_else(|| range.end.clone());
+                let (engine, step_work) = (&*self.engine, self.max_step_work);
+                let [max_bytes, max_work] =
+                    [*step_bytes, step_work].map(|limit| limit.saturating_mul(WINDOW_STEP_COUNT));
+                let last_key = read_ahead(engine, self.space, range, max_bytes, max_work);
+                let (window, rest) = range.split_at(&last_key, Direction::Forward);
+                if !rest.is_empty() {
+                    read_ahead(engine, self.space, &rest, *step_bytes, step_work);
+                }
+                *range = window;
             }
         }
         StorageEvent(EventKind::Prefetched(Box::new(self)))
     }
+}
+
+/// Reads `range` up to `max_bytes` of values or `max_work`, and returns the start of the unread keys.
+fn read_ahead(engine: &dyn Engine, space: SpaceId, range: &KeyRange, max_bytes: usize, max_work: usize) -> Key {
+    let (mut size_bytes, mut next_key) = (0, range.end.clone());
+    let mut visit = |key: &[u8], value: &[u8]| {
+        size_bytes += value.len();
+        if size_bytes >= max_bytes {
+            next_key = Key::copy_from_slice(key);
+        }
+        size_bytes < max_bytes
+    };
+    let step = engine.scan_step(space, range, Direction::Forward, max_work, &mut visit);
+    step.ok().and_then(|step| step.pause_key).unwrap_or(next_key)
 }
 
 /// A part of a long scan.
@@ -273,11 +289,12 @@ impl Storage {
     fn keep_range(&mut self, space: SpaceId, range: &KeyRange, entries: &RangeEntries) {
         let mut scan_base = |part: &KeyRange, visit: &mut Visitor<'_>| {
             entries.iter().filter(|(key, _)| part.contains(key)).all(|(key, value)| visit(key, value));
+            None
         };
         let mut collector = RangeCollector::new(range);
         let mut visit = |key: &[u8], value: &[u8]| collector.add_entry(key, value, true);
-        self.layers.scan_buffers(space, range, Direction::Forward, &mut scan_base, &mut visit);
-        if let Some(entries) = collector.into_entries(Direction::Forward) {
+        let pause_key = self.layers.scan_buffers(space, range, Direction::Forward, &mut scan_base, &mut visit);
+        if let Some(entries) = collector.into_entries(Direction::Forward).filter(|_| pause_key.is_none()) {
             self.cache.insert_range(space, range, entries);
         }
     }
@@ -294,7 +311,9 @@ impl Storage {
 
     fn add_prefetch_job(&mut self, space: SpaceId, target: Target, tag: Option<PrefetchTag>) {
         let (engine, checkpoint_count) = (Arc::clone(&self.engine), self.counters.checkpoint_count);
-        self.prefetches.new_jobs.push(PrefetchJob { engine, space, target, tag, checkpoint_count, is_repeated: false });
+        let max_step_work = self.layers.max_step_work;
+        let job = PrefetchJob { engine, space, target, tag, checkpoint_count, max_step_work, is_repeated: false };
+        self.prefetches.new_jobs.push(job);
         self.prefetches.pending_job_count += 1;
         self.counters.prefetch_count += 1;
     }

@@ -50,3 +50,18 @@ fn test_cache_yields_its_memory_to_raft_entries_and_write_buffers() {
     (0..2_500u16).for_each(|index| storage.put(SpaceId(2), &index.to_be_bytes(), &[0; 1000]));
     assert!(measure_cache(storage) < 0.25);
 }
+
+#[test]
+fn test_cache_shrinks_over_several_ticks_and_keeps_a_minimum() {
+    const LARGE_CACHE_BYTES: u64 = 16 << 20;
+    let config = StorageConfig { cache_bytes: LARGE_CACHE_BYTES, ..create_config() };
+    let mut storage = Storage::open(MemoryDisk::new(1).create_disk(), config).unwrap().storage;
+    storage.get(SPACE, b"");
+    (0..100_000u32).for_each(|index| storage.put(SPACE, &index.to_be_bytes(), &[]));
+    storage.set_reserved_cache_bytes(2 * LARGE_CACHE_BYTES);
+    let shares = [(); 30].map(|()| {
+        storage.handle_tick();
+        storage.get_statistics().cache_bytes as f64 / LARGE_CACHE_BYTES as f64
+    });
+    assert!(shares[0] > 0.8 && (0.06..=0.0625).contains(&shares[29]), "shares={shares:?}");
+}

@@ -6,6 +6,7 @@ mod crashes;
 mod faults;
 mod prefetch;
 mod restart_marker;
+mod scan_steps;
 
 use bytes::Bytes;
 use coppicedb_storage::memory::MemoryDisk;
