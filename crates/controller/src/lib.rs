@@ -7,14 +7,17 @@
 mod admin;
 mod agent;
 mod controller;
+mod failure_domains;
 mod interface;
 mod messages;
 pub mod planner;
 mod topology;
 mod versioned_map;
 
+pub use admin::blocked_moves::{BlockedMove, MoveKind};
 pub use admin::types::*;
 pub use agent::Agent;
 pub use controller::{Controller, HOLD_TIMEOUT, LEDGER_TABLE_NAME};
+pub use failure_domains::DomainLevel;
 pub use interface::*;
 pub use messages::encode_catalog_request;

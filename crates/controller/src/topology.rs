@@ -4,9 +4,6 @@ use coppicedb_protocol::{ClusterMap, GroupRecord, NodeId, NodeState};
 use rustc_hash::FxHashSet;
 use std::{collections::BTreeSet, time::Duration};
 
-/// The replicas of a group in a cluster that has at least this many nodes.
-pub(crate) const REPLICA_COUNT: usize = 3;
-
 /// The report interval on a small cluster, and of a node whose load is being moved.
 pub(crate) const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -39,23 +36,6 @@ pub(crate) fn find_superseded_nodes(map: &ClusterMap) -> BTreeSet<NodeId> {
     let used_addresses: FxHashSet<&str> = filter_nodes(NodeState::Up).map(|node| &*node.peer_address).collect();
     let superseded = filter_nodes(NodeState::Down).filter(|node| used_addresses.contains(&*node.peer_address));
     superseded.map(|node| node.id).collect()
-}
-
-/// Returns the number of replicas that each group should have: at most one for each process that can host any. A node
-/// that is merely down still counts.
-pub(crate) fn get_expected_replica_count(map: &ClusterMap) -> usize {
-    let superseded_nodes = find_superseded_nodes(map);
-    let mut processes = Vec::new();
-    for node in map.nodes.values() {
-        let is_member = matches!(node.state, NodeState::Up | NodeState::Down) && !superseded_nodes.contains(&node.id);
-        if is_member && !node.is_gateway_only && !processes.contains(&node.process_id) {
-            processes.push(node.process_id);
-        }
-        if processes.len() == REPLICA_COUNT {
-            break;
-        }
-    }
-    processes.len().max(1)
 }
 
 /// Returns whether two lists without duplicates hold the same nodes.

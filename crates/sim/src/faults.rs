@@ -1,9 +1,10 @@
 //! Injects faults. Each one is a task that undoes its fault before it ends, and any number of them overlap.
 //!
-//! Invariant: at most one machine has lost data at a time. The next such fault waits until every group is fully
+//! Invariant: at most one host has lost data at a time. The next such fault waits until every group is fully
 //! replicated again.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -41,6 +42,7 @@ pub(crate) enum Fault {
     FailDisk,
     StopController,
     EraseDisk,
+    EraseHost,
     RestoreOldDisk,
     RunDiskCopy,
     CorruptDisk,
@@ -51,7 +53,7 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 25] = [
+    pub const ALL: [Self; 26] = [
         Self::ResetConnections,
         Self::DelayLinks,
         Self::StallLinks,
@@ -70,6 +72,7 @@ impl Fault {
         Self::FailDisk,
         Self::StopController,
         Self::EraseDisk,
+        Self::EraseHost,
         Self::RestoreOldDisk,
         Self::RunDiskCopy,
         Self::CorruptDisk,
@@ -92,7 +95,14 @@ impl Fault {
         use Fault::*;
         matches!(
             self,
-            EraseDisk | RestoreOldDisk | RunDiskCopy | CorruptDisk | DestroyMachine | DrainMachine | RestartRemovedNode
+            EraseDisk
+                | EraseHost
+                | RestoreOldDisk
+                | RunDiskCopy
+                | CorruptDisk
+                | DestroyMachine
+                | DrainMachine
+                | RestartRemovedNode
         )
     }
 }
@@ -174,6 +184,7 @@ impl Injection {
             Fault::EraseDisk | Fault::RestoreOldDisk | Fault::RunDiskCopy | Fault::CorruptDisk => {
                 self.damage_disk(fault).await?
             }
+            Fault::EraseHost => self.erase_host(&machines).await,
             Fault::DestroyMachine if machines.len() > MIN_MACHINE_COUNT => {
                 simulation.count_branch("machine destroyed");
                 self.retire_machine().await;
@@ -337,6 +348,23 @@ impl Injection {
         simulation.wait_until_replicated(is_rolled_back.then_some(index)).await;
         simulation.get_world().machines[index].may_be_damaged = false;
         Ok(())
+    }
+
+    /// Empties all disks of a host at once, if there are three hosts and no group has the fourth voter of a move.
+    async fn erase_host(&self, machines: &[MachineIndex]) {
+        let simulation = &self.simulation;
+        let hosts = machines.iter().map(|&machine| simulation.profile.topology.get_domain(DomainKind::Host, machine));
+        if hosts.collect::<BTreeSet<_>>().len() < MIN_MACHINE_COUNT || !simulation.is_placement_settled() {
+            return;
+        }
+        let host_machines = simulation.get_world().list_domain_machines(DomainKind::Host, self.machine);
+        if host_machines.len() > 1 {
+            simulation.count_branch("several disks of a host erased");
+        }
+        for machine in host_machines {
+            simulation.replace_disk(machine);
+        }
+        simulation.wait_until_replicated(None).await;
     }
 
     /// Runs a copy of the data directory without the restart marker, and returns the disk that has kept it.

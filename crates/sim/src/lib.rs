@@ -8,6 +8,7 @@ mod client;
 mod faults;
 mod operator;
 mod partial_partition;
+mod placement;
 mod profile;
 mod scale;
 mod scenario;

@@ -7,8 +7,8 @@ use anyhow::{Result, bail, ensure};
 use coppicedb_controller::{AdminRequest, AdminResponse, ClusterStatus, GroupHealth, LEDGER_TABLE_NAME};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
-    CatalogRequest, CatalogResponse, ClientError, ClientRequest, ClientResponse, ClusterMap, NodeId, PartitionKind,
-    TableSettings, UNKNOWN_TRY_NUMBER,
+    CatalogRequest, CatalogResponse, ClientError, ClientRequest, ClientResponse, ClusterMap, NodeId, NodeState,
+    PartitionKind, TableSettings, UNKNOWN_TRY_NUMBER,
 };
 use futures::channel::oneshot;
 
@@ -19,7 +19,7 @@ use crate::world::{Input, MachineIndex, Termination};
 use coppicedb_node::REQUEST_TIMEOUT;
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(300);
-const REPLICA_COUNT: usize = 3;
+pub(crate) const REPLICA_COUNT: usize = 3;
 /// A status can be stale for an election timeout, so full replication must last for this many polls.
 const STABLE_POLL_COUNT: u32 = 5;
 /// A node with an old disk is declared lost once it has been awaited, while it answers, in this many polls.
@@ -133,17 +133,17 @@ impl Simulation {
     }
 
     fn is_fully_replicated(&self, status: &ClusterStatus) -> bool {
-        let world = self.get_world();
         status.groups.iter().all(|group| {
             group.health == GroupHealth::Healthy
                 && group.waiting_for.is_empty()
                 && group.healthy_members.len() == REPLICA_COUNT
-                && group.members.iter().all(|&node_id| world.find_machine(node_id).is_some())
+                && group.members.iter().all(|&node_id| self.get_world().find_machine(node_id).is_some())
+                && self.is_spread(&group.members)
         })
     }
 
-    /// Waits until every group has three healthy replicas. It removes a node only if the status names it as awaited
-    /// and its data is gone: its directory was erased, or `restored_machine`'s old disk lacks a replica.
+    /// Waits until every group has three healthy replicas. It removes a node only if the status shows that a rejoin or
+    /// a repair waits, and the node's data is gone: its directory was erased, or `restored_machine`'s old disk lacks a replica.
     pub async fn wait_until_replicated(&self, restored_machine: Option<MachineIndex>) {
         let (mut stable_count, mut awaited_count) = (0, 0);
         while stable_count < STABLE_POLL_COUNT {
@@ -163,6 +163,14 @@ impl Simulation {
                 }
             }
             let lost_node_ids = self.get_world().lost_node_ids.clone();
+            let lost_nodes = status.nodes.iter().filter(|node| lost_node_ids.contains(&node.id));
+            for node in lost_nodes.filter(|node| node.state != NodeState::Removed) {
+                let has_successor = status.nodes.iter().any(|other| other.up && other.machine == node.machine);
+                if !status.blocked_moves.is_empty() && !has_successor {
+                    self.count_branch("repair waited for a removal");
+                    self.remove_node(node.id).await;
+                }
+            }
             for node_id in lost_node_ids.into_iter().filter(|&node_id| is_awaited(node_id)) {
                 self.count_branch("rejoin waited for a lost node");
                 self.remove_node(node_id).await;

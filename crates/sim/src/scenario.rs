@@ -1,11 +1,12 @@
 //! The phases of a run: founding, traffic under faults, recovery, and the checks of the idle cluster. In one run of three,
 //! the traffic outlasts the recovery, and its end and all checks run under a partial partition.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use coppicedb_controller::{AdminRequest, AdminResponse, GroupHealth};
-use futures::future::{try_join, try_join_all, try_join4};
+use futures::future::{select, try_join, try_join_all, try_join4};
 
 use crate::faults::inject_faults;
 use crate::operator::POLL_INTERVAL;
@@ -20,6 +21,10 @@ const PARTITIONED_TRAFFIC_DURATION: Duration = Duration::from_secs(5);
 const OWNERSHIP_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) async fn run_scenario(simulation: Simulation) -> Result<()> {
+    select(pin!(run_phases(&simulation)), pin!(simulation.monitor_placement())).await.factor_first().0
+}
+
+async fn run_phases(simulation: &Simulation) -> Result<()> {
     let workloads = simulation.run_phase("founding", PHASE_TIMEOUT, simulation.found_cluster()).await?;
     let (duration, is_partitioned) = (simulation.profile.fault_phase_duration, simulation.fork_rng().u8(..3) == 0);
     let injection_end = simulation.get_time() + duration;

@@ -1,5 +1,6 @@
 //! Builds the responses to admin requests from the answers of nodes and groups.
 
+pub mod blocked_moves;
 pub(crate) mod inspection;
 mod outline;
 pub(crate) mod replica_check;

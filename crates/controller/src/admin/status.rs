@@ -1,9 +1,11 @@
 //! The status of a cluster, from what its nodes say now. The map only supplies what no node could say.
 
+use super::blocked_moves::list_blocked_moves;
 use super::find_leaders;
 use super::types::*;
+use crate::failure_domains::{FailureDomains, get_full_replica_count};
 use crate::messages::NodeDescription;
-use crate::topology::{get_expected_replica_count, has_same_nodes};
+use crate::topology::has_same_nodes;
 use coppicedb_model::TableId;
 use coppicedb_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,7 +33,8 @@ fn build_node_status(node: &NodeRecord, description: Option<&NodeDescription>) -
 
 pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, NodeDescription>) -> ClusterStatus {
     let leaders = find_leaders(descriptions);
-    let replica_count = get_expected_replica_count(map);
+    let replica_count = get_full_replica_count(map);
+    let domains = FailureDomains::new(map);
     let mut awaited_nodes: BTreeMap<GroupId, BTreeSet<NodeId>> = BTreeMap::new();
     for replica in descriptions.values().flat_map(|node| &node.replicas) {
         awaited_nodes.entry(replica.group_id).or_default().extend(&replica.awaited_nodes);
@@ -52,6 +55,8 @@ pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, Nod
             GroupHealth::Unavailable
         } else if healthy_members.len() < replica_count {
             GroupHealth::UnderReplicated
+        } else if domains.is_colocated(&members) {
+            GroupHealth::Colocated
         } else if has_same_nodes(&members, &record.target_members) {
             GroupHealth::Healthy
         } else {
@@ -97,6 +102,7 @@ pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, Nod
         map_version: map.version,
         is_controller_available: groups.first().is_some_and(|group| group.health != GroupHealth::Unavailable),
         under_replicated_group_count: count_groups(GroupHealth::UnderReplicated)
+            + count_groups(GroupHealth::Colocated)
             + count_groups(GroupHealth::Unavailable),
         unavailable_group_count: count_groups(GroupHealth::Unavailable),
         in_doubt_transaction_count: sum_loads(|load| load.in_doubt_transaction_count),
@@ -109,6 +115,7 @@ pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, Nod
         nodes,
         groups,
         tables: tables.into_iter().collect(),
+        blocked_moves: list_blocked_moves(map, &domains, replica_count),
         awaited_addresses: Vec::new(),
         conflicting_clusters: Vec::new(),
     }

@@ -1,5 +1,6 @@
 //! Admin requests and their responses. Their JSON forms are the admin API and the `--json` output of the CLI.
 
+use crate::BlockedMove;
 use coppicedb_protocol::{GroupId, LogIndex, NodeId, NodeState, PartitionId, PartitionKind};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -118,7 +119,7 @@ pub struct ClusterStatus {
     pub cluster_id: String,
     pub map_version: u64,
     pub is_controller_available: bool,
-    /// Groups whose health is `UnderReplicated` or `Unavailable`.
+    /// Groups whose health is `Colocated`, `UnderReplicated` or `Unavailable`.
     pub under_replicated_group_count: u32,
     pub unavailable_group_count: u32,
     /// A transaction counts once in each group where it holds an intent.
@@ -133,6 +134,9 @@ pub struct ClusterStatus {
     pub groups: Vec<GroupStatus>,
     /// The names of the tables that are not in deletion.
     pub tables: Vec<String>,
+    /// The repairs and drains that wait for a node in another failure domain.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub blocked_moves: Vec<BlockedMove>,
     /// The peer addresses that must answer this node before it leads a group alone after a reboot.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub awaited_addresses: Vec<String>,
@@ -177,6 +181,8 @@ pub enum GroupHealth {
     Healthy,
     /// It has all its replicas, and one is being moved.
     Moving,
+    /// It has all its replicas, but two share a machine or a zone although the cluster has another.
+    Colocated,
     /// It serves requests with fewer healthy replicas than it should have.
     UnderReplicated,
     /// No leader answered, or the leader cannot commit.

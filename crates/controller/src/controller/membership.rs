@@ -5,6 +5,9 @@
 
 use super::Controller;
 use crate::LedGroup;
+use crate::failure_domains::{
+    FailureDomains, count_possible_replicas, get_full_replica_count, get_planned_replica_count,
+};
 use crate::messages::Report;
 use crate::planner::{GroupObservation, NodeObservation};
 use crate::topology::*;
@@ -67,7 +70,7 @@ impl Controller {
         let is_active = record.is_some_and(|record| record.is_active)
             || (is_healthy
                 && has_same_nodes(&members, &target_members)
-                && members.len() >= get_expected_replica_count(map));
+                && members.len() >= get_planned_replica_count(map));
         self.state.put_group(GroupRecord { id: group.id, members, target_members, is_active });
     }
 
@@ -139,13 +142,15 @@ impl Controller {
 
     pub(super) fn check_full_replication(&self) -> bool {
         let map = self.state.get_map();
-        let replica_count = get_expected_replica_count(map);
+        let replica_count = get_full_replica_count(map);
+        let domains = FailureDomains::new(map);
         let is_up = |node_id| map.nodes.get(node_id).is_some_and(|node| node.state == NodeState::Up);
         map.tables.contains_key(&TableId::LEDGER)
             && map.groups.values().all(|group| {
                 group.is_active
                     && group.members.len() >= replica_count
                     && group.members.iter().all(is_up)
+                    && !domains.is_colocated(&group.members)
                     && has_same_nodes(&group.members, &group.target_members)
                     && self.observations.groups.get(&group.id).is_some_and(|group| group.is_healthy)
             })
@@ -154,11 +159,13 @@ impl Controller {
     pub(super) fn set_draining(&mut self, node_id: NodeId, is_draining: bool) -> Result<(), String> {
         let map = self.state.get_map();
         let state = map.nodes.get(&node_id).map(|node| node.state);
-        let other_count = map.nodes.values().filter(|node| node.state == NodeState::Up && node.id != node_id).count();
+        let other_count = count_possible_replicas(
+            map.nodes.values().filter(|node| node.can_receive_replicas() && node.id != node_id),
+        );
         match (state, is_draining) {
             (None | Some(NodeState::Removed), _) => return Err(format!("node_id={node_id} is not in the cluster")),
             (Some(NodeState::Up | NodeState::Down), true) => {
-                let required_count = get_expected_replica_count(map);
+                let required_count = get_planned_replica_count(map);
                 if other_count < required_count {
                     return Err(format!(
                         "draining node_id={node_id} would leave {other_count} nodes for {required_count} replicas; \

@@ -2,9 +2,10 @@
 
 use super::Observations;
 use crate::DiskSpace;
+use crate::failure_domains::{DomainLevel, FailureDomains};
 use coppicedb_protocol::{ClusterMap, GroupId, NodeId, NodeState};
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, hash::Hash};
 
 /// The number of other nodes with which a node should share groups at most.
 pub(super) const MAX_PEER_COUNT: usize = 12;
@@ -27,16 +28,17 @@ pub(super) struct NodeSlot {
     pub is_up: bool,
     /// It is lost, draining or removed.
     pub must_evacuate: bool,
-    /// It is draining, removed, superseded or gateway-only, so a group gives it up even without a replacement.
+    /// It is draining, removed, superseded or gateway-only.
     pub is_leaving: bool,
+    /// Unlike other leaving nodes, it keeps each replica until there is a replacement.
+    pub is_draining: bool,
     pub disk: DiskSpace,
     /// Replicas of data groups.
     pub replica_count: u32,
     pub incoming_count: u32,
     pub outgoing_count: u32,
-    zone: usize,
-    machine: usize,
-    process_id: NodeId,
+    /// For each [`DomainLevel`], the index of its domain.
+    domains: [usize; 3],
     /// Each peer with the number of shared groups.
     peers: Vec<(NodeIndex, u32)>,
 }
@@ -44,6 +46,10 @@ pub(super) struct NodeSlot {
 impl NodeSlot {
     pub fn get_peer_count(&self) -> usize {
         self.peers.len()
+    }
+
+    fn get_zone(&self) -> usize {
+        self.domains[DomainLevel::Zone as usize]
     }
 
     fn get_fill(&self) -> Fill {
@@ -54,8 +60,8 @@ impl NodeSlot {
 /// The cost of adding a node to some members. Fields are in order of importance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Cost {
-    /// The members in the same zone, and those on the same machine.
-    pub conflicts: (usize, usize),
+    /// For each [`DomainLevel`], the members in the same domain.
+    pub conflicts: [usize; 3],
     pub lacks_space: bool,
     pub peer_excess: usize,
     pub is_at_move_limit: bool,
@@ -65,25 +71,26 @@ pub(super) struct Cost {
     pub node: NodeIndex,
 }
 
-pub(super) struct Layout {
+pub(super) struct Layout<'a> {
+    pub failure_domains: FailureDomains<'a>,
     pub nodes: Vec<NodeSlot>,
     indexes: FxHashMap<NodeId, NodeIndex>,
     /// The nodes that are up, by zone.
     zones: Vec<BTreeSet<(Fill, NodeIndex)>>,
     /// Each zone under the fill of its first node.
     zone_order: BTreeSet<(Fill, usize)>,
-    /// Zones and machines that have a node that is up.
-    pub domain_counts: (usize, usize),
+    /// For each [`DomainLevel`], the domains that have a node that is up.
+    domain_counts: [usize; 3],
 }
 
-fn intern_name<'a>(indexes: &mut FxHashMap<&'a str, usize>, name: &'a str) -> usize {
+fn intern_name<T: Eq + Hash>(indexes: &mut FxHashMap<T, usize>, name: T) -> usize {
     let next_index = indexes.len();
     *indexes.entry(name).or_insert(next_index)
 }
 
-impl Layout {
-    pub fn new(map: &ClusterMap, observations: &Observations) -> Self {
-        let (mut zone_indexes, mut machine_indexes) = Default::default();
+impl<'a> Layout<'a> {
+    pub fn new(map: &'a ClusterMap, observations: &Observations) -> Self {
+        let (mut zone_indexes, mut machine_indexes, mut process_indexes) = Default::default();
         let superseded_nodes = crate::topology::find_superseded_nodes(map);
         let nodes: Vec<NodeSlot> = (map.nodes.values())
             .map(|node| {
@@ -95,20 +102,29 @@ impl Layout {
                     is_up: node.can_receive_replicas(),
                     must_evacuate: is_leaving || observations.nodes.get(&node.id).is_some_and(|node| node.is_lost),
                     is_leaving,
+                    is_draining: node.state == NodeState::Draining,
                     disk: observations.get_disk(node.id),
-                    zone: intern_name(&mut zone_indexes, &node.zone),
-                    machine: intern_name(&mut machine_indexes, &node.machine),
-                    process_id: node.process_id,
+                    domains: [
+                        intern_name(&mut zone_indexes, &node.zone),
+                        intern_name(&mut machine_indexes, &node.machine),
+                        intern_name(&mut process_indexes, node.process_id),
+                    ],
                     ..NodeSlot::default()
                 }
             })
             .collect();
         let indexes = nodes.iter().enumerate().map(|(index, node)| (node.id, index)).collect();
-        let count_domains = |get_domain: fn(&NodeSlot) -> usize| {
-            nodes.iter().filter(|node| node.is_up).map(get_domain).collect::<FxHashSet<_>>().len()
+        let domain_counts = std::array::from_fn(|level| {
+            nodes.iter().filter(|node| node.is_up).map(|node| node.domains[level]).collect::<FxHashSet<_>>().len()
+        });
+        let mut layout = Self {
+            failure_domains: FailureDomains::new(map),
+            nodes,
+            indexes,
+            zones: Vec::new(),
+            zone_order: BTreeSet::new(),
+            domain_counts,
         };
-        let domain_counts = (count_domains(|node| node.zone), count_domains(|node| node.machine));
-        let mut layout = Self { nodes, indexes, zones: Vec::new(), zone_order: BTreeSet::new(), domain_counts };
 
         for group in map.groups.values() {
             let target = layout.find_indexes(&group.target_members);
@@ -150,14 +166,14 @@ impl Layout {
         if !slot.is_up {
             return change(slot);
         }
-        let zone = &mut self.zones[slot.zone];
+        let zone = &mut self.zones[slot.get_zone()];
         if let Some(&(fill, _)) = zone.first() {
-            self.zone_order.remove(&(fill, slot.zone));
+            self.zone_order.remove(&(fill, slot.get_zone()));
         }
         zone.remove(&(slot.get_fill(), node));
         change(slot);
         zone.insert((slot.get_fill(), node));
-        self.zone_order.extend(zone.first().map(|&(fill, _)| (fill, slot.zone)));
+        self.zone_order.extend(zone.first().map(|&(fill, _)| (fill, slot.get_zone())));
     }
 
     fn link_peers(&mut self, node: NodeIndex, members: &[NodeIndex], is_added: bool) {
@@ -180,11 +196,17 @@ impl Layout {
         self.update_node(node, |slot| slot.replica_count = slot.replica_count.saturating_add_signed(change));
     }
 
-    pub fn count_conflicts(&self, node: NodeIndex, members: &[NodeIndex]) -> (usize, usize) {
-        let slot = &self.nodes[node];
-        let others = members.iter().filter(|&&member| member != node).map(|&member| &self.nodes[member]);
-        let zone_count = others.clone().filter(|other| other.zone == slot.zone).count();
-        (zone_count, others.filter(|other| other.machine == slot.machine).count())
+    fn count_conflicts(&self, level: DomainLevel, node: NodeIndex, members: &[NodeIndex]) -> usize {
+        let get_domain = |node: NodeIndex| self.nodes[node].domains[level as usize];
+        members.iter().filter(|&&member| member != node && get_domain(member) == get_domain(node)).count()
+    }
+
+    /// Returns whether `node` shares a domain with another of `members`, while a domain without a member is up.
+    pub fn has_avoidable_conflict(&self, node: NodeIndex, members: &[NodeIndex]) -> bool {
+        DomainLevel::ALL.into_iter().any(|level| {
+            let conflict_count = self.count_conflicts(level, node, members);
+            conflict_count > 0 && self.domain_counts[level as usize] > members.len() - conflict_count
+        })
     }
 
     pub fn compute_cost(&self, node: NodeIndex, members: &[NodeIndex], size_bytes: u64) -> Cost {
@@ -198,7 +220,7 @@ impl Layout {
             }
         }
         Cost {
-            conflicts: self.count_conflicts(node, members),
+            conflicts: DomainLevel::ALL.map(|level| self.count_conflicts(level, node, members)),
             lacks_space: !slot.disk.has_space_for(size_bytes),
             peer_excess,
             is_at_move_limit: slot.incoming_count >= MAX_MOVE_COUNT,
@@ -212,15 +234,17 @@ impl Layout {
     /// Returns the cheapest accepted addition to `members`, among their peers and the emptiest nodes of a few zones.
     pub fn choose_node(&self, members: &[NodeIndex], size_bytes: u64, accept: impl Fn(&Cost) -> bool) -> Option<Cost> {
         let is_in_other_process = |&node: &NodeIndex| {
-            members.iter().all(|&member| self.nodes[member].process_id != self.nodes[node].process_id)
+            !members.contains(&node) && self.count_conflicts(DomainLevel::Process, node, members) == 0
         };
-        let member_zones = members.iter().map(|&member| self.nodes[member].zone);
+        let member_zones = members.iter().map(|&member| self.nodes[member].get_zone());
         let other_zones = self.zone_order.iter().map(|&(_, zone)| zone);
         let other_zones = other_zones.filter(|&zone| member_zones.clone().all(|used_zone| used_zone != zone));
-        let separate_count = if self.domain_counts.1 > 1 { CANDIDATES_PER_ZONE } else { 0 };
+        let separate_count =
+            if self.domain_counts[DomainLevel::Machine as usize] > 1 { CANDIDATES_PER_ZONE } else { 0 };
         let emptiest_nodes = other_zones.take(CANDIDATE_ZONE_COUNT).chain(member_zones.clone()).flat_map(|zone| {
             let nodes = self.zones[zone].iter().map(|&(_, node)| node).filter(is_in_other_process);
-            let on_other_machines = nodes.clone().filter(|&node| self.count_conflicts(node, members).1 == 0);
+            let on_other_machines =
+                nodes.clone().filter(|&node| self.count_conflicts(DomainLevel::Machine, node, members) == 0);
             nodes.take(CANDIDATES_PER_ZONE).chain(on_other_machines.take(separate_count))
         });
         let peers = members.iter().flat_map(|&member| self.nodes[member].peers.iter().take(2 * MAX_PEER_COUNT));

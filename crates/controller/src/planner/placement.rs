@@ -1,17 +1,19 @@
 //! Plans groups, replicas and leaders.
 //!
 //! Repairs come first, then new groups. An optional move touches only a settled, healthy group, and lowers the first
-//! of these that it changes: shared zones, shared machines, nearly full disks, the spread of replica counts, and peers.
+//! of these that it changes: shared zones, shared machines, shared processes, nearly full disks, the spread of replica
+//! counts, and peers.
 
 use super::Observations;
 use super::layout::{Cost, Layout, MAX_MOVE_COUNT, MAX_PEER_COUNT, NodeIndex};
 use super::leaders::balance_leaders;
-use crate::topology::{get_expected_replica_count, has_same_nodes};
-use coppicedb_protocol::{ClusterMap, GroupId, GroupRecord, NodeId};
+use crate::failure_domains::get_planned_replica_count;
+use crate::topology::has_same_nodes;
+use coppicedb_protocol::{ClusterMap, GroupId, GroupRecord, NodeId, NodeState};
 use std::{cmp::Reverse, collections::BinaryHeap};
 
-/// Above this many nodes, each leads fewer groups, which keeps its peers few and its batches large.
-const SMALL_CLUSTER_NODE_COUNT: usize = 16;
+/// Above this many processes, each node leads fewer groups, which keeps its peers few and its batches large.
+const SMALL_CLUSTER_PROCESS_COUNT: usize = 16;
 
 /// A change to the map. Members are listed with the preferred leader first.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,34 +34,40 @@ struct GroupPlan<'a> {
 }
 
 impl GroupPlan<'_> {
-    fn remove_member(&mut self, layout: &mut Layout, node: NodeIndex) {
+    fn remove_member(&mut self, layout: &mut Layout<'_>, node: NodeIndex) {
         self.target.retain(|&member| member != node);
         if self.record.id != GroupId::CONTROLLER {
             layout.set_membership(node, &self.target, false);
         }
     }
 
-    fn insert_member(&mut self, layout: &mut Layout, position: usize, node: NodeIndex) {
+    fn insert_member(&mut self, layout: &mut Layout<'_>, position: usize, node: NodeIndex) {
         if self.record.id != GroupId::CONTROLLER {
             layout.set_membership(node, &self.target, true);
         }
         self.target.insert(position, node);
     }
 
-    /// Puts the cheapest accepted node in the place of `old_node`, or adds it, if the move limits allow.
+    /// Puts the cheapest accepted node in the place of `old_node`, or adds it, if the failure domains and the move
+    /// limits allow.
     fn replace_member(
         &mut self,
-        layout: &mut Layout,
+        layout: &mut Layout<'_>,
         old_node: Option<NodeIndex>,
         accept: impl Fn(&Cost, Option<&Cost>) -> bool,
     ) -> bool {
         if layout.nodes[self.leader].outgoing_count >= MAX_MOVE_COUNT {
             return false;
         }
+        let old_member = old_node.map(|node| layout.nodes[node].id);
+        let constraints = layout.failure_domains.list_constraints(&layout.get_ids(&self.target), old_member);
+        let is_allowed =
+            |cost: &Cost| constraints.iter().all(|constraint| cost.conflicts[constraint.level as usize] == 0);
         let old_position = self.target.iter().position(|&member| Some(member) == old_node);
         old_node.into_iter().for_each(|node| self.remove_member(layout, node));
         let old_cost = old_node.map(|node| layout.compute_cost(node, &self.target, 0));
-        let is_accepted = |cost: &Cost| Some(cost.node) != old_node && accept(cost, old_cost.as_ref());
+        let is_accepted =
+            |cost: &Cost| Some(cost.node) != old_node && is_allowed(cost) && accept(cost, old_cost.as_ref());
         let mut choice = layout.choose_node(&self.target, self.size_bytes, is_accepted);
         if let Some(best) = choice.filter(|_| self.record.id == GroupId::CONTROLLER) {
             // A data group on two of the controller's nodes would lose its quorum together with the controller.
@@ -83,10 +91,10 @@ impl GroupPlan<'_> {
         true
     }
 
-    fn repair_members(&mut self, layout: &mut Layout, replica_count: usize) {
+    fn repair_members(&mut self, layout: &mut Layout<'_>, replica_count: usize) {
         for node in self.target.clone() {
             let slot = &layout.nodes[node];
-            if slot.is_leaving && self.target.len() > replica_count {
+            if slot.is_leaving && !slot.is_draining && self.target.len() > replica_count {
                 self.remove_member(layout, node);
             } else if slot.must_evacuate {
                 self.replace_member(layout, Some(node), |_, _| true);
@@ -104,16 +112,14 @@ impl GroupPlan<'_> {
     }
 
     /// Evens out replica counts and peers too if `min_replica_count` is given.
-    fn improve_members(&mut self, layout: &mut Layout, min_replica_count: Option<u32>) {
+    fn improve_members(&mut self, layout: &mut Layout<'_>, min_replica_count: Option<u32>) {
         let is_data_group = self.record.id != GroupId::CONTROLLER;
         let has_many_peers = self.target.iter().any(|&node| layout.nodes[node].get_peer_count() > MAX_PEER_COUNT);
         let mut members = self.target.clone();
         members.sort_by_key(|&node| (Reverse(layout.nodes[node].replica_count), node == self.leader));
         for node in members {
             let slot = &layout.nodes[node];
-            let (zone_conflicts, machine_conflicts) = layout.count_conflicts(node, &self.target);
-            let has_conflict = (zone_conflicts > 0 && layout.domain_counts.0 > self.target.len() - zone_conflicts)
-                || (machine_conflicts > 0 && layout.domain_counts.1 > self.target.len() - machine_conflicts);
+            let has_conflict = layout.has_avoidable_conflict(node, &self.target);
             let must_shed = slot.disk.is_nearly_full() && self.size_bytes > 0;
             let is_uneven =
                 is_data_group && min_replica_count.is_some_and(|min| slot.replica_count >= min + 2 || has_many_peers);
@@ -140,7 +146,7 @@ impl GroupPlan<'_> {
 /// Returns the changes that bring the placement closer to its goal, within the limits on parallel moves.
 pub fn plan_placement(map: &ClusterMap, observations: &Observations) -> Vec<PlacementMove> {
     let mut layout = Layout::new(map, observations);
-    let replica_count = get_expected_replica_count(map);
+    let replica_count = get_planned_replica_count(map);
     let mut leader_counts = vec![0; layout.nodes.len()];
     let mut plans = Vec::new();
     for record in map.groups.values() {
@@ -192,7 +198,7 @@ pub fn plan_placement(map: &ClusterMap, observations: &Observations) -> Vec<Plac
 
 fn improve_groups(
     plans: &mut [GroupPlan<'_>],
-    layout: &mut Layout,
+    layout: &mut Layout<'_>,
     leader_counts: &mut [u32],
     min_replica_count: Option<u32>,
 ) {
@@ -208,7 +214,9 @@ fn improve_groups(
 
 fn count_missing_groups(map: &ClusterMap, observations: &Observations) -> usize {
     let up_nodes = map.nodes.values().filter(|node| node.can_receive_replicas());
-    let max_leader_count = if map.nodes.len() <= SMALL_CLUSTER_NODE_COUNT { 4 } else { 1 };
+    let first_shards = map.nodes.values().filter(|node| node.shard_index == 0 && !node.is_gateway_only);
+    let process_count = first_shards.filter(|node| node.state != NodeState::Removed).count();
+    let max_leader_count = if process_count <= SMALL_CLUSTER_PROCESS_COUNT { 4 } else { 1 };
     let groups_per_thread = map.settings.groups_per_thread.max(1);
     let count_for_threads: u64 = up_nodes
         .map(|node| u64::from(node.thread_count.max(1).saturating_mul(groups_per_thread).min(max_leader_count)))
@@ -220,7 +228,7 @@ fn count_missing_groups(map: &ClusterMap, observations: &Observations) -> usize 
 }
 
 fn create_groups(
-    layout: &mut Layout,
+    layout: &mut Layout<'_>,
     leader_counts: &[u32],
     group_count: usize,
     replica_count: usize,
@@ -228,7 +236,7 @@ fn create_groups(
     let up_nodes = layout.nodes.iter().enumerate().filter(|(_, slot)| slot.is_up);
     let mut leaders: BinaryHeap<_> =
         up_nodes.map(|(node, slot)| Reverse((slot.disk.is_nearly_full(), leader_counts[node], node))).collect();
-    if leaders.len() < replica_count {
+    if !layout.failure_domains.can_place_group(replica_count) {
         return Vec::new();
     }
     // All leaders are counted first, so that followers fill what they leave uneven.

@@ -166,8 +166,14 @@ fn test_removal_is_durable_without_a_quorum() {
     assert_eq!(cluster.get_agent(0).get_map().nodes[&node_id].state, NodeState::Removed);
 
     cluster.start_node(1);
-    wait_until_replicated(&mut cluster, 2, 5 * SECOND);
+    cluster.run_until(5 * SECOND, |cluster| {
+        let map = cluster.get_agent(1).get_map();
+        map == cluster.get_agent(0).get_map()
+            && map.nodes.values().filter(|node| node.state == NodeState::Up).count() == 2
+            && map.groups.values().all(|group| group.members.len() == 2 && group.target_members.len() == 2)
+    });
     assert!(cluster.groups.values().all(|group| group.voters.len() == 2));
+    assert!(get_status(&mut cluster, 1).groups.iter().all(|group| group.healthy_members.len() == 2));
 }
 
 #[test]

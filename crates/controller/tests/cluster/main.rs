@@ -2,6 +2,7 @@
 
 mod admin;
 mod catalog;
+mod failure_domains;
 mod harness;
 mod membership;
 

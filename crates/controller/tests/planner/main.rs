@@ -1,5 +1,6 @@
 //! Runs the planner against seeded models of 3 to 1,000 nodes. `--nocapture` prints the figures.
 
+mod failure_domains;
 mod model;
 
 use coppicedb_controller::DiskSpace;
@@ -152,17 +153,20 @@ fn test_returning_node_gets_its_own_groups_back_and_no_leaf_moves() {
 }
 
 #[test]
-fn test_zone_spread_returns_after_zone_loss() {
+fn test_lost_zone_is_replaced_once_it_is_removed_and_a_new_zone_is_used() {
     check_models(&[6, 99, 999], 3, |model, case| {
         let zone_nodes: Vec<_> = model.map.nodes.values().filter(|node| node.zone == "zone1").map(|n| n.id).collect();
         zone_nodes.iter().for_each(|&node_id| model.set_state(node_id, NodeState::Down, true));
         model.converge_placement();
+        assert_eq!(model.copied_replica_count, 0, "{case}");
+        zone_nodes.iter().for_each(|&node_id| model.set_state(node_id, NodeState::Removed, true));
+        model.converge_placement();
         assert_spread(model, 2, case);
-        assert_balance(model, &format!("zone lost, {case}"));
+        assert_balance(model, &format!("zone removed, {case}"));
         zone_nodes.iter().for_each(|&node_id| model.set_state(node_id, NodeState::Up, false));
         model.converge_placement();
         assert_spread(model, 3, case);
-        assert_balance(model, &format!("zone back, {case}"));
+        assert_balance(model, &format!("zone added, {case}"));
     });
 }
 

@@ -57,6 +57,7 @@ fn format_unhealthy_groups(status: &ClusterStatus) -> String {
         let mut condition = String::from(match group.health {
             GroupHealth::Healthy => continue,
             GroupHealth::Moving => "Moving a replica",
+            GroupHealth::Colocated => "Two replicas share a machine or a zone, although the cluster has another",
             GroupHealth::UnderReplicated => "Under-replicated",
             GroupHealth::Unavailable if group.leader.is_some() => "UNAVAILABLE, because the leader cannot commit",
             GroupHealth::Unavailable => "UNAVAILABLE, without a leader",
@@ -114,6 +115,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
     text += &format_table(header, rows);
     text += "\n";
     text += &format_unhealthy_groups(status);
+    text.extend(status.blocked_moves.iter().map(|blocked_move| format!("{}\n", blocked_move.message)));
     for address in &status.conflicting_clusters {
         text += &format!(
             "WARNING: `coppice init` ran twice, so the node at {address} is in another cluster, and one of the two refuses \

@@ -5,6 +5,7 @@ mod calls;
 mod client;
 mod commands;
 mod connections;
+mod failure_domains;
 mod failures;
 mod harness;
 mod health;

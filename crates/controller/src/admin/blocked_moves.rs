@@ -1,0 +1,90 @@
+//! Explains the repairs and drains that wait for a node in another failure domain.
+
+use crate::failure_domains::{DomainLevel, FailureDomains};
+use coppicedb_protocol::{ClusterMap, GroupId, NodeId, NodeState};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+const MAX_NAMED_NODE_COUNT: usize = 8;
+
+/// Why a replica should be created.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum MoveKind {
+    /// It replaces one on a node that is down or removed.
+    Repair,
+    /// It replaces one on a draining node.
+    Drain,
+}
+
+/// Replicas that no available node may take, because it would share a failure domain with another member.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct BlockedMove {
+    pub kind: MoveKind,
+    /// The widest kind of domain that the cluster lacks.
+    pub level: DomainLevel,
+    /// The nodes that keep the replicas meanwhile. It is empty for groups that have lost a member altogether.
+    pub node_ids: Vec<NodeId>,
+    pub group_ids: Vec<GroupId>,
+    /// The cause and the remedies, for the operator.
+    pub message: String,
+}
+
+fn format_nodes(node_ids: &[NodeId]) -> String {
+    let mut names: Vec<_> = node_ids.iter().take(MAX_NAMED_NODE_COUNT).map(NodeId::to_string).collect();
+    if node_ids.len() > names.len() {
+        names.push(format!("and {} more", node_ids.len() - names.len()));
+    }
+    if names.is_empty() { "a removed node".into() } else { format!("node {}", names.join(", ")) }
+}
+
+fn format_message(kind: MoveKind, level: DomainLevel, node_ids: &[NodeId]) -> String {
+    let nodes = format_nodes(node_ids);
+    let (subject, alternative) = match kind {
+        MoveKind::Repair if node_ids.is_empty() => ("repair", ""),
+        MoveKind::Repair => ("repair", ", or start the nodes that are down"),
+        MoveKind::Drain => ("drain", ", or cancel the drain"),
+    };
+    let (preposition, domain) = match level {
+        DomainLevel::Zone => ("in", "zone"),
+        DomainLevel::Machine => ("on", "machine"),
+        DomainLevel::Process => {
+            return format!("The {subject} of {nodes} waits, because no spare node is up. Add a node{alternative}.");
+        }
+    };
+    format!(
+        "The {subject} of {nodes} waits, because the nodes that are up would put more of a group's replicas {preposition} \
+         one {domain}. Add a node {preposition} another {domain}{alternative}. To run with one {domain} fewer, stop and \
+         remove all its nodes."
+    )
+}
+
+pub(super) fn list_blocked_moves(
+    map: &ClusterMap,
+    domains: &FailureDomains<'_>,
+    full_replica_count: usize,
+) -> Vec<BlockedMove> {
+    let mut blocked: BTreeMap<(MoveKind, DomainLevel), (BTreeSet<NodeId>, BTreeSet<GroupId>)> = BTreeMap::new();
+    for group in map.groups.values() {
+        let members = group.target_members.iter().filter_map(|node_id| map.nodes.get(node_id));
+        let mut old_nodes: Vec<_> = members.filter(|node| !node.can_receive_replicas()).map(Some).collect();
+        if group.target_members.len() < full_replica_count {
+            old_nodes.push(None);
+        }
+        for old_node in old_nodes {
+            let constraints = domains.list_constraints(&group.target_members, old_node.map(|node| node.id));
+            let Some(constraint) = constraints.iter().find(|constraint| !constraint.is_satisfiable) else { continue };
+            let is_draining = old_node.is_some_and(|node| node.state == NodeState::Draining);
+            let kind = if is_draining { MoveKind::Drain } else { MoveKind::Repair };
+            let (node_ids, group_ids) = blocked.entry((kind, constraint.level)).or_default();
+            node_ids.extend(old_node.map(|node| node.process_id));
+            group_ids.insert(group.id);
+        }
+    }
+    let build_move = |((kind, level), (node_ids, group_ids))| {
+        let (node_ids, group_ids) = (Vec::from_iter(node_ids), Vec::from_iter(group_ids));
+        BlockedMove { message: format_message(kind, level, &node_ids), kind, level, node_ids, group_ids }
+    };
+    blocked.into_iter().map(build_move).collect()
+}

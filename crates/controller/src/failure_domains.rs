@@ -1,0 +1,142 @@
+//! The rules that keep the replicas of a group in separate zones, machines and processes.
+//!
+//! Invariant: a change of a group's target members never lowers its number of domains of any level while the cluster
+//! has another domain of that level. A domain counts until all its nodes are removed, also while they are down or draining.
+
+use crate::topology::find_superseded_nodes;
+use coppicedb_protocol::{ClusterMap, NodeId, NodeRecord, NodeState};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// The replicas of a group in a cluster that has at least this many processes.
+const REPLICA_COUNT: usize = 3;
+
+/// A kind of failure domain, from the widest to the narrowest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+#[allow(missing_docs)]
+pub enum DomainLevel {
+    Zone,
+    Machine,
+    Process,
+}
+
+impl DomainLevel {
+    pub(crate) const ALL: [Self; 3] = [Self::Zone, Self::Machine, Self::Process];
+
+    fn is_separate(self, node: &NodeRecord, others: &[&NodeRecord]) -> bool {
+        others.iter().all(|other| match self {
+            Self::Zone => node.zone != other.zone,
+            Self::Machine => node.machine != other.machine,
+            Self::Process => node.process_id != other.process_id,
+        })
+    }
+
+    /// Returns one node of each of the first [`REPLICA_COUNT`] domains. No rule depends on further domains.
+    fn sample_domains<'a>(self, nodes: impl Iterator<Item = &'a NodeRecord>) -> Vec<&'a NodeRecord> {
+        let mut samples = Vec::new();
+        for node in nodes {
+            if self.is_separate(node, &samples) {
+                samples.push(node);
+            }
+            if samples.len() == REPLICA_COUNT {
+                break;
+            }
+        }
+        samples
+    }
+}
+
+/// Returns the number of replicas that a group can have on `nodes`.
+pub(crate) fn count_possible_replicas<'a>(nodes: impl Iterator<Item = &'a NodeRecord>) -> usize {
+    DomainLevel::Process.sample_domains(nodes).len()
+}
+
+/// Returns the nodes that are not gateway-only or superseded, the removed ones included.
+fn iterate_storage_nodes<'a>(
+    map: &'a ClusterMap,
+    superseded_nodes: &BTreeSet<NodeId>,
+) -> impl Iterator<Item = &'a NodeRecord> + Clone {
+    map.nodes.values().filter(|node| !node.is_gateway_only && !superseded_nodes.contains(&node.id))
+}
+
+/// Returns the number of replicas that the planner gives each group.
+pub(crate) fn get_planned_replica_count(map: &ClusterMap) -> usize {
+    let superseded_nodes = find_superseded_nodes(map);
+    let nodes = iterate_storage_nodes(map, &superseded_nodes);
+    count_possible_replicas(nodes.filter(|node| node.state != NodeState::Removed)).max(1)
+}
+
+/// Returns the number of replicas of a fully replicated group. The removal of a node does not lower it.
+pub(crate) fn get_full_replica_count(map: &ClusterMap) -> usize {
+    count_possible_replicas(iterate_storage_nodes(map, &find_superseded_nodes(map))).max(1)
+}
+
+/// The domains of a cluster, by level.
+pub(crate) struct FailureDomains<'a> {
+    map: &'a ClusterMap,
+    /// Samples of the domains with a node that is not removed.
+    existing: [Vec<&'a NodeRecord>; 3],
+    /// Samples of the domains with a node that can receive replicas now.
+    available: [Vec<&'a NodeRecord>; 3],
+}
+
+impl<'a> FailureDomains<'a> {
+    pub fn new(map: &'a ClusterMap) -> Self {
+        let superseded_nodes = find_superseded_nodes(map);
+        let nodes = iterate_storage_nodes(map, &superseded_nodes);
+        let existing_nodes = nodes.clone().filter(|node| node.state != NodeState::Removed);
+        let available_nodes = nodes.filter(|node| node.can_receive_replicas());
+        Self {
+            map,
+            existing: DomainLevel::ALL.map(|level| level.sample_domains(existing_nodes.clone())),
+            available: DomainLevel::ALL.map(|level| level.sample_domains(available_nodes.clone())),
+        }
+    }
+
+    fn iterate_records(&self, node_ids: &[NodeId]) -> impl Iterator<Item = &'a NodeRecord> {
+        node_ids.iter().filter_map(|node_id| self.map.nodes.get(node_id))
+    }
+
+    fn has_too_few_domains(&self, level: DomainLevel, domain_count: usize, member_count: usize) -> bool {
+        domain_count < self.existing[level as usize].len().min(member_count)
+    }
+
+    /// Returns whether two of `members` share a domain although the cluster has one more of that level.
+    pub fn is_colocated(&self, members: &[NodeId]) -> bool {
+        DomainLevel::ALL.into_iter().any(|level| {
+            self.has_too_few_domains(level, level.sample_domains(self.iterate_records(members)).len(), members.len())
+        })
+    }
+
+    /// Returns whether a new group of `member_count` available nodes can avoid being colocated.
+    pub fn can_place_group(&self, member_count: usize) -> bool {
+        DomainLevel::ALL
+            .into_iter()
+            .all(|level| !self.has_too_few_domains(level, self.available[level as usize].len(), member_count))
+    }
+
+    /// Returns the constraints on the node that replaces `old_member` among `members`, or that is added to them.
+    pub fn list_constraints(&self, members: &[NodeId], old_member: Option<NodeId>) -> Vec<Constraint> {
+        let others: Vec<_> = self.iterate_records(members).filter(|node| Some(node.id) != old_member).collect();
+        let old_node = old_member.and_then(|node_id| self.map.nodes.get(&node_id));
+        let mut constraints = Vec::new();
+        for level in DomainLevel::ALL {
+            let is_separate = |node: &&NodeRecord| level.is_separate(node, &others);
+            let must_keep_spread =
+                old_node.as_ref().is_none_or(is_separate) && self.existing[level as usize].iter().any(is_separate);
+            if must_keep_spread || level == DomainLevel::Process {
+                let is_satisfiable = self.available[level as usize].iter().any(is_separate);
+                constraints.push(Constraint { level, is_satisfiable });
+            }
+        }
+        constraints
+    }
+}
+
+/// A new member must not share its domain of `level` with a remaining one.
+pub(crate) struct Constraint {
+    pub level: DomainLevel,
+    /// An available node meets the constraint.
+    pub is_satisfiable: bool,
+}

@@ -1,0 +1,92 @@
+//! What health and status say about replicas that share a machine, or that no node may take.
+
+use crate::harness::Cluster;
+use crate::{SECOND, get_status, wait_until_replicated};
+use coppicedb_controller::{AdminRequest, DomainLevel, GroupHealth, MoveKind};
+
+/// Founds a cluster of six nodes, in which node `index` is on machine `index % machine_count`.
+fn found_on_machines(machine_count: usize) -> Cluster {
+    let mut cluster = Cluster::start(1, 6);
+    (0..6).for_each(|index| move_node(&mut cluster, index, index % machine_count));
+    cluster.run_admin(0, AdminRequest::Init).unwrap();
+    wait_until_replicated(&mut cluster, 6, 5 * SECOND);
+    cluster
+}
+
+fn move_node(cluster: &mut Cluster, index: usize, machine: usize) {
+    cluster.stop_node(index);
+    cluster.nodes[index].config.node.machine = format!("machine{machine}");
+    cluster.start_node(index);
+}
+
+/// Asserts that all groups have `health`, and that a move of `kind` is blocked for all of them.
+#[track_caller]
+fn assert_blocked(cluster: &mut Cluster, health: GroupHealth, kind: MoveKind, level: DomainLevel) -> String {
+    let mut status = get_status(cluster, 0);
+    assert!(!cluster.get_agent(0).get_health(cluster.now).is_fully_replicated);
+    assert!(status.groups.iter().all(|group| group.health == health), "{status:?}");
+    assert_eq!(status.blocked_moves.len(), 1, "{status:?}");
+    let blocked = status.blocked_moves.remove(0);
+    assert_eq!((blocked.kind, blocked.level, blocked.group_ids.len()), (kind, level, status.groups.len()));
+    blocked.message
+}
+
+#[test]
+fn test_repair_of_third_machine_waits_for_a_fourth() {
+    let mut cluster = found_on_machines(3);
+    cluster.stop_node(2);
+    cluster.stop_node(5);
+    cluster.run_for(45 * SECOND);
+    let message = assert_blocked(&mut cluster, GroupHealth::UnderReplicated, MoveKind::Repair, DomainLevel::Machine);
+    assert!(message.contains(&cluster.get_id(5).to_string()) && message.contains("on another machine"), "{message}");
+
+    cluster.add_node();
+    wait_until_replicated(&mut cluster, 5, 10 * SECOND);
+    assert_eq!(get_status(&mut cluster, 0).blocked_moves, []);
+}
+
+#[test]
+fn test_drain_of_third_machine_waits() {
+    let mut cluster = found_on_machines(3);
+    for index in [2, 5] {
+        cluster.run_admin(0, AdminRequest::DrainNode { node_id: cluster.get_id(index) }).unwrap();
+    }
+    cluster.run_for(10 * SECOND);
+    let message = assert_blocked(&mut cluster, GroupHealth::Healthy, MoveKind::Drain, DomainLevel::Machine);
+    assert!(message.contains("cancel the drain"), "{message}");
+}
+
+#[test]
+fn test_colocated_groups_are_reported_until_they_are_mended() {
+    let mut cluster = found_on_machines(2);
+    cluster.add_node();
+    let node_id = cluster.get_id(6);
+    cluster.run_until(5 * SECOND, |cluster| cluster.get_agent(0).get_map().nodes.contains_key(&node_id));
+    cluster.run_admin(0, AdminRequest::DrainNode { node_id }).unwrap();
+    cluster.run_for(10 * SECOND);
+    let status = get_status(&mut cluster, 0);
+    let colocated_count = status.groups.iter().filter(|group| !group.members.contains(&node_id)).count();
+    assert!(colocated_count > 0, "{status:?}");
+    for group in &status.groups {
+        assert_eq!(group.health == GroupHealth::Colocated, !group.members.contains(&node_id), "{group:?}");
+    }
+    assert_eq!(status.under_replicated_group_count as usize, colocated_count);
+
+    cluster.run_admin(0, AdminRequest::CancelDrain { node_id }).unwrap();
+    wait_until_replicated(&mut cluster, 7, 10 * SECOND);
+    assert!(get_status(&mut cluster, 0).groups.iter().all(|group| group.members.contains(&node_id)));
+}
+
+#[test]
+fn test_two_replicas_are_not_full_replication_after_a_removal() {
+    let mut cluster = Cluster::found(2, 3);
+    cluster.stop_node(2);
+    cluster.run_for(5 * SECOND);
+    cluster.run_admin(0, AdminRequest::RemoveNode { node_id: cluster.get_id(2) }).unwrap();
+    cluster.run_for(10 * SECOND);
+    let message = assert_blocked(&mut cluster, GroupHealth::UnderReplicated, MoveKind::Repair, DomainLevel::Process);
+    assert_eq!(message, "The repair of a removed node waits, because no spare node is up. Add a node.");
+
+    cluster.add_node();
+    wait_until_replicated(&mut cluster, 3, 10 * SECOND);
+}
