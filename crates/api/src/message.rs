@@ -14,6 +14,9 @@ pub(crate) const MAX_HEADER_COUNT: usize = 64;
 pub(crate) const JSON_CONTENT_TYPE: &str = "application/x-amz-json-1.0";
 /// Space before a response body, into which the head is written once the length of the body is known.
 const RESERVED_HEAD_BYTES: usize = 256;
+/// The `User-Agent` prefixes of SDKs whose invocation ids are unique, and whose attempt numbers are unreliable. Some
+/// releases for Ruby count from 0. For PHP, libcurl repeats a request whose reused connection closes without a response.
+const UNNUMBERED_USER_AGENTS: [&[u8]; 2] = [b"aws-sdk-ruby", b"aws-sdk-php"];
 
 /// A request. An absent header is empty or `None`.
 pub(crate) struct Request<'a> {
@@ -33,6 +36,7 @@ pub(crate) struct Request<'a> {
     pub retry_state: &'a [u8],
     /// `aws-sdk-retry` or `amz-sdk-retry`, which the SDKs without `amz-sdk-request` send.
     pub legacy_retry_state: &'a [u8],
+    user_agent: &'a [u8],
     pub expects_continue: bool,
     pub is_keep_alive: bool,
     /// The length of the head plus the declared length of the body.
@@ -70,6 +74,7 @@ impl<'a> Request<'a> {
             invocation_id: b"",
             retry_state: b"",
             legacy_retry_state: b"",
+            user_agent: b"",
             expects_continue: false,
             size_bytes: 0,
             body: b"",
@@ -85,6 +90,7 @@ impl<'a> Request<'a> {
                     request.expects_continue = head.version == Some(1) && value.eq_ignore_ascii_case(b"100-continue");
                 }
                 10 if is_named("x-amz-date") => request.timestamp = value,
+                10 if is_named("user-agent") => request.user_agent = value,
                 10 if is_named("connection") => {
                     let mut options = value.split(|&byte| byte == b',');
                     request.is_keep_alive &= !options.any(|option| option.trim_ascii().eq_ignore_ascii_case(b"close"));
@@ -126,6 +132,10 @@ impl<'a> Request<'a> {
     /// Returns the attempt number in `amz-sdk-request: attempt=2; max=4`, from 1. A legacy header has the form
     /// `RETRY_COUNT/DELAY`. A request without a number and without an invocation id is a call of its own.
     pub fn get_try_number(&self) -> TryNumber {
+        if !self.invocation_id.is_empty() && UNNUMBERED_USER_AGENTS.iter().any(|name| self.user_agent.starts_with(name))
+        {
+            return UNKNOWN_TRY_NUMBER;
+        }
         let mut fields = self.retry_state.split(|&byte| byte == b';');
         let attempt = fields.find_map(|field| parse_decimal(field.trim_ascii().strip_prefix(b"attempt=")?));
         let retry_count = || parse_decimal(self.legacy_retry_state.split(|&byte| byte == b'/').next()?);

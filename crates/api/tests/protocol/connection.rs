@@ -306,7 +306,7 @@ fn test_large_items_in_responses_to_writes_stay_within_the_memory_limit() {
 
 #[test]
 fn test_retry_headers_of_every_sdk_identify_the_call_and_its_attempt() {
-    // The SDKs for PHP and Android, and older ones for Java. They count retries, from 0.
+    // The SDK for Android, and older ones for Java. They count retries, from 0.
     for (id_header, retry_header) in
         [("aws-sdk-invocation-id", "aws-sdk-retry"), ("amz-sdk-invocation-id", "amz-sdk-retry")]
     {

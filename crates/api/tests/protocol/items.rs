@@ -114,6 +114,8 @@ fn test_only_tries_of_one_call_share_an_identity() {
             ("DeleteItem", String::new(), 1),
             ("DeleteItem", format_sdk_headers("first", 1), 1),
             ("DeleteItem", "amz-sdk-invocation-id: first\r\n".into(), 1),
+            ("DeleteItem", format_sdk_headers("first", 1) + "User-Agent: aws-sdk-ruby3/3.190.0 ua/2.0\r\n", 1),
+            ("DeleteItem", format_sdk_headers("first", 1) + "User-Agent: aws-sdk-php/3.300.0\r\n", 1),
         ] {
             let body = json!({ "TableName": TABLE, "Key": build_key("a", sort_key) }).to_string();
             fixture.send_request(encode_request(operation, &headers, body)).await;
@@ -125,7 +127,7 @@ fn test_only_tries_of_one_call_share_an_identity() {
         let identities: Vec<_> = identities.collect();
         assert_eq!(
             identities.iter().map(|identity| identity.try_number).collect::<Vec<_>>(),
-            [1, 3, 1, 1, 1, 1, 1, 1, UNKNOWN_TRY_NUMBER]
+            [1, 3, 1, 1, 1, 1, 1, 1, UNKNOWN_TRY_NUMBER, UNKNOWN_TRY_NUMBER, UNKNOWN_TRY_NUMBER]
         );
         assert_eq!(identities[0].id, identities[1].id);
         assert_ne!(identities[0].nonce, identities[7].nonce);
