@@ -4,6 +4,7 @@ Start a cluster with `coppice cluster --data-dir data`, install boto3, and run `
 """
 
 import argparse
+import os
 import uuid
 from dataclasses import dataclass
 from typing import Any
@@ -82,7 +83,8 @@ class TradingService:
 def main() -> None:
     """Plays three trades in a temporary table."""
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--endpoint", default="http://127.0.0.1:8000")
+    endpoint = os.environ.get("AWS_ENDPOINT_URL_DYNAMODB") or os.environ.get("AWS_ENDPOINT_URL")
+    parser.add_argument("--endpoint", default=endpoint or "http://127.0.0.1:8000", help="overrides AWS_ENDPOINT_URL")
     parser.add_argument("--use-aws-credentials", action="store_true", help="sign with your configured access key")
     options = parser.parse_args()
     # A cluster on loopback accepts any access key unless it has a credentials file.

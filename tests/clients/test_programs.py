@@ -11,9 +11,9 @@ def test_javascript_sdk():
     subprocess.run(["node", "--test", "sdk.test.js"], cwd=DIRECTORY / "javascript", check=True, timeout=300)
 
 
-def test_trading_example(cluster):
+def test_trading_example_uses_endpoint_of_environment():
     example = DIRECTORY.parent.parent / "examples" / "trading_service.py"
-    command = [sys.executable, example, "--endpoint", cluster.endpoints[0], "--use-aws-credentials"]
+    command = [sys.executable, example, "--use-aws-credentials"]
     assert subprocess.check_output(command, text=True, timeout=300).splitlines() == [
         "bob buys the sword: completed",
         "the same trade again: completed",

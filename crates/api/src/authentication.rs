@@ -153,7 +153,11 @@ impl Verifier {
             if constant_time_eq::constant_time_eq_64(&expected_signature, signature) {
                 return Ok(());
             }
-            let message = format!("the signature does not match; check the secret of access key id={key_id:?}");
+            let message = format!(
+                "the signature does not match; check the secret of access key id={key_id:?}, and that no proxy has \
+                 changed the Host header, which arrived as {:?}",
+                String::from_utf8_lossy(request.host)
+            );
             Err(ApiError::new(ErrorKind::InvalidSignature, message))
         };
         if let Some(signing_key) = self.signing_keys.get(credential) {

@@ -15,6 +15,8 @@ pub(crate) enum ErrorKind {
     Validation,
     /// Invalid for a key schema that may be stale. The request runs again, as after `TableDropped`.
     SchemaMismatch,
+    /// The request has a parameter that predates expressions. It runs again after its translation.
+    LegacyParameter,
     Serialization,
     UnknownOperation,
     MissingAuthenticationToken,
@@ -25,6 +27,8 @@ pub(crate) enum ErrorKind {
     ResourceNotFound,
     /// A table id was deleted. The request runs again after its table names are resolved through the catalog.
     TableDropped,
+    /// The form of `ResourceNotFound` in the operations on backups.
+    TableNotFound,
     ResourceInUse,
     ConditionalCheckFailed,
     TransactionCanceled,
@@ -43,7 +47,9 @@ impl ErrorKind {
     /// Returns the HTTP status code, the namespace and the name of the error type.
     fn get_wire_type(self) -> (u16, &'static str, &'static str) {
         match self {
-            Self::Validation | Self::SchemaMismatch => (400, "com.amazon.coral.validate", "ValidationException"),
+            Self::Validation | Self::SchemaMismatch | Self::LegacyParameter => {
+                (400, "com.amazon.coral.validate", "ValidationException")
+            }
             Self::Serialization => (400, SERVICE_NAMESPACE, "SerializationException"),
             Self::UnknownOperation => (400, SERVICE_NAMESPACE, "UnknownOperationException"),
             Self::MissingAuthenticationToken => (400, SERVICE_NAMESPACE, "MissingAuthenticationTokenException"),
@@ -52,6 +58,7 @@ impl ErrorKind {
             Self::InvalidSignature => (400, SERVICE_NAMESPACE, "InvalidSignatureException"),
             Self::AccessDenied => (403, SERVICE_NAMESPACE, "AccessDeniedException"),
             Self::ResourceNotFound | Self::TableDropped => (400, DYNAMODB_NAMESPACE, "ResourceNotFoundException"),
+            Self::TableNotFound => (400, DYNAMODB_NAMESPACE, "TableNotFoundException"),
             Self::ResourceInUse => (400, DYNAMODB_NAMESPACE, "ResourceInUseException"),
             Self::ConditionalCheckFailed => (400, DYNAMODB_NAMESPACE, "ConditionalCheckFailedException"),
             Self::TransactionCanceled => (400, DYNAMODB_NAMESPACE, "TransactionCanceledException"),

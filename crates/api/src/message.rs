@@ -124,6 +124,11 @@ impl<'a> Request<'a> {
         Ok(Some(request))
     }
 
+    /// Returns this request with another body.
+    pub fn replace_body(&self, body: &'a Arc<Vec<u8>>) -> Self {
+        Self { body, input: body, size_bytes: body.len(), ..*self }
+    }
+
     /// Returns whether this is a request of the DynamoDB protocol.
     pub fn is_operation(&self) -> bool {
         self.method == "POST" && self.path_and_query == "/"

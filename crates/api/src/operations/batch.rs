@@ -128,11 +128,13 @@ impl<B: Backend> Call<'_, B> {
         require_distinct_tables(&tables)?;
         let mut batches: Vec<(TableBatch<Item>, Option<Projection>, bool)> = Vec::new();
         let mut keys = Vec::new();
-        for (reference, request) in tables {
+        let projections = tables.iter().map(|(_, request)| {
+            bind_projection(request.projection_expression.as_deref(), request.expression_attribute_names.as_ref())
+        });
+        let projections = projections.collect::<ApiResult<Vec<_>>>()?;
+        for ((reference, request), projection) in tables.into_iter().zip(projections) {
             let elements = request.keys.into_elements("Keys", 1)?;
             require_range("number of keys in RequestItems", keys.len() + elements.len(), 1..=MAX_READ_COUNT)?;
-            let projection =
-                bind_projection(request.projection_expression.as_deref(), request.expression_attribute_names.as_ref())?;
             let table = self.resolve_table(&reference).await?;
             for key_attributes in &elements {
                 keys.push(table.build_lookup_key(key_attributes)?);

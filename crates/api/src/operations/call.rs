@@ -41,7 +41,11 @@ impl Usage {
 
 struct UsedTable {
     table: Rc<Table>,
+    /// The ARN by which the request named the table, if it did.
+    arn: Option<Box<str>>,
     consumed_half_units: usize,
+    /// The member that repeats `CapacityUnits` in the response of a transaction.
+    transaction_member: Option<&'static str>,
 }
 
 pub(super) struct Call<'a, B> {
@@ -110,7 +114,13 @@ impl<'a, B: Backend> Call<'a, B> {
             Some(table) => table,
             None => Box::pin(self.fetch_table(name)).await?,
         };
-        self.used_tables.push(UsedTable { table: table.clone(), consumed_half_units: 0 });
+        let arn = (reference.len() != name.len()).then(|| reference.into());
+        self.used_tables.push(UsedTable {
+            table: table.clone(),
+            arn,
+            consumed_half_units: 0,
+            transaction_member: None,
+        });
         Ok(table)
     }
 
@@ -159,6 +169,11 @@ impl<'a, B: Backend> Call<'a, B> {
     pub fn record_usage(&mut self, table_id: TableId, usage: Usage) {
         if let Some(used) = self.used_tables.iter_mut().find(|used| used.table.id == table_id) {
             used.consumed_half_units += usage.get_half_units();
+            used.transaction_member = match usage {
+                Usage::TransactionalRead { .. } => Some("ReadCapacityUnits"),
+                Usage::TransactionalWrite { .. } => Some("WriteCapacityUnits"),
+                Usage::Read { .. } | Usage::Write { .. } => None,
+            };
         }
     }
 
@@ -184,10 +199,14 @@ impl<'a, B: Backend> Call<'a, B> {
 impl UsedTable {
     fn describe_capacity(&self, mode: ReturnConsumedCapacity) -> serde_json::Value {
         let units = self.consumed_half_units as f64 / 2.0;
-        let mut capacity = serde_json::json!({ "TableName": self.table.name, "CapacityUnits": units });
-        if mode == ReturnConsumedCapacity::Indexes {
-            capacity["Table"] = serde_json::json!({ "CapacityUnits": units });
+        let mut capacity = serde_json::json!({ "CapacityUnits": units });
+        if let Some(member) = self.transaction_member {
+            capacity[member] = units.into();
         }
+        if mode == ReturnConsumedCapacity::Indexes {
+            capacity["Table"] = capacity.clone();
+        }
+        capacity["TableName"] = self.arn.as_deref().unwrap_or(&self.table.name).into();
         capacity
     }
 }

@@ -2,18 +2,21 @@
 //!
 //! Invariant: decoding needs memory in proportion to the body: no collection keeps more elements than its limit.
 
-use crate::error::{ApiError, ApiResult};
+use super::legacy::is_legacy_parameter;
+use crate::error::{ApiError, ApiResult, ErrorKind};
 use coppicedb_model::{ExpressionBinder, ExpressionNames, Projection};
 use serde::Deserialize;
 use serde::de::{Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use std::{borrow::Cow, fmt, marker::PhantomData, ops::Deref, ops::RangeInclusive};
 
-const LEGACY_FEATURE: &str = "legacy parameters; use expressions";
 const INDEX_FEATURE: &str = "secondary indexes";
 
 /// Decodes the body of a request.
 pub(super) fn decode_input<'a, T: Deserialize<'a>>(body: &'a [u8]) -> ApiResult<T> {
     coppicedb_model::parse_json(body).map_err(|error| match error.get_unknown_field() {
+        Some(parameter) if is_legacy_parameter(parameter) => {
+            ApiError { kind: ErrorKind::LegacyParameter, ..create_unsupported_error(parameter) }
+        }
         Some(parameter) => create_unsupported_error(parameter),
         None => error.into(),
     })
@@ -21,8 +24,6 @@ pub(super) fn decode_input<'a, T: Deserialize<'a>>(body: &'a [u8]) -> ApiResult<
 
 pub(super) fn create_unsupported_error(parameter: &str) -> ApiError {
     let feature = match parameter {
-        "AttributesToGet" | "AttributeUpdates" | "ConditionalOperator" | "Expected" => LEGACY_FEATURE,
-        "KeyConditions" | "QueryFilter" | "ScanFilter" => LEGACY_FEATURE,
         "IndexName" | "GlobalSecondaryIndexes" | "GlobalSecondaryIndexUpdates" => INDEX_FEATURE,
         "LocalSecondaryIndexes" | "Select=ALL_PROJECTED_ATTRIBUTES" => INDEX_FEATURE,
         "VectorIndexes" | "VectorIndexUpdates" => "vector indexes",

@@ -4,7 +4,7 @@ use super::call::Call;
 use super::decoding::{decode_input, require_range};
 use crate::Backend;
 use crate::authentication::get_signing_region;
-use crate::error::{ApiError, ApiResult};
+use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::table_cache::{format_table_arn, parse_table_name};
 use coppicedb_protocol::{CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, TableRecord};
 use serde::Deserialize;
@@ -81,7 +81,10 @@ impl<B: Backend> Call<'_, B> {
     }
 
     pub async fn describe_backups(&self) -> ApiResult<Value> {
-        self.fetch_record(&self.decode_table_name()?).await?;
+        self.fetch_record(&self.decode_table_name()?).await.map_err(|error| match error.kind {
+            ErrorKind::ResourceNotFound => ApiError { kind: ErrorKind::TableNotFound, ..error },
+            _ => error,
+        })?;
         Ok(json!({ "ContinuousBackupsDescription": {
             "ContinuousBackupsStatus": "DISABLED",
             "PointInTimeRecoveryDescription": { "PointInTimeRecoveryStatus": "DISABLED" },

@@ -8,6 +8,7 @@ mod call;
 mod decoding;
 mod description;
 mod encoding;
+mod legacy;
 mod page;
 mod read;
 mod table;
@@ -20,6 +21,7 @@ use crate::message::Request;
 use crate::{Backend, Operation, Server};
 use call::Call;
 pub(crate) use page::{build_hash_range, read_page};
+use std::sync::Arc;
 use tokio::time::Instant;
 use write::ActionType;
 
@@ -31,7 +33,23 @@ pub(crate) async fn execute_operation<B: Backend>(
     received_at: Instant,
     output: &mut Vec<u8>,
 ) -> ApiResult {
-    let mut call = Call::new(server, request, received_at);
+    let output_start = output.len();
+    match execute_call(Call::new(server, request, received_at), operation, output).await {
+        Err(error) if error.kind == ErrorKind::LegacyParameter => output.truncate(output_start),
+        result => return result,
+    }
+    Box::pin(async {
+        let (body, error_mapping) = legacy::translate_request(operation, request.body)?;
+        let body = Arc::new(body);
+        let result =
+            execute_call(Call::new(server, &request.replace_body(&body), received_at), operation, output).await;
+        result.or_else(|error| error_mapping.map_error(error))
+    })
+    .await
+}
+
+/// Executes the request, and once more if it used a stale table.
+async fn execute_call<B: Backend>(mut call: Call<'_, B>, operation: Operation, output: &mut Vec<u8>) -> ApiResult {
     let output_start = output.len();
     loop {
         output.push(b'{');

@@ -14,13 +14,14 @@ use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::table_cache::Table;
 use coppicedb_model::{
     Condition, Direction, ExpressionBinder, ExpressionNames, ExpressionValues, Item, KeyPosition, KeyRange, Projection,
-    TableId, get_hash_prefix, get_next_key,
+    TableId, get_next_key,
 };
 use coppicedb_protocol::{ClientRequest, ClientResponse, Page, ScanRequest, TryNumber};
 use serde::Deserialize;
 use std::ops::RangeInclusive;
 
 const MAX_PAGE_BYTES: u32 = 1 << 20;
+const MAX_LIMIT: i64 = i32::MAX as i64;
 const MAX_SEGMENT_COUNT: i64 = 1_000_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
@@ -60,7 +61,9 @@ struct Expressions {
 }
 
 impl PageInput<'_> {
+    /// Also validates `Limit` and `Select`.
     fn bind_expressions(&self) -> ApiResult<Expressions> {
+        require_range("Limit", self.limit.unwrap_or(MAX_LIMIT), 1..=MAX_LIMIT)?;
         match (self.select, self.projection_expression.is_some()) {
             (Some(Select::AllProjectedAttributes), _) => {
                 return Err(create_unsupported_error("Select=ALL_PROJECTED_ATTRIBUTES"));
@@ -98,21 +101,15 @@ impl PageInput<'_> {
         Ok(get_first_hash(segment) as u64..=(get_first_hash(segment + 1) - 1) as u64)
     }
 
-    /// Removes the keys up to `ExclusiveStartKey` from `range`. That key must be in `permitted_range`.
-    fn skip_to_start_key(
-        &self,
-        table: &Table,
-        range: KeyRange,
-        direction: Direction,
-        permitted_range: &KeyRange,
-    ) -> ApiResult<KeyRange> {
+    /// Removes the keys up to `ExclusiveStartKey` from `range`, which must contain that key.
+    fn skip_to_start_key(&self, table: &Table, range: KeyRange, direction: Direction) -> ApiResult<KeyRange> {
         let Some(key_attributes) = &self.exclusive_start_key else { return Ok(range) };
         let start_key = table.build_lookup_key(key_attributes).map_err(|error| {
             ApiError::new(error.kind, format!("The provided starting key is invalid: {}", error.message))
         })?;
-        if !permitted_range.contains(&start_key) {
+        if !range.contains(&start_key) {
             let message = format!(
-                "The provided starting key is outside the queried partition key or the scanned segment: \
+                "The provided starting key is outside the key condition or the scanned segment: \
                  ExclusiveStartKey={key_attributes:?}"
             );
             return Err(ApiError::new(ErrorKind::Validation, message));
@@ -161,8 +158,7 @@ impl<B: Backend> Call<'_, B> {
         }
         let range = table.key_schema.build_key_range(table.id, key_condition).map_err(ApiError::from_schema_error)?;
         let direction = if input.scan_index_forward == Some(false) { Direction::Backward } else { Direction::Forward };
-        let hash_key_range = KeyRange::from_prefix(get_hash_prefix(&range.start));
-        let range = input.skip_to_start_key(&table, range, direction, &hash_key_range)?;
+        let range = input.skip_to_start_key(&table, range, direction)?;
         self.write_page(&input, &expressions, &table, range, direction, output).await
     }
 
@@ -174,8 +170,7 @@ impl<B: Backend> Call<'_, B> {
         ])?;
         let (expressions, hashes) = (input.bind_expressions()?, input.get_segment_hashes()?);
         let table = self.resolve_table(&input.table_name).await?;
-        let segment_range = build_hash_range(table.id, &hashes);
-        let range = input.skip_to_start_key(&table, segment_range.clone(), Direction::Forward, &segment_range)?;
+        let range = input.skip_to_start_key(&table, build_hash_range(table.id, &hashes), Direction::Forward)?;
         self.write_page(&input, &expressions, &table, range, Direction::Forward, output).await
     }
 
@@ -188,8 +183,7 @@ impl<B: Backend> Call<'_, B> {
         direction: Direction,
         output: &mut Vec<u8>,
     ) -> ApiResult {
-        let max_limit = i64::from(i32::MAX);
-        let max_item_count = require_range("Limit", input.limit.unwrap_or(max_limit), 1..=max_limit)? as u32;
+        let max_item_count = input.limit.unwrap_or(MAX_LIMIT) as u32;
         let measure_page =
             |page: &ApiResult<Page>| page.iter().flat_map(|page| &page.items).map(Item::get_size_bytes).sum();
         let read = read_page(&self.server.backend, range, direction, max_item_count, self.request.get_try_number());

@@ -48,6 +48,14 @@ struct Get<'a> {
     expression_attribute_names: Option<ExpressionNames>,
 }
 
+impl Get<'_> {
+    /// DynamoDB ignores the placeholders of an action without an expression.
+    fn bind_projection(&self) -> ApiResult<Option<Projection>> {
+        let text = self.projection_expression.as_deref();
+        bind_projection(text, text.and(self.expression_attribute_names.as_ref()))
+    }
+}
+
 pub(super) fn get_item_size(item: Option<&Item>) -> usize {
     item.map_or(0, Item::get_size_bytes)
 }
@@ -91,9 +99,9 @@ impl<B: Backend> Call<'_, B> {
         let actions = input.transact_items.into_elements("TransactItems", 1)?;
         let mut keys = SmallVec::with_capacity(actions.len());
         let mut results: SmallVec<[(TableId, Option<Projection>); 8]> = SmallVec::new();
-        for TransactGetItem { get } in actions {
-            let projection =
-                bind_projection(get.projection_expression.as_deref(), get.expression_attribute_names.as_ref())?;
+        let projections = actions.iter().map(|action| action.get.bind_projection());
+        let projections = projections.collect::<ApiResult<SmallVec<[_; 8]>>>()?;
+        for (TransactGetItem { get }, projection) in actions.into_iter().zip(projections) {
             let table = self.resolve_table(&get.table_name).await?;
             keys.push(table.build_lookup_key(&get.key)?);
             results.push((table.id, projection));

@@ -8,7 +8,7 @@ use super::decoding::{
     BoundedList, ReturnConsumedCapacity, ReturnItemCollectionMetrics, Text, decode_input, require_length, require_range,
 };
 use super::encoding::{begin_element, begin_member, write_member};
-use super::write::{ActionType, WriteInput, get_payload_size};
+use super::write::{ActionType, BoundWrite, WriteInput, get_payload_size};
 use crate::Backend;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use coppicedb_model::{Condition, Key, TableId, WriteFailure, build_key};
@@ -16,7 +16,6 @@ use coppicedb_protocol::{
     ClientRequest, ClientResponse, ItemWrite, TransactionResult, WriteRejection, WriteTransaction, encode_into,
 };
 use serde::Deserialize;
-use smallvec::SmallVec;
 
 pub(super) const MAX_ACTION_COUNT: usize = 100;
 pub(super) const MAX_TRANSACTION_BYTES: usize = 4 << 20;
@@ -45,6 +44,13 @@ struct TransactWriteItem<'a> {
 }
 
 impl<'a> TransactWriteItem<'a> {
+    /// Returns the action with the name of its table.
+    fn bind_action(self) -> ApiResult<(Text<'a>, BoundWrite)> {
+        let (action_type, mut input) = self.into_action()?;
+        let write = input.bind_transaction_action(action_type)?;
+        Ok((input.table_name, write))
+    }
+
     fn into_action(self) -> ApiResult<(ActionType, Box<WriteInput<'a>>)> {
         match (self.put, self.update, self.delete, self.condition_check) {
             (Some(input), None, None, None) => Ok((ActionType::Put, input)),
@@ -128,16 +134,14 @@ impl<B: Backend> Call<'_, B> {
         actions: Vec<TransactWriteItem<'_>>,
         buffer: &mut Vec<u8>,
     ) -> ApiResult<(Vec<ItemWrite>, u128)> {
-        let actions =
-            actions.into_iter().map(TransactWriteItem::into_action).collect::<ApiResult<SmallVec<[_; 8]>>>()?;
-        self.writes_several_tables = actions.iter().any(|(_, input)| *input.table_name != *actions[0].1.table_name);
+        let actions = actions.into_iter().map(TransactWriteItem::bind_action).collect::<ApiResult<Vec<_>>>()?;
+        self.writes_several_tables = actions.iter().any(|(table_name, _)| **table_name != *actions[0].0);
         let digest_start = buffer.len();
         let mut writes = Vec::with_capacity(actions.len());
         let mut total_bytes = 0;
-        for (action_type, input) in actions {
-            input.validate_as_action(action_type)?;
-            let table = self.resolve_table(&input.table_name).await?;
-            let write = input.build_write(action_type, &table)?;
+        for (table_name, write) in actions {
+            let table = self.resolve_table(&table_name).await?;
+            let write = write.into_item_write(&table)?;
             let size_bytes = get_payload_size(&write);
             total_bytes += size_bytes + write.action.condition.as_ref().map_or(0, Condition::get_size_bytes);
             require_range("size_bytes of the transaction", total_bytes, 0..=MAX_TRANSACTION_BYTES)?;

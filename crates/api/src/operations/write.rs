@@ -70,9 +70,33 @@ pub(super) struct WriteInput<'a> {
     return_item_collection_metrics: Option<ReturnItemCollectionMetrics>,
 }
 
+/// A valid write whose key has not been checked against its table.
+pub(super) struct BoundWrite {
+    /// `None` for a put.
+    key_attributes: Option<Item>,
+    action: WriteAction,
+    returned_items: ReturnedItems,
+}
+
+impl BoundWrite {
+    pub fn into_item_write(self, table: &Table) -> ApiResult<ItemWrite> {
+        let Self { key_attributes, action, returned_items } = self;
+        let key = match &action.kind {
+            WriteKind::Put(item) => table.build_item_key(item)?,
+            _ => table.build_lookup_key(&require_parameter("Key", key_attributes)?)?,
+        };
+        Ok(ItemWrite { key, action, returned_items })
+    }
+}
+
 impl WriteInput<'_> {
-    /// Checks the rules that apply only inside a transaction.
-    pub fn validate_as_action(&self, action_type: ActionType) -> ApiResult {
+    /// Like [`Self::bind_action`], with the rules that apply only inside a transaction.
+    pub fn bind_transaction_action(&mut self, action_type: ActionType) -> ApiResult<BoundWrite> {
+        // Libraries send placeholders with every action, and DynamoDB ignores those of an action without an expression.
+        if self.update_expression.is_none() && self.condition_expression.is_none() {
+            self.expression_attribute_names = None;
+            self.expression_attribute_values = None;
+        }
         match action_type {
             ActionType::Update => {
                 require_parameter("UpdateExpression", self.update_expression.as_ref())?;
@@ -86,10 +110,12 @@ impl WriteInput<'_> {
             ("ReturnValues", self.return_values.is_some()),
             ("ReturnConsumedCapacity", self.return_consumed_capacity.is_some()),
             ("ReturnItemCollectionMetrics", self.return_item_collection_metrics.is_some()),
-        ])
+        ])?;
+        self.bind_action(action_type)
     }
 
-    pub fn build_write(self, action_type: ActionType, table: &Table) -> ApiResult<ItemWrite> {
+    /// Validates all that does not depend on the table, and takes the item or the key.
+    fn bind_action(&mut self, action_type: ActionType) -> ApiResult<BoundWrite> {
         refuse_parameters([
             ("Item", self.item.is_some() && action_type != ActionType::Put),
             ("Key", self.key.is_some() && action_type == ActionType::Put),
@@ -98,23 +124,19 @@ impl WriteInput<'_> {
         let returned_items = self.select_returned_items(action_type)?;
         let (names, values) = (self.expression_attribute_names.as_ref(), self.expression_attribute_values.as_ref());
         let mut binder = ExpressionBinder::new(names, values);
-        let condition = self.condition_expression.map(|text| binder.bind_condition(&text)).transpose()?;
-        let (key, kind) = if action_type == ActionType::Put {
-            let item = require_parameter("Item", self.item)?;
-            (table.build_item_key(&item)?, WriteKind::Put(item))
-        } else {
-            let key_attributes = require_parameter("Key", self.key)?;
-            let key = table.build_lookup_key(&key_attributes)?;
-            match action_type {
-                ActionType::Update => {
-                    (key, WriteKind::Update(binder.bind_update(self.update_expression.as_deref(), &key_attributes)?))
-                }
-                ActionType::Delete => (key, WriteKind::Delete),
-                _ => (key, WriteKind::Check),
+        let condition = self.condition_expression.as_ref().map(|text| binder.bind_condition(text)).transpose()?;
+        let key_attributes = self.key.take();
+        let require_key = || require_parameter("Key", key_attributes.as_ref());
+        let kind = match action_type {
+            ActionType::Put => WriteKind::Put(require_parameter("Item", self.item.take())?),
+            ActionType::Update => {
+                WriteKind::Update(binder.bind_update(self.update_expression.as_deref(), require_key()?)?)
             }
+            ActionType::Delete => require_key().map(|_| WriteKind::Delete)?,
+            ActionType::ConditionCheck => require_key().map(|_| WriteKind::Check)?,
         };
         binder.finish()?;
-        Ok(ItemWrite { key, action: WriteAction { kind, condition }, returned_items })
+        Ok(BoundWrite { key_attributes, action: WriteAction { kind, condition }, returned_items })
     }
 
     fn select_returned_items(&self, action_type: ActionType) -> ApiResult<ReturnedItems> {
@@ -176,10 +198,11 @@ impl<B: Backend> Call<'_, B> {
     }
 
     pub async fn write_item(&mut self, action_type: ActionType, output: &mut Vec<u8>) -> ApiResult {
-        let input: WriteInput<'_> = decode_input(self.request.body)?;
+        let mut input: WriteInput<'_> = decode_input(self.request.body)?;
         let capacity_mode = input.return_consumed_capacity;
+        let write = input.bind_action(action_type)?;
         let table = self.resolve_table(&input.table_name).await?;
-        let write = input.build_write(action_type, &table)?;
+        let write = write.into_item_write(&table)?;
         let receipt = self.submit_write(write, self.compute_identity()).await?;
         if let Some(attributes) = receipt.old_item.or(receipt.new_item) {
             attributes.write_json(begin_member(output, "Attributes"));

@@ -81,7 +81,7 @@ fn test_invalid_and_unsupported_parameters_apply_nothing() {
             ("PutItem", json!({ "Item": key, "ReturnValues": "ALL_NEW" }), "ALL_OLD or NONE"),
             ("PutItem", json!({ "Item": key, "ReturnValues": "all_old" }), "enum value set"),
             ("PutItem", json!({ "Item": key, "UpdateExpression": "REMOVE a" }), "UpdateExpression: CoppiceDB"),
-            ("PutItem", json!({ "Item": key, "Expected": {} }), "Expected: CoppiceDB does not support legacy"),
+            ("PutItem", json!({ "Item": key, "ScanFilter": {} }), "PutItem has no parameter ScanFilter"),
             ("PutItem", json!({ "Item": key, "Misspelled": 1 }), "Misspelled: CoppiceDB"),
             ("PutItem", json!({ "Item": key, "ExpressionAttributeNames": { "#a": "a" } }), "when using expressions"),
             ("PutItem", json!({ "Item": key, "TableName": "a b" }), "TableName must be"),
@@ -161,5 +161,40 @@ fn test_refusal_is_reported_only_if_no_try_was_applied() {
         let unnumbered_try = encode_request("DeleteItem", "amz-sdk-invocation-id: id\r\n", "{}");
         assert_eq!(fixture.send_request(unnumbered_try).await.status, unknown.0);
         assert_eq!(fixture.requests.take(), []);
+    });
+}
+
+#[test]
+fn test_null_members_are_absent() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let item = fixture.put_item(build_key("a", 1), json!({})).await;
+        let input = json!({ "IndexName": null, "ScanFilter": null, "Limit": null, "FutureParameter": null });
+        assert_eq!(fixture.call_table("Scan", input).await.body["Items"], json!([item]));
+        let response = fixture.call_table("GetItem", json!({ "Key": null })).await;
+        response.assert_error("ValidationException", "must not be null");
+    });
+}
+
+#[test]
+fn test_invalid_request_for_absent_table_is_a_validation_error() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let address = json!({ "TableName": "absent", "Key": build_key("a", 1) });
+        let update = merge_objects(address.clone(), json!({ "UpdateExpression": "SET gold = = :n" }));
+        let get = merge_objects(address.clone(), json!({ "ProjectionExpression": "a b" }));
+        let keys = json!({ "Keys": [build_key("a", 1)], "ProjectionExpression": "a b" });
+        for (operation, input) in [
+            ("TransactWriteItems", json!({ "TransactItems": [{ "Delete": address }, { "Update": update }] })),
+            ("TransactGetItems", json!({ "TransactItems": [{ "Get": address }, { "Get": get }] })),
+            ("BatchGetItem", json!({ "RequestItems": { "absent": { "Keys": [build_key("a", 1)] }, "other": keys } })),
+            ("Scan", json!({ "TableName": "absent", "Limit": 0 })),
+            ("UpdateItem", update),
+            ("GetItem", get),
+        ] {
+            fixture.call_operation(operation, input).await.assert_error("ValidationException", "");
+        }
+        let response = fixture.call_operation("DescribeContinuousBackups", json!({ "TableName": "absent" })).await;
+        response.assert_error("TableNotFoundException", "absent");
     });
 }

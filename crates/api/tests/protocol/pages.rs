@@ -40,7 +40,7 @@ fn test_query_pages_in_both_directions() {
             ("", json!({ "Limit": 4 }), json!([[0, 1, 2, 3], [4, 5]])),
             ("", json!({ "Limit": 3, "ScanIndexForward": false }), json!([[5, 4, 3], [2, 1, 0], []])),
             ("AND sk <= :n", json!({ "Limit": 2 }), json!([[0, 1], [2, 3], []])),
-            ("AND sk > :n", json!({ "ExclusiveStartKey": build_key("a", 1) }), json!([[4, 5]])),
+            ("AND sk > :n", json!({ "ExclusiveStartKey": build_key("a", 4) }), json!([[5]])),
             ("AND sk >= :n", json!({ "Limit": 2, "ScanIndexForward": false }), json!([[5, 4], [3]])),
             (
                 "",
@@ -106,6 +106,7 @@ fn test_invalid_page_parameters_are_refused() {
             ),
             ("Scan", json!({ "Segment": 0 }), "TotalSegments is required"),
             ("Scan", json!({ "Segment": 2, "TotalSegments": 2 }), "Segment=2 must be from 0 to 1"),
+            ("Query", build_query("AND sk > :n", json!({ "ExclusiveStartKey": build_key("a", 1) })), "key is outside"),
             ("Scan", foreign_start, "starting key is outside"),
             ("Scan", json!({ "Select": "SPECIFIC_ATTRIBUTES" }), "ProjectionExpression"),
             ("Scan", json!({ "Select": "COUNT", "ProjectionExpression": "pk" }), "ProjectionExpression"),

@@ -142,11 +142,30 @@ fn test_read_transaction_is_one_read_in_request_order() {
             { "Get": { "TableName": TABLE, "Key": item } },
         ]);
         let input = json!({ "TransactItems": actions, "ReturnConsumedCapacity": "INDEXES" });
+        let units = json!({ "CapacityUnits": 6.0, "ReadCapacityUnits": 6.0 });
         let expected_body = json!({
             "Responses": [{ "Item": { "pk": { "S": "b" } } }, {}, { "Item": item }],
-            "ConsumedCapacity": [{ "TableName": TABLE, "CapacityUnits": 6.0, "Table": { "CapacityUnits": 6.0 } }],
+            "ConsumedCapacity": [merge_objects(json!({ "TableName": TABLE, "Table": units }), units)],
         });
         assert_eq!(fixture.call_successfully("TransactGetItems", input).await, expected_body);
         assert_eq!(fixture.requests.take().len(), 1);
+    });
+}
+
+#[test]
+fn test_action_without_expression_ignores_placeholders() {
+    run_test(async {
+        let (fixture, key) = (Fixture::start_with_table().await, build_key("a", 1));
+        let arn = format!("arn:aws:dynamodb:us-east-1:000000000000:table/{TABLE}");
+        let common = json!({ "TableName": arn, "ExpressionAttributeNames": { "#a": "a" } });
+        let put = json!({ "Item": key, "ExpressionAttributeValues": { ":a": { "N": "1" } } });
+        let actions = json!([{ "Put": merge_objects(put, common.clone()) }]);
+        let input = json!({ "TransactItems": actions, "ReturnConsumedCapacity": "TOTAL" });
+        let capacity = json!({ "TableName": arn, "CapacityUnits": 2.0, "WriteCapacityUnits": 2.0 });
+        let body = fixture.call_successfully("TransactWriteItems", input).await;
+        assert_eq!(body, json!({ "ConsumedCapacity": [capacity] }));
+        let input = json!({ "TransactItems": [{ "Get": merge_objects(json!({ "Key": key }), common) }] });
+        let body = fixture.call_successfully("TransactGetItems", input).await;
+        assert_eq!(body, json!({ "Responses": [{ "Item": key }] }));
     });
 }

@@ -10,8 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Projection;
 use super::binder::bind_with_values;
-use super::operator::get_operator_name;
-use super::path::{Target, collect_targets, descend_targets, format_path, get_index, resolve_path};
+use super::path::{Target, collect_targets, descend_targets, get_index, resolve_path};
 use crate::decimal::Decimal;
 use crate::error::{Result, ValidationError};
 use crate::item::{self, HEADER_BYTES, Item, MAX_ITEM_BYTES, MAX_NESTING_LEVELS};
@@ -121,12 +120,12 @@ impl<'a> Rewriter<'a> {
     ) -> Result<bool> {
         let Target { path, node: action } = targets[0];
         if !path.is_empty() {
-            let parent = old_value.ok_or_else(|| create_path_error(action))?;
+            let parent = old_value.ok_or_else(create_path_error)?;
             let start = begin_node(parent.tag, &mut self.output);
             match (parent.tag, Node::from_encoded(path).tag) {
                 (tag::MAP, tag::NAME) => self.rewrite_map(parent.payload, targets, level + 1)?,
                 (tag::LIST, tag::INDEX) => self.rewrite_list(parent.payload, targets, level + 1)?,
-                _ => return Err(create_path_error(action)),
+                _ => return Err(create_path_error()),
             }
             end_chunk(start, &mut self.output);
             return Ok(true);
@@ -150,7 +149,7 @@ impl<'a> Rewriter<'a> {
             (tag::SET, _) => return self.write_operand(operand),
             (tag::ADD, None) => operand.write(&mut self.output),
             (tag::ADD | tag::DELETE, Some(old_value)) if old_value.tag != operand.tag => {
-                return Err(create_type_error(action.tag, old_value));
+                return Err(create_type_error());
             }
             (tag::ADD, Some(old_value)) if old_value.tag == tag::NUMBER => {
                 return self
@@ -165,12 +164,7 @@ impl<'a> Rewriter<'a> {
     /// Replaces paths and `if_not_exists` with what they select. The result is a value, a sum or `list_append`.
     fn resolve_operand(&self, operand: Node<'a>) -> Result<Node<'a>> {
         match operand.tag {
-            tag::PATH => resolve_path(self.old_entries, operand.payload).ok_or_else(|| {
-                ValidationError::new(format!(
-                    "The provided expression refers to an attribute that does not exist in the item; path: {}",
-                    format_path(operand.payload)
-                ))
-            }),
+            tag::PATH => resolve_path(self.old_entries, operand.payload).ok_or_else(create_operand_error),
             tag::IF_NOT_EXISTS => {
                 let [path, default] = operand.get_operands();
                 resolve_path(self.old_entries, path.payload).map_or_else(|| self.resolve_operand(default), Ok)
@@ -185,7 +179,7 @@ impl<'a> Rewriter<'a> {
             tag::PLUS | tag::MINUS => {
                 let resolve_number = |term| match self.resolve_operand(term)? {
                     Node { tag: tag::NUMBER, payload } => Ok(Decimal::from_encoded(payload)),
-                    value => Err(create_type_error(operand.tag, value)),
+                    _ => Err(create_type_error()),
                 };
                 let [left, right] = operand.get_operands();
                 let (left, right) = (resolve_number(left)?, resolve_number(right)?);
@@ -209,7 +203,7 @@ impl<'a> Rewriter<'a> {
                 self.output.extend_from_slice(list.payload);
                 self.validate_length()
             }
-            _ => Err(create_type_error(tag::LIST_APPEND, list)),
+            _ => Err(create_type_error()),
         }
     }
 
@@ -250,23 +244,20 @@ impl<'a> Rewriter<'a> {
     }
 }
 
+// Applications compare these messages with DynamoDB's, so nothing is appended to them.
+
 fn create_size_error() -> ValidationError {
-    ValidationError::new(format!(
-        "Item size to update has exceeded the maximum allowed size: limit_bytes={MAX_ITEM_BYTES}"
-    ))
+    ValidationError::new("Item size to update has exceeded the maximum allowed size")
 }
 
-fn create_path_error(action: Node<'_>) -> ValidationError {
-    let path = format_path(Node::from_encoded(action.payload).payload);
-    ValidationError::new(format!(
-        "The document path provided in the update expression is invalid for update; path: {path}"
-    ))
+fn create_operand_error() -> ValidationError {
+    ValidationError::new("The provided expression refers to an attribute that does not exist in the item")
 }
 
-fn create_type_error(operator: u8, operand: Node<'_>) -> ValidationError {
-    ValidationError::new(format!(
-        "An operand in the update expression has an incorrect data type; operator: {}, operand type: {}",
-        get_operator_name(operator),
-        operand.get_type_name()
-    ))
+fn create_path_error() -> ValidationError {
+    ValidationError::new("The document path provided in the update expression is invalid for update")
+}
+
+fn create_type_error() -> ValidationError {
+    ValidationError::new("An operand in the update expression has an incorrect data type")
 }

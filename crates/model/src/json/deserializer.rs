@@ -91,7 +91,7 @@ impl<'de> de::Deserializer<'de> for &mut Deserializer<'de> {
     }
 
     fn deserialize_struct<V: Visitor<'de>>(self, _: &str, _: &[&str], visitor: V) -> Result<V::Value> {
-        self.deserialize_map(visitor)
+        self.read_container(*b"{}", |elements| visitor.visit_map(StructMembers(elements)))
     }
 
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
@@ -128,6 +128,14 @@ impl Elements<'_, '_> {
             self.is_closed || !self.deserializer.reader.advance_element(&mut self.is_first, self.closing_byte)?;
         Ok(!self.is_closed)
     }
+
+    fn advance_member(&mut self) -> Result<bool> {
+        let has_member = self.advance_element()?;
+        if has_member && self.deserializer.reader.peek_byte() != Some(b'"') {
+            return Err(self.deserializer.reader.create_error("a member name"));
+        }
+        Ok(has_member)
+    }
 }
 
 impl<'de> de::SeqAccess<'de> for Elements<'_, 'de> {
@@ -142,17 +150,34 @@ impl<'de> de::MapAccess<'de> for Elements<'_, 'de> {
     type Error = ValidationError;
 
     fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
-        if !self.advance_element()? {
-            return Ok(None);
-        }
-        if self.deserializer.reader.peek_byte() != Some(b'"') {
-            return Err(self.deserializer.reader.create_error("a member name"));
-        }
-        seed.deserialize(&mut *self.deserializer).map(Some)
+        if self.advance_member()? { seed.deserialize(&mut *self.deserializer).map(Some) } else { Ok(None) }
     }
 
     fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value> {
         self.deserializer.reader.expect_byte(b':')?;
         seed.deserialize(&mut *self.deserializer)
+    }
+}
+
+/// The members of a structure. One whose value is `null` counts as absent, whatever its name.
+struct StructMembers<'a, 'b, 'de>(&'a mut Elements<'b, 'de>);
+
+impl<'de> de::MapAccess<'de> for StructMembers<'_, '_, 'de> {
+    type Error = ValidationError;
+
+    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
+        while self.0.advance_member()? {
+            let reader = &mut self.0.deserializer.reader;
+            let name = reader.read_string()?;
+            reader.expect_byte(b':')?;
+            if !reader.consume_literal(b"null") {
+                return seed.deserialize((*name).into_deserializer()).map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value> {
+        seed.deserialize(&mut *self.0.deserializer)
     }
 }

@@ -57,25 +57,31 @@ fn test_updates_change_only_their_targets() {
 
 #[test]
 fn test_data_dependent_errors() {
-    let cases = [
-        ("SET a = absent", "does not exist in the item; path: [absent]"),
-        ("SET a = s + :n", "operator: +, operand type: S"),
-        ("SET a = list_append(l, m)", "operand type: M"),
-        ("ADD s :n", "operator: ADD, operand type: S"),
-        ("DELETE n :bc", "operator: DELETE"),
-        ("ADD n :big", "38 significant digits"),
-        ("SET absent.a = :n", "invalid for update"),
-        ("SET l.a = :n", "invalid for update"),
-        ("REMOVE m[0]", "invalid for update"),
-        ("SET a = :long, b = :long", "Item size to update"),
-        ("SET m.a = :deep", "Nesting"),
-    ];
+    let cases = [("ADD n :big", "38 significant digits"), ("SET m.a = :deep", "Nesting")];
     let item = parse_item(&create_attributes());
     for (text, expected) in cases {
         let error = parse_update(text).apply(Some(&item)).unwrap_err();
         assert!(error.get_message().contains(expected), "text={text}, error={error}");
     }
     assert!(parse_update("SET a = :deep").apply(Some(&item)).is_ok());
+}
+
+#[test]
+fn test_messages_that_applications_compare_are_exact() {
+    let type_errors = ["SET a = s + :n", "SET a = list_append(l, m)", "ADD s :n", "DELETE n :bc"];
+    let path_errors = ["SET absent.a = :n", "SET l.a = :n", "REMOVE m[0]"];
+    let cases: [(&[&str], &str); 4] = [
+        (&["SET a = absent"], "The provided expression refers to an attribute that does not exist in the item"),
+        (&type_errors, "An operand in the update expression has an incorrect data type"),
+        (&path_errors, "The document path provided in the update expression is invalid for update"),
+        (&["SET a = :long, b = :long"], "Item size to update has exceeded the maximum allowed size"),
+    ];
+    let item = parse_item(&create_attributes());
+    for (texts, expected_message) in cases {
+        for text in texts {
+            assert_eq!(parse_update(text).apply(Some(&item)).unwrap_err().get_message(), expected_message);
+        }
+    }
 }
 
 #[test]
