@@ -19,6 +19,7 @@ test("test_empty_cluster_is_healthy", async (context) => {
   await page.goto(`${url}/console`);
   await waitForText(page, "#health", "Healthy");
   await waitForText(page, "#tree", "no table yet");
+  await waitForText(page, "#first-steps", `coppice bench viral --endpoints ${url} `);
   assert.equal(await page.locator("#nodes tbody tr").count(), 3);
   assert.ok(await page.locator("#sign-in").isHidden());
 });
@@ -51,6 +52,71 @@ test("test_viral_key_appears_in_hot_keys_tree_and_heat_map", async (context) => 
   await saveScreenshots(page, "viral");
   await page.click("#collapse");
   await page.locator("#tree [aria-expanded=true]").first().waitFor({ state: "detached" });
+});
+
+test("test_busiest_table_is_selected_unless_the_link_names_another", async (context) => {
+  for (const table of ["a-idle", "z-busy"]) await callOperation(url, "CreateTable", buildTableDefinition(table));
+  const values = { ":p": { S: "key-without-items" } };
+  const query = { TableName: "z-busy", KeyConditionExpression: "pk = :p", ExpressionAttributeValues: values };
+  /** @param {string} description @param {() => Promise<unknown>} condition */
+  const queryUntil = (description, condition) =>
+    waitUntil(description, () => callOperation(url, "Query", query).then(condition));
+  await queryUntil("the end of other tables' traffic", async () => {
+    const activity = await (await fetch(`${url}/admin/activity`, { method: "POST" })).json();
+    return activity.busiest_table === "z-busy";
+  });
+  const page = await openPage(context);
+  await page.goto(`${url}/console`);
+  await queryUntil("the display of the hot key", () => page.locator("#hot-keys", { hasText: values[":p"].S }).count());
+  assert.equal(await page.inputValue("#table"), "z-busy");
+  assert.ok(await page.locator("#first-steps").isHidden());
+  await page.goto(`${url}/console#absent`);
+  await waitForText(page, "#tree", "no such table: absent");
+  assert.equal(await page.inputValue("#table"), "");
+});
+
+test("test_paused_page_and_silent_node_are_marked_stale", async (context) => {
+  const page = await openPage(context);
+  await page.goto(`${url}/console`);
+  await waitForText(page, "#health", "Healthy");
+  await page.click("#pause");
+  await waitForText(page, "#health", "Not current");
+  await page.click("#pause");
+  await waitForText(page, "#health", "Healthy");
+  process.kill(nodes[0].pid, "SIGSTOP");
+  try {
+    // The message of a request's timeout has its cause in parentheses.
+    await waitForText(page, "#error", "did not answer.");
+    await waitForText(page, "#health", "Not current");
+    assert.equal(await page.locator("#error a").first().getAttribute("href"), `${nodes[1].api_url}/console`);
+  } finally {
+    process.kill(nodes[0].pid, "SIGCONT");
+  }
+  await waitForText(page, "#health", "Healthy");
+});
+
+test("test_lost_quorum_names_the_dead_nodes_and_marks_totals", async (context) => {
+  const cluster = await startCluster(4);
+  context.after(cluster.stopCluster);
+  const page = await openPage(context);
+  await page.goto(`${cluster.url}/console`);
+  await waitForText(page, "#health", "Healthy");
+  const deadNodes = cluster.nodes.slice(2);
+  for (const node of deadNodes) process.kill(node.pid, "SIGKILL");
+  await waitForText(page, "#alerts", "Requests fail");
+  await waitForText(page, "#totals", "Data (incomplete)");
+  await page.waitForResponse(async (response) => {
+    /** @type {{ leader: number | null }[]} */
+    const groups = response.url().endsWith("/admin/status") ? (await response.json()).groups : [];
+    return groups.some((group) => group.leader === null);
+  });
+  await page.waitForResponse("**/admin/status");
+  const row = page.locator("#groups tr", { hasText: /unavailable.*1 \/ 3/ }).first();
+  await row.waitFor();
+  const missingHosts = await row.locator("div").allTextContents();
+  assert.deepEqual(missingHosts.sort(), deadNodes.map((node) => new URL(node.api_url).host));
+  assert.equal(await page.locator("#groups td", { hasText: /^0 \/ 3/ }).count(), 0);
+  await saveScreenshots(page, "lost-quorum");
 });
 
 test("test_keys_with_html_stay_text", async (context) => {

@@ -53,7 +53,9 @@ function buildResponses({ expanded_ids: expandedIds = [], bucket_count: bucketCo
     const healthyMembers = members.filter((nodeId) => nodeId !== DOWN_NODE_ID);
     return { id, health, members, healthy_members: healthyMembers, waiting_for: isWaiting ? [DOWN_NODE_ID] : [] };
   });
-  const keys = createList(5, (index) => ({ hash_key: `${index}`.repeat(2048), write_rate: 900, read_rate: 10 }));
+  const padding = "line\n".repeat(200);
+  const keyRates = { write_rate: 123_456, read_rate: 654_321 };
+  const keys = createList(5, (index) => ({ hash_key: padding + index + padding, ...keyRates }));
   return {
     status: {
       ...createTotals(LEAF_COUNT),
@@ -125,6 +127,23 @@ test("test_large_cluster_has_bounded_dom_and_shows_problems_first", async (conte
   await page.locator('#tree [data-id="3"][aria-expanded=false]').waitFor();
   await page.setViewportSize({ width: 420, height: 900 });
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 420);
+});
+
+test("test_numbers_and_long_keys_are_readable_at_every_width", async (context) => {
+  const { page } = await openMockedConsole(context);
+  await waitForText(page, "#hot-keys", "123,456");
+  assert.equal(new Set(await page.locator("#hot-keys .key").allTextContents()).size, 5);
+  for (const width of [390, 1_101, 1_280, 1_440]) {
+    await page.setViewportSize({ width, height: 900 });
+    await saveScreenshots(page, `width-${width}`);
+    const clippedTexts = await page.locator("html, .card, .table, td").evaluateAll((elements) => {
+      const clippedElements = elements.filter((element) => element.scrollWidth > element.clientWidth + 1);
+      return clippedElements.map((element) => element.textContent?.slice(0, 60));
+    });
+    assert.deepEqual(clippedTexts, [], `width=${width}, clipped_texts=${clippedTexts}`);
+    const rowHeights = await page.locator("tr").evaluateAll((rows) => rows.map((row) => row.clientHeight));
+    assert.ok(Math.max(...rowHeights) < 100, `width=${width}, row_heights=${rowHeights}`);
+  }
 });
 
 test("test_polling_slows_in_hidden_tab_and_resumes_when_visible", async (context) => {

@@ -32,7 +32,7 @@ export async function callAdmin(operation, parameters = {}) {
   const headers = { "content-type": "application/json", ...(accessKey && signRequest(accessKey, url, body)) };
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const response = await fetch(url, { method: "POST", headers, body, signal }).catch((error) => {
-    throw new Error(`${url.host} did not answer (${error.message}). Every other node also serves /console.`);
+    throw new Error(`${url.host} did not answer (${error.message}).`);
   });
   if (response.ok) return response.json();
   const { message = `status=${response.status}` } = await response.json().catch(() => ({}));

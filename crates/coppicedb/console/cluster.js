@@ -54,6 +54,16 @@ function renderAlerts(status) {
   if (waitingGroupsByNode.size > alerts.length) {
     alerts.push([`Rejoins wait for ${formatCount(waitingGroupsByNode.size, "node")} in total. See coppice status.`]);
   }
+  if (status.unavailable_group_count > 0) {
+    const groups = formatCount(status.unavailable_group_count, "group");
+    alerts.push([
+      createElement("strong", {}, `Requests fail for the keys of ${groups}.`),
+      " Start the nodes that are down, with their data. Removing or emptying them restores no quorum.",
+    ]);
+  }
+  for (const address of status.conflicting_clusters ?? []) {
+    alerts.push([`coppice init ran twice, so the node at ${address} is in another cluster. See coppice status.`]);
+  }
   if (!status.is_controller_available) {
     alerts.push(["The controller is unavailable, so tables cannot be created and replicas are not repaired."]);
   }
@@ -64,6 +74,7 @@ function renderAlerts(status) {
 function renderTotals(status) {
   const upCount = status.nodes.filter((node) => node.up).length;
   const inDoubtCount = status.in_doubt_transaction_count;
+  const suffix = status.unavailable_group_count > 0 ? " (incomplete)" : "";
   const totals = [
     [
       "Nodes up",
@@ -72,8 +83,8 @@ function renderTotals(status) {
     ],
     ["Writes/s", formatInteger(status.write_rate)],
     ["Reads/s", formatInteger(status.read_rate)],
-    ["Data", formatSize(status.size_bytes)],
-    ["Leaves", formatInteger(status.leaf_count)],
+    [`Data${suffix}`, formatSize(status.size_bytes), suffix && "warning"],
+    [`Leaves${suffix}`, formatInteger(status.leaf_count), suffix && "warning"],
     ["Migrations", formatInteger(status.migration_count), status.migration_count > 0 ? "info" : ""],
     ["In doubt", formatInteger(inDoubtCount), inDoubtCount > 0 ? "warning" : ""],
   ];
@@ -129,15 +140,17 @@ function renderGroups(status) {
   );
   const counts = classes.map((groups) => `${formatInteger(groups.length)} ${formatGroupHealth(groups[0].health)}`);
   const abnormalGroups = classes.flat().filter((group) => group.health !== "healthy");
-  const table = createTable(["Group", "Healthy replicas", "Missing"], abnormalGroups, MAX_GROUP_ROW_COUNT, (group) => {
-    const missingIds = group.members.filter((nodeId) => !group.healthy_members.includes(nodeId));
+  const table = createTable(["Group", "Replicas", "Missing"], abnormalGroups, MAX_GROUP_ROW_COUNT, (group) => {
+    // Only a leader can say which replicas are healthy.
+    const liveIds =
+      group.healthy_members.length > 0
+        ? group.healthy_members
+        : group.members.filter((nodeId) => status.nodes.some((node) => node.id === nodeId && node.up));
+    const missingIds = group.members.filter((nodeId) => !liveIds.includes(nodeId));
     return [
       [createBadge(GROUP_TONES[group.health], formatGroupHealth(group.health)), ` ${group.id || "controller"}`],
-      `${group.healthy_members.length} / ${group.members.length}`,
-      formatList(
-        missingIds.map((nodeId) => formatNodeName(status, nodeId)),
-        1,
-      ) || "–",
+      `${liveIds.length} / ${group.members.length}`,
+      missingIds.length > 0 ? missingIds.map((id) => createElement("div", {}, formatNodeName(status, id))) : "–",
     ];
   });
   const bar = createElement("div", { class: "bar" }, ...segments);

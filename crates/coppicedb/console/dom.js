@@ -1,6 +1,6 @@
 // Builds and updates elements. Invariant: a string becomes a text node or an attribute value, and never markup.
 
-import { formatInteger } from "./format.js";
+import { formatInteger, formatKey } from "./format.js";
 
 /** @typedef {Node | string} Content */
 /** @typedef {"good" | "info" | "warning" | "critical" | "hot" | "neutral"} Tone */
@@ -68,7 +68,7 @@ export function createBadge(tone, text) {
 
 /** @param {string} key A key that a user wrote. */
 export function createKey(key) {
-  return createElement("span", { class: "key", title: key }, key);
+  return createElement("span", { class: "key", title: key }, formatKey(key));
 }
 
 /**

@@ -1,5 +1,7 @@
-// The text forms of numbers.
+// The text forms of numbers and keys.
 
+const MAX_KEY_LENGTH = 60;
+const KEY_END_LENGTH = 20;
 const INTEGER_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
 const SIZE_UNITS = ["B", "KB", "MB", "GB", "TB", "PB"];
 
@@ -42,4 +44,20 @@ export function formatTime(unixTimeMs) {
 export function formatList(values, limit = 5) {
   const suffix = values.length > limit ? ` and ${formatInteger(values.length - limit)} more` : "";
   return values.slice(0, limit).join(", ") + suffix;
+}
+
+/**
+ * Escapes control characters, and shortens a long key to its ends and a checksum that tells it from similar ones.
+ * @param {string} key
+ */
+export function formatKey(key) {
+  const escapeCharacter = (/** @type {string} */ character) =>
+    character < " " || character === "\\"
+      ? JSON.stringify(character).slice(1, -1)
+      : `\\u{${character.codePointAt(0)?.toString(16)}}`;
+  const characters = [...key.replace(/[\\\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, escapeCharacter)];
+  if (characters.length <= MAX_KEY_LENGTH) return characters.join("");
+  const checksum = characters.reduce((sum, character) => (sum * 31 + Number(character.codePointAt(0))) % 65_521, 0);
+  const [start, end] = [characters.slice(0, KEY_END_LENGTH), characters.slice(-KEY_END_LENGTH)];
+  return `${start.join("")}…${checksum.toString(16)}…${end.join("")}`;
 }

@@ -7,10 +7,11 @@
 import { renderActivity, renderSplits } from "./activity.js";
 import { AuthenticationError, callAdmin, hasAccessKey, setAccessKey } from "./api.js";
 import { renderCluster, renderNodes } from "./cluster.js";
-import { createBadge, createElement, createNote, getControl, getElement, renderInto } from "./dom.js";
+import { createElement, createNote, getControl, getElement, renderInto } from "./dom.js";
 import { formatInteger, formatTime } from "./format.js";
 import { BUCKET_COUNT, HeatMap } from "./heat_map.js";
 import { HOT_KEY_COUNT, renderHotKeys } from "./hot_keys.js";
+import { markCurrent, markStale, showError, startProbes } from "./staleness.js";
 import { renderTree } from "./tree.js";
 
 const MIN_INTERVAL_MS = 1_000;
@@ -18,12 +19,15 @@ const INTERVAL_MS_PER_NODE = 20;
 const INTERVAL_MS_PER_LEAF = 0.15;
 const HIDDEN_INTERVAL_FACTOR = 15;
 const MAX_TABLE_OPTION_COUNT = 100;
+const PAUSE_MESSAGE = "The page is paused.";
 
 const heatMap = new HeatMap();
 /** @type {ClusterStatus | undefined} */
 let status;
 /** @type {string | undefined} */
 let selectedTable;
+/** The first table that was seen to be the busiest. @type {string | undefined} */
+let defaultTable;
 /** @type {Set<string>} */
 let expandedIds = new Set();
 let treeRequestCount = 0;
@@ -40,19 +44,28 @@ function computeInterval() {
   return Math.max(MIN_INTERVAL_MS, scaledMs) * (document.hidden ? HIDDEN_INTERVAL_FACTOR : 1);
 }
 
+/** @param {string} linkedTable The table that the URL names, or an empty string. */
+function createMissingTableNote(linkedTable) {
+  if (linkedTable) return createNote(`There is no such table: ${linkedTable}`);
+  return createNote("The cluster has no table yet.");
+}
+
 /**
- * Selects the table that the URL fragment names, or else keeps the current one, or else takes the first.
+ * Selects the table that the URL fragment names, or without a fragment the busiest one, or else the first.
  * @param {string[]} tables
  */
 function selectTable(tables) {
-  const table = [location.hash.slice(1), selectedTable ?? ""].find((name) => tables.includes(name)) ?? tables.at(0);
+  const linkedTable = location.hash.slice(1);
+  const candidates = linkedTable ? [linkedTable] : [defaultTable, selectedTable, tables.at(0)];
+  const table = candidates.find((name) => name !== undefined && tables.includes(name));
+  getElement("first-steps").hidden = tables.length > 0;
   if (table !== selectedTable || table === undefined) {
     selectedTable = table;
     expandedIds = new Set();
     heatMap.clearSamples();
     renderInto("tree-totals");
     for (const id of ["tree", "hot-keys", "splits"])
-      renderInto(id, createNote(table ? "Loading…" : "The cluster has no table yet."));
+      renderInto(id, table ? createNote("Loading…") : createMissingTableNote(linkedTable));
   }
   const filter = getControl("table-filter");
   filter.hidden = tables.length <= MAX_TABLE_OPTION_COUNT;
@@ -84,15 +97,6 @@ async function refreshTable(table) {
   renderHotKeys(hotKeys);
 }
 
-/**
- * Shows `message`, or hides the previous one if it is empty.
- * @param {string} message
- */
-function showError(message) {
-  getElement("error").hidden = !message;
-  renderInto("error", message);
-}
-
 /** @param {"dashboard" | "sign-in"} view */
 function showView(view) {
   for (const id of ["dashboard", "health", "refresh-state", "pause"]) getElement(id).hidden = view !== "dashboard";
@@ -107,9 +111,7 @@ function handleError(error) {
     setAccessKey(undefined);
     showView("sign-in");
   } else {
-    showError(error instanceof Error ? error.message : String(error));
-    renderInto("health", createBadge("neutral", "Not current"));
-    getElement("dashboard").classList.add("stale");
+    markStale(error instanceof Error ? error.message : String(error), status);
   }
 }
 
@@ -120,6 +122,7 @@ async function refreshViews() {
   isRefreshing = true;
   clearTimeout(refreshTimer);
   const startTimeMs = performance.now();
+  const stopProbes = startProbes((message) => markStale(message, status));
   try {
     status = await callAdmin("status");
     showView("dashboard");
@@ -132,8 +135,12 @@ async function refreshViews() {
       refreshTree(),
     ]);
     renderActivity(activity, status);
-    showError("");
-    getElement("dashboard").classList.remove("stale");
+    if (!status.tables.includes(defaultTable ?? "") && status.tables.includes(activity.busiest_table ?? "")) {
+      defaultTable = activity.busiest_table;
+      isRefreshRequested = true;
+    }
+    if (isPaused) markStale(PAUSE_MESSAGE, status);
+    else markCurrent();
     renderInto(
       "refresh-state",
       `Updated ${formatTime(Date.now())} · every ${formatInteger(computeInterval() / 1000)} s`,
@@ -141,6 +148,7 @@ async function refreshViews() {
   } catch (error) {
     handleError(error);
   }
+  stopProbes();
   isRefreshing = false;
   if (isRefreshRequested) {
     refreshViews();
@@ -150,6 +158,7 @@ async function refreshViews() {
   }
 }
 
+for (const element of document.querySelectorAll(".endpoint")) element.textContent = location.origin;
 getElement("insecure-warning").hidden = isSecureContext;
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
@@ -162,7 +171,8 @@ getElement("sign-out").addEventListener("click", () => location.reload());
 getElement("pause").addEventListener("click", () => {
   isPaused = !isPaused;
   renderInto("pause", isPaused ? "Resume" : "Pause");
-  if (isPaused) clearTimeout(refreshTimer);
+  clearTimeout(refreshTimer);
+  if (isPaused) markStale(PAUSE_MESSAGE, status);
   else refreshViews();
 });
 getElement("tree").addEventListener("click", (event) => {

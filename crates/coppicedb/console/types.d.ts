@@ -47,6 +47,7 @@ export interface ClusterStatus extends LeafTotals {
   nodes: NodeStatus[];
   groups: GroupStatus[];
   tables: string[];
+  conflicting_clusters?: string[];
 }
 
 export interface TreePartition extends Rates {
@@ -92,6 +93,7 @@ export interface HotKeys extends PartialAnswer {
 
 export interface Activity extends PartialAnswer {
   in_doubt_transactions: { attempt: string; coordinator: number; age_ms: number; group_ids: number[] }[];
+  busiest_table?: string;
   migrations: { table: string; partition_id: number; source: number; destination: number; size_bytes: number }[];
 }
 

@@ -41,6 +41,8 @@ pub(crate) struct Collector {
     key_rates: BTreeMap<(bool, Key), (f64, f64)>,
     in_doubt_attempts: BTreeMap<Stamp, (u64, Vec<GroupId>)>,
     intent_count: u64,
+    /// Reads and writes per second.
+    table_rates: BTreeMap<TableId, f64>,
 }
 
 #[derive(Default)]
@@ -110,6 +112,7 @@ impl Collector {
             key_rates: BTreeMap::new(),
             in_doubt_attempts: BTreeMap::new(),
             intent_count: 0,
+            table_rates: BTreeMap::new(),
         }
     }
 
@@ -130,6 +133,8 @@ impl Collector {
             self.totals.max_depth = self.totals.max_depth.max(view.depth);
             self.totals.size_bytes += view.size_bytes;
             self.totals.item_count += view.item_count;
+            *self.table_rates.entry(TableId::from_key(&view.range.start)).or_default() +=
+                view.write_rate + view.read_rate;
             let is_needed = match self.purpose {
                 InspectionPurpose::Tree => true,
                 InspectionPurpose::Outline { .. } => {
@@ -269,6 +274,16 @@ impl Collector {
             Some(Migration { table, partition_id, source, destination: leaf.migrating_to?, size_bytes })
         });
         let migrations = migrations.collect();
-        Activity { in_doubt_transactions, migrations, intent_count: self.intent_count, unavailable_groups }
+        let busy_tables =
+            self.table_rates.iter().filter(|&(&table_id, &rate)| table_id != TableId::LEDGER && rate >= 1.0);
+        let busiest_table = busy_tables.max_by(|left, right| left.1.total_cmp(right.1));
+        let busiest_table = busiest_table.and_then(|(table_id, _)| Some(self.map.tables.get(table_id)?.name.clone()));
+        Activity {
+            in_doubt_transactions,
+            migrations,
+            intent_count: self.intent_count,
+            busiest_table,
+            unavailable_groups,
+        }
     }
 }

@@ -351,6 +351,9 @@ pub struct Activity {
     pub migrations: Vec<Migration>,
     /// Intents and outcome markers of any age.
     pub intent_count: u64,
+    /// The table with the most reads and writes, unless all are idle.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub busiest_table: Option<String>,
     pub unavailable_groups: Vec<GroupId>,
 }
 

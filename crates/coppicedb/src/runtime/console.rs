@@ -38,6 +38,7 @@ const FILES: &[(&str, &str)] = embed_files![
     "main.js",
     "sha256.js",
     "sigv4.js",
+    "staleness.js",
     "tree.js",
 ];
 
