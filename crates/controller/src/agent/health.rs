@@ -7,7 +7,8 @@ use super::Agent;
 use crate::{AgentOutput, Health, LocalNode};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{GroupId, GroupRequest, GroupResult, MonotonicTime, NodeState};
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Longer than the replacement of a silent leader plus `CHECK_INTERVAL`.
@@ -72,6 +73,17 @@ impl Agent {
         } else {
             return None;
         })
+    }
+
+    /// Logs a warning when the cluster comes to have exactly two zones.
+    pub(super) fn check_zone_count(&mut self) {
+        let nodes = self.copy.published.nodes.values();
+        let nodes = nodes.filter(|node| node.state != NodeState::Removed && !node.is_gateway_only);
+        let zones: BTreeSet<_> = nodes.map(|node| &node.zone).collect();
+        if zones.len() == 2 && self.zone_count != 2 {
+            tracing::warn!(?zones, "the loss of one of only two zones stops some groups; use three zones, or one");
+        }
+        self.zone_count = zones.len();
     }
 
     pub(super) fn check_quorum(&mut self, now: MonotonicTime, node: &dyn LocalNode) {

@@ -121,6 +121,7 @@ impl Agent {
         copy.published = map.clone();
         self.outputs.push(AgentOutput::PublishMap(map));
         self.reporting.observe_map_change(now);
+        self.check_zone_count();
     }
 
     /// Writes the whole copy, at a rate that falls with its size unless the write is awaited.

@@ -33,6 +33,7 @@ pub struct Agent {
     reporting: reporting::Reporting,
     quorum_monitor: health::QuorumMonitor,
     conflicting_clusters: split_brain::ConflictingClusters,
+    zone_count: usize,
     tasks: tasks::Tasks,
     /// Messages that the node sent to itself.
     loopback: Vec<Envelope>,
@@ -57,6 +58,7 @@ impl Agent {
             reporting: reporting::Reporting::default(),
             quorum_monitor: health::QuorumMonitor::default(),
             conflicting_clusters: split_brain::ConflictingClusters::default(),
+            zone_count: 0,
             tasks: tasks::Tasks::default(),
             loopback: Vec::new(),
             outputs: Vec::new(),

@@ -5,6 +5,7 @@ mod cluster;
 mod demo;
 pub mod keygen;
 mod salvage;
+mod startup_checks;
 mod status;
 
 use crate::admin_client::ClientOptions;
@@ -119,7 +120,7 @@ pub fn run_command(command: Command) -> Result<()> {
 fn run_node_process(options: &NodeOptions) -> ! {
     process::grow_descriptor_table();
     process::initialize_logging(&options.log);
-    let result = runtime::run_node(options);
+    let result = startup_checks::check_node_options(options).and_then(|()| runtime::run_node(options));
     match &result {
         Ok(()) => tracing::info!("node stopped"),
         Err(error) => tracing::error!("{error:#}"),

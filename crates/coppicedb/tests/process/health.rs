@@ -76,3 +76,13 @@ fn test_second_init_with_same_join_addresses_leaves_one_serving_cluster() {
     let output = sandbox.expect_success(&format!("status --wait-healthy --wait-timeout 120 --endpoint {}", urls[0]));
     assert!(output.contains("2 of 2 nodes up"), "{output}");
 }
+
+#[test]
+fn test_two_zones_get_a_warning() {
+    let sandbox = Sandbox::new();
+    let join = format!("--join 127.0.0.1:{}", sandbox.first_port + PEER_PORT_OFFSET);
+    let _nodes = [0, 1, 2].map(|index| sandbox.spawn_node(index, &format!("{join} --zone zone-{}", index % 2)));
+    (0..3).for_each(|index| wait_for_health(&sandbox.get_url(index), 503, "coppice init"));
+    sandbox.expect_success(&format!("init --endpoint {}", sandbox.get_url(0)));
+    assert!(std::fs::read_to_string(sandbox.get_path("commands.log")).unwrap().contains("only two zones"));
+}

@@ -1,0 +1,95 @@
+"""The shipped configurations of nginx and haproxy."""
+
+import socket
+import subprocess
+import threading
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import boto3
+import pytest
+from botocore.config import Config
+from botocore.exceptions import ClientError
+
+from node_process import wait_until
+from tables import build_item, expect_error
+
+PACKAGING_DIRECTORY = Path(__file__).parents[2] / "packaging"
+FILE_NAMES = {"nginx": "nginx.conf", "haproxy": "haproxy.cfg"}
+
+
+def is_listening(port):
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
+
+
+@contextmanager
+def start_proxy(program, directory, addresses, removed_line=""):
+    """Yields a client without retries."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+    text = (PACKAGING_DIRECTORY / FILE_NAMES[program]).read_text().replace(removed_line, "")
+    text = text.replace("bind :8000", f"bind 127.0.0.1:{port}").replace("listen 8000", f"listen 127.0.0.1:{port}")
+    for number, address in zip("123", addresses, strict=True):
+        text = text.replace(f"db{number}:8000", address)
+    path = directory / FILE_NAMES[program]
+    command = ["/usr/sbin/haproxy", "-f", path]
+    if program == "nginx":
+        modules = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
+        paths = "".join(f"{module}_temp_path {directory};" for module in modules)
+        text = f"http {{ access_log off; {paths}\n{text} }}"
+        text += f"daemon off; master_process off; pid {directory}/pid; events {{}}"
+        command = ["/usr/sbin/nginx", "-e", "stderr", "-c", path]
+    path.write_text(text)
+    with subprocess.Popen(command) as process:
+        try:
+            wait_until(lambda: is_listening(port), f"the start of {program}", 30)
+            config = Config(retries={"total_max_attempts": 1})
+            yield boto3.client("dynamodb", endpoint_url=f"http://127.0.0.1:{port}", config=config)
+        finally:
+            process.terminate()
+
+
+def list_addresses(cluster):
+    return [endpoint.removeprefix("http://") for endpoint in cluster.endpoints]
+
+
+@pytest.mark.parametrize("program", FILE_NAMES)
+def test_signed_requests_avoid_a_stopped_node(program, cluster, table, tmp_path):
+    with socket.socket() as stopped_node:
+        stopped_node.bind(("127.0.0.1", 0))
+        addresses = [f"127.0.0.1:{stopped_node.getsockname()[1]}", *list_addresses(cluster)[1:]]
+        with start_proxy(program, tmp_path, addresses) as client:
+            for sort_key in range(10):
+                client.put_item(TableName=table, Item=build_item("a", sort_key, text="x" * 300_000))
+            assert sum(page["Count"] for page in client.get_paginator("scan").paginate(TableName=table)) == 10
+
+
+@pytest.mark.parametrize("program", FILE_NAMES)
+def test_sent_request_is_not_resent(program, tmp_path):
+    bodies = []
+
+    class CrashingNode(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.end_headers()
+
+        def do_POST(self):
+            bodies.append(self.rfile.read(int(self.headers["content-length"])))
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), CrashingNode) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        addresses = [f"127.0.0.1:{server.server_port}"] * 3
+        with start_proxy(program, tmp_path, addresses) as client, pytest.raises(ClientError, match="502"):
+            client.put_item(TableName="inventory", Item=build_item("a", 1))
+        server.shutdown()
+    assert len(bodies) == 1
+
+
+def test_signature_error_names_a_changed_host_header(cluster, tmp_path):
+    with (
+        start_proxy("nginx", tmp_path, list_addresses(cluster), "proxy_set_header Host $http_host;") as client,
+        expect_error("InvalidSignatureException", 'Host header, which arrived as "coppice"'),
+    ):
+        client.list_tables()
