@@ -60,15 +60,16 @@ impl Agent {
     fn describe_problem(&self, now: MonotonicTime) -> Option<String> {
         let map = self.get_map();
         let state = map.nodes.get(&self.config.node.id).map(|node| node.state);
+        let has_joined = state.is_some() && map.tables.contains_key(&TableId::LEDGER);
         Some(if !self.is_in_cluster() {
             "the node is waiting for `coppice init`, or for a cluster at its --join addresses".into()
         } else if state == Some(NodeState::Removed) {
             "the node was removed from the cluster; start it with an empty data directory".into()
-        } else if state.is_none() || !map.tables.contains_key(&TableId::LEDGER) {
+        } else if !has_joined && self.is_controller_reachable(now) {
             "the node is joining the cluster".into()
         } else if let Some(address) = self.find_preferred_cluster(now) {
             format!("`coppice init` ran twice, and the cluster of the node at {address} serves instead of this one")
-        } else if !self.quorum_monitor.has_evidence(now) {
+        } else if !has_joined || !self.quorum_monitor.has_evidence(now) {
             "the node reaches no data group's quorum; check its peers, the network and --cluster-key-file".into()
         } else {
             return None;
