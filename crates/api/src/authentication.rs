@@ -3,10 +3,10 @@
 //! With credentials, a request needs a recent signature that covers its host, operation and body. Without them the
 //! server listens on loopback only, and the remaining threat is a web page in a browser on the same machine.
 
-use crate::CredentialStore;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::message::Request;
 use crate::sigv4::{self, ALGORITHM, HexDigest, SCOPE_SUFFIX, SignedRequest, SigningKey};
+use crate::{CredentialStore, Role};
 use rustc_hash::FxHashMap;
 use std::{net::IpAddr, sync::Arc, time::SystemTime};
 
@@ -112,7 +112,7 @@ pub(crate) struct Verifier {
     store: Arc<CredentialStore>,
     store_version: u64,
     /// By `Credential` field. Only a valid signature adds an entry.
-    signing_keys: FxHashMap<Box<str>, SigningKey>,
+    signing_keys: FxHashMap<Box<str>, (SigningKey, Role)>,
     buffer: Vec<u8>,
 }
 
@@ -132,7 +132,7 @@ impl Verifier {
         request: &Request<'_>,
         authorization: Authorization<'_>,
         body_digest: HexDigest,
-    ) -> ApiResult {
+    ) -> ApiResult<Role> {
         let Authorization { credential, signed_headers, signature } = authorization;
         let (key_id, scope) = authorization.split_credential();
         let store_version = self.store.get_version();
@@ -160,15 +160,15 @@ impl Verifier {
             );
             Err(ApiError::new(ErrorKind::InvalidSignature, message))
         };
-        if let Some(signing_key) = self.signing_keys.get(credential) {
-            return check_signature(signing_key);
+        if let Some((signing_key, role)) = self.signing_keys.get(credential) {
+            return check_signature(signing_key).map(|()| *role);
         }
         let credentials = self.store.get_credentials();
-        let access_key = credentials.find_key(key_id).ok_or_else(|| create_unknown_key_error(key_id))?;
+        let (access_key, role) = credentials.find_key(key_id).ok_or_else(|| create_unknown_key_error(key_id))?;
         let signing_key = SigningKey::derive(&access_key.secret, scope);
         check_signature(&signing_key)?;
-        self.signing_keys.insert(credential.into(), signing_key);
-        Ok(())
+        self.signing_keys.insert(credential.into(), (signing_key, role));
+        Ok(role)
     }
 }
 

@@ -1,6 +1,6 @@
 //! What the API needs from the node that it runs in.
 
-use crate::Operation;
+use crate::{Operation, Role};
 use bytes::Bytes;
 use coppicedb_model::TableId;
 use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap};
@@ -67,8 +67,8 @@ pub struct OtherRequest<'a> {
     pub query: &'a str,
     /// The body.
     pub body: &'a [u8],
-    /// `Ok` if the signature is valid or the server has no credentials, else a message for the client.
-    pub authentication: Result<(), String>,
+    /// The client's role if the signature is valid or the server has no credentials, else a message for the client.
+    pub authentication: Result<Role, String>,
 }
 
 /// The response to an [`OtherRequest`].

@@ -1,5 +1,6 @@
 //! Access keys from a file in the AWS shared credentials format. No error message or debug output contains a secret.
 
+use crate::Role;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -7,6 +8,7 @@ use std::{fmt, fs, io};
 
 const ID_SETTING: &str = "aws_access_key_id";
 const SECRET_SETTING: &str = "aws_secret_access_key";
+const ROLE_SETTING: &str = "role";
 
 /// An access key id with its secret.
 #[derive(Clone, PartialEq, Eq)]
@@ -36,7 +38,14 @@ pub enum CredentialsError {
 /// The access keys of all profiles of a file, in file order. There is at least one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Credentials {
-    profiles: Vec<(String, AccessKey)>,
+    profiles: Vec<Profile>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Profile {
+    name: String,
+    key: AccessKey,
+    role: Role,
 }
 
 #[derive(Default)]
@@ -44,10 +53,11 @@ struct Section<'a> {
     name: &'a str,
     id: Option<&'a str>,
     secret: Option<&'a str>,
+    role: Option<&'a str>,
 }
 
 impl Credentials {
-    /// Reads a credentials file. Settings other than the key id and the secret are skipped.
+    /// Reads a credentials file. Settings other than the key id, the secret and the role are skipped.
     pub fn load(path: &Path) -> Result<Self, CredentialsError> {
         let content = fs::read(path).map_err(|cause| CredentialsError::Read { path: path.into(), cause })?;
         let (text, ..) = encoding_rs::UTF_8.decode(&content);
@@ -56,17 +66,19 @@ impl Credentials {
 
     fn parse(text: &str) -> Result<Self, String> {
         let mut credentials = Self { profiles: Vec::new() };
-        for Section { name, id, secret } in parse_sections(text)? {
+        for Section { name, id, secret, role } in parse_sections(text)? {
             let key = match (id, secret) {
                 (Some(id), Some(secret)) => AccessKey { id: id.into(), secret: secret.into() },
                 (None, None) => continue,
                 (None, _) => return Err(format!("profile {name:?} has no {ID_SETTING}")),
                 (_, None) => return Err(format!("profile {name:?} has no {SECRET_SETTING}")),
             };
-            if credentials.find_key(&key.id).is_some_and(|earlier| *earlier != key) {
-                return Err(format!("profile {name:?} repeats {ID_SETTING}={:?} with another secret", key.id));
+            let role =
+                role.map_or(Ok(Role::Admin), str::parse).map_err(|error| format!("profile {name:?}: {error}"))?;
+            if credentials.find_key(&key.id).is_some_and(|earlier| earlier != (&key, role)) {
+                return Err(format!("profile {name:?} repeats {ID_SETTING}={:?} with another secret or role", key.id));
             }
-            credentials.profiles.push((name.into(), key));
+            credentials.profiles.push(Profile { name: name.into(), key, role });
         }
         if credentials.profiles.is_empty() {
             return Err(format!("no profile has {ID_SETTING} and {SECRET_SETTING}"));
@@ -74,19 +86,19 @@ impl Credentials {
         Ok(credentials)
     }
 
-    /// Returns the key with the given id.
-    pub fn find_key(&self, id: &str) -> Option<&AccessKey> {
-        self.profiles.iter().map(|(_, key)| key).find(|key| key.id == id)
+    /// Returns the key with the given id, and its role.
+    pub fn find_key(&self, id: &str) -> Option<(&AccessKey, Role)> {
+        self.profiles.iter().find(|profile| profile.key.id == id).map(|profile| (&profile.key, profile.role))
     }
 
     /// Returns the key of a profile. The name is case-insensitive.
     pub fn find_profile(&self, name: &str) -> Option<&AccessKey> {
-        self.profiles.iter().find(|(profile, _)| profile.eq_ignore_ascii_case(name)).map(|(_, key)| key)
+        self.profiles.iter().find(|profile| profile.name.eq_ignore_ascii_case(name)).map(|profile| &profile.key)
     }
 
     /// Returns the key of the `default` profile, or else the first key.
     pub fn get_default_key(&self) -> &AccessKey {
-        self.find_profile("default").unwrap_or(&self.profiles[0].1)
+        self.find_profile("default").unwrap_or(&self.profiles[0].key)
     }
 }
 
@@ -102,6 +114,7 @@ fn parse_sections(text: &str) -> Result<Vec<Section<'_>>, String> {
             let (setting, target) = match setting.trim().to_ascii_lowercase().as_str() {
                 ID_SETTING => (ID_SETTING, &mut section.id),
                 SECRET_SETTING => (SECRET_SETTING, &mut section.secret),
+                ROLE_SETTING => (ROLE_SETTING, &mut section.role),
                 _ => continue,
             };
             let value = value.trim().trim_matches(['"', '\'']);
@@ -198,6 +211,8 @@ mod tests {
     fn test_invalid_file_names_the_cause_without_the_secret() {
         for (content, expected_reason) in [
             (String::new(), "no profile has"),
+            (format!("{CLEAN_FILE}role = readonly"), "role must be admin, read-write or read-only"),
+            (format!("{CLEAN_FILE}role = read-only\n{CLEAN_FILE}"), "another secret or role"),
             ("[a]\naws_secret_access_key = hunter2".into(), "profile \"a\" has no aws_access_key_id"),
             ("[a]\naws_access_key_id = A\nhunter2".into(), "line 3: expected"),
             ("[a]\naws_secret_access_key = hunter2 x".into(), "line 2: aws_secret_access_key must be"),

@@ -15,6 +15,7 @@ mod message;
 mod operations;
 mod refusal;
 mod request_limit;
+mod role;
 mod server;
 mod sigv4;
 mod table_cache;
@@ -22,6 +23,7 @@ mod target;
 
 pub use backend::{Backend, OtherRequest, OtherResponse, TableStatistics};
 pub use credentials::{AccessKey, CredentialStore, Credentials, CredentialsError};
+pub use role::Role;
 pub use server::{Server, ServerConfig};
 pub use sigv4::{SignatureHeaders, Signer};
 pub use target::Operation;

@@ -11,7 +11,7 @@ use crate::operations::execute_operation;
 use crate::refusal::{OVERLOAD_MESSAGE, RefusalState};
 use crate::sigv4::compute_digest;
 use crate::table_cache::TableCache;
-use crate::{Backend, CredentialStore, Operation, OtherRequest};
+use crate::{Backend, CredentialStore, Operation, OtherRequest, Role};
 use std::cell::{Cell, RefCell};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -192,7 +192,9 @@ impl<B: Backend> Server<B> {
         if self.is_buffer_limit_exceeded(limit_multiple) {
             return Err(ApiError::new(ErrorKind::NotSubmitted, OVERLOAD_MESSAGE));
         }
-        self.verify_signature(request).await
+        let role = self.verify_signature(request).await?;
+        let permission = role.require_role(operation.get_required_role(), operation.get_name());
+        permission.map_err(|message| ApiError::new(ErrorKind::AccessDenied, message))
     }
 
     pub(crate) fn is_buffer_limit_exceeded(&self, limit_multiple: usize) -> bool {
@@ -208,8 +210,8 @@ impl<B: Backend> Server<B> {
         }
     }
 
-    async fn verify_signature(&self, request: &Request<'_>) -> ApiResult {
-        let Some(verifier) = &self.verifier else { return Ok(()) };
+    async fn verify_signature(&self, request: &Request<'_>) -> ApiResult<Role> {
+        let Some(verifier) = &self.verifier else { return Ok(Role::Admin) };
         let authorization = Authorization::from_request(request, SystemTime::now())?;
         let body_digest = self.process_body(request, compute_digest).await;
         verifier.borrow_mut().verify_request(request, authorization, body_digest)

@@ -1,5 +1,6 @@
 //! The supported operations, and the reasons for refusing the others.
 
+use crate::Role;
 use crate::error::{ApiError, ErrorKind};
 
 macro_rules! define_operations {
@@ -80,8 +81,17 @@ impl Operation {
 
     /// Returns whether the operation can change items or tables.
     pub(crate) fn is_mutation(self) -> bool {
+        self.get_required_role() > Role::ReadOnly
+    }
+
+    pub(crate) fn get_required_role(self) -> Role {
         use Operation::*;
-        matches!(self, PutItem | UpdateItem | DeleteItem | TransactWriteItems | BatchWriteItem)
-            || matches!(self, CreateTable | UpdateTable | DeleteTable | TagResource | UntagResource | UpdateTimeToLive)
+        match self {
+            GetItem | TransactGetItems | Query | Scan | BatchGetItem | DescribeTable | ListTables => Role::ReadOnly,
+            ListTagsOfResource | DescribeTimeToLive | DescribeContinuousBackups => Role::ReadOnly,
+            DescribeEndpoints | DescribeLimits => Role::ReadOnly,
+            PutItem | UpdateItem | DeleteItem | TransactWriteItems | BatchWriteItem => Role::ReadWrite,
+            CreateTable | UpdateTable | DeleteTable | TagResource | UntagResource | UpdateTimeToLive => Role::Admin,
+        }
     }
 }

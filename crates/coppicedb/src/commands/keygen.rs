@@ -1,6 +1,7 @@
 //! `coppice keygen`.
 
 use anyhow::{Context, Result, ensure};
+use coppicedb_api::Role;
 use coppicedb_rpc::ClusterKey;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -17,10 +18,13 @@ pub struct KeygenOptions {
     /// Write no cluster key, as for the rotation of an access key
     #[arg(long, env = "COPPICE_ACCESS_KEY_ONLY")]
     access_key_only: bool,
+    /// What the access key may do: admin, read-write or read-only
+    #[arg(long, env = "COPPICE_ROLE", value_name = "ROLE", default_value = "admin")]
+    role: Role,
 }
 
 pub fn write_key_files(options: &KeygenOptions) -> Result<()> {
-    let KeygenOptions { credentials_file, cluster_key_file, access_key_only } = options;
+    let KeygenOptions { credentials_file, cluster_key_file, access_key_only, role } = options;
     let cluster_key_file = (!access_key_only).then_some(cluster_key_file);
     for path in std::iter::once(credentials_file).chain(cluster_key_file) {
         ensure!(!path.exists(), "{} exists, and a key is never overwritten; choose another path", path.display());
@@ -28,7 +32,9 @@ pub fn write_key_files(options: &KeygenOptions) -> Result<()> {
     let mut random_bytes = [0; 28];
     getrandom::fill(&mut random_bytes)?;
     let (key_id, secret) = (hex::encode_upper(&random_bytes[..8]), hex::encode(&random_bytes[8..]));
-    let credentials = format!("[default]\naws_access_key_id = COPP{key_id}\naws_secret_access_key = {secret}\n");
+    let role_line = if *role == Role::Admin { String::new() } else { format!("role = {role}\n") };
+    let credentials =
+        format!("[default]\naws_access_key_id = COPP{key_id}\naws_secret_access_key = {secret}\n{role_line}");
     write_private_file(credentials_file, &credentials)?;
     println!("Wrote {}: the access key for clients and nodes (--credentials-file)", credentials_file.display());
     if let Some(path) = cluster_key_file {

@@ -5,7 +5,7 @@
 
 use super::shared::{CoreInput, SharedState};
 use super::{console, metrics};
-use coppicedb_api::{OtherRequest, OtherResponse};
+use coppicedb_api::{OtherRequest, OtherResponse, Role};
 use coppicedb_controller::{AdminError, AdminRequest, AdminResponse, AdminResult};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
@@ -34,12 +34,31 @@ pub async fn serve_request(shared: &SharedState, request: OtherRequest<'_>) -> O
                 create_error_response(404, "the routes are POST /, /console, /health, /metrics and /admin/OPERATION")
             }
             (Some(_), Err(message)) => create_error_response(403, &message),
-            (Some(_), Ok(())) if method != "POST" => create_error_response(405, "an admin request must use POST"),
-            (Some(operation), Ok(())) => match parse_admin_request(operation, request.body) {
-                Ok(admin_request) => create_admin_response(call_admin(shared, admin_request).await),
+            (Some(_), Ok(_)) if method != "POST" => create_error_response(405, "an admin request must use POST"),
+            (Some(operation), Ok(role)) => match parse_admin_request(operation, request.body) {
+                Ok(admin_request) => match role.require_role(get_required_role(&admin_request), operation) {
+                    Ok(()) => create_admin_response(call_admin(shared, admin_request).await),
+                    Err(message) => create_error_response(403, &message),
+                },
                 Err(error) => create_error_response(400, &format!("the admin request is invalid: {error}")),
             },
         },
+    }
+}
+
+/// A request that is not listed here needs an admin.
+fn get_required_role(request: &AdminRequest) -> Role {
+    match request {
+        AdminRequest::Health
+        | AdminRequest::Status
+        | AdminRequest::Tree { .. }
+        | AdminRequest::TreeSummary { .. }
+        | AdminRequest::TreeOutline { .. }
+        | AdminRequest::HotKeys { .. }
+        | AdminRequest::Activity
+        | AdminRequest::TableSize { .. }
+        | AdminRequest::Time => Role::ReadOnly,
+        _ => Role::Admin,
     }
 }
 

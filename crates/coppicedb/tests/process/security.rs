@@ -127,3 +127,35 @@ fn test_api_port_serves_tls() {
     sandbox.expect_failure(&format!("status {endpoint}"), "certificate");
     assert_eq!(send_get(&sandbox.get_url(0), "/health"), None);
 }
+
+#[test]
+fn test_roles_limit_what_a_key_may_do() {
+    let sandbox = Sandbox::new();
+    let roles = ["admin", "read-write", "read-only"];
+    let profiles = roles.map(|role| {
+        sandbox.expect_success(&format!("keygen --access-key-only --role {role} --credentials-file {role}"));
+        fs::read_to_string(sandbox.get_path(role)).unwrap()
+    });
+    fs::write(sandbox.get_path("credentials"), profiles.concat()).unwrap();
+    let cluster = Cluster::start_in(sandbox, "--credentials-file credentials");
+    let mut clients = roles.map(|role| {
+        let mut client = cluster.create_client();
+        client.access_key = Some(Credentials::load(&cluster.sandbox.get_path(role)).unwrap().get_default_key().clone());
+        client
+    });
+    clients[0].create_table("items");
+    let (table, key) = (json!({ "TableName": "items" }), json!({ "id": { "N": "1" } }));
+    for (operation, input, permitted_count) in [
+        ("Scan", table.clone(), 3),
+        ("PutItem", json!({ "TableName": "items", "Item": key }), 2),
+        ("DeleteTable", table, 1),
+    ] {
+        for (index, client) in clients.iter_mut().enumerate().rev() {
+            let expected_result = if index < permitted_count { Ok(()) } else { Err("AccessDeniedException".into()) };
+            assert_eq!(client.call_operation(operation, &input).map(drop), expected_result, "{operation}, {index}");
+        }
+    }
+    let options = format!("--endpoint {} --credentials-file", cluster.nodes[0].api_url);
+    cluster.sandbox.expect_success(&format!("status {options} read-only"));
+    cluster.sandbox.expect_failure(&format!("admin remove-node 1 {options} read-write"), "requires role=admin");
+}
