@@ -8,7 +8,7 @@ use crate::layout::ITEMS;
 use crate::leader::PartitionLeader;
 use crate::shape::Access;
 use bytes::BytesMut;
-use coppicedb_model::{Direction, Item, Key, KeyRange, get_next_key};
+use coppicedb_model::{Direction, Item, Key, KeyRange, POSITION_BYTES, get_next_key};
 use coppicedb_protocol::*;
 
 /// The items of a page share allocations of this size.
@@ -146,8 +146,10 @@ impl PartitionLeader {
             if let Some(key) = &work_limit_key {
                 readable = readable.split_at(key, request.direction).0;
             }
-            if let Some(key) = first_key {
-                self.record_access(context, &key, Access::Read);
+            // A Query that finds nothing still loads its hash key. The start of a Scan has no hash key.
+            let is_empty_query = items.is_empty() && !readable.is_empty() && readable.start.len() > POSITION_BYTES;
+            if let Some(key) = first_key.as_ref().or(is_empty_query.then_some(&readable.start)) {
+                self.record_access(context, key, Access::Read);
             }
             *read_dependency = context.store.take_read_dependency().max(*read_dependency);
             match request.direction {
