@@ -11,7 +11,13 @@ const MAX_GROUP_ROW_COUNT = 5;
 const MAX_ALERT_COUNT = 3;
 
 /** The worst is first. @type {Record<GroupHealth, Tone>} */
-const GROUP_TONES = { unavailable: "critical", under_replicated: "warning", moving: "info", healthy: "good" };
+const GROUP_TONES = {
+  unavailable: "critical",
+  under_replicated: "warning",
+  colocated: "warning",
+  moving: "info",
+  healthy: "good",
+};
 const GROUP_HEALTH_ORDER = /** @type {GroupHealth[]} */ (Object.keys(GROUP_TONES));
 
 /** @param {NodeStatus} node */
@@ -64,6 +70,7 @@ function renderAlerts(status) {
   for (const address of status.conflicting_clusters ?? []) {
     alerts.push([`coppice init ran twice, so the node at ${address} is in another cluster. See coppice status.`]);
   }
+  for (const { message } of (status.blocked_moves ?? []).slice(0, MAX_ALERT_COUNT)) alerts.push([message]);
   if (!status.is_controller_available) {
     alerts.push(["The controller is unavailable, so tables cannot be created and replicas are not repaired."]);
   }

@@ -28,7 +28,7 @@ export interface NodeStatus extends LeafTotals {
   disk_free_bytes: number;
 }
 
-export type GroupHealth = "healthy" | "moving" | "under_replicated" | "unavailable";
+export type GroupHealth = "healthy" | "moving" | "colocated" | "under_replicated" | "unavailable";
 
 export interface GroupStatus {
   id: number;
@@ -48,6 +48,7 @@ export interface ClusterStatus extends LeafTotals {
   groups: GroupStatus[];
   tables: string[];
   conflicting_clusters?: string[];
+  blocked_moves?: { message: string }[];
 }
 
 export interface TreePartition extends Rates {
