@@ -1,6 +1,7 @@
 //! The switches that are off by default, each compared with the default.
 
 use crate::bank::Bank;
+use crate::client::send_get;
 use crate::harness::{Cluster, Sandbox, wait_until};
 use rustix::process::Signal;
 use serde_json::json;
@@ -25,7 +26,10 @@ fn reboot_two_nodes(arguments: &str) -> (Cluster, Bank) {
     bank.stop_load();
     (0..3).for_each(|index| cluster.stop_node(index, Signal::KILL));
     cluster.sandbox.remove_restart_markers();
-    (0..2).for_each(|index| cluster.restart_node(index));
+    for index in 0..2 {
+        cluster.spawn_node(index);
+        wait_until("the node listens", || send_get(&cluster.nodes[index].api_url, "/health").is_some());
+    }
     (cluster, bank)
 }
 
@@ -33,6 +37,7 @@ fn reboot_two_nodes(arguments: &str) -> (Cluster, Bank) {
 fn test_rebooted_nodes_wait_for_a_lost_peer_until_it_is_removed() {
     let (cluster, mut bank) = reboot_two_nodes("");
     wait_until("the wait is reported", || cluster.fetch_metric(0, "coppice_unavailable_groups") > 0.0);
+    assert_eq!(send_get(&cluster.nodes[0].api_url, "/health").unwrap().0, 503);
     let status = cluster.query_json(0, "status");
     let lost_node_id = &status["nodes"].as_array().unwrap().iter().find(|node| node["up"] == false).unwrap()["id"];
     assert_eq!(status["groups"][0]["waiting_for"], json!([lost_node_id]));
