@@ -1,6 +1,7 @@
 //! An index of the target placement that finds the best node for a replica without visiting every node.
 
 use super::Observations;
+use super::shards::count_common_shards;
 use crate::DiskSpace;
 use crate::failure_domains::{DomainLevel, FailureDomains};
 use coppicedb_protocol::{ClusterMap, GroupId, NodeId, NodeState};
@@ -33,6 +34,8 @@ pub(super) struct NodeSlot {
     /// Unlike other leaving nodes, it keeps each replica until there is a replacement.
     pub is_draining: bool,
     pub disk: DiskSpace,
+    /// Below [`Layout::get_shard_count`].
+    pub shard_index: usize,
     /// Replicas of data groups.
     pub replica_count: u32,
     pub incoming_count: u32,
@@ -71,14 +74,20 @@ pub(super) struct Cost {
     pub node: NodeIndex,
 }
 
+/// The nodes of one shard index that are up.
+#[derive(Clone)]
+struct Candidates {
+    zones: Vec<BTreeSet<(Fill, NodeIndex)>>,
+    /// Each zone under the fill of its first node.
+    zone_order: BTreeSet<(Fill, usize)>,
+}
+
 pub(super) struct Layout<'a> {
     pub failure_domains: FailureDomains<'a>,
     pub nodes: Vec<NodeSlot>,
     indexes: FxHashMap<NodeId, NodeIndex>,
-    /// The nodes that are up, by zone.
-    zones: Vec<BTreeSet<(Fill, NodeIndex)>>,
-    /// Each zone under the fill of its first node.
-    zone_order: BTreeSet<(Fill, usize)>,
+    /// By shard index.
+    candidates: Vec<Candidates>,
     /// For each [`DomainLevel`], the domains that have a node that is up.
     domain_counts: [usize; 3],
 }
@@ -92,6 +101,7 @@ impl<'a> Layout<'a> {
     pub fn new(map: &'a ClusterMap, observations: &Observations) -> Self {
         let (mut zone_indexes, mut machine_indexes, mut process_indexes) = Default::default();
         let superseded_nodes = crate::topology::find_superseded_nodes(map);
+        let shard_count = count_common_shards(map);
         let nodes: Vec<NodeSlot> = (map.nodes.values())
             .map(|node| {
                 let is_leaving = matches!(node.state, NodeState::Draining | NodeState::Removed)
@@ -104,6 +114,7 @@ impl<'a> Layout<'a> {
                     is_leaving,
                     is_draining: node.state == NodeState::Draining,
                     disk: observations.get_disk(node.id),
+                    shard_index: node.shard_index as usize % shard_count,
                     domains: [
                         intern_name(&mut zone_indexes, &node.zone),
                         intern_name(&mut machine_indexes, &node.machine),
@@ -117,12 +128,12 @@ impl<'a> Layout<'a> {
         let domain_counts = std::array::from_fn(|level| {
             nodes.iter().filter(|node| node.is_up).map(|node| node.domains[level]).collect::<FxHashSet<_>>().len()
         });
+        let candidates = Candidates { zones: vec![BTreeSet::new(); zone_indexes.len()], zone_order: BTreeSet::new() };
         let mut layout = Self {
             failure_domains: FailureDomains::new(map),
             nodes,
             indexes,
-            zones: Vec::new(),
-            zone_order: BTreeSet::new(),
+            candidates: vec![candidates; shard_count],
             domain_counts,
         };
 
@@ -143,9 +154,13 @@ impl<'a> Layout<'a> {
                 }
             }
         }
-        layout.zones.resize(zone_indexes.len(), BTreeSet::new());
         (0..layout.nodes.len()).for_each(|node| layout.update_node(node, |_| ()));
         layout
+    }
+
+    /// Returns the number of shards that all processes have, or 1 if they differ.
+    pub fn get_shard_count(&self) -> usize {
+        self.candidates.len()
     }
 
     pub fn find_index(&self, node_id: NodeId) -> Option<NodeIndex> {
@@ -166,14 +181,15 @@ impl<'a> Layout<'a> {
         if !slot.is_up {
             return change(slot);
         }
-        let zone = &mut self.zones[slot.get_zone()];
+        let Candidates { zones, zone_order } = &mut self.candidates[slot.shard_index];
+        let zone = &mut zones[slot.get_zone()];
         if let Some(&(fill, _)) = zone.first() {
-            self.zone_order.remove(&(fill, slot.get_zone()));
+            zone_order.remove(&(fill, slot.get_zone()));
         }
         zone.remove(&(slot.get_fill(), node));
         change(slot);
         zone.insert((slot.get_fill(), node));
-        self.zone_order.extend(zone.first().map(|&(fill, _)| (fill, slot.get_zone())));
+        zone_order.extend(zone.first().map(|&(fill, _)| (fill, slot.get_zone())));
     }
 
     fn link_peers(&mut self, node: NodeIndex, members: &[NodeIndex], is_added: bool) {
@@ -231,24 +247,35 @@ impl<'a> Layout<'a> {
         }
     }
 
-    /// Returns the cheapest accepted addition to `members`, among their peers and the emptiest nodes of a few zones.
-    pub fn choose_node(&self, members: &[NodeIndex], size_bytes: u64, accept: impl Fn(&Cost) -> bool) -> Option<Cost> {
+    /// Returns the cheapest accepted addition to `members` that has `shard_index`, among their peers and the emptiest
+    /// nodes of a few zones.
+    pub fn choose_node(
+        &self,
+        members: &[NodeIndex],
+        shard_index: usize,
+        size_bytes: u64,
+        accept: impl Fn(&Cost) -> bool,
+    ) -> Option<Cost> {
+        let Candidates { zones, zone_order } = &self.candidates[shard_index];
         let is_in_other_process = |&node: &NodeIndex| {
             !members.contains(&node) && self.count_conflicts(DomainLevel::Process, node, members) == 0
         };
         let member_zones = members.iter().map(|&member| self.nodes[member].get_zone());
-        let other_zones = self.zone_order.iter().map(|&(_, zone)| zone);
+        let other_zones = zone_order.iter().map(|&(_, zone)| zone);
         let other_zones = other_zones.filter(|&zone| member_zones.clone().all(|used_zone| used_zone != zone));
         let separate_count =
             if self.domain_counts[DomainLevel::Machine as usize] > 1 { CANDIDATES_PER_ZONE } else { 0 };
         let emptiest_nodes = other_zones.take(CANDIDATE_ZONE_COUNT).chain(member_zones.clone()).flat_map(|zone| {
-            let nodes = self.zones[zone].iter().map(|&(_, node)| node).filter(is_in_other_process);
+            let nodes = zones[zone].iter().map(|&(_, node)| node).filter(is_in_other_process);
             let on_other_machines =
                 nodes.clone().filter(|&node| self.count_conflicts(DomainLevel::Machine, node, members) == 0);
             nodes.take(CANDIDATES_PER_ZONE).chain(on_other_machines.take(separate_count))
         });
         let peers = members.iter().flat_map(|&member| self.nodes[member].peers.iter().take(2 * MAX_PEER_COUNT));
-        let peers = peers.map(|&(peer, _)| peer).filter(|&peer| self.nodes[peer].is_up).filter(is_in_other_process);
+        let peers = peers
+            .map(|&(peer, _)| peer)
+            .filter(|&peer| self.nodes[peer].is_up && self.nodes[peer].shard_index == shard_index)
+            .filter(is_in_other_process);
         emptiest_nodes.chain(peers).map(|node| self.compute_cost(node, members, size_bytes)).filter(accept).min()
     }
 }

@@ -6,6 +6,7 @@ mod layout;
 mod leaders;
 mod load;
 mod placement;
+mod shards;
 
 pub use load::LoadBalancer;
 pub use placement::{PlacementMove, plan_placement};

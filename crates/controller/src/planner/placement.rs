@@ -1,12 +1,13 @@
 //! Plans groups, replicas and leaders.
 //!
 //! Repairs come first, then new groups. An optional move touches only a settled, healthy group, and lowers the first
-//! of these that it changes: shared zones, shared machines, shared processes, nearly full disks, the spread of replica
-//! counts, and peers.
+//! of these that it changes: shared zones, shared machines, shared processes, nearly full disks, unequal shard indexes,
+//! the spread of replica counts, and peers.
 
 use super::Observations;
 use super::layout::{Cost, Layout, MAX_MOVE_COUNT, MAX_PEER_COUNT, NodeIndex};
 use super::leaders::balance_leaders;
+use super::shards::assign_shard_indexes;
 use crate::failure_domains::get_planned_replica_count;
 use crate::topology::has_same_nodes;
 use coppicedb_protocol::{ClusterMap, GroupId, GroupRecord, NodeId, NodeState};
@@ -28,6 +29,8 @@ struct GroupPlan<'a> {
     record: &'a GroupRecord,
     target: Vec<NodeIndex>,
     leader: NodeIndex,
+    /// The shard index of its new members.
+    shard_index: usize,
     size_bytes: u64,
     /// Its members are its target, and all of them are up and healthy.
     is_settled: bool,
@@ -68,7 +71,7 @@ impl GroupPlan<'_> {
         let old_cost = old_node.map(|node| layout.compute_cost(node, &self.target, 0));
         let is_accepted =
             |cost: &Cost| Some(cost.node) != old_node && is_allowed(cost) && accept(cost, old_cost.as_ref());
-        let mut choice = layout.choose_node(&self.target, self.size_bytes, is_accepted);
+        let mut choice = layout.choose_node(&self.target, self.shard_index, self.size_bytes, is_accepted);
         if let Some(best) = choice.filter(|_| self.record.id == GroupId::CONTROLLER) {
             // A data group on two of the controller's nodes would lose its quorum together with the controller.
             let is_separate = |cost: &Cost| {
@@ -76,7 +79,9 @@ impl GroupPlan<'_> {
                     && (cost.conflicts, cost.lacks_space, cost.is_at_move_limit)
                         <= (best.conflicts, best.lacks_space, best.is_at_move_limit)
             };
-            choice = layout.choose_node(&self.target, self.size_bytes, |c| is_accepted(c) && is_separate(c)).or(choice);
+            choice = layout
+                .choose_node(&self.target, self.shard_index, self.size_bytes, |c| is_accepted(c) && is_separate(c))
+                .or(choice);
         }
         let Some(cost) = choice.filter(|cost| !cost.is_at_move_limit) else {
             if let Some((position, node)) = old_position.zip(old_node) {
@@ -120,6 +125,7 @@ impl GroupPlan<'_> {
         for node in members {
             let slot = &layout.nodes[node];
             let has_conflict = layout.has_avoidable_conflict(node, &self.target);
+            let is_misaligned = is_data_group && slot.shard_index != self.shard_index;
             let must_shed = slot.disk.is_nearly_full() && self.size_bytes > 0;
             let is_uneven =
                 is_data_group && min_replica_count.is_some_and(|min| slot.replica_count >= min + 2 || has_many_peers);
@@ -128,12 +134,14 @@ impl GroupPlan<'_> {
                     let is_lighter = new.replica_count + if new.exceeds_peer_limit { 2 } else { 0 } < old.replica_count;
                     let has_fewer_peers =
                         has_many_peers && new.replica_count <= old.replica_count && new.peer_excess < old.peer_excess;
-                    let is_better = must_shed || (is_uneven && (is_lighter || has_fewer_peers));
+                    let is_better = must_shed || is_misaligned || (is_uneven && (is_lighter || has_fewer_peers));
                     !new.lacks_space && (new.conflicts < old.conflicts || (new.conflicts == old.conflicts && is_better))
                 })
             };
 
-            if (has_conflict || must_shed || is_uneven) && self.replace_member(layout, Some(node), is_improvement) {
+            if (has_conflict || must_shed || is_misaligned || is_uneven)
+                && self.replace_member(layout, Some(node), is_improvement)
+            {
                 if must_shed {
                     layout.nodes[node].disk.free_bytes += self.size_bytes;
                 }
@@ -166,8 +174,9 @@ pub fn plan_placement(map: &ClusterMap, observations: &Observations) -> Vec<Plac
         for node in layout.find_indexes(&record.members).into_iter().filter(|node| !target.contains(node)) {
             layout.nodes[node].disk.free_bytes += size_bytes;
         }
-        plans.push(GroupPlan { record, target, leader, size_bytes, is_settled });
+        plans.push(GroupPlan { record, target, leader, shard_index: 0, size_bytes, is_settled });
     }
+    choose_shard_indexes(&mut plans, map, &layout);
 
     plans.iter_mut().for_each(|plan| plan.repair_members(&mut layout, replica_count));
     let data_plans = plans.iter().filter(|plan| plan.record.id != GroupId::CONTROLLER);
@@ -194,6 +203,20 @@ pub fn plan_placement(map: &ClusterMap, observations: &Observations) -> Vec<Plac
         }
     }
     moves
+}
+
+/// Groups that do not report count too, so that an election changes no other group's index.
+fn choose_shard_indexes(plans: &mut [GroupPlan<'_>], map: &ClusterMap, layout: &Layout<'_>) {
+    let data_groups = map.groups.values().filter(|group| group.id != GroupId::CONTROLLER);
+    let list_indexes = |group: &GroupRecord| {
+        layout.find_indexes(&group.target_members).into_iter().map(|node| layout.nodes[node].shard_index).collect()
+    };
+    let member_indexes: Vec<_> = data_groups.clone().map(list_indexes).collect();
+    for (group, shard_index) in data_groups.zip(assign_shard_indexes(&member_indexes, layout.get_shard_count())) {
+        if let Ok(position) = plans.binary_search_by_key(&group.id, |plan| plan.record.id) {
+            plans[position].shard_index = shard_index;
+        }
+    }
 }
 
 fn improve_groups(
@@ -250,7 +273,7 @@ fn create_groups(
     }
     for target in &mut targets {
         while target.len() < replica_count
-            && let Some(cost) = layout.choose_node(target, 0, |_| true)
+            && let Some(cost) = layout.choose_node(target, layout.nodes[target[0]].shard_index, 0, |_| true)
         {
             layout.set_membership(cost.node, target, true);
             target.push(cost.node);

@@ -2,6 +2,7 @@
 
 mod failure_domains;
 mod model;
+mod shards;
 
 use coppicedb_controller::DiskSpace;
 use coppicedb_protocol::*;

@@ -146,7 +146,7 @@ impl Model {
 
     /// Returns the lowest and highest value of a count over the nodes that are up.
     pub fn find_count_range(&self, list_nodes: impl Fn(&GroupRecord) -> &[NodeId]) -> (usize, usize) {
-        let up_nodes = self.map.nodes.values().filter(|node| node.state == NodeState::Up);
+        let up_nodes = self.map.nodes.values().filter(|node| node.can_receive_replicas());
         let mut counts: BTreeMap<NodeId, usize> = up_nodes.map(|node| (node.id, 0)).collect();
         for &node_id in self.list_data_groups().flat_map(list_nodes) {
             counts.entry(node_id).and_modify(|count| *count += 1);

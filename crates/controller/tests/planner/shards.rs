@@ -1,0 +1,70 @@
+//! The replicas of a group have equal shard indexes, and every shard has its share of the groups.
+
+use crate::model::Model;
+use coppicedb_controller::planner::{PlacementMove, plan_placement};
+use coppicedb_protocol::{NodeId, NodeRecord};
+use std::{collections::BTreeSet, ops::Range};
+
+fn add_shards(model: &mut Model, process_ids: &[NodeId], shard_indexes: Range<u32>) {
+    for &process_id in process_ids {
+        model.map.nodes.get_mut(&process_id).unwrap().thread_count = 1;
+        for shard_index in shard_indexes.clone() {
+            let id = model.add_nodes(1, 1)[0];
+            let peer_address = model.map.nodes[&id].peer_address.clone();
+            let node = NodeRecord { id, peer_address, shard_index, ..model.map.nodes[&process_id].clone() };
+            model.map.nodes.insert(id, node);
+        }
+    }
+}
+
+fn count_shard_indexes(model: &Model, members: &[NodeId]) -> usize {
+    members.iter().map(|node_id| model.map.nodes[node_id].shard_index).collect::<BTreeSet<_>>().len()
+}
+
+#[track_caller]
+fn assert_aligned(model: &Model, case: &str) {
+    for group in model.list_data_groups() {
+        assert!(group.members.iter().all(|id| model.map.nodes[id].can_receive_replicas()), "{case}: {group:?}");
+        assert_eq!(count_shard_indexes(model, &group.members), 1, "{case}: {group:?}");
+    }
+    let leaders = model.find_count_range(|group| &group.members[..1]);
+    assert!(leaders.0 > 0 && leaders.1 - leaders.0 <= 2, "{case}: leaders={leaders:?}");
+}
+
+#[test]
+fn test_new_groups_are_aligned() {
+    for process_count in [1, 3, 5, 40] {
+        let mut model = Model::new(0, process_count, 1);
+        let process_ids: Vec<_> = model.map.nodes.keys().copied().collect();
+        add_shards(&mut model, &process_ids, 1..6);
+        for placement_move in plan_placement(&model.map, &model.observations) {
+            let (PlacementMove::CreateGroup { target_members } | PlacementMove::SetTarget { target_members, .. }) =
+                placement_move;
+            assert_eq!(count_shard_indexes(&model, &target_members), 1);
+        }
+        model.converge_placement();
+        assert_aligned(&model, &format!("process_count={process_count}"));
+    }
+}
+
+#[test]
+fn test_groups_follow_added_and_retired_shards() {
+    for (seed, (process_count, shard_count)) in (0..).zip([(1, 2), (3, 2), (3, 8), (5, 4), (20, 3)]) {
+        let case = format!("process_count={process_count}, shard_count={shard_count}");
+        let mut model = Model::new(seed, process_count, 1);
+        model.converge_placement();
+        let process_ids: Vec<_> = model.map.nodes.keys().copied().collect();
+        for process_id in &process_ids {
+            add_shards(&mut model, &[*process_id], 1..shard_count);
+            model.converge_placement();
+            assert!(model.find_count_range(|group| &group.members).0 > 0, "{case}");
+        }
+        assert_aligned(&model, &case);
+
+        for node in model.map.nodes.values_mut() {
+            node.is_gateway_only = node.shard_index == shard_count - 1;
+        }
+        model.converge_placement();
+        assert_aligned(&model, &case);
+    }
+}
