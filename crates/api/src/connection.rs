@@ -4,7 +4,6 @@
 //! buffer beyond a small size counts against the memory limit that all connections share.
 
 use crate::error::{ApiError, ApiResult, ErrorKind};
-use crate::large_requests::LARGE_STEP_BYTES;
 use crate::message::{MAX_HEAD_BYTES, MAX_HEADER_COUNT, Request, ResponseBuffer};
 use crate::{Backend, Server};
 use std::future::poll_fn;
@@ -194,23 +193,13 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
             }
             received_at = Instant::now();
         };
-        let mut has_resumed_recently = server.has_resumed_recently(started_at);
-        let read_at = received_at;
+        let has_resumed_recently = server.has_resumed_recently(started_at);
         if self.previous_received_at.is_none_or(|previous| received_at > previous + MAX_UNMEASURED_AGE) {
             received_at -= get_input_age();
         }
         self.previous_received_at = Some(received_at);
 
-        let mut permit = None;
-        if request.is_operation() && !server.backend.is_overloaded() {
-            permit = server.admission.try_acquire_permit(read_at);
-            if permit.is_none() {
-                // Boxed, because the size of this future is part of every connection.
-                permit = Box::pin(server.admission.wait_for_permit(request.get_try_number())).await;
-                has_resumed_recently = server.has_resumed_recently(Instant::now());
-            }
-        }
-        if request.is_operation() && permit.is_none() {
+        if request.is_operation() && server.backend.is_overloaded() {
             let (request_bytes, is_keep_alive) =
                 (request.size_bytes, request.is_keep_alive && !server.is_shutting_down());
             let write_response = async |response: &mut ResponseBuffer| {
@@ -221,15 +210,13 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
             return self.finish_request(request_bytes, None, is_keep_alive);
         }
 
-        // Large requests wait for capacity of their own, and must not keep small ones out meanwhile.
-        let permit = permit.filter(|_| request.size_bytes < LARGE_STEP_BYTES);
         server.wait_for_large_step(request.size_bytes).await;
         if has_resumed_recently {
             // The socket's readiness may date from before the pause. Yielding lets the runtime poll it again.
             tokio::task::yield_now().await;
         }
         let pipelined_byte = probe_stream(&mut self.stream).await?;
-        server.handle_request(&request, &mut self.response, received_at, permit).await;
+        server.handle_request(&request, &mut self.response, received_at).await;
 
         let is_keep_alive = request.is_keep_alive && !server.is_shutting_down();
         let message = self.response.finish_message(is_keep_alive, request.method != "HEAD");

@@ -3,7 +3,6 @@
 //! A process creates one [`ServerConfig`]. Each of its threads creates a [`Server`] around a [`Backend`], and serves
 //! accepted connections with it on a current-thread tokio runtime.
 
-mod admission;
 mod authentication;
 mod backend;
 mod connection;
@@ -14,7 +13,6 @@ mod large_requests;
 mod message;
 mod operations;
 mod refusal;
-mod request_limit;
 mod role;
 mod server;
 mod sigv4;

@@ -2,7 +2,6 @@
 //!
 //! Threads share only values that change rarely, so a small request takes no lock and writes no shared cache line.
 
-use crate::admission::{Admission, Permit};
 use crate::authentication::{Authorization, Verifier, check_local_origin};
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::large_requests::WRITE_CAPACITY_BYTES;
@@ -66,7 +65,6 @@ pub struct Server<B> {
     pub(crate) backend: B,
     pub(crate) config: ServerConfig,
     pub(crate) table_cache: RefCell<TableCache>,
-    pub(crate) admission: Admission,
     pub(crate) refusals: RefusalState,
     verifier: Option<RefCell<Verifier>>,
     /// Starts at a random value, so that ids are unique across threads and processes.
@@ -91,7 +89,6 @@ impl<B: Backend> Server<B> {
             verifier: config.credentials.clone().map(|store| RefCell::new(Verifier::new(store))),
             config,
             table_cache: RefCell::default(),
-            admission: Admission::new(),
             refusals: RefusalState::new(),
             id_counter: Cell::new(u128::from_le_bytes(seed)),
             latest_request_at: Cell::new(Instant::now()),
@@ -144,7 +141,6 @@ impl<B: Backend> Server<B> {
         request: &Request<'_>,
         response: &mut ResponseBuffer,
         received_at: Instant,
-        permit: Option<Permit<'_>>,
     ) {
         if self.verifier.is_none()
             && let Err(error) = check_local_origin(request)
@@ -158,19 +154,10 @@ impl<B: Backend> Server<B> {
             Ok(operation) => operation,
             Err(error) => return self.write_error(&error, response),
         };
-        // These wait for memory of their own, and must not keep small requests out meanwhile.
-        let permit = permit.filter(|_| !operation.is_multi_item_read());
         let result = match self.admit_request(operation, request).await {
             Ok(()) => execute_operation(self, operation, request, received_at, response.start_body()).await,
             refusal => refusal,
         };
-        if let Some(permit) = permit
-            && result.as_ref().err().is_none_or(|error| {
-                matches!(error.kind, ErrorKind::ConditionalCheckFailed | ErrorKind::TransactionCanceled)
-            })
-        {
-            permit.record_answer();
-        }
         let error_name = match result {
             Ok(()) => {
                 self.write_head(200, response);

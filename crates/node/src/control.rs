@@ -114,8 +114,9 @@ impl Node {
 
     pub(crate) fn start_catalog_request(&mut self, token: u64, request: CatalogRequest, deadline: MonotonicTime) {
         if self.call_origins.len() >= MAX_CATALOG_REQUEST_COUNT {
-            let request = ClientRequest::Catalog(request);
-            return self.router.refuse_request(token, &request, "too many table operations are in flight");
+            let (count, max_count) = (self.call_origins.len() as u64, MAX_CATALOG_REQUEST_COUNT as u64);
+            let overload = Overload::new(Limit::TableOperations, None, count, max_count);
+            return self.router.refuse_request(token, &ClientRequest::Catalog(request), overload);
         }
         let origin = CallOrigin::Catalog { token, call: request.get_call() };
         self.start_call(origin, GroupId::CONTROLLER, encode_catalog_request(request), Some(deadline));
@@ -129,11 +130,12 @@ impl Node {
         self.run_agent(|agent, now, _| {
             response = result.ok().and_then(|response| agent.handle_catalog_response(now, response));
         });
-        let error = if is_maybe_applied { ClientError::Unknown(REASON) } else { ClientError::Refused(REASON) };
+        let error =
+            if is_maybe_applied { ClientError::Unknown(REASON.into()) } else { ClientError::Refused(REASON.into()) };
         self.respond(token, response.map(ClientResponse::Catalog).ok_or(error));
     }
 
     pub(crate) fn respond(&mut self, token: u64, result: ClientResult) {
-        self.router.get_output_mut().responses.push((token, result));
+        self.router.push_response(token, result);
     }
 }

@@ -37,11 +37,13 @@ impl Node {
                     Deadline::AfterMicros(timeout_us) => self.now + Duration::from_micros(timeout_us),
                     Deadline::At { .. } | Deadline::Expired => MonotonicTime::default(),
                 };
-                let incoming = IncomingRequest { requester: Requester { node_id, try_id }, request, deadline, witness };
+                let incoming =
+                    IncomingRequest { requester: Requester { node_id, try_id, group_id }, request, deadline, witness };
                 self.run_groups(|groups, context| groups.handle_request(context, group_id, incoming));
             }
-            (Sender::Member(_), Message::Reply { try_id, result }) => {
-                self.run_router(|router, context| router.handle_reply(context, try_id, result));
+            (Sender::Member(_), Message::Reply { try_id, result, queueing_delay_us }) => {
+                let queueing_delay = Duration::from_micros(queueing_delay_us.into());
+                self.run_router(|router, context| router.handle_reply(context, try_id, result, queueing_delay));
             }
             (Sender::Member(node_id), Message::Replica(message)) => self.host.handle_message(node_id, message),
             (Sender::Member(_), Message::Router(RouterMessage::ReleaseMarkers(group_id, attempt))) => {
@@ -55,7 +57,7 @@ impl Node {
             }
             (Sender::Misdirected(node_id), Message::Request { try_id, group_id, .. }) => {
                 let result = Err(GroupError::NotLeader { leader: self.host.get_leader_node(group_id) });
-                self.peers.send_message(&self.map, node_id, Message::Reply { try_id, result });
+                self.peers.send_message(node_id, self.peers.create_reply(try_id, result));
             }
             (Sender::Misdirected(_) | Sender::Foreign, _) => {}
         }

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 /// How long requests wait for a leader that is elected and not ready, or that is handing off.
 const HOLD_TIMEOUT: Duration = Duration::from_millis(500);
-/// A shorter wait for an item is too small a part of the latency that counts as congestion to be worth a message.
+/// A shorter wait for an item is too small a part of the timeouts that follow the round trip to be worth a message.
 const MIN_REPORTED_WAIT: Duration = Duration::from_millis(20);
 /// The most cached routes that are added to a redirect, beside those of the request's own keys.
 const MAX_ADDED_ROUTE_COUNT: usize = 128;
@@ -33,6 +33,7 @@ const NEVER: MonotonicTime = MonotonicTime(u64::MAX);
 pub(crate) struct Requester {
     pub node_id: NodeId,
     pub try_id: TryId,
+    pub group_id: GroupId,
 }
 
 pub(crate) struct IncomingRequest {
@@ -67,10 +68,11 @@ impl GroupContext<'_> {
             && self.peers.network.is_backlogged(requester.node_id)
         {
             // A write was executed, so its reply counts as lost. The gateway then gets the result through a retry.
+            let overload = Overload::from_backlog(Limit::ReplyBacklog, requester.group_id);
             let is_write = matches!(result, Ok(GroupResponse::Write(_) | GroupResponse::Vote(_)));
-            result = Err(if is_write { GroupError::Unknown } else { GroupError::Overloaded });
+            result = Err(if is_write { GroupError::Unknown } else { GroupError::Overloaded(overload) });
         }
-        self.peers.send_message(self.map, requester.node_id, Message::Reply { try_id: requester.try_id, result });
+        self.peers.send_message(requester.node_id, self.peers.create_reply(requester.try_id, result));
     }
 
     fn create_not_leader_error(&self, group_id: GroupId) -> GroupError {
@@ -172,7 +174,7 @@ impl Shared {
                 }
                 if context.now - started_at >= MIN_REPORTED_WAIT && group_id != GroupId::CONTROLLER {
                     let message = RouterMessage::Waited(requester.try_id, context.now - started_at);
-                    context.peers.send_message(context.map, requester.node_id, Message::Router(message));
+                    context.peers.send_message(requester.node_id, Message::Router(message));
                 }
             }
             if barrier.index <= commit_index {
@@ -437,8 +439,16 @@ fn find_refusal(
     if health.is_full {
         return Some(GroupError::DiskFull);
     }
-    (health.is_backlogged || has_excess_records || context.host.is_backlogged(group_id))
-        .then_some(GroupError::Overloaded)
+    let limit = if health.is_backlogged {
+        Limit::StorageBacklog
+    } else if context.host.is_backlogged(group_id) {
+        Limit::ReplicationBacklog
+    } else if has_excess_records {
+        Limit::RetryRecords
+    } else {
+        return None;
+    };
+    Some(GroupError::Overloaded(Overload::from_backlog(limit, group_id)))
 }
 
 /// Gives a replica the placement in the map. Followers need it too, to order their campaigns and to rejoin.

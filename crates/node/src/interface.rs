@@ -115,6 +115,10 @@ pub struct NodeMetrics {
     pub storage: StorageStatistics,
     /// Frames and messages.
     pub peers: PeerCounters,
+    /// How long the node's inputs wait for a turn, which is the signal of flow control.
+    pub turn_delay: Duration,
+    /// Client requests that wait for a credit.
+    pub waiting_request_count: usize,
     /// The median time that frames from peers spend in queues.
     pub queueing_delay: Duration,
     /// See [`crate::Node::measure_oldest_intent_age`].

@@ -15,6 +15,7 @@ mod interface;
 mod message;
 mod node;
 mod peers;
+mod queueing_delay;
 mod retries;
 mod salvage;
 mod stalls;

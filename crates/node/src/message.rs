@@ -2,13 +2,14 @@
 
 use bytes::Bytes;
 use coppicedb_network::{Deadline, Payload, TrafficClass};
-use coppicedb_protocol::{ClusterMap, GroupId, GroupRequest, GroupResponse, GroupResult};
+use coppicedb_protocol::{GroupId, GroupRequest, GroupResponse, GroupResult};
 use coppicedb_replica::{ReplicaMessage, Witness};
-use coppicedb_router::{RouterMessage, TryId, is_paced};
+use coppicedb_router::{RouterMessage, TryId};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-const MAX_BACKGROUND_DELAY: Duration = Duration::from_millis(10);
+/// How long a commit or its reply may wait for other traffic, unless a request waits for it.
+pub(crate) const MAX_BACKGROUND_DELAY: Duration = Duration::from_millis(10);
 /// A quarter of the age at which a marker is recovered.
 const MAX_RELEASE_DELAY: Duration = Duration::from_millis(250);
 
@@ -25,6 +26,8 @@ pub(crate) enum Message<R = GroupRequest> {
     Reply {
         try_id: TryId,
         result: GroupResult,
+        /// The queueing delay of the leader's node, by which the gateway sizes its window for the group.
+        queueing_delay_us: u32,
     },
     Replica(ReplicaMessage),
     Router(RouterMessage),
@@ -34,19 +37,13 @@ pub(crate) enum Message<R = GroupRequest> {
 
 impl Message {
     /// Returns how long the message may wait for another one to the same node, so that it needs no frame of its own.
-    pub fn get_max_delay(&self, map: &ClusterMap) -> Duration {
+    pub fn get_max_delay(&self) -> Duration {
         match self {
             Self::Router(RouterMessage::ReleaseMarkers(..)) => MAX_RELEASE_DELAY,
-            Self::Reply { result: Ok(GroupResponse::Done), .. } => get_background_delay(map),
+            Self::Reply { result: Ok(GroupResponse::Done), .. } => MAX_BACKGROUND_DELAY,
             _ => Duration::ZERO,
         }
     }
-}
-
-/// Returns how long a commit or a reply may wait for other traffic, unless a request waits for it. In a cluster so
-/// large that gateways pace their calls, it would rarely meet another message, and would occupy its group's window.
-pub(crate) fn get_background_delay(map: &ClusterMap) -> Duration {
-    if is_paced(map) { Duration::ZERO } else { MAX_BACKGROUND_DELAY }
 }
 
 impl<R: Serialize> Payload for Message<R> {

@@ -6,7 +6,7 @@
 
 use crate::control::AGENT_RECORD_KEY;
 use crate::groups::{GroupContext, LeadershipId, LedGroups, preload_items};
-use crate::message::{Message, get_background_delay};
+use crate::message::Message;
 use crate::peers::{Peers, RouterTransport};
 use crate::retries::{PendingWrite, Retries};
 use crate::stalls::StallMonitor;
@@ -83,7 +83,7 @@ impl Node {
     ) -> Result<Self, NodeError> {
         let NodeConfig { peer_address, api_url, machine, zone, thread_count, mut replica, mut router, .. } = config;
         replica.log_memory_bytes = replica.log_memory_bytes.min((config.memory_bytes / 8) as usize);
-        router.max_in_flight_bytes = router.max_in_flight_bytes.min(config.memory_bytes / 8);
+        router.flow.max_memory_bytes = router.flow.max_memory_bytes.min(config.memory_bytes / 8);
 
         let mut rng = fastrand::Rng::with_seed(seed);
         let host = ReplicaHost::open(storage, recovery, replica, NodeId(rng.u64(1..1 << 40)), rng.u64(..), now);
@@ -178,6 +178,7 @@ impl Node {
         self.check_storage()?;
         self.now = self.now.max(now);
         self.peers.network.begin_turn(self.now);
+        self.peers.queueing_delay.begin_turn(self.now);
         self.clock.advance_to(now);
         self.process_inputs();
         self.peers.network.check_links();
@@ -194,11 +195,12 @@ impl Node {
 
         self.host.finish_turn(self.now, &mut self.replica_messages);
         for (node_id, message) in self.replica_messages.drain(..) {
-            self.peers.send_message(&self.map, node_id, Message::Replica(message));
+            self.peers.send_message(node_id, Message::Replica(message));
         }
         self.process_local_work();
         self.check_storage()?;
         self.fill_output(output);
+        self.peers.queueing_delay.finish_turn(self.get_next_deadline(), self.now);
         Ok(())
     }
 
@@ -258,6 +260,8 @@ impl Node {
             replica: self.host.get_statistics(),
             storage: self.host.get_storage().get_statistics(),
             peers: self.peers.network.get_counters(),
+            turn_delay: self.peers.queueing_delay.get_delay(),
+            waiting_request_count: self.router.get_waiting_count(),
             queueing_delay: self.peers.network.get_queueing_delay(),
             oldest_intent_age: self.measure_oldest_intent_age(),
             relayed_peer_count: self.peers.network.count_detours(),
@@ -284,9 +288,9 @@ impl Node {
     }
 
     pub(crate) fn run_router(&mut self, action: impl FnOnce(&mut Router, &mut RouterContext<'_>)) {
-        let (now, map) = (self.now, &*self.map);
-        let transport = &mut RouterTransport { peers: &mut self.peers, host: &self.host, map, now };
-        action(&mut self.router, &mut RouterContext { now, map, clock: &mut self.clock, transport });
+        let (now, map, queueing_delay) = (self.now, &*self.map, self.peers.queueing_delay.get_delay());
+        let transport = &mut RouterTransport { peers: &mut self.peers, host: &self.host, now };
+        action(&mut self.router, &mut RouterContext { now, queueing_delay, map, clock: &mut self.clock, transport });
     }
 
     pub(crate) fn run_groups(&mut self, action: impl FnOnce(&mut LedGroups, &mut GroupContext<'_>)) {
@@ -375,17 +379,17 @@ impl Node {
                 self.run_router(|router, context| router.check_attempt(context, attempt, ledger_key, keys));
             }
             LeaderOutput::Wound(attempt) => {
-                self.peers.send_message(&self.map, attempt.node_id, Message::Router(RouterMessage::Wound(attempt)));
+                self.peers.send_message(attempt.node_id, Message::Router(RouterMessage::Wound(attempt)));
             }
             LeaderOutput::AwaitCommit(attempt) => {
-                if attempt.node_id != self.get_node_id() && !get_background_delay(&self.map).is_zero() {
+                if attempt.node_id != self.get_node_id() {
                     let message = Message::Router(RouterMessage::AwaitCommit(attempt));
-                    self.peers.send_message(&self.map, attempt.node_id, message);
+                    self.peers.send_message(attempt.node_id, message);
                 }
             }
             LeaderOutput::AskVotes { attempt, keys } => {
                 let message = RouterMessage::AskVotes { group_id: id.group_id, attempt, keys };
-                self.peers.send_message(&self.map, attempt.node_id, Message::Router(message));
+                self.peers.send_message(attempt.node_id, Message::Router(message));
             }
             LeaderOutput::PublishRoute(route) => self.router.insert_route(route, &self.map),
             LeaderOutput::Reply { .. } => unreachable!("replies are sent when their barrier passes"),

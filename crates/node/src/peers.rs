@@ -1,8 +1,9 @@
 //! Sends the messages of a node's components, to a peer through the network or to the node itself.
 
-use crate::message::{Message, get_background_delay};
+use crate::message::{MAX_BACKGROUND_DELAY, Message};
+use crate::queueing_delay::QueueingDelayMeter;
 use coppicedb_network::{BatchingConfig, Deadline, Network};
-use coppicedb_protocol::{ClusterMap, GroupId, GroupRequest, MonotonicTime, NodeId};
+use coppicedb_protocol::{GroupId, GroupRequest, GroupResult, MonotonicTime, NodeId};
 use coppicedb_replica::ReplicaHost;
 use coppicedb_router::{Delivery, RouterMessage, Transport, TryId};
 use std::collections::VecDeque;
@@ -13,19 +14,31 @@ pub(crate) struct Peers {
     /// Messages from this node to itself. They are never encoded.
     pub loopback: VecDeque<Message>,
     pub network: Network,
+    pub queueing_delay: QueueingDelayMeter,
 }
 
 impl Peers {
     pub fn new(node_id: NodeId, incarnation: u64, batching: BatchingConfig) -> Self {
-        Self { node_id, loopback: VecDeque::new(), network: Network::new(node_id, incarnation, batching) }
+        Self {
+            node_id,
+            loopback: VecDeque::new(),
+            queueing_delay: QueueingDelayMeter::default(),
+            network: Network::new(node_id, incarnation, batching),
+        }
+    }
+
+    /// Returns the reply to a request, with this node's queueing delay.
+    pub fn create_reply(&self, try_id: TryId, result: GroupResult) -> Message {
+        let queueing_delay_us = self.queueing_delay.get_delay().as_micros().try_into().unwrap_or(u32::MAX);
+        Message::Reply { try_id, result, queueing_delay_us }
     }
 
     /// Queues `message`, or drops it if the node's address is unknown.
-    pub fn send_message(&mut self, map: &ClusterMap, node_id: NodeId, message: Message) {
+    pub fn send_message(&mut self, node_id: NodeId, message: Message) {
         if node_id == self.node_id {
             self.loopback.push_back(message);
         } else {
-            self.network.send_message(node_id, &message, message.get_max_delay(map));
+            self.network.send_message(node_id, &message, message.get_max_delay());
         }
     }
 }
@@ -34,7 +47,6 @@ impl Peers {
 pub(crate) struct RouterTransport<'a> {
     pub peers: &'a mut Peers,
     pub host: &'a ReplicaHost,
-    pub map: &'a ClusterMap,
     pub now: MonotonicTime,
 }
 
@@ -55,7 +67,7 @@ impl Transport for RouterTransport<'_> {
         }
         let witness = if request.is_item_read() { self.host.get_witness(group_id) } else { None };
         let is_commit = matches!(request, GroupRequest::Commit { .. });
-        let max_delay = if is_commit { get_background_delay(self.map) } else { Duration::ZERO };
+        let max_delay = if is_commit { MAX_BACKGROUND_DELAY } else { Duration::ZERO };
         // A late catalog change could delete a table that was created after its timeout.
         let deadline = match request.is_client_write() || group_id == GroupId::CONTROLLER {
             true => self.peers.network.convert_deadline(node_id, deadline),
@@ -69,7 +81,7 @@ impl Transport for RouterTransport<'_> {
     }
 
     fn send_message(&mut self, node_id: NodeId, message: RouterMessage) {
-        self.peers.send_message(self.map, node_id, Message::Router(message));
+        self.peers.send_message(node_id, Message::Router(message));
     }
 
     fn flush_messages(&mut self, node_id: NodeId) {

@@ -1,6 +1,6 @@
 //! Validated client operations: the interface between the API and a node's router.
 
-use crate::{CallIdentity, SplitLimits, TableRecord, Timestamp, TryNumber};
+use crate::{CallIdentity, FailureCause, SplitLimits, TableRecord, Timestamp, TryNumber};
 use coppicedb_model::{Direction, Item, Key, KeyRange, KeySchema, Projection, WriteAction, WriteFailure, WriteKind};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
@@ -272,10 +272,10 @@ pub enum ClientResponse {
 pub enum ClientError {
     /// No try of this call was or will be applied. The client can retry.
     #[error("the request was not applied: {0}")]
-    Refused(&'static str),
+    Refused(FailureCause),
     /// This or an earlier try of the call may have been applied. A later read reveals it.
     #[error("the outcome of the request is unknown: {0}")]
-    Unknown(&'static str),
+    Unknown(FailureCause),
     /// This try was not applied, because a table id of the request was deleted. The caller resolves the name again.
     #[error("the table was deleted")]
     TableDropped,

@@ -285,8 +285,10 @@ pub enum GroupError {
     Redirect(Vec<Route>),
     /// The deadline passed, or it was expressed in the clock of another process.
     Expired,
-    /// A queue is full, or the leader is not ready.
-    Overloaded,
+    /// The request met a limit of the leader.
+    Overloaded(Overload),
+    /// The leader's cluster map does not yet allow the request.
+    NotReady,
     /// The leader's disk is full.
     DiskFull,
     /// The request gave way to a transaction.

@@ -40,6 +40,28 @@ impl Resolver<'_> {
         self.resolve_in_table(TableId::from_key(&scan.range.start), cached_group, true)
     }
 
+    /// Returns the group of each key of `request` that has one.
+    pub fn list_groups(self, request: &ClientRequest) -> SmallVec<[GroupId; 10]> {
+        let (keys, writes, scan): (&[Key], &[ItemWrite], _) = match request {
+            ClientRequest::Read(keys, _) => (keys, &[], None),
+            ClientRequest::Scan(scan, _) => (&[], &[], Some(scan)),
+            ClientRequest::Write(write, _) => (&[], std::slice::from_ref(write), None),
+            ClientRequest::Transaction(transaction) => {
+                (std::slice::from_ref(&transaction.ledger_key), &transaction.writes, None)
+            }
+            ClientRequest::Catalog(_) => (&[], &[], None),
+        };
+        let keys = keys.iter().chain(writes.iter().map(|write| &write.key));
+        let scan_target = scan.into_iter().map(|scan| self.resolve_scan(scan));
+        let targets = keys.map(|key| self.resolve_client_key(key)).chain(scan_target);
+        targets
+            .filter_map(|target| match target {
+                Target::Group(group_id) => Some(group_id),
+                Target::Dropped | Target::Unmapped => None,
+            })
+            .collect()
+    }
+
     /// Returns no target for a request that addresses a group and not keys.
     pub fn resolve_request(self, request: &GroupRequest) -> Targets {
         let resolve_key = |key: &Key| self.resolve_in_table(TableId::from_key(key), self.routes.find_group(key), false);

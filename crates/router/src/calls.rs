@@ -7,10 +7,10 @@
 //! executed is retried until its deadline, so its outcome is reported as unknown only when no try can still be applied.
 
 use crate::addressing::{Resolver, Target, is_client_request, split_request};
-use crate::admission::{Admission, Charge};
-use crate::congestion::ClusterCongestion;
+use crate::flow::{Charge, FlowControl};
 use crate::leaders::Leaders;
-use crate::pacing::{Pacing, get_backoff_factor};
+use crate::outages::Outages;
+use crate::round_trips::RoundTrips;
 use crate::{Delivery, RouteCache, RouterConfig, RouterContext, TryId};
 use coppicedb_model::TableId;
 use coppicedb_protocol::*;
@@ -76,6 +76,8 @@ struct Progress {
     immediate_retry_count: u32,
     delay_count: u32,
     refusal_count: u32,
+    /// Of the node that answered the latest try.
+    queueing_delay: Duration,
 }
 
 struct Call {
@@ -90,9 +92,9 @@ struct Call {
 pub(crate) struct Calls {
     pub routes: RouteCache,
     pub leaders: Leaders,
-    pub admission: Admission,
-    pub pacing: Pacing,
-    pub congestion: ClusterCongestion,
+    pub flow: FlowControl,
+    pub outages: Outages,
+    pub round_trips: RoundTrips,
     pub completions: VecDeque<Completion>,
     pub retry_count: u64,
     pub late_reply_count: u64,
@@ -110,9 +112,9 @@ impl Calls {
         Self {
             routes: RouteCache::default(),
             leaders: Leaders::default(),
-            admission: Admission::new(config),
-            pacing: Pacing::default(),
-            congestion: ClusterCongestion::new(config.congestion_latency),
+            flow: FlowControl::new(config.flow),
+            outages: Outages::default(),
+            round_trips: RoundTrips::default(),
             completions: VecDeque::new(),
             retry_count: 0,
             late_reply_count: 0,
@@ -149,6 +151,7 @@ impl Calls {
             immediate_retry_count: 0,
             delay_count: 0,
             refusal_count: 0,
+            queueing_delay: Duration::ZERO,
         };
         let index = self.insert_call(request, progress);
         match start_at {
@@ -169,7 +172,7 @@ impl Calls {
     }
 
     pub fn remove_call(&mut self, index: usize) {
-        self.admission.release_charge(self.calls.remove(index).charge);
+        self.flow.release_charge(self.calls.remove(index).charge);
     }
 
     pub fn send_call(&mut self, context: &mut RouterContext<'_>, index: usize) {
@@ -190,7 +193,7 @@ impl Calls {
         }
     }
 
-    /// Leaves `wait` out of the try's latency. Otherwise one contended item would close its whole group to new requests.
+    /// Leaves `wait` out of the try's latency. Otherwise one contended item would lengthen the timeouts for all groups.
     pub fn discount_wait(&mut self, try_id: TryId, wait: Duration) {
         if let Some(current_try) = self.find_try(try_id) {
             self.calls[try_id.call_index].current_try =
@@ -198,22 +201,25 @@ impl Calls {
         }
     }
 
-    pub fn handle_reply(&mut self, context: &RouterContext<'_>, try_id: TryId, result: GroupResult) {
+    pub fn handle_reply(
+        &mut self,
+        context: &RouterContext<'_>,
+        try_id: TryId,
+        result: GroupResult,
+        queueing_delay: Duration,
+    ) {
         let Some(current_try) = self.find_try(try_id) else { return self.handle_late_reply(try_id, result) };
         let (index, Try { group_id, node_id, sent_at, .. }) = (try_id.call_index, current_try);
         let call = &mut self.calls[index];
         call.current_try = None;
-        if is_client_request(&call.request) {
-            self.admission.observe_reply(context, group_id, call.request.is_client_write(), &result, sent_at);
-        }
+        self.flow.observe_reply(call.charge, &result, queueing_delay, sent_at, context.now);
+        call.progress.queueing_delay = queueing_delay;
         if call.progress.fixed_group_id.is_none() {
-            self.congestion.observe_reply(context.now - sent_at);
+            self.round_trips.record_sample(context.now - sent_at);
         }
-        let latency = is_client_request(&call.request).then(|| context.now - sent_at);
-        self.pacing.observe_reply(group_id, latency, context.map, context.now);
         if !matches!(result, Err(GroupError::NotLeader { .. } | GroupError::Expired | GroupError::Unknown)) {
             self.leaders.observe_reply(group_id, node_id, context.now);
-            self.admission.observe_answer(group_id);
+            self.outages.observe_answer(group_id);
         }
         match result {
             Ok(response) => self.complete_call(index, Ok(response)),
@@ -233,7 +239,7 @@ impl Calls {
             && !is_client_request(&call.request)
         {
             self.late_reply_count += 1;
-            self.admission.observe_answer(current_try.group_id);
+            self.outages.observe_answer(current_try.group_id);
             self.complete_call(try_id.call_index, result);
         }
     }
@@ -243,7 +249,7 @@ impl Calls {
         let tries = self.calls.iter().filter_map(|(index, call)| Some((index, call.current_try?)));
         let lost_tries: Vec<_> = tries.filter(|(_, lost_try)| lost_try.node_id == node_id).collect();
         for (index, lost_try) in lost_tries {
-            self.admission.observe_missing_leader(context, lost_try.group_id);
+            self.outages.observe_missing_leader(context, lost_try.group_id);
             self.abandon_try(context, index, lost_try);
         }
     }
@@ -273,7 +279,7 @@ impl Calls {
     }
 
     fn insert_call(&mut self, request: GroupRequest, progress: Progress) -> usize {
-        let charge = self.admission.create_charge(&request);
+        let charge = self.flow.create_charge(&request);
         self.calls.insert(Call { request, progress, charge, previous_sequence: self.last_sequence, current_try: None })
     }
 
@@ -289,8 +295,8 @@ impl Calls {
             Target::Unmapped => return self.delay_call(context, index, no_leader),
         };
         let call = &mut self.calls[index];
-        self.admission.move_charge(&mut call.charge, Some(group_id));
-        if !is_client_request(&call.request) && !self.admission.admit_background_try(context, group_id) {
+        self.flow.move_charge(&mut call.charge, Some(group_id));
+        if !is_client_request(&call.request) && !self.outages.admit_background_try(context, group_id) {
             return self.delay_call(context, index, no_leader);
         }
         let Some(node_id) = self.leaders.choose_node(context, group_id) else {
@@ -318,7 +324,7 @@ impl Calls {
         let (index, Try { group_id, node_id, sent_at, .. }) = (try_id.call_index, current_try);
         if context.now - sent_at >= self.try_timeout {
             self.leaders.reject_node(context, group_id, node_id);
-            self.admission.observe_missing_leader(context, group_id);
+            self.outages.observe_missing_leader(context, group_id);
             self.abandon_try(context, index, current_try);
         } else if context.now >= self.calls[index].progress.deadline
             || self.leaders.has_other_leader(group_id, node_id)
@@ -326,10 +332,10 @@ impl Calls {
         {
             self.abandon_try(context, index, current_try);
         } else {
-            let round_trip = self.congestion.get_round_trip();
-            let outage_duration = self.admission.get_outage_duration(group_id, context.now);
+            let round_trip = self.round_trips.get_median();
+            let outage_duration = self.outages.get_duration(group_id, context.now);
             if self.leaders.probe_if_silent(context, group_id, node_id, sent_at, round_trip, outage_duration) {
-                self.admission.observe_missing_leader(context, group_id);
+                self.outages.observe_missing_leader(context, group_id);
             }
             self.schedule_check(try_id, context.now);
         }
@@ -372,11 +378,11 @@ impl Calls {
                 let leader = leader.filter(|&leader| leader != node_id);
                 if !leader.is_some_and(|leader| self.leaders.observe_leader(group_id, leader, context.now)) {
                     self.leaders.reject_node(context, group_id, node_id);
-                    self.admission.observe_missing_leader(context, group_id);
+                    self.outages.observe_missing_leader(context, group_id);
                 }
                 self.retry_call(context, index, error, self.leaders.has_other_leader(group_id, node_id));
             }
-            GroupError::Overloaded | GroupError::DiskFull => {
+            GroupError::Overloaded(_) | GroupError::NotReady | GroupError::DiskFull => {
                 progress.refusal_count += 1;
                 progress.delay_count = progress.delay_count.max(3);
                 if may_fail_early && progress.refusal_count >= MAX_REFUSAL_COUNT {
@@ -416,7 +422,7 @@ impl Calls {
     /// Replaces a call by one for each distinct value of `targets`, and returns their indices.
     fn split_call<T: Copy + Eq>(&mut self, index: usize, targets: &[T]) -> SmallVec<[(T, usize); 8]> {
         let Call { request, progress, charge, .. } = self.calls.remove(index);
-        self.admission.release_charge(charge);
+        self.flow.release_charge(charge);
         let parts = split_request(request, targets).into_iter();
         parts.map(|(target, request)| (target, self.insert_call(request, progress.clone()))).collect()
     }
@@ -438,7 +444,9 @@ impl Calls {
     }
 
     fn delay_call(&mut self, context: &RouterContext<'_>, index: usize, error: GroupError) {
-        let delay = self.choose_backoff(self.calls[index].progress.delay_count) * get_backoff_factor(context.map);
+        let Progress { delay_count, queueing_delay, .. } = self.calls[index].progress;
+        // Retries need no credit, so they slow down with the queues that they would lengthen.
+        let delay = self.choose_backoff(delay_count) + queueing_delay + context.queueing_delay;
         let Call { request, progress, .. } = &mut self.calls[index];
         if progress.delay_count >= MAX_PREPARE_DELAY_COUNT && matches!(request, GroupRequest::Prepare(_)) {
             return self.complete_call(index, Err(error));
@@ -450,7 +458,7 @@ impl Calls {
 
     fn complete_call(&mut self, index: usize, mut result: GroupResult) {
         let Call { request, progress, charge, .. } = self.calls.remove(index);
-        self.admission.release_charge(charge);
+        self.flow.release_charge(charge);
         // An earlier try is irrelevant to anything but a client write if the table is deleted.
         let is_irrelevant = !request.is_client_write() && matches!(result, Err(GroupError::TableDropped));
         if result.is_err() && progress.is_maybe_executed && !is_irrelevant {

@@ -95,7 +95,7 @@ impl Coordinator {
                 self.finish_with_result(step, TransactionResult::Committed(timestamp))
             }
             (_, Ok(GroupResponse::Status(AttemptStatus::Expired))) => {
-                self.finish_with_error(step, ClientError::Unknown("the record of the transaction has expired"))
+                self.finish_with_error(step, ClientError::Unknown("the record of the transaction has expired".into()))
             }
             _ => Transition::Respond(Err(convert_error(&GroupError::Unknown, true))),
         }
@@ -204,7 +204,8 @@ impl Coordinator {
             }
             Vote::TokenMismatch => return self.finish_with_result(step, TransactionResult::TokenMismatch),
             Vote::Superseded => {
-                return self.finish_with_error(step, ClientError::Unknown("a later try of the call has taken over"));
+                return self
+                    .finish_with_error(step, ClientError::Unknown("a later try of the call has taken over".into()));
             }
             Vote::OtherCallId(call_id) => {
                 self.record_result(prepare, KeyState::Released);
@@ -265,7 +266,8 @@ impl Coordinator {
 
     /// Ends an attempt that can never commit, and starts another unless `error` is final.
     fn retry_transaction(&mut self, step: &mut Step<'_>, error: GroupError) -> Transition {
-        self.refusal_count += u32::from(matches!(error, GroupError::Overloaded | GroupError::DiskFull));
+        self.refusal_count +=
+            u32::from(matches!(error, GroupError::Overloaded(_) | GroupError::NotReady | GroupError::DiskFull));
         if step.now >= self.deadline || self.refusal_count >= MAX_REFUSAL_COUNT || error == GroupError::TableDropped {
             return self.finish_with_error(step, convert_error(&error, !self.are_earlier_tries_barred));
         }

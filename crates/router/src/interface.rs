@@ -2,15 +2,14 @@
 
 use coppicedb_protocol::*;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// Limits and timeouts of a [`crate::Router`].
 #[derive(Clone, Debug)]
 pub struct RouterConfig {
-    /// The bound on requests in flight. A request counts as its encoded size plus 8 KiB.
-    pub max_in_flight_bytes: u64,
-    /// A group whose replies all take longer than this is congested, and new requests for it are refused.
-    pub congestion_latency: Duration,
+    /// The limits on client requests.
+    pub flow: FlowConfig,
     /// A try without a reply is abandoned after this time, even if no other leader is known.
     pub try_timeout: Duration,
     /// The interval between route requests to a peer that has changes.
@@ -23,11 +22,34 @@ pub struct RouterConfig {
 impl Default for RouterConfig {
     fn default() -> Self {
         Self {
-            max_in_flight_bytes: 256 << 20,
-            congestion_latency: Duration::from_millis(200),
+            flow: FlowConfig::default(),
             try_timeout: Duration::from_millis(2_500),
             gossip_interval: Duration::from_millis(200),
             is_gossip_frozen: false,
+        }
+    }
+}
+
+/// The settings of flow control. A credit allows one call in flight.
+#[derive(Clone, Copy, Debug)]
+pub struct FlowConfig {
+    /// The bound on the requests that wait or are in flight. A request counts as its encoded size plus 2 KiB.
+    pub max_memory_bytes: u64,
+    /// The windows that load a node shrink while its queueing delay exceeds this, and otherwise grow with the demand.
+    pub target_delay: Duration,
+    /// The sum of all gateways' windows for a group before its first reply.
+    pub initial_credit_count: u32,
+    /// The least sum of all gateways' windows for a group.
+    pub min_credit_count: u32,
+}
+
+impl Default for FlowConfig {
+    fn default() -> Self {
+        Self {
+            max_memory_bytes: 256 << 20,
+            target_delay: Duration::from_millis(30),
+            initial_credit_count: 512,
+            min_credit_count: 64,
         }
     }
 }
@@ -60,7 +82,7 @@ pub enum RouterMessage {
     GetLeader(GroupId),
     /// The answer to `GetLeader`.
     Leader(GroupId, NodeId),
-    /// Precedes the reply to a try that waited this long for an item, which is no sign of a congested group.
+    /// Precedes the reply to a try that waited this long for an item, which is no part of its round trip.
     Waited(TryId, Duration),
     /// Asks an attempt's coordinator whether it is still collecting votes. Answered only if it is.
     CheckAttempt(Stamp),
@@ -116,6 +138,8 @@ pub trait Transport {
 #[allow(missing_docs)]
 pub struct RouterContext<'a> {
     pub now: MonotonicTime,
+    /// How long the inputs of this node wait for a turn.
+    pub queueing_delay: Duration,
     pub map: &'a ClusterMap,
     pub clock: &'a mut HybridClock,
     pub transport: &'a mut dyn Transport,
@@ -149,13 +173,25 @@ pub struct RouterCounters {
     pub transaction_retry_count: u64,
     /// Recoveries of in-doubt transactions that were started.
     pub recovery_count: u64,
-    /// Client requests that admission control refused.
-    pub shed_request_count: u64,
-    /// Client requests that were refused at once, because one of their groups has had no leader for some time.
-    pub unavailable_request_count: u64,
+    /// Client requests that waited for a credit.
+    pub delayed_request_count: u64,
+    /// Times that a window of flow control shrank.
+    pub window_decrease_count: u64,
+    /// Client requests that failed, by the limit that they met.
+    pub refusal_counts: BTreeMap<Limit, u64>,
 }
 
 impl RouterCounters {
+    /// Returns the number of client requests that failed at `limit`.
+    pub fn get_refusal_count(&self, limit: Limit) -> u64 {
+        self.refusal_counts.get(&limit).copied().unwrap_or(0)
+    }
+
+    /// Returns the number of client requests that failed at any limit but that for a group without a leader.
+    pub fn count_shed_requests(&self) -> u64 {
+        self.refusal_counts.values().sum::<u64>() - self.get_refusal_count(Limit::LeaderlessTime)
+    }
+
     pub(crate) fn record_redirects(&mut self, redirect_count: u32) {
         self.redirect_histogram[REDIRECT_BUCKETS.partition_point(|&bound| bound < redirect_count)] += 1;
         self.redirect_count += u64::from(redirect_count);

@@ -1,6 +1,5 @@
 //! Chooses the node to which a group's requests are sent. Every choice is a hint: a wrong one costs a round trip.
 
-use crate::pacing::{get_backoff_factor, is_paced};
 use crate::{RouterContext, RouterMessage};
 use coppicedb_protocol::{ClusterMap, GroupId, MonotonicTime, NodeId};
 use rustc_hash::FxHashMap;
@@ -16,6 +15,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The controller holds some requests for half a second by design.
 const CONTROLLER_SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// Bounds the rate at which all gateways together ask one member.
+const PROBE_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
 /// An election takes less. Members that have not elected a leader by then may be overloaded, and are asked less often.
 const FAST_PROBE_DURATION: Duration = Duration::from_secs(3);
 const SLOW_PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -107,11 +108,10 @@ impl Leaders {
         let timeout = if group_id == GroupId::CONTROLLER { CONTROLLER_SILENCE_TIMEOUT } else { SILENCE_TIMEOUT };
         let allowance = round_trip * ROUND_TRIP_FACTOR;
         if context.now - hint.replied_at.max(sent_at) >= timeout + allowance && context.now >= hint.next_probe_at {
-            // The gateways of a large cluster each ask for one request, so their interval doubles from the start.
-            let is_slow = outage_duration >= FAST_PROBE_DURATION || is_paced(context.map);
+            let is_slow = outage_duration >= FAST_PROBE_DURATION;
             let backoff = if is_slow { (outage_duration + timeout).min(SLOW_PROBE_INTERVAL) } else { Duration::ZERO };
-            hint.next_probe_at =
-                context.now + backoff.max(PROBE_INTERVAL * get_backoff_factor(context.map)) + allowance;
+            let interval = PROBE_INTERVAL.max(PROBE_INTERVAL_PER_NODE * context.map.nodes.len() as u32);
+            hint.next_probe_at = context.now + backoff.max(interval) + allowance;
             for member in list_members(context.map, group_id).into_iter().filter(|&member| member != node_id) {
                 context.transport.send_message(member, RouterMessage::GetLeader(group_id));
                 has_probed = true;

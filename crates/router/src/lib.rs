@@ -5,22 +5,21 @@
 //! machine of a read transaction, a scan, a write transaction or a recovery, and sees only the final results of calls.
 
 mod addressing;
-mod admission;
 mod calls;
-mod congestion;
 mod coordinator;
+mod flow;
 mod gossip;
 mod interface;
 mod leaders;
 mod operation;
-mod pacing;
+mod outages;
 mod read;
 mod resolution;
+mod round_trips;
 mod route_cache;
 mod router;
 mod scan;
 
 pub use interface::*;
-pub use pacing::is_paced;
 pub use route_cache::RouteCache;
 pub use router::Router;

@@ -95,14 +95,16 @@ impl Step<'_> {
 /// Returns the client's error for a request that was not applied because of `error`. If `has_earlier_try`, another try
 /// of the same SDK call may have been applied.
 pub(crate) fn convert_error(error: &GroupError, has_earlier_try: bool) -> ClientError {
+    let create_error = if has_earlier_try { ClientError::Unknown } else { ClientError::Refused };
     let reason = match error {
         GroupError::TableDropped => return ClientError::TableDropped,
         GroupError::NotLeader { .. } => "no leader of a replica group was reachable before the deadline",
         GroupError::Redirect(_) => "a key range was migrating until the deadline",
         GroupError::Expired | GroupError::Unknown => "the deadline passed without an answer from a replica group",
-        GroupError::Overloaded => "a replica group is overloaded",
+        GroupError::Overloaded(overload) => return create_error(FailureCause::Overload(*overload)),
+        GroupError::NotReady => "the leader of a replica group is waiting for the cluster map",
         GroupError::DiskFull => "the disk of a replica group's leader is full",
         GroupError::Contended => "other transactions held an item until the deadline",
     };
-    if has_earlier_try { ClientError::Unknown(reason) } else { ClientError::Refused(reason) }
+    create_error(reason.into())
 }

@@ -4,12 +4,11 @@
 //! could proceed without a message or a timer.
 
 use crate::addressing::{Resolver, Target};
-use crate::admission::Refusal;
 use crate::calls::{Calls, Completion, Owner};
 use crate::coordinator::Coordinator;
+use crate::flow::{Admission, PendingRequest};
 use crate::gossip::Gossip;
 use crate::operation::{Operation, Step, Transition, convert_error};
-use crate::pacing::{WaitingRequest, is_paced};
 use crate::read::ReadTransaction;
 use crate::resolution::Resolution;
 use crate::scan::Scan;
@@ -102,45 +101,42 @@ impl Router {
         request: ClientRequest,
         deadline: MonotonicTime,
     ) {
-        if is_paced(context.map) {
-            self.pace_request(context, WaitingRequest { token, request, arrived_at: context.now, deadline });
-        } else {
-            self.start_request(context, token, request, deadline);
+        let waiting_count = self.calls.flow.get_waiting_count();
+        self.admit_request(context, PendingRequest::new(token, request, deadline, context.now), false);
+        self.counters.delayed_request_count += (self.calls.flow.get_waiting_count() - waiting_count) as u64;
+    }
+
+    fn admit_request(&mut self, context: &mut RouterContext<'_>, pending: PendingRequest, has_waited: bool) {
+        let Calls { routes, flow, outages, .. } = &mut self.calls;
+        let group_ids = Resolver { routes, map: context.map }.list_groups(&pending.request);
+        let find_refusal = |&id| outages.find_refusal(id, || flow.count_client_calls(id), context.now);
+        let admission = match group_ids.iter().find_map(find_refusal) {
+            Some(overload) => Admission::Refused(pending, overload),
+            None => flow.admit_request(pending, &group_ids, has_waited),
+        };
+        match admission {
+            Admission::Started(pending) => self.start_request(context, pending),
+            Admission::Queued => {}
+            Admission::Refused(pending, overload) => self.refuse_request(pending.token, &pending.request, overload),
         }
     }
 
-    fn pace_request(&mut self, context: &mut RouterContext<'_>, waiting: WaitingRequest) {
-        let group_ids: SmallVec<[GroupId; 8]> = self.iterate_groups(context.map, &waiting.request).collect();
-        let is_allowed = self.calls.congestion.admit_request(self.calls.get_call_count(), &group_ids, context.now);
-        if self.calls.pacing.try_start(&group_ids, is_allowed, &self.calls.admission, context.map) {
-            self.start_request(context, waiting.token, waiting.request, waiting.deadline);
-        } else if waiting.is_expired(context.now) {
-            self.shed_request(waiting.token, &waiting.request);
-        } else if let Some(excess) = self.calls.pacing.hold_request(waiting) {
-            self.shed_request(excess.token, &excess.request);
-        }
-    }
-
-    fn shed_request(&mut self, token: u64, request: &ClientRequest) {
-        self.counters.shed_request_count += 1;
-        self.refuse_request(token, request, "too many requests are in flight");
-    }
-
-    fn start_request(
-        &mut self,
-        context: &mut RouterContext<'_>,
-        token: u64,
-        request: ClientRequest,
-        deadline: MonotonicTime,
-    ) {
-        match self.calls.admission.find_refusal(context, &request, self.iterate_groups(context.map, &request)) {
-            Some(Refusal::Overloaded) => return self.shed_request(token, &request),
-            Some(Refusal::Unavailable) => {
-                self.counters.unavailable_request_count += 1;
-                return self.refuse_request(token, &request, "a replica group of the request's keys has no leader");
+    /// Starts the waiting requests that have their credits, and refuses those that have timed out.
+    fn serve_waiting_requests(&mut self, context: &mut RouterContext<'_>) {
+        let resolver = Resolver { routes: &self.calls.routes, map: context.map };
+        for (pending, overload) in self.calls.flow.handle_tick(resolver, context.queueing_delay, context.now) {
+            match overload {
+                Some(overload) => self.refuse_request(pending.token, &pending.request, overload),
+                None => self.admit_request(context, pending, true),
             }
-            None => {}
         }
+        while let Some(pending) = self.calls.flow.pop_ready_request(context.now) {
+            self.admit_request(context, pending, true);
+        }
+    }
+
+    fn start_request(&mut self, context: &mut RouterContext<'_>, pending: PendingRequest) {
+        let PendingRequest { token, request, deadline, .. } = pending;
         match request {
             ClientRequest::Write(write, call) => {
                 self.calls.start_call(
@@ -181,12 +177,22 @@ impl Router {
     }
 
     /// Fails `request` without executing it. The outcome of a write is unknown if an earlier try of its call exists.
-    pub fn refuse_request(&mut self, token: u64, request: &ClientRequest, reason: &'static str) {
+    pub fn refuse_request(&mut self, token: u64, request: &ClientRequest, cause: impl Into<FailureCause>) {
         let error = match request.get_call() {
-            Some(call) if call.is_possible_retry() => ClientError::Unknown(reason),
-            _ => ClientError::Refused(reason),
+            Some(call) if call.is_possible_retry() => ClientError::Unknown(cause.into()),
+            _ => ClientError::Refused(cause.into()),
         };
-        self.output.responses.push((token, Err(error)));
+        self.push_response(token, Err(error));
+    }
+
+    /// Appends the result of a client's request to [`RouterOutput::responses`], and counts the limit that it met.
+    pub fn push_response(&mut self, token: u64, result: ClientResult) {
+        if let Err(ClientError::Refused(cause) | ClientError::Unknown(cause)) = &result
+            && let FailureCause::Overload(overload) = cause
+        {
+            *self.counters.refusal_counts.entry(overload.limit).or_default() += 1;
+        }
+        self.output.responses.push((token, result));
     }
 
     /// Sends the idempotent `request` to the leader of `group_id`, retrying until `deadline`. It is never shed, and
@@ -218,7 +224,7 @@ impl Router {
             }
             Entry::Vacant(entry) => {
                 context.transport.send_message(attempt.node_id, RouterMessage::CheckAttempt(attempt));
-                let allowance = self.calls.congestion.get_round_trip() * COORDINATOR_ROUND_TRIP_COUNT;
+                let allowance = self.calls.round_trips.get_median() * COORDINATOR_ROUND_TRIP_COUNT;
                 let due = context.now + COORDINATOR_TIMEOUT + allowance;
                 entry.insert(AttemptCheck { due, ledger_key, keys });
                 self.check_timeouts.insert((due, attempt));
@@ -244,9 +250,16 @@ impl Router {
         self.run_calls(context);
     }
 
-    /// Receives the reply to [`Transport::send_request`]. A reply to a client's abandoned try is ignored.
-    pub fn handle_reply(&mut self, context: &mut RouterContext<'_>, try_id: TryId, result: GroupResult) {
-        self.calls.handle_reply(context, try_id, result);
+    /// Receives the reply to [`Transport::send_request`], with the queueing delay of the leader's node. A reply to a
+    /// client's abandoned try is ignored.
+    pub fn handle_reply(
+        &mut self,
+        context: &mut RouterContext<'_>,
+        try_id: TryId,
+        result: GroupResult,
+        queueing_delay: Duration,
+    ) {
+        self.calls.handle_reply(context, try_id, result, queueing_delay);
         self.run_calls(context);
     }
 
@@ -264,7 +277,7 @@ impl Router {
             RouterMessage::Waited(try_id, wait) => return self.calls.discount_wait(try_id, wait),
             RouterMessage::Leader(group_id, leader) => {
                 if self.calls.leaders.observe_leader(group_id, leader, context.now) {
-                    self.calls.admission.observe_named_leader(group_id, context.now);
+                    self.calls.outages.observe_named_leader(group_id, context.now);
                 }
                 return;
             }
@@ -317,6 +330,7 @@ impl Router {
     /// Adapts to a new cluster map.
     pub fn apply_map(&mut self, map: &ClusterMap, now: MonotonicTime) {
         self.calls.routes.purge_tables(map);
+        self.calls.flow.apply_map(map);
         if !self.is_gossip_frozen {
             self.gossip.choose_sources(self.node_id, map, now);
         }
@@ -326,12 +340,7 @@ impl Router {
     pub fn handle_tick(&mut self, context: &mut RouterContext<'_>) {
         self.calls.handle_tick(context);
         self.gossip.handle_tick(context);
-        if self.calls.pacing.get_next_scan().is_some_and(|due| due <= context.now) {
-            for waiting in self.calls.pacing.begin_scan(&self.calls.admission, context.map, context.now) {
-                self.pace_request(context, waiting);
-            }
-            self.calls.pacing.finish_scan(context.now);
-        }
+        self.serve_waiting_requests(context);
         while let Some((_, index, phase)) = self.vote_timeouts.pop_front_if(|(due, ..)| *due <= context.now) {
             self.step_operation(context, index, phase, |operation, step| match operation {
                 Operation::Transaction(coordinator) => coordinator.cancel_transaction(step),
@@ -352,7 +361,7 @@ impl Router {
         let vote_timeout = self.vote_timeouts.front().map(|&(due, ..)| due);
         let check_timeout = self.check_timeouts.first().map(|&(due, _)| due);
         let deadlines = [self.calls.get_next_deadline(), self.gossip.get_next_deadline(), vote_timeout, check_timeout];
-        deadlines.into_iter().flatten().chain(self.calls.pacing.get_next_scan()).min()
+        deadlines.into_iter().flatten().chain(self.calls.flow.get_next_deadline()).min()
     }
 
     /// Adds a route to the cache, from where peers fetch it.
@@ -375,40 +384,25 @@ impl Router {
         self.calls.get_call_count()
     }
 
+    /// Returns the number of client requests that wait for a credit.
+    pub fn get_waiting_count(&self) -> usize {
+        self.calls.flow.get_waiting_count()
+    }
+
     /// Returns whether a new request would probably be refused whatever its keys are.
     pub fn is_overloaded(&self) -> bool {
-        self.calls.admission.is_nearly_full()
+        self.calls.flow.is_nearly_full()
     }
 
     /// Returns the counters.
     pub fn get_counters(&self) -> RouterCounters {
         let Calls { retry_count, late_reply_count, .. } = self.calls;
-        RouterCounters { retry_count, late_reply_count, ..self.counters.clone() }
-    }
-
-    /// Returns the group of each key of `request`. The keys are resolved lazily.
-    fn iterate_groups<'a>(
-        &'a self,
-        map: &'a ClusterMap,
-        request: &'a ClientRequest,
-    ) -> impl Iterator<Item = GroupId> + 'a {
-        let resolver = move || Resolver { routes: &self.calls.routes, map };
-        let (keys, writes, scan): (&[Key], &[ItemWrite], _) = match request {
-            ClientRequest::Read(keys, _) => (keys, &[], None),
-            ClientRequest::Scan(scan, _) => (&[], &[], Some(scan)),
-            ClientRequest::Write(write, _) => (&[], std::slice::from_ref(write), None),
-            ClientRequest::Transaction(transaction) => {
-                (std::slice::from_ref(&transaction.ledger_key), &transaction.writes, None)
-            }
-            ClientRequest::Catalog(_) => (&[], &[], None),
-        };
-        let keys = keys.iter().chain(writes.iter().map(|write| &write.key));
-        let scan_target = scan.into_iter().map(move |scan| resolver().resolve_scan(scan));
-        let targets = keys.map(move |key| resolver().resolve_client_key(key)).chain(scan_target);
-        targets.filter_map(|target| match target {
-            Target::Group(group_id) => Some(group_id),
-            Target::Dropped | Target::Unmapped => None,
-        })
+        RouterCounters {
+            retry_count,
+            late_reply_count,
+            window_decrease_count: self.calls.flow.get_decrease_count(),
+            ..self.counters.clone()
+        }
     }
 
     /// Runs `handler` if a coordinator still collects the votes of `attempt`.
@@ -567,6 +561,6 @@ impl Router {
 
     fn respond(&mut self, token: u64, result: ClientResult, redirect_count: u32) {
         self.counters.record_redirects(redirect_count);
-        self.output.responses.push((token, result));
+        self.push_response(token, result);
     }
 }

@@ -7,7 +7,7 @@ use coppicedb_node::BatchingConfig;
 use coppicedb_partition::{ConflictRule, PartitionConfig};
 use coppicedb_protocol::{ClusterSettings, SplitLimits};
 use coppicedb_replica::ReplicaConfig;
-use coppicedb_router::RouterConfig;
+use coppicedb_router::{FlowConfig, RouterConfig};
 use coppicedb_storage::StorageConfig;
 use fastrand::Rng;
 
@@ -56,7 +56,7 @@ pub(crate) struct Profile {
     pub fault_interval_ms: f64,
     pub network_latency: Duration,
     pub disk_latency: Duration,
-    /// The most time that a node collects inputs before a turn.
+    /// The most time that a node collects inputs before a turn, and by which a timer is late.
     pub turn_delay: Duration,
     /// Wall clocks differ and jump at each start, and monotonic clocks drift.
     pub has_clock_skew: bool,
@@ -98,7 +98,7 @@ impl Profile {
             partition: generate_partition_config(rng, faults.contains(&Fault::FreezeMachine), has_small_queues),
             replica: generate_replica_config(rng),
             router: RouterConfig {
-                max_in_flight_bytes: if has_small_queues && rng.bool() { 512 << 10 } else { 256 << 20 },
+                flow: generate_flow_config(rng, has_small_queues),
                 gossip_interval: choose_duration(rng, 50.0..5e3),
                 is_gossip_frozen: rng.u8(..8) == 0,
                 ..RouterConfig::default()
@@ -158,6 +158,16 @@ fn generate_partition_config(rng: &mut Rng, has_frozen_clocks: bool, has_small_q
         merge_delay: choose_duration(rng, 200.0..4e3),
         max_queue_length: if has_small_queues && rng.bool() { 4 } else { defaults.max_queue_length },
         chunk_size_bytes: choose_magnitude(rng, 200.0..30e3) as usize,
+    }
+}
+
+fn generate_flow_config(rng: &mut Rng, has_small_queues: bool) -> FlowConfig {
+    let min_credit_count = choose_magnitude(rng, 2.0..64.0) as u32;
+    FlowConfig {
+        max_memory_bytes: if has_small_queues && rng.bool() { 128 << 10 } else { 256 << 20 },
+        target_delay: choose_duration(rng, 0.02..30.0),
+        initial_credit_count: min_credit_count << rng.u32(..6),
+        min_credit_count,
     }
 }
 

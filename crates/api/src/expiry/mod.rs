@@ -71,7 +71,7 @@ impl<B: Backend> Server<B> {
                 schedule.set_tables(now, tables.map(|table| table.id).collect());
             }
             let next_check_at = now + self.config.expiry_interval;
-            let is_overloaded = self.backend.is_overloaded() || self.admission.is_limiting();
+            let is_overloaded = self.backend.is_overloaded();
             let Some(hashes) = self.backend.get_expiry_range().filter(|_| !is_overloaded) else {
                 sleep_until(next_check_at).await;
                 continue;

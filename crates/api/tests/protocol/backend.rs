@@ -22,9 +22,6 @@ pub struct MemoryBackend {
     pub interceptor: RefCell<Option<Interceptor>>,
     pub is_overloaded: Cell<bool>,
     pub latency: Cell<Duration>,
-    /// Requests also spend this time one after the other.
-    pub service_time: Cell<Duration>,
-    service_lock: tokio::sync::Mutex<()>,
     pub agreed_unix_seconds: Cell<Option<u64>>,
     pub expiry_range: RefCell<Option<RangeInclusive<u64>>>,
 }
@@ -159,10 +156,6 @@ impl Backend for MemoryBackend {
 
     async fn execute(&self, request: ClientRequest) -> ClientResult {
         self.requests.borrow_mut().push(request.clone());
-        if !self.service_time.get().is_zero() {
-            let _guard = self.service_lock.lock().await;
-            tokio::time::sleep(self.service_time.get()).await;
-        }
         if !self.latency.get().is_zero() {
             tokio::time::sleep(self.latency.get()).await;
         }

@@ -24,7 +24,8 @@ fn test_refused_writes_are_unprocessed() {
         let fixture = Fixture::start_with_table().await;
         let mut requests = build_puts(2);
         requests.push(json!({ "DeleteRequest": { "Key": build_key("b", 0) } }));
-        let (input, refusal) = (json!({ "RequestItems": { TABLE: requests } }), Some(ClientError::Refused("overload")));
+        let (input, refusal) =
+            (json!({ "RequestItems": { TABLE: requests } }), Some(ClientError::Refused("overload".into())));
         inject_errors(&fixture, vec![refusal.clone(); 3]);
         fixture.call_operation("BatchWriteItem", input.clone()).await.assert_error("ThrottlingException", "overload");
 
@@ -43,7 +44,7 @@ fn test_unknown_outcome_fails_the_batch_and_its_retry_keeps_the_identities() {
         let body = json!({ "RequestItems": { TABLE: build_puts(3) } }).to_string();
         inject_errors(
             &fixture,
-            vec![Some(ClientError::Refused("overload")), None, Some(ClientError::Unknown("deadline"))],
+            vec![Some(ClientError::Refused("overload".into())), None, Some(ClientError::Unknown("deadline".into()))],
         );
         for (attempt, expected_status) in [(1, 500), (2, 200)] {
             let request = encode_request("BatchWriteItem", &format_sdk_headers("id", attempt), &body);
@@ -100,7 +101,7 @@ fn test_unprocessed_keys_repeat_the_parameters_of_their_table() {
         fixture.call_successfully("BatchWriteItem", json!({ "RequestItems": { TABLE: build_puts(2) } })).await;
         let build_request = |keys: &[Value]| json!({ TABLE: { "Keys": keys, "ProjectionExpression": "#s", "ExpressionAttributeNames": { "#s": "sk" } } });
         let keys = [build_key("a", 0), build_key("a", 1), build_key("missing", 0)];
-        inject_errors(&fixture, vec![Some(ClientError::Unknown("deadline"))]);
+        inject_errors(&fixture, vec![Some(ClientError::Unknown("deadline".into()))]);
         let body = fixture.call_successfully("BatchGetItem", json!({ "RequestItems": build_request(&keys) })).await;
         let expected_responses = json!({ TABLE: [{ "sk": { "N": "1" } }] });
         assert_eq!(body, json!({ "Responses": expected_responses, "UnprocessedKeys": build_request(&keys[..1]) }));

@@ -146,9 +146,9 @@ fn test_refusal_is_reported_only_if_no_try_was_applied() {
             (response.status, response.get_error_name().to_owned())
         };
         let (refused, unknown) = ((400, "ThrottlingException".to_owned()), (500, "InternalServerError".to_owned()));
-        fixture.set_interceptor(|_, _| Some(ClientError::Unknown("deadline")));
+        fixture.set_interceptor(|_, _| Some(ClientError::Unknown("deadline".into())));
         assert_eq!(call_operation("DeleteItem", TABLE, 1).await, unknown);
-        fixture.set_interceptor(|_, _| Some(ClientError::Refused("no quorum")));
+        fixture.set_interceptor(|_, _| Some(ClientError::Refused("no quorum".into())));
         assert_eq!(call_operation("DeleteItem", TABLE, 2).await, refused);
         assert_eq!(call_operation("DeleteItem", "uncached", 1).await, refused);
         assert_eq!(call_operation("DeleteItem", "uncached", 2).await, unknown);

@@ -111,7 +111,7 @@ fn test_catalog_is_needed_only_for_a_table_missing_from_the_map() {
         assert!(fixture.items.borrow().is_empty());
 
         fixture.set_interceptor(|_, request| {
-            matches!(request, ClientRequest::Catalog(_)).then_some(ClientError::Refused("no quorum"))
+            matches!(request, ClientRequest::Catalog(_)).then_some(ClientError::Refused("no quorum".into()))
         });
         fixture.call_successfully("PutItem", input).await;
         fixture.put_item(build_key("a", 1), json!({})).await;

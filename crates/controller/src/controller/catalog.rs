@@ -101,7 +101,7 @@ impl Controller {
             CatalogRequest::Create { name, key_schema, settings, created_unix_ms, .. } => {
                 self.create_ledger();
                 let Some(root_group_id) = self.choose_root_group() else {
-                    return context.reply_now(ticket, Err(GroupError::Overloaded));
+                    return context.reply_now(ticket, Err(GroupError::NotReady));
                 };
                 let id = self.state.get_map().next_table_id;
                 let table =

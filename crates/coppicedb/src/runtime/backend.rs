@@ -75,7 +75,7 @@ impl NodeBackend {
         } else if let Some(waker) = self.exchange_waker.take() {
             waker.wake();
         }
-        async { receiver.await.unwrap_or(Err(ClientError::Unknown("the node is stopping"))) }
+        async { receiver.await.unwrap_or(Err(ClientError::Unknown("the node is stopping".into()))) }
     }
 }
 

@@ -6,6 +6,7 @@
 use super::shared::SharedState;
 use coppicedb_api::Operation;
 use coppicedb_node::NodeMetrics;
+use coppicedb_protocol::Limit;
 use coppicedb_router::REDIRECT_BUCKETS;
 use coppicedb_rpc::TransportCounters;
 use std::collections::BTreeMap;
@@ -155,6 +156,10 @@ fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
     writer.start_family("request_redirects", "histogram", "Redirects that a request followed.");
     let redirect_bounds = REDIRECT_BUCKETS.map(f64::from);
     writer.write_histogram(&[], &redirect_bounds, &router.redirect_histogram, router.redirect_count as f64);
+    writer.start_family("refusals_total", "counter", "Requests that failed, by the limit that they met.");
+    for (limit, count) in &router.refusal_counts {
+        writer.write_sample("", &[("limit", limit.get_name())], count);
+    }
     writer.write_values(&[
         ("led_groups", metrics.led_group_count as u64, "Groups that this node leads."),
         ("unavailable_groups", metrics.unavailable_group_count as u64, "Hosted groups without a quorum for 10 s."),
@@ -187,8 +192,15 @@ fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
         ("internal_retries_total", router.retry_count, "Requests to a group that were sent again."),
         ("transaction_retries_total", router.transaction_retry_count, "Transaction attempts after the first."),
         ("transaction_recoveries_total", router.recovery_count, "Recoveries of in-doubt transactions."),
-        ("shed_requests_total", router.shed_request_count, "Requests that admission control refused."),
-        ("unavailable_requests_total", router.unavailable_request_count, "Requests refused for a leaderless group."),
+        ("shed_requests_total", router.count_shed_requests(), "Requests that failed because of an overload."),
+        ("delayed_requests_total", router.delayed_request_count, "Requests that waited for a credit."),
+        ("waiting_requests", metrics.waiting_request_count as u64, "Requests that wait for a credit."),
+        ("turn_delay_microseconds", metrics.turn_delay.as_micros() as u64, "How long inputs wait for a turn."),
+        (
+            "unavailable_requests_total",
+            router.get_refusal_count(Limit::LeaderlessTime),
+            "Requests refused for a leaderless group.",
+        ),
         ("proposed_entries_total", replica.proposed_entry_count, "Raft entries that this node proposed."),
         ("late_quorums_total", replica.late_quorum_count, "Entries and rounds repeated for the other followers."),
         ("confirmation_rounds_total", replica.confirmation_round_count, "Rounds of leadership confirmation."),

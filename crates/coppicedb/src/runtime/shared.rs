@@ -180,7 +180,7 @@ mod tests {
         };
         // Thread 1 is not waiting, and thread 3 gets no response.
         assert_eq!([0, 2, 3, 4].map(count_responses), [0; 4]);
-        let response = || (RequestToken(0), Err(ClientError::Unknown("test")));
+        let response = || (RequestToken(0), Err(ClientError::Unknown("test".into())));
         shared.send_responses(&mut [1, 1, 1, 0, 1].map(|count| (0..count).map(|_| response()).collect()));
         assert_eq!(get_wake_counts(), [1, 0, 1, 0, 0]);
         assert_eq!(count_responses(2), 1);

@@ -193,7 +193,10 @@ fn test_full_disks_refuse_writes_and_serve_reads() {
     cluster.advance_time(Duration::from_millis(300));
     let token = table.submit_put(&mut cluster, 0, 0, 1);
     let result = cluster.wait_for_response(token);
-    assert!(matches!(result, Err(ClientError::Refused(reason)) if reason.contains("full")), "result={result:?}");
+    assert!(
+        matches!(result, Err(ClientError::Refused(reason)) if reason.to_string().contains("full")),
+        "result={result:?}"
+    );
     table.assert_values(&mut cluster, 1, 0..ITEM_COUNT, 0);
     cluster.disks.iter().for_each(|disk| disk.set_capacity(1 << 40));
     cluster.advance_time(Duration::from_millis(300));

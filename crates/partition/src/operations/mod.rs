@@ -90,7 +90,7 @@ impl PartitionLeader {
             return Err(Obstacle::Refusal(GroupError::Expired));
         }
         if context.map.drop_version < self.state.get_drop_version() {
-            return Err(Obstacle::Refusal(GroupError::Overloaded));
+            return Err(Obstacle::Refusal(GroupError::NotReady));
         }
         // Discards the dependencies of earlier requests.
         context.store.take_read_dependency();

@@ -52,11 +52,12 @@ impl PartitionLeader {
                 context.counters.awaited_intent_count += 1;
                 context.outputs.push((Barrier::default(), LeaderOutput::AwaitCommit(attempt)));
             });
-            let is_full = self.queues.get_queue_length(&key) >= self.config.max_queue_length;
+            let (length, max_length) = (self.queues.get_queue_length(&key) as u64, self.config.max_queue_length as u64);
             if self.queues.join_queue(ticket, key) {
                 has_joined = true;
-                if is_full {
-                    return self.refuse_waiter(context, ticket, GroupError::Overloaded);
+                if length >= max_length {
+                    let overload = Overload::new(Limit::ItemQueue, Some(self.group_id), length, max_length);
+                    return self.refuse_waiter(context, ticket, GroupError::Overloaded(overload));
                 }
             }
         }

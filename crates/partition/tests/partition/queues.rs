@@ -111,7 +111,10 @@ fn test_full_queue_refuses_request() {
     let key = create_key("bank", 1);
     cluster.prepare_write(create_put(&key, 1));
     let reads = [(); 3].map(|()| cluster.submit_read(&key));
-    assert_eq!(reads.map(|read| cluster.take_reply(read)), [None, None, Some(Err(GroupError::Overloaded))]);
+    let [None, None, Some(Err(GroupError::Overloaded(overload)))] = reads.map(|read| cluster.take_reply(read)) else {
+        panic!("only the third read must be refused")
+    };
+    assert_eq!((overload.limit, overload.usage), (Limit::ItemQueue, Some((2, 2))));
 }
 
 #[test]

@@ -6,8 +6,6 @@ use coppicedb_protocol::*;
 use coppicedb_router::*;
 use std::time::Duration;
 
-const RECEIPT: WriteReceipt = WriteReceipt { timestamp: Timestamp(1), old_item: None, new_item: None, size_bytes: 0 };
-const WRITTEN: GroupResult = Ok(GroupResponse::Write(Ok(RECEIPT)));
 const NO_LEADER: GroupError = GroupError::NotLeader { leader: None };
 
 #[test]
@@ -97,11 +95,11 @@ fn test_write_is_refused_only_if_no_try_can_have_been_applied() {
 fn test_overload_fails_early_unless_outcome_is_unknown() {
     let mut fixture = Fixture::new();
     fixture.submit_write(1, 1);
-    let (result, elapsed) = fixture.fail_until_response(&GroupError::Overloaded);
+    let (result, elapsed) = fixture.fail_until_response(&BACKLOG);
     assert!(matches!(result, Err(ClientError::Refused(_))) && elapsed < Duration::from_millis(500));
     fixture.submit_write(1, 1);
     fixture.answer_request(1, Err(GroupError::Unknown));
-    let (result, elapsed) = fixture.fail_until_response(&GroupError::Overloaded);
+    let (result, elapsed) = fixture.fail_until_response(&BACKLOG);
     assert!(matches!(result, Err(ClientError::Unknown(_))) && elapsed >= TIMEOUT);
 }
 
@@ -123,19 +121,6 @@ fn test_deleted_table_is_purged() {
     assert_eq!(fixture.router.get_routes().get_route_count(), 0);
     fixture.submit_write(1, 1);
     assert_eq!(fixture.take_response(), Some(Err(ClientError::TableDropped)));
-}
-
-#[test]
-fn test_dead_group_takes_at_most_half_of_the_capacity() {
-    let mut fixture = Fixture::with_config(&RouterConfig { max_in_flight_bytes: 8 << 20, ..Default::default() });
-    (0..2_000).for_each(|_| fixture.submit_write(1, 1));
-    assert!((450..=512).contains(&fixture.transport.requests.len()), "count={}", fixture.transport.requests.len());
-    assert!(matches!(fixture.take_response(), Some(Err(ClientError::Refused(_)))));
-    fixture.submit_write(1, 2);
-    assert!(matches!(fixture.take_response(), Some(Err(ClientError::Unknown(_)))));
-    fixture.submit_write(2, 1);
-    fixture.answer_request(2, WRITTEN);
-    assert!(matches!(fixture.take_response(), Some(Ok(_))));
 }
 
 #[test]
@@ -167,7 +152,10 @@ fn test_group_without_leader_refuses_at_once_until_a_leader_answers() {
     fixture.answer_request(1, WRITTEN);
     assert!(matches!(fixture.take_response(), Some(Ok(_))));
     fixture.submit_write(1, 1);
-    assert_eq!((fixture.take_response(), fixture.router.get_counters().unavailable_request_count), (None, 2));
+    assert_eq!(
+        (fixture.take_response(), fixture.router.get_counters().get_refusal_count(Limit::LeaderlessTime)),
+        (None, 2)
+    );
 }
 
 #[test]
@@ -188,116 +176,12 @@ fn test_silent_group_is_unavailable_only_if_no_member_names_a_leader() {
 }
 
 #[test]
-fn test_goodput_holds_at_five_times_the_capacity() {
-    const CAPACITY_PER_MS: usize = 4;
-    const DURATION_MS: usize = 10_000;
-    let mut fixture = Fixture::new();
-    let (mut success_count, mut max_queue_length) = (0, 0);
-    for _ in 0..DURATION_MS {
-        (0..5 * CAPACITY_PER_MS).for_each(|_| fixture.submit_write(1, 1));
-        max_queue_length = max_queue_length.max(fixture.transport.requests.len());
-        for _ in 0..CAPACITY_PER_MS {
-            fixture.answer_request(1, WRITTEN);
-        }
-        for (_, result) in fixture.router.get_output_mut().responses.drain(..) {
-            assert!(!matches!(result, Err(ClientError::Unknown(_))));
-            success_count += usize::from(result.is_ok());
-        }
-        fixture.advance_time(1);
-    }
-    assert_eq!(success_count, CAPACITY_PER_MS * DURATION_MS, "max_queue_length={max_queue_length}");
-}
-
-#[test]
-fn test_bounded_queue_of_a_small_cluster_is_not_shed() {
-    const QUEUE_DURATION_MS: usize = 500;
-    let mut fixture = Fixture::new();
-    for time_ms in 0..5_000 {
-        fixture.submit_write(1, 1);
-        if time_ms >= QUEUE_DURATION_MS {
-            fixture.answer_request(1, WRITTEN);
-        }
-        fixture.advance_time(1);
-    }
-    assert_eq!(fixture.router.get_counters().shed_request_count, 0);
-}
-
-/// Returns a gateway that started `call_count` writes to one group, and has had two slow replies.
-fn create_congested_gateway(call_count: usize) -> Fixture {
-    let mut fixture = Fixture::new();
-    (0..call_count).for_each(|_| fixture.submit_write(1, 1));
-    for delay_ms in [900, 150] {
-        fixture.advance_time(delay_ms);
-        fixture.answer_request(1, WRITTEN);
-        assert!(matches!(fixture.take_response(), Some(Ok(_))));
-    }
-    fixture
-}
-
-#[test]
-fn test_few_slow_calls_of_a_small_cluster_are_no_queue() {
-    let mut fixture = create_congested_gateway(10);
-    fixture.submit_write(1, 1);
-    assert_eq!(fixture.router.get_counters().shed_request_count, 0);
-}
-
-fn submit_background_calls(fixture: &mut Fixture) {
-    for token in 0..20 {
-        let request = GroupRequest::FindWrite {
-            call: CallIdentity::new(1, 1),
-            table_id: coppicedb_model::TableId(1),
-            returned_paths: None,
-        };
-        fixture.run_router(|router, context| {
-            router.submit_call(context, token, GroupId(1), request, context.now + TIMEOUT);
-        });
-    }
-}
-
-#[test]
 fn test_calls_that_no_client_waits_for_do_not_close_an_unavailable_group() {
     let mut fixture = Fixture::new();
-    submit_background_calls(&mut fixture);
+    fixture.submit_background_calls(20);
     fixture.advance_time(3_000);
     (0..3).for_each(|_| fixture.submit_write(1, 1));
-    assert_eq!(fixture.router.get_counters().unavailable_request_count, 1);
-}
-
-#[test]
-fn test_commits_of_few_clients_do_not_fill_a_congested_group() {
-    let mut fixture = create_congested_gateway(10);
-    submit_background_calls(&mut fixture);
-    fixture.submit_write(1, 1);
-    assert_eq!(fixture.router.get_counters().shed_request_count, 0);
-    (0..2).for_each(|_| submit_background_calls(&mut fixture));
-    fixture.submit_write(1, 1);
-    assert_eq!(fixture.router.get_counters().shed_request_count, 1, "old work ends before new work starts");
-}
-
-#[test]
-fn test_each_retry_of_a_read_has_a_higher_limit() {
-    let mut fixture = Fixture::new();
-    let submit_reads = |fixture: &mut Fixture, read_count, try_number| {
-        let request = ClientRequest::Read([create_key(1, 0)].into(), try_number);
-        (0..read_count).for_each(|_| fixture.submit_request(request.clone()));
-        fixture.router.get_call_count()
-    };
-    submit_reads(&mut fixture, 160, 1);
-    for delay_ms in [900, 150] {
-        fixture.advance_time(delay_ms);
-        fixture.answer_request(1, Ok(GroupResponse::Done));
-    }
-    let call_counts = [1, 2, 3, 4, 9].map(|try_number| submit_reads(&mut fixture, 2_000, try_number));
-    assert_eq!(call_counts, [158, 1_103, 2_127, 3_151, 3_151]);
-}
-
-#[test]
-fn test_congested_group_admits_a_bounded_number_of_retries() {
-    let mut fixture = create_congested_gateway(160);
-    fixture.submit_write(1, 1);
-    assert!(matches!(fixture.take_response(), Some(Err(ClientError::Refused(_)))));
-    (0..2_000).for_each(|_| fixture.submit_write(1, 2));
-    assert!((1_099..1_109).contains(&fixture.router.get_call_count()), "count={}", fixture.router.get_call_count());
+    assert_eq!(fixture.router.get_counters().get_refusal_count(Limit::LeaderlessTime), 1);
 }
 
 #[test]
@@ -329,33 +213,4 @@ fn test_gossip_reaches_every_node_in_pages() {
     let route_counts: Vec<usize> = nodes.iter().map(|node| node.router.get_routes().get_route_count()).collect();
     assert_eq!(route_counts[0], 0, "a frozen node fetches nothing");
     assert!(route_counts[1..].iter().all(|&count| count == ROUTE_COUNT.into()), "route_counts={route_counts:?}");
-}
-
-#[test]
-fn test_wait_for_an_item_is_no_congestion() {
-    let mut fixture = Fixture::new();
-    (0..160).for_each(|_| fixture.submit_write(1, 1));
-    for (delay_ms, wait_ms) in [(900, 900), (150, 1_050)] {
-        fixture.advance_time(delay_ms);
-        let sent = fixture.take_request(1);
-        let message = RouterMessage::Waited(sent.try_id, Duration::from_millis(wait_ms));
-        fixture.run_router(|router, context| router.handle_message(context, sent.node_id, message));
-        fixture.deliver_reply(&sent, WRITTEN);
-    }
-    fixture.submit_write(1, 1);
-    assert_eq!(fixture.router.get_counters().shed_request_count, 0);
-}
-
-#[test]
-fn test_pause_of_the_gateway_does_not_prolong_a_limit() {
-    let mut fixture = Fixture::new();
-    (0..10).for_each(|_| fixture.submit_write(1, 1));
-    fixture.now = fixture.now + Duration::from_secs(8);
-    for _ in 0..10 {
-        fixture.now = fixture.now + Duration::from_millis(20);
-        fixture.answer_request(1, WRITTEN);
-    }
-    fixture.advance_time(6_000);
-    (0..100).for_each(|_| fixture.submit_write(1, 1));
-    assert_eq!(fixture.router.get_counters().shed_request_count, 0);
 }

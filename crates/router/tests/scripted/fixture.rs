@@ -12,6 +12,11 @@ use std::time::Duration;
 pub const TABLE_ID: TableId = TableId(1);
 pub const LEDGER_GROUP: u32 = 4;
 pub const TIMEOUT: Duration = Duration::from_secs(5);
+pub const RECEIPT: WriteReceipt =
+    WriteReceipt { timestamp: Timestamp(1), old_item: None, new_item: None, size_bytes: 0 };
+pub const WRITTEN: GroupResult = Ok(GroupResponse::Write(Ok(RECEIPT)));
+pub const BACKLOG: GroupError =
+    GroupError::Overloaded(Overload { limit: Limit::StorageBacklog, group_id: None, usage: None });
 pub const LOCAL_NODE_ID: NodeId = NodeId(9);
 
 #[derive(Debug)]
@@ -107,6 +112,9 @@ pub struct Fixture {
     pub transport: RecordingTransport,
     pub map: ClusterMap,
     pub now: MonotonicTime,
+    pub gateway_delay: Duration,
+    /// The queueing delay that replies report.
+    pub leader_delay: Duration,
     clock: HybridClock,
 }
 
@@ -124,12 +132,25 @@ impl Fixture {
     pub fn without_routes(config: &RouterConfig, node_id: NodeId, map: ClusterMap) -> Self {
         let now = MonotonicTime(1_000_000_000);
         let (router, clock) = (Router::new(config, node_id, node_id.0), HybridClock::new(Duration::ZERO, now));
-        Self { router, transport: RecordingTransport::default(), map, now, clock }
+        Self {
+            router,
+            transport: RecordingTransport::default(),
+            map,
+            now,
+            gateway_delay: Duration::ZERO,
+            leader_delay: Duration::ZERO,
+            clock,
+        }
     }
 
     pub fn run_router(&mut self, action: impl FnOnce(&mut Router, &mut RouterContext<'_>)) {
-        let mut context =
-            RouterContext { now: self.now, map: &self.map, clock: &mut self.clock, transport: &mut self.transport };
+        let mut context = RouterContext {
+            now: self.now,
+            queueing_delay: self.gateway_delay,
+            map: &self.map,
+            clock: &mut self.clock,
+            transport: &mut self.transport,
+        };
         action(&mut self.router, &mut context);
     }
 
@@ -139,6 +160,25 @@ impl Fixture {
 
     pub fn submit_write(&mut self, group: u32, try_number: u32) {
         self.submit_request(ClientRequest::Write(create_write(create_key(group, 0)), CallIdentity::new(1, try_number)));
+    }
+
+    /// Starts calls to group 1 that no client waits for.
+    pub fn submit_background_calls(&mut self, call_count: u64) {
+        for token in 0..call_count {
+            let request =
+                GroupRequest::FindWrite { call: CallIdentity::new(1, 1), table_id: TABLE_ID, returned_paths: None };
+            self.run_router(|router, context| {
+                router.submit_call(context, token, GroupId(1), request, context.now + TIMEOUT);
+            });
+        }
+    }
+
+    /// Writes one key in group 1 and one in group 2.
+    pub fn submit_transaction(&mut self, try_number: u32) {
+        let writes = vec![create_write(create_key(1, 0)), create_write(create_key(2, 0))];
+        let call = CallIdentity::new(1, try_number);
+        let transaction = WriteTransaction { ledger_key: create_ledger_key(), digest: 1, call, writes };
+        self.submit_request(ClientRequest::Transaction(transaction));
     }
 
     pub fn advance_time(&mut self, duration_ms: u64) {
@@ -156,7 +196,8 @@ impl Fixture {
     }
 
     pub fn deliver_reply(&mut self, sent: &SentRequest, result: GroupResult) {
-        self.run_router(|router, context| router.handle_reply(context, sent.try_id, result));
+        let delay = self.leader_delay;
+        self.run_router(|router, context| router.handle_reply(context, sent.try_id, result, delay));
     }
 
     /// Answers the oldest unanswered request to `group`, and returns it.

@@ -1,8 +1,9 @@
 //! Tests of the router against groups whose every reply is scripted.
 
 mod calls;
-mod congestion;
 mod fixture;
+mod flow;
 mod reads;
 mod recovery;
+mod round_trips;
 mod transactions;

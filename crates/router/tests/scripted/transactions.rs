@@ -10,10 +10,7 @@ const YES: Result<Vote, GroupError> = Ok(Vote::Yes(Timestamp(10)));
 
 fn start_transaction(try_number: u32) -> Fixture {
     let mut fixture = Fixture::new();
-    let writes = vec![create_write(create_key(1, 0)), create_write(create_key(2, 0))];
-    let call = CallIdentity::new(1, try_number);
-    let transaction = WriteTransaction { ledger_key: create_ledger_key(), digest: 1, call, writes };
-    fixture.submit_request(ClientRequest::Transaction(transaction));
+    fixture.submit_transaction(try_number);
     fixture
 }
 
@@ -164,7 +161,7 @@ fn test_sdk_retry_is_refused_only_after_ledger_vote() {
         if has_ledger_voted {
             fixture.answer_prepare(LEDGER_GROUP, YES);
         }
-        let (result, _) = fixture.fail_until_response(&GroupError::Overloaded);
+        let (result, _) = fixture.fail_until_response(&BACKLOG);
         assert_eq!(matches!(result, Err(ClientError::Refused(_))), is_refused, "result={result:?}");
         assert_eq!(matches!(result, Err(ClientError::Unknown(_))), !is_refused, "result={result:?}");
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use coppicedb_controller::{AdminRequest, AdminResult};
 use coppicedb_node::{Node, Output};
-use coppicedb_protocol::{ClientRequest, ClientResult, MonotonicTime, PeerAddress};
+use coppicedb_protocol::{ClientRequest, ClientResult, Limit, MonotonicTime, PeerAddress};
 use coppicedb_storage::{CheckpointJob, CheckpointWorker, LogJob, LogWorker, StorageEvent};
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
@@ -179,8 +179,10 @@ impl Process {
             ("transaction retried", router.transaction_retry_count),
             ("transaction recovered", router.recovery_count),
             ("late reply accepted", router.late_reply_count),
-            ("request shed", router.shed_request_count),
-            ("request refused for a leaderless group", router.unavailable_request_count),
+            ("request waited for a credit", router.delayed_request_count),
+            ("window decreased", router.window_decrease_count),
+            ("request shed", router.count_shed_requests()),
+            ("request refused for a leaderless group", router.get_refusal_count(Limit::LeaderlessTime)),
             ("detour started", metrics.peers.detour_count),
             ("frame forwarded", metrics.peers.forwarded_frame_count),
             ("frames held", metrics.peers.holding_turn_count),
@@ -265,7 +267,8 @@ impl World {
         }
         let deadline_ns = (process.node.get_next_deadline().0 as f64 / process.clock_rate).ceil();
         let deadline = process.clock_origin + Duration::from_nanos(deadline_ns as u64);
-        self.schedule_turn(index, deadline.max(now + TURN_DURATION));
+        let lateness = self.profile.turn_delay.mul_f64(self.rng.f64());
+        self.schedule_turn(index, deadline.max(now + TURN_DURATION) + lateness);
         for worker in workers {
             self.schedule_job(index, process_id, worker);
         }

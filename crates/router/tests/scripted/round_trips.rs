@@ -4,6 +4,7 @@ use crate::fixture::*;
 use coppicedb_protocol::*;
 use coppicedb_router::RouterMessage;
 use std::collections::VecDeque;
+use std::time::Duration;
 
 const ATTEMPT: Stamp = Stamp { time: Timestamp(5), node_id: NodeId(2) };
 const ANSWER: GroupResult = Ok(GroupResponse::Done);
@@ -39,22 +40,23 @@ fn run_slow_reads(fixture: &mut Fixture, latency_ms: u64) {
     pending.iter().for_each(|(_, sent)| fixture.deliver_reply(sent, ANSWER));
 }
 
-#[test]
-fn test_slow_replies_limit_new_requests_and_no_recovery() {
-    let mut fixture = create_large_fixture();
-    run_slow_reads(&mut fixture, 400);
-    (0..30).for_each(|index| submit_read(&mut fixture, 1 + index % 3));
-    assert!(fixture.router.get_call_count() <= 5, "call_count={}", fixture.router.get_call_count());
-    recover_attempt(&mut fixture);
-    assert!(matches!(fixture.take_request(LEDGER_GROUP).request, GroupRequest::Decide { .. }));
+fn count_probes(fixture: &mut Fixture, duration_ms: u64) -> usize {
+    fixture.advance_time(duration_ms);
+    fixture.transport.messages.drain(..).filter(|(_, sent)| matches!(sent, RouterMessage::GetLeader(_))).count()
 }
 
 #[test]
-fn test_fast_replies_limit_nothing() {
-    let mut fixture = create_large_fixture();
-    run_slow_reads(&mut fixture, 100);
-    (0..30).for_each(|index| submit_read(&mut fixture, 1 + index % 3));
-    assert_eq!(fixture.router.get_call_count(), 30);
+fn test_wait_for_an_item_does_not_delay_the_search_for_a_leader() {
+    let mut fixture = Fixture::new();
+    (0..20).for_each(|_| submit_read(&mut fixture, 1));
+    count_probes(&mut fixture, 900);
+    for sent in std::mem::take(&mut fixture.transport.requests) {
+        let message = RouterMessage::Waited(sent.try_id, Duration::from_millis(900));
+        fixture.run_router(|router, context| router.handle_message(context, sent.node_id, message));
+        fixture.deliver_reply(&sent, ANSWER);
+    }
+    recover_attempt(&mut fixture);
+    assert_eq!(count_probes(&mut fixture, 250), 2);
 }
 
 #[test]
@@ -62,11 +64,7 @@ fn test_leader_is_silent_only_after_several_round_trips() {
     let mut fixture = create_large_fixture();
     run_slow_reads(&mut fixture, 180);
     recover_attempt(&mut fixture);
-    let mut count_probes = |duration_ms| {
-        fixture.advance_time(duration_ms);
-        fixture.transport.messages.drain(..).filter(|(_, sent)| matches!(sent, RouterMessage::GetLeader(_))).count()
-    };
-    assert_eq!([count_probes(800), count_probes(800)], [0, 2]);
+    assert_eq!([count_probes(&mut fixture, 800), count_probes(&mut fixture, 800)], [0, 2]);
 }
 
 #[test]

@@ -1,0 +1,112 @@
+//! The limits at which a node refuses a request.
+
+use crate::GroupId;
+use serde::{Deserialize, Serialize};
+use std::fmt::{self, Display, Formatter};
+
+/// A bounded resource. Each has its own counter of refusals.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Limit {
+    /// The memory of all requests at a gateway.
+    GatewayMemory,
+    /// The share of that memory that one group may take.
+    GroupMemory,
+    /// The wait for a credit of the gateway's own window.
+    GatewayCredit,
+    /// The wait for a credit of a group's window.
+    GroupCredit,
+    /// The time for which requests are accepted for a group without a leader.
+    LeaderlessTime,
+    /// The table operations in flight at a gateway.
+    TableOperations,
+    /// The writes that a leader's storage has yet to sync, checkpoint or compact.
+    StorageBacklog,
+    /// The writes that a group has yet to commit.
+    ReplicationBacklog,
+    /// The replies that a leader has yet to send to a gateway.
+    ReplyBacklog,
+    /// The retry records that a leader indexes.
+    RetryRecords,
+    /// The requests that wait for one item.
+    ItemQueue,
+}
+
+impl Limit {
+    /// Returns the name in messages and metrics, which ends in the unit of [`Overload::usage`].
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::GatewayMemory => "gateway_memory_bytes",
+            Self::GroupMemory => "group_memory_bytes",
+            Self::GatewayCredit => "gateway_credit_wait_ms",
+            Self::GroupCredit => "group_credit_wait_ms",
+            Self::LeaderlessTime => "time_without_leader_ms",
+            Self::TableOperations => "table_operation_count",
+            Self::StorageBacklog => "storage_backlog",
+            Self::ReplicationBacklog => "replication_backlog",
+            Self::ReplyBacklog => "reply_backlog",
+            Self::RetryRecords => "retry_records",
+            Self::ItemQueue => "item_queue_length",
+        }
+    }
+}
+
+/// A limit that a request has met.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overload {
+    /// The resource.
+    pub limit: Limit,
+    /// The group that it belongs to, unless it is the gateway's.
+    pub group_id: Option<GroupId>,
+    /// The current and the highest allowed value, if one number decides.
+    pub usage: Option<(u64, u64)>,
+}
+
+impl Overload {
+    /// Describes a `value` that has reached `max_value`.
+    pub fn new(limit: Limit, group_id: Option<GroupId>, value: u64, max_value: u64) -> Self {
+        Self { limit, group_id, usage: Some((value, max_value)) }
+    }
+
+    /// Describes a backlog of a group's leader.
+    pub fn from_backlog(limit: Limit, group_id: GroupId) -> Self {
+        Self { limit, group_id: Some(group_id), usage: None }
+    }
+}
+
+impl Display for Overload {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let summary = match (self.limit, self.group_id) {
+            (Limit::LeaderlessTime, _) => "a replica group of the request's keys has no leader",
+            (_, Some(_)) => "a replica group is overloaded",
+            (_, None) => "the node is overloaded",
+        };
+        write!(formatter, "{summary}: limit={}", self.limit.get_name())?;
+        if let Some((value, max_value)) = self.usage {
+            write!(formatter, ", value={value}, max_value={max_value}")?;
+        }
+        self.group_id.map_or(Ok(()), |group_id| write!(formatter, ", group_id={group_id}"))
+    }
+}
+
+/// Why a client's request has no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FailureCause {
+    /// It met a limit.
+    #[error("{0}")]
+    Overload(Overload),
+    /// Any other cause.
+    #[error("{0}")]
+    Other(&'static str),
+}
+
+impl From<Overload> for FailureCause {
+    fn from(overload: Overload) -> Self {
+        Self::Overload(overload)
+    }
+}
+
+impl From<&'static str> for FailureCause {
+    fn from(message: &'static str) -> Self {
+        Self::Other(message)
+    }
+}

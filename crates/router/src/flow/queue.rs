@@ -1,0 +1,77 @@
+//! The requests that wait for the credits of one window.
+
+use super::MAX_WAIT;
+use coppicedb_protocol::{ClientRequest, GroupId, Limit, MonotonicTime, Overload, get_retry_rank};
+use smallvec::SmallVec;
+use std::collections::BTreeMap;
+
+/// A client's request that has not started. It holds no intent and no credit.
+pub(crate) struct PendingRequest {
+    pub token: u64,
+    pub request: ClientRequest,
+    pub deadline: MonotonicTime,
+    pub(super) arrived_at: MonotonicTime,
+    /// The groups whose queues it has passed. A transaction would starve if it needed all of them to be empty at once.
+    pub(super) granted_group_ids: SmallVec<[GroupId; 4]>,
+    /// The memory that is charged for it while it waits.
+    pub(super) size_bytes: u64,
+}
+
+impl PendingRequest {
+    pub fn new(token: u64, request: ClientRequest, deadline: MonotonicTime, now: MonotonicTime) -> Self {
+        Self { token, request, deadline, arrived_at: now, granted_group_ids: SmallVec::new(), size_bytes: 0 }
+    }
+
+    pub(super) fn get_expiry(&self) -> MonotonicTime {
+        self.deadline.min(self.arrived_at + MAX_WAIT)
+    }
+
+    /// Returns the limit if the request has waited too long, in the queue for `group_id` or else the gateway's.
+    pub(super) fn find_timeout(&self, group_id: Option<GroupId>, now: MonotonicTime) -> Option<Overload> {
+        let limit = if group_id.is_some() { Limit::GroupCredit } else { Limit::GatewayCredit };
+        let [wait_ms, max_wait_ms] = [now, self.get_expiry()].map(|time| (time - self.arrived_at).as_millis() as u64);
+        (now >= self.get_expiry()).then(|| Overload::new(limit, group_id, wait_ms, max_wait_ms))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct RequestQueue {
+    /// By rank of retries, arrival time and insertion order.
+    requests: BTreeMap<(usize, MonotonicTime, u64), Box<PendingRequest>>,
+    insertion_count: u64,
+    size_bytes: u64,
+}
+
+impl RequestQueue {
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty()
+    }
+
+    pub fn get_size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    pub fn push_request(&mut self, pending: PendingRequest) {
+        self.insertion_count += 1;
+        self.size_bytes += pending.size_bytes;
+        let rank = get_retry_rank(pending.request.get_try_number());
+        self.requests.insert((rank, pending.arrived_at, self.insertion_count), Box::new(pending));
+    }
+
+    /// Removes the oldest request of the highest rank. If that has used half of `MAX_WAIT`, not all can be served, and
+    /// the newest goes first, so that those which are served are answered soon.
+    pub fn pop_request(&mut self, now: MonotonicTime) -> Option<PendingRequest> {
+        let newest_key = *self.requests.last_key_value()?.0;
+        let oldest_key = *self.requests.range((newest_key.0, MonotonicTime(0), 0)..).next()?.0;
+        let key = if now - oldest_key.1 < MAX_WAIT / 2 { oldest_key } else { newest_key };
+        let pending = *self.requests.remove(&key)?;
+        self.size_bytes -= pending.size_bytes;
+        Some(pending)
+    }
+
+    /// Removes the requests that satisfy `predicate`.
+    pub fn extract_requests(&mut self, predicate: impl Fn(&PendingRequest) -> bool) -> Vec<PendingRequest> {
+        let entries = self.requests.extract_if(.., |_, pending| predicate(pending));
+        entries.map(|(_, pending)| *pending).inspect(|pending| self.size_bytes -= pending.size_bytes).collect()
+    }
+}

@@ -1,0 +1,73 @@
+//! The controller that sizes a window of calls against a target queueing delay.
+
+use super::MAX_WAIT;
+use coppicedb_protocol::MonotonicTime;
+use std::time::Duration;
+
+/// A frame costs more than the calls in it, so a smaller window sends this many together and then pauses.
+pub(super) const MIN_BURST_SIZE: f64 = 4.0;
+
+/// The sizes of a window, in calls, and its target.
+#[derive(Clone, Copy)]
+pub(super) struct WindowSettings {
+    /// The window returns to this size even without demand.
+    pub initial_size: f64,
+    pub min_size: f64,
+    pub target_delay: Duration,
+}
+
+/// One reading of a node's queueing delay, with the state of the window's calls.
+#[derive(Clone, Copy)]
+pub(super) struct Sample {
+    pub queueing_delay: Duration,
+    /// When the call that brought the reading was sent.
+    pub sent_at: MonotonicTime,
+    /// The number of replies for which the reading stands.
+    pub reply_count: u32,
+    pub call_count: u32,
+    pub has_waiting_requests: bool,
+}
+
+pub(super) struct Window {
+    /// In calls. Below [`MIN_BURST_SIZE`], it is the mean over bursts and pauses.
+    size: f64,
+    /// Calls that were sent before this time do not yet show the effect of the last decrease.
+    settled_at: MonotonicTime,
+    paused_until: MonotonicTime,
+}
+
+impl Window {
+    pub fn new(settings: WindowSettings) -> Self {
+        Self { size: settings.initial_size, settled_at: MonotonicTime(0), paused_until: MonotonicTime(0) }
+    }
+
+    pub fn has_credit(&self, call_count: u32) -> bool {
+        f64::from(call_count) < self.get_burst_size().round()
+    }
+
+    /// Returns the time before which no waiting request starts.
+    pub fn get_pause_end(&self) -> MonotonicTime {
+        self.paused_until
+    }
+
+    /// Below the target, one window of replies at most doubles the window. Above it, the window shrinks in proportion,
+    /// once in a round trip. Returns whether it has shrunk.
+    pub fn apply_sample(&mut self, settings: WindowSettings, sample: Sample, now: MonotonicTime) -> bool {
+        let (previous_size, load) = (self.size, sample.queueing_delay.div_duration_f64(settings.target_delay));
+        if load <= 1.0 && (sample.has_waiting_requests || self.size < settings.initial_size) {
+            let window_share = (f64::from(sample.reply_count) / self.get_burst_size()).min(1.0);
+            self.size *= 1.0 + (1.0 - load) * window_share;
+        } else if load > 1.0 && sample.sent_at >= self.settled_at {
+            let used_size = self.size.min(f64::from(sample.call_count));
+            self.size = (used_size / load).max(settings.min_size);
+            self.settled_at = now + sample.queueing_delay.min(MAX_WAIT);
+        }
+        let pause = (now - sample.sent_at).mul_f64(self.get_burst_size() / self.size - 1.0);
+        self.paused_until = now + pause.min(MAX_WAIT / 2);
+        self.size < previous_size
+    }
+
+    fn get_burst_size(&self) -> f64 {
+        self.size.max(MIN_BURST_SIZE)
+    }
+}

@@ -1,0 +1,223 @@
+//! Windows, queues and the memory budget of one gateway.
+
+use crate::fixture::*;
+use coppicedb_protocol::*;
+use coppicedb_router::{FlowConfig, RouterConfig};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// The first size of a group's window on three nodes.
+const INITIAL_CREDIT_COUNT: usize = 171;
+/// The least size of any window on three nodes.
+const MIN_CREDIT_COUNT: usize = 21;
+const MIN_BURST_SIZE: usize = 4;
+
+fn create_fixture(node_count: u64) -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.map = create_map(node_count);
+    fixture.router.apply_map(&fixture.map, fixture.now);
+    fixture
+}
+
+fn submit_writes(fixture: &mut Fixture, group: u32, write_count: usize) {
+    (0..write_count).for_each(|_| fixture.submit_write(group, 1));
+}
+
+fn submit_read(fixture: &mut Fixture, token: u64, try_number: u32) {
+    let request = ClientRequest::Read([create_key(1, 0)].into(), try_number);
+    fixture.run_router(|router, context| router.submit_request(context, token, request, context.now + TIMEOUT));
+}
+
+/// Answers the requests in flight with `result`, and returns the number that the gateway sends next.
+fn answer_all(fixture: &mut Fixture, result: &GroupResult) -> usize {
+    for sent in std::mem::take(&mut fixture.transport.requests) {
+        fixture.deliver_reply(&sent, result.clone());
+    }
+    fixture.advance_time(1);
+    fixture.transport.requests.len()
+}
+
+/// A leader that answers `capacity_per_ms` requests, each `distance_ms` after it has executed them.
+#[derive(Default)]
+struct ModelLeader {
+    capacity_per_ms: usize,
+    distance_ms: u64,
+    queue: VecDeque<(u64, SentRequest)>,
+    replies: VecDeque<(u64, u64, SentRequest)>,
+    answer_count: usize,
+    max_delay_ms: u64,
+}
+
+/// Offers `rate_per_ms` writes to each leader for 10 s. Returns the answers per millisecond and the longest queueing
+/// delay of each, over the second half.
+fn run_leaders<const N: usize>(rate_per_ms: usize, leaders: [(usize, u64); N]) -> [(f64, u64); N] {
+    let mut fixture = create_fixture(3);
+    let mut leaders = leaders.map(|(capacity_per_ms, distance_ms)| ModelLeader {
+        capacity_per_ms,
+        distance_ms,
+        ..Default::default()
+    });
+    for time_ms in 0..10_000 {
+        (1..=N).for_each(|group| submit_writes(&mut fixture, group as u32, rate_per_ms));
+        for sent in fixture.transport.requests.drain(..) {
+            leaders[sent.group_id.0 as usize - 1].queue.push_back((time_ms, sent));
+        }
+        for leader in &mut leaders {
+            for (sent_ms, sent) in leader.queue.drain(..leader.capacity_per_ms.min(leader.queue.len())) {
+                leader.replies.push_back((time_ms + leader.distance_ms, time_ms - sent_ms, sent));
+            }
+            while let Some((_, delay_ms, sent)) = leader.replies.pop_front_if(|reply| reply.0 <= time_ms) {
+                fixture.leader_delay = Duration::from_millis(delay_ms);
+                fixture.deliver_reply(&sent, WRITTEN);
+                if time_ms >= 5_000 {
+                    leader.answer_count += 1;
+                    leader.max_delay_ms = leader.max_delay_ms.max(delay_ms);
+                }
+            }
+        }
+        fixture.advance_time(1);
+    }
+    let responses = &fixture.router.get_output_mut().responses;
+    assert!(!responses.iter().any(|(_, result)| matches!(result, Err(ClientError::Unknown(_)))));
+    leaders.map(|leader| (leader.answer_count as f64 / 5_000.0, leader.max_delay_ms))
+}
+
+#[test]
+fn test_goodput_holds_at_five_times_the_capacity() {
+    let [(rate, max_delay_ms)] = run_leaders(20, [(4, 1)]);
+    assert!(rate == 4.0 && max_delay_ms <= 60, "rate={rate}, max_delay_ms={max_delay_ms}");
+}
+
+#[test]
+fn test_slow_leader_and_distant_leader_limit_no_other_group() {
+    let rates = run_leaders(4, [(1, 1), (8, 250), (8, 1)]).map(|(rate, _)| rate);
+    assert_eq!(rates, [1.0, 4.0, 4.0]);
+}
+
+#[test]
+fn test_dead_group_takes_at_most_half_of_the_memory() {
+    let flow = FlowConfig { max_memory_bytes: 2 << 20, ..FlowConfig::default() };
+    let mut fixture = Fixture::with_config(&RouterConfig { flow, ..Default::default() });
+    fixture.router.apply_map(&fixture.map, fixture.now);
+    submit_writes(&mut fixture, 1, 2_000);
+    let accepted_count = 2_000 - fixture.router.get_counters().get_refusal_count(Limit::GroupMemory);
+    assert!((450..=512).contains(&accepted_count), "accepted_count={accepted_count}");
+    assert!(matches!(fixture.take_response(), Some(Err(ClientError::Refused(_)))));
+    fixture.submit_write(1, 2);
+    assert!(matches!(fixture.take_response(), Some(Err(ClientError::Unknown(_)))));
+    fixture.submit_write(2, 1);
+    fixture.answer_request(2, WRITTEN);
+    assert!(matches!(fixture.take_response(), Some(Ok(_))));
+}
+
+#[test]
+fn test_silent_group_gets_one_window_and_the_refusal_names_the_limit() {
+    let mut fixture = create_fixture(1_000);
+    submit_writes(&mut fixture, 1, MIN_BURST_SIZE + 1);
+    fixture.advance_time(1_999);
+    assert_eq!((fixture.transport.requests.len(), fixture.take_response()), (MIN_BURST_SIZE, None));
+    fixture.advance_time(2);
+    assert_eq!(
+        fixture.take_response().unwrap().unwrap_err().to_string(),
+        "the request was not applied: a replica group is overloaded: \
+        limit=group_credit_wait_ms, value=2001, max_value=2000, group_id=1"
+    );
+    assert_eq!(fixture.router.get_counters().get_refusal_count(Limit::GroupCredit), 1);
+}
+
+#[test]
+fn test_waiting_requests_follow_a_new_route() {
+    let mut fixture = create_fixture(1_000);
+    submit_writes(&mut fixture, 1, MIN_BURST_SIZE + 1);
+    fixture.router.insert_route(create_route(1, 2, 5), &fixture.map);
+    fixture.advance_time(1);
+    fixture.answer_request(2, WRITTEN);
+    assert!(matches!(fixture.take_response(), Some(Ok(_))));
+}
+
+#[test]
+fn test_window_doubles_without_a_queue_and_pauses_below_one_burst() {
+    let mut fixture = create_fixture(1_000);
+    submit_writes(&mut fixture, 1, 1_000);
+    assert_eq!([(); 3].map(|_| answer_all(&mut fixture, &WRITTEN)), [8, 16, 32]);
+    fixture.advance_time(100);
+    fixture.leader_delay = 32 * FlowConfig::default().target_delay;
+    assert_eq!(answer_all(&mut fixture, &WRITTEN), 0);
+    fixture.advance_time(298);
+    fixture.assert_no_request();
+    fixture.advance_time(2);
+    assert_eq!(fixture.transport.requests.len(), MIN_BURST_SIZE, "one call on average over four round trips");
+}
+
+#[test]
+fn test_few_clients_of_a_small_cluster_never_wait() {
+    let mut fixture = create_fixture(3);
+    (fixture.leader_delay, fixture.gateway_delay) = (Duration::from_secs(1), Duration::from_secs(1));
+    for _ in 0..5 {
+        submit_writes(&mut fixture, 1, MIN_CREDIT_COUNT);
+        fixture.advance_time(1_100);
+        answer_all(&mut fixture, &WRITTEN);
+    }
+    assert_eq!(fixture.router.get_counters().delayed_request_count, 0);
+}
+
+#[test]
+fn test_commits_of_a_busy_gateway_take_its_credits_and_never_wait() {
+    let mut fixture = create_fixture(3);
+    fixture.gateway_delay = Duration::from_millis(100);
+    fixture.advance_time(1);
+    fixture.submit_background_calls(2 * MIN_CREDIT_COUNT as u64);
+    submit_writes(&mut fixture, 2, 1);
+    fixture.advance_time(500);
+    assert_eq!(fixture.transport.requests.len(), 2 * MIN_CREDIT_COUNT, "old work ends before new work starts");
+
+    fixture.gateway_delay = Duration::ZERO;
+    fixture.advance_time(200);
+    assert_eq!(fixture.router.get_waiting_count(), 0, "the window outgrows the calls to a silent group");
+}
+
+#[test]
+fn test_backlog_shrinks_only_the_window_of_writes_and_a_full_item_queue_none() {
+    for (limit, expected_waiting_count) in [(Limit::StorageBacklog, 1), (Limit::ItemQueue, 0)] {
+        let mut fixture = create_fixture(3);
+        submit_writes(&mut fixture, 1, INITIAL_CREDIT_COUNT - 1);
+        fixture.answer_request(1, Err(GroupError::Overloaded(Overload::from_backlog(limit, GroupId(1)))));
+        submit_writes(&mut fixture, 1, 1);
+        submit_read(&mut fixture, 0, 1);
+        assert_eq!(fixture.router.get_waiting_count(), expected_waiting_count, "limit={limit:?}");
+    }
+}
+
+#[test]
+fn test_retries_start_first_and_then_the_oldest_unless_the_queue_is_long() {
+    for (wait_ms, expected_tokens) in [(900, [13, 12, 10, 11]), (1_100, [13, 12, 11, 10])] {
+        let mut fixture = create_fixture(1_000);
+        fixture.leader_delay = FlowConfig::default().target_delay;
+        (0..MIN_BURST_SIZE).for_each(|_| submit_read(&mut fixture, 0, 1));
+        for (token, try_number) in [(10, 1), (11, 1), (12, 2), (13, 4)] {
+            submit_read(&mut fixture, token, try_number);
+        }
+        fixture.advance_time(wait_ms);
+        assert_eq!([(); 2].map(|_| answer_all(&mut fixture, &Ok(GroupResponse::Done))), [4, 0]);
+        let tokens: Vec<_> = fixture.router.get_output_mut().responses.iter().map(|response| response.0).collect();
+        assert_eq!(tokens[MIN_BURST_SIZE..], expected_tokens);
+    }
+}
+
+#[test]
+fn test_transaction_passes_several_full_windows_and_prepares_nothing_before() {
+    let mut fixture = create_fixture(1_000);
+    fixture.leader_delay = FlowConfig::default().target_delay;
+    [1, 2].into_iter().for_each(|group| submit_writes(&mut fixture, group, 3 * MIN_BURST_SIZE));
+    fixture.submit_transaction(1);
+    for _ in 0..10 {
+        [1, 2].into_iter().for_each(|group| submit_writes(&mut fixture, group, MIN_BURST_SIZE));
+        answer_all(&mut fixture, &WRITTEN);
+        let requests = fixture.transport.requests.iter();
+        match requests.filter(|sent| matches!(sent.request, GroupRequest::Prepare(_))).count() {
+            0 => {}
+            prepare_count => return assert_eq!(prepare_count, 3),
+        }
+    }
+    panic!("the transaction starved");
+}
