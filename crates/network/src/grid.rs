@@ -30,7 +30,7 @@ impl Grid {
             return;
         }
         (self.map_version, self.next_refresh_at) = (map.version, now + REFRESH_INTERVAL);
-        let mut nodes: Vec<_> = map.nodes.values().filter(|node| node.state != NodeState::Removed).collect();
+        let mut nodes: Vec<_> = map.nodes.values().filter(|node| node.can_relay()).collect();
         nodes.sort_unstable_by_key(|node| (&node.zone, &node.machine, node.id));
         let width = nodes.len().saturating_sub(1).isqrt() + 1;
         self.width = width;

@@ -8,7 +8,7 @@
 
 use crate::frame::RelayPurpose;
 use crate::grid::Grid;
-use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId, NodeState};
+use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -345,7 +345,7 @@ impl Links {
         let grid = sparse_grid.filter(|_| self.rng.usize(..map.nodes.len().max(1)) >= WIDE_SEARCH_WEIGHT);
         let is_usable = |relay: &NodeId| {
             ![node_id, self.node_id].contains(relay)
-                && map.nodes.get(relay).is_some_and(|node| node.state != NodeState::Removed)
+                && map.nodes.get(relay).is_some_and(|node| node.can_relay())
                 && self.links.get(relay).is_none_or(|link| link.detour.is_none())
         };
         let groups = map.groups.values().filter(|group| group.members.contains(&node_id));

@@ -99,6 +99,11 @@ impl NodeRecord {
     pub fn can_receive_replicas(&self) -> bool {
         self.state == NodeState::Up && !self.is_gateway_only
     }
+
+    /// Returns whether other nodes may send their frames through this one.
+    pub fn can_relay(&self) -> bool {
+        self.state != NodeState::Removed && !self.is_gateway_only
+    }
 }
 
 /// One replica group.
