@@ -65,6 +65,9 @@ pub struct BenchArguments {
     #[arg(long, env = "COPPICE_ENDPOINTS", alias = "endpoint", value_delimiter = ',')]
     #[arg(default_value = "http://127.0.0.1:8000")]
     pub endpoints: Vec<String>,
+    /// URLs that are used only while none of --endpoints answers.
+    #[arg(long, env = "COPPICE_BENCH_FALLBACK_ENDPOINTS", value_delimiter = ',')]
+    pub fallback_endpoints: Vec<String>,
     /// An AWS credentials file [default: the AWS_* variables, else dummy keys].
     #[arg(long, env = "COPPICE_CREDENTIALS_FILE")]
     pub credentials_file: Option<PathBuf>,
@@ -127,6 +130,14 @@ pub struct BenchArguments {
     /// The Unix time, in seconds, at which the run phase starts. Required with several processes.
     #[arg(long, env = "COPPICE_BENCH_START_AT")]
     pub start_at: Option<u32>,
+    /// Records writes in the first table before sending them, so that the verification is complete if this process dies.
+    // It is off because it adds a write of about 70 KB for each 750 requests that write, and limits a thread to 7,500 of those
+    // per second. Turn it on when generators can be lost (journal/470-verifying-lost-generators.md).
+    #[arg(long, env = "COPPICE_BENCH_WRITE_AHEAD")]
+    pub write_ahead: bool,
+    /// Keeps the state of this process's items there, so that its next run need not read them first.
+    #[arg(long, env = "COPPICE_BENCH_CACHE_DIRECTORY")]
+    pub cache_directory: Option<PathBuf>,
     /// Also runs history clients, writes their record to this file and checks it.
     #[arg(long, env = "COPPICE_BENCH_HISTORY", value_name = "FILE")]
     pub history: Option<PathBuf>,
@@ -181,6 +192,8 @@ impl BenchArguments {
         }
         let has_purlane_mix = matches!(workload, Workload::Purlane | Workload::Viral);
         ensure!(!self.writes_only || has_purlane_mix, "--writes-only does not apply to workload={name}");
+        let is_game = has_purlane_mix || workload == Workload::HotItem;
+        ensure!(!self.write_ahead || is_game, "--write-ahead does not apply to workload={name}");
         let has_write_rate = !self.write_rate.is_empty();
         ensure!(!has_write_rate || workload != Workload::History, "--write-rate does not apply to workload={name}");
         let step_count = self.rate.len() + self.write_rate.len();

@@ -10,6 +10,7 @@ use crate::report::{ErrorCounts, Violations};
 
 pub(crate) struct Context {
     pub arguments: BenchArguments,
+    /// Those of `--endpoints`, followed by those of `--fallback-endpoints`.
     pub endpoints: Vec<Endpoint>,
     pub signing: SigningConfig,
     pub violations: Mutex<Violations>,
@@ -18,8 +19,9 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn new(arguments: BenchArguments) -> Result<Self> {
+        let urls = arguments.endpoints.iter().chain(&arguments.fallback_endpoints);
         Ok(Self {
-            endpoints: arguments.endpoints.iter().map(|url| Endpoint::resolve_url(url)).collect::<Result<_>>()?,
+            endpoints: urls.map(|url| Endpoint::resolve_url(url)).collect::<Result<_>>()?,
             signing: SigningConfig::load_config(arguments.credentials_file.as_deref())?,
             arguments,
             violations: Mutex::default(),
@@ -29,6 +31,10 @@ impl Context {
 
     pub fn report_violation(&self, message: String) {
         lock_mutex(&self.violations).add_message(message);
+    }
+
+    pub fn get_first_violation(&self) -> Option<String> {
+        lock_mutex(&self.violations).messages.first().cloned()
     }
 
     /// Reports the error of a check as a violation.

@@ -3,6 +3,7 @@
 //! Invariant: once the run phase has measured something, a summary is returned. A failure to finish or verify after
 //! that is reported as a violation, because the data is then not proven correct.
 
+mod preparation;
 mod run;
 mod setup;
 
@@ -20,6 +21,7 @@ use crate::context::{Context, lock_mutex};
 use crate::game::manifest::{Manifest, read_manifest};
 use crate::game::{Inventory, Population, Shard, verify_share};
 use crate::report::{Summary, TimelineEntry, Verification, merge_summary_files};
+use crate::schedule::get_unix_time;
 use crate::threads::{run_on_threads, run_task};
 
 const MANIFEST_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -116,17 +118,17 @@ impl Bench<'_> {
             return if self.start_phase(Phase::Run) { self.run_load(None) } else { Ok(()) };
         }
         let manifest = self.load_manifest()?;
-        let population = Arc::new(manifest.population);
+        let population = Arc::new(manifest.population.clone());
         self.summary.player_count = population.player_count;
         // A new fill would reset balances that the manifest's counts depend on.
         if manifest.finished_run_count == 0 && self.start_phase(Phase::Fill) {
-            self.fill_population(&population, manifest.shard_count == 0)?;
+            self.fill_population(&population)?;
         }
         if self.context.arguments.phases.iter().any(|phase| matches!(phase, Phase::Run | Phase::Verify)) {
             self.wait_for_fill(&population.tables[0])?;
         }
         if self.start_phase(Phase::Run) {
-            self.run_load(Some(&population))?;
+            self.run_load(Some(&manifest))?;
         }
         if self.start_phase(Phase::Verify) {
             let result = self.verify_population(&population).context("the verification did not finish");
@@ -157,16 +159,12 @@ impl Bench<'_> {
         let context = &self.context.clone();
         let manifest = self.wait_for_other_processes(&population.tables[0])?;
         ensure!(manifest.shard_count > 0, "table={} was never filled", population.tables[0]);
-        let population = &Arc::new(manifest.population);
-        let verify_thread = async |(shard, inventory)| {
-            verify_share(&Client::new(context), population, shard, manifest.shard_count, inventory).await
-        };
-        let max_update_count = manifest.acknowledged_update_count + manifest.unknown_update_count;
+        let verify_thread =
+            async |(shard, inventory)| verify_share(&Client::new(context), &manifest, shard, inventory).await;
         let mut verification = Verification {
             process_indexes: [context.arguments.process_index].into(),
             process_count: context.arguments.process_count,
-            min_update_count: manifest.acknowledged_update_count,
-            max_update_count: (manifest.open_run_count == 0).then_some(max_update_count),
+            max_update_count: Some(0),
             ..Verification::default()
         };
         for totals in run_on_threads(self.take_shards(), verify_thread, || ())? {
@@ -191,11 +189,9 @@ impl Bench<'_> {
         Ok(())
     }
 
-    /// Balances must not change while they are summed. A verify phase that runs alone assumes that all runs have ended.
+    /// Balances must not change while they are summed.
     fn wait_for_other_processes(&self, table: &str) -> Result<Manifest> {
-        let arguments = &self.context.arguments;
-        let should_wait = arguments.process_count > 1 && arguments.phases.contains(&Phase::Run);
-        self.poll_manifest(table, |manifest| !should_wait || manifest.open_run_count == 0)
+        self.poll_manifest(table, |manifest| get_unix_time().as_secs() > manifest.write_deadline)
     }
 
     /// A process that was killed never finishes, so the wait also ends at `--setup-timeout`.

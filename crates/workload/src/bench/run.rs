@@ -5,14 +5,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, ensure};
+use futures_util::future::join;
 
+use super::preparation::{PreparedShard, prepare_shard};
 use super::{Bench, Progress};
-use crate::arguments::{BenchArguments, Variant, Workload};
+use crate::arguments::{BenchArguments, Workload};
 use crate::client::Client;
 use crate::context::{Context, lock_mutex};
 use crate::driver::{LoadShare, drive_traffic};
-use crate::game::manifest::{record_finish, record_start, write_checkpoint};
-use crate::game::{GameTraffic, Inventory, Mix, Population, Shard, TrafficResult, ViralKeys, read_inventory};
+use crate::game::manifest::{Manifest, record_finish, record_start};
+use crate::game::{GameTraffic, Inventory, Mix, Shard};
 use crate::history_traffic::HistoryTraffic;
 use crate::report::{ErrorCounts, HistorySummary, Measurements, Recorder};
 use crate::schedule::{Schedule, UNLIMITED_SECONDS, get_unix_time};
@@ -25,12 +27,13 @@ const HISTORY_CONCURRENCY: u32 = 32;
 const THREAD_DELAY: Duration = Duration::from_millis(100);
 
 enum ThreadInput {
-    Game(Inventory),
+    Game(PreparedShard),
     History(String),
 }
 
 enum ThreadOutput {
-    Game(TrafficResult),
+    /// `None` if the final checkpoint was not stored.
+    Game(Option<Inventory>),
     History(HistorySummary),
 }
 
@@ -48,29 +51,37 @@ fn build_schedule(arguments: &BenchArguments) -> Result<Schedule> {
     let converted_rates = arguments.write_rate.iter().map(|write_rate| write_rate / writes_per_request);
     let rates: Vec<Option<f64>> = arguments.rate.iter().copied().chain(converted_rates).map(Some).collect();
     let default_seconds = if arguments.workload == Workload::Load { UNLIMITED_SECONDS } else { DEFAULT_STEP_SECONDS };
-    let schedule = Schedule::new(
+    Schedule::new(
         arguments.start_at.map_or(next_second, u64::from),
         arguments.warmup,
         arguments.duration.unwrap_or(default_seconds),
         if rates.is_empty() { vec![None] } else { rates },
-    )?;
-    ensure!(
-        Instant::now() < schedule.get_end(),
-        "the run with --start-at={} has already ended",
-        schedule.start_unix_seconds
-    );
-    Ok(schedule)
+    )
+}
+
+/// Returns the time after which a game's shard starts no try.
+fn get_send_deadline(arguments: &BenchArguments, schedule: &Schedule) -> Instant {
+    schedule.get_end() + arguments.request_timeout
+}
+
+/// Returns the Unix time after which no write of the run can apply, or zero for a run that no other process shares.
+fn compute_write_deadline(arguments: &BenchArguments, schedule: &Schedule) -> u64 {
+    let deadline = get_send_deadline(arguments, schedule) + arguments.request_timeout + arguments.in_doubt_delay;
+    if arguments.process_count == 1 { 0 } else { schedule.start_unix_seconds + (deadline - schedule.start).as_secs() }
 }
 
 impl Bench<'_> {
-    /// Runs the load; without `population`, only the history clients.
-    pub(super) fn run_load(&mut self, population: Option<&Arc<Population>>) -> Result<()> {
+    /// Runs the load; without `manifest`, only the history clients.
+    pub(super) fn run_load(&mut self, manifest: Option<&Manifest>) -> Result<()> {
         let context = &self.context.clone();
         let arguments = &context.arguments;
-        // Rejects a --start-at in the past before anything is recorded.
-        build_schedule(arguments)?;
-        let inventories = population.map_or(Ok(Vec::new()), |population| self.prepare_inventories(population))?;
-        let game_inputs = inventories.into_iter().map(ThreadInput::Game);
+        let earliest_schedule = build_schedule(arguments)?;
+        let run_id = earliest_schedule.start_unix_seconds;
+        ensure!(Instant::now() < earliest_schedule.get_end(), "the run with --start-at={run_id} has already ended");
+        let write_deadline = compute_write_deadline(arguments, &earliest_schedule);
+        let shards =
+            manifest.map_or(Ok(Vec::new()), |manifest| self.prepare_shards(manifest, run_id, write_deadline))?;
+        let game_inputs = shards.into_iter().map(ThreadInput::Game);
         let inputs = game_inputs.chain(arguments.get_history_table().map(ThreadInput::History));
         let schedule = build_schedule(arguments)?;
         let measurements = Measurements::new(&schedule, arguments.round_trip_ms);
@@ -96,75 +107,57 @@ impl Bench<'_> {
         self.summary.timeline = run.measurements.get_timeline(0..u64::MAX);
         self.summary.steps = run.measurements.get_steps();
         self.summary.errors = lock_mutex(&context.error_counts).clone();
-        let (mut acknowledged_count, mut unknown_count) = (0, 0);
         for output in outputs {
             match output {
                 ThreadOutput::History(history) => self.summary.history = Some(history),
-                ThreadOutput::Game(result) => {
-                    acknowledged_count += result.acknowledged_update_count;
-                    unknown_count += result.unknown_update_count;
-                    self.inventories.push(result.inventory);
-                }
+                ThreadOutput::Game(inventory) => self.inventories.extend(inventory),
             }
         }
-        if let Some(table) = population.map(|population| &population.tables[0]) {
-            let result =
-                run_task(async || record_finish(&Client::new(context), table, acknowledged_count, unknown_count).await);
+        if let Some(table) = manifest.map(|manifest| &manifest.population.tables[0]) {
+            let result = run_task(async || record_finish(&Client::new(context), table, write_deadline).await);
             context.report_error(result.context("cannot record the end of the run"));
         }
         Ok(())
     }
 
-    /// Reads the slots whose state no earlier phase has left, and records the start of the run.
-    fn prepare_inventories(&mut self, population: &Arc<Population>) -> Result<Vec<Inventory>> {
+    /// Prepares each thread's shard, and records the start of the run.
+    fn prepare_shards(&mut self, manifest: &Manifest, run_id: u64, write_deadline: u64) -> Result<Vec<PreparedShard>> {
         let context = &self.context.clone();
-        let prepare_shard = async |(shard, inventory): (Shard, Option<Inventory>)| {
-            let client = Client::new(context);
-            let inventory = match inventory {
-                Some(inventory) => inventory,
-                None => read_inventory(&client, Inventory::new(population, shard)).await?,
-            };
-            write_checkpoint(&client, &inventory, true).await?;
-            Ok(inventory)
-        };
-        let inventories = run_on_threads(self.take_shards(), prepare_shard, || ())?;
-        let shard_count = context.arguments.get_shard_count();
-        run_task(async || record_start(&Client::new(context), &population.tables[0], shard_count, true).await)?;
-        Ok(inventories)
+        let prepare_thread =
+            async |(shard, inventory)| prepare_shard(&Client::new(context), manifest, shard, inventory, run_id).await;
+        let shards = run_on_threads(self.take_shards(), prepare_thread, || ())?;
+        run_task(async || record_start(&Client::new(context), &manifest.population.tables[0], write_deadline).await)?;
+        Ok(shards)
     }
 }
 
 impl Run {
     async fn run_thread(&self, input: ThreadInput) -> Result<ThreadOutput> {
         match input {
-            ThreadInput::Game(inventory) => self.run_game(inventory).await.map(ThreadOutput::Game),
+            ThreadInput::Game(shard) => self.run_game(shard).await.map(ThreadOutput::Game),
             ThreadInput::History(table) => self.run_history(table).await.map(ThreadOutput::History),
         }
     }
 
-    async fn run_game(&self, mut inventory: Inventory) -> Result<TrafficResult> {
+    async fn run_game(&self, PreparedShard { inventory, mut writer }: PreparedShard) -> Result<Option<Inventory>> {
         let arguments = &self.context.arguments;
-        let is_ascending = arguments.variant == Some(Variant::Ascending);
-        inventory.viral_keys = ViralKeys { run_id: self.schedule.start_unix_seconds, is_ascending };
         let thread_count = arguments.get_thread_count();
         let thread = Shard { index: inventory.shard.index % thread_count, count: thread_count };
         let concurrency = thread.list_members(arguments.get_concurrency()).count() as u32;
         let share = LoadShare::new(arguments, inventory.shard.count, concurrency);
-        // The traffic counts a stall from its creation.
-        tokio::time::sleep_until(self.schedule.start.checked_sub(THREAD_DELAY).unwrap_or(self.schedule.start).into())
-            .await;
-        let traffic = GameTraffic::new(&self.context, arguments.workload, inventory);
-        let result = drive_traffic(&traffic, &self.schedule, share, Recorder::new(&self.measurements)).await;
+        let traffic = GameTraffic::for_run(&self.context, inventory);
+        traffic.set_period(self.schedule.start, get_send_deadline(arguments, &self.schedule));
+        let load = drive_traffic(&traffic, &self.schedule, share, Recorder::new(&self.measurements));
+        let (result, record_result) =
+            join(load, traffic.record_writes_until(&mut writer, self.schedule.get_end())).await;
+        self.context.report_error(record_result);
         self.has_game_ended.store(true, Ordering::Relaxed);
         result?;
         if arguments.workload == Workload::Load && arguments.duration.is_none() {
             // Repeats the writes that failed while the last batches were in flight.
             self.context.report_error(traffic.fill_slots(concurrency, |_| ()).await);
         }
-        let result = traffic.finish_traffic().await?;
-        let checkpoint_result = write_checkpoint(&Client::new(&self.context), &result.inventory, false).await;
-        self.context.report_error(checkpoint_result.context("cannot write a checkpoint"));
-        Ok(result)
+        Ok(self.context.report_error(traffic.finish_traffic(writer).await))
     }
 
     async fn run_history(&self, table: String) -> Result<HistorySummary> {

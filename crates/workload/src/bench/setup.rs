@@ -9,14 +9,15 @@ use anyhow::{Result, ensure};
 use super::{Bench, Progress};
 use crate::arguments::{BenchArguments, Phase, Workload};
 use crate::client::Client;
-use crate::game::manifest::{Manifest, create_manifest, read_manifest, record_fill, record_start, write_checkpoint};
+use crate::game::checkpoint::{CheckpointWriter, read_checkpoint};
+use crate::game::manifest::{Manifest, create_manifest, read_manifest, record_fill};
 use crate::game::{GameTraffic, Inventory, MEAN_ITEM_BYTES, Population, SLOTS_PER_PLAYER, Shard, create_accounts};
 use crate::schedule::get_unix_time;
 use crate::threads::{run_on_threads, run_task};
 
 const DEFAULT_PLAYER_COUNT: u32 = 2000;
 const MIN_SLOTS_PER_SHARD: u64 = 64;
-/// Batches in flight in one process.
+/// Batches in flight in one process, unless `--concurrency` is lower.
 const FILL_CONCURRENCY: u32 = 16;
 
 fn get_requested_player_count(arguments: &BenchArguments) -> Option<u32> {
@@ -84,31 +85,29 @@ impl Bench<'_> {
     }
 
     /// Writes this process's accounts and slots. For `load` it writes only the accounts: the slots are its run phase.
-    /// `is_unwritten` says that no fill has started before, so that those slots are known to be empty.
-    pub(super) fn fill_population(&mut self, population: &Arc<Population>, is_unwritten: bool) -> Result<()> {
+    pub(super) fn fill_population(&mut self, population: &Arc<Population>) -> Result<()> {
         let context = &self.context.clone();
         let arguments = &context.arguments;
         let table = &population.tables[0];
-        run_task(async || record_start(&Client::new(context), table, arguments.get_shard_count(), false).await)?;
         run_task(async || record_fill(&Client::new(context), table, false).await)?;
         let shards: Vec<Shard> = self.take_shards().into_iter().map(|(shard, _)| shard).collect();
         let total_item_count =
             shards.iter().map(|shard| shard.count_slots_before(population.get_slot_count()) as u64).sum();
         let item_count = AtomicU64::new(0);
-        let fill_shard = async |shard| {
+        let fill_shard = async |shard: Shard| {
             let client = Client::new(context);
             create_accounts(&client, population, shard).await?;
-            let inventory = Inventory::new(population, shard);
             if arguments.workload == Workload::Load {
-                return Ok(is_unwritten.then_some(inventory));
+                return Ok(None);
             }
-            write_checkpoint(&client, &inventory, true).await?;
-            let traffic = GameTraffic::new(context, Workload::Load, inventory);
-            let concurrency = FILL_CONCURRENCY.div_ceil(arguments.get_thread_count());
+            let inventory = Inventory::new(population, shard);
+            let previous_checkpoint = read_checkpoint(&client, table, shard.index).await?;
+            let mut writer = CheckpointWriter::for_fill(&previous_checkpoint.unwrap_or_default());
+            writer.clear_digest(&client, &inventory, false).await?;
+            let traffic = GameTraffic::for_fill(context, inventory);
+            let concurrency = FILL_CONCURRENCY.min(arguments.get_concurrency()).div_ceil(arguments.get_thread_count());
             traffic.fill_slots(concurrency, |count| _ = item_count.fetch_add(count, Ordering::Relaxed)).await?;
-            let inventory = traffic.finish_traffic().await?.inventory;
-            write_checkpoint(&client, &inventory, false).await?;
-            Ok(Some(inventory))
+            traffic.finish_traffic(writer).await.map(Some)
         };
         let (start, mut reported_seconds) = (Instant::now(), 0);
         let poll_progress = || {

@@ -34,6 +34,8 @@ const ENDPOINT_AVOIDANCE: Duration = Duration::from_secs(1);
 const COMPARED_ENDPOINT_COUNT: usize = 3;
 const MAX_EXCESS_IN_FLIGHT: u32 = 4;
 const SETUP_MAX_ATTEMPTS: u32 = 1000;
+/// From this try on, a set-up call also uses the fallback endpoints: a gateway may answer and yet reach no leader.
+const SETUP_FALLBACK_ATTEMPT: u32 = 4;
 const TABLE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The reusable buffers of one call.
@@ -76,6 +78,7 @@ pub(crate) struct Client {
     pub context: Arc<Context>,
     pools: Vec<ConnectionPool>,
     max_idle_streams: usize,
+    send_deadline: Cell<Option<Instant>>,
     endpoint_index: Cell<usize>,
     signer: RefCell<RequestSigner>,
 }
@@ -86,10 +89,16 @@ impl Client {
         Self {
             context: context.clone(),
             pools: context.endpoints.iter().map(|_| ConnectionPool::default()).collect(),
-            max_idle_streams: (2 * thread_concurrency as usize / context.endpoints.len()).max(64),
+            max_idle_streams: (2 * thread_concurrency as usize / context.arguments.endpoints.len()).max(64),
+            send_deadline: Cell::new(None),
             endpoint_index: Cell::new(fastrand::usize(..context.endpoints.len())),
             signer: RefCell::new(RequestSigner::new(&context.signing)),
         }
+    }
+
+    /// Lets no try of a measured call start after `deadline`, however long the process was suspended.
+    pub fn set_send_deadline(&self, deadline: Instant) {
+        self.send_deadline.set(Some(deadline));
     }
 
     /// Makes a measured call, with the configured number of tries. A rejection is a violation: every request is valid.
@@ -148,10 +157,14 @@ impl Client {
         let max_attempts = setup_deadline.map_or(self.context.arguments.max_attempts, |_| SETUP_MAX_ATTEMPTS);
         let invocation_id = generate_uuid();
         let mut certainty = Certainty::NotApplied;
-        let mut endpoint_index = self.select_endpoint(self.endpoint_index.get());
+        let mut endpoint_index = self.select_endpoint(self.endpoint_index.get(), false);
         self.endpoint_index.set(endpoint_index);
         let mut attempt = 1;
         loop {
+            if setup_deadline.is_none() && self.send_deadline.get().is_some_and(|deadline| Instant::now() > deadline) {
+                let error = TryError::from_connection_error("RunEnded", "the run has ended".to_owned(), false);
+                return Err(error.into_call_error(certainty));
+            }
             exchange.release_response();
             let mut request = PooledBuffer::take_from_pool();
             request.extend_from_slice(b"POST / HTTP/1.1\r\n");
@@ -185,17 +198,26 @@ impl Client {
             }
             let base = if error.is_throttling() { THROTTLING_BACKOFF } else { ERROR_BACKOFF };
             tokio::time::sleep((base * (1 << (attempt - 1).min(10))).min(MAX_BACKOFF).mul_f64(fastrand::f64())).await;
-            endpoint_index = self.select_endpoint(endpoint_index);
             attempt += 1;
+            let includes_fallbacks = setup_deadline.is_some() && attempt >= SETUP_FALLBACK_ATTEMPT;
+            endpoint_index = self.select_endpoint(endpoint_index, includes_fallbacks);
         }
     }
 
-    /// Returns the next endpoint after `previous_index` that is neither avoided nor much busier than the least busy one.
+    /// Returns the endpoint of the next try: a fallback only if `includes_fallbacks` or all others are avoided.
+    fn select_endpoint(&self, previous_index: usize, includes_fallbacks: bool) -> usize {
+        let count = if includes_fallbacks { self.pools.len() } else { self.context.arguments.endpoints.len() };
+        self.find_endpoint(previous_index, count)
+            .or_else(|| self.find_endpoint(previous_index, self.pools.len()))
+            .unwrap_or((previous_index + 1) % self.pools.len())
+    }
+
+    /// Returns the next of the first `count` endpoints that is neither avoided nor much busier than the least busy one.
     ///
     /// A silent endpoint would otherwise collect every request in flight long before its first timeout. One try at a
     /// time probes an avoided endpoint.
-    fn select_endpoint(&self, previous_index: usize) -> usize {
-        let indexes = (1..=self.pools.len()).map(|offset| (previous_index + offset) % self.pools.len());
+    fn find_endpoint(&self, previous_index: usize, count: usize) -> Option<usize> {
+        let indexes = (1..=count).map(|offset| (previous_index + offset) % count);
         let usable_pools =
             indexes.clone().map(|index| &self.pools[index]).filter(|pool| pool.avoid_until.get().is_none());
         let min_count = usable_pools.take(COMPARED_ENDPOINT_COUNT).map(|pool| pool.in_flight_count.get()).min();
@@ -210,7 +232,7 @@ impl Client {
             }
             deadline <= now
         };
-        indexes.clone().find(is_selectable).unwrap_or((previous_index + 1) % self.pools.len())
+        indexes.clone().find(is_selectable)
     }
 
     async fn send_request(

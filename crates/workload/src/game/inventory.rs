@@ -61,6 +61,7 @@ impl ReadStart {
 }
 
 /// The players' slots, followed by those of the viral guild bank.
+#[derive(Clone)]
 pub(crate) struct Inventory {
     pub population: Arc<Population>,
     pub shard: Shard,
@@ -81,10 +82,13 @@ impl Inventory {
         self.slots.len()
     }
 
-    /// Adds an empty slot to the viral guild bank and returns its index.
-    pub fn add_viral_slot(&mut self) -> usize {
-        self.slots.push(Slot { last_empty_version: Some(0), ..Slot::default() });
-        self.slots.len() - 1
+    pub fn get_viral_slot_count(&self) -> usize {
+        self.slots.len() - self.player_slot_count
+    }
+
+    /// Adds empty slots to the viral guild bank, or forgets its last ones.
+    pub fn set_viral_slot_count(&mut self, count: usize) {
+        self.slots.resize(self.player_slot_count + count, Slot { last_empty_version: Some(0), ..Slot::default() });
     }
 
     /// Returns the key of the slot's item, or of its last item if it is empty.
@@ -106,6 +110,19 @@ impl Inventory {
 
     pub fn get_state(&self, slot_index: usize) -> SlotState {
         self.slots[slot_index].state
+    }
+
+    pub fn list_states(&self) -> impl Iterator<Item = SlotState> {
+        self.slots.iter().map(|slot| slot.state)
+    }
+
+    /// Returns whether the slot is in `state` and has no pending write.
+    pub fn is_settled_at(&self, slot_index: usize, state: SlotState) -> bool {
+        self.slots[slot_index].state == state && !self.slots[slot_index].is_pending
+    }
+
+    pub fn has_pending_write(&self) -> bool {
+        self.slots.iter().any(|slot| slot.is_pending)
     }
 
     /// Adopts the content that a read returned, while nothing writes the slot.
@@ -180,15 +197,15 @@ impl Inventory {
         Ok(())
     }
 
-    /// Returns a hash of all items and their slots, or `None` if some write is still pending.
-    pub fn compute_digest(&self) -> Option<u64> {
+    /// Returns a hash of all items and their slots, without the pending writes.
+    pub fn compute_digest(&self) -> u64 {
         let mut hasher = Xxh3::new();
         for slot in &self.slots {
             let state = if slot.state.is_empty() { SlotState::default() } else { slot.state };
             hasher.update(&(state.item_id ^ state.key_suffix).to_le_bytes());
             hasher.update(&state.version.to_le_bytes());
         }
-        self.slots.iter().all(|slot| !slot.is_pending).then(|| hasher.digest())
+        hasher.digest()
     }
 }
 

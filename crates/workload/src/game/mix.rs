@@ -36,6 +36,12 @@ pub(crate) enum Action {
     Fill,
 }
 
+impl Action {
+    pub fn is_read(self) -> bool {
+        matches!(self, Self::GetItem | Self::QueryInventory | Self::ViewTrade | Self::MarketRead)
+    }
+}
+
 /// An action, its requests per cycle, and its item writes per request.
 type MixEntry = (Action, u32, u32);
 
@@ -61,7 +67,7 @@ pub(crate) struct Mix {
     next_index: usize,
     /// The mean item writes per request, outside the viral period.
     pub writes_per_request: f64,
-    is_viral: bool,
+    pub is_viral: bool,
     /// The viral writes that are due.
     viral_credit: f64,
 }

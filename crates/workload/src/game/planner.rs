@@ -10,13 +10,16 @@ use std::collections::VecDeque;
 
 use anyhow::Result;
 use fastrand::Rng;
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::inventory::Inventory;
 use super::key::{Holder, Key};
 use super::mix::Action;
 use super::record::SlotState;
 use super::zipf::Popularity;
+use crate::arguments::{BenchArguments, Workload};
 use crate::report::RequestClass;
 
 /// With this many empty slots, a craft replaces its ingredient instead of deleting it.
@@ -80,28 +83,59 @@ impl WritePlan {
     }
 }
 
+/// What a planner writes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum WriteMode {
+    /// Every slot once, with an item that depends only on the slot, so that two fills of one shard agree.
+    Fill,
+    /// Every slot once, with a new item.
+    Load,
+    Game,
+    GameWithNewKeys,
+}
+
+impl WriteMode {
+    pub fn for_run(arguments: &BenchArguments) -> Self {
+        match arguments.workload {
+            Workload::Load => Self::Load,
+            _ if arguments.uses_new_keys() => Self::GameWithNewKeys,
+            _ => Self::Game,
+        }
+    }
+}
+
 pub(crate) struct Planner {
     pub inventory: Inventory,
     pub popularity: Popularity,
     pub rng: Rng,
+    /// Slots whose items are not to be chosen.
+    pub excluded_slots: FxHashSet<usize>,
     /// The players' slots that are empty and have no pending write, oldest first. A fill lists only its failed writes.
     empty_slots: VecDeque<usize>,
     /// The slots that the bulk fill has yet to write.
     unfilled_slots: std::ops::Range<usize>,
     batch_size: usize,
-    uses_new_keys: bool,
+    mode: WriteMode,
 }
 
 impl Planner {
-    /// Creates a planner; with `batch_size`, one that first overwrites every slot in batches of that size.
-    pub fn new(inventory: Inventory, popularity: Popularity, batch_size: Option<u8>, uses_new_keys: bool) -> Self {
+    /// `batch_size` applies to the modes that write every slot.
+    pub fn new(inventory: Inventory, popularity: Popularity, mode: WriteMode, batch_size: u8) -> Self {
         let all_slots = 0..inventory.player_slot_count;
-        let (empty_slots, unfilled_slots) = match batch_size {
-            Some(_) => (VecDeque::new(), all_slots),
-            None => (all_slots.filter(|&index| inventory.get_state(index).is_empty()).collect(), 0..0),
+        let (empty_slots, unfilled_slots) = match mode {
+            WriteMode::Fill | WriteMode::Load => (VecDeque::new(), all_slots),
+            _ => (all_slots.filter(|&index| inventory.get_state(index).is_empty()).collect(), 0..0),
         };
-        let batch_size = batch_size.map_or(0, usize::from);
-        Self { inventory, popularity, rng: Rng::new(), empty_slots, unfilled_slots, batch_size, uses_new_keys }
+        Self {
+            inventory,
+            popularity,
+            rng: Rng::new(),
+            excluded_slots: FxHashSet::default(),
+            empty_slots,
+            unfilled_slots,
+            batch_size: batch_size.into(),
+            mode,
+        }
     }
 
     /// Returns the number of slots for which the bulk fill has no write applied or pending.
@@ -179,7 +213,7 @@ impl Planner {
                 plan.add_transfer(Holder::Player(buyer), Holder::Player(seller), price);
                 if action == Action::Barter {
                     self.add_exchange(plan, false)?;
-                    if !self.uses_new_keys {
+                    if !self.uses_new_keys() {
                         self.add_exchange(plan, false)?;
                     }
                 }
@@ -205,9 +239,17 @@ impl Planner {
         Some(())
     }
 
+    fn uses_new_keys(&self) -> bool {
+        self.mode == WriteMode::GameWithNewKeys
+    }
+
+    fn has_available_item(&self, slot_index: usize) -> bool {
+        self.inventory.has_available_item(slot_index) && !self.excluded_slots.contains(&slot_index)
+    }
+
     /// Returns whether a put has no slot for its new key. It then becomes a delete, which adds to the empty slots.
     fn lacks_empty_slot(&self) -> bool {
-        self.uses_new_keys && self.empty_slots.is_empty()
+        self.uses_new_keys() && self.empty_slots.is_empty()
     }
 
     /// Swaps the contents of two slots, which is a move if the second is empty. Returns their players.
@@ -226,15 +268,15 @@ impl Planner {
     fn add_craft(&mut self, plan: &mut WritePlan) -> Option<u32> {
         let product = self.find_item(None)?;
         let player = self.add_new_item(plan, product).get_player()?;
-        if !self.uses_new_keys {
+        if !self.uses_new_keys() {
             let tool = self.find_player_item(player)?;
             self.add_update(plan, tool);
         }
         let ingredient = self.find_player_item(player)?;
-        let max_count = if self.uses_new_keys { MAX_EMPTY_SLOT_COUNT_WITH_NEW_KEYS } else { MAX_EMPTY_SLOT_COUNT };
+        let max_count = if self.uses_new_keys() { MAX_EMPTY_SLOT_COUNT_WITH_NEW_KEYS } else { MAX_EMPTY_SLOT_COUNT };
         if self.empty_slots.len() < max_count {
             self.add_slot_write(plan, ingredient, 0);
-        } else if self.uses_new_keys {
+        } else if self.uses_new_keys() {
             self.add_update(plan, ingredient);
         } else {
             self.add_new_item(plan, ingredient);
@@ -246,10 +288,11 @@ impl Planner {
         plan.class = RequestClass::ViralWrite;
         let is_update = !self.inventory.viral_keys.is_ascending && self.rng.u32(..100) < VIRAL_UPDATE_PERCENT;
         let existing_slot = self.rng.choice(self.inventory.player_slot_count..self.inventory.get_slot_count());
-        match existing_slot.filter(|&index| is_update && self.inventory.has_available_item(index)) {
+        match existing_slot.filter(|&index| is_update && self.has_available_item(index)) {
             Some(slot_index) => self.add_update(plan, slot_index),
             None => {
-                let slot_index = self.inventory.add_viral_slot();
+                let slot_index = self.inventory.get_slot_count();
+                self.inventory.set_viral_slot_count(self.inventory.get_viral_slot_count() + 1);
                 self.add_new_item(plan, slot_index);
             }
         }
@@ -261,7 +304,12 @@ impl Planner {
         while plan.slots.len() < self.batch_size
             && let Some(slot_index) = self.empty_slots.pop_front().or_else(|| self.unfilled_slots.next())
         {
-            self.add_new_item(plan, slot_index);
+            if self.mode == WriteMode::Fill {
+                let item_id = xxh3_64(&self.inventory.shard.get_position(slot_index).to_le_bytes()).max(1);
+                self.add_slot_write(plan, slot_index, item_id);
+            } else {
+                self.add_new_item(plan, slot_index);
+            }
         }
         (!plan.slots.is_empty()).then_some(())
     }
@@ -273,15 +321,14 @@ impl Planner {
 
     fn find_item(&mut self, excluded_slot: Option<usize>) -> Option<usize> {
         (0..MAX_SAMPLE_COUNT).find_map(|_| {
-            Some(self.sample_slot())
-                .filter(|&index| Some(index) != excluded_slot && self.inventory.has_available_item(index))
+            Some(self.sample_slot()).filter(|&index| Some(index) != excluded_slot && self.has_available_item(index))
         })
     }
 
     /// Falls back to another player if this shard has no available item of `player`.
     fn find_player_item(&mut self, player: u32) -> Option<usize> {
         let slot_index = self.rng.choice(self.inventory.get_player_slots(player));
-        slot_index.filter(|&index| self.inventory.has_available_item(index)).or_else(|| self.find_item(None))
+        slot_index.filter(|&index| self.has_available_item(index)).or_else(|| self.find_item(None))
     }
 
     fn add_update(&mut self, plan: &mut WritePlan, slot_index: usize) {
@@ -296,7 +343,7 @@ impl Planner {
     fn add_slot_write(&mut self, plan: &mut WritePlan, slot_index: usize, item_id: u64) -> Holder {
         let old_state = self.inventory.get_state(slot_index);
         let is_entering = item_id != 0 && item_id != old_state.item_id;
-        let suffix = if is_entering && self.uses_new_keys {
+        let suffix = if is_entering && self.uses_new_keys() {
             self.rng.u64(1..)
         } else if old_state.is_empty() {
             0
@@ -319,7 +366,6 @@ mod tests {
     use super::super::mix::Mix;
     use super::super::population::{Population, Shard};
     use super::*;
-    use crate::arguments::BenchArguments;
 
     const PLAYER_COUNT: u32 = 20_000;
 
@@ -332,13 +378,13 @@ mod tests {
             inventory.set_state(index, SlotState { item_id: index as u64 + 1, version: 1, key_suffix: 0 });
         }
         let mut planner =
-            Planner::new(inventory, Popularity::new(PLAYER_COUNT, 250_000.0), None, arguments.uses_new_keys());
+            Planner::new(inventory, Popularity::new(PLAYER_COUNT, 250_000.0), WriteMode::for_run(&arguments), 1);
         planner.rng.seed(u64::from(shard.index));
         let mut mix = Mix::new(arguments.workload, &arguments);
         let mut plans = Vec::new();
         for _ in 0..request_count {
             let action = mix.draw_action(&mut planner.rng, 0.5);
-            if !matches!(action, Action::GetItem | Action::QueryInventory | Action::ViewTrade) {
+            if !action.is_read() {
                 let plan = planner.plan_write(action).unwrap();
                 plan.slots.iter().for_each(|write| planner.end_write(write, true).unwrap());
                 plans.push(plan);

@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use anyhow::{Context as _, Result, bail, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::key::{Holder, Key};
@@ -28,7 +28,7 @@ static APPEARANCE_POOL: LazyLock<String> = LazyLock::new(|| {
 });
 
 /// The content of an inventory slot.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SlotState {
     /// Random and never zero; zero means that the slot is empty.
     pub item_id: u64,
@@ -41,6 +41,11 @@ pub(crate) struct SlotState {
 impl SlotState {
     pub fn is_empty(self) -> bool {
         self.item_id == 0
+    }
+
+    /// Returns whether a read cannot tell the two states apart.
+    pub fn has_same_content(self, other: Self) -> bool {
+        self == other || self.is_empty() && other.is_empty()
     }
 
     /// The nested attribute that an update changes.

@@ -9,49 +9,56 @@ use std::sync::Arc;
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::bulk::{CONCURRENT_QUERY_COUNT, read_all_records, read_inventory};
+use super::bulk::{CONCURRENT_QUERY_COUNT, read_all_records};
+use super::checkpoint::{UpdateCounts, read_checkpoint};
 use super::inventory::Inventory;
 use super::key::{Holder, Key};
-use super::manifest::read_checkpoint;
+use super::manifest::Manifest;
 use super::population::{Population, Shard, get_initial_gold};
 use super::query::InventoryQuery;
 use super::record::decode_account;
 use crate::client::Client;
 use crate::report::Verification;
 
-/// Verifies the accounts of `verifier`, and its share of the `shard_count` shards that last wrote the slots.
+/// Verifies the accounts of `verifier`, and its share of the shards that last wrote the slots.
 /// `known_inventory` is this thread's knowledge from an earlier phase, which lets a violation name its slot.
 pub(crate) async fn verify_share(
     client: &Client,
-    population: &Arc<Population>,
+    manifest: &Manifest,
     verifier: Shard,
-    shard_count: u32,
     mut known_inventory: Option<Inventory>,
 ) -> Result<Verification> {
+    let population = &Arc::new(manifest.population.clone());
     let mut totals = sum_accounts(client, population, verifier).await?;
     if population.has_new_keys {
         check_one_key_per_slot(client, population, verifier).await?;
     }
-    for shard in verifier.list_members(shard_count).map(|index| Shard { index, count: shard_count }) {
-        let checkpoint = read_checkpoint(client, &population.tables[0], shard.index).await?;
-        let checkpoint = checkpoint.filter(|checkpoint| checkpoint.shard_count == shard_count).unwrap_or_default();
-        let mut stored = Inventory::new(population, shard);
-        stored.viral_keys = checkpoint.viral_keys;
-        (0..checkpoint.viral_slot_count).for_each(|_| _ = stored.add_viral_slot());
-        let stored = read_inventory(client, stored).await?;
-        let states = (0..stored.get_slot_count()).map(|slot_index| stored.get_state(slot_index));
-        totals.item_count += states.clone().filter(|state| !state.is_empty()).count() as u64;
+    let mut update_counts = if verifier.index == 0 { manifest.update_counts } else { UpdateCounts::default() };
+    for index in verifier.list_members(manifest.shard_counts.last().copied().unwrap_or(0)) {
+        let mut checkpoint = read_checkpoint(client, &population.tables[0], index).await?.unwrap_or_default();
+        update_counts = update_counts.add_counts(checkpoint.update_counts);
+        if let Some(message) = &checkpoint.first_violation {
+            client.context.report_violation(format!("a run of shard_index={index} found: {message}"));
+        }
+        let shard = Shard { index, count: manifest.shard_count };
+        if index >= shard.count {
+            continue;
+        }
+        if checkpoint.shard_count != shard.count {
+            checkpoint = Default::default();
+        }
+        let stored = checkpoint.verify_slots(client, Inventory::new(population, shard)).await?;
+        totals.item_count += stored.list_states().filter(|state| !state.is_empty()).count() as u64;
         totals.unproven_shard_count += u64::from(checkpoint.digest.is_none());
+        totals.interrupted_shard_count += u64::from(checkpoint.has_open_writes());
         if let Some(mut known) = known_inventory.take_if(|inventory| inventory.shard == shard) {
-            for (slot_index, state) in (0..known.get_slot_count()).zip(states) {
+            for (slot_index, state) in (0..known.get_slot_count()).zip(stored.list_states()) {
                 client.context.report_error(known.check_read(known.begin_read(slot_index), state));
             }
         }
-        if checkpoint.digest.is_some() && checkpoint.digest != stored.compute_digest() {
-            let message = format!("lost or duplicated write: the items of {shard:?} differ from its checkpoint");
-            client.context.report_violation(message);
-        }
     }
+    totals.min_update_count = update_counts.acknowledged_count;
+    totals.max_update_count = update_counts.get_max_count();
     Ok(totals)
 }
 

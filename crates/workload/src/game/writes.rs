@@ -73,7 +73,7 @@ impl GameTraffic {
                 if unprocessed_keys.len() < plan.slots.len() {
                     self.last_write_time.set(Instant::now());
                 }
-                self.end_writes(&plan, plan.slots.iter().map(|write| !unprocessed_keys.contains(&write.key)));
+                self.end_writes(plan, |write| !unprocessed_keys.contains(&write.key));
             }
             Ok(()) => {
                 completion.result = RequestResult::Succeeded;
@@ -82,7 +82,7 @@ impl GameTraffic {
                 if plan.accounts.iter().any(|write| write.holder == Holder::Market) {
                     self.market_update_count.update(|count| count.max(previous_market_count + 1));
                 }
-                self.end_writes(&plan, std::iter::repeat(true));
+                self.end_writes(plan, |_| true);
             }
             Err(CallError::TimedOut(_) | CallError::Unanswered(_)) => {
                 self.unknown_update_count.update(|count| count + plan.accounts.len() as u64);
@@ -93,16 +93,24 @@ impl GameTraffic {
                     completion.result = RequestResult::ConditionFailed;
                     context.report_error(check_failed_condition(&plan, action_index));
                 }
-                self.end_writes(&plan, std::iter::repeat(false));
+                self.end_writes(plan, |_| false);
             }
         }
         completion
     }
 
-    fn end_writes(&self, plan: &WritePlan, applied_flags: impl Iterator<Item = bool>) {
+    fn end_writes(&self, plan: WritePlan, is_applied: impl Fn(&SlotWrite) -> bool) {
         let mut planner = self.planner.borrow_mut();
-        for (write, is_applied) in plan.slots.iter().zip(applied_flags) {
-            self.client.context.report_error(planner.end_write(write, is_applied));
+        for write in &plan.slots {
+            self.client.context.report_error(match self.write_ahead_queue {
+                Some(_) => planner.inventory.end_write(write.slot_index, is_applied(write)),
+                None => planner.end_write(write, is_applied(write)),
+            });
+        }
+        if let Some(queue) = &self.write_ahead_queue
+            && !plan.slots.iter().any(is_applied)
+        {
+            queue.borrow_mut().enqueue_plan(plan, true);
         }
     }
 
@@ -117,13 +125,13 @@ impl GameTraffic {
         let traffic = self.clone();
         tokio::task::spawn_local(async move {
             tokio::time::sleep(delay).await;
-            traffic.resolve_write(&plan).await;
+            traffic.resolve_write(plan).await;
             traffic.in_doubt_count.update(|count| count - 1);
         });
     }
 
     /// If the slots cannot be read, they stay pending, and the verification accepts either state.
-    async fn resolve_write(&self, plan: &WritePlan) {
+    async fn resolve_write(&self, plan: WritePlan) {
         let context = &self.client.context;
         let _permit = self.resolver_permits.acquire().await;
         if self.resolution_deadline.get().is_some_and(|deadline| Instant::now() > deadline) {
@@ -136,8 +144,8 @@ impl GameTraffic {
         let starts: Vec<_> = writes.iter().map(begin_read).collect();
         let mut applied_flags = vec![false; keys.len()];
         let result = read_records(&self.client, &self.population, &keys, |index, record| {
-            let (observed, new_state) = (decode_slot(keys[index], record)?, writes[index].new_state);
-            applied_flags[index] = observed == new_state || observed.is_empty() && new_state.is_empty();
+            let observed = decode_slot(keys[index], record)?;
+            applied_flags[index] = observed.has_same_content(writes[index].new_state);
             // A fill may overwrite unknown content.
             if plan.is_fill { Ok(()) } else { self.planner.borrow_mut().inventory.check_read(starts[index], observed) }
         });
@@ -145,7 +153,9 @@ impl GameTraffic {
             if !plan.is_fill && applied_flags.contains(&true) && applied_flags.contains(&false) {
                 context.report_violation(format!("partial transaction: keys={keys:?}, applied={applied_flags:?}"));
             }
-            self.end_writes(plan, applied_flags.into_iter());
+            let is_applied =
+                |write: &SlotWrite| keys.iter().zip(&applied_flags).any(|entry| entry == (&write.key, &true));
+            self.end_writes(plan, is_applied);
         }
     }
 }

@@ -126,6 +126,7 @@ impl Recorder {
         }
         let latency_ms = latency.as_micros() as f64 / 1000.0;
         self.entry_latencies.record_latency(latency);
+        self.entry.count_latency(latency_ms);
         self.entry.answered_count += 1;
         self.entry.max_ms = self.entry.max_ms.max(latency_ms);
         self.entry.over_limit_count += u64::from(latency_ms > class.get_limit_ms(self.shared.round_trip_ms));

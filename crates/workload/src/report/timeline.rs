@@ -4,6 +4,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+/// The resolution of `TimelineEntry::latency_counts`.
+const BUCKETS_PER_DOUBLING: f64 = 4.0;
+
 /// The requests that ended in one second.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TimelineEntry {
@@ -29,9 +32,23 @@ pub struct TimelineEntry {
     pub max_ms: f64,
     /// The longest time without an acknowledged write that ended in this second, or with the run.
     pub longest_write_gap_ms: f64,
+    /// The answered requests by latency, summed by a merge. Element `i` has the upper bound 2^(i/4) ms.
+    #[serde(default)]
+    pub latency_counts: Vec<u64>,
 }
 
 impl TimelineEntry {
+    pub(crate) fn count_latency(&mut self, latency_ms: f64) {
+        self.add_to_bucket((latency_ms.log2() * BUCKETS_PER_DOUBLING).ceil() as usize, 1);
+    }
+
+    fn add_to_bucket(&mut self, index: usize, count: u64) {
+        if self.latency_counts.len() <= index {
+            self.latency_counts.resize(index + 1, 0);
+        }
+        self.latency_counts[index] += count;
+    }
+
     pub(crate) fn merge_from(&mut self, other: &Self) {
         self.second = other.second;
         self.unix_time = other.unix_time;
@@ -44,6 +61,9 @@ impl TimelineEntry {
         self.p99_ms = self.p99_ms.max(other.p99_ms);
         self.max_ms = self.max_ms.max(other.max_ms);
         self.longest_write_gap_ms = self.longest_write_gap_ms.max(other.longest_write_gap_ms);
+        for (index, &count) in other.latency_counts.iter().enumerate() {
+            self.add_to_bucket(index, count);
+        }
     }
 }
 

@@ -42,6 +42,9 @@ pub struct Verification {
     pub item_count: u64,
     /// Generator threads that left no complete checkpoint. Their items are checked for damage and duplicates, not loss.
     pub unproven_shard_count: u64,
+    /// Generator threads that did not finish a run with `--write-ahead`, and are judged by the writes that they recorded.
+    #[serde(default)]
+    pub interrupted_shard_count: u64,
     /// Wallets and guild banks that were read back.
     pub account_count: u64,
     /// The currency in those accounts.
@@ -50,9 +53,10 @@ pub struct Verification {
     pub initial_gold: u128,
     /// The updates that those accounts have counted.
     pub update_count: u64,
-    /// The account updates that were acknowledged to all processes.
+    /// The account updates that were acknowledged to the generator threads of these shares.
     pub min_update_count: u64,
-    /// `min_update_count` plus the updates with an unknown outcome; `None` if some process did not finish its run.
+    /// `min_update_count` plus the updates with an unknown outcome; `None` if a process without `--write-ahead` did not
+    /// finish its run.
     pub max_update_count: Option<u64>,
 }
 
@@ -65,10 +69,13 @@ impl Verification {
     pub(crate) fn add_totals(&mut self, other: &Self) {
         self.item_count += other.item_count;
         self.unproven_shard_count += other.unproven_shard_count;
+        self.interrupted_shard_count += other.interrupted_shard_count;
         self.account_count += other.account_count;
         self.gold += other.gold;
         self.initial_gold += other.initial_gold;
         self.update_count += other.update_count;
+        self.min_update_count += other.min_update_count;
+        self.max_update_count = self.max_update_count.zip(other.max_update_count).map(|(left, right)| left + right);
     }
 
     pub(crate) fn merge_from(&mut self, other: &Self) -> Result<()> {
@@ -78,8 +85,6 @@ impl Verification {
             ensure!(self.process_indexes.insert(*index), "the verification of process_index={index} is given twice");
         }
         self.add_totals(other);
-        self.min_update_count = self.min_update_count.max(other.min_update_count);
-        self.max_update_count = self.max_update_count.max(other.max_update_count);
         Ok(())
     }
 
@@ -113,6 +118,10 @@ impl fmt::Display for Verification {
                 formatter,
                 "; currency needs the merged summaries of all processes ({included_count} of {process_count})"
             )?;
+        }
+        if self.interrupted_shard_count > 0 {
+            let count = self.interrupted_shard_count;
+            writeln!(formatter, "{count} generator threads were interrupted, and judged by their recorded writes")?;
         }
         if self.unproven_shard_count > 0 {
             let count = self.unproven_shard_count;

@@ -1,5 +1,6 @@
 //! `coppice bench` against a mock endpoint: it accepts a correct server and reports each injected fault.
 
+mod lost_generators;
 mod mock;
 
 use std::time::SystemTime;
@@ -13,7 +14,11 @@ use mock::{Fault, ItemKey, MockServer};
 const SMALL_RUN: &str = "--players 10 --threads 2 --concurrency 8 --duration 2 --in-doubt-delay 0.2";
 
 fn try_command(server: &MockServer, command: &str) -> anyhow::Result<Summary> {
-    let words = ["bench", "--endpoints", &server.url].into_iter().chain(command.split_whitespace());
+    try_command_at(&server.url, command)
+}
+
+fn try_command_at(url: &str, command: &str) -> anyhow::Result<Summary> {
+    let words = ["bench", "--endpoints", url].into_iter().chain(command.split_whitespace());
     run_bench_with_progress(BenchArguments::try_parse_from(words)?, &mut |_| ())
 }
 
@@ -140,6 +145,30 @@ fn test_verification_alone_finds_one_changed_item() {
 }
 
 #[test]
+fn test_loss_between_two_runs_is_reported() {
+    let directory = tempfile::tempdir().unwrap();
+    for flags in [String::new(), format!("--cache-directory {}", directory.path().display())] {
+        let server = MockServer::start_server(Fault::None);
+        assert_verified(&run_small_bench(&server, &format!("viral --tables purlane {flags}")));
+        let viral_key = server.lock_store().items.keys().rfind(|key| key.1.starts_with("viral")).unwrap().clone();
+        server.lock_store().items.remove(&viral_key);
+        // With the cache, the run reads no viral slot, and leaves the loss to the verification.
+        let run = run_small_bench(&server, &format!("purlane --phases run {flags}"));
+        assert_eq!(run.is_clean(), !flags.is_empty(), "{run}");
+        let verification = run_small_bench(&server, "purlane --phases verify");
+        assert_violation(&merge_summaries(&server, &[run, verification]).unwrap(), "differ from its checkpoint");
+    }
+}
+
+#[test]
+fn test_write_ahead_verifies_with_unknown_outcomes() {
+    for command in ["viral", "purlane --variant new-keys", "hot-item"] {
+        let server = MockServer::start_server(Fault::Unreliable);
+        assert_verified(&run_small_bench(&server, &format!("{command} --write-ahead --max-attempts 1")));
+    }
+}
+
+#[test]
 fn test_new_keys_survive_unknown_outcomes_and_later_runs() {
     let server = MockServer::start_server(Fault::Unreliable);
     assert_verified(&run_small_bench(&server, "purlane --variant new-keys --max-attempts 1"));
@@ -260,6 +289,7 @@ fn test_processes_share_one_population_and_their_summaries_merge() {
     let count_reads = |summary: &Summary| summary.steps[0].classes[&RequestClass::GetItem].get_count();
     assert_eq!(count_reads(&merged), summaries.iter().map(count_reads).sum::<u64>());
     assert!(merged.timeline.iter().all(|entry| entry.unix_time == start_at + entry.second));
+    assert!(merged.timeline.iter().all(|entry| entry.latency_counts.iter().sum::<u64>() == entry.answered_count));
     assert!(!merge_summaries(&server, &summaries[..2]).unwrap().headline.verified);
     let error = merge_summaries(&server, &[summaries[0].clone(), summaries[0].clone()]).unwrap_err();
     assert!(format!("{error:#}").contains("process_index=0 is given twice"), "{error:#}");

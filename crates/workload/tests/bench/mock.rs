@@ -39,12 +39,15 @@ pub enum Fault {
 pub struct Store {
     pub fault: Fault,
     pub items: BTreeMap<ItemKey, Item>,
-    previous_items: HashMap<ItemKey, Item>,
+    pub previous_items: HashMap<ItemKey, Item>,
     /// The response to each write by invocation id, which makes retries idempotent.
     write_responses: HashMap<String, (u16, Value)>,
     /// The `amz-sdk-request` header and the body of each try, by invocation id. Recorded while unreliable.
     pub tries: HashMap<String, Vec<(String, Value)>>,
 }
+
+/// Receives each request of one listener before it is executed, and returns whether to serve it.
+type RequestFilter = Arc<dyn Fn(&Store, &Value) -> bool + Send + Sync>;
 
 pub struct MockServer {
     pub url: String,
@@ -53,16 +56,13 @@ pub struct MockServer {
 
 impl MockServer {
     pub fn start_server(fault: Fault) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let store = Arc::new(Mutex::new(Store { fault, ..Store::default() }));
-        let server = Self { url: format!("http://{}", listener.local_addr().unwrap()), store: store.clone() };
-        std::thread::spawn(move || {
-            for stream in listener.incoming().flatten() {
-                let store = store.clone();
-                std::thread::spawn(move || serve_connection(&stream, &store));
-            }
-        });
-        server
+        Self { url: start_listener(store.clone(), Arc::new(|_, _| true)), store }
+    }
+
+    /// Returns the URL of another endpoint of the same store, which drops the requests that `should_serve` rejects.
+    pub fn add_gateway(&self, should_serve: impl Fn(&Store, &Value) -> bool + Send + Sync + 'static) -> String {
+        start_listener(self.store.clone(), Arc::new(should_serve))
     }
 
     pub fn lock_store(&self) -> MutexGuard<'_, Store> {
@@ -70,7 +70,20 @@ impl MockServer {
     }
 }
 
-fn serve_connection(mut stream: &TcpStream, store: &Mutex<Store>) -> Option<()> {
+fn start_listener(store: Arc<Mutex<Store>>, should_serve: RequestFilter) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for stream in listener.incoming().flatten() {
+            let store = store.clone();
+            let should_serve = should_serve.clone();
+            std::thread::spawn(move || serve_connection(&stream, &store, &should_serve));
+        }
+    });
+    url
+}
+
+fn serve_connection(mut stream: &TcpStream, store: &Mutex<Store>, should_serve: &RequestFilter) -> Option<()> {
     let mut reader = BufReader::new(stream);
     loop {
         let lines = reader.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty());
@@ -86,7 +99,8 @@ fn serve_connection(mut stream: &TcpStream, store: &Mutex<Store>) -> Option<()> 
         let (status, response) = {
             let mut store = store.lock().unwrap();
             // A starved thread must not apply a write that its client has abandoned, and may already have read back.
-            is_connected(stream).then(|| store.handle_request(&headers, &request))??
+            (is_connected(stream) && should_serve(&store, &request))
+                .then(|| store.handle_request(&headers, &request))??
         };
         let response = response.to_string();
         let message = format!("HTTP/1.1 {status} Status\r\ncontent-length: {}\r\n\r\n{response}", response.len());
@@ -114,7 +128,7 @@ fn build_item_key(table: &str, attributes: &Value) -> ItemKey {
     (table.to_owned(), get_text(&attributes["pk"]["S"]), get_text(&attributes["sk"]["S"]))
 }
 
-fn get_action_key(action: &Value) -> ItemKey {
+pub fn get_action_key(action: &Value) -> ItemKey {
     build_item_key(action["TableName"].as_str().unwrap(), action.get("Key").unwrap_or(&action["Item"]))
 }
 
