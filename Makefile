@@ -22,6 +22,7 @@ test:
 	tests/clients/run $(abspath $(COPPICE))
 	tests/console/run $(abspath $(COPPICE))
 	tests/promises/run $(abspath $(COPPICE))
+	tests/fleet/run $(abspath $(COPPICE))
 	packaging/build-archive $(COPPICE) $(TARGET_DIRECTORY)/dist
 
 lint:

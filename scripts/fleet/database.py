@@ -1,0 +1,63 @@
+"""Calls to the cluster under test, through any gateway that answers."""
+
+import configparser
+import itertools
+import json
+import logging
+import subprocess
+import time
+from typing import Any
+
+from options import Options
+
+Document = dict[str, Any]
+
+REQUEST_TIMEOUT_SECONDS = 10
+RETRY_SECONDS = 1.0
+FINAL_ERRORS = ["ConditionalCheckFailedException", "ResourceInUseException"]
+TRIES_PER_LOG_LINE = 30
+
+
+class Database:
+    def __init__(self, options: Options) -> None:
+        self._coppice = options.coppice
+        self._credentials_file = options.key_directory / "credentials"
+        self._endpoints = options.list_endpoints() + options.list_fallback_endpoints()
+        credentials = configparser.ConfigParser(interpolation=None)
+        credentials.read_string(self._credentials_file.read_text(encoding="utf-8-sig"))
+        profile = credentials[credentials.sections()[0]]
+        self._user = f"{profile['aws_access_key_id']}:{profile['aws_secret_access_key']}"
+
+    def call_operation(self, operation: str, parameters: Document) -> Document | None:
+        """Repeats an idempotent DynamoDB call until it is answered. Returns None for one of `FINAL_ERRORS`."""
+        for try_count, endpoint in enumerate(itertools.cycle(self._endpoints), 1):
+            result = self._send_request(endpoint, operation, parameters)
+            if result.returncode == 0:
+                response: Document = json.loads(result.stdout)
+                return response
+            if any(name in result.stdout for name in FINAL_ERRORS):
+                break
+            if try_count % TRIES_PER_LOG_LINE == 0:
+                logging.info("%s has failed %d times: %.200s", operation, try_count, result.stdout or result.stderr)
+            time.sleep(RETRY_SECONDS)
+        return None
+
+    def run_command(self, *arguments: str) -> Document | None:
+        """Returns the JSON output of a `coppice` command, or None if it fails on every gateway."""
+        for endpoint in self._endpoints:
+            flags = ["--json", f"--endpoint={endpoint}", f"--credentials-file={self._credentials_file}"]
+            result = subprocess.run([self._coppice, *arguments, *flags], capture_output=True, text=True)
+            if result.returncode == 0:
+                response: Document = json.loads(result.stdout)
+                return response
+        logging.info("coppice %s failed: %s", arguments[0], result.stderr.strip()[-200:])
+        return None
+
+    def _send_request(self, endpoint: str, operation: str, parameters: Document) -> subprocess.CompletedProcess[str]:
+        # Standard input keeps the secret key out of the process list.
+        configuration = f"user = {json.dumps(self._user)}\ndata-binary = {json.dumps(json.dumps(parameters))}\n"
+        command = ["curl", "--silent", "--show-error", "--fail-with-body", "--noproxy", "*", "--config", "-"]
+        command += ["--max-time", str(REQUEST_TIMEOUT_SECONDS), "--aws-sigv4", "aws:amz:us-east-1:dynamodb"]
+        command += ["--header", f"X-Amz-Target: DynamoDB_20120810.{operation}"]
+        command += ["--header", "Content-Type: application/x-amz-json-1.0", endpoint]
+        return subprocess.run(command, input=configuration, capture_output=True, text=True)

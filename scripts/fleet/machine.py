@@ -1,0 +1,86 @@
+"""Runs one machine's share of a test of many machines: starts its nodes, sends load, injects faults and verifies.
+
+Start it on every machine with the same flags, except --machine-index. docs/load-test.md describes the phases.
+"""
+
+import json
+import logging
+import shutil
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from coordination import Coordinator
+from database import Database
+from local_nodes import LocalNodes, fetch_text
+from options import Options, parse_options
+from phases import PhaseRunner
+from results import ResultFile
+
+# The first machine waits this long for all nodes to start, and again for full replication. Later nodes still join.
+STARTUP_TIMEOUT_SECONDS = 60
+PROBE_TIMEOUT_SECONDS = 5
+PROBE_THREAD_COUNT = 32
+
+
+def fetch_health(url: str) -> dict[str, object]:
+    health: dict[str, object] = json.loads(fetch_text(url, "/health", PROBE_TIMEOUT_SECONDS) or "{}")
+    return health
+
+
+def wait_for_nodes(options: Options) -> None:
+    deadline = time.time() + STARTUP_TIMEOUT_SECONDS
+
+    def wait_for_machine(machine_index: int) -> None:
+        for url in options.list_node_urls(machine_index):
+            while time.time() < deadline and not fetch_health(url):
+                time.sleep(0.5)
+
+    with ThreadPoolExecutor(PROBE_THREAD_COUNT) as executor:
+        list(executor.map(wait_for_machine, range(options.count_servers())))
+
+
+def bootstrap_cluster(options: Options, database: Database, coordinator: Coordinator) -> None:
+    wait_for_nodes(options)
+    logging.info("the nodes have started")
+    while not fetch_health(options.list_endpoints()[0]).get("is_in_cluster") and not database.run_command("init"):
+        time.sleep(1)
+    database.run_command("status", "--wait-healthy", f"--wait-timeout={STARTUP_TIMEOUT_SECONDS}")
+    coordinator.create_table()
+
+
+def run_machine(options: Options) -> bool:
+    """Returns whether this machine saw nothing wrong."""
+    state_directory = options.get_state_directory()
+    if state_directory.exists():
+        sys.exit(f"{state_directory} is left from an earlier run; stop its nodes and delete it, or change --name")
+    database = Database(options)
+    state_directory.mkdir(parents=True)
+    options.output_directory.mkdir(parents=True, exist_ok=True)
+    coordinator = Coordinator(options, database)
+    nodes = LocalNodes(options)
+    results = ResultFile(options)
+    nodes.start_nodes()
+    while not fetch_health(options.list_endpoints()[0]):
+        time.sleep(1)
+        if nodes.count_stopped_nodes():
+            sys.exit(f"a node did not start; see the logs in {state_directory}")
+    if options.machine_index == 0:
+        bootstrap_cluster(options, database, coordinator)
+    deadline = time.time() + 2 * STARTUP_TIMEOUT_SECONDS
+    while time.time() < deadline and not fetch_health(options.list_endpoints()[0]).get("is_ready"):
+        time.sleep(0.5)
+    runner = PhaseRunner(options, database, coordinator, nodes, results)
+    for phase in options.phases:
+        runner.run_phase(phase)
+    if options.clean_up:
+        runner.wait_for_other_machines()
+        nodes.kill_nodes()
+        shutil.rmtree(state_directory)
+    logging.info("the test has ended")
+    return results.is_clean()
+
+
+if __name__ == "__main__":
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%H:%M:%S", stream=sys.stdout)
+    sys.exit(0 if run_machine(parse_options(__doc__)) else 1)
