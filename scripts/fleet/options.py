@@ -132,7 +132,7 @@ def parse_options(description: str | None) -> Options:
     add_flag("--gateway-only", action="store_true", help="each of those sends through a gateway-only node of its own")
     add_flag("--write-rate", type=float, default=250, help="item writes/s for each server (default: %(default)s)")
     add_flag("--hot-item-rate", type=float, default=200, help="transactions/s on one item (default: %(default)s)")
-    add_flag("--players", type=int, default=200, help="for each server (default: %(default)s)")
+    add_flag("--players", type=int, default=250, help="for each server (default: %(default)s)")
     add_flag("--small-leaf-size", default="256KB", help="split size for half of the players (default: %(default)s)")
     add_flag("--concurrency", type=int, default=128, help="of each generator in `peak` (default: %(default)s)")
     add_flag("--generator-threads", type=int, default=1)

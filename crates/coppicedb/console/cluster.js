@@ -33,7 +33,7 @@ export function formatNodeName(status, nodeId) {
 
 /** @param {ClusterStatus} status @returns {[Tone, string]} */
 function describeHealth(status) {
-  const downCount = status.nodes.filter((node) => !node.up && node.state !== "removed").length;
+  const downCount = status.nodes.filter((node) => !node.up && !node.is_gateway_only && node.state !== "removed").length;
   const { unavailable_group_count: unavailableCount, under_replicated_group_count: underReplicatedCount } = status;
   if (unavailableCount > 0) return ["critical", `${formatCount(unavailableCount, "group")} unavailable`];
   if (underReplicatedCount > 0) return ["warning", `${formatCount(underReplicatedCount, "group")} under-replicated`];
@@ -105,6 +105,7 @@ function renderTotals(status) {
 /** @param {NodeStatus} node @returns {[Tone, string]} */
 function describeNodeState(node) {
   if (node.state === "removed") return ["neutral", "removed"];
+  if (node.is_gateway_only) return node.up ? ["good", "gateway"] : ["neutral", "gateway, down"];
   if (!node.up) return ["critical", "down"];
   if (node.state === "draining") return ["info", node.replica_count > 0 ? "draining" : "drained"];
   return ["good", "up"];

@@ -21,6 +21,7 @@ export interface NodeStatus extends LeafTotals {
   api_url: string;
   zone: string;
   up: boolean;
+  is_gateway_only: boolean;
   state: "up" | "down" | "draining" | "removed";
   leader_count: number;
   replica_count: number;

@@ -208,6 +208,10 @@ pub struct NodeOptions {
     /// Name of the zone; replicas avoid sharing one
     #[arg(long, env = "COPPICE_ZONE", value_name = "NAME", default_value = "default")]
     pub zone: String,
+    /// Serve requests but host no replica. Run it beside an application, in place of a load balancer; it needs the
+    /// cluster key, so its host must be trusted like a database server
+    #[arg(long, env = "COPPICE_GATEWAY_ONLY", requires_if("true", "join"), value_parser = BoolishValueParser::new())]
+    pub gateway_only: bool,
     /// Certificate chain in PEM format, which turns on TLS on the API port
     #[arg(long, env = "COPPICE_TLS_CERT_FILE", value_name = "FILE", requires = "tls_key_file")]
     pub tls_cert_file: Option<PathBuf>,

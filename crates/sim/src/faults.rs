@@ -154,6 +154,8 @@ impl Injection {
         let (simulation, machine) = (self.simulation.clone(), self.machine);
         let end = simulation.get_time() + self.duration;
         let machines = simulation.get_world().list_machines();
+        let can_retire = simulation.profile.is_gateway_only(machine)
+            || simulation.get_world().list_data_machines().len() > MIN_MACHINE_COUNT;
         match fault {
             Fault::ResetConnections | Fault::DelayLinks | Fault::StallLinks | Fault::BlockLinks => {
                 self.inject_link_fault(fault, &machines, end);
@@ -184,12 +186,12 @@ impl Injection {
             Fault::EraseDisk | Fault::RestoreOldDisk | Fault::RunDiskCopy | Fault::CorruptDisk => {
                 self.damage_disk(fault).await?
             }
-            Fault::EraseHost => self.erase_host(&machines).await,
-            Fault::DestroyMachine if machines.len() > MIN_MACHINE_COUNT => {
+            Fault::EraseHost => self.erase_host().await,
+            Fault::DestroyMachine if can_retire => {
                 simulation.count_branch("machine destroyed");
                 self.retire_machine().await;
             }
-            Fault::DrainMachine if machines.len() > MIN_MACHINE_COUNT => self.drain_machine().await,
+            Fault::DrainMachine if can_retire => self.drain_machine().await,
             Fault::RestartRemovedNode => self.restart_removed_node().await,
             Fault::AddMachine | Fault::DestroyMachine | Fault::DrainMachine => {}
         }
@@ -351,8 +353,9 @@ impl Injection {
     }
 
     /// Empties all disks of a host at once, if there are three hosts and no group has the fourth voter of a move.
-    async fn erase_host(&self, machines: &[MachineIndex]) {
+    async fn erase_host(&self) {
         let simulation = &self.simulation;
+        let machines = simulation.get_world().list_data_machines();
         let hosts = machines.iter().map(|&machine| simulation.profile.topology.get_domain(DomainKind::Host, machine));
         if hosts.collect::<BTreeSet<_>>().len() < MIN_MACHINE_COUNT || !simulation.is_placement_settled() {
             return;

@@ -1,6 +1,7 @@
 //! Partial partitions that do not heal. The cluster must make the same progress under one as without any fault.
 //!
-//! Invariant: any two machines keep a link in both directions, or have a third one to which both do.
+//! Invariant: any two machines keep a link in both directions, or have a third one to which both do and that
+//! is not gateway-only.
 
 use std::time::Duration;
 
@@ -10,9 +11,9 @@ use crate::world::MachineIndex;
 /// Later than the end of any run.
 pub(crate) const NEVER: Duration = Duration::from_secs(1 << 20);
 
-fn is_connected_in_two_hops(machines: &[MachineIndex], cuts: &[[MachineIndex; 2]]) -> bool {
+fn is_connected_in_two_hops(relays: &[MachineIndex], cuts: &[[MachineIndex; 2]]) -> bool {
     let is_linked = |a, b| !cuts.contains(&[a, b]) && !cuts.contains(&[b, a]);
-    cuts.iter().all(|&[a, b]| machines.iter().any(|&relay| is_linked(a, relay) && is_linked(relay, b)))
+    cuts.iter().all(|&[a, b]| relays.iter().any(|&relay| is_linked(a, relay) && is_linked(relay, b)))
 }
 
 impl Simulation {
@@ -34,7 +35,7 @@ impl Simulation {
         let mut cuts = Vec::new();
         for &[a, b] in &pairs[..rng.usize(1..=pairs.len())] {
             cuts.push([a, b]);
-            if !is_connected_in_two_hops(&machines, &cuts) {
+            if !is_connected_in_two_hops(&world.list_data_machines(), &cuts) {
                 cuts.pop();
                 continue;
             }

@@ -28,7 +28,8 @@ fn check_change(old_map: &ClusterMap, new_map: &ClusterMap, kind: DomainKind) ->
         count_domains(kind, members.iter().filter_map(|node_id| map.nodes.get(node_id)))
     };
     let is_in_both = |node: &&NodeRecord| node.state != NodeState::Removed && old_map.nodes.contains_key(&node.id);
-    let cluster_domain_count = count_domains(kind, new_map.nodes.values().filter(is_in_both));
+    let data_nodes = new_map.nodes.values().filter(|node| !node.is_gateway_only);
+    let cluster_domain_count = count_domains(kind, data_nodes.filter(is_in_both));
     for group in new_map.groups.values() {
         let old_members = old_map.groups.get(&group.id).map_or(&[][..], |group| &group.target_members);
         let old_shared_count = old_members.len() - count_member_domains(old_map, old_members);
@@ -72,7 +73,8 @@ impl Simulation {
                 let domains = machines.iter().map(|&machine| self.profile.topology.get_domain(kind, machine));
                 domains.collect::<BTreeSet<_>>().len()
             };
-            count_machine_domains(&member_machines) >= count_machine_domains(&world.list_machines()).min(members.len())
+            count_machine_domains(&member_machines)
+                >= count_machine_domains(&world.list_data_machines()).min(members.len())
         })
     }
 

@@ -13,8 +13,10 @@ use fastrand::Rng;
 
 use crate::faults::Fault;
 use crate::topology::Topology;
+use crate::world::MachineIndex;
 
 pub(crate) const MAX_MACHINE_COUNT: usize = 7;
+const MAX_GATEWAY_ONLY_COUNT: usize = 2;
 /// Two clocks then differ by less than the margin that nodes apply to deadlines.
 pub(crate) const MAX_CLOCK_DRIFT: f64 = 0.003;
 
@@ -44,6 +46,8 @@ pub(crate) struct Hardware {
 #[derive(Debug)]
 pub(crate) struct Profile {
     pub machine_count: usize,
+    /// The machines that follow the first `machine_count`, and run gateway-only nodes.
+    pub gateway_only_count: usize,
     /// Nodes are given the addresses of this many machines.
     pub max_join_address_count: usize,
     pub hardware: Hardware,
@@ -121,7 +125,12 @@ impl Profile {
                 max_mesh_node_count: rng.usize(..MAX_MACHINE_COUNT),
             },
             faults,
+            gateway_only_count: [0, 0, 0, 0, 0, 0, 1, MAX_GATEWAY_ONLY_COUNT][rng.clone().usize(..8)],
         }
+    }
+
+    pub fn is_gateway_only(&self, machine: MachineIndex) -> bool {
+        (self.machine_count..self.machine_count + self.gateway_only_count).contains(&machine)
     }
 }
 

@@ -78,7 +78,7 @@ impl Simulation {
     }
 
     async fn found_cluster(&self) -> Result<Workloads> {
-        (0..self.profile.machine_count).for_each(|_| self.get_world().add_machine());
+        (0..self.profile.machine_count + self.profile.gateway_only_count).for_each(|_| self.get_world().add_machine());
         self.get_world().fault_phase_end = self.profile.founding_fault_duration;
         let is_founded = || {
             let world = self.get_world();

@@ -20,6 +20,7 @@ fn build_node_status(node: &NodeRecord, description: Option<&NodeDescription>) -
         zone: node.zone.clone(),
         up: description.is_some(),
         state: node.state,
+        is_gateway_only: node.is_gateway_only,
         leader_count: 0,
         replica_count: 0,
         leaf_count: 0,

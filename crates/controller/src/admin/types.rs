@@ -158,6 +158,9 @@ pub struct NodeStatus {
     pub up: bool,
     /// The state in the map, which follows `up` after a few seconds.
     pub state: NodeState,
+    /// Whether it serves requests without hosting replicas.
+    #[serde(default)]
+    pub is_gateway_only: bool,
     /// The data groups that it leads.
     pub leader_count: u32,
     /// The groups in which it is a voter, the controller included. It is 0 when a drain has finished.

@@ -1,7 +1,7 @@
 //! Finds a wall clock time that has certainly passed, for time to live.
 //!
 //! Invariant: the result is no later than the readings of two machines, unless the cluster has only one. The nodes of a
-//! machine share its clock, so they count once.
+//! machine share its clock, so they count once. Gateway-only nodes expire nothing, and their clocks are not read.
 
 use super::Agent;
 use super::tasks::Target;
@@ -26,14 +26,14 @@ impl Agent {
         let (own, nodes) = (&self.config.node, &self.get_map().nodes);
         let mut machines = BTreeSet::from([&own.machine]);
         let successors = nodes.range(own.id..).chain(nodes.range(..own.id)).map(|(_, node)| node);
-        let others = successors.filter(|node| node.state == NodeState::Up && machines.insert(&node.machine));
+        let others = successors.filter(|node| node.can_receive_replicas() && machines.insert(&node.machine));
         others.take(OTHER_MACHINE_COUNT).map(|node| Target::Node(node.peer_address.clone(), Query::ReadClock)).collect()
     }
 
     pub(super) fn agree_on_time(&self, mut readings: ClockReadings) -> Result<AgreedTime, AdminError> {
         let own_machine = &self.config.node.machine;
         readings.insert(own_machine.clone(), (self.config.read_unix_seconds)());
-        let mut nodes = self.get_map().nodes.values();
+        let mut nodes = self.get_map().nodes.values().filter(|node| !node.is_gateway_only);
         let has_other_machine = nodes.any(|node| node.state != NodeState::Removed && node.machine != *own_machine);
         let mut times: Vec<u64> = readings.into_values().collect();
         times.sort_unstable();

@@ -61,7 +61,10 @@ impl Agent {
     }
 
     fn list_unanswered_witnesses(&self) -> Vec<PeerAddress> {
-        let mut addresses: Vec<_> = self.iterate_other_nodes().map(|node| node.peer_address.clone()).collect();
+        // A node can join through a gateway-only one, which is then the only witness of that growth.
+        let has_other_data_node = self.iterate_other_nodes().any(|node| !node.is_gateway_only);
+        let witnesses = self.iterate_other_nodes().filter(|node| !node.is_gateway_only || !has_other_data_node);
+        let mut addresses: Vec<_> = witnesses.map(|node| node.peer_address.clone()).collect();
         if addresses.is_empty() {
             addresses.extend(self.isolation.join_addresses.iter().cloned());
         }

@@ -118,6 +118,7 @@ impl Agent {
     fn list_member_addresses(&self, excluded: Option<NodeId>) -> Vec<PeerAddress> {
         let nodes = self.get_map().nodes.values();
         let nodes = nodes.filter(|node| node.state != NodeState::Removed && Some(node.id) != excluded);
+        let nodes = nodes.filter(|node| !node.is_gateway_only || node.state != NodeState::Down);
         let mut addresses: Vec<_> = nodes.map(|node| node.peer_address.clone()).collect();
         addresses.sort();
         addresses.dedup();
@@ -182,6 +183,9 @@ impl Agent {
             return Err(AdminError::Unavailable(message.into()));
         }
         match request {
+            AdminRequest::Init if self.config.node.is_gateway_only => {
+                Err(AdminError::Refused("this node has --gateway-only; send init to a node that stores data".into()))
+            }
             AdminRequest::Init => {
                 self.check_waiting(now)?;
                 Ok(Step::Wait(Operation::Discover(Discovery::default()), self.founding.get_discovery_time(now)))

@@ -89,6 +89,7 @@ impl Controller {
         let map = self.state.get_map();
         let down_timeout = get_down_timeout(map);
         let mut silent_nodes = Vec::new();
+        let mut unused_nodes = find_superseded_nodes(map);
         for node in map.nodes.values() {
             let observation = self.observations.nodes.entry(node.id);
             let observation = observation.or_insert(NodeObservation { reported_at: now, ..Default::default() });
@@ -98,8 +99,11 @@ impl Controller {
             }
             let is_lost = silence > down_timeout.max(map.settings.replacement_timeout);
             self.has_changed |= std::mem::replace(&mut observation.is_lost, is_lost) != is_lost;
+            // The hosts of applications come and go. One that returns registers again.
+            if is_lost && node.is_gateway_only && node.state != NodeState::Removed {
+                unused_nodes.insert(node.id);
+            }
         }
-        let mut unused_nodes = find_superseded_nodes(map);
         if !unused_nodes.is_empty() {
             for node_id in map.groups.values().flat_map(list_named_nodes) {
                 unused_nodes.remove(&node_id);

@@ -52,7 +52,7 @@ fn check_health(client: &AdminClient) -> Result<()> {
         bail!(problem);
     }
     let status: ClusterStatus = client.fetch_response(&AdminRequest::Status)?;
-    if let Some(node) = status.nodes.iter().find(|node| !node.up) {
+    if let Some(node) = status.nodes.iter().find(|node| !node.up && !node.is_gateway_only) {
         bail!("node {} at {} is down", node.id, node.api_url);
     }
     if let Some(address) = status.conflicting_clusters.first() {

@@ -43,6 +43,8 @@ fn describe_node_state(node: &NodeStatus) -> &'static str {
     match (node.state, node.up) {
         (NodeState::Removed, _) => "removed",
         (NodeState::Draining, _) if node.replica_count == 0 => "drained",
+        (_, true) if node.is_gateway_only => "gateway",
+        (_, false) if node.is_gateway_only => "gateway, down",
         (_, false) => "DOWN",
         (NodeState::Draining, true) => "draining",
         (_, true) => "up",

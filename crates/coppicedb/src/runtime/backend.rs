@@ -6,7 +6,7 @@ use coppicedb_api::{Backend, Operation, OtherRequest, OtherResponse, TableStatis
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_model::TableId;
 use coppicedb_node::REQUEST_TIMEOUT;
-use coppicedb_protocol::{ClientError, ClientRequest, ClientResult, ClusterMap, MonotonicTime, NodeId, NodeState};
+use coppicedb_protocol::{ClientError, ClientRequest, ClientResult, ClusterMap, MonotonicTime, NodeId};
 use slab::Slab;
 use std::cell::{Cell, RefCell};
 use std::sync::{Arc, atomic::Ordering};
@@ -123,7 +123,7 @@ impl Backend for NodeBackend {
 
     fn get_expiry_range(&self) -> Option<RangeInclusive<u64>> {
         let map = self.shared.get_map();
-        let node_ids = map.nodes.values().filter(|node| node.state == NodeState::Up).map(|node| node.id);
+        let node_ids = map.nodes.values().filter(|node| node.can_receive_replicas()).map(|node| node.id);
         compute_hash_share(&node_ids.collect::<Vec<_>>(), self.shared.node_id)
     }
 

@@ -157,6 +157,7 @@ fn build_node_config(options: &NodeOptions, addresses: &NodeAddresses, memory_by
     config.join_addresses = options.join.clone();
     config.machine = addresses.machine.clone();
     config.zone = options.zone.clone();
+    config.is_gateway_only = options.gateway_only;
     config.read_unix_seconds = || UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     config.thread_count = options.shared.get_thread_count(1);
     config.memory_bytes = memory_bytes;
@@ -167,6 +168,16 @@ fn build_node_config(options: &NodeOptions, addresses: &NodeAddresses, memory_by
         config.partition.conflict_rule = ConflictRule::FAIL_FAST;
     }
     config
+}
+
+/// The cluster would drop the replicas of a node that became gateway-only, even if no other node can take them.
+fn check_gateway_directory(node: &Node) -> Result<()> {
+    let node_id = node.get_node_id();
+    anyhow::ensure!(
+        node.get_map().nodes.get(&node_id).is_none_or(|record| record.is_gateway_only),
+        "--data-dir belongs to node_id={node_id}, which stores data; give --gateway-only an empty directory"
+    );
+    Ok(())
 }
 
 /// The shared state, and the queue of new connections of each API thread.
@@ -190,7 +201,11 @@ impl CoreParts {
         let (peer_address, thread_count) = (self.config.peer_address.clone(), self.config.thread_count as usize);
         let started_at = Instant::now();
         let unix_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let is_gateway_only = self.config.is_gateway_only;
         let node = Node::open(self.config, storage, recovery, MonotonicTime::default(), unix_time, getrandom::u64()?)?;
+        if is_gateway_only {
+            check_gateway_directory(&node)?;
+        }
         let shared = Arc::new(SharedState::new(
             node.get_node_id(),
             node.get_map().clone(),

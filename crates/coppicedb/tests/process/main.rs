@@ -7,6 +7,7 @@ mod commands;
 mod connections;
 mod failure_domains;
 mod failures;
+mod gateway_only;
 mod harness;
 mod health;
 mod partial_partition;

@@ -100,6 +100,11 @@ impl World {
         (0..self.machines.len()).filter(|&index| !self.machines[index].is_retired).collect()
     }
 
+    /// Returns the machines that are neither retired nor gateway-only.
+    pub fn list_data_machines(&self) -> Vec<MachineIndex> {
+        self.list_machines().into_iter().filter(|&index| !self.profile.is_gateway_only(index)).collect()
+    }
+
     /// Returns the machines that are not retired and share the host or the zone of `machine`.
     pub fn list_domain_machines(&self, kind: DomainKind, machine: MachineIndex) -> Vec<MachineIndex> {
         let get_domain = |index| self.profile.topology.get_domain(kind, index);
@@ -138,8 +143,10 @@ impl World {
 
     fn build_node_config(&self, index: MachineIndex) -> NodeConfig {
         let machine_count = self.machines.len().max(self.profile.machine_count);
+        let data_machines = (0..machine_count).filter(|&index| !self.profile.is_gateway_only(index));
         NodeConfig {
-            join_addresses: (0..machine_count.min(self.profile.max_join_address_count)).map(build_address).collect(),
+            join_addresses: data_machines.take(self.profile.max_join_address_count).map(build_address).collect(),
+            is_gateway_only: self.profile.is_gateway_only(index),
             machine: format!("host-{}", self.profile.topology.get_domain(DomainKind::Host, index)),
             zone: format!("zone-{}", self.profile.topology.get_domain(DomainKind::Zone, index)),
             thread_count: 1,
@@ -201,6 +208,18 @@ impl World {
         self.schedule_event(self.now + RESTART_DELAY, Event::StartProcess(index));
     }
 
+    fn check_gateway_only_node(&mut self, node: &Node) {
+        self.add_count("gateway-only node stopped", 1);
+        let node_id = node.get_node_id();
+        let is_placed = node.get_map().groups.values().any(|group| group.target_members.contains(&node_id));
+        let forwarded_count = node.get_metrics().peers.forwarded_frame_count;
+        if is_placed || forwarded_count > 0 {
+            self.report_failure(format!(
+                "gateway-only node_id={node_id} has is_placed={is_placed}, forwarded_count={forwarded_count}"
+            ));
+        }
+    }
+
     pub fn stop_process(&mut self, index: MachineIndex, termination: Termination) {
         if let Some(mut process) = self.machines[index].process.take() {
             tracing::info!(machine = index, ?termination, "process stopped");
@@ -208,6 +227,9 @@ impl World {
             process.run_pending_jobs();
             for (name, count) in process.list_counters() {
                 self.add_count(name, count);
+            }
+            if self.profile.is_gateway_only(index) {
+                self.check_gateway_only_node(&process.node);
             }
             self.close_connections(index, termination == Termination::Crash);
             self.has_wakeup = true;

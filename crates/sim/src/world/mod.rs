@@ -67,7 +67,7 @@ impl World {
             now: Duration::ZERO,
             rng,
             machines: Vec::new(),
-            network: Network::new(profile.machine_count.max(MAX_MACHINE_COUNT)),
+            network: Network::new(profile.machine_count.max(MAX_MACHINE_COUNT) + profile.gateway_only_count),
             fault_phase_end: Duration::MAX,
             has_frozen_clock: false,
             lost_node_ids: BTreeSet::new(),
