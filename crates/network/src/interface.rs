@@ -78,6 +78,8 @@ impl Default for BatchingConfig {
 pub struct PeerCounters {
     /// Messages in the frames that were sent.
     pub sent_message_count: u64,
+    /// The size of the largest of those messages. A frame that passes through a relay is not one.
+    pub largest_message_bytes: usize,
     /// Frames that were malformed or had another format version.
     pub malformed_frame_count: u64,
     /// Frames of other nodes that this node passed on as a relay.

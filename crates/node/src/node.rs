@@ -246,10 +246,10 @@ impl Node {
         self.router.is_overloaded()
     }
 
-    /// Returns the time since the start of the oldest attempt that locks an item in a group that the node leads.
+    /// Returns the age of the oldest unresolved intent in the groups that the node leads.
     pub fn measure_oldest_intent_age(&self) -> Duration {
-        let start_times = self.iterate_partition_leaders().filter_map(|(.., leader)| leader.find_oldest_attempt_time());
-        Duration::from_nanos(start_times.min().map_or(0, |time| self.clock.get_latest().0.saturating_sub(time.0)))
+        let ages = self.iterate_partition_leaders().map(|(.., leader)| leader.measure_oldest_intent_age(self.now));
+        ages.max().unwrap_or_default()
     }
 
     /// Returns the counters and current sizes.

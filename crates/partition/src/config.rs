@@ -45,6 +45,8 @@ pub struct PartitionConfig {
     pub max_queue_length: usize,
     /// The bytes that one step of a size survey or a page reads. A migration at the default rate reads a quarter of it.
     pub chunk_size_bytes: usize,
+    /// A migration is sealed only while the leaf records and intents of its range, which the seal logs, fit this size.
+    pub max_handoff_bytes: usize,
 }
 
 impl Default for PartitionConfig {
@@ -59,6 +61,7 @@ impl Default for PartitionConfig {
             merge_delay: Duration::from_secs(60),
             max_queue_length: 4_096,
             chunk_size_bytes: 256 << 10,
+            max_handoff_bytes: 8 << 20,
         }
     }
 }

@@ -11,6 +11,8 @@ use std::time::Duration;
 const IN_DOUBT_AGE: Duration = Duration::from_secs(1);
 const MAX_HOT_KEY_COUNT: usize = 40;
 const MAX_HOT_LEAF_COUNT: usize = 32;
+/// About 300,000 leaves with short keys.
+const MAX_INSPECTION_BYTES: usize = 32 << 20;
 
 fn build_forwarder_view(record: LeafRecord) -> PartitionView {
     PartitionView {
@@ -57,20 +59,22 @@ impl PartitionLeader {
         self.tree.leaves.iter().map(|(range, _)| range.clone()).collect()
     }
 
-    /// Returns the start of the oldest attempt that locks an item. Unlike an intent's age on this leader, it survives
-    /// elections and migrations.
-    pub fn find_oldest_attempt_time(&self) -> Option<Timestamp> {
-        self.intents.iter().filter(|intent| !intent.is_marker()).map(|intent| intent.record.attempt.time).min()
+    /// Returns the age of the oldest unresolved intent, including the time before elections and migrations.
+    pub fn measure_oldest_intent_age(&self, now: MonotonicTime) -> Duration {
+        self.intents.iterate_ages(now).map(|(_, age)| age).max().unwrap_or_default()
     }
 
     /// Returns the age in milliseconds of each attempt that is in doubt.
     fn find_in_doubt_attempts(&self, now: MonotonicTime) -> BTreeMap<Stamp, u64> {
-        let overdue =
-            self.intents.iter().filter(|intent| !intent.is_marker() && now - intent.created_at > IN_DOUBT_AGE);
-        overdue.map(|intent| (intent.record.attempt, (now - intent.created_at).as_millis() as u64)).collect()
+        let overdue = self.intents.iterate_ages(now).filter(|(_, age)| *age > IN_DOUBT_AGE);
+        overdue.map(|(attempt, age)| (attempt, age.as_millis() as u64)).collect()
     }
 
-    pub(crate) fn inspect_group(&mut self, context: &mut LeaderContext<'_>, request: &InspectionRequest) -> Inspection {
+    pub(crate) fn inspect_group(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        request: &InspectionRequest,
+    ) -> GroupResponse {
         self.create_roots(context);
         let map = context.map;
         let is_selected = |record: &LeafRecord| {
@@ -98,11 +102,18 @@ impl PartitionLeader {
         leaves.retain(|leaf| request.includes_hot_keys && leaf.get_table_id() != TableId::LEDGER);
         leaves.sort_by(|left, right| right.traffic.get_load().total_cmp(&left.traffic.get_load()));
         let busiest = leaves.iter().take(MAX_HOT_LEAF_COUNT).map(|leaf| &leaf.traffic);
-        Inspection {
+        let inspection = Inspection {
             partitions,
             hot_keys: crate::shape::find_hot_keys(busiest, MAX_HOT_KEY_COUNT),
             in_doubt_attempts: self.find_in_doubt_attempts(context.now).into_iter().collect(),
             intent_count: self.intents.iter().count() as u64,
+        };
+        match get_encoded_bytes(&inspection) {
+            ..=MAX_INSPECTION_BYTES => GroupResponse::Inspection(inspection),
+            size_bytes => GroupResponse::Command(Err(format!(
+                "the inspection of group_id={} has size_bytes={size_bytes}, above {MAX_INSPECTION_BYTES}",
+                self.group_id
+            ))),
         }
     }
 }

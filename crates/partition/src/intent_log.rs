@@ -5,6 +5,7 @@
 //! Invariant: bundles are deleted in order, and only when no remaining intent is saved in them. The stored events of an
 //! intent are therefore a suffix of its history, and those of a remaining intent include its last `Saved`.
 
+use crate::intent_clock::IntentTime;
 use crate::intents::{IntentRecord, IntentState};
 use crate::layout::{INTENT_LOG, SINGLE_INTENTS};
 use coppicedb_model::{Direction, Key, KeyRange};
@@ -34,14 +35,17 @@ impl Slot {
 /// `R` is an [`IntentRecord`], or a reference to one while encoding.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Event<R> {
-    Saved(Slot, R),
+    /// As versions 2 and 3 of the format saved an intent. It counts as prepared at the start of the intent clock.
+    SavedWithoutTime(Slot, R),
     /// The intent has become an outcome marker.
     Committed(Slot),
     Removed(Slot),
+    /// Has the time of the intent's prepare.
+    Saved(Slot, R, IntentTime),
 }
 
 /// Keeps the bundle of a `Saved` event, and all later ones, until it is passed to [`IntentLog::release_pin`].
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Pin {
     bundle_number: u64,
 }
@@ -60,20 +64,23 @@ pub(crate) struct IntentLog {
 
 impl IntentLog {
     /// Returns the log and the intents that remain after its events.
-    pub(crate) fn load(store: &mut dyn GroupStore) -> (Self, BTreeMap<Slot, (IntentRecord, Pin)>) {
+    pub(crate) fn load(store: &mut dyn GroupStore) -> (Self, BTreeMap<Slot, (IntentRecord, IntentTime, Pin)>) {
         let (mut log, mut intents) = (Self::default(), BTreeMap::new());
         store.scan(INTENT_LOG, &KeyRange::ALL, Direction::Forward, &mut |key, value| {
             log.bundles.push_back(Bundle { last_event: Slot::from_key(key), pin_count: 0 });
             for event in iterate_stored::<Event<IntentRecord>>(value) {
                 let replaced = match event {
-                    Event::Saved(slot, record) => intents.insert(slot, (record, log.pin_last_bundle())),
+                    Event::Saved(slot, record, time) => intents.insert(slot, (record, time, log.pin_last_bundle())),
+                    Event::SavedWithoutTime(slot, record) => {
+                        intents.insert(slot, (record, IntentTime::default(), log.pin_last_bundle()))
+                    }
                     Event::Removed(slot) => intents.remove(&slot),
                     Event::Committed(slot) => {
-                        intents.entry(slot).and_modify(|(record, _)| record.state = IntentState::Committed);
+                        intents.entry(slot).and_modify(|(record, ..)| record.state = IntentState::Committed);
                         None
                     }
                 };
-                if let Some((_, pin)) = replaced {
+                if let Some((.., pin)) = replaced {
                     log.release_pin(pin);
                 }
             }
@@ -86,8 +93,8 @@ impl IntentLog {
         });
         for (slot, record) in single_intents {
             store.write(Effect::Delete { column: SINGLE_INTENTS, key: slot.to_key() });
-            let pin = log.save_intent(store, slot, &record);
-            intents.insert(slot, (record, pin));
+            let pin = log.save_intent(store, slot, &record, IntentTime::default());
+            intents.insert(slot, (record, IntentTime::default(), pin));
         }
         (log, intents)
     }
@@ -110,8 +117,14 @@ impl IntentLog {
         }
     }
 
-    pub(crate) fn save_intent(&mut self, store: &mut dyn GroupStore, slot: Slot, record: &IntentRecord) -> Pin {
-        self.append_event(store, Event::Saved(slot, record));
+    pub(crate) fn save_intent(
+        &mut self,
+        store: &mut dyn GroupStore,
+        slot: Slot,
+        record: &IntentRecord,
+        prepared_at: IntentTime,
+    ) -> Pin {
+        self.append_event(store, Event::Saved(slot, record, prepared_at));
         self.pin_last_bundle()
     }
 

@@ -5,12 +5,13 @@
 //! for all their outcomes. Those transactions acquire no further lock and their timestamps are known, so the order of
 //! the votes is a serial order that respects real time. A put that commits supersedes the earlier ones.
 
+use crate::intent_clock::{IntentClock, IntentTime};
 use crate::intent_log::{Event, IntentLog, Pin, Slot};
 use crate::layout::{ITEMS, STAGED_ITEMS};
 use crate::tree::Usage;
 use bytes::Bytes;
 use coppicedb_model::{Direction, Escrow, Item, Key, KeyRange, WriteAction, WriteKind};
-use coppicedb_protocol::{Effect, GroupStore, Keys, MonotonicTime, Stamp, Timestamp};
+use coppicedb_protocol::{Effect, GroupStore, Keys, LeaderContext, MonotonicTime, Stamp, Timestamp, get_encoded_bytes};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -61,6 +62,8 @@ pub(crate) struct Intent {
     /// Also the key of its staged item.
     slot: Slot,
     pin: Pin,
+    /// The time of the prepare, whichever leader executed it.
+    pub(crate) prepared_at: IntentTime,
     /// When this leader created or loaded the intent.
     pub(crate) created_at: MonotonicTime,
     /// When this leader last asked for its recovery, or `created_at`.
@@ -75,7 +78,7 @@ impl Intent {
     }
 
     fn save(&mut self, store: &mut dyn GroupStore, log: &mut IntentLog) {
-        let pin = log.save_intent(store, self.slot, &self.record);
+        let pin = log.save_intent(store, self.slot, &self.record, self.prepared_at);
         log.release_pin(std::mem::replace(&mut self.pin, pin));
     }
 }
@@ -160,6 +163,7 @@ impl ItemLock {
 pub(crate) struct Intents {
     table: IntentTable,
     log: IntentLog,
+    clock: IntentClock,
     locks: FxHashMap<Key, ItemLock>,
     next_ordinal: u64,
     /// Intents below this ordinal may have been prepared in another group, at any earlier time.
@@ -171,10 +175,11 @@ impl Intents {
     /// longer owns its key.
     pub(crate) fn load(store: &mut dyn GroupStore, now: MonotonicTime, is_owned: impl Fn(&Key) -> bool) -> Self {
         let (log, records) = IntentLog::load(store);
-        let mut intents = Self { log, ..Self::default() };
-        for (slot, (record, pin)) in records {
+        let clock = IntentClock::load(store, now, records.values().map(|(_, prepared_at, _)| *prepared_at));
+        let mut intents = Self { log, clock, ..Self::default() };
+        for (slot, (record, prepared_at, pin)) in records {
             if is_owned(&record.key) || !matches!(record.state, IntentState::Committed) {
-                intents.register_intent(record, slot, pin, None, now);
+                intents.register_intent(record, slot, pin, None, prepared_at, now);
             } else {
                 intents.log.release_pin(pin);
             }
@@ -188,9 +193,10 @@ impl Intents {
         slot: Slot,
         pin: Pin,
         staged_item: Option<Item>,
+        prepared_at: IntentTime,
         now: MonotonicTime,
     ) {
-        let intent = Intent { record, slot, pin, created_at: now, checked_at: now, is_imported: false };
+        let intent = Intent { record, slot, pin, prepared_at, created_at: now, checked_at: now, is_imported: false };
         let IntentRecord { attempt, priority, ref key, .. } = intent.record;
         if !intent.is_marker() {
             let (lock, ordinal) = (self.locks.entry(key.clone()).or_default(), self.next_ordinal);
@@ -225,12 +231,23 @@ impl Intents {
         record: IntentRecord,
         staged_item: Option<Bytes>,
     ) {
-        let slot = Slot(store.get_term(), self.next_ordinal);
-        let pin = self.log.save_intent(store, slot, &record);
+        self.log_intent(store, now, record, staged_item, Duration::ZERO);
+    }
+
+    fn log_intent(
+        &mut self,
+        store: &mut dyn GroupStore,
+        now: MonotonicTime,
+        record: IntentRecord,
+        staged_item: Option<Bytes>,
+        age: Duration,
+    ) {
+        let (slot, prepared_at) = (Slot(store.get_term(), self.next_ordinal), self.clock.read_time(now) - age);
+        let pin = self.log.save_intent(store, slot, &record, prepared_at);
         if let Some(value) = staged_item.clone() {
             store.stage_value(STAGED_ITEMS, slot.to_key(), value);
         }
-        self.register_intent(record, slot, pin, staged_item.map(Item::from_encoded), now);
+        self.register_intent(record, slot, pin, staged_item.map(Item::from_encoded), prepared_at, now);
     }
 
     /// Logs an intent or a marker of a range that has migrated here.
@@ -240,9 +257,10 @@ impl Intents {
         now: MonotonicTime,
         record: IntentRecord,
         staged_item: Option<Bytes>,
+        age: Duration,
     ) {
         let (attempt, key) = (record.attempt, record.key.clone());
-        self.add_intent(store, now, record, staged_item);
+        self.log_intent(store, now, record, staged_item, age);
         self.table.find_intent(attempt, &key).expect("the intent was just added").is_imported = true;
     }
 
@@ -341,15 +359,15 @@ impl Intents {
     /// Turns an intent into a marker and unlocks its item. Returns what the caller must apply, and the item of a put.
     pub(crate) fn commit_intent(
         &mut self,
-        store: &mut dyn GroupStore,
-        now: MonotonicTime,
+        context: &mut LeaderContext<'_>,
         attempt: Stamp,
         key: &Key,
     ) -> Option<(IntentState, StagedItem)> {
         let intent = self.table.find_intent(attempt, key).filter(|intent| !intent.is_marker())?;
         let (state, slot) = (std::mem::replace(&mut intent.record.state, IntentState::Committed), intent.slot);
-        intent.checked_at = now;
-        self.log.append_event(store, Event::Committed(slot));
+        intent.checked_at = context.now;
+        context.counters.intent_lifetimes.record_duration(self.clock.measure_age(intent.prepared_at, context.now));
+        self.log.append_event(context.store, Event::Committed(slot));
         let item = self.unlock_item(attempt, key).and_then(|holder| holder.staged_item);
         Some((state, StagedItem { slot, item }))
     }
@@ -366,8 +384,17 @@ impl Intents {
         Some(holder)
     }
 
+    /// Deletes a resolved intent or a marker. Returns whether that has unlocked `key`.
+    pub(crate) fn finish_intent(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, key: &Key) -> bool {
+        let Some(intent) = self.remove_intent(context.store, attempt, key).filter(|intent| !intent.is_marker()) else {
+            return false;
+        };
+        context.counters.intent_lifetimes.record_duration(self.clock.measure_age(intent.prepared_at, context.now));
+        true
+    }
+
     /// Deletes an intent or a marker, with its staged item.
-    pub(crate) fn remove_intent(&mut self, store: &mut dyn GroupStore, attempt: Stamp, key: &Key) -> Option<Intent> {
+    fn remove_intent(&mut self, store: &mut dyn GroupStore, attempt: Stamp, key: &Key) -> Option<Intent> {
         let intent = self.table.take_intent(attempt, key)?;
         self.log.append_event(store, Event::Removed(intent.slot));
         self.log.release_pin(intent.pin);
@@ -392,13 +419,19 @@ impl Intents {
     }
 
     /// Deletes the events that are no longer needed. If intents older than `max_age` keep many, it first saves those
-    /// again, and returns their number.
+    /// again, as far as the open batch has room, and returns their number.
     pub(crate) fn trim_log(&mut self, store: &mut dyn GroupStore, now: MonotonicTime, max_age: Duration) -> u64 {
         self.log.delete_unpinned_bundles(store);
         self.locks.shrink_to(2 * self.locks.len() + MIN_LOCK_CAPACITY);
         let mut saved_count = 0;
         if self.log.get_bundle_count() > MAX_EXCESS_BUNDLE_COUNT + self.iter().count() {
-            for intent in self.table.0.values_mut().flatten().filter(|intent| now - intent.created_at >= max_age) {
+            let intents = self.table.0.values_mut().flatten();
+            let mut old_intents: Vec<_> = intents.filter(|intent| now - intent.created_at >= max_age).collect();
+            old_intents.sort_by_key(|intent| intent.pin);
+            for intent in old_intents {
+                if store.is_batch_full() {
+                    break;
+                }
                 intent.save(store, &mut self.log);
                 saved_count += 1;
             }
@@ -406,23 +439,34 @@ impl Intents {
         saved_count
     }
 
+    fn read_staged_item(&self, store: &mut dyn GroupStore, intent: &Intent) -> Option<Bytes> {
+        let IntentRecord { attempt, ref key, ref state, .. } = intent.record;
+        let lock = self.locks.get(key).filter(|_| state.has_staged_item())?;
+        let holder = lock.holders.iter().find(|holder| holder.attempt == attempt)?;
+        holder.staged_item.clone().map(Item::into_bytes).or_else(|| store.get(STAGED_ITEMS, &intent.slot.to_key()))
+    }
+
+    /// Returns whether the intents and markers of `range`, with their staged items, have at most `max_bytes`.
+    pub(crate) fn is_range_within(&self, store: &mut dyn GroupStore, range: &KeyRange, max_bytes: usize) -> bool {
+        let mut size_bytes = 0;
+        self.iter().filter(|intent| range.contains(&intent.record.key)).all(|intent| {
+            size_bytes += get_encoded_bytes(&(&intent.record, self.read_staged_item(store, intent)));
+            size_bytes <= max_bytes
+        })
+    }
+
     /// Deletes the intents and markers of `range`, and returns them with their staged items.
     pub(crate) fn extract_range(
         &mut self,
         store: &mut dyn GroupStore,
         range: &KeyRange,
-    ) -> Vec<(IntentRecord, Option<Bytes>)> {
-        let selected = self.iter().filter(|intent| range.contains(&intent.record.key)).map(|intent| {
-            let IntentRecord { attempt, ref key, ref state, .. } = intent.record;
-            let read_value = || {
-                let holder = self.locks.get(key)?.holders.iter().find(|holder| holder.attempt == attempt)?;
-                let value = holder.staged_item.clone().map(Item::into_bytes);
-                value.or_else(|| store.get(STAGED_ITEMS, &intent.slot.to_key()))
-            };
-            ((attempt, key.clone()), state.has_staged_item().then(read_value).flatten())
-        });
+    ) -> Vec<(Intent, Option<Bytes>)> {
+        let selected = self
+            .iter()
+            .filter(|intent| range.contains(&intent.record.key))
+            .map(|intent| ((intent.record.attempt, intent.record.key.clone()), self.read_staged_item(store, intent)));
         let selected: Vec<_> = selected.collect();
-        let remove = |((attempt, key), item)| Some((self.remove_intent(store, attempt, &key)?.record, item));
+        let remove = |((attempt, key), item)| Some((self.remove_intent(store, attempt, &key)?, item));
         selected.into_iter().filter_map(remove).collect()
     }
 
@@ -464,6 +508,16 @@ impl Intents {
             Direction::Forward => keys.min().cloned(),
             Direction::Backward => keys.max().cloned(),
         }
+    }
+
+    pub(crate) fn get_clock(&self) -> IntentClock {
+        self.clock
+    }
+
+    /// Returns the attempt and the age of each intent that is not a marker.
+    pub(crate) fn iterate_ages(&self, now: MonotonicTime) -> impl Iterator<Item = (Stamp, Duration)> {
+        let unresolved = self.iter().filter(|intent| !intent.is_marker());
+        unresolved.map(move |intent| (intent.record.attempt, self.clock.measure_age(intent.prepared_at, now)))
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Intent> {

@@ -33,6 +33,7 @@ pub(crate) enum RecordKind {
     IncomingMigration = 5,
     TreeCounts = 6,
     RetriedWrite = 7,
+    IntentClock = 8,
 }
 
 impl RecordKind {
@@ -46,6 +47,12 @@ impl RecordKind {
 
     pub(crate) fn delete_record(self, store: &mut dyn GroupStore, suffix: &[u8]) {
         store.write(Effect::Delete { column: METADATA, key: self.build_key(suffix) });
+    }
+
+    /// Deletes the records whose suffixes are in `range`, with one effect.
+    pub(crate) fn delete_records(self, store: &mut dyn GroupStore, range: &KeyRange) {
+        let range = KeyRange { start: self.build_key(&range.start), end: self.build_key(&range.end) };
+        store.write(Effect::DeleteRange { column: METADATA, range });
     }
 
     /// Returns all records of this kind, in the order of their suffixes.

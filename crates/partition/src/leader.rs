@@ -40,6 +40,8 @@ pub struct PartitionLeader {
     pub(crate) queues: Queues,
     /// Waiters of which one continues in each turn, so that large pages do not delay other requests.
     pub(crate) paused_scans: VecDeque<Ticket>,
+    /// Waiters that found the open batch full. A ticket can be stale or repeated.
+    pub(crate) deferred_writes: VecDeque<Ticket>,
     pub(crate) changes: ChangeTracker,
     pub(crate) retry_records: RetentionLog,
     pub(crate) ledger_records: RetentionLog,
@@ -48,6 +50,8 @@ pub struct PartitionLeader {
     pub(crate) migrations: Migrations,
     pub(crate) drop_progress: DropProgress,
     next_maintenance_at: MonotonicTime,
+    /// No tick is due before this time, because a full batch could not be proposed.
+    suspended_until: MonotonicTime,
 }
 
 impl PartitionLeader {
@@ -62,6 +66,7 @@ impl PartitionLeader {
             tree,
             queues: Queues::default(),
             paused_scans: VecDeque::new(),
+            deferred_writes: VecDeque::new(),
             changes: ChangeTracker::new(),
             retry_records: RetentionLog::load(context.store, RETRY_RECORDS, config.retry_record_lifetime),
             ledger_records: RetentionLog::load(context.store, LEDGER_RECORDS, config.ledger_lifetime),
@@ -70,6 +75,7 @@ impl PartitionLeader {
             migrations: Migrations::load(context.store, context.now),
             drop_progress: DropProgress::default(),
             next_maintenance_at: context.now,
+            suspended_until: context.now,
             config,
         }
     }
@@ -81,6 +87,9 @@ impl PartitionLeader {
 
     fn run_maintenance(&mut self, context: &mut LeaderContext<'_>) {
         self.request_recoveries(context);
+        if self.measure_oldest_intent_age(context.now) >= MAINTENANCE_INTERVAL || self.migrations.has_sealed_range() {
+            self.intents.get_clock().save(context.store, context.now);
+        }
         context.counters.relogged_intent_count +=
             self.intents.trim_log(context.store, context.now, self.config.recovery_delay);
         self.drop_deleted_tables(context);
@@ -131,8 +140,8 @@ impl GroupLeader for PartitionLeader {
             }
             GroupRequest::Ping => context.reply_durably(ticket, Ok(GroupResponse::Done)),
             GroupRequest::Inspect(request) => {
-                let inspection = self.inspect_group(context, &request);
-                context.reply_durably(ticket, Ok(GroupResponse::Inspection(inspection)));
+                let response = self.inspect_group(context, &request);
+                context.reply_durably(ticket, Ok(response));
             }
             GroupRequest::FindWrite { call, table_id, returned_paths } => {
                 let result = self.answer_from_earlier_table(context, call, table_id, returned_paths.as_ref());
@@ -167,21 +176,28 @@ impl GroupLeader for PartitionLeader {
         if let Some(ticket) = self.paused_scans.pop_front() {
             self.retry_waiter(context, ticket);
         }
-        if context.now >= self.next_maintenance_at {
+        // A call starts with a full batch only while the group changes its members or its leader.
+        if context.store.is_batch_full() {
+            self.suspended_until = context.now + BACKGROUND_STEP_INTERVAL;
+        } else if context.now >= self.next_maintenance_at {
             self.next_maintenance_at = align_after(context.now, MAINTENANCE_INTERVAL);
             self.run_maintenance(context);
         }
-        self.reshape_tree(context);
-        self.advance_migrations(context);
+        for run_step in [Self::reshape_tree, Self::advance_migrations, Self::retry_deferred_writes] {
+            if !context.store.is_batch_full() {
+                run_step(self, context);
+            }
+        }
         self.serve_changed_items(context);
     }
 
     fn get_next_tick(&self) -> MonotonicTime {
-        if !self.paused_scans.is_empty() {
-            return MonotonicTime::default();
+        if !self.paused_scans.is_empty() || !self.deferred_writes.is_empty() {
+            return self.suspended_until;
         }
         let optional_ticks = [self.queues.get_next_timeout(), self.migrations.get_next_step()];
-        optional_ticks.into_iter().flatten().fold(self.next_maintenance_at.min(self.shaper.get_next_step()), Ord::min)
+        let periodic_tick = self.next_maintenance_at.min(self.shaper.get_next_step());
+        optional_ticks.into_iter().flatten().fold(periodic_tick, Ord::min).max(self.suspended_until)
     }
 
     fn take_queued_tickets(&mut self) -> Vec<Ticket> {

@@ -6,6 +6,7 @@
 mod call_records;
 mod config;
 mod inspection;
+mod intent_clock;
 mod intent_log;
 mod intents;
 mod layout;

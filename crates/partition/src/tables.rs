@@ -71,19 +71,21 @@ impl PartitionLeader {
             self.drop_progress.pending = Some((map.drop_version, context.store.get_write_index()));
         }
         if self.drop_progress.purged_map_version < map.version && !is_migrating {
-            self.drop_progress.purged_map_version = map.version;
             let is_deleted = |table_id: &TableId| map.is_table_deleted(*table_id);
             for table_id in self.tree.list_table_ids().filter(is_deleted).collect::<BTreeSet<_>>() {
+                if context.store.is_batch_full() {
+                    return;
+                }
                 self.purge_table(context, table_id);
             }
+            self.drop_progress.purged_map_version = map.version;
         }
     }
 
     fn purge_table(&mut self, context: &mut LeaderContext<'_>, table_id: TableId) {
         let range = table_id.get_range();
         self.intents.extract_range(context.store, &range);
-        self.tree.retire_leaves(context.store, &range);
-        self.tree.remove_departures(context.store, &range);
+        self.tree.remove_table(context.store, table_id);
         context.store.write(Effect::DeleteRange { column: ITEMS, range: range.clone() });
         self.retry_waiters_in(context, &range);
     }

@@ -178,12 +178,20 @@ impl Tree {
     pub(crate) fn remove_departures(&mut self, store: &mut dyn GroupStore, range: &KeyRange) {
         let overlapping: Vec<KeyRange> = self.departures.iter_overlapping(range).map(|entry| entry.0.clone()).collect();
         self.departures.remove_range(range);
-        for previous in overlapping {
-            RecordKind::Departure.delete_record(store, &previous.start);
-            for route in self.departures.iter_overlapping(&previous).map(build_route) {
-                RecordKind::Departure.put_record(store, &route.range.start, &route);
-            }
+        let (Some(first), Some(last)) = (overlapping.first(), overlapping.last()) else { return };
+        let span = KeyRange { start: first.start.clone(), end: last.end.clone() };
+        RecordKind::Departure.delete_records(store, &span);
+        for route in self.departures.iter_overlapping(&span).map(build_route) {
+            RecordKind::Departure.put_record(store, &route.range.start, &route);
         }
+    }
+
+    /// Forgets the leaves and the departures of a deleted table, with effects of a fixed size.
+    pub(crate) fn remove_table(&mut self, store: &mut dyn GroupStore, table_id: TableId) {
+        let range = table_id.get_range();
+        self.leaves.remove_overlapping(&range);
+        RecordKind::Leaf.delete_records(store, &range);
+        self.remove_departures(store, &range);
     }
 
     pub(crate) fn list_departures(&self) -> impl Iterator<Item = &KeyRange> {

@@ -1,6 +1,6 @@
 //! An unreplicated [`GroupStore`], for tests of the logic that runs on a leader.
 
-use crate::{Column, Effect, GroupStore, LogIndex, Term};
+use crate::{Column, Effect, GroupStore, LogIndex, MonotonicTime, Term, get_encoded_bytes};
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange, get_next_key};
 use std::collections::BTreeMap;
@@ -8,18 +8,30 @@ use std::collections::BTreeMap;
 /// A step of a scan pauses after this many entries, as a real store's does after many deleted keys.
 const STEP_ENTRY_COUNT: usize = 50;
 
+const MAX_BATCH_BYTES: usize = 1 << 20;
+
 /// A group's store in memory, in which every write is committed at once.
 #[derive(Debug, Default)]
 pub struct MemoryGroupStore {
     columns: [BTreeMap<Key, Bytes>; Column::COUNT as usize],
     write_index: LogIndex,
     term: Term,
+    batch_bytes: usize,
+    last_entry_time: Option<MonotonicTime>,
 }
 
 impl MemoryGroupStore {
     /// Hands the store to a new leader.
     pub fn start_term(&mut self) {
         self.term += 1;
+    }
+
+    /// Ends the open batch at `now`, and returns the size of its entry.
+    pub fn finish_batch(&mut self, now: MonotonicTime) -> usize {
+        if self.batch_bytes > 0 {
+            self.last_entry_time = Some(now);
+        }
+        std::mem::take(&mut self.batch_bytes)
     }
 
     fn get_column(&mut self, column: Column) -> &mut BTreeMap<Key, Bytes> {
@@ -68,6 +80,7 @@ impl GroupStore for MemoryGroupStore {
 
     fn write(&mut self, effect: Effect) {
         self.write_index += 1;
+        self.batch_bytes += get_encoded_bytes(&effect);
         match effect {
             Effect::Put { column, key, value } => drop(self.get_column(column).insert(key, value)),
             Effect::Insert { column, key, value } => {
@@ -80,6 +93,14 @@ impl GroupStore for MemoryGroupStore {
                 self.get_column(column).insert(key, value);
             }
         }
+    }
+
+    fn is_batch_full(&self) -> bool {
+        self.batch_bytes >= MAX_BATCH_BYTES
+    }
+
+    fn get_last_entry_time(&self) -> Option<MonotonicTime> {
+        self.last_entry_time
     }
 
     fn take_read_dependency(&mut self) -> LogIndex {

@@ -3,7 +3,7 @@
 //! All replicated state is key-value pairs. Only the leader runs logic: it reads its committed state overlaid with its
 //! own uncommitted writes, and logs effects, which followers apply without interpreting them.
 
-use crate::{LogIndex, ScanRequest, Term, Ticket};
+use crate::{LogIndex, MonotonicTime, ScanRequest, Term, Ticket};
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
 use serde::{Deserialize, Serialize};
@@ -91,6 +91,17 @@ pub trait GroupStore {
 
     /// Adds `effect` to the open batch.
     fn write(&mut self, effect: Effect);
+
+    /// Returns whether the open batch has reached its size limit. The logic then starts no further writes in this call,
+    /// so an entry exceeds the limit by one indivisible change at most.
+    fn is_batch_full(&self) -> bool {
+        false
+    }
+
+    /// Returns when this replica logged its latest entry with a write, or else when it started. `None` means just now.
+    fn get_last_entry_time(&self) -> Option<MonotonicTime> {
+        None
+    }
 
     /// Writes an [`Effect::Insert`] that this leader's reads can miss. The caller keeps `value`, and later deletes the
     /// key or passes it to [`Self::move_staged_value`].

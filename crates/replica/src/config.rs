@@ -13,7 +13,8 @@ pub struct ReplicaConfig {
     pub campaign_stagger: Duration,
     /// The time for which writes that no urgent barrier waits on stay in the open batch.
     pub lazy_batch_delay: Duration,
-    /// The size at which the open batch is proposed without waiting for the end of the turn.
+    /// The size at which the open batch is proposed without waiting for the end of the turn. An append message has
+    /// at most half of it, or else one entry.
     pub max_batch_bytes: usize,
     /// While a group has this many uncommitted entries, further writes accumulate in its open batch.
     pub max_uncommitted_entries: u64,

@@ -49,6 +49,8 @@ pub struct GroupStatus {
 pub struct ReplicaStatistics {
     /// Entries that leaders on this node proposed.
     pub proposed_entry_count: u64,
+    /// The size of the largest of those entries.
+    pub largest_entry_bytes: usize,
     /// Rounds of leadership confirmation that they started.
     pub confirmation_round_count: u64,
     /// Entries and confirmation rounds that were sent to every follower because the first ones were late.

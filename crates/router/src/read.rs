@@ -1,11 +1,14 @@
 //! Reads several keys at one point in time.
 //!
-//! Keys of one group take one round. Otherwise every group is read and then validated. Invariant: no validation starts
+//! Keys that fit one request take one round. Otherwise every group is read and then validated. Invariant: no validation starts
 //! before every read has returned, so the items were all current at the instant between the rounds.
 
 use crate::addressing::find_key_indices;
 use crate::operation::{Step, Transition, convert_error};
 use coppicedb_protocol::*;
+
+/// Bounds a reply to about 26 MB, since an encoded item can have twice the bytes that count towards its limit.
+const MAX_KEYS_PER_REQUEST: usize = 32;
 
 pub(crate) struct ReadTransaction {
     keys: Keys,
@@ -34,7 +37,8 @@ impl ReadTransaction {
             tentative_reads: Vec::new(),
             error: None,
         };
-        transaction.start_attempt(step, ReadMode::Complete);
+        let is_one_request = transaction.keys.len() <= MAX_KEYS_PER_REQUEST;
+        transaction.start_attempt(step, if is_one_request { ReadMode::Complete } else { ReadMode::Tentative });
         transaction
     }
 
@@ -70,8 +74,10 @@ impl ReadTransaction {
 
     fn start_attempt(&mut self, step: &mut Step<'_>, mode: ReadMode) {
         self.pending_key_count = self.keys.len();
-        let request = GroupRequest::Read { keys: self.keys.clone(), mode, priority: self.priority };
-        step.call_owners(request, self.retry_count.checked_sub(3).map(|exponent| exponent.min(3)), self.deadline);
+        for keys in self.keys.chunks(MAX_KEYS_PER_REQUEST) {
+            let request = GroupRequest::Read { keys: keys.into(), mode, priority: self.priority };
+            step.call_owners(request, self.retry_count.checked_sub(3).map(|exponent| exponent.min(3)), self.deadline);
+        }
     }
 
     fn finish_round(&mut self, step: &mut Step<'_>) -> Transition {

@@ -113,6 +113,7 @@ impl Simulation {
     async fn monitor_ownership(&self) -> Result<()> {
         while self.is_fault_phase() {
             self.get_world().check_ownership()?;
+            self.get_world().check_sizes()?;
             self.sleep_for(OWNERSHIP_CHECK_INTERVAL).await;
         }
         Ok(())

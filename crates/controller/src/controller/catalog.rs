@@ -18,6 +18,8 @@ pub const LEDGER_TABLE_NAME: &str = "system:ledger";
 
 /// Every node holds the whole catalog.
 const MAX_TABLE_COUNT: usize = 10_000;
+/// A node can receive the whole catalog in one message. Only tags can make it this large.
+const MAX_CATALOG_BYTES: usize = 24 << 20;
 
 /// The five minutes of an SDK's retries, with a margin for a request's deadline and for the drift of clocks.
 const DELETED_NAME_LIFETIME: Duration = Duration::from_secs(310);
@@ -152,8 +154,23 @@ impl Controller {
             None if self.state.get_table_ids().len() >= MAX_TABLE_COUNT => {
                 CatalogResponse::Invalid(format!("the cluster has reached its limit of {MAX_TABLE_COUNT} tables"))
             }
-            None => CatalogResponse::Table(self.write_table(context, table)),
+            None => self.write_table_if_it_fits(context, table),
         }
+    }
+
+    /// A change that does not enlarge its table always fits.
+    fn write_table_if_it_fits(&mut self, context: &mut LeaderContext<'_>, table: TableRecord) -> CatalogResponse {
+        let tables = &self.state.get_map().tables;
+        let growth_bytes = get_encoded_bytes(&table).saturating_sub(tables.get(&table.id).map_or(0, get_encoded_bytes));
+        if growth_bytes > 0 && !table.settings.tags.is_empty() {
+            let catalog_bytes = get_encoded_bytes(tables) + growth_bytes;
+            if catalog_bytes > MAX_CATALOG_BYTES {
+                return CatalogResponse::Invalid(format!(
+                    "all tables with their tags would have size_bytes={catalog_bytes}, above the limit of {MAX_CATALOG_BYTES}"
+                ));
+            }
+        }
+        CatalogResponse::Table(self.write_table(context, table))
     }
 
     fn update_table(
@@ -172,7 +189,7 @@ impl Controller {
             return CatalogResponse::Invalid(message);
         }
         match table.settings.tags.len() {
-            0..=MAX_TAG_COUNT => CatalogResponse::Table(self.write_table(context, table)),
+            0..=MAX_TAG_COUNT => self.write_table_if_it_fits(context, table),
             tag_count => {
                 CatalogResponse::Invalid(format!("tag_count={tag_count} exceeds the limit of {MAX_TAG_COUNT}"))
             }

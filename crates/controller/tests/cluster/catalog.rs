@@ -100,3 +100,19 @@ fn test_delayed_try_does_not_act_on_later_table() {
     assert_eq!(requests.map(|request| cluster.run_catalog(1, request)), responses);
     assert_eq!(list_names(&mut cluster, None, 5), ["inventory"]);
 }
+
+#[test]
+fn test_tags_cannot_make_the_catalog_larger_than_a_message() {
+    let mut cluster = Cluster::found(1, 1);
+    let responses = [1, 2, 3].map(|call_id| {
+        let mut request = build_create_request(&format!("table{call_id}"), call_id);
+        if let CatalogRequest::Create { settings, .. } = &mut request {
+            settings.tags.insert("owner".into(), "x".repeat(10 << 20));
+        }
+        cluster.run_catalog(0, request).unwrap()
+    });
+    assert!(matches!(
+        responses,
+        [CatalogResponse::Table(_), CatalogResponse::Table(_), CatalogResponse::Invalid(message)] if message.contains("25165824")
+    ));
+}

@@ -4,13 +4,14 @@
 //! `journal/130-adaptive-batching.md`.
 
 use super::job_queue::JobQueue;
-use super::metrics::{CoreMetrics, DurationHistogram};
+use super::metrics::CoreMetrics;
 use super::polling::wait_for_inputs;
 use super::shared::{CoreInput, RequestToken, SharedState};
 use crate::affinity::share_reserved_cpu;
 use crate::process::{lower_thread_priority, shorten_time_slice};
 use coppicedb_controller::AdminResult;
 use coppicedb_node::{Node, NodeError, Output};
+use coppicedb_protocol::DurationHistogram;
 use coppicedb_protocol::{ClientResult, MonotonicTime};
 use coppicedb_rpc::{Event, Transport};
 use coppicedb_storage::{CheckpointJob, CheckpointWorker, LogJob, LogWorker, PrefetchJob};

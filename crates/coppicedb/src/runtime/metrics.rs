@@ -6,35 +6,11 @@
 use super::shared::SharedState;
 use coppicedb_api::Operation;
 use coppicedb_node::NodeMetrics;
-use coppicedb_protocol::Limit;
+use coppicedb_protocol::{DurationHistogram, Limit};
 use coppicedb_router::REDIRECT_BUCKETS;
 use coppicedb_rpc::TransportCounters;
 use std::collections::BTreeMap;
 use std::{fmt::Display, sync::atomic::Ordering, time::Duration};
-
-/// The inclusive upper bounds of a [`DurationHistogram`].
-const BOUNDS_MICROSECONDS: [u64; 14] =
-    [100, 250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000, 500_000, 1_000_000, 5_000_000];
-
-#[derive(Clone, Default)]
-pub struct DurationHistogram {
-    /// Not cumulative. The last one counts what exceeds every bound.
-    counts: [u64; BOUNDS_MICROSECONDS.len() + 1],
-    sum: Duration,
-}
-
-impl DurationHistogram {
-    pub fn record_duration(&mut self, duration: Duration) {
-        let index = BOUNDS_MICROSECONDS.partition_point(|&bound| Duration::from_micros(bound) < duration);
-        self.counts[index] += 1;
-        self.sum += duration;
-    }
-
-    fn merge_from(&mut self, other: &Self) {
-        self.counts.iter_mut().zip(other.counts).for_each(|(count, other_count)| *count += other_count);
-        self.sum += other.sum;
-    }
-}
 
 /// The DynamoDB requests of one API thread.
 #[derive(Default)]
@@ -104,8 +80,8 @@ impl MetricsWriter {
     }
 
     fn write_durations(&mut self, labels: &[(&str, &str)], histogram: &DurationHistogram) {
-        let bounds = BOUNDS_MICROSECONDS.map(|bound| bound as f64 / 1e6);
-        self.write_histogram(labels, &bounds, &histogram.counts, histogram.sum.as_secs_f64());
+        let bounds = DurationHistogram::BOUNDS_MICROSECONDS.map(|bound| bound as f64 / 1e6);
+        self.write_histogram(labels, &bounds, histogram.get_counts(), histogram.get_sum().as_secs_f64());
     }
 }
 
@@ -137,7 +113,7 @@ fn write_request_metrics(writer: &mut MetricsWriter, shared: &SharedState) {
     }
     writer.start_family("request_duration_seconds", "histogram", "Time from a request's arrival to its response.");
     for (operation, durations) in Operation::ALL.iter().zip(&total.durations) {
-        if durations.counts.iter().any(|&count| count > 0) {
+        if durations.get_counts().iter().any(|&count| count > 0) {
             writer.write_durations(&[("operation", operation.get_name())], durations);
         }
     }
@@ -160,6 +136,8 @@ fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
     for (limit, count) in &router.refusal_counts {
         writer.write_sample("", &[("limit", limit.get_name())], count);
     }
+    writer.start_family("intent_lifetime_seconds", "histogram", "Time from an intent's prepare to its resolution.");
+    writer.write_durations(&[], &partition.intent_lifetimes);
     writer.write_values(&[
         ("led_groups", metrics.led_group_count as u64, "Groups that this node leads."),
         ("unavailable_groups", metrics.unavailable_group_count as u64, "Hosted groups without a quorum for 10 s."),
@@ -176,7 +154,12 @@ fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
         (
             "oldest_intent_milliseconds",
             metrics.oldest_intent_age.as_millis() as u64,
-            "Age of the oldest transaction attempt that locks an item in a group that this node leads.",
+            "Age of the oldest unresolved intent in the groups that this node leads.",
+        ),
+        (
+            "max_intent_lifetime_milliseconds",
+            partition.intent_lifetimes.get_max().as_millis() as u64,
+            "Longest lifetime among the intents that this process has resolved.",
         ),
         ("splits_total", partition.split_count, "Splits in groups that this node led, promotions included."),
         ("promotions_total", partition.promotion_count, "Hash keys that got a range leaf."),

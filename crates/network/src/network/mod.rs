@@ -261,6 +261,7 @@ impl Network {
         let path = if node_id.is_some() { Path::Current } else { Path::Fixed(None) };
         let frame = Frame::from_message(&Envelope::Payload(message), path, needs_reply.then_some(Duration::ZERO));
         self.counters.sent_message_count += 1;
+        self.counters.largest_message_bytes = self.counters.largest_message_bytes.max(frame.bytes.len() - HEADER_BYTES);
         self.closed_frames.push((node_id.unwrap_or_default(), address, frame));
     }
 
@@ -314,7 +315,12 @@ impl Network {
             }
             self.flush_timers.insert((self.now + max_delay, node_id));
         }
+        let previous_bytes = frame.bytes.len();
         encode_into(message, &mut frame.bytes);
+        if matches!(message, Envelope::Payload(_)) {
+            let message_bytes = frame.bytes.len() - previous_bytes;
+            self.counters.largest_message_bytes = self.counters.largest_message_bytes.max(message_bytes);
+        }
         frame.reply_delay = frame.reply_delay.into_iter().chain(reply_delay).min();
         frame.message_count += 1;
         frame.class = frame.class.max(class);

@@ -1,6 +1,7 @@
 //! The receiving side of a migration. Staged items lie at their final keys, and are invisible because no leaf has them.
 
 use super::messages::{Chunk, Handoff, MigrationId, Reply};
+use crate::intent_clock::IntentClock;
 use crate::layout::{ITEMS, RecordKind};
 use crate::leader::PartitionLeader;
 use crate::shape::Traffic;
@@ -23,11 +24,17 @@ pub(super) struct Incoming {
     record: IncomingRecord,
     /// `None` while a check is in flight.
     pub(super) next_check_at: Option<MonotonicTime>,
+    /// The estimate from the step that was delayed least.
+    source_clock: Option<IntentClock>,
 }
 
 impl Incoming {
     pub(super) fn from_record(record: IncomingRecord, now: MonotonicTime) -> (MigrationId, Self) {
-        (record.id, Self { record, next_check_at: Some(now + CHECK_INTERVAL) })
+        (record.id, Self { record, next_check_at: Some(now + CHECK_INTERVAL), source_clock: None })
+    }
+
+    pub(super) fn observe_source_clock(&mut self, clock: IntentClock) {
+        self.source_clock = self.source_clock.max(Some(clock));
     }
 
     pub(super) fn get_range(&self) -> &KeyRange {
@@ -46,6 +53,7 @@ impl PartitionLeader {
         id: MigrationId,
         range: KeyRange,
         generation: u64,
+        source_clock: IntentClock,
     ) -> Reply {
         if self.migrations.incoming.contains_key(&id) {
             return Reply::Accepted;
@@ -60,7 +68,8 @@ impl PartitionLeader {
         {
             return Reply::Refused;
         }
-        let (_, incoming) = Incoming::from_record(IncomingRecord { id, range, next_sequence: 0 }, context.now);
+        let (_, mut incoming) = Incoming::from_record(IncomingRecord { id, range, next_sequence: 0 }, context.now);
+        incoming.observe_source_clock(source_clock);
         incoming.save(context.store);
         self.migrations.incoming.insert(id, incoming);
         Reply::Accepted
@@ -106,8 +115,13 @@ impl PartitionLeader {
         id: MigrationId,
         handoff: Handoff,
     ) -> Reply {
-        if let Some(IncomingRecord { range, next_sequence, .. }) = self.remove_incoming(context.store, id) {
-            assert_eq!(handoff.last_chunk.sequence, next_sequence, "a chunk of migration={id:?} is missing");
+        let incoming = self.migrations.incoming.get(&id);
+        // Only a deposed leader lacks a chunk that its group has accepted. Its reply never passes the barrier.
+        if incoming.is_some_and(|incoming| incoming.record.next_sequence != handoff.last_chunk.sequence) {
+            return Reply::Busy;
+        }
+        let source_clock = incoming.and_then(|incoming| incoming.source_clock);
+        if let Some(IncomingRecord { range, .. }) = self.remove_incoming(context.store, id) {
             self.apply_chunk(context, handoff.last_chunk);
             self.state.raise_high_water(context, handoff.high_water);
             self.state.raise_attempt_floor(context, handoff.attempt_floor);
@@ -119,8 +133,10 @@ impl PartitionLeader {
                 let shape = leaf.record.shape.clone();
                 self.tree.create_leaf(context.store, &[leaf.record], shape, traffic);
             }
-            for (record, staged_item) in handoff.intents {
-                self.intents.import_intent(context.store, context.now, record, staged_item);
+            for (index, (record, staged_item)) in handoff.intents.into_iter().enumerate() {
+                let prepared_at = handoff.prepare_times.get(index).copied().unwrap_or_default();
+                let age = source_clock.expect("every step has a reading").measure_age(prepared_at, context.now);
+                self.intents.import_intent(context.store, context.now, record, staged_item, age);
             }
             self.intents.mark_import();
             self.changes.record_change_of_all_keys();

@@ -1,5 +1,6 @@
 //! The requests that the two groups of a migration exchange. Each is idempotent and names its migration.
 
+use crate::intent_clock::IntentTime;
 use crate::intents::IntentRecord;
 use crate::retention::Record;
 use crate::tree::LeafRecord;
@@ -42,6 +43,8 @@ pub(super) struct Handoff {
     pub(super) intents: Vec<(IntentRecord, Option<Bytes>)>,
     pub(super) high_water: Timestamp,
     pub(super) attempt_floor: Timestamp,
+    /// When each of `intents` was prepared, by the source's clock. A record of format version 3 ends before this field.
+    pub(super) prepare_times: Vec<IntentTime>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

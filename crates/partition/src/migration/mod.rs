@@ -11,9 +11,11 @@
 mod destination;
 mod messages;
 mod pacer;
+mod seal;
 mod selection;
 mod source;
 
+use crate::intent_clock::{IntentClock, IntentTime};
 use crate::layout::RecordKind;
 use crate::leader::PartitionLeader;
 use crate::tree::Tree;
@@ -60,7 +62,7 @@ pub fn list_stored_ranges(store: &mut dyn GroupStore) -> Vec<(KeyRange, RangeCop
 
 impl Migrations {
     pub(crate) fn load(store: &mut dyn GroupStore, now: MonotonicTime) -> Self {
-        let outgoing = RecordKind::OutgoingMigration.load_records(store).into_iter();
+        let outgoing = seal::load_sealed_records(store).into_iter();
         let incoming = RecordKind::IncomingMigration.load_records(store).into_iter();
         Self {
             outgoing: outgoing.map(|record| Outgoing::from_record(record, Some(now))).collect(),
@@ -94,6 +96,10 @@ impl Migrations {
         self.find_outgoing(key).is_some_and(Outgoing::is_sealed)
     }
 
+    pub(crate) fn has_sealed_range(&self) -> bool {
+        self.outgoing.values().any(Outgoing::is_sealed)
+    }
+
     pub(crate) fn get_destination(&self, key: &[u8]) -> Option<GroupId> {
         self.find_outgoing(key).map(|migration| migration.destination)
     }
@@ -107,28 +113,44 @@ impl Migrations {
         let outgoing = self.outgoing.values().map(|migration| migration.next_step_at);
         outgoing.chain(self.incoming.values().map(|migration| migration.next_check_at)).flatten().min()
     }
-
-    /// Sends `step` once everything that it was computed from is committed.
-    fn send_step(&mut self, context: &mut LeaderContext<'_>, group_id: GroupId, id: MigrationId, step: &Step) {
-        let call_id = self.issue_ordinal();
-        self.calls.insert(call_id, id);
-        context.emit_durably(LeaderOutput::Call {
-            call_id,
-            group_id,
-            request: GroupRequest::Internal(encode(&(id, step))),
-        });
-    }
 }
 
 impl PartitionLeader {
+    /// Sends `step` once everything that it was computed from is committed.
+    fn send_step(&mut self, context: &mut LeaderContext<'_>, group_id: GroupId, id: MigrationId, step: &Step) {
+        let call_id = self.migrations.issue_ordinal();
+        self.migrations.calls.insert(call_id, id);
+        let request = GroupRequest::Internal(encode(&(id, step, self.intents.get_clock().read_time(context.now))));
+        context.emit_durably(LeaderOutput::Call { call_id, group_id, request });
+    }
+
+    fn execute_step(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        id: MigrationId,
+        step: Step,
+        source_clock: IntentClock,
+    ) -> Reply {
+        match step {
+            Step::CheckAlive if self.migrations.outgoing.contains_key(&id) => Reply::Accepted,
+            Step::CheckAlive => Reply::Refused,
+            _ if context.store.is_batch_full() => Reply::Busy,
+            Step::Reserve { range, generation } => self.reserve_range(context, id, range, generation, source_clock),
+            Step::Stage(chunk) => self.stage_chunk(context, id, chunk),
+            Step::Activate(handoff) => self.activate_range(context, id, handoff),
+            Step::Discard => self.discard_range(context, id),
+        }
+    }
+
     pub(crate) fn handle_migration_request(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket, payload: &[u8]) {
-        let reply = match decode::<(MigrationId, Step)>(payload) {
-            Ok((id, Step::Reserve { range, generation })) => self.reserve_range(context, id, range, generation),
-            Ok((id, Step::Stage(chunk))) => self.stage_chunk(context, id, chunk),
-            Ok((id, Step::Activate(handoff))) => self.activate_range(context, id, handoff),
-            Ok((id, Step::Discard)) => self.discard_range(context, id),
-            Ok((id, Step::CheckAlive)) if self.migrations.outgoing.contains_key(&id) => Reply::Accepted,
-            Ok((_, Step::CheckAlive)) => Reply::Refused,
+        let reply = match decode::<(MigrationId, Step, IntentTime)>(payload) {
+            Ok((id, step, sent_at)) => {
+                let source_clock = IntentClock::from_reading(sent_at, context.now);
+                if let Some(incoming) = self.migrations.incoming.get_mut(&id) {
+                    incoming.observe_source_clock(source_clock);
+                }
+                self.execute_step(context, id, step, source_clock)
+            }
             Err(_) => Reply::Busy,
         };
         context.reply_durably(ticket, Ok(GroupResponse::Internal(encode(&reply))));
@@ -164,7 +186,7 @@ impl PartitionLeader {
             .filter_map(|(id, migration)| is_due(&mut migration.next_check_at).then_some(*id))
             .collect::<Vec<_>>()
         {
-            self.migrations.send_step(context, id.source, id, &Step::CheckAlive);
+            self.send_step(context, id.source, id, &Step::CheckAlive);
         }
     }
 }

@@ -5,12 +5,14 @@
 use crate::leader::PartitionLeader;
 use crate::tree::Leaf;
 use coppicedb_model::KeyRange;
-use coppicedb_protocol::{GroupId, LeaderContext};
+use coppicedb_protocol::{GroupId, LeaderContext, get_encoded_bytes};
 use std::time::Duration;
 
 const MAX_RUN_COUNT: usize = 6;
 /// A run ends at this size, so that its load moves within seconds.
 const MAX_RUN_BYTES: u64 = 64 << 20;
+/// The leaf records of a run take at most this fraction of a handoff, which leaves room for splits and for intents.
+const HANDOFF_DIVISOR: usize = 4;
 /// No further run starts while this much is migrating, so that copying leaves room for requests.
 const MAX_MIGRATING_BYTES: u64 = 128 << 20;
 /// A leaf is chosen if it exceeds the remaining amount by at most this factor.
@@ -99,8 +101,9 @@ impl PartitionLeader {
             let Some(seed) = seeds.max_by(|left, right| get_score(left).total_cmp(&get_score(right))) else { break };
             let mut run: KeyRange = seed.record.shape.range.clone();
             let mut run_bytes = seed.get_size_bytes();
+            let mut record_bytes = get_encoded_bytes(&seed.record);
             remaining -= get_weight(seed);
-            while remaining > 0.0 {
+            while remaining > 0.0 && record_bytes < self.config.max_handoff_bytes / HANDOFF_DIVISOR {
                 // Where further runs can carry the rest, they copy fewer bytes than much worse neighbours would.
                 let can_end = remaining <= later_run_count as f64 * get_weight(seed) * SIMILAR_FRACTION;
                 let neighbours = [self.tree.leaves.get_before(&run.start), self.tree.leaves.get(&run.end)];
@@ -117,6 +120,7 @@ impl PartitionLeader {
                 };
                 run = KeyRange { start: run.start.min(range.start.clone()), end: run.end.max(range.end.clone()) };
                 run_bytes += leaf.get_size_bytes();
+                record_bytes += get_encoded_bytes(&leaf.record);
                 remaining -= get_weight(leaf);
             }
             self.start_migration(context, run, destination)?;

@@ -8,20 +8,22 @@
 //! Requests wait behind a chunk in the connection and the log, and for the handoff from the seal until the activation,
 //! so both are kept small. See `journal/150-migration-chunks.md`.
 
-use super::messages::{Chunk, Handoff, MigrationId, MovedLeaf, Reply, Step};
+use super::messages::{Chunk, MigrationId, Reply, Step};
+use super::seal::SealedRecord;
 use crate::layout::{ITEMS, RecordKind};
 use crate::leader::{BACKGROUND_STEP_INTERVAL, PartitionLeader};
 use crate::retention::ExportCursor;
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange, TableId, get_next_key};
 use coppicedb_protocol::*;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 const MAX_OUTGOING_COUNT: usize = 16;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// An unsealed migration is aborted when the destination has accepted no step for this long.
+/// The period at which a handoff that is too large is measured again.
+const SEAL_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// An unsealed migration is aborted when the destination has accepted no step, or no handoff has fit, for this long.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// A chunk exceeds its usual size by this multiple of the bytes that were written during the last round trip.
 const CATCH_UP_FACTOR: usize = 4;
@@ -36,19 +38,13 @@ const MAX_DEFERRED_SEAL_COUNT: u32 = 3;
 /// A group is idle after this long without a write. One that takes 500 writes/s has many shorter gaps.
 const IDLE_DURATION: Duration = Duration::from_millis(30);
 
-/// Stored from the seal until the activation.
-#[derive(Serialize, Deserialize)]
-pub(super) struct SealedRecord {
-    id: MigrationId,
-    route: Route,
-    handoff: Handoff,
-}
-
 #[derive(Default)]
 struct CopyProgress {
     /// The next chunk. It takes several steps to fill if most retry records belong to other ranges.
     chunk: Chunk,
     deferred_seal_count: u32,
+    /// When the copy was first complete and the handoff too large.
+    oversized_since: Option<MonotonicTime>,
     /// The first key that the first pass has not sent.
     item_cursor: Key,
     /// Keys behind the cursor that were written after they were last sent.
@@ -179,7 +175,8 @@ impl PartitionLeader {
         let mut outgoing = self.migrations.outgoing.remove(&id).expect("the caller has found the migration");
         let mut next_step_at = context.now + BACKGROUND_STEP_INTERVAL;
         if let Phase::Copying(copy) = &mut outgoing.phase {
-            if context.map.is_table_dropped(TableId::from_key(&outgoing.range.start)) {
+            let has_timed_out = copy.oversized_since.is_some_and(|time| context.now - time >= STEP_TIMEOUT);
+            if has_timed_out || context.map.is_table_dropped(TableId::from_key(&outgoing.range.start)) {
                 return self.abort_migration(context, id, outgoing.destination);
             }
             let unsent = KeyRange { start: copy.item_cursor.clone(), end: outgoing.range.end.clone() };
@@ -203,7 +200,7 @@ impl PartitionLeader {
         match &outgoing.pending_step {
             Some(step) => {
                 outgoing.pending_since.get_or_insert(context.now);
-                self.migrations.send_step(context, outgoing.destination, id, step);
+                self.send_step(context, outgoing.destination, id, step);
             }
             None => outgoing.next_step_at = Some(next_step_at),
         }
@@ -230,15 +227,22 @@ impl PartitionLeader {
         };
         let is_complete = self.fill_chunk(context, range, copy, usual_bytes);
         let size_bytes = get_encoded_bytes(&copy.chunk);
+        let unsealed_state = if size_bytes < usual_bytes / 2 { ChunkState::Open } else { ChunkState::Full };
         if !is_complete {
-            return if size_bytes < usual_bytes / 2 { ChunkState::Open } else { ChunkState::Full };
+            return unsealed_state;
         }
         if size_bytes > usual_bytes / 2 && copy.deferred_seal_count < MAX_DEFERRED_SEAL_COUNT {
             copy.deferred_seal_count += 1;
             context.counters.deferred_seal_count += 1;
             return ChunkState::Full;
         }
-        ChunkState::Last
+        if self.can_seal(context.store, range) {
+            return ChunkState::Last;
+        }
+        context.counters.oversized_handoff_count += u64::from(copy.oversized_since.is_none());
+        copy.oversized_since.get_or_insert(context.now);
+        copy.resume_at = context.now + SEAL_RETRY_DELAY;
+        unsealed_state
     }
 
     /// Adds to the next chunk, and returns whether the destination has all items and records once it has that chunk.
@@ -297,7 +301,6 @@ impl PartitionLeader {
         copy.changed_keys.is_empty()
     }
 
-    /// The commit point. `floor` covers the expired records that were not sent.
     fn seal_migration(
         &mut self,
         context: &mut LeaderContext<'_>,
@@ -308,21 +311,7 @@ impl PartitionLeader {
     ) {
         let Outgoing { range, destination, .. } = outgoing;
         let route = Route { generation: self.get_generation(&range) + 1, range: range.clone(), group_id: destination };
-        let leaves = self.tree.retire_leaves(context.store, &range).into_iter().map(|leaf| MovedLeaf {
-            write_rate: leaf.traffic.get_write_rate(),
-            read_rate: leaf.traffic.get_read_rate(),
-            record: leaf.record,
-        });
-        let handoff = Handoff {
-            last_chunk,
-            leaves: leaves.collect(),
-            intents: self.intents.extract_range(context.store, &range),
-            high_water: context.clock.get_latest(),
-            attempt_floor: self.state.get_attempt_floor().max(floor),
-        };
-        self.tree.add_departure(context.store, route.clone());
-        let record = SealedRecord { id, route, handoff };
-        RecordKind::OutgoingMigration.put_record(context.store, &encode(&id), &record);
+        let record = self.log_seal(context, id, route, last_chunk, floor);
         self.migrations.outgoing.extend([Outgoing::from_record(record, None)]);
         self.retry_waiters_in(context, &range);
         self.advance_outgoing(context, id);
@@ -331,7 +320,7 @@ impl PartitionLeader {
     fn abort_migration(&mut self, context: &mut LeaderContext<'_>, id: MigrationId, destination: GroupId) {
         self.migrations.outgoing.remove(&id);
         context.counters.aborted_migration_count += 1;
-        self.migrations.send_step(context, destination, id, &Step::Discard);
+        self.send_step(context, destination, id, &Step::Discard);
     }
 
     pub(super) fn handle_destination_reply(

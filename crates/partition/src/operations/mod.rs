@@ -1,6 +1,7 @@
 //! Requests that address keys. Each is tried on arrival, and again whenever what blocked it has changed.
 //!
-//! Invariant: a try checks the deadline and the ownership of every key, and then has all of its effects or none.
+//! Invariant: a try checks the deadline and the ownership of every key, and then has all of its effects or none. Only a
+//! commit, which is idempotent, can stop between two keys.
 
 mod ledger_write;
 mod prepare;
@@ -56,6 +57,8 @@ enum Obstacle {
     StepLimit,
     /// A scan has passed enough deleted keys for one turn. Its prefetch has ended near the same key.
     WorkLimit,
+    /// The request writes, and the open batch has no room.
+    FullBatch,
     /// The request is refused, and was not executed.
     Refusal(GroupError),
 }
@@ -91,6 +94,9 @@ impl PartitionLeader {
         }
         if context.map.drop_version < self.state.get_drop_version() {
             return Err(Obstacle::Refusal(GroupError::NotReady));
+        }
+        if context.store.is_batch_full() && !operation.request.is_item_read() {
+            return Err(Obstacle::FullBatch);
         }
         // Discards the dependencies of earlier requests.
         context.store.take_read_dependency();

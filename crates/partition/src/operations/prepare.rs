@@ -10,12 +10,30 @@ use crate::leader::PartitionLeader;
 use crate::retention::RecordId;
 use crate::shape::Access;
 use crate::tree::Usage;
-use coppicedb_model::{Item, Key, WriteKind};
+use coppicedb_model::{Item, Key, WriteFailure, WriteKind};
 use coppicedb_protocol::*;
 use smallvec::SmallVec;
 
 const CONFLICT: (GroupResponse, Barrier) =
     (GroupResponse::Vote(Vote::Conflict), Barrier { index: 0, needs_confirmation: false, is_lazy: false });
+
+/// The most bytes of items in one vote.
+const MAX_RETURNED_BYTES: usize = 32 << 20;
+
+/// Replaces each rejection whose item would take the vote beyond [`MAX_RETURNED_BYTES`] with an error.
+fn limit_returned_items(mut rejections: Vec<Option<WriteRejection>>) -> Vec<Option<WriteRejection>> {
+    let mut size_bytes = 0;
+    for rejection in rejections.iter_mut().flatten() {
+        let Some(item) = &rejection.item else { continue };
+        size_bytes += item.as_bytes().len();
+        if size_bytes > MAX_RETURNED_BYTES {
+            let message =
+                format!("{}, and the returned items exceed size_bytes={MAX_RETURNED_BYTES}", rejection.failure);
+            *rejection = WriteRejection { failure: WriteFailure::Invalid(message), item: None };
+        }
+    }
+    rejections
+}
 
 impl PartitionLeader {
     pub(super) fn try_prepare(
@@ -57,7 +75,7 @@ impl PartitionLeader {
             prepare.writes.iter().map(evaluate).unzip();
         // After a failed read, an item can differ from the one for which its escrow was checked.
         let vote = if rejections.iter().any(Option::is_some) || context.store.has_failed() {
-            Vote::No(rejections.into_vec())
+            Vote::No(limit_returned_items(rejections.into_vec()))
         } else {
             Vote::Yes(self.log_intents(context, prepare, &current_items))
         };

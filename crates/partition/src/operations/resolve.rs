@@ -3,7 +3,7 @@
 //! Invariants: the first verdict that the ledger key's owner logs is final. "No such intent" is answered only by the
 //! key's confirmed owner, after it has logged a fence or found the attempt at or below its floor.
 
-use super::{Purpose, TryResult, get_durable_barrier, read_item};
+use super::{Obstacle, Purpose, TryResult, get_durable_barrier, read_item};
 use crate::intents::{IntentRecord, IntentState};
 use crate::leader::PartitionLeader;
 use crate::retention::{RecordId, Retained};
@@ -26,6 +26,10 @@ impl PartitionLeader {
         self.check_ownership(context, keys, Purpose::Resolution)?;
         self.state.raise_high_water(context, timestamp);
         for key in keys {
+            // An update logs its whole item, so a transaction can need several entries. The other keys stay locked.
+            if context.store.is_batch_full() && self.intents.is_locked(key) {
+                return Err(Obstacle::FullBatch);
+            }
             self.commit_intent(context, attempt, key, timestamp);
         }
         // The client has its answer, and the items are unlocked in memory, so the entry can wait for other writes.
@@ -35,12 +39,12 @@ impl PartitionLeader {
     fn commit_intent(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, key: &Key, timestamp: Timestamp) {
         let Some(&IntentRecord { ref state, vote, .. }) = self.intents.get_intent(attempt, key) else { return };
         if let IntentState::Ledger { digest, .. } = *state {
-            self.intents.remove_intent(context.store, attempt, key);
+            self.intents.finish_intent(context, attempt, key);
             let (id, token) = (RecordId::from_ledger_key(key), Retained::Token { digest, attempt, timestamp });
             self.ledger_records.insert_record(context.store, self.state.get_elapsed_ms(context.now), id, key, token);
             return self.queues.mark_changed(key);
         }
-        let Some((state, staged_item)) = self.intents.commit_intent(context.store, context.now, attempt, key) else {
+        let Some((state, staged_item)) = self.intents.commit_intent(context, attempt, key) else {
             return;
         };
         let move_item = |store: &mut dyn GroupStore| staged_item.move_to_key(store, key);
@@ -91,7 +95,7 @@ impl PartitionLeader {
     }
 
     fn release_intent(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, key: &Key) {
-        if self.intents.remove_intent(context.store, attempt, key).is_some_and(|intent| !intent.is_marker()) {
+        if self.intents.finish_intent(context, attempt, key) {
             self.queues.mark_changed(key);
         }
     }

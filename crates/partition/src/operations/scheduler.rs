@@ -39,6 +39,11 @@ impl PartitionLeader {
     }
 
     fn wait_for_obstacle(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket, obstacle: Obstacle) {
+        if matches!(obstacle, Obstacle::FullBatch) {
+            // It keeps its position in the queues of its items.
+            context.counters.deferred_write_count += 1;
+            return self.deferred_writes.push_back(ticket);
+        }
         let is_prefetching = matches!(obstacle, Obstacle::WorkLimit)
             && (self.queues.get_waiter(ticket).and_then(|waiter| waiter.operation.as_ref()))
                 .is_some_and(|operation| prefetch_items(context.store, &operation.request, ticket));
@@ -105,6 +110,15 @@ impl PartitionLeader {
                 context.counters.give_way_count += 1;
                 self.refuse_waiter(context, ticket, GroupError::Contended);
             }
+        }
+    }
+
+    /// Tries the requests that found the open batch full, until it is full again.
+    pub(crate) fn retry_deferred_writes(&mut self, context: &mut LeaderContext<'_>) {
+        while !context.store.is_batch_full()
+            && let Some(ticket) = self.deferred_writes.pop_front()
+        {
+            self.retry_waiter(context, ticket);
         }
     }
 

@@ -16,6 +16,8 @@ pub(super) const COLD_SHARE: f64 = 1.0 / 8.0;
 const MERGED_SHARE: f64 = 1.0 / 4.0;
 /// A leaf below this share of the rate limits is idle. The controller never moves one to spread load.
 const IDLE_SHARE: f64 = 1.0 / 100.0;
+/// Bounds the log entry of a merge, which has a forwarder for each leaf.
+const MAX_MERGED_LEAF_COUNT: usize = 64;
 
 /// Returns the leaf's traffic as a share of the nearer rate limit.
 pub(super) fn get_rate_share(traffic: &Traffic, limits: SplitLimits) -> f64 {
@@ -71,6 +73,7 @@ impl PartitionLeader {
             let limits = context.map.get_split_limits(leaf.get_table_id());
             let rate_share = get_rate_share(&leaf.traffic, limits);
             if let Some(run) = runs.last_mut()
+                && run.leaf_count < MAX_MERGED_LEAF_COUNT
                 && let Some(shape) = join_shapes(&run.shape, &leaf.record.shape)
                 && shape.usage.get_size_bytes() as f64 <= MERGED_SHARE * limits.size_bytes as f64
                 && run.rate_share + rate_share <= MERGED_SHARE
@@ -81,6 +84,9 @@ impl PartitionLeader {
             }
         }
         for run in runs {
+            if context.store.is_batch_full() {
+                break;
+            }
             if run.leaf_count > 1 {
                 self.merge_leaves(context, run.shape);
             } else if run.rate_share <= IDLE_SHARE {
@@ -116,6 +122,7 @@ impl PartitionLeader {
         }
         for route in routes {
             if route.group_id != self.group_id
+                && !context.store.is_batch_full()
                 && self.tree.get_departure_generation(&route.range) < Some(route.generation)
                 && self.tree.leaves.iter_overlapping(&route.range).next().is_none()
                 && !self.migrations.overlaps(&route.range)

@@ -111,6 +111,9 @@ impl PartitionLeader {
             self.shaper.next_save_at = align_after(context.now, SAVE_INTERVAL.min(self.config.merge_delay));
             for (_, leaf) in self.tree.leaves.iter_mut().filter(|(_, leaf)| leaf.saved_usage != leaf.record.shape.usage)
             {
+                if context.store.is_batch_full() {
+                    break;
+                }
                 leaf.save(context.store);
             }
             self.merge_cold_leaves(context);
@@ -138,6 +141,9 @@ impl PartitionLeader {
             splits.extend(children.map(|children| (range.clone(), children)));
         }
         for (range, children) in splits {
+            if context.store.is_batch_full() {
+                break;
+            }
             self.split_leaf(context, &range, children);
         }
     }

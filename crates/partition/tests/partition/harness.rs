@@ -27,6 +27,8 @@ pub struct Cluster {
     pub map: ClusterMap,
     pub now: MonotonicTime,
     pub counters: PartitionCounters,
+    /// The most bytes that one call of a leader has written.
+    pub largest_entry_bytes: usize,
     pub recoveries: Vec<Stamp>,
     pub wounds: Vec<Stamp>,
     pub vote_queries: Vec<Stamp>,
@@ -106,6 +108,7 @@ impl Cluster {
             map,
             now: MonotonicTime(0),
             counters: PartitionCounters::default(),
+            largest_entry_bytes: 0,
             recoveries: Vec::new(),
             wounds: Vec::new(),
             vote_queries: Vec::new(),
@@ -143,6 +146,7 @@ impl Cluster {
         };
         let leader = leader.get_or_insert_with(|| PartitionLeader::load(&mut context, group_id, self.config.clone()));
         let result = call(leader, &mut context);
+        self.largest_entry_bytes = self.largest_entry_bytes.max(store.finish_batch(self.now));
         for (_, output) in outputs {
             match output {
                 LeaderOutput::Reply { ticket, result } => assert!(self.replies.insert(ticket, result).is_none()),

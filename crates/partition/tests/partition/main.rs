@@ -1,7 +1,9 @@
 //! Scenario tests of data group leaders on an in-memory store.
 
+mod entry_sizes;
 mod escrow_reads;
 mod harness;
+mod intent_ages;
 mod migration;
 mod ordered_puts;
 mod queues;

@@ -324,3 +324,16 @@ fn test_intent_and_marker_of_a_range_that_keeps_migrating_are_recovered() {
         assert!(cluster.recoveries.contains(&attempt), "is_committed={is_committed}");
     }
 }
+
+#[test]
+fn test_deposed_destination_without_the_last_staged_chunk_ignores_the_activation() {
+    let key = create_key("player", 0);
+    let [mut current, mut deposed] = [(); 2].map(|()| create_filled_cluster(450));
+    current.start_migration(&key);
+    let calls = current.run_for(Duration::from_millis(1_500));
+    assert!(calls.len() > 2 && current.find_owner(&key) == OTHER);
+    for (group_id, request) in [&calls[0], calls.last().unwrap()] {
+        deposed.execute_request(*group_id, request.clone()).unwrap();
+    }
+    assert_eq!(deposed.list_leaves(OTHER, TABLE), []);
+}

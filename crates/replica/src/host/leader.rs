@@ -35,7 +35,8 @@ impl ReplicaHost {
             replica.flush_raft(&mut self.context);
         }
         let leadership = replica.leadership.as_mut().filter(|leadership| leadership.is_serving)?;
-        Some(LeaderStore::new(&replica.core, &mut leadership.overlay, &mut self.context.storage))
+        let max_batch_bytes = self.context.config.max_batch_bytes;
+        Some(LeaderStore::new(&replica.core, &mut leadership.overlay, &mut self.context.storage, max_batch_bytes))
     }
 
     /// See [`coppicedb_storage::Storage::preload_values`].

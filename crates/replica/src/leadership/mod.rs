@@ -286,6 +286,7 @@ impl Leadership {
 
 /// Bypasses Raft's proposal message, which would parse a configuration entry as protobuf.
 fn append_entry(core: &mut Core, context: &mut Context, entry: raft::eraftpb::Entry) {
+    context.statistics.largest_entry_bytes = context.statistics.largest_entry_bytes.max(entry.data.len());
     let is_appended = core.raft.append_entry(&mut [entry]);
     assert!(is_appended, "Raft has no limit on uncommitted bytes");
     context.statistics.proposed_entry_count += 1;

@@ -9,7 +9,7 @@ use std::ops::Bound::{Excluded, Included};
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
-use coppicedb_protocol::{Column, Effect, GroupId, GroupStore, LogIndex, ScanRequest, Term, Ticket};
+use coppicedb_protocol::{Column, Effect, GroupId, GroupStore, LogIndex, MonotonicTime, ScanRequest, Term, Ticket};
 use coppicedb_storage::{ScanExtent, SpaceId, Storage, Visitor};
 use raft::eraftpb::Entry;
 
@@ -144,13 +144,16 @@ pub struct LeaderStore<'a> {
     term: Term,
     commit_index: LogIndex,
     open_index: LogIndex,
+    max_batch_bytes: usize,
+    last_entry_time: Option<MonotonicTime>,
 }
 
 impl<'a> LeaderStore<'a> {
-    pub(crate) fn new(core: &Core, overlay: &'a mut Overlay, storage: &'a mut Storage) -> Self {
+    pub(crate) fn new(core: &Core, overlay: &'a mut Overlay, storage: &'a mut Storage, max_batch_bytes: usize) -> Self {
         let (term, commit_index) = (core.raft.term, core.raft.raft_log.committed);
         let open_index = core.raft.raft_log.last_index() + 1;
-        Self { overlay, storage, group_id: core.group_id, store_id: core.store_id, term, commit_index, open_index }
+        let Core { group_id, store_id, last_entry_time, .. } = *core;
+        Self { overlay, storage, group_id, store_id, term, commit_index, open_index, max_batch_bytes, last_entry_time }
     }
 
     /// Returns the value, and the index of the unapplied entry that decided it or 0.
@@ -273,6 +276,14 @@ impl GroupStore for LeaderStore<'_> {
             }
         }
         self.overlay.push_effect(effect);
+    }
+
+    fn is_batch_full(&self) -> bool {
+        self.overlay.get_open_bytes() >= self.max_batch_bytes
+    }
+
+    fn get_last_entry_time(&self) -> Option<MonotonicTime> {
+        self.last_entry_time
     }
 
     fn stage_value(&mut self, column: Column, key: Key, value: Bytes) {

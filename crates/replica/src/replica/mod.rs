@@ -26,7 +26,6 @@ use crate::records::{HardState, Record, ReplicaState, VoteFloors};
 use crate::spaces::StoreId;
 use crate::{GroupStatus, ReplicaEvent, Role};
 
-const MAX_APPEND_BYTES: u64 = 512 << 10;
 const MAX_IN_FLIGHT_APPENDS: usize = 32;
 
 pub(crate) type Raft = raft::Raft<MemoryLog>;
@@ -39,6 +38,8 @@ pub(crate) struct Core {
     pub raft: Raft,
     /// The last record that changed the term or the vote.
     pub term_sequence: LogSequence,
+    /// The end of the replica's first turn, or of the last that logged a non-empty entry. `None` during such a turn.
+    pub last_entry_time: Option<MonotonicTime>,
 }
 
 impl Core {
@@ -109,7 +110,7 @@ impl Replica {
             check_quorum: true,
             pre_vote: true,
             skip_bcast_commit: true,
-            max_size_per_msg: MAX_APPEND_BYTES,
+            max_size_per_msg: context.config.max_batch_bytes as u64 / 2,
             max_inflight_msgs: MAX_IN_FLIGHT_APPENDS,
             ..raft::Config::default()
         };
@@ -118,7 +119,7 @@ impl Replica {
         let HardState { term, vote, commit_index } = hard_state;
         raft.load_state(&RaftHardState { term, vote, commit: commit_index, ..RaftHardState::default() });
         Self {
-            core: Core { group_id, id, store_id, raft, term_sequence: NO_RECORD },
+            core: Core { group_id, id, store_id, raft, term_sequence: NO_RECORD, last_entry_time: None },
             leadership: None,
             barrier_progress: BarrierProgress::default(),
             checksums: Checksums::default(),
@@ -216,6 +217,9 @@ impl Replica {
         if let Some(last) = unstable.last().map(|entry| LogPosition { term: entry.term, index: entry.index }) {
             for entry in &raft_log.unstable.entries {
                 raft_log.store.append_entry(entry.clone());
+                if !entry.data.is_empty() {
+                    self.core.last_entry_time = None;
+                }
             }
             raft_log.stable_entries(last.index, last.term);
             context.pending_syncs.push_back(PendingSync { sequence, group_id, last });
@@ -288,6 +292,7 @@ impl Replica {
             batch_deadline = leadership.finish_turn(&mut self.core, context);
             self.flush_raft(context);
         }
+        self.core.last_entry_time.get_or_insert(context.now);
         if self.barrier_progress.take_change() {
             context.events.push_back(ReplicaEvent::BarriersPassed(self.core.group_id));
         }

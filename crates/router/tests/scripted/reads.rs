@@ -67,3 +67,17 @@ fn test_scan_continues_in_next_group_with_remaining_limits() {
     let expected_page = Page { items: vec![create_item(1), create_item(2)], is_limit_reached: true };
     assert_eq!(fixture.take_response(), Some(Ok(ClientResponse::Page(expected_page))));
 }
+
+#[test]
+fn test_read_of_many_keys_is_divided_and_validated() {
+    let mut fixture = Fixture::new();
+    let numbers: Vec<u32> = (0..40).collect();
+    fixture.submit_request(ClientRequest::Read((0..40).map(|index| create_key(2, index)).collect(), 1));
+    for part in numbers.chunks(32) {
+        fixture.answer_request(2, create_items_reply(2, part));
+    }
+    fixture.answer_request(2, Ok(GroupResponse::Validated(true)));
+    assert_eq!(fixture.take_response(), None);
+    fixture.answer_request(2, Ok(GroupResponse::Validated(true)));
+    assert_eq!(fixture.take_response(), create_items_response(&numbers));
+}

@@ -28,6 +28,8 @@ struct Overwrite {
 pub(super) struct Overwrites {
     simulation: Simulation,
     addresses: [ItemAddress; ITEM_COUNT],
+    /// Large puts fill batches and handoffs while they wait.
+    max_padding_bytes: usize,
     /// The index of a transaction is the revision that it writes.
     overwrites: RefCell<Vec<Overwrite>>,
     /// The highest revision of each item that was acknowledged or read.
@@ -38,7 +40,14 @@ impl Overwrites {
     pub fn new(simulation: Simulation, table_ids: [TableId; 2]) -> Self {
         let addresses =
             std::array::from_fn(|index| ItemAddress::new(table_ids[index % 2], FIRST_HASH_KEY + index as u64, 0));
-        Self { simulation, addresses, overwrites: RefCell::default(), min_revisions: RefCell::default() }
+        let max_padding_bytes = if simulation.fork_rng().u8(..3) == 0 { 4_000 } else { 100 };
+        Self {
+            simulation,
+            addresses,
+            max_padding_bytes,
+            overwrites: RefCell::default(),
+            min_revisions: RefCell::default(),
+        }
     }
 
     pub async fn run_traffic(self: &Rc<Self>) -> Result<()> {
@@ -59,7 +68,7 @@ impl Overwrites {
         let build_put = |&index: &usize| {
             let values = [(":revision", revision as i64)];
             let condition = parse_condition("attribute_not_exists(revision) OR revision < :revision", &values);
-            self.addresses[index].build_put(revision as i64, rng.usize(..100), Some(condition))
+            self.addresses[index].build_put(revision as i64, rng.usize(..self.max_padding_bytes), Some(condition))
         };
         let writes = item_indexes.iter().map(build_put).collect();
         self.overwrites.borrow_mut().push(Overwrite { item_indexes, timestamp: None, is_refused: false });

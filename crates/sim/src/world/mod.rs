@@ -6,6 +6,7 @@ mod machine;
 mod network;
 mod ownership;
 mod process;
+mod sizes;
 mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -156,6 +156,8 @@ impl Process {
             ("migration aborted", partition.aborted_migration_count),
             ("move of an idle leaf deferred", partition.deferred_move_count),
             ("seal deferred", partition.deferred_seal_count),
+            ("seal waited for intents", partition.oversized_handoff_count),
+            ("write deferred to the next entry", partition.deferred_write_count),
             ("move slowed", partition.slowed_move_count),
             ("split for a move", partition.move_split_count),
             ("request queued", partition.queued_request_count),

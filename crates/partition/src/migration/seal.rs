@@ -1,0 +1,90 @@
+//! The seal of a migration: the one log entry that retires the source's leaves and holds the handoff.
+//!
+//! Invariant: beside the last chunk, a handoff has at most `max_handoff_bytes`, so that it fits an entry and a message.
+
+use super::messages::{Chunk, Handoff, MigrationId, MovedLeaf};
+use crate::layout::{METADATA, RecordKind};
+use crate::leader::PartitionLeader;
+use coppicedb_model::{Direction, KeyRange};
+use coppicedb_protocol::{GroupStore, LeaderContext, Route, Timestamp, decode_stored, encode, get_encoded_bytes};
+use serde::{Deserialize, Serialize};
+
+/// Stored from the seal until the activation.
+#[derive(Serialize, Deserialize)]
+pub(super) struct SealedRecord {
+    pub(super) id: MigrationId,
+    pub(super) route: Route,
+    pub(super) handoff: Handoff,
+}
+
+pub(super) fn load_sealed_records(store: &mut dyn GroupStore) -> Vec<SealedRecord> {
+    // It completes a record of format version 3 with empty `prepare_times`. After a newer record, it is not read.
+    const EMPTY_LIST: [u8; 1] = [0];
+    let mut records = Vec::new();
+    let range = KeyRange::from_prefix(&RecordKind::OutgoingMigration.build_key(&[]));
+    store.scan(METADATA, &range, Direction::Forward, &mut |_, value| {
+        records.push(decode_stored(&[value, &EMPTY_LIST].concat()));
+        true
+    });
+    records
+}
+
+impl PartitionLeader {
+    /// Returns whether the leaf records and the intents of `range` fit a handoff.
+    pub(super) fn can_seal(&self, store: &mut dyn GroupStore, range: &KeyRange) -> bool {
+        let leaves = self.tree.leaves.iter_overlapping(range);
+        let leaf_bytes = leaves.map(|(_, leaf)| get_encoded_bytes(&leaf.record)).sum();
+        let max_intent_bytes = self.config.max_handoff_bytes.checked_sub(leaf_bytes);
+        max_intent_bytes.is_some_and(|max_bytes| self.intents.is_range_within(store, range, max_bytes))
+    }
+
+    /// The commit point. `floor` covers the expired records that were not sent.
+    pub(super) fn log_seal(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        id: MigrationId,
+        route: Route,
+        last_chunk: Chunk,
+        floor: Timestamp,
+    ) -> SealedRecord {
+        let leaves = self.tree.retire_leaves(context.store, &route.range).into_iter().map(|leaf| MovedLeaf {
+            write_rate: leaf.traffic.get_write_rate(),
+            read_rate: leaf.traffic.get_read_rate(),
+            record: leaf.record,
+        });
+        let extracted = self.intents.extract_range(context.store, &route.range).into_iter();
+        let (intents, prepare_times) =
+            extracted.map(|(intent, item)| ((intent.record, item), intent.prepared_at)).unzip();
+        let handoff = Handoff {
+            last_chunk,
+            leaves: leaves.collect(),
+            intents,
+            high_water: context.clock.get_latest(),
+            attempt_floor: self.state.get_attempt_floor().max(floor),
+            prepare_times,
+        };
+        self.intents.get_clock().save(context.store, context.now);
+        self.tree.add_departure(context.store, route.clone());
+        let record = SealedRecord { id, route, handoff };
+        RecordKind::OutgoingMigration.put_record(context.store, &encode(&id), &record);
+        record
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coppicedb_protocol::{GroupId, MemoryGroupStore};
+
+    #[test]
+    fn test_sealed_record_of_format_version_3_is_loaded() {
+        let mut store = MemoryGroupStore::default();
+        let id = MigrationId { source: GroupId(1), term: 2, ordinal: 3 };
+        let route = Route { range: KeyRange::ALL, group_id: GroupId(4), generation: 5 };
+        let handoff = (Chunk::default(), Vec::<()>::new(), Vec::<()>::new(), Timestamp(6), Timestamp(7));
+        RecordKind::OutgoingMigration.put_record(&mut store, &encode(&id), &(id, &route, handoff));
+        let record = load_sealed_records(&mut store).pop().unwrap();
+        assert_eq!((record.id, record.route, record.handoff.attempt_floor), (id, route, Timestamp(7)));
+        assert_eq!(record.handoff.prepare_times, []);
+    }
+}

@@ -1,0 +1,104 @@
+//! No number of intents or waiting requests makes one log entry large.
+
+use crate::harness::{Cluster, OTHER, ROOT, create_add, create_key, create_ledger_key, create_put};
+use coppicedb_model::{Item, Key, Update, WriteKind};
+use coppicedb_protocol::{GroupRequest, GroupResponse, ItemWrite, Prepare, Vote};
+use std::time::Duration;
+
+const PADDING_BYTES: usize = 400_000;
+/// A full batch, and one more item.
+const MAX_ENTRY_BYTES: usize = 1_500_000;
+
+fn create_large_put(key: &Key) -> ItemWrite {
+    let json = format!(r#"{{"gold":{{"N":"0"}},"padding":{{"S":"{}"}}}}"#, "x".repeat(PADDING_BYTES));
+    let mut write = create_put(key, 0);
+    write.action.kind = WriteKind::Put(Item::from_json(&json).unwrap());
+    write
+}
+
+fn create_keys(key_count: u32) -> Vec<Key> {
+    (0..key_count).map(|index| create_key("player", index)).collect()
+}
+
+fn assert_entries_are_bounded(cluster: &Cluster) {
+    assert!(cluster.largest_entry_bytes <= MAX_ENTRY_BYTES, "largest_entry_bytes={}", cluster.largest_entry_bytes);
+}
+
+#[test]
+fn test_seal_waits_for_large_intents_and_is_aborted_if_they_remain() {
+    let (mut cluster, keys) = (Cluster::new(), create_keys(30));
+    let attempts: Vec<_> = keys.iter().map(|key| cluster.prepare_write(create_large_put(key))).collect();
+    cluster.start_migration(&keys[0]);
+    cluster.run_for(Duration::from_secs(11));
+    assert_eq!((cluster.find_owner(&keys[0]), cluster.counters.aborted_migration_count), (ROOT, 1));
+
+    cluster.start_migration(&keys[0]);
+    cluster.run_for(Duration::from_secs(1));
+    attempts.iter().zip(&keys).skip(1).for_each(|(attempt, key)| cluster.release_key(*attempt, key));
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.find_owner(&keys[0]), OTHER);
+    assert!(cluster.probe_key(attempts[0], &keys[0]));
+    assert_entries_are_bounded(&cluster);
+}
+
+#[test]
+fn test_writes_that_waited_for_one_item_are_spread_over_entries() {
+    let (mut cluster, key) = (Cluster::new(), create_key("player", 0));
+    let holder = cluster.prepare_write(create_put(&key, 0));
+    let tickets = [(); 20].map(|()| cluster.submit_write(create_large_put(&key)));
+    cluster.commit_key(holder, &key);
+    cluster.advance_time(Duration::from_millis(1));
+    for ticket in tickets {
+        assert!(matches!(cluster.take_reply(ticket), Some(Ok(GroupResponse::Write(Ok(_))))));
+    }
+    assert_entries_are_bounded(&cluster);
+}
+
+#[test]
+fn test_commit_of_small_updates_to_large_items_is_spread_over_entries() {
+    let (mut cluster, keys) = (Cluster::new(), create_keys(20));
+    keys.iter().for_each(|key| cluster.write_item(create_large_put(key)));
+    let (attempt, ledger_key) = (cluster.issue_stamp(), create_ledger_key("token"));
+    let writes = keys.iter().map(|key| create_add(key, 1)).collect();
+    let prepare = Prepare { attempt, priority: attempt, ledger_key, ledger_write: None, writes };
+    let ticket = cluster.submit_request(ROOT, GroupRequest::Prepare(prepare));
+    let Some(Vote::Yes(timestamp)) = cluster.take_vote(ticket) else { panic!("the prepare has failed") };
+    let commit = cluster.submit_request(ROOT, GroupRequest::Commit { attempt, keys: keys[..].into(), timestamp });
+    let read = cluster.submit_read(&keys[19]);
+    cluster.advance_time(Duration::from_millis(1));
+    assert_eq!(cluster.take_reply(commit), Some(Ok(GroupResponse::Done)));
+    assert_eq!(cluster.take_item(read).unwrap().get_attribute("gold").unwrap().as_i64(), Some(1));
+    assert_entries_are_bounded(&cluster);
+}
+
+#[test]
+fn test_old_intents_are_logged_again_over_several_entries() {
+    let (mut cluster, keys) = (Cluster::new(), create_keys(11));
+    let values = format!(r#"{{":padding":{{"S":"{}"}}}}"#, "x".repeat(PADDING_BYTES));
+    for key in &keys[1..] {
+        let mut write = create_put(key, 0);
+        write.action.kind = WriteKind::Update(Update::parse("SET padding = :padding", "{}", &values).unwrap());
+        cluster.prepare_write(write);
+    }
+    for _ in 0..50 {
+        let attempt = cluster.prepare_write(create_put(&keys[0], 0));
+        cluster.release_key(attempt, &keys[0]);
+    }
+    cluster.advance_time(Duration::from_secs(3));
+    assert!((10..20).contains(&cluster.counters.relogged_intent_count), "counters={:?}", cluster.counters);
+    assert_entries_are_bounded(&cluster);
+}
+
+#[test]
+fn test_vote_reports_returned_items_beyond_its_limit_as_errors() {
+    let (mut cluster, keys) = (Cluster::new(), create_keys(100));
+    keys.iter().for_each(|key| cluster.write_item(create_large_put(key)));
+    let (attempt, ledger_key) = (cluster.issue_stamp(), create_ledger_key("token"));
+    let mut writes: Vec<_> = keys.iter().map(|key| create_add(key, -1)).collect();
+    writes.iter_mut().for_each(|write| write.returned_items.old_on_failure = true);
+    let prepare = Prepare { attempt, priority: attempt, ledger_key, ledger_write: None, writes };
+    let response = cluster.execute_request(ROOT, GroupRequest::Prepare(prepare)).unwrap();
+    assert!((31 << 20..=32 << 20).contains(&response.count_item_bytes()));
+    let GroupResponse::Vote(Vote::No(rejections)) = response else { panic!("the conditions are false") };
+    assert!(rejections[99].as_ref().unwrap().failure.to_string().contains("exceed size_bytes=33554432"));
+}

@@ -1,0 +1,33 @@
+//! Checks that log entries and messages stay within the bounds that follow from the run's small limits.
+
+use anyhow::{Result, ensure};
+
+use super::World;
+
+/// The effects of the largest request of any workload, or of one split or merge.
+const MAX_CHANGE_BYTES: usize = 12_000;
+/// A migration's chunk grows to this multiple of `chunk_size_bytes`.
+const MAX_CHUNK_GROWTH: usize = 32;
+/// The largest page that a client requests, with one more item.
+const MAX_PAGE_BYTES: usize = 30_000;
+
+impl World {
+    /// Fails if a running node has proposed an entry, or sent a message, that exceeds its bound.
+    pub fn check_sizes(&self) -> Result<()> {
+        let (partition, replica) = (&self.profile.partition, &self.profile.replica);
+        // A seal also logs a deletion and a forwarder for each leaf of its handoff.
+        let max_seal_bytes = MAX_CHUNK_GROWTH * partition.chunk_size_bytes + 3 * partition.max_handoff_bytes;
+        let max_entry_bytes = replica.max_batch_bytes + max_seal_bytes + MAX_CHANGE_BYTES;
+        // The changes and the new keys of a chunk can each end with a sealed record.
+        let max_snapshot_bytes = 2 * (replica.snapshot_chunk_bytes + max_seal_bytes);
+        let max_message_bytes = max_entry_bytes.max(max_snapshot_bytes).max(MAX_PAGE_BYTES);
+        for process in self.machines.iter().filter_map(|machine| machine.process.as_ref()) {
+            let metrics = process.node.get_metrics();
+            let (entry_bytes, message_bytes) =
+                (metrics.replica.largest_entry_bytes, metrics.peers.largest_message_bytes);
+            ensure!(entry_bytes <= max_entry_bytes, "entry_bytes={entry_bytes} exceeds {max_entry_bytes}");
+            ensure!(message_bytes <= max_message_bytes, "message_bytes={message_bytes} exceeds {max_message_bytes}");
+        }
+        Ok(())
+    }
+}
