@@ -25,7 +25,7 @@ impl LocalNode for LocalView<'_> {
     fn list_led_groups(&self) -> Vec<LedGroup> {
         let describe_group = |(id, load)| {
             let status = self.host.get_status(id).filter(|_| self.host.is_leader(id))?;
-            Some(LedGroup { id, term: status.term, voters: status.voters, healthy_voters: status.live_voters, load })
+            Some(LedGroup { id, term: status.term, voters: status.voters, healthy_voters: status.intact_voters, load })
         };
         let mut groups: Vec<_> = self.groups.iterate_loads(self.now).filter_map(describe_group).collect();
         groups.sort_unstable_by_key(|group| group.id);

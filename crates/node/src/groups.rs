@@ -163,6 +163,11 @@ impl Shared {
             is_storage_saturated: health.is_full || health.is_backlogged,
             outputs: &mut self.outputs,
         });
+        if store.has_failed() {
+            self.outputs.clear();
+            context.host.abandon_leadership(group_id);
+            return None;
+        }
         let commit_index = store.get_commit_index();
         for (mut barrier, output) in self.outputs.drain(..) {
             let mut kind = WaitKind::Commit;

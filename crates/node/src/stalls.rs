@@ -81,6 +81,7 @@ mod tests {
                 voters: Vec::new(),
                 learners: Vec::new(),
                 live_voters: Vec::new(),
+                intact_voters: Vec::new(),
                 caught_up_voters: Vec::new(),
                 last_index,
                 commit_index,

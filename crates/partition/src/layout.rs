@@ -11,7 +11,7 @@ pub const ITEMS: Column = Column(1);
 /// Intents and outcome markers by slot, as version 1 of the format stored them. A new leader moves them to the log.
 pub(crate) const SINGLE_INTENTS: Column = Column(2);
 /// The items of prepared puts, by the slot of their intent.
-pub(crate) const STAGED_ITEMS: Column = Column(3);
+pub const STAGED_ITEMS: Column = Column(3);
 /// Bundles of retry records and fences, by the sequence number of their last record.
 pub(crate) const RETRY_RECORDS: Column = Column(4);
 /// Bundles of committed tokens, likewise.

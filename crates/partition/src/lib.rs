@@ -23,6 +23,6 @@ mod tree;
 mod versions;
 
 pub use config::{ConflictRule, PartitionConfig};
-pub use layout::{ITEMS as ITEM_COLUMN, METADATA as METADATA_COLUMN};
+pub use layout::{ITEMS as ITEM_COLUMN, METADATA as METADATA_COLUMN, STAGED_ITEMS as STAGED_ITEM_COLUMN};
 pub use leader::PartitionLeader;
 pub use migration::{RangeCopy, list_stored_ranges};

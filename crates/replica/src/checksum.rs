@@ -57,8 +57,9 @@ impl Checksums {
     pub fn hash_chunk(&mut self) {
         let Some(checksum) = self.0.iter_mut().find(|checksum| checksum.snapshot.is_some()) else { return };
         let Some(snapshot) = &checksum.snapshot else { return };
-        // A read error is latched in the storage and stops the node.
-        let Ok(entries) = snapshot.read_chunk(&mut checksum.cursor, BYTES_PER_TURN) else { return };
+        let Ok(entries) = snapshot.read_chunk(&mut checksum.cursor, BYTES_PER_TURN) else {
+            return self.0.retain(|checksum| checksum.snapshot.is_none());
+        };
         if checksum.cursor.is_finished() {
             checksum.snapshot = None;
         }

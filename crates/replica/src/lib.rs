@@ -15,6 +15,7 @@ mod host;
 mod identity;
 mod leadership;
 mod log;
+mod lost_ranges;
 mod message;
 mod records;
 mod replica;

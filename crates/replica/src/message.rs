@@ -2,13 +2,16 @@
 //!
 //! Invariant: bytes from a peer never reach the protobuf parser, and only the message types below reach Raft.
 
-use coppicedb_protocol::{Effect, GroupId, LogIndex, NodeId, Term};
+use bytes::Bytes;
+use coppicedb_model::{Key, KeyRange};
+use coppicedb_protocol::{Column, Effect, GroupId, LogIndex, NodeId, Term};
 use raft::CAMPAIGN_TRANSFER;
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::identity::{CommittedState, LogPosition, ReplicaId};
 use crate::log::LogEntry;
+use crate::lost_ranges::ColumnRange;
 use crate::spaces::StoreEntry;
 
 /// A random number that identifies one run of a node's process. Zero means unknown.
@@ -59,6 +62,8 @@ pub(crate) enum Body {
         transfer_id: u64,
         outcome: SnapshotOutcome,
     },
+    RepairRequest(Box<RepairRequest>),
+    RepairChunk(Box<RepairChunk>),
     /// The sender knows this generation of the receiver, and has ignored a message of a lower one.
     Superseded {
         generation: Generation,
@@ -95,6 +100,8 @@ pub(crate) enum RaftBody {
     },
     HeartbeatResponse {
         can_lead: bool,
+        /// The sender's store has no lost key.
+        is_intact: bool,
     },
     Vote {
         kind: VoteKind,
@@ -139,6 +146,28 @@ pub(crate) struct SnapshotChunk {
     pub is_last: bool,
 }
 
+/// Asks for the contents of `ranges` at an applied index of at least `min_index`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RepairRequest {
+    pub min_index: LogIndex,
+    pub ranges: Vec<ColumnRange>,
+}
+
+/// Parts of a store after the entry `index`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RepairChunk {
+    pub index: LogIndex,
+    pub ranges: Vec<RangeContents>,
+}
+
+/// Every entry of a non-empty range.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RangeContents {
+    pub column: Column,
+    pub range: KeyRange,
+    pub entries: Vec<(Key, Bytes)>,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum SnapshotOutcome {
     /// This many chunks are staged.
@@ -165,7 +194,7 @@ impl RaftBody {
                 index: message.index,
                 rejection_hint: message.reject.then_some(LogPosition { index: message.reject_hint, ..position }),
             },
-            MessageType::MsgHeartbeatResponse => Self::HeartbeatResponse { can_lead: false },
+            MessageType::MsgHeartbeatResponse => Self::HeartbeatResponse { can_lead: false, is_intact: false },
             MessageType::MsgRequestPreVote => create_vote(VoteKind::PreVote),
             MessageType::MsgRequestVote if message.context == CAMPAIGN_TRANSFER => create_vote(VoteKind::Transfer),
             MessageType::MsgRequestVote => create_vote(VoteKind::Election),

@@ -13,11 +13,17 @@ use smallvec::SmallVec;
 
 use crate::identity::{CommittedState, LogPosition, ReplicaId};
 use crate::log::LogEntry;
+use crate::lost_ranges::ColumnRange;
 use crate::message::Report;
 use crate::spaces::{StoreEntry, StoreId};
 
 /// The number of destroyed replicas of one group for which a node still answers queries.
 const MAX_TOMBSTONES_PER_GROUP: usize = 8;
+/// The node record with the [`StoredLostRanges`] of a checkpoint.
+pub(crate) const LOST_RANGES_RECORD_KEY: &str = "lost-ranges";
+
+/// The keys of each store whose values are unknown.
+pub(crate) type StoredLostRanges = BTreeMap<StoreId, Vec<ColumnRange>>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct HardState {
@@ -80,6 +86,11 @@ pub(crate) enum Record {
         key: String,
         value: Option<Bytes>,
     },
+    /// The checkpointed values of these keys are unknown.
+    LoseRanges {
+        store_id: StoreId,
+        ranges: Vec<ColumnRange>,
+    },
 }
 
 /// The durable state that belongs to no replica.
@@ -123,21 +134,29 @@ impl NodeState {
 }
 
 /// Replays `recovery`, and drops the stores that no replica uses.
-pub(crate) fn recover_state(storage: &mut Storage, recovery: Recovery) -> (NodeState, ReplicaStates) {
+pub(crate) fn recover_state(storage: &mut Storage, recovery: Recovery) -> (NodeState, ReplicaStates, StoredLostRanges) {
     let (mut node, mut replicas): (NodeState, ReplicaStates) =
         recovery.checkpoint_state.map(|state| decode_stored(&state)).unwrap_or_default();
+    let mut lost_ranges: StoredLostRanges =
+        node.records.get(LOST_RANGES_RECORD_KEY).map(|record| decode_stored(record)).unwrap_or_default();
     for record in recovery.records {
-        replay_record(decode_stored(&record), &mut node, &mut replicas, storage);
+        replay_record(decode_stored(&record), &mut node, &mut replicas, &mut lost_ranges, storage);
     }
     for store_id in storage.list_spaces().into_iter().map(StoreId::from_space) {
         if replicas.values().all(|replica| replica.store_id != store_id) {
             storage.drop_spaces(store_id.get_spaces());
         }
     }
-    (node, replicas)
+    (node, replicas, lost_ranges)
 }
 
-fn replay_record(record: Record, node: &mut NodeState, replicas: &mut ReplicaStates, storage: &mut Storage) {
+fn replay_record(
+    record: Record,
+    node: &mut NodeState,
+    replicas: &mut ReplicaStates,
+    lost_ranges: &mut StoredLostRanges,
+    storage: &mut Storage,
+) {
     const MISSING_REPLICA: &str = "a replica's records follow its installation";
     match record {
         Record::Append { group_id, hard_state, first_index, entries } => {
@@ -164,5 +183,6 @@ fn replay_record(record: Record, node: &mut NodeState, replicas: &mut ReplicaSta
         }
         Record::SetNodeId(node_id) => node.node_id = Some(node_id),
         Record::SetNodeValue { key, value } => node.set_record(key, value),
+        Record::LoseRanges { store_id, ranges } => lost_ranges.entry(store_id).or_default().extend(ranges),
     }
 }

@@ -34,6 +34,8 @@ pub struct GroupStatus {
     pub learners: Vec<NodeId>,
     /// The voters that answer the leader, itself included. Empty on other replicas.
     pub live_voters: Vec<NodeId>,
+    /// The live voters whose stores have no lost key. Empty on other replicas.
+    pub intact_voters: Vec<NodeId>,
     /// The live voters that lag by at most two heartbeat intervals. Empty on other replicas.
     pub caught_up_voters: Vec<NodeId>,
     /// The highest index in the local log.
@@ -65,6 +67,12 @@ pub struct ReplicaStatistics {
     pub sent_snapshot_bytes: u64,
     /// Snapshots that this node installed.
     pub installed_snapshot_count: u64,
+    /// Replicas with lost keys, at the last tick.
+    pub incomplete_replica_count: u64,
+    /// Key and value bytes that its replicas copied in place of lost ones.
+    pub repaired_bytes: u64,
+    /// Times that a replica regained its last lost key.
+    pub finished_repair_count: u64,
     /// Rejoins that its replicas finished.
     pub finished_rejoin_count: u64,
     /// Times that a peer knew of a newer copy of the data directory.

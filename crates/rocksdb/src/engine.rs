@@ -12,15 +12,17 @@ use std::time::Instant;
 use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange};
 use coppicedb_storage::{
-    Engine, EngineReader, EngineStatus, OpenError, ScanStep, SpaceId, StorageConfig, StorageError, Visitor,
-    WriteBuffer, WriteLoad,
+    DamageId, DamagedRange, Engine, EngineReader, EngineStatus, OpenError, ScanStep, SpaceId, StorageConfig,
+    StorageError, Visitor, WriteBuffer, WriteLoad,
 };
-use rocksdb::{DB, ErrorKind, IngestExternalFileOptions, Options, ReadOptions, SstFileWriter, properties};
+use rocksdb::{DB, IngestExternalFileOptions, Options, ReadOptions, SstFileWriter, properties};
 use smallvec::SmallVec;
 
 use crate::TableIo;
 use crate::cursor::Snapshot;
+use crate::damage::{DamageReports, Scrubber, is_damage, listen_for_corruption, parse_table_name};
 use crate::file_system::{DirectoryLock, ignore_not_found, read_volume_usage};
+use crate::metadata_copy::MetadataCopy;
 use crate::options::{
     MAX_COMPACTION_TRIGGER, compute_base_level_bytes, compute_block_cache_bytes, compute_compaction_trigger,
     compute_file_bytes, create_options, estimate_compaction_factor,
@@ -32,8 +34,6 @@ use crate::tables::{PARTIAL_FILE_NAME, TableFiles, create_env};
 
 /// The prefix of the reserved space, which sorts after every other key.
 pub(crate) const METADATA_KEY: [u8; 8] = u64::MAX.to_be_bytes();
-/// Records damage that was found while the node ran, so that the next start reports it instead of meeting it again.
-const DAMAGE_FILE_NAME: &str = "DAMAGED";
 
 pub(crate) type EncodedKey = SmallVec<[u8; 128]>;
 
@@ -54,6 +54,9 @@ fn encode_deleted_ranges(changes: &WriteBuffer) -> impl Iterator<Item = (Encoded
 
 pub(crate) struct RocksEngine {
     compactor: RangeCompactor,
+    _scrubber: Scrubber,
+    damage_reports: Arc<DamageReports>,
+    metadata_copy: MetadataCopy,
     database: Arc<DB>,
     options: Options,
     get_options: ReadOptions,
@@ -72,22 +75,27 @@ pub(crate) struct RocksEngine {
 impl RocksEngine {
     pub fn open(
         directory: PathBuf,
+        metadata_copy: MetadataCopy,
         config: StorageConfig,
         table_io: TableIo,
         lock: Arc<DirectoryLock>,
     ) -> Result<Self, OpenError> {
-        if let Ok(message) = fs::read_to_string(directory.join(DAMAGE_FILE_NAME)) {
-            return Err(OpenError::Damaged(message));
-        }
+        let had_tables = fs::read_dir(&directory)
+            .into_iter()
+            .flatten()
+            .flatten()
+            .any(|entry| entry.path().extension().is_some_and(|extension| extension == "sst"));
         let mut options = create_options(config.write_buffer_bytes, table_io);
         let file_bytes = compute_file_bytes(config.write_buffer_bytes);
         let table_files = TableFiles::open(&directory, file_bytes, config.reserved_disk_bytes, table_io)
             .map_err(|error| OpenError::Io(format!("cannot open store_directory={}: {error}", directory.display())))?;
         options.set_env(&create_env(Arc::clone(&table_files)));
+        let damage_reports = Arc::new(DamageReports::new(directory.clone()));
+        listen_for_corruption(&mut options, Arc::clone(&damage_reports));
         let database = DB::open(&options, &directory).map_err(|error| {
             let message = format!("cannot open store_directory={}: {error}", directory.display());
             let is_file_missing = error.as_ref().contains("No such file or directory");
-            if error.kind() == ErrorKind::Corruption || is_file_missing {
+            if is_damage(error.as_ref()) || is_file_missing {
                 OpenError::Damaged(message)
             } else {
                 OpenError::Io(message)
@@ -96,6 +104,8 @@ impl RocksEngine {
         let database = Arc::new(database);
         let compactor = RangeCompactor::start(Arc::clone(&database))
             .map_err(|error| OpenError::Io(format!("cannot start the compaction thread: {error}")))?;
+        let scrubber = Scrubber::start(Arc::clone(&database), Arc::clone(&damage_reports))
+            .map_err(|error| OpenError::Io(format!("cannot start the scrubber: {error}")))?;
         let (mut get_options, compaction_trigger) = (ReadOptions::default(), AtomicU64::new(MAX_COMPACTION_TRIGGER));
         // The item cache keeps the value.
         get_options.fill_cache(false);
@@ -103,6 +113,9 @@ impl RocksEngine {
         let (read_monitor, memory_bytes) = Default::default();
         let engine = Self {
             compactor,
+            _scrubber: scrubber,
+            damage_reports,
+            metadata_copy,
             database,
             options,
             get_options,
@@ -116,7 +129,27 @@ impl RocksEngine {
             lock,
         };
         engine.measure_memory();
+        engine.verify_metadata(had_tables)?;
         Ok(engine)
+    }
+
+    /// Fails unless the store holds the checkpoint of the metadata copy, or a later one. A store that had no table file
+    /// before it was opened replaces a damaged one, and reports all keys as damaged.
+    fn verify_metadata(&self, had_tables: bool) -> Result<(), StorageError> {
+        let Some(copy) = self.metadata_copy.read_metadata() else { return Ok(()) };
+        if !had_tables {
+            self.damage_reports.report_range(DamagedRange::ALL);
+            return Ok(());
+        }
+        let is_update_pending = self.metadata_copy.is_update_pending();
+        let is_valid = match self.read_value(&METADATA_KEY) {
+            Ok(Some(metadata)) => is_update_pending || metadata == copy,
+            // The block of the metadata is damaged, or was discarded.
+            Ok(None) | Err(StorageError::Damaged(_)) => !is_update_pending && self.get_status()?.used_bytes > 0,
+            Err(error) => return Err(error),
+        };
+        let message = format!("store_directory={} lacks the last checkpoint", self.directory.display());
+        if is_valid { Ok(()) } else { Err(StorageError::Damaged(message)) }
     }
 
     fn measure_memory(&self) {
@@ -129,10 +162,9 @@ impl RocksEngine {
     /// RocksDB's C interface reports a status only as text.
     fn classify_error(&self, status: impl AsRef<str>) -> StorageError {
         let message = format!("store_directory={}: {}", self.directory.display(), status.as_ref());
-        if status.as_ref().starts_with("Corruption") {
-            if let Err(error) = fs::write(self.directory.join(DAMAGE_FILE_NAME), &message) {
-                tracing::warn!("cannot record the damage in store_directory={}: {error}", self.directory.display());
-            }
+        let is_unreadable_table = message.contains("Input/output error") && parse_table_name(status.as_ref()).is_some();
+        if status.as_ref().starts_with("Corruption") || is_unreadable_table {
+            self.damage_reports.report_error(status.as_ref());
             StorageError::Damaged(message)
         } else if message.contains("No space left on device") || message.contains("Disk quota exceeded") {
             StorageError::NoSpace(message)
@@ -242,7 +274,12 @@ impl EngineReader for RocksEngine {
 
 impl Engine for RocksEngine {
     fn read_metadata(&self) -> Result<Option<Bytes>, StorageError> {
-        self.read_value(&METADATA_KEY)
+        match self.read_value(&METADATA_KEY) {
+            result @ (Ok(None) | Err(StorageError::Damaged(_))) => {
+                self.metadata_copy.read_metadata().map_or(result, |copy| Ok(Some(copy)))
+            }
+            result => result,
+        }
     }
 
     fn get(&self, space: SpaceId, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
@@ -260,10 +297,12 @@ impl Engine for RocksEngine {
         let usage = read_volume_usage(&self.lock.0).map_err(|error| StorageError::from_io("statvfs", &error))?;
         self.adjust_compaction(usage.free_bytes)?;
         self.table_files.set_checkpoint_size(changes.count_live_bytes());
+        self.metadata_copy.begin_update(metadata)?;
         let result = self.write_table(&path, changes, metadata).and_then(|()| self.ingest_table(&path));
         ignore_not_found(fs::remove_file(&path))
             .map_err(|error| StorageError::from_io(&format!("cannot remove path={}", path.display()), &error))?;
         result.map_err(|error| self.classify_error(error))?;
+        self.metadata_copy.commit_update()?;
         self.measure_memory();
         self.reclaim_deleted_ranges(changes, usage.free_bytes < 2 * self.config.reserved_disk_bytes)
     }
@@ -280,9 +319,30 @@ impl Engine for RocksEngine {
         Box::new(RocksSnapshot { snapshot: Snapshot::create(Arc::clone(&self.database)), engine: self })
     }
 
+    fn confirm_recovery(&self) -> Result<(), StorageError> {
+        if (self.metadata_copy.is_update_pending() || self.metadata_copy.read_metadata().is_none())
+            && let Some(metadata) = self.read_metadata()?
+        {
+            self.metadata_copy.begin_update(&metadata)?;
+            self.metadata_copy.commit_update()?;
+        }
+        self.table_files
+            .allow_deletions()
+            .map_err(|error| StorageError::from_io("cannot remove an obsolete table", &error))
+    }
+
+    fn take_damaged_ranges(&self) -> Vec<DamagedRange> {
+        self.damage_reports.take_ranges()
+    }
+
+    fn discard_damaged_range(&self, id: DamageId) {
+        self.damage_reports.discard_range(id);
+    }
+
     fn get_status(&self) -> Result<EngineStatus, StorageError> {
         let used_bytes = self.database.property_int_value(properties::TOTAL_SST_FILES_SIZE);
         Ok(EngineStatus {
+            scrubbed_bytes: self.damage_reports.get_scrubbed_bytes()?,
             is_cold: self.read_monitor.is_cold(),
             memory_bytes: self.memory_bytes.load(Ordering::Relaxed),
             used_bytes: used_bytes.map_err(|error| self.classify_error(error))?.unwrap_or(0),

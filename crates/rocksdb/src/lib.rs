@@ -2,9 +2,11 @@
 //! tmpfs.
 
 mod cursor;
+mod damage;
 mod engine;
 mod file_system;
 mod marker;
+mod metadata_copy;
 mod options;
 mod range_compactor;
 mod read_monitor;
@@ -24,6 +26,12 @@ pub use marker::get_default_runtime_directory;
 use crate::engine::RocksEngine;
 use crate::file_system::{DirectoryLock, LogDirectory, read_volume_usage};
 use crate::marker::MarkerDirectory;
+use crate::metadata_copy::MetadataCopy;
+
+/// The entry of a data directory that holds the log, and a copy of the checkpoint metadata.
+pub const LOG_DIRECTORY_NAME: &str = "log";
+/// The entry of a data directory that holds RocksDB's files.
+pub const STORE_DIRECTORY_NAME: &str = "store";
 
 /// How table files are read and written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,7 +56,8 @@ pub fn open_disk(
     let describe_error =
         |error| OpenError::Io(format!("cannot use data_directory={}: {error}", data_directory.display()));
     let data_directory = std::path::absolute(data_directory).map_err(describe_error)?;
-    let (log_directory, store_directory) = (data_directory.join("log"), data_directory.join("store"));
+    let (log_directory, store_directory) =
+        (data_directory.join(LOG_DIRECTORY_NAME), data_directory.join(STORE_DIRECTORY_NAME));
     create_durable_directory(&log_directory).map_err(describe_error)?;
     create_durable_directory(&store_directory).map_err(describe_error)?;
     let lock = Arc::new(lock_directory(&data_directory).map_err(describe_error)?);
@@ -62,11 +71,22 @@ pub fn open_disk(
     }
     let usage = read_volume_usage(&lock.0).map_err(describe_error)?;
     let config = StorageConfig::from_memory_budget(memory_budget_bytes).limit_to_volume(usage.total_bytes);
+    let metadata_copy = MetadataCopy::new(&log_directory);
     Ok(Disk {
         file_system: Box::new(LogDirectory::open(log_directory, Arc::clone(&lock)).map_err(describe_error)?),
-        engine: Arc::new(RocksEngine::open(store_directory, config, table_io, lock)?),
+        engine: Arc::new(RocksEngine::open(store_directory, metadata_copy, config, table_io, lock)?),
         marker: Box::new(MarkerDirectory::open(runtime_directory)),
     })
+}
+
+/// Returns the cause if an earlier process has stopped on damage to the store that is not confined to a range.
+pub fn find_recorded_damage(data_directory: &Path) -> Option<String> {
+    damage::read_damage_marker(&data_directory.join(STORE_DIRECTORY_NAME))
+}
+
+/// Returns whether `data_directory` still opens without its store, with every key reported as damaged.
+pub fn can_replace_store(data_directory: &Path) -> bool {
+    MetadataCopy::new(&data_directory.join(LOG_DIRECTORY_NAME)).read_metadata().is_some()
 }
 
 /// Creates the absolute `path` and its ancestors for the owner only, and syncs the entry of each new directory.

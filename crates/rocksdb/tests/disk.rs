@@ -177,26 +177,6 @@ fn test_directory_is_locked_while_open() {
 }
 
 #[test]
-fn test_flipped_bit_in_a_table_is_latched_and_reported_by_the_next_start() {
-    let reads: [fn(&mut Storage); 2] = [
-        |storage| drop(storage.get(SPACE, &[0; 4])),
-        |storage| storage.scan(SPACE, &KeyRange::ALL, Direction::Backward, &mut |_, _| true),
-    ];
-    for read in reads {
-        let directories = Directories::new();
-        let path = directories.write_table_file();
-        let mut contents = fs::read(&path).unwrap();
-        contents[100] ^= 1;
-        fs::write(&path, contents).unwrap();
-        let mut storage = directories.open_storage().unwrap().storage;
-        read(&mut storage);
-        assert!(matches!(storage.get_failure(), Some(StorageError::Damaged(_))));
-        drop(storage);
-        assert!(matches!(directories.open_storage(), Err(OpenError::Damaged(_))));
-    }
-}
-
-#[test]
 fn test_batch_of_cold_reads_returns_each_value_and_the_damage() {
     for table_io in [TableIo::Buffered, TableIo::Direct] {
         let directories = Directories::new();
@@ -231,7 +211,7 @@ fn test_batch_of_cold_reads_returns_each_value_and_the_damage() {
 
 #[test]
 fn test_missing_or_truncated_file_is_damage() {
-    let faults: [fn(&Path) -> std::io::Result<()>; 5] = [
+    let faults: [fn(&Path) -> std::io::Result<()>; 4] = [
         |table_path| fs::remove_file(table_path),
         |table_path| fs::write(table_path, b""),
         |table_path| fs::remove_file(table_path.with_file_name("CURRENT")),
@@ -239,7 +219,6 @@ fn test_missing_or_truncated_file_is_damage() {
             let manifest_name = fs::read_to_string(table_path.with_file_name("CURRENT"))?;
             fs::remove_file(table_path.with_file_name(manifest_name.trim()))
         },
-        |table_path| fs::remove_dir_all(table_path.parent().unwrap()),
     ];
     for (index, inject_fault) in faults.into_iter().enumerate() {
         let directories = Directories::new();

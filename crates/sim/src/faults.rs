@@ -1,6 +1,6 @@
 //! Injects faults. Each one is a task that undoes its fault before it ends, and any number of them overlap.
 //!
-//! Invariant: at most one host has lost data at a time. The next such fault waits until every group is fully
+//! Invariant: each key is lost on at most one host at a time. The next such fault waits until every group is fully
 //! replicated again.
 
 use std::cell::Cell;
@@ -14,6 +14,7 @@ use coppicedb_protocol::GroupId;
 use coppicedb_storage::memory::MemoryDisk;
 use fastrand::Rng;
 
+use crate::latent_damage::{corrupt_stores, wait_until_repaired};
 use crate::profile::{MAX_MACHINE_COUNT, choose_duration};
 use crate::simulation::Simulation;
 use crate::topology::DomainKind;
@@ -45,7 +46,9 @@ pub(crate) enum Fault {
     EraseHost,
     RestoreOldDisk,
     RunDiskCopy,
-    CorruptDisk,
+    CorruptLog,
+    LoseStore,
+    CorruptStores,
     DestroyMachine,
     AddMachine,
     DrainMachine,
@@ -53,7 +56,7 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 26] = [
+    pub const ALL: [Self; 28] = [
         Self::ResetConnections,
         Self::DelayLinks,
         Self::StallLinks,
@@ -75,7 +78,9 @@ impl Fault {
         Self::EraseHost,
         Self::RestoreOldDisk,
         Self::RunDiskCopy,
-        Self::CorruptDisk,
+        Self::CorruptLog,
+        Self::LoseStore,
+        Self::CorruptStores,
         Self::DestroyMachine,
         Self::AddMachine,
         Self::DrainMachine,
@@ -99,7 +104,9 @@ impl Fault {
                 | EraseHost
                 | RestoreOldDisk
                 | RunDiskCopy
-                | CorruptDisk
+                | CorruptLog
+                | LoseStore
+                | CorruptStores
                 | DestroyMachine
                 | DrainMachine
                 | RestartRemovedNode
@@ -183,10 +190,11 @@ impl Injection {
                 simulation.count_branch("machine added");
                 simulation.get_world().add_machine();
             }
-            Fault::EraseDisk | Fault::RestoreOldDisk | Fault::RunDiskCopy | Fault::CorruptDisk => {
-                self.damage_disk(fault).await?
+            Fault::EraseDisk | Fault::RestoreOldDisk | Fault::RunDiskCopy | Fault::CorruptLog | Fault::LoseStore => {
+                self.damage_disk(fault).await
             }
             Fault::EraseHost => self.erase_host().await,
+            Fault::CorruptStores => corrupt_stores(&simulation, &mut self.rng, self.duration).await,
             Fault::DestroyMachine if can_retire => {
                 simulation.count_branch("machine destroyed");
                 self.retire_machine().await;
@@ -309,10 +317,9 @@ impl Injection {
         members.into_iter().flatten().filter_map(|&node_id| world.find_machine(node_id)).take(2).collect()
     }
 
-    async fn damage_disk(&mut self, fault: Fault) -> Result<()> {
+    async fn damage_disk(&mut self, fault: Fault) {
         let (simulation, index) = (self.simulation.clone(), self.machine);
         let termination = if self.rng.bool() { Termination::Crash } else { Termination::PowerLoss };
-        let is_engine_damaged = fault == Fault::CorruptDisk && self.rng.bool();
         let original_disk = if fault == Fault::RunDiskCopy { Some(self.run_disk_copy().await) } else { None };
         let mut isolation_end = Duration::ZERO;
         if self.rng.bool() {
@@ -323,15 +330,13 @@ impl Injection {
         }
         {
             let mut world = simulation.get_world();
-            if !is_engine_damaged {
-                world.stop_process(index, termination);
-            }
+            world.stop_process(index, termination);
             let machine = &mut world.machines[index];
-            machine.may_be_damaged = fault == Fault::CorruptDisk;
+            machine.may_be_damaged = fault == Fault::CorruptLog;
             match (fault, machine.backup.take()) {
                 _ if let Some(disk) = original_disk => machine.disk = disk,
-                (Fault::CorruptDisk, _) if is_engine_damaged => machine.disk.damage_engine_value(),
-                (Fault::CorruptDisk, _) => (0..self.rng.u8(1..20)).for_each(|_| machine.disk.flip_log_bit()),
+                (Fault::LoseStore, _) => machine.disk.lose_engine(),
+                (Fault::CorruptLog, _) => (0..self.rng.u8(1..20)).for_each(|_| machine.disk.flip_log_bit()),
                 (Fault::RestoreOldDisk, Some(backup)) => {
                     machine.disk.restore_image(&backup);
                     world.add_count("old disk restored", 1);
@@ -342,14 +347,12 @@ impl Injection {
         simulation.sleep_for(self.duration).await;
         simulation.get_world().start_process(index);
         simulation.sleep_until(isolation_end).await;
-        if is_engine_damaged {
-            // The checksums read every value, so no damage stays hidden.
-            simulation.check_replicas(true).await?;
+        if fault == Fault::LoseStore {
+            wait_until_repaired(&simulation).await;
         }
         let is_rolled_back = matches!(fault, Fault::RestoreOldDisk | Fault::RunDiskCopy);
         simulation.wait_until_replicated(is_rolled_back.then_some(index)).await;
         simulation.get_world().machines[index].may_be_damaged = false;
-        Ok(())
     }
 
     /// Empties all disks of a host at once, if there are three hosts and no group has the fourth voter of a move.

@@ -6,6 +6,7 @@
 mod campaign;
 mod client;
 mod faults;
+mod latent_damage;
 mod operator;
 mod partial_partition;
 mod placement;

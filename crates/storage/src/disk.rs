@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
 
-use crate::{SpaceId, StorageError, Visitor, WriteBuffer};
+use crate::{DamageId, DamagedRange, SpaceId, StorageError, Visitor, WriteBuffer};
 
 /// Alignment of the offset, length and memory address of every [`File`] transfer, as direct I/O requires.
 pub const BLOCK_BYTES: usize = 4096;
@@ -107,6 +107,8 @@ pub struct EngineStatus {
     pub is_cold: bool,
     /// Memory of the engine's indexes, filters and block cache. It grows with the data.
     pub memory_bytes: u64,
+    /// Stored bytes whose checksums were verified in the background.
+    pub scrubbed_bytes: u64,
 }
 
 /// What an engine needs to pace its background work.
@@ -136,6 +138,15 @@ pub trait Engine: EngineReader {
     fn estimate_size_bytes(&self, start: (SpaceId, &[u8]), end: (SpaceId, &[u8])) -> u64;
     /// Returns a reader that no later checkpoint affects.
     fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader>;
-    /// Returns the condition of background work, or the damage that it found. Must not block.
+    /// Is called once the log has shown that the last checkpoint is not missing. Until then no stored data is deleted.
+    fn confirm_recovery(&self) -> Result<(), StorageError> {
+        Ok(())
+    }
+    /// Returns the ranges that were found damaged since the last call. A failed read soon yields one. Must not block.
+    fn take_damaged_ranges(&self) -> Vec<DamagedRange>;
+    /// Makes the reads of a damaged range stop failing, durably. They then return arbitrary contents, except for keys
+    /// that later checkpoints have written or deleted. Must not block.
+    fn discard_damaged_range(&self, id: DamageId);
+    /// Returns the condition of background work, or damage that is not confined to a range. Must not block.
     fn get_status(&self) -> Result<EngineStatus, StorageError>;
 }

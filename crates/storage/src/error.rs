@@ -5,7 +5,7 @@ use std::io;
 /// The reason why a data directory cannot be opened.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
-    /// Synced data is missing or fails its checksum. The caller quarantines the directory and starts as a new node.
+    /// Synced data is missing or fails its checksum. The caller quarantines it.
     #[error("stored data is damaged: {0}")]
     Damaged(String),
     /// A newer release wrote the directory. It is intact and must not be modified.
@@ -27,7 +27,7 @@ pub enum StorageError {
     /// The disk has no free space. The operation had no effect and can be retried.
     #[error("no free disk space: {0}")]
     NoSpace(String),
-    /// Stored data fails its checksum. The node must stop, and its replicas must be rebuilt from its peers.
+    /// Stored data fails its checksum. See [`crate::Storage::take_damaged_ranges`].
     #[error("stored data is damaged: {0}")]
     Damaged(String),
     /// Any other failure, including a failed sync. The node must stop.

@@ -37,6 +37,7 @@ pub use error::{OpenError, StorageError};
 pub use log::{AlignedBuffer, LogJob, LogSequence, LogWorker, MAX_RECORD_BYTES};
 pub use snapshot::{SnapshotCursor, SnapshotEntry, StoreSnapshot};
 pub use storage::{
-    Opened, PrefetchJob, PrefetchTag, Recovery, ScanExtent, Storage, StorageEvent, StorageHealth, StorageStatistics,
+    DamageId, DamagedRange, Opened, PrefetchJob, PrefetchTag, Recovery, ScanExtent, Storage, StorageEvent,
+    StorageHealth, StorageStatistics,
 };
 pub use write_buffer::{SpaceBuffer, SpaceId, Visitor, WriteBuffer};

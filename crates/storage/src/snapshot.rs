@@ -10,7 +10,7 @@ use crate::{SpaceId, StorageError, Visitor};
 
 /// An unchanging view of a range of spaces. It pins their buffered writes and engine files until it is dropped.
 ///
-/// A read error is returned, and is also latched in the [`crate::Storage`] that created the snapshot.
+/// After a read error, every read fails. An error other than damage is also latched in the [`crate::Storage`].
 pub struct StoreSnapshot {
     pub(crate) layers: Layers,
     pub(crate) spaces: Range<SpaceId>,
@@ -103,6 +103,9 @@ impl StoreSnapshot {
     }
 
     fn check_failure(&self) -> Result<(), StorageError> {
+        if self.layers.get_damaged_read_count() > 0 {
+            return Err(StorageError::Damaged(format!("a read of spaces={:?} has failed its checksum", self.spaces)));
+        }
         self.layers.failure.get().cloned().map_or(Ok(()), Err)
     }
 }

@@ -1,9 +1,10 @@
 //! Reads through the active write buffer, the frozen write buffer and the engine, in that order.
 //!
-//! Invariant: an engine error is latched before the read returns, so the caller can discard whatever it computed.
+//! Invariant: an engine error is latched or counted before the read returns, so the caller can discard its result.
 //! The frozen buffer hides every key that its checkpoint changes, so reads do not depend on that checkpoint's progress.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -21,6 +22,7 @@ pub(crate) struct Layers {
     pub frozen: WriteBuffer,
     pub engine: Arc<dyn EngineReader>,
     pub failure: Arc<FailureLatch>,
+    pub damaged_read_count: AtomicU64,
     /// See [`crate::StorageConfig::max_scan_step_work`].
     pub max_step_work: usize,
 }
@@ -98,9 +100,17 @@ impl Layers {
         result
     }
 
+    pub fn get_damaged_read_count(&self) -> u64 {
+        self.damaged_read_count.load(Ordering::Relaxed)
+    }
+
+    /// Counts a read that has met damage, and latches any other error.
     pub fn latch_error<T: Default>(&self, result: Result<T, StorageError>) -> T {
         result.unwrap_or_else(|error| {
-            self.failure.get_or_init(|| error);
+            match error {
+                StorageError::Damaged(_) => _ = self.damaged_read_count.fetch_add(1, Ordering::Relaxed),
+                error => _ = self.failure.get_or_init(|| error),
+            }
             T::default()
         })
     }

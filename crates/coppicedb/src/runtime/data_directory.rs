@@ -1,19 +1,20 @@
-//! Opening a data directory, and quarantining a damaged one.
+//! Opening a data directory, and quarantining the parts that are too damaged to open.
 //!
-//! Invariant: damaged data is never deleted. The store is moved before the log, and a log without a store counts as
-//! damage, so the next start finishes an interrupted move.
+//! Invariant: damaged data is never deleted. The store is moved before the log, and a damaged log stays damaged without
+//! it, so the next start finishes an interrupted move.
 
 use crate::process::lower_thread_priority;
 use anyhow::{Context, Result, anyhow};
-use coppicedb_rocksdb::TableIo;
+use coppicedb_rocksdb::{LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, TableIo, can_replace_store, find_recorded_damage};
 use coppicedb_storage::{OpenError, Opened, Storage, StorageConfig};
 use std::time::{SystemTime, UNIX_EPOCH};
 use std::{fs, io, path::Path, thread};
 
-/// What `coppicedb_rocksdb::open_disk` stores data in. The directory itself may be a mount point, so it stays.
-const DATA_ENTRY_NAMES: [&str; 2] = ["store", "log"];
+/// Starts the name of each subdirectory with quarantined data.
+pub const QUARANTINE_PREFIX: &str = "damaged-";
 
-/// Opens the storage. If it is damaged, quarantines it and opens an empty one, which joins as a new node.
+/// Opens the storage. A damaged store is replaced with an empty one, which the node fills from its peers under its old
+/// id. If the log is unusable too, both are replaced, and the node joins as a new one.
 pub fn open_storage(
     data_directory: &Path,
     runtime_directory: &Path,
@@ -22,19 +23,32 @@ pub fn open_storage(
 ) -> Result<Opened> {
     // RocksDB's compaction threads inherit the priority of the thread that opens it.
     let open_disk = || {
-        lower_thread_priority();
-        coppicedb_rocksdb::open_disk(data_directory, runtime_directory, memory_bytes, table_io)
-    };
-    let open = || {
-        let disk = thread::scope(|scope| scope.spawn(open_disk).join().expect("a panic ends the process"))?;
-        Storage::open(disk, StorageConfig::from_memory_budget(memory_bytes))
+        let open = || {
+            lower_thread_priority();
+            coppicedb_rocksdb::open_disk(data_directory, runtime_directory, memory_bytes, table_io)
+        };
+        match find_recorded_damage(data_directory).filter(|_| can_replace_store(data_directory)) {
+            Some(cause) => Err(OpenError::Damaged(cause)),
+            None => thread::scope(|scope| scope.spawn(open).join().expect("a panic ends the process")),
+        }
     };
     let directory = data_directory.display();
-    let result = match open() {
+    let describe_move_error = || format!("cannot move the damaged data in {directory}");
+    let disk = match open_disk() {
+        Err(OpenError::Damaged(cause)) if can_replace_store(data_directory) => {
+            tracing::error!(cause, "the store is damaged; copying its contents from other replicas");
+            quarantine_data(data_directory, copy_log).with_context(describe_move_error)?;
+            open_disk()
+        }
+        result => result,
+    };
+    let recover_disk = |disk| Storage::open(disk, StorageConfig::from_memory_budget(memory_bytes));
+    let result = match disk.and_then(recover_disk) {
         Err(OpenError::Damaged(cause)) => {
-            tracing::error!(cause, "the data directory is damaged");
-            quarantine_data(data_directory).with_context(|| format!("cannot move the damaged data in {directory}"))?;
-            open()
+            tracing::error!(cause, "the data directory is damaged; starting as a new node");
+            quarantine_data(data_directory, |source, destination| fs::rename(source, destination))
+                .with_context(describe_move_error)?;
+            open_disk().and_then(recover_disk)
         }
         result => result,
     };
@@ -48,18 +62,31 @@ pub fn open_storage(
     })
 }
 
-fn quarantine_data(data_directory: &Path) -> io::Result<()> {
+/// Moves the store into a new subdirectory, and passes the log to `transfer_log`. `data_directory` itself can be a mount
+/// point, so it stays.
+fn quarantine_data(data_directory: &Path, transfer_log: fn(&Path, &Path) -> io::Result<()>) -> io::Result<()> {
     let unix_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
-    let destination = data_directory.join(format!("damaged-{unix_ms}"));
+    let destination = data_directory.join(format!("{QUARANTINE_PREFIX}{unix_ms}"));
+    let sync_directories =
+        || [&destination, data_directory].iter().try_for_each(|path| fs::File::open(path)?.sync_all());
     fs::create_dir(&destination)?;
-    for name in DATA_ENTRY_NAMES {
-        fs::rename(data_directory.join(name), destination.join(name))?;
-        fs::File::open(&destination)?.sync_all()?;
-        fs::File::open(data_directory)?.sync_all()?;
-    }
+    fs::rename(data_directory.join(STORE_DIRECTORY_NAME), destination.join(STORE_DIRECTORY_NAME))?;
+    sync_directories()?;
+    transfer_log(&data_directory.join(LOG_DIRECTORY_NAME), &destination.join(LOG_DIRECTORY_NAME))?;
+    sync_directories()?;
     tracing::error!(
         destination = %destination.display(),
-        "moved the damaged data and started as a new node; delete it once `coppice status` shows full replication"
+        "moved the damaged data; delete it once `coppice status` shows full replication"
     );
     Ok(())
+}
+
+/// Only a salvage needs the copy, so the node starts without it on a disk that has no room for it.
+fn copy_log(source: &Path, destination: &Path) -> io::Result<()> {
+    fs::create_dir(destination)?;
+    let copy_file = |entry: fs::DirEntry| fs::copy(entry.path(), destination.join(entry.file_name())).map(drop);
+    fs::read_dir(source)?.try_for_each(|entry| copy_file(entry?)).or_else(|error| {
+        tracing::warn!("cannot copy the log to destination={}: {error}", destination.display());
+        fs::remove_dir_all(destination)
+    })
 }

@@ -98,6 +98,7 @@ fn test_damaged_directory_is_quarantined_and_rebuilt() {
     cluster.stop_node(2, Signal::KILL);
     let data_directory = cluster.nodes[2].data_dir.clone();
     fs::remove_dir_all(data_directory.join("store")).unwrap();
+    fs::remove_file(data_directory.join("log/checkpoint")).unwrap();
     cluster.restart_node(2);
     let mut names = fs::read_dir(data_directory).unwrap().map(|entry| entry.unwrap().file_name());
     assert!(names.any(|name| name.to_string_lossy().starts_with("damaged-")));

@@ -5,6 +5,7 @@ mod calls;
 mod client;
 mod commands;
 mod connections;
+mod damage;
 mod failure_domains;
 mod failures;
 mod gateway_only;

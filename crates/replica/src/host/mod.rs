@@ -2,6 +2,7 @@
 //!
 //! Invariant: a node has at most one replica of a group, and only this module's children create or destroy one.
 
+mod damage;
 mod dispatch;
 mod generations;
 mod leader;
@@ -9,11 +10,11 @@ mod salvage;
 mod staging;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use bytes::Bytes;
 use coppicedb_protocol::{GroupId, LogIndex, MonotonicTime, NodeId, encode};
-use coppicedb_storage::{CheckpointId, LogSequence, Recovery, Storage};
+use coppicedb_storage::{CheckpointId, DamageId, LogSequence, Recovery, Storage};
 use rustc_hash::FxHashMap;
 
 pub use self::salvage::SalvagedStore;
@@ -85,6 +86,8 @@ pub struct ReplicaHost {
     node_state: NodeState,
     replicas: Replicas,
     staged_snapshots: BTreeMap<GroupId, StagedSnapshot>,
+    /// Damaged ranges, each with the last record of its loss.
+    unsynced_damage: VecDeque<(LogSequence, DamageId)>,
     timers: BinaryHeap<Reverse<(MonotonicTime, GroupId)>>,
     next_tick: MonotonicTime,
 }
@@ -103,7 +106,7 @@ impl ReplicaHost {
         now: MonotonicTime,
     ) -> Self {
         let is_current = recovery.is_current;
-        let (mut node_state, states) = recover_state(&mut storage, recovery);
+        let (mut node_state, states, mut lost_ranges) = recover_state(&mut storage, recovery);
         let mut context = Context::new(node_state.node_id.unwrap_or(new_node_id), config, storage, seed, now);
         if node_state.node_id.is_none() {
             assert!((1..1 << 40).contains(&new_node_id.0), "new_node_id={new_node_id} is outside 1..2^40");
@@ -112,11 +115,15 @@ impl ReplicaHost {
         }
         let mut replicas = Replicas::default();
         for (group_id, state) in states {
-            replicas.insert_replica(Replica::new(&mut context, group_id, state));
+            let mut replica = Replica::new(&mut context, group_id, state);
+            replica.core.lost_ranges.add_ranges(lost_ranges.remove(&replica.core.store_id).unwrap_or_default());
+            replicas.insert_replica(replica);
         }
-        let (staged_snapshots, timers) = Default::default();
-        let mut host = Self { context, node_state, replicas, staged_snapshots, timers, next_tick: now };
+        let (staged_snapshots, unsynced_damage, timers) = Default::default();
+        let mut host =
+            Self { context, node_state, replicas, staged_snapshots, unsynced_damage, timers, next_tick: now };
         host.load_generations();
+        host.handle_damage();
         if !is_current {
             host.begin_node_rejoin();
             host.context.storage.enable_marker();
@@ -322,6 +329,7 @@ impl ReplicaHost {
         if self.context.storage.is_checkpoint_running() {
             return None;
         }
+        self.store_lost_ranges();
         let states: ReplicaStates =
             self.replicas.by_group.iter().map(|(&group_id, replica)| (group_id, replica.export_state())).collect();
         self.context.storage.begin_checkpoint(encode(&(&self.node_state, states)))
@@ -338,11 +346,14 @@ impl ReplicaHost {
     }
 
     fn handle_tick(&mut self) {
+        self.handle_damage();
         let context = &mut self.context;
         context.handle_tick();
         let (mut log_bytes, mut large_snapshot_count) = (0, 0);
+        context.statistics.incomplete_replica_count = 0;
         self.replicas.touch_all(|replica| {
             replica.handle_tick(context);
+            context.statistics.incomplete_replica_count += u64::from(!replica.core.is_intact());
             log_bytes += replica.core.get_log().get_size_bytes();
             large_snapshot_count += replica.leadership.as_ref().map_or(0, |state| state.count_large_snapshots());
         });

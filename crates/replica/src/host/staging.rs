@@ -194,6 +194,12 @@ impl ReplicaHost {
         });
     }
 
+    pub(super) fn discard_staged_snapshots(&mut self, is_damaged: impl Fn(StoreId) -> bool) {
+        for (_, staged) in self.staged_snapshots.extract_if(.., |_, staged| is_damaged(staged.store_id)) {
+            self.context.storage.drop_spaces(staged.store_id.get_spaces());
+        }
+    }
+
     fn discard_staged_snapshot(&mut self, group_id: GroupId) {
         if let Some(staged) = self.staged_snapshots.remove(&group_id) {
             self.context.storage.drop_spaces(staged.store_id.get_spaces());

@@ -43,7 +43,8 @@ impl Leadership {
                 || (!current.is_voter(member.id) && is_surplus(member.id))
         });
         let ready_learners = current.learners.iter().filter(|&&id| self.is_caught_up(core, id));
-        let is_covered = is_placement_covered(current, placement);
+        let is_covered = is_placement_covered(current, placement)
+            && current.voters.iter().all(|&id| is_surplus(id) || !self.is_live(core, id) || self.is_intact(core, id));
         let surplus_voters = [false, true].into_iter().flat_map(|is_live| {
             self.members.iter().filter(move |member| is_covered && member.is_live == is_live && is_surplus(member.id))
         });

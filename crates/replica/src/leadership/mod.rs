@@ -34,6 +34,8 @@ struct Member {
     is_live: bool,
     /// Its node has no such replica.
     is_missing: bool,
+    /// Its last heartbeat response showed a store without lost keys.
+    is_intact: bool,
     /// The ticks for which it has been live and willing to lead, or `None` if it is not.
     eligible_ticks: Option<u32>,
     confirmed_round: u64,
@@ -103,8 +105,15 @@ impl Leadership {
         for id in configuration.iterate_members() {
             if id != core.id && self.find_member(id).is_none() {
                 let (is_live, is_missing) = (false, false);
-                let member =
-                    Member { id, silent_ticks: 0, is_live, is_missing, eligible_ticks: None, confirmed_round: 0 };
+                let member = Member {
+                    id,
+                    silent_ticks: 0,
+                    is_live,
+                    is_missing,
+                    is_intact: false,
+                    eligible_ticks: None,
+                    confirmed_round: 0,
+                };
                 self.members.push(member);
             }
         }
@@ -123,6 +132,10 @@ impl Leadership {
         id == core.id || self.find_member(id).is_some_and(|member| member.is_live)
     }
 
+    pub fn is_intact(&self, core: &Core, id: ReplicaId) -> bool {
+        self.find_member(id).map_or(core.is_intact(), |member| member.is_intact)
+    }
+
     /// A member that is caught up also holds the entry of the current configuration.
     pub fn is_caught_up(&self, core: &Core, id: ReplicaId) -> bool {
         let required_index = self.commit_samples[0].max(core.get_configuration().index);
@@ -138,7 +151,8 @@ impl Leadership {
     pub fn observe_message(&mut self, core: &Core, from: ReplicaId, body: &RaftBody) {
         let Some(member) = self.find_member_mut(from) else { return };
         match *body {
-            RaftBody::HeartbeatResponse { can_lead } => {
+            RaftBody::HeartbeatResponse { can_lead, is_intact } => {
+                member.is_intact = is_intact;
                 member.eligible_ticks = can_lead.then(|| member.eligible_ticks.unwrap_or(0));
             }
             RaftBody::AppendResponse { .. } => {}
@@ -222,7 +236,7 @@ impl Leadership {
     /// Returns the time at which the open batch is due or a quorum is late.
     pub fn finish_turn(&mut self, core: &mut Core, context: &mut Context) -> Option<MonotonicTime> {
         // A leader that does not serve yet still runs the rest: its first commit can need a snapshot or another leader.
-        if !self.is_serving && core.raft.apply_to_current_term() {
+        if !self.is_serving && core.raft.apply_to_current_term() && core.is_intact() {
             (self.is_serving, self.needs_reconciliation) = (true, true);
             tracing::info!(group_id = %core.group_id, term = self.term, "leadership gained");
             context.events.push_back(ReplicaEvent::LeadershipGained(core.group_id));

@@ -146,6 +146,7 @@ pub struct LeaderStore<'a> {
     open_index: LogIndex,
     max_batch_bytes: usize,
     last_entry_time: Option<MonotonicTime>,
+    initial_damaged_read_count: u64,
 }
 
 impl<'a> LeaderStore<'a> {
@@ -153,7 +154,19 @@ impl<'a> LeaderStore<'a> {
         let (term, commit_index) = (core.raft.term, core.raft.raft_log.committed);
         let open_index = core.raft.raft_log.last_index() + 1;
         let Core { group_id, store_id, last_entry_time, .. } = *core;
-        Self { overlay, storage, group_id, store_id, term, commit_index, open_index, max_batch_bytes, last_entry_time }
+        let initial_damaged_read_count = storage.get_damaged_read_count();
+        Self {
+            overlay,
+            storage,
+            group_id,
+            store_id,
+            term,
+            commit_index,
+            open_index,
+            max_batch_bytes,
+            last_entry_time,
+            initial_damaged_read_count,
+        }
     }
 
     /// Returns the value, and the index of the unapplied entry that decided it or 0.
@@ -189,7 +202,7 @@ impl<'a> LeaderStore<'a> {
 
 impl GroupStore for LeaderStore<'_> {
     fn has_failed(&self) -> bool {
-        self.storage.get_failure().is_some()
+        self.storage.get_failure().is_some() || self.storage.get_damaged_read_count() != self.initial_damaged_read_count
     }
 
     fn get(&mut self, column: Column, key: &[u8]) -> Option<Bytes> {

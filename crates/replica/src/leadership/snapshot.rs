@@ -148,7 +148,8 @@ impl Leadership {
             .filter(|&&node_id| self.is_serving && core.get_configuration().find_member(node_id).is_none())
             .map(|&node_id| ReplicaId::from_node(node_id));
         let lagging_members = self.members.iter().map(|member| member.id).filter(|&id| is_lagging(id));
-        let targets: Vec<_> = vacant_nodes.chain(lagging_members).filter(|&id| !context.is_removed(id)).collect();
+        let targets: Vec<_> =
+            vacant_nodes.chain(lagging_members).filter(|&id| core.is_intact() && !context.is_removed(id)).collect();
 
         self.snapshots.retain(|sender| {
             targets.contains(&sender.target)

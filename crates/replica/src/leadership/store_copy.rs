@@ -50,7 +50,7 @@ impl StoreCopy {
     }
 
     /// The chunk has only changes unless `may_advance` is set. Returns `None` if it would be empty, if the log has lost
-    /// an entry that the copy needs, or after a read error, which is latched in `storage` and stops the node.
+    /// an entry that the copy needs, or after a read error.
     pub fn read_chunk(
         &mut self,
         core: &Core,
@@ -67,7 +67,11 @@ impl StoreCopy {
             return (!changes.is_empty()).then_some(CopyChunk { changes, entries: Vec::new(), is_last: false });
         }
         let snapshot = storage.create_snapshot(core.store_id.get_spaces());
-        let entries = snapshot.read_chunk(&mut self.cursor, max_bytes).ok()?;
+        let mut cursor = self.cursor.clone();
+        let Ok(entries) = snapshot.read_chunk(&mut cursor, max_bytes) else {
+            return (!changes.is_empty()).then_some(CopyChunk { changes, entries: Vec::new(), is_last: false });
+        };
+        self.cursor = cursor;
         let entries: Vec<_> = entries.into_iter().map(StoreEntry::from).collect();
         Some(CopyChunk { changes, entries, is_last: self.cursor.is_finished() })
     }
@@ -109,7 +113,12 @@ impl StoreCopy {
         while size_bytes < max_bytes
             && let Some((column, key)) = self.unsent_keys.pop_first()
         {
+            let damaged_read_count = storage.get_damaged_read_count();
             let value = storage.get_uncached(core.store_id.get_space(column), &key);
+            if storage.get_damaged_read_count() != damaged_read_count {
+                self.unsent_keys.insert((column, key));
+                break;
+            }
             size_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
             changes.push(match value {
                 Some(value) => Effect::Put { column, key, value },

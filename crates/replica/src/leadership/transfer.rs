@@ -36,7 +36,7 @@ impl Leadership {
 
     /// Starts a transfer if this node should not lead, or if the preferred leader is ready. Returns whether it did.
     pub(super) fn begin_transfer(&mut self, core: &mut Core, context: &mut Context) -> bool {
-        if self.transfer.is_some() || (context.can_lead() && !self.can_propose(core)) {
+        if self.transfer.is_some() || (core.can_lead(context) && !self.can_propose(core)) {
             return false;
         }
         // A vote cannot be logged during a stall, and reads go on only while there is a leader.
@@ -52,7 +52,7 @@ impl Leadership {
             return false;
         };
         let target = successor.id;
-        if context.can_lead() {
+        if core.can_lead(context) {
             let is_leaving = get_rank(core.id).is_none() && is_placement_covered(core.get_configuration(), placement);
             let is_preferred = get_rank(target) == Some(0) || (is_leaving && get_rank(target).is_some());
             // The wait limits the rate of a group's transfers, also when two nodes disagree about its placement.
@@ -69,6 +69,14 @@ impl Leadership {
         context.statistics.transfer_count += 1;
         self.transfer = Some(Transfer { target, elapsed_ticks: 0, is_requested: false });
         true
+    }
+
+    /// Tells the successor with the longest log to campaign, for a leader that cannot wait for a transfer.
+    pub fn request_campaign(&self, core: &Core, context: &mut Context) {
+        if let Some(successor) = self.iterate_successors(core).max_by_key(|member| get_matched_index(core, member.id)) {
+            let body = Body::Raft { term: self.term, body: RaftBody::TimeoutNow };
+            context.send_message(core.get_address(successor.id), body, NO_RECORD);
+        }
     }
 
     pub(super) fn advance_transfer(&mut self, core: &Core, context: &mut Context) {

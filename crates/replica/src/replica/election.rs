@@ -154,7 +154,7 @@ impl Replica {
         };
         let voters = &self.core.get_configuration().voters;
         let rank = voters.iter().filter(|&&id| id != lost_leader && get_order(id) < get_order(self.core.id)).count();
-        let penalty = if context.can_lead() { 0 } else { voters.len() };
+        let penalty = if self.core.can_lead(context) { 0 } else { voters.len() };
         context.config.campaign_stagger * (rank + penalty) as u32
     }
 }

@@ -33,6 +33,8 @@ impl Replica {
             Body::QueryResponse { nonce, report } if self.leadership.is_none() => {
                 return self.handle_report(context, from, nonce, report);
             }
+            Body::RepairRequest(request) => self.repair_sender.handle_request(from, *request),
+            Body::RepairChunk(chunk) => self.repair_receiver.handle_chunk(&self.core, from, chunk),
             // This replica has voted in no later term, which is all that the leader needs to know.
             Body::Confirm { term, round } if !self.is_rejoining() && self.core.raft.term <= term => {
                 context.send_message(self.core.get_address(from), Body::ConfirmResponse { term, round }, NO_RECORD);
@@ -82,7 +84,7 @@ impl Replica {
                 true
             }
             RaftBody::Vote { last, .. } => self.is_log_electable(context, *last),
-            RaftBody::TimeoutNow => context.can_lead() && self.can_campaign(context),
+            RaftBody::TimeoutNow => self.core.can_lead(context) && self.can_campaign(context),
             RaftBody::HeartbeatResponse { .. } | RaftBody::VoteResponse { .. } => true,
         };
         if is_admitted {

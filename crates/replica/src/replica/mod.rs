@@ -3,24 +3,28 @@
 //! Invariant: every call into Raft is followed by [`Replica::flush_raft`], which logs the changes and then stamps the
 //! messages. Raft is never ticked, so its random election timeout is never read and a run depends only on the seed.
 
+mod apply;
 mod election;
 mod inbound;
 mod rejoin;
+mod repair;
 
 use std::mem;
 
 use coppicedb_protocol::{GroupId, LogIndex, MonotonicTime, NodeId};
-use coppicedb_storage::LogSequence;
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, HardState as RaftHardState};
+use coppicedb_storage::{CheckpointId, LogSequence};
+use raft::eraftpb::HardState as RaftHardState;
 use raft::{INVALID_ID, StateRole};
 
 pub(crate) use self::inbound::Verdict;
+use self::repair::{RepairReceiver, RepairSender};
 use self::{election::Election, rejoin::Rejoin};
 use crate::checksum::Checksums;
 use crate::context::{Address, Context, NO_RECORD, PendingSync};
 use crate::identity::{CommittedState, Configuration, LogPosition, ReplicaId};
 use crate::leadership::{BarrierProgress, Leadership};
-use crate::log::{LogEntry, MemoryLog, Payload};
+use crate::log::{LogEntry, MemoryLog};
+use crate::lost_ranges::{ColumnRange, LostRanges};
 use crate::message::{Body, RaftBody};
 use crate::records::{HardState, Record, ReplicaState, VoteFloors};
 use crate::spaces::StoreId;
@@ -35,6 +39,9 @@ pub(crate) struct Core {
     pub group_id: GroupId,
     pub id: ReplicaId,
     pub store_id: StoreId,
+    pub lost_ranges: LostRanges,
+    /// A restart before this checkpoint is durable finds repaired keys lost again.
+    pub repair_checkpoint: CheckpointId,
     pub raft: Raft,
     /// The last record that changed the term or the vote.
     pub term_sequence: LogSequence,
@@ -43,6 +50,20 @@ pub(crate) struct Core {
 }
 
 impl Core {
+    /// Returns whether the store has no lost key. Otherwise only a repair may read it.
+    pub fn is_intact(&self) -> bool {
+        self.lost_ranges.is_empty()
+    }
+
+    pub fn is_durably_intact(&self, context: &Context) -> bool {
+        self.is_intact() && self.repair_checkpoint <= context.storage.get_durable_checkpoint()
+    }
+
+    /// Returns whether this replica is a suitable leader; see [`Context::can_lead`].
+    pub fn can_lead(&self, context: &Context) -> bool {
+        context.can_lead() && self.is_intact()
+    }
+
     pub fn get_log(&self) -> &MemoryLog {
         self.raft.store()
     }
@@ -85,6 +106,8 @@ pub(crate) struct Replica {
 
     election: Election,
     rejoin: Option<Rejoin>,
+    repair_receiver: RepairReceiver,
+    repair_sender: RepairSender,
     vote_floors: VoteFloors,
     /// Identifies the answers to queries that were sent after the vote floors were set.
     probe_nonce: u64,
@@ -119,7 +142,16 @@ impl Replica {
         let HardState { term, vote, commit_index } = hard_state;
         raft.load_state(&RaftHardState { term, vote, commit: commit_index, ..RaftHardState::default() });
         Self {
-            core: Core { group_id, id, store_id, raft, term_sequence: NO_RECORD, last_entry_time: None },
+            core: Core {
+                group_id,
+                id,
+                store_id,
+                lost_ranges: LostRanges::default(),
+                repair_checkpoint: CheckpointId(0),
+                raft,
+                term_sequence: NO_RECORD,
+                last_entry_time: None,
+            },
             leadership: None,
             barrier_progress: BarrierProgress::default(),
             checksums: Checksums::default(),
@@ -128,6 +160,8 @@ impl Replica {
             timer: None,
             election: Election::default(),
             rejoin: is_rejoining.then(|| Rejoin::new(context)),
+            repair_receiver: RepairReceiver::default(),
+            repair_sender: RepairSender::default(),
             vote_floors,
             probe_nonce: context.rng.u64(..),
             logged_state: hard_state,
@@ -170,6 +204,23 @@ impl Replica {
         self.flush_raft(context);
     }
 
+    /// Ends any leadership at once, and tells a follower to campaign without waiting for its timeout.
+    pub fn abandon_leadership(&mut self, context: &mut Context) {
+        if let Some(leadership) = &self.leadership {
+            leadership.request_campaign(&self.core, context);
+            self.step_down(context);
+        }
+    }
+
+    /// A running checksum could read the ranges after the storage has discarded them.
+    pub fn add_lost_ranges(&mut self, context: &mut Context, ranges: Vec<ColumnRange>) {
+        if self.core.is_intact() {
+            self.abandon_leadership(context);
+        }
+        self.core.lost_ranges.add_ranges(ranges);
+        self.checksums = Checksums::default();
+    }
+
     /// Logs Raft's changes, sends its messages and follows its change of role.
     pub fn flush_raft(&mut self, context: &mut Context) {
         let has_term_changed = self.core.raft.term != self.logged_state.term;
@@ -181,8 +232,10 @@ impl Replica {
             let required = match &mut body {
                 // A sole voter leads before its term is synced.
                 RaftBody::Append { .. } => self.core.term_sequence,
-                RaftBody::HeartbeatResponse { can_lead } => {
-                    *can_lead = context.can_lead() && self.is_log_electable(context, self.core.get_last_position());
+                RaftBody::HeartbeatResponse { can_lead, is_intact } => {
+                    *is_intact = self.core.is_durably_intact(context);
+                    *can_lead =
+                        self.core.can_lead(context) && self.is_log_electable(context, self.core.get_last_position());
                     NO_RECORD
                 }
                 body if body.is_promise() => context.storage.get_appended_sequence(),
@@ -273,6 +326,7 @@ impl Replica {
         } else {
             self.tick_follower(context);
         }
+        self.repair_receiver.handle_tick(context);
         self.compact_log(self.compactable_index, 0);
     }
 
@@ -285,6 +339,11 @@ impl Replica {
     /// Does the work that the turn's inputs made due, and returns the time of the next work that needs no input.
     pub fn finish_turn(&mut self, context: &mut Context) -> Option<MonotonicTime> {
         self.apply_entries(context);
+        if self.repair_receiver.install_chunk(&mut self.core, context) {
+            self.apply_entries(context);
+        }
+        self.repair_receiver.request_chunk(&self.core, context);
+        self.repair_sender.send_chunks(&self.core, context);
         self.advance_rejoin(context);
         let campaign_deadline = self.advance_election(context);
         let mut batch_deadline = None;
@@ -301,62 +360,6 @@ impl Replica {
             return Some(context.now);
         }
         batch_deadline.or(campaign_deadline)
-    }
-
-    fn apply_entries(&mut self, context: &mut Context) {
-        let raft_log = &self.core.raft.raft_log;
-        let store_id = self.core.store_id;
-        let indexes = raft_log.applied + 1..=raft_log.committed.min(raft_log.persisted);
-        for index in indexes.clone() {
-            self.core.raft.commit_apply(index);
-            if let Some(effects) = self.leadership.as_mut().and_then(|leadership| leadership.overlay.take_batch(index))
-            {
-                store_id.preload_written_values(&context.storage, &effects);
-                store_id.apply_effects(&mut context.storage, &effects);
-                continue;
-            }
-            match Payload::from_entry(self.core.get_log().get_entry(index)) {
-                Some(Payload::Effects(effects)) => store_id.apply_effects(&mut context.storage, &effects),
-                Some(Payload::Configuration(configuration)) => self.apply_configuration(context, configuration),
-                Some(Payload::Checksum) => {
-                    self.checksums.begin_checksum(index, context.storage.create_snapshot(store_id.get_spaces()));
-                }
-                None => {}
-            }
-        }
-        if let Some(leadership) = self.leadership.as_mut().filter(|_| !indexes.is_empty()) {
-            leadership.overlay.remove_applied(*indexes.end());
-        }
-    }
-
-    fn apply_configuration(&mut self, context: &mut Context, configuration: Configuration) {
-        if self.leadership.is_some() && !configuration.is_voter(self.core.id) {
-            // It inherited the entry from an earlier leader. Raft 0.7 would go on leading, and then panic.
-            self.step_down(context);
-        }
-        let previous = self.core.get_configuration();
-        let get_membership = |configuration: &Configuration, id| match configuration.contains(id) {
-            true if configuration.is_voter(id) => ConfChangeType::AddNode,
-            true => ConfChangeType::AddLearnerNode,
-            false => ConfChangeType::RemoveNode,
-        };
-        let changes = (previous.iterate_members().chain(configuration.iterate_members()))
-            .find(|&id| get_membership(previous, id) != get_membership(&configuration, id))
-            .map(|id| ConfChangeSingle {
-                change_type: get_membership(&configuration, id),
-                node_id: id.0,
-                ..ConfChangeSingle::default()
-            });
-        let change = ConfChangeV2 { changes: changes.into_iter().collect(), ..ConfChangeV2::default() };
-        tracing::debug!(group_id = %self.core.group_id, ?configuration, "configuration applied");
-        self.core.raft.mut_store().configuration = configuration;
-        self.core.raft.apply_conf_change(&change).expect("a configuration entry changes exactly one member");
-        // A removed member destroys itself, so a restart must not bring back the configuration that needs its vote.
-        self.log_changes(context, true);
-        if let Some(leadership) = &mut self.leadership {
-            leadership.update_members(&self.core);
-        }
-        self.flush_raft(context);
     }
 
     pub fn get_status(&self, context: &Context) -> GroupStatus {
@@ -379,6 +382,9 @@ impl Replica {
             term: raft.term,
             leader: self.get_leader_node(),
             live_voters: select_voters(&|leadership, id| leadership.is_live(&self.core, id)),
+            intact_voters: select_voters(&|leadership, id| {
+                leadership.is_live(&self.core, id) && leadership.is_intact(&self.core, id)
+            }),
             caught_up_voters: select_voters(&|leadership, id| leadership.is_caught_up(&self.core, id)),
             voters: voters.iter().map(|id| id.get_node_id()).collect(),
             learners: configuration.learners.iter().map(|id| id.get_node_id()).collect(),

@@ -3,4 +3,5 @@
 mod harness;
 mod random_faults;
 mod rejoin;
+mod repair;
 mod replication;

@@ -74,6 +74,11 @@ impl TableFiles {
         Ok(files)
     }
 
+    /// Deletes the tables that RocksDB has found obsolete so far, and from now on each one at once.
+    pub fn allow_deletions(&self) -> io::Result<()> {
+        self.spares.allow_deletions()
+    }
+
     /// Sets the size for which the next checkpoint's spare file is chosen.
     pub fn set_checkpoint_size(&self, size_bytes: u64) {
         self.expected_bytes[FileKind::Checkpoint as usize].store(size_bytes, Ordering::Relaxed);

@@ -24,6 +24,8 @@ pub(super) struct SpareFiles {
     /// The size and path of each spare, oldest first.
     files: Mutex<VecDeque<(u64, PathBuf)>>,
     last_number: AtomicU64,
+    /// The tables that RocksDB has deleted before [`Self::allow_deletions`]. They are needed if its manifest is truncated.
+    deferred_paths: Mutex<Option<Vec<PathBuf>>>,
 }
 
 impl SpareFiles {
@@ -38,11 +40,25 @@ impl SpareFiles {
                 files.push_back((path.metadata().map_or(0, |metadata| metadata.len()), path));
             }
         }
-        Ok(Self { files: Mutex::new(files), last_number: AtomicU64::new(last_number) })
+        Ok(Self {
+            files: Mutex::new(files),
+            last_number: AtomicU64::new(last_number),
+            deferred_paths: Mutex::new(Some(Vec::new())),
+        })
+    }
+
+    /// Until this call, [`Self::retire_file`] only notes its argument.
+    pub fn allow_deletions(&self) -> io::Result<()> {
+        let paths = self.deferred_paths.lock().take().unwrap_or_default();
+        paths.iter().try_for_each(|path| ignore_not_found(self.retire_file(path)))
     }
 
     /// Removes the name `path`, and keeps a large file as a spare.
     pub fn retire_file(&self, path: &Path) -> io::Result<()> {
+        if let Some(paths) = &mut *self.deferred_paths.lock() {
+            paths.push(path.to_owned());
+            return Ok(());
+        }
         let metadata = path.metadata()?;
         if metadata.nlink() > 1 || metadata.len() < SHRINK_STEP_BYTES {
             return fs::remove_file(path);
@@ -122,6 +138,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let get_path = |name| directory.path().join(name);
         let spares = SpareFiles::open(directory.path()).unwrap();
+        spares.allow_deletions().unwrap();
         let create_file = |name| spares.create_file(&get_path(name), SHRINK_STEP_BYTES).unwrap();
         create_file("1.sst").set_len(SHRINK_STEP_BYTES).unwrap();
         spares.retire_file(&get_path("1.sst")).unwrap();

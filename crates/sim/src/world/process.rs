@@ -176,6 +176,8 @@ impl Process {
             ("leader transfer", replica.transfer_count),
             ("snapshot installed", replica.installed_snapshot_count),
             ("disk superseded by its copy", replica.superseded_count),
+            ("damaged range found", metrics.storage.damaged_range_count),
+            ("replica repaired", replica.finished_repair_count),
             ("rejoin finished", replica.finished_rejoin_count),
             ("redirect", router.redirect_count),
             ("transaction retried", router.transaction_retry_count),

@@ -8,36 +8,32 @@ use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
 
 use super::MemoryDisk;
-use crate::{Engine, EngineReader, EngineStatus, ScanStep, SpaceId, StorageError, Visitor, WriteBuffer};
+use super::damage::DamageReports;
+use crate::{
+    DamageId, DamagedRange, Engine, EngineReader, EngineStatus, ScanStep, SpaceId, StorageError, Visitor, WriteBuffer,
+};
 
 type EngineKey = (SpaceId, Key);
 
 #[derive(Clone, Default)]
 pub(super) struct EngineContents {
-    /// `None` is a value that fails its checksum.
-    values: BTreeMap<EngineKey, Option<Bytes>>,
+    pub values: BTreeMap<EngineKey, Bytes>,
+    /// Every read of these keys fails, whatever was written since.
+    pub damaged_ranges: Vec<DamagedRange>,
+    /// The values were lost after the last checkpoint.
+    pub is_lost: bool,
     metadata: Option<Bytes>,
     pub size_bytes: u64,
 }
 
-fn get_entry_bytes(key: &[u8], value: Option<&Bytes>) -> u64 {
-    (key.len() + value.map_or(0, Bytes::len)) as u64
-}
-
-fn verify_value<'a>(key: &EngineKey, value: &'a Option<Bytes>) -> Result<&'a Bytes, StorageError> {
-    value.as_ref().ok_or_else(|| StorageError::Damaged(format!("injected checksum mismatch at key={key:?}")))
+fn get_entry_bytes(key: &[u8], value: &Bytes) -> u64 {
+    (key.len() + value.len()) as u64
 }
 
 impl EngineContents {
-    pub fn damage_value(&mut self, rng: &mut fastrand::Rng) {
-        if let Some(value) = rng.choice(self.values.values_mut()).and_then(Option::take) {
-            self.size_bytes -= value.len() as u64;
-        }
-    }
-
-    fn delete_range(&mut self, range: Range<EngineKey>) {
+    pub fn delete_range(&mut self, range: Range<EngineKey>) {
         for ((_, key), value) in self.values.extract_if(range, |_, _| true) {
-            self.size_bytes -= get_entry_bytes(&key, value.as_ref());
+            self.size_bytes -= get_entry_bytes(&key, &value);
         }
     }
 
@@ -52,18 +48,32 @@ impl EngineContents {
             }
             for (key, value) in buffer.iterate_entries() {
                 let previous = match value {
-                    Some(value) => self.values.insert(create_key(key), Some(value.clone())),
+                    Some(value) => self.values.insert(create_key(key), value.clone()),
                     None => self.values.remove(&create_key(key)),
                 };
-                self.size_bytes += value.map_or(0, |value| get_entry_bytes(key, Some(value)));
-                self.size_bytes -= previous.map_or(0, |previous| get_entry_bytes(key, previous.as_ref()));
+                self.size_bytes += value.map_or(0, |value| get_entry_bytes(key, value));
+                self.size_bytes -= previous.map_or(0, |previous| get_entry_bytes(key, &previous));
             }
         }
     }
 }
 
 /// Reads the contents that it was created with.
-struct EngineSnapshot(Arc<EngineContents>);
+struct EngineSnapshot(Arc<EngineContents>, Arc<DamageReports>);
+
+impl EngineSnapshot {
+    /// Returns the first damaged part of `range` that a scan in `direction` reaches.
+    fn find_damage(&self, space: SpaceId, range: &KeyRange, direction: Direction) -> Option<(KeyRange, DamageId)> {
+        let damaged_ranges = self.0.damaged_ranges.iter();
+        let parts =
+            damaged_ranges.filter_map(|damage| Some((damage.intersect_space(space)?.intersect(range), damage.id)));
+        let parts = parts.filter(|(part, _)| !part.is_empty());
+        match direction {
+            Direction::Forward => parts.min_by_key(|(part, _)| part.start.clone()),
+            Direction::Backward => parts.max_by_key(|(part, _)| part.end.clone()),
+        }
+    }
+}
 
 impl EngineReader for EngineSnapshot {
     /// The engine keeps no deleted keys, so its work is that of the visitor, and it never pauses.
@@ -75,23 +85,36 @@ impl EngineReader for EngineSnapshot {
         _: usize,
         visit: &mut Visitor<'_>,
     ) -> Result<ScanStep, StorageError> {
-        let mut entries = self.0.values.range((space, range.start.clone())..(space, range.end.clone()));
-        while let Some((key, value)) = match direction {
-            Direction::Forward => entries.next(),
-            Direction::Backward => entries.next_back(),
-        } && visit(&key.1, verify_value(key, value)?)
-        {}
-        Ok(ScanStep::default())
+        let damage = self.find_damage(space, range, direction);
+        let readable_range =
+            damage.as_ref().map(|(part, _)| range.split_at(part.get_first_bound(direction), direction).0);
+        let KeyRange { start, end } = readable_range.unwrap_or_else(|| range.clone());
+        let mut entries = self.0.values.range((space, start)..(space, end));
+        let is_exhausted = match direction {
+            Direction::Forward => entries.all(|((_, key), value)| visit(key, value)),
+            Direction::Backward => entries.rev().all(|((_, key), value)| visit(key, value)),
+        };
+        match damage {
+            Some((_, id)) if is_exhausted => Err(self.1.report_failed_read(id)),
+            _ => Ok(ScanStep::default()),
+        }
     }
 
     fn find_space(&self, start: SpaceId) -> Result<Option<SpaceId>, StorageError> {
-        Ok(self.0.values.range((start, Key::EMPTY)..).next().map(|((space, _), _)| *space))
+        let first_key = self.0.values.range((start, Key::EMPTY)..).next().map(|(key, _)| key);
+        let is_passed =
+            |damage: &&DamagedRange| damage.end.0 >= start && first_key.is_none_or(|key| damage.start <= *key);
+        match self.0.damaged_ranges.iter().find(is_passed) {
+            Some(damage) => Err(self.1.report_failed_read(damage.id)),
+            None => Ok(first_key.map(|(space, _)| *space)),
+        }
     }
 }
 
 impl MemoryDisk {
     fn get_contents(&self) -> EngineSnapshot {
-        EngineSnapshot(Arc::clone(&self.0.lock().image.engine))
+        let state = self.0.lock();
+        EngineSnapshot(Arc::clone(&state.image.engine), Arc::clone(&state.damage_reports))
     }
 }
 
@@ -118,8 +141,11 @@ impl Engine for MemoryDisk {
     }
 
     fn get(&self, space: SpaceId, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
-        let key = (space, Key::copy_from_slice(key));
-        self.get_contents().0.values.get(&key).map(|value| verify_value(&key, value).cloned()).transpose()
+        let (key, EngineSnapshot(contents, reports)) = ((space, Key::copy_from_slice(key)), self.get_contents());
+        match contents.damaged_ranges.iter().find(|damage| damage.start <= key && key < damage.end) {
+            Some(damage) => Err(reports.report_failed_read(damage.id)),
+            None => Ok(contents.values.get(&key).cloned()),
+        }
     }
 
     fn write_checkpoint(&self, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), StorageError> {
@@ -129,8 +155,13 @@ impl Engine for MemoryDisk {
         if changes.get_size_bytes() as u64 > state.get_free_bytes() {
             return Err(describe_error(std::io::ErrorKind::StorageFull.into()));
         }
+        // An engine can read some of its data to place a checkpoint.
+        if let Some(damage) = state.image.engine.damaged_ranges.iter().find(|damage| damage.id.0.is_multiple_of(4)) {
+            return Err(state.damage_reports.report_failed_read(damage.id));
+        }
         let contents = Arc::make_mut(&mut state.image.engine);
         contents.apply_changes(changes);
+        contents.is_lost = false;
         contents.metadata = Some(Bytes::copy_from_slice(metadata));
         // A second operation, so that a checkpoint can be durable without having been reported.
         state.count_operation().map_err(describe_error)
@@ -143,6 +174,15 @@ impl Engine for MemoryDisk {
 
     fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader> {
         Box::new(self.get_contents())
+    }
+
+    fn take_damaged_ranges(&self) -> Vec<DamagedRange> {
+        let state = self.0.lock();
+        state.damage_reports.take_ranges(&state.image.engine)
+    }
+
+    fn discard_damaged_range(&self, id: DamageId) {
+        Arc::make_mut(&mut self.0.lock().image.engine).damaged_ranges.retain(|damage| damage.id != id);
     }
 
     fn get_status(&self) -> Result<EngineStatus, StorageError> {

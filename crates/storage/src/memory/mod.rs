@@ -3,6 +3,7 @@
 //! To crash a node, drop its [`crate::Storage`] and workers, optionally call [`MemoryDisk::lose_power`], and open
 //! [`MemoryDisk::create_disk`] again. Jobs run inline, so [`MemoryDisk::fail_after`] is what stops one halfway.
 
+mod damage;
 mod engine;
 mod file_system;
 
@@ -10,6 +11,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
+use damage::DamageReports;
 use engine::EngineContents;
 use file_system::MemoryFile;
 use parking_lot::Mutex;
@@ -25,6 +27,7 @@ pub struct DiskImage {
 
 struct DiskState {
     image: DiskImage,
+    damage_reports: Arc<DamageReports>,
     markers: BTreeMap<u64, Vec<u8>>,
     rng: fastrand::Rng,
     capacity_bytes: u64,
@@ -59,6 +62,7 @@ impl MemoryDisk {
     pub fn new(seed: u64) -> Self {
         Self(Arc::new(Mutex::new(DiskState {
             image: DiskImage::default(),
+            damage_reports: Arc::default(),
             markers: BTreeMap::new(),
             rng: fastrand::Rng::with_seed(seed),
             capacity_bytes: 1 << 40,
@@ -70,6 +74,7 @@ impl MemoryDisk {
     /// Returns the argument for [`crate::Storage::open`], and cancels [`Self::fail_after`].
     pub fn create_disk(&self) -> Disk {
         self.0.lock().remaining_operation_count = None;
+        self.0.lock().damage_reports = Arc::default();
         Disk { file_system: Box::new(self.clone()), engine: Arc::new(self.clone()), marker: Box::new(self.clone()) }
     }
 
@@ -130,12 +135,6 @@ impl MemoryDisk {
         if let Some(file) = state.rng.choice(state.image.files.values_mut()) {
             file.flip_bit(&mut state.rng);
         }
-    }
-
-    /// Makes one random key of the engine fail its checksum whenever it is read, until it is overwritten.
-    pub fn damage_engine_value(&self) {
-        let state = &mut *self.0.lock();
-        Arc::make_mut(&mut state.image.engine).damage_value(&mut state.rng);
     }
 }
 

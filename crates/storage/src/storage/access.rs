@@ -13,7 +13,8 @@ use crate::store::Layers;
 use crate::{SpaceId, Storage, StoreSnapshot, Visitor};
 
 impl Storage {
-    /// Returns the value of `key`. After an engine error the result is meaningless and [`Self::get_failure`] is set.
+    /// Returns the value of `key`. After an engine error the result is meaningless, and [`Self::get_failure`] is set or
+    /// [`Self::get_damaged_read_count`] has grown.
     pub fn get(&mut self, space: SpaceId, key: &[u8]) -> Option<Bytes> {
         self.counters.get_count += 1;
         if let Some(value) = self.cache.get(space, key) {
@@ -79,6 +80,7 @@ impl Storage {
             return None;
         }
         let (mut collector, mut empty_range) = (RangeCollector::new(range), None);
+        let damaged_read_count = self.get_damaged_read_count();
         let step = self.layers.scan_step(space, range, direction, &mut |key, value| {
             empty_range.get_or_insert_with(|| match direction {
                 Direction::Forward => KeyRange { start: range.start.clone(), end: Key::copy_from_slice(key) },
@@ -86,6 +88,9 @@ impl Storage {
             });
             collector.add_entry(key, value, visit(key, value))
         });
+        if self.get_damaged_read_count() != damaged_read_count {
+            return None;
+        }
         let passed_range = step.pause_key.as_ref().map(|pause_key| range.split_at(pause_key, direction).0);
         let passed_range = passed_range.as_ref().unwrap_or(range);
         self.collapse_deleted_keys(space, empty_range.as_ref().unwrap_or(passed_range), step.leading_deleted_count);
@@ -172,6 +177,7 @@ impl Storage {
             frozen: self.layers.frozen.clone_spaces(&spaces),
             engine: Arc::clone(&self.engine).create_snapshot().into(),
             failure: Arc::clone(&self.layers.failure),
+            damaged_read_count: 0.into(),
             max_step_work: self.layers.max_step_work,
         };
         StoreSnapshot { layers, spaces }

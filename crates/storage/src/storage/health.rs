@@ -44,6 +44,10 @@ pub struct StorageStatistics {
     pub repeated_prefetch_count: u64,
     /// Range reads for which only the values that the item cache lacked were prefetched.
     pub completed_range_count: u64,
+    /// Key ranges that the engine has found damaged.
+    pub damaged_range_count: u64,
+    /// Stored bytes whose checksums the engine has verified in the background.
+    pub scrubbed_bytes: u64,
     /// Memory of the item cache.
     pub cache_bytes: u64,
     /// The part of the item cache's capacity that the node uses otherwise.
@@ -89,6 +93,7 @@ impl Storage {
         StorageStatistics {
             sync_count: self.log_progress.sync_count,
             log_written_bytes: self.log_progress.written_bytes,
+            scrubbed_bytes: self.engine_status.scrubbed_bytes,
             cache_bytes: self.cache.get_size_bytes() as u64,
             reserved_cache_bytes: self.reserved_cache_bytes,
             write_buffer_bytes: self.measure_write_buffers(),
@@ -113,7 +118,10 @@ impl Storage {
         let usage = self.pool.file_system.get_usage();
         let usage = usage.map_err(|error| StorageError::Io(format!("cannot read the free disk space: {error}")));
         self.disk_usage = self.layers.latch_error(usage);
-        self.engine_status = self.layers.latch_error(self.engine.get_status());
+        match self.engine.get_status() {
+            Ok(status) => self.engine_status = status,
+            Err(error) => _ = self.layers.failure.get_or_init(|| error),
+        }
         let usual_buffer_bytes = compute_usual_buffer_bytes(self.config.write_buffer_bytes);
         let excess_buffer_bytes = self.measure_write_buffers().saturating_sub(usual_buffer_bytes);
         let taken_bytes =

@@ -5,6 +5,7 @@
 //! checkpoints as well as records.
 
 mod access;
+mod damage;
 mod health;
 mod open;
 mod prefetch;
@@ -13,6 +14,7 @@ use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
+pub use damage::{DamageId, DamagedRange};
 pub use health::{StorageHealth, StorageStatistics};
 pub use open::{Opened, Recovery};
 pub use prefetch::{PrefetchJob, PrefetchTag, ScanExtent};
@@ -91,6 +93,7 @@ pub struct Storage {
     maintenance_worker: WorkerState,
     /// A caller has waited for a checkpoint since the last tick.
     is_checkpoint_awaited: bool,
+    is_checkpoint_requested: bool,
 
     disk_usage: DiskUsage,
     engine_status: EngineStatus,
@@ -138,7 +141,8 @@ impl Storage {
     /// A deletion frees no space before it reaches the engine, so a large one is enough, and on a full disk any change.
     pub fn needs_checkpoint(&self) -> bool {
         self.pending_checkpoint.is_none()
-            && (self.layers.active.get_size_bytes() as u64 >= self.config.write_buffer_bytes
+            && (self.is_checkpoint_requested
+                || self.layers.active.get_size_bytes() as u64 >= self.config.write_buffer_bytes
                 || self.uncheckpointed_log_bytes >= self.config.checkpoint_log_bytes
                 || (self.uncheckpointed_tick_count >= RECLAIM_CHECKPOINT_TICKS
                     && !self.layers.active.is_empty()
@@ -166,6 +170,7 @@ impl Storage {
         self.uncheckpointed_log_bytes = 0;
         self.uncheckpointed_tick_count = 0;
         self.deleted_bytes = 0;
+        self.is_checkpoint_requested = false;
         Some(id)
     }
 
@@ -209,6 +214,10 @@ impl Storage {
             EventKind::LogWritten(job, result) => {
                 self.log_worker = self.classify_result(&result);
                 self.finish_log_job(job, result.ok());
+            }
+            // The engine has read a damaged block, which it reports. A retry succeeds once that block is discarded.
+            EventKind::CheckpointWritten(Err(StorageError::Damaged(_))) => {
+                self.checkpoint_worker = WorkerState { is_paused: true, ..WorkerState::default() };
             }
             EventKind::CheckpointWritten(result) => {
                 self.checkpoint_worker = self.classify_result(&result);

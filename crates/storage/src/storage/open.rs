@@ -74,6 +74,7 @@ impl Storage {
         let config = config.limit_to_volume(usage.total_bytes);
         let pool = Arc::new(SegmentPool::new(file_system, &config));
         let log = recover_log(&pool, files, &checkpoint)?;
+        engine.confirm_recovery()?;
         let mut marker = RestartMarker { store: marker, disk_identity };
         let is_current = marker.verify_positions(&log.batch_boundaries)?;
 
@@ -93,6 +94,7 @@ impl Storage {
                 frozen: WriteBuffer::default(),
                 engine: engine.clone(),
                 failure: Arc::default(),
+                damaged_read_count: 0.into(),
                 max_step_work: config.max_scan_step_work,
             },
             cache: ItemCache::new(config.cache_bytes as usize, disk_identity),
@@ -118,6 +120,7 @@ impl Storage {
             checkpoint_worker: WorkerState::default(),
             maintenance_worker: WorkerState::default(),
             is_checkpoint_awaited: false,
+            is_checkpoint_requested: false,
             disk_usage: Default::default(),
             engine_status: Default::default(),
             counters: Default::default(),

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange};
 use coppicedb_storage::memory::MemoryDisk;
 use coppicedb_storage::{
-    BLOCK_BYTES, Engine, FileSystem, OpenError, Opened, SnapshotCursor, SpaceId, Storage, StorageConfig, StorageError,
-    StorageHealth, WriteBuffer,
+    BLOCK_BYTES, Engine, FileSystem, OpenError, Opened, SnapshotCursor, SpaceId, Storage, StorageConfig, StorageHealth,
+    WriteBuffer,
 };
 
 use crate::{complete_checkpoint, create_config, open_storage, sync_record};
@@ -88,7 +88,7 @@ fn test_older_format_is_raised_at_open() {
 }
 
 #[test]
-fn test_engine_error_is_latched_by_every_kind_of_read() {
+fn test_damage_is_reported_by_every_kind_of_read_and_is_not_fatal() {
     let reads: [fn(&mut Storage); 3] = [
         |storage| drop(storage.get(SPACE, b"key")),
         |storage| storage.scan(SPACE, &KeyRange::ALL, Direction::Forward, &mut |_, _| true),
@@ -101,9 +101,12 @@ fn test_engine_error_is_latched_by_every_kind_of_read() {
         let mut opened = open_storage(&disk);
         opened.storage.put(SPACE, b"key", b"value");
         complete_checkpoint(&mut opened, "state");
-        disk.damage_engine_value();
+        disk.damage_engine_range(1, |_, _| true);
+        assert_eq!(opened.storage.take_damaged_ranges(), []);
         read(&mut opened.storage);
-        assert!(matches!(opened.storage.get_failure(), Some(StorageError::Damaged(_))));
+        let ranges = opened.storage.take_damaged_ranges();
+        assert!(ranges[0].intersect_space(SPACE).unwrap().contains(b"key"), "ranges={ranges:?}");
+        assert_eq!(opened.storage.get_failure(), None);
     }
 }
 

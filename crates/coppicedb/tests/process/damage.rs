@@ -1,0 +1,118 @@
+//! Flipped bits and truncated files on several nodes at once.
+
+use crate::bank::Bank;
+use crate::client::Client;
+use crate::harness::{Cluster, wait_until};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+const TABLE_NAME: &str = "documents";
+/// Enough for several checkpoints.
+const ITEM_COUNT: usize = 400;
+
+fn build_item(id: usize) -> Value {
+    json!({"id": {"N": id.to_string()}, "text": {"S": format!("<{id}>").repeat(20_000)}})
+}
+
+pub fn put_documents(mut client: Client) {
+    client.create_table(TABLE_NAME);
+    for id in 0..ITEM_COUNT {
+        client.call_operation("PutItem", &json!({"TableName": TABLE_NAME, "Item": build_item(id)})).unwrap();
+    }
+}
+
+pub fn assert_documents(mut client: Client) {
+    for id in 0..ITEM_COUNT {
+        let request = json!({"TableName": TABLE_NAME, "Key": {"id": {"N": id.to_string()}}});
+        assert!(client.call_operation("GetItem", &request).unwrap()["Item"] == build_item(id), "id={id}");
+    }
+}
+
+/// Returns the paths below `directory` whose names contain `pattern`.
+pub fn find_paths(directory: &Path, pattern: &str) -> Vec<PathBuf> {
+    let mut paths = Vec::new();
+    for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
+        paths.extend(find_paths(&entry.path(), pattern));
+        if entry.file_name().to_string_lossy().contains(pattern) {
+            paths.push(entry.path());
+        }
+    }
+    paths
+}
+
+/// Flips a bit of the document `id` in each file whose name contains `pattern`.
+pub fn damage_document(data_directory: &Path, pattern: &str, id: usize) {
+    let (text, mut file_count) = (format!("<{id}><{id}>"), 0);
+    for path in find_paths(data_directory, pattern) {
+        let contents = fs::read(&path).unwrap();
+        if let Some(offset) = contents.windows(text.len()).position(|bytes| bytes == text.as_bytes()) {
+            fs::File::options().write(true).open(path).unwrap().write_all_at(&[b'<' ^ 1], offset as u64).unwrap();
+            file_count += 1;
+        }
+    }
+    assert!(file_count > 0, "no file of data_directory={data_directory:?} has id={id}");
+}
+
+fn count_quarantines(cluster: &Cluster) -> usize {
+    cluster.nodes.iter().filter(|node| !find_paths(&node.data_dir, "damaged-").is_empty()).count()
+}
+
+#[test]
+fn test_flipped_bits_on_every_running_node_are_repaired_under_load() {
+    let cluster = Cluster::start_default();
+    put_documents(cluster.create_client());
+    let mut bank = Bank::start_load(|| cluster.create_client());
+    cluster.assert_replicas_equal();
+    (0..9).for_each(|index| damage_document(&cluster.nodes[index % 3].data_dir, ".sst", index));
+    assert_documents(cluster.create_client());
+    bank.wait_for_progress();
+    bank.assert_balances(cluster.create_client());
+    cluster.assert_replicas_equal();
+    assert!(cluster.sum_metric("coppice_damaged_ranges_total") >= 9.0);
+    assert!(cluster.sum_metric("coppice_repaired_bytes_total") < 5e6);
+    assert_eq!(count_quarantines(&cluster), 0);
+}
+
+#[test]
+fn test_scrubber_repairs_flipped_bits_of_two_nodes_that_nobody_reads() {
+    let mut cluster = Cluster::start_default();
+    put_documents(cluster.create_client());
+    for index in 0..2 {
+        cluster.stop_node(index, Signal::KILL);
+        damage_document(&cluster.nodes[index].data_dir, ".sst", index);
+    }
+    (0..2).for_each(|index| cluster.restart_node(index));
+    wait_until("both nodes are repaired", || {
+        (0..2).all(|index| cluster.fetch_metric(index, "coppice_repairs_total") > 0.0)
+    });
+    cluster.stop_node(2, Signal::KILL);
+    assert_documents(cluster.create_client());
+    assert_eq!(count_quarantines(&cluster), 0);
+}
+
+#[test]
+fn test_two_nodes_with_truncated_manifests_keep_their_tables_and_are_refilled() {
+    let mut cluster = Cluster::start_default();
+    put_documents(cluster.create_client());
+    let mut bank = Bank::start_load(|| cluster.create_client());
+    let mut table_counts = Vec::new();
+    for index in 0..2 {
+        cluster.stop_node(index, Signal::KILL);
+        for path in find_paths(&cluster.nodes[index].data_dir, "MANIFEST") {
+            fs::File::options().write(true).open(&path).unwrap().set_len(path.metadata().unwrap().len() / 2).unwrap();
+        }
+        table_counts.push(find_paths(&cluster.nodes[index].data_dir, ".sst").len());
+    }
+    (0..2).for_each(|index| cluster.restart_node(index));
+    bank.wait_for_progress();
+    bank.assert_balances(cluster.create_client());
+    assert_documents(cluster.create_client());
+    cluster.assert_replicas_equal();
+    for (node, expected_count) in cluster.nodes.iter().zip(table_counts) {
+        let quarantines = find_paths(&node.data_dir, "damaged-");
+        assert_eq!(quarantines.iter().flat_map(|path| find_paths(path, ".sst")).count(), expected_count);
+    }
+}

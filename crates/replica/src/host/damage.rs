@@ -1,0 +1,63 @@
+//! Turns the damage that the storage reports into lost ranges of the replicas that own the keys.
+//!
+//! Invariant: the storage discards damaged data only after the record of its loss is synced.
+
+use coppicedb_protocol::{Column, GroupId, encode};
+use coppicedb_storage::DamagedRange;
+
+use super::ReplicaHost;
+use crate::lost_ranges::ColumnRange;
+use crate::records::{LOST_RANGES_RECORD_KEY, Record, StoredLostRanges};
+use crate::spaces::StoreId;
+
+fn list_damaged_ranges(damage: &DamagedRange, store_id: StoreId) -> Vec<ColumnRange> {
+    let intersect_column = |column| Some((column, damage.intersect_space(store_id.get_space(column))?));
+    (0..Column::COUNT).map(Column).filter_map(intersect_column).collect()
+}
+
+impl ReplicaHost {
+    /// Ends the leadership of a group whose [`crate::LeaderStore`] has failed, and drops its open batch. The caller
+    /// discards the outputs that it computed from that store.
+    pub fn abandon_leadership(&mut self, group_id: GroupId) {
+        if let Some(replica) = self.replicas.touch_replica(group_id) {
+            replica.abandon_leadership(&mut self.context);
+        }
+    }
+
+    /// Returns whether no replica has a lost key, or would have one after a restart.
+    pub fn is_intact(&self) -> bool {
+        self.replicas.by_group.values().all(|replica| replica.core.is_durably_intact(&self.context))
+    }
+
+    pub(super) fn handle_damage(&mut self) {
+        let synced = self.context.storage.get_synced_sequence();
+        while let Some((_, id)) = self.unsynced_damage.pop_front_if(|(sequence, _)| *sequence <= synced) {
+            self.context.storage.discard_damaged_range(id);
+        }
+        for damage in self.context.storage.take_damaged_ranges() {
+            let context = &mut self.context;
+            self.replicas.touch_all(|replica| {
+                let store_id = replica.core.store_id;
+                let ranges = list_damaged_ranges(&damage, store_id);
+                if !ranges.is_empty() {
+                    let group_id = replica.core.group_id;
+                    tracing::error!(%group_id, "stored keys are damaged; copying them from another replica");
+                    context.append_record(&Record::LoseRanges { store_id, ranges: ranges.clone() });
+                    replica.add_lost_ranges(context, ranges);
+                }
+            });
+            self.discard_staged_snapshots(|store_id| !list_damaged_ranges(&damage, store_id).is_empty());
+            self.unsynced_damage.push_back((self.context.storage.get_appended_sequence(), damage.id));
+            // The range can include the engine's copy of the checkpoint state.
+            self.context.storage.request_checkpoint();
+        }
+    }
+
+    /// Puts the lost ranges into the node state, for the checkpoint that begins now.
+    pub(super) fn store_lost_ranges(&mut self) {
+        let cores = self.replicas.by_group.values().map(|replica| &replica.core).filter(|core| !core.is_intact());
+        let ranges: StoredLostRanges =
+            cores.map(|core| (core.store_id, core.lost_ranges.iterate_ranges().collect())).collect();
+        self.node_state.set_record(LOST_RANGES_RECORD_KEY.to_owned(), (!ranges.is_empty()).then(|| encode(&ranges)));
+    }
+}

@@ -1,0 +1,191 @@
+//! Copies the lost ranges of a replica from any other member. See `journal/410-repair-of-damaged-ranges.md`.
+//!
+//! Meanwhile the replica votes, acknowledges and applies entries as usual. It can be elected, but does not serve.
+//!
+//! Invariant: a chunk that was read at an applied index is installed at exactly that index. All replicas are equal
+//! there, so a chunk is valid whoever sent it and however late or often it arrives.
+
+use bytes::Bytes;
+use coppicedb_model::{Direction, Key, KeyRange};
+use coppicedb_protocol::{Column, LogIndex};
+
+use super::Core;
+use crate::context::{Context, NO_RECORD};
+use crate::identity::ReplicaId;
+use crate::message::{Body, RangeContents, RepairChunk, RepairRequest};
+
+/// The limit of the ranges in one request.
+const MAX_RANGE_COUNT: usize = 256;
+/// The timeout of a request is one election timeout, and doubles up to this many times while chunks arrive too late.
+const MAX_TIMEOUT_EXPONENT: u32 = 3;
+
+#[derive(Default)]
+enum Phase {
+    /// A request is sent at the end of the turn, if a key is lost.
+    #[default]
+    Idle,
+    /// No entry is applied, so that the store does not pass the index of the response.
+    Requested { source: ReplicaId, elapsed_ticks: u32 },
+    /// Entries are applied up to the chunk's index.
+    Received(Box<RepairChunk>),
+    /// The next request waits for a tick.
+    Backoff,
+}
+
+/// Requests and installs chunks, one at a time.
+#[derive(Default)]
+pub(super) struct RepairReceiver {
+    phase: Phase,
+    /// Selects the source among the other members. It advances when one does not answer or lacks the keys too.
+    source_index: usize,
+    timeout_exponent: u32,
+}
+
+impl RepairReceiver {
+    /// Returns the highest index that may be applied now.
+    pub fn get_apply_limit(&self, applied_index: LogIndex) -> LogIndex {
+        match &self.phase {
+            Phase::Requested { .. } => applied_index,
+            Phase::Received(chunk) => chunk.index,
+            Phase::Idle | Phase::Backoff => LogIndex::MAX,
+        }
+    }
+
+    pub fn handle_chunk(&mut self, core: &Core, from: ReplicaId, chunk: Box<RepairChunk>) {
+        let Phase::Requested { source, .. } = self.phase else { return };
+        if chunk.index < core.raft.raft_log.applied {
+            self.timeout_exponent = MAX_TIMEOUT_EXPONENT.min(self.timeout_exponent + 1);
+        } else if !chunk.ranges.is_empty() {
+            self.phase = Phase::Received(chunk);
+        } else if from == source {
+            self.source_index += 1;
+            self.phase = Phase::Backoff;
+        }
+    }
+
+    pub fn handle_tick(&mut self, context: &Context) {
+        match &mut self.phase {
+            Phase::Requested { elapsed_ticks, .. }
+                if *elapsed_ticks < context.election_ticks << self.timeout_exponent =>
+            {
+                *elapsed_ticks += 1;
+            }
+            Phase::Requested { .. } => {
+                self.source_index += 1;
+                self.phase = Phase::Idle;
+            }
+            Phase::Backoff => self.phase = Phase::Idle,
+            Phase::Idle | Phase::Received(_) => {}
+        }
+    }
+
+    /// Installs the received chunk if the store is at its index. Returns whether it did.
+    pub fn install_chunk(&mut self, core: &mut Core, context: &mut Context) -> bool {
+        let chunk = match &self.phase {
+            Phase::Received(chunk) if chunk.index == core.raft.raft_log.applied => chunk,
+            _ => return false,
+        };
+        for RangeContents { column, range, entries } in &chunk.ranges {
+            let space = core.store_id.get_space(*column);
+            context.storage.delete_range(space, range);
+            for (key, value) in entries {
+                context.storage.put(space, key, value);
+                context.statistics.repaired_bytes += (key.len() + value.len()) as u64;
+            }
+            core.lost_ranges.remove_range(*column, range);
+        }
+        self.phase = Phase::Idle;
+        if core.is_intact() {
+            tracing::info!(group_id = %core.group_id, "replica repaired");
+            context.statistics.finished_repair_count += 1;
+            core.repair_checkpoint = context.storage.request_checkpoint();
+            *self = Self::default();
+        }
+        true
+    }
+
+    pub fn request_chunk(&mut self, core: &Core, context: &mut Context) {
+        if core.is_intact() || !matches!(self.phase, Phase::Idle) || context.storage.is_near_backlog() {
+            return;
+        }
+        let members = core.get_configuration().iterate_members();
+        let mut sources: Vec<_> = members.filter(|&id| id != core.id && !context.is_removed(id)).collect();
+        sources.sort_by_key(|id| id.0 != core.raft.leader_id);
+        let Some(&source) = sources.get(self.source_index % sources.len().max(1)) else { return };
+        let ranges = core.lost_ranges.iterate_ranges().take(MAX_RANGE_COUNT).collect();
+        let request = RepairRequest { min_index: core.raft.raft_log.applied, ranges };
+        context.send_message(core.get_address(source), Body::RepairRequest(Box::new(request)), NO_RECORD);
+        self.phase = Phase::Requested { source, elapsed_ticks: 0 };
+    }
+}
+
+/// Answers the requests of other members, within the node's rate of snapshots.
+#[derive(Default)]
+pub(super) struct RepairSender {
+    /// At most one for each node.
+    requests: Vec<(ReplicaId, RepairRequest)>,
+}
+
+impl RepairSender {
+    pub fn handle_request(&mut self, from: ReplicaId, request: RepairRequest) {
+        self.requests.retain(|(id, _)| id.get_node_id() != from.get_node_id());
+        self.requests.push((from, request));
+    }
+
+    pub fn send_chunks(&mut self, core: &Core, context: &mut Context) {
+        self.requests.retain(|(id, request)| {
+            if core.raft.raft_log.applied < request.min_index || context.snapshot_budget_bytes <= 0 {
+                return true;
+            }
+            let Some(chunk) = read_chunk(core, context, request) else { return true };
+            context.send_message(core.get_address(*id), Body::RepairChunk(Box::new(chunk)), NO_RECORD);
+            false
+        });
+    }
+}
+
+/// Returns `None` while the first range is being prefetched. The chunk is empty if every range is lost here too.
+fn read_chunk(core: &Core, context: &mut Context, request: &RepairRequest) -> Option<RepairChunk> {
+    let mut chunk = RepairChunk { index: core.raft.raft_log.applied, ranges: Vec::new() };
+    let mut remaining_bytes = context.config.snapshot_chunk_bytes.max(1);
+    for (column, range) in &request.ranges {
+        let Some(range) = core.lost_ranges.find_intact_range(*column, range) else { continue };
+        let space = core.store_id.get_space(*column);
+        if chunk.ranges.is_empty() && !context.storage.prepare_scan_step(space, &range, remaining_bytes) {
+            return None;
+        }
+        let Some(contents) = read_range(core, context, (*column, &range), &mut remaining_bytes) else { continue };
+        let is_complete = contents.range == range;
+        chunk.ranges.push(contents);
+        if !is_complete || remaining_bytes == 0 {
+            break;
+        }
+    }
+    Some(chunk)
+}
+
+/// Reads a non-empty prefix of `range`, and subtracts its size from the positive `remaining_bytes`. Returns `None` if
+/// the read meets damage.
+fn read_range(
+    core: &Core,
+    context: &mut Context,
+    (column, range): (Column, &KeyRange),
+    remaining_bytes: &mut usize,
+) -> Option<RangeContents> {
+    let (mut entries, mut next_key) = (Vec::new(), None);
+    let Context { storage, snapshot_budget_bytes, .. } = context;
+    let damaged_read_count = storage.get_damaged_read_count();
+    let pause_key = storage.scan_step(core.store_id.get_space(column), range, Direction::Forward, &mut |key, value| {
+        if *remaining_bytes == 0 {
+            next_key = Some(Key::copy_from_slice(key));
+            return false;
+        }
+        *remaining_bytes = remaining_bytes.saturating_sub(key.len() + value.len());
+        *snapshot_budget_bytes -= (key.len() + value.len()) as i64;
+        entries.push((Key::copy_from_slice(key), Bytes::copy_from_slice(value)));
+        true
+    });
+    let range =
+        KeyRange { start: range.start.clone(), end: next_key.or(pause_key).unwrap_or_else(|| range.end.clone()) };
+    (storage.get_damaged_read_count() == damaged_read_count).then_some(RangeContents { column, range, entries })
+}

@@ -1,0 +1,101 @@
+//! Replicas that lose keys of their stores.
+
+use coppicedb_replica::ReplicaConfig;
+
+use crate::harness::{Cluster, GROUP, SECOND};
+
+/// Returns a cluster whose replicas have checkpointed values in two columns.
+fn create_cluster() -> Cluster {
+    let mut cluster = Cluster::with_group(3, ReplicaConfig { snapshot_chunk_bytes: 100, ..ReplicaConfig::default() });
+    (0..100).for_each(|_| _ = cluster.write_durably(GROUP));
+    cluster.run_for(SECOND);
+    (0..3).for_each(|index| _ = cluster.get_host(index).begin_checkpoint().unwrap());
+    cluster.run_for(SECOND);
+    cluster
+}
+
+/// Destroys the one-byte keys of machine `index` that equal `remainder` modulo 3.
+fn damage_keys(cluster: &mut Cluster, index: usize, remainder: u8) {
+    let disk = &cluster.machines[index].disk;
+    while disk.damage_engine_range(1, |_, key| key.len() == 1 && key[0] % 3 == remainder) {}
+    assert!(disk.scrub_engine());
+}
+
+fn wait_until_intact(cluster: &mut Cluster) {
+    cluster.run_for(SECOND);
+    cluster.wait_until(|cluster| {
+        cluster.machines.iter().filter_map(|machine| machine.inspect_host()).all(|host| host.is_intact())
+    });
+}
+
+#[test]
+fn test_replicas_with_damage_to_different_keys_repair_each_other() {
+    for damaged_count in 1..=3 {
+        let mut cluster = create_cluster();
+        let snapshot_count = cluster.get_host(1).get_statistics().installed_snapshot_count;
+        (0..damaged_count).for_each(|index| damage_keys(&mut cluster, index, index as u8));
+        wait_until_intact(&mut cluster);
+        cluster.verify_groups();
+        assert_eq!(cluster.get_host(1).get_statistics().installed_snapshot_count, snapshot_count);
+    }
+}
+
+#[test]
+fn test_two_damaged_replicas_serve_again_while_the_third_is_down() {
+    let mut cluster = create_cluster();
+    cluster.kill_process(2);
+    (0..2).for_each(|index| damage_keys(&mut cluster, index, index as u8));
+    wait_until_intact(&mut cluster);
+    (0..50).for_each(|_| _ = cluster.write_durably(GROUP));
+}
+
+#[test]
+fn test_two_lost_stores_keep_the_writes_that_only_their_logs_hold() {
+    let mut cluster = create_cluster();
+    cluster.isolate_machine(2);
+    (0..2).for_each(|_| _ = cluster.write_durably(GROUP));
+    for index in 0..2 {
+        cluster.kill_process(index);
+        cluster.machines[index].disk.lose_engine();
+    }
+    cluster.cycle_power();
+    wait_until_intact(&mut cluster);
+    cluster.verify_groups();
+}
+
+#[test]
+fn test_loss_outlasts_restarts_and_follows_moved_values() {
+    let mut cluster = create_cluster();
+    cluster.network.hold_filter = Some(|_, _, text| text.contains("RepairRequest"));
+    damage_keys(&mut cluster, 1, 0);
+    cluster.run_for(SECOND);
+    for _ in 0..3 {
+        (0..5).for_each(|_| _ = cluster.write_durably(GROUP));
+        cluster.cut_power(1);
+        cluster.start_machine(1);
+        cluster.run_for(SECOND);
+        assert!(!cluster.machines[1].disk.scrub_engine() && !cluster.get_host(1).is_intact());
+        assert_eq!(cluster.get_status(0, GROUP).unwrap().intact_voters.len(), 2);
+    }
+    cluster.release_messages();
+    wait_until_intact(&mut cluster);
+    cluster.verify_groups();
+}
+
+#[test]
+fn test_damaged_data_is_discarded_only_after_its_loss_is_synced() {
+    let mut cluster = create_cluster();
+    cluster.machines[1].stalled_until = cluster.now + 2 * SECOND;
+    damage_keys(&mut cluster, 1, 0);
+    cluster.run_for(SECOND);
+    assert!(cluster.machines[1].disk.scrub_engine());
+    cluster.wait_until(|cluster| !cluster.machines[1].disk.scrub_engine());
+}
+
+#[test]
+fn test_group_does_not_serve_after_every_replica_has_lost_a_key() {
+    let mut cluster = create_cluster();
+    (0..3).for_each(|index| damage_keys(&mut cluster, index, 0));
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.run_until(10 * SECOND, |cluster| cluster.find_leader(GROUP).is_some()), None);
+}
