@@ -16,6 +16,9 @@ from options import Options
 
 # A barrier that most machines have reached opens this long after the last arrival.
 BARRIER_TIMEOUT_SECONDS = 15
+# The machines that try to claim a missing share in each polling interval.
+CANDIDATES_PER_SHARE = 3
+CLAIM_TIMEOUT_SECONDS = 120
 COUNTER_PREFIX = "total_"
 
 
@@ -105,12 +108,9 @@ class Coordinator:
         while missing_indexes := sorted(set(range(share_count)) - get_indexes(item := self._read_item(name))):
             complete_count = share_count - len(missing_indexes)
             is_overdue = 2 * complete_count >= share_count and measure_silence(item) > timeout
-            # Each missing share gets one more machine in about a third of the timeout.
-            if (
-                is_overdue
-                and random.random() < 3 * self._poll_seconds / timeout * len(missing_indexes) / complete_count
-            ):
-                share_index = random.choice(missing_indexes)
+            is_candidate = random.random() < CANDIDATES_PER_SHARE * len(missing_indexes) / max(complete_count, 1)
+            share_index = random.choice(missing_indexes)
+            if is_overdue and is_candidate and self._claim_share(share_index):
                 logging.info("taking over share_index=%d", share_index)
                 self._complete_share(share_index, run_share)
             else:
@@ -127,6 +127,17 @@ class Coordinator:
             if "LastEvaluatedKey" not in page:
                 return results
             parameters["ExclusiveStartKey"] = page["LastEvaluatedKey"]
+
+    def _claim_share(self, share_index: int) -> bool:
+        """Returns whether no other machine has recently taken the share over."""
+        now = int(time.time())
+        parameters = {
+            "TableName": self._table,
+            "Item": build_key(f"claims-{self._barrier_count}", share_index) | {"claimed_at": {"N": str(now)}},
+            "ConditionExpression": "attribute_not_exists(pk) OR claimed_at < :expired",
+            "ExpressionAttributeValues": {":expired": {"N": str(now - CLAIM_TIMEOUT_SECONDS)}},
+        }
+        return self._database.call_operation("PutItem", parameters) is not None
 
     def _complete_share(self, share_index: int, run_share: Callable[[int], Document | None]) -> None:
         while not self.is_share_complete(share_index):

@@ -182,7 +182,9 @@ class PhaseRunner:
         return self._agreement.start_at + phase.seconds <= self._deadline
 
     def _is_observer(self) -> bool:
-        return self._options.machine_index == min(self._agreement.machine_indexes)
+        """The first machines are seeds and lead the controller, and the last ones are destroyed."""
+        indexes = sorted(self._agreement.machine_indexes)
+        return self._options.machine_index == indexes[len(indexes) // 3]
 
     def _pass_barrier(self, counters: dict[str, int]) -> None:
         self._agreement = self._coordinator.pass_barrier(counters)

@@ -28,6 +28,13 @@ def is_rate_held(totals: dict[str, int], offered_write_count: float) -> bool:
     )
 
 
+def drop_details(summary: Document) -> None:
+    """Keeps the counts and GetItem's latency, so that the file's size hardly depends on the length of a search."""
+    summary["timeline"] = []
+    for step in summary["steps"]:
+        step["classes"] = {name: latencies for name, latencies in step["classes"].items() if name == "get_item"}
+
+
 def load_results(path: Path) -> Document:
     results: Document = json.loads(lzma.decompress(path.read_bytes()))
     return results
@@ -42,6 +49,8 @@ class ResultFile:
     def add_step(self, step: Document) -> None:
         for summary in step.get("summaries", []):
             summary["timeline"] = [entry | OMITTED_TIMELINE_FIELDS for entry in summary["timeline"]]
+            if step["phase"] == "search":
+                drop_details(summary)
         self._steps.append(step)
 
     def save_results(self, log_problems: list[str]) -> None:

@@ -13,6 +13,8 @@ use crate::client::Client;
 
 /// Followed by a write deadline, it names the count of the processes that have not finished the run with that deadline.
 const OPEN_RUN_PREFIX: &str = "open_run_count_";
+/// Followed by a process count, it names the set of the processes that have finished a fill with that count.
+const FILLED_SET: &str = "filled_process_indexes";
 
 pub(crate) struct Manifest {
     pub population: Population,
@@ -71,8 +73,9 @@ pub(crate) async fn read_manifest(client: &Client, table: &str) -> Result<Manife
     let get_set = |name: &str| -> BTreeSet<u32> {
         item[name]["NS"].as_array().into_iter().flatten().filter_map(|number| number.as_str()?.parse().ok()).collect()
     };
-    let filled_indexes = get_set("filled_process_indexes");
     let fill_indexes = 0..u32::try_from(get_count("fill_process_count")?)?;
+    // Earlier generator versions used one set for all process counts.
+    let filled_indexes = &get_set(&format!("{FILLED_SET}_{}", fill_indexes.end)) | &get_set(FILLED_SET);
     let shard_count = get_count("shard_count")?.try_into()?;
     let mut shard_counts = get_set("shard_counts");
     if shard_count > 0 {
@@ -118,14 +121,14 @@ pub(crate) async fn record_finish(client: &Client, table: &str, write_deadline: 
 /// Records that a fill needs all of this benchmark's processes, and whether this one has finished its share.
 pub(crate) async fn record_fill(client: &Client, table: &str, is_finished: bool) -> Result<()> {
     let arguments = &client.context.arguments;
-    let separator = if is_finished { "," } else { " DELETE" };
-    let expression = format!(
-        "SET fill_process_count = :count, shard_count = :shard_count \
-         ADD shard_counts :shard_set{separator} filled_process_indexes :index"
-    );
+    let mut expression =
+        "SET fill_process_count = :count, shard_count = :shard_count ADD shard_counts :shard_set".to_owned();
     let mut values = build_shard_count_values(client);
     values[":count"] = build_number(arguments.process_count);
-    values[":index"] = json!({"NS": [arguments.process_index.to_string()]});
+    if is_finished {
+        expression += &format!(", {FILLED_SET}_{} :index", arguments.process_count);
+        values[":index"] = json!({"NS": [arguments.process_index.to_string()]});
+    }
     update_manifest(client, table, &expression, values).await
 }
 
