@@ -200,7 +200,10 @@ class PhaseRunner:
     def _try_rate(self, phase: Phase, side_task: Callable[[], Document]) -> bool:
         """Returns whether the current rate is held, and lowers it for the later steps if not."""
         self._measure_step(phase, self._build_game_load(), self._take_warmup(), side_task=side_task)
-        is_held = is_rate_held(self._agreement.totals, self._write_rate * phase.seconds)
+        # A lower rate would not bring back the load of a lost generator.
+        present_generators = self._agreement.machine_indexes.intersection(self._options.list_generators())
+        offered_rate = self._write_rate * max(len(present_generators), 1) / self._generator.process_count
+        is_held = is_rate_held(self._agreement.totals, offered_rate * phase.seconds)
         if not is_held:
             self._write_rate *= RATE_STEP_FACTOR
         return is_held
