@@ -50,11 +50,47 @@ pub(crate) struct LogPosition {
 
 /// The members of a group. A node hosts at most one of them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredConfiguration", into = "StoredConfiguration")]
 pub(crate) struct Configuration {
     /// The index of the entry that holds this configuration.
     pub index: LogIndex,
     pub voters: Vec<ReplicaId>,
     pub learners: Vec<ReplicaId>,
+    pub exchange: Option<Exchange>,
+}
+
+/// Two voters of which one replaces the other, as a joint consensus: a quorum is a majority of the voters without the
+/// one, and of those without the other. The group therefore survives the loss of both, which often share a machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Exchange {
+    pub outgoing: ReplicaId,
+    pub incoming: ReplicaId,
+}
+
+/// The encoding of a [`Configuration`]. The two voters of an exchange follow the learners.
+#[derive(Serialize, Deserialize)]
+struct StoredConfiguration {
+    index: LogIndex,
+    voters: Vec<ReplicaId>,
+    learners_and_exchange: Vec<ReplicaId>,
+}
+
+impl From<Configuration> for StoredConfiguration {
+    fn from(Configuration { index, voters, mut learners, exchange }: Configuration) -> Self {
+        learners.extend(exchange.into_iter().flat_map(|exchange| [exchange.outgoing, exchange.incoming]));
+        Self { index, voters, learners_and_exchange: learners }
+    }
+}
+
+impl From<StoredConfiguration> for Configuration {
+    fn from(StoredConfiguration { index, voters, learners_and_exchange }: StoredConfiguration) -> Self {
+        match learners_and_exchange[..] {
+            [ref learners @ .., outgoing, incoming] if voters.contains(&incoming) => {
+                Self { index, voters, learners: learners.to_vec(), exchange: Some(Exchange { outgoing, incoming }) }
+            }
+            _ => Self { index, voters, learners: learners_and_exchange, exchange: None },
+        }
+    }
 }
 
 impl Configuration {
@@ -74,9 +110,30 @@ impl Configuration {
         self.voters.contains(&id)
     }
 
-    /// Returns whether a majority of the voters satisfies `predicate`.
+    /// Returns whether the voters that satisfy `predicate` are a quorum.
     pub fn has_quorum(&self, predicate: impl Fn(ReplicaId) -> bool) -> bool {
-        self.voters.iter().filter(|&&id| predicate(id)).count() > self.voters.len() / 2
+        let has_majority_without = |excluded_id: Option<ReplicaId>| {
+            let voters = self.voters.iter().filter(|&&id| Some(id) != excluded_id);
+            voters.clone().filter(|&&id| predicate(id)).count() > voters.count() / 2
+        };
+        match self.exchange {
+            Some(Exchange { outgoing, incoming }) => {
+                [outgoing, incoming].map(Some).into_iter().all(has_majority_without)
+            }
+            None => has_majority_without(None),
+        }
+    }
+
+    /// Returns the step from this configuration towards `next`, which differs in one member. An exchange must end first,
+    /// unless `next` lacks one of its voters.
+    pub fn step_towards(&self, next: Self) -> Self {
+        match self.exchange {
+            Some(exchange) if next.contains(exchange.outgoing) && next.contains(exchange.incoming) => {
+                Self { exchange: None, ..self.clone() }
+            }
+            Some(_) => Self { exchange: None, ..next },
+            None => next,
+        }
     }
 
     pub fn remove_member(mut self, id: ReplicaId) -> Self {
@@ -90,8 +147,12 @@ impl Configuration {
         self
     }
 
-    pub fn promote_learner(self, id: ReplicaId) -> Self {
+    /// Starts an exchange with `replaced_voter`, unless the number of voters is even: its quorums would then be larger.
+    pub fn promote_learner(self, id: ReplicaId, replaced_voter: Option<ReplicaId>) -> Self {
         let mut configuration = self.remove_member(id);
+        if configuration.voters.len() % 2 == 1 {
+            configuration.exchange = replaced_voter.map(|outgoing| Exchange { outgoing, incoming: id });
+        }
         configuration.voters.push(id);
         configuration
     }

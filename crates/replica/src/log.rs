@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use coppicedb_model::Key;
 use coppicedb_protocol::{Effect, LogIndex, Term, decode_stored, encode};
-use raft::eraftpb::{ConfState, Entry, EntryType, Snapshot};
+use raft::eraftpb::{Entry, EntryType, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 
@@ -172,9 +172,7 @@ impl MemoryLog {
 impl raft::Storage for MemoryLog {
     /// The replica loads the hard state itself.
     fn initial_state(&self) -> raft::Result<RaftState> {
-        let Configuration { voters, learners, .. } = &self.configuration;
-        let conf_state = ConfState::from((voters.iter().map(|id| id.0), learners.iter().map(|id| id.0)));
-        Ok(RaftState { conf_state, ..RaftState::default() })
+        Ok(RaftState { conf_state: self.configuration.build_raft_state(), ..RaftState::default() })
     }
 
     fn entries(

@@ -192,7 +192,8 @@ impl ReplicaHost {
         }
         let id = self.generate_replica_id(group_id);
         let position = LogPosition { term: 1, index: 1 };
-        let configuration = Configuration { index: position.index, voters: vec![id], learners: Vec::new() };
+        let configuration =
+            Configuration { index: position.index, voters: vec![id], learners: Vec::new(), exchange: None };
         let store_id = self.node_state.allocate_store_id();
         let state = ReplicaState::new(id, store_id, CommittedState { position, configuration });
         self.install_replica(group_id, state, Vec::new(), None);

@@ -36,13 +36,14 @@ impl Leadership {
         let current = core.get_configuration();
         let placement = context.get_placement(core.group_id);
         let is_surplus = |id: ReplicaId| !placement.is_empty() && !placement.contains(&id.get_node_id());
+        let is_incoming =
+            |id| !current.is_voter(id) || current.exchange.is_some_and(|exchange| exchange.incoming == id);
 
         let useless_members = self.members.iter().filter(|member| {
-            member.is_missing
-                || context.is_removed(member.id)
-                || (!current.is_voter(member.id) && is_surplus(member.id))
+            member.is_missing || context.is_removed(member.id) || (is_incoming(member.id) && is_surplus(member.id))
         });
         let ready_learners = current.learners.iter().filter(|&&id| self.is_caught_up(core, id));
+        let replaced_voter = current.voters.iter().copied().find(|&id| is_surplus(id));
         let is_covered = is_placement_covered(current, placement)
             && current.voters.iter().all(|&id| is_surplus(id) || !self.is_live(core, id) || self.is_intact(core, id));
         let surplus_voters = [false, true].into_iter().flat_map(|is_live| {
@@ -51,8 +52,9 @@ impl Leadership {
 
         (useless_members.map(|member| current.clone().remove_member(member.id)))
             .chain(self.iterate_installed_replicas().map(|id| current.clone().add_learner(id)))
-            .chain(ready_learners.map(|&id| current.clone().promote_learner(id)))
+            .chain(ready_learners.map(|&id| current.clone().promote_learner(id, replaced_voter)))
             .chain(surplus_voters.map(|member| current.clone().remove_member(member.id)))
+            .map(|configuration| current.step_towards(configuration))
             .find(|configuration| configuration.has_quorum(|id| self.is_live(core, id)))
     }
 }

@@ -1,7 +1,5 @@
 //! Applies committed entries to the store and to the configuration.
 
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
-
 use super::Replica;
 use crate::context::Context;
 use crate::identity::Configuration;
@@ -47,23 +45,8 @@ impl Replica {
             // It inherited the entry from an earlier leader. Raft 0.7 would go on leading, and then panic.
             self.step_down(context);
         }
-        let previous = self.core.get_configuration();
-        let get_membership = |configuration: &Configuration, id| match configuration.contains(id) {
-            true if configuration.is_voter(id) => ConfChangeType::AddNode,
-            true => ConfChangeType::AddLearnerNode,
-            false => ConfChangeType::RemoveNode,
-        };
-        let changes = (previous.iterate_members().chain(configuration.iterate_members()))
-            .find(|&id| get_membership(previous, id) != get_membership(&configuration, id))
-            .map(|id| ConfChangeSingle {
-                change_type: get_membership(&configuration, id),
-                node_id: id.0,
-                ..ConfChangeSingle::default()
-            });
-        let change = ConfChangeV2 { changes: changes.into_iter().collect(), ..ConfChangeV2::default() };
         tracing::debug!(group_id = %self.core.group_id, ?configuration, "configuration applied");
-        self.core.raft.mut_store().configuration = configuration;
-        self.core.raft.apply_conf_change(&change).expect("a configuration entry changes exactly one member");
+        self.core.switch_configuration(configuration);
         // A removed member destroys itself, so a restart must not bring back the configuration that needs its vote.
         self.log_changes(context, true);
         if let Some(leadership) = &mut self.leadership {

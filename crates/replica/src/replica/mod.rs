@@ -6,6 +6,7 @@
 mod apply;
 mod election;
 mod inbound;
+mod reconfiguration;
 mod rejoin;
 mod repair;
 

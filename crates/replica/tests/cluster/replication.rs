@@ -225,6 +225,29 @@ fn test_group_moves_to_other_nodes_and_leaves_no_data() {
 }
 
 #[test]
+fn test_group_survives_the_loss_of_both_ends_of_a_move() {
+    let mut cluster = Cluster::with_group(4, ReplicaConfig::default());
+    cluster.set_placement(GROUP, vec![3, 1, 2]);
+    cluster
+        .wait_until(|cluster| (1..3).all(|index| cluster.get_host(index).get_status(GROUP).unwrap().voters.len() == 4));
+    (0..4).for_each(|index| cluster.kill_process(index));
+    (1..3).for_each(|index| cluster.start_machine(index));
+    cluster.write_durably(GROUP);
+}
+
+#[test]
+fn test_move_is_reverted_after_its_new_voter_was_added() {
+    let mut cluster = Cluster::with_group(4, ReplicaConfig::default());
+    cluster.set_placement(GROUP, vec![3, 1, 2]);
+    cluster.wait_until(|cluster| cluster.get_host(0).get_status(GROUP).unwrap().voters.len() == 4);
+    cluster.set_placement(GROUP, vec![0, 1, 2]);
+    cluster.wait_until(|cluster| !cluster.get_host(3).has_replica(GROUP));
+    cluster.kill_process(1);
+    cluster.write_durably(GROUP);
+    assert_eq!(cluster.find_leader(GROUP), Some(0));
+}
+
+#[test]
 fn test_shutdown_hands_off_leadership_for_good() {
     let mut cluster = create_cluster();
     cluster.create_group(GroupId(1), vec![0]);

@@ -1,0 +1,70 @@
+//! Translates a [`Configuration`] into the state of the `raft` crate.
+//!
+//! An exchange is that crate's joint configuration, in which the outgoing voter is to become a learner. It therefore keeps
+//! its progress whichever way the exchange ends.
+
+use raft::Changer;
+use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
+
+use super::Core;
+use crate::identity::{Configuration, Exchange, ReplicaId};
+
+const INVALID_CHANGE_MESSAGE: &str = "a configuration entry changes one member, and may start or end an exchange";
+
+fn build_change(change_type: ConfChangeType, id: ReplicaId) -> ConfChangeSingle {
+    ConfChangeSingle { change_type, node_id: id.0, ..ConfChangeSingle::default() }
+}
+
+impl Configuration {
+    pub(crate) fn build_raft_state(&self) -> ConfState {
+        let mut state = ConfState::from((self.voters.iter().map(|id| id.0), self.learners.iter().map(|id| id.0)));
+        if let Some(Exchange { outgoing, incoming }) = self.exchange {
+            state.voters_outgoing = state.voters.iter().copied().filter(|&id| id != incoming.0).collect();
+            state.voters.retain(|&id| id != outgoing.0);
+            state.learners_next = vec![outgoing.0];
+        }
+        state
+    }
+
+    fn get_membership(&self, id: ReplicaId) -> ConfChangeType {
+        match self.contains(id) {
+            true if self.is_voter(id) => ConfChangeType::AddNode,
+            true => ConfChangeType::AddLearnerNode,
+            false => ConfChangeType::RemoveNode,
+        }
+    }
+}
+
+impl Core {
+    /// Switches to `configuration`, which must be a successor of the current one.
+    pub(super) fn switch_configuration(&mut self, configuration: Configuration) {
+        if let Some(exchange) = self.get_configuration().exchange {
+            self.end_exchange(exchange).expect(INVALID_CHANGE_MESSAGE);
+        }
+        let previous = self.get_configuration();
+        let changed_id = (previous.iterate_members().chain(configuration.iterate_members()))
+            .find(|&id| previous.get_membership(id) != configuration.get_membership(id));
+        let mut change = ConfChangeV2::default();
+        // The default change is ignored, whereas an empty list would leave a joint configuration.
+        change
+            .changes
+            .push(changed_id.map(|id| build_change(configuration.get_membership(id), id)).unwrap_or_default());
+        if let Some(exchange) = configuration.exchange {
+            change.changes.push(build_change(ConfChangeType::AddLearnerNode, exchange.outgoing));
+            change.transition = ConfChangeTransition::Explicit;
+        }
+        self.raft.mut_store().configuration = configuration;
+        self.raft.apply_conf_change(&change).expect(INVALID_CHANGE_MESSAGE);
+    }
+
+    /// Makes both sides of `exchange` ordinary voters. `apply_conf_change` could commit under the intermediate state.
+    fn end_exchange(&mut self, exchange: Exchange) -> raft::Result<()> {
+        let last_index = self.raft.raft_log.last_index();
+        let (state, changes) = Changer::new(self.raft.prs()).leave_joint()?;
+        self.raft.mut_prs().apply_conf(state, changes, last_index);
+        let promotion = build_change(ConfChangeType::AddNode, exchange.outgoing);
+        let (state, changes) = Changer::new(self.raft.prs()).simple(&[promotion])?;
+        self.raft.mut_prs().apply_conf(state, changes, last_index);
+        Ok(())
+    }
+}
