@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, VecDeque};
 pub(crate) struct Slot(pub(crate) Term, pub(crate) u64);
 
 impl Slot {
-    fn from_key(key: &[u8]) -> Self {
+    pub(crate) fn from_key(key: &[u8]) -> Self {
         let number = u128::from_be_bytes(key.try_into().expect("a slot has 16 bytes"));
         Self((number >> u64::BITS) as u64, number as u64)
     }

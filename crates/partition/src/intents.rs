@@ -42,7 +42,7 @@ pub(crate) enum IntentState {
 }
 
 impl IntentState {
-    fn has_staged_item(&self) -> bool {
+    pub(crate) fn has_staged_item(&self) -> bool {
         matches!(self, Self::StagedPut { .. } | Self::OrderedPut { .. })
     }
 }

@@ -5,7 +5,7 @@ use coppicedb_protocol::{Column, Effect, GroupStore, decode_stored, encode};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Records that start with a `RecordKind`.
-pub const METADATA: Column = Column(0);
+pub(crate) const METADATA: Column = Column(0);
 /// Encoded items by key. It also has staged and not yet deleted ranges of migrations, which the group does not own.
 pub const ITEMS: Column = Column(1);
 /// Intents and outcome markers by slot, as version 1 of the format stored them. A new leader moves them to the log.
@@ -19,7 +19,7 @@ pub(crate) const LEDGER_RECORDS: Column = Column(5);
 /// The index blocks of the two columns above.
 pub(crate) const RETENTION_INDEX: Column = Column(6);
 /// The changes of intents and outcome markers; see [`crate::intent_log`].
-pub(crate) const INTENT_LOG: Column = Column(7);
+pub const INTENT_LOG: Column = Column(7);
 
 /// The first byte of a key in the metadata column.
 #[derive(Clone, Copy)]

@@ -16,6 +16,7 @@ mod operations;
 mod queue;
 mod retention;
 mod retried_writes;
+mod salvage;
 mod shape;
 mod state;
 mod tables;
@@ -23,6 +24,7 @@ mod tree;
 mod versions;
 
 pub use config::{ConflictRule, PartitionConfig};
-pub use layout::{ITEMS as ITEM_COLUMN, METADATA as METADATA_COLUMN, STAGED_ITEMS as STAGED_ITEM_COLUMN};
+pub use layout::{INTENT_LOG as INTENT_LOG_COLUMN, ITEMS as ITEM_COLUMN, STAGED_ITEMS as STAGED_ITEM_COLUMN};
 pub use leader::PartitionLeader;
 pub use migration::{RangeCopy, list_stored_ranges};
+pub use salvage::{ResolvedIntents, SalvagedGroup, UndecidedTransaction, resolve_intents};

@@ -19,13 +19,15 @@ mod lost_ranges;
 mod message;
 mod records;
 mod replica;
+mod salvage;
 mod spaces;
 mod status;
 
 pub use checksum::ChecksumState;
 pub use config::ReplicaConfig;
-pub use host::{ReplicaEvent, ReplicaHost, SalvagedStore};
+pub use host::{ReplicaEvent, ReplicaHost};
 pub use identity::ReplicaId;
 pub use leadership::{BarrierToken, LeaderStore, Witness};
 pub use message::ReplicaMessage;
+pub use salvage::{SalvagedReplica, SalvagedStore};
 pub use status::{GroupStatus, ReplicaStatistics, Role};

@@ -57,7 +57,11 @@ impl Layers {
             leading_deleted_count += step.leading_deleted_count;
             step.pause_key
         };
-        let pause_key = self.scan_buffers(space, range, direction, &mut scan_engine, visit);
+        // The visited entries are a prefix of the range also if the engine meets damage.
+        let damaged_read_count = self.get_damaged_read_count();
+        let mut visit =
+            |key: &[u8], value: &[u8]| self.get_damaged_read_count() == damaged_read_count && visit(key, value);
+        let pause_key = self.scan_buffers(space, range, direction, &mut scan_engine, &mut visit);
         ScanStep { pause_key, work, leading_deleted_count }
     }
 

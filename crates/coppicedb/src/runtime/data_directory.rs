@@ -11,7 +11,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use std::{fs, io, path::Path, thread};
 
 /// Starts the name of each subdirectory with quarantined data.
-pub const QUARANTINE_PREFIX: &str = "damaged-";
+pub(super) const QUARANTINE_PREFIX: &str = "damaged-";
 
 /// Opens the storage. A damaged store is replaced with an empty one, which the node fills from its peers under its old
 /// id. If the log is unusable too, both are replaced, and the node joins as a new one.

@@ -2,9 +2,13 @@
 
 use crate::bank::{Bank, TABLE_NAME};
 use crate::client::Client;
+use crate::damage::{assert_documents, damage_document, put_documents};
 use crate::harness::{Cluster, wait_until};
 use rustix::process::Signal;
 use serde_json::json;
+use std::collections::BTreeSet;
+use std::sync::Mutex;
+use std::{fs, thread};
 
 /// Returns a cluster whose nodes 1 and 2 were killed after a load, and then declared lost.
 fn remove_two_nodes() -> (Cluster, Bank) {
@@ -52,4 +56,55 @@ fn test_removed_node_that_returns_with_its_data_restores_the_quorum() {
     let (mut cluster, mut bank) = remove_two_nodes();
     cluster.spawn_node(1);
     bank.assert_balances(Client::new(vec![cluster.nodes[0].api_url.clone()]));
+}
+
+#[test]
+fn test_salvage_after_a_kill_under_load_reads_damaged_and_quarantined_data_and_keeps_trades_whole() {
+    const TRADER_COUNT: usize = 8;
+    let mut cluster = Cluster::start_default();
+    put_documents(cluster.create_client());
+    cluster.create_client().create_table("trades");
+    let build_key = |id: usize| json!({"id": {"N": id.to_string()}});
+    let acknowledged_ids = Mutex::new(Vec::new());
+    thread::scope(|scope| {
+        for trader_index in 0..TRADER_COUNT {
+            let (client, acknowledged_ids) = (cluster.create_client(), &acknowledged_ids);
+            scope.spawn(move || {
+                for id in (trader_index..).step_by(TRADER_COUNT) {
+                    let puts =
+                        [2 * id, 2 * id + 1].map(|id| json!({"Put": {"TableName": "trades", "Item": build_key(id)}}));
+                    match client.send_try("TransactWriteItems", &json!({"TransactItems": puts}), id as u128, 1) {
+                        Some((200, _)) => acknowledged_ids.lock().unwrap().push(id),
+                        Some(_) => {}
+                        None => return,
+                    }
+                }
+            });
+        }
+        wait_until("enough trades are acknowledged", || acknowledged_ids.lock().unwrap().len() >= 700);
+        for signal in [Signal::STOP, Signal::KILL] {
+            (0..3).for_each(|index| cluster.signal_node(index, signal));
+        }
+    });
+    let directories: Vec<_> = cluster.nodes.iter().map(|node| node.data_dir.clone()).collect();
+    cluster.stop_supervisor();
+    (0..2).for_each(|index| damage_document(&directories[index], ".sst", index));
+    fs::create_dir(directories[1].join("damaged-1")).unwrap();
+    for name in ["store", "log"] {
+        fs::rename(directories[1].join(name), directories[1].join("damaged-1").join(name)).unwrap();
+        fs::create_dir(directories[1].join(name)).unwrap();
+    }
+
+    let new_cluster = Cluster::start_default();
+    let command = format!("salvage --data-dir node-0 --endpoint {}", new_cluster.nodes[0].api_url);
+    cluster.sandbox.expect_failure(&command, r#"lack key ranges of tables=["documents"]"#);
+    let output = cluster.sandbox.expect_success(&format!("{command} --data-dir node-1"));
+    assert!(output.contains("every transaction is whole"), "{output}");
+    assert_documents(new_cluster.create_client());
+    let page = new_cluster.create_client().call_operation("Scan", &json!({"TableName": "trades"})).unwrap();
+    assert_eq!(page.get("LastEvaluatedKey"), None);
+    let parse_id = |item: &serde_json::Value| item["id"]["N"].as_str().unwrap().parse().unwrap();
+    let ids: BTreeSet<usize> = page["Items"].as_array().unwrap().iter().map(parse_id).collect();
+    assert_eq!(ids.iter().find(|&id| !ids.contains(&(id ^ 1))), None);
+    assert_eq!(acknowledged_ids.into_inner().unwrap().into_iter().find(|id| !ids.contains(&(2 * id))), None);
 }

@@ -16,9 +16,11 @@ mod selection;
 mod source;
 
 use crate::intent_clock::{IntentClock, IntentTime};
+use crate::intents::IntentRecord;
 use crate::layout::RecordKind;
 use crate::leader::PartitionLeader;
 use crate::tree::Tree;
+use bytes::Bytes;
 use coppicedb_model::{Key, KeyRange};
 use coppicedb_protocol::*;
 use destination::Incoming;
@@ -58,6 +60,11 @@ pub fn list_stored_ranges(store: &mut dyn GroupStore) -> Vec<(KeyRange, RangeCop
     let staged = incoming.values().map(|migration| (migration.get_range(), RangeCopy::Staged));
     let departures = tree.list_departures().map(|range| (range, RangeCopy::Absent));
     leaves.chain(sealed).chain(staged).chain(departures).map(|(range, copy)| (range.clone(), copy)).collect()
+}
+
+/// Returns the intents and markers that sealed migrations hold, with their staged items.
+pub(crate) fn list_sealed_intents(store: &mut dyn GroupStore) -> Vec<(IntentRecord, Option<Bytes>)> {
+    seal::load_sealed_records(store).into_iter().flat_map(|record| record.handoff.intents).collect()
 }
 
 impl Migrations {

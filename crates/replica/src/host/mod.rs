@@ -17,7 +17,6 @@ use coppicedb_protocol::{GroupId, LogIndex, MonotonicTime, NodeId, encode};
 use coppicedb_storage::{CheckpointId, DamageId, LogSequence, Recovery, Storage};
 use rustc_hash::FxHashMap;
 
-pub use self::salvage::SalvagedStore;
 use self::staging::StagedSnapshot;
 use crate::context::Context;
 use crate::identity::{CommittedState, Configuration, LogPosition, ReplicaId};

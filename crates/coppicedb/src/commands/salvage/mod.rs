@@ -2,18 +2,21 @@
 //!
 //! Invariant: it changes no replica of the old cluster and no table that exists in the new one, so it can be repeated.
 
+mod directories;
+mod report;
+
 use crate::admin_client::{AdminClient, ClientOptions};
 use anyhow::{Context, Result, bail, ensure};
-use coppicedb_node::{Node, NodeConfig, Salvage};
-use coppicedb_protocol::{MonotonicTime, TableRecord};
-use coppicedb_storage::{Opened, Storage, StorageConfig};
+use coppicedb_node::Salvage;
+use coppicedb_protocol::TableRecord;
+use report::SalvageReport;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 
-const MEMORY_BYTES: u64 = 64 << 20;
+const DAMAGE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const WRITER_COUNT: usize = 8;
 const MAX_BATCH_ITEM_COUNT: usize = 25;
 /// A batch ends with the item that brings its JSON to this size.
@@ -42,20 +45,10 @@ struct Batch {
 }
 
 pub fn run_salvage(options: &SalvageOptions) -> Result<()> {
-    let runtime_directory = tempfile::tempdir()?;
-    let nodes = options.data_dir.iter().map(|directory| {
-        open_node(directory, runtime_directory.path()).with_context(|| format!("cannot read {}", directory.display()))
-    });
-    let nodes = nodes.collect::<Result<Vec<_>>>()?;
-    let cluster_id = nodes[0].get_map().cluster_id;
-    ensure!(
-        cluster_id != 0 && nodes.iter().all(|node| node.get_map().cluster_id == cluster_id),
-        "each --data-dir must be that of a node of one cluster"
-    );
-    let salvage = Salvage::new(nodes)?;
-    let incomplete_tables = salvage.iterate_tables().filter(|table| !salvage.is_table_complete(table));
-    let incomplete_tables: Vec<_> = incomplete_tables.map(|table| &table.name).collect();
-    let missing_groups: Vec<_> = salvage.list_missing_groups().iter().map(|group_id| group_id.0).collect();
+    let mut salvage =
+        Salvage::new(directories::open_nodes(&options.data_dir)?, || thread::sleep(DAMAGE_POLL_INTERVAL))?;
+    let mut report = SalvageReport::new(&salvage);
+    let SalvageReport { incomplete_tables, missing_groups, .. } = &report;
     ensure!(
         options.allow_missing_ranges || (incomplete_tables.is_empty() && missing_groups.is_empty()),
         "the directories have no replica of groups={missing_groups:?}, and lack key ranges of \
@@ -64,32 +57,14 @@ pub fn run_salvage(options: &SalvageOptions) -> Result<()> {
 
     let client = AdminClient::from_options(&options.client)?;
     salvage.iterate_tables().try_for_each(|table| create_table(&client, table))?;
-    let item_counts = copy_items(&salvage, &client)?;
+    report.item_counts = copy_items(&mut salvage, &client)?;
     salvage.iterate_tables().try_for_each(|table| copy_settings(&client, table))?;
     if options.client.json {
-        println!("{}", json!({ "item_counts": item_counts, "incomplete_tables": incomplete_tables }));
-        return Ok(());
+        println!("{}", json!(report));
+    } else {
+        report.print_text();
     }
-    for (name, item_count) in &item_counts {
-        let remark = if incomplete_tables.contains(&name) { "; SOME KEY RANGES ARE MISSING" } else { "" };
-        println!("Copied {name}: {}{remark}", crate::report::format_count(*item_count, "item", "items"));
-    }
-    println!(
-        "WARNING: the last writes before the loss can be missing, and the last transactions can be partly applied."
-    );
     Ok(())
-}
-
-fn open_node(data_directory: &Path, runtime_directory: &Path) -> Result<Node> {
-    ensure!(data_directory.join("store").is_dir(), "it is not the --data-dir of a node");
-    let disk = coppicedb_rocksdb::open_disk(
-        data_directory,
-        runtime_directory,
-        MEMORY_BYTES,
-        coppicedb_rocksdb::TableIo::Buffered,
-    )?;
-    let Opened { storage, recovery, .. } = Storage::open(disk, StorageConfig::from_memory_budget(MEMORY_BYTES))?;
-    Ok(Node::open(NodeConfig::new("".into()), storage, recovery, MonotonicTime::default(), Duration::ZERO, 0)?)
 }
 
 /// Repeats a request that the cluster refuses, or executes only in part.
@@ -145,7 +120,7 @@ fn copy_settings(client: &AdminClient, table: &TableRecord) -> Result<()> {
 }
 
 /// Returns the number of items of each table.
-fn copy_items(salvage: &Salvage, client: &AdminClient) -> Result<BTreeMap<String, u64>> {
+fn copy_items(salvage: &mut Salvage, client: &AdminClient) -> Result<BTreeMap<String, u64>> {
     let mut item_counts: BTreeMap<_, _> = salvage.iterate_tables().map(|table| (table.name.clone(), 0)).collect();
     thread::scope(|scope| {
         let (sender, receiver) = crossbeam_channel::bounded::<Batch>(WRITER_COUNT);

@@ -1,0 +1,56 @@
+//! Opens the data directories that a salvage reads.
+
+use anyhow::{Result, bail, ensure};
+use coppicedb_node::{Node, NodeConfig};
+use coppicedb_protocol::MonotonicTime;
+use coppicedb_rocksdb::{LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, TableIo, open_disk};
+use coppicedb_storage::{OpenError, Opened, Storage, StorageConfig};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+const MEMORY_BYTES: u64 = 64 << 20;
+
+/// Opens each of `data_directories` with the shards and the quarantined data in it. Leaves out what is too damaged to
+/// open, with a warning, and nodes that never joined a cluster.
+pub fn open_nodes(data_directories: &[PathBuf]) -> Result<Vec<Node>> {
+    let runtime_directory = tempfile::tempdir()?;
+    let mut nodes = Vec::new();
+    for data_directory in data_directories {
+        ensure!(has_storage(data_directory), "{} is not the --data-dir of a node", data_directory.display());
+        for directory in list_storage_directories(data_directory)? {
+            let disk = open_disk(&directory, runtime_directory.path(), MEMORY_BYTES, TableIo::Buffered);
+            match disk.and_then(|disk| Storage::open(disk, StorageConfig::from_memory_budget(MEMORY_BYTES))) {
+                Ok(Opened { storage, recovery, .. }) => {
+                    let config = NodeConfig::new("".into());
+                    nodes.push(Node::open(config, storage, recovery, MonotonicTime::default(), Duration::ZERO, 0)?);
+                }
+                Err(error @ OpenError::Damaged(_)) => eprintln!("Skipping {}: {error}", directory.display()),
+                Err(error) => bail!("cannot read {}: {error}", directory.display()),
+            }
+        }
+    }
+    nodes.retain(|node| node.get_map().cluster_id != 0);
+    let cluster_id = nodes.first().map(|node| node.get_map().cluster_id);
+    ensure!(
+        cluster_id.is_some_and(|cluster_id| nodes.iter().all(|node| node.get_map().cluster_id == cluster_id)),
+        "each --data-dir must be that of a node of one cluster, and at least one must be readable"
+    );
+    Ok(nodes)
+}
+
+fn has_storage(directory: &Path) -> bool {
+    directory.join(STORE_DIRECTORY_NAME).is_dir() && directory.join(LOG_DIRECTORY_NAME).is_dir()
+}
+
+/// Returns `directory`, and the directories with a storage that are nested in it.
+fn list_storage_directories(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut directories = vec![directory.to_owned()];
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        if has_storage(&path) {
+            directories.extend(list_storage_directories(&path)?);
+        }
+    }
+    Ok(directories)
+}

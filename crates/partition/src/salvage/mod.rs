@@ -1,0 +1,189 @@
+//! Resolves the intents of a stopped cluster. See `journal/412-transactions-in-a-salvage.md`.
+//!
+//! The rule is that of recovery: an attempt commits if any trace of its commit exists, or if all its keys are prepared.
+//! That is exact if every group has all its committed entries. A group that lacks some can lack a prepare.
+//!
+//! Invariant: an attempt with a stored event is applied to all its keys or to none, or it is listed as undecided.
+
+mod history;
+
+use crate::intents::IntentState;
+use crate::layout::{ITEMS, LEDGER_RECORDS};
+use crate::retention::{RecordId, Retained, RetentionLog};
+use coppicedb_model::{Change, Item, Key};
+use coppicedb_protocol::{GroupId, GroupStore, Stamp, Timestamp};
+use history::{StoredIntent, list_stored_intents};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// A data group of a stopped cluster.
+pub struct SalvagedGroup<'a> {
+    store: &'a mut dyn GroupStore,
+    is_current: bool,
+    tokens: RetentionLog,
+    /// The group's votes ascend, so its store has the prepare of each attempt that committed at or below this.
+    latest_vote: Timestamp,
+}
+
+impl<'a> SalvagedGroup<'a> {
+    /// `is_current` tells that `store` has every committed entry. It should also have the recently deleted keys of
+    /// [`crate::INTENT_LOG_COLUMN`], which show whether a finished attempt has reached the other groups.
+    pub fn load(store: &'a mut dyn GroupStore, is_current: bool) -> Self {
+        let tokens = RetentionLog::load(store, LEDGER_RECORDS, Duration::ZERO);
+        Self { store, is_current, tokens, latest_vote: Timestamp::default() }
+    }
+}
+
+/// A transaction that may have been acknowledged, and that is not known to be applied to all its keys.
+#[derive(Debug)]
+pub struct UndecidedTransaction {
+    /// The keys to which it is applied.
+    pub applied_keys: Vec<Key>,
+    /// The keys to which it is not.
+    pub unapplied_keys: Vec<Key>,
+    /// Its list of keys is lost, so it can have further unapplied ones.
+    pub has_unknown_keys: bool,
+}
+
+/// The result of [`resolve_intents`].
+#[derive(Default)]
+pub struct ResolvedIntents {
+    /// The items that replace the stored ones. `None` is a deleted item.
+    pub items: BTreeMap<Key, Option<Item>>,
+    /// In the order in which they began.
+    pub undecided_transactions: Vec<UndecidedTransaction>,
+}
+
+/// What all groups store of one attempt.
+#[derive(Default)]
+struct AttemptTraces {
+    ledger_key: Key,
+    /// All data keys, if the ledger intent was found.
+    keys: Option<Vec<Key>>,
+    is_ledger_prepared: bool,
+    verdict: Option<Timestamp>,
+    committed_keys: BTreeSet<Key>,
+    /// The intents of the data keys, in the groups that their items are read from.
+    prepared: BTreeMap<Key, StoredIntent>,
+}
+
+impl AttemptTraces {
+    fn add_intent(&mut self, intent: StoredIntent, is_source: bool) {
+        let (record, is_pending) = (&intent.record, is_source && !intent.is_removed);
+        self.ledger_key = record.ledger_key.clone();
+        match &record.state {
+            IntentState::Ledger { keys, verdict, .. } => {
+                self.keys = Some(keys.clone());
+                self.is_ledger_prepared |= is_pending;
+                self.verdict = self.verdict.or(*verdict);
+            }
+            IntentState::Committed => _ = self.committed_keys.insert(record.key.clone()),
+            state if is_pending && state.has_staged_item() == intent.staged_item.is_some() => {
+                self.prepared.insert(record.key.clone(), intent);
+            }
+            _ => {}
+        }
+    }
+}
+
+struct Resolver<'a, 'b> {
+    groups: BTreeMap<GroupId, SalvagedGroup<'a>>,
+    find_source: &'b dyn Fn(&[u8]) -> Option<GroupId>,
+    committed_intents: Vec<StoredIntent>,
+    result: ResolvedIntents,
+}
+
+/// `find_source` returns the group from which the item of a key is read.
+pub fn resolve_intents(
+    mut groups: BTreeMap<GroupId, SalvagedGroup<'_>>,
+    find_source: &dyn Fn(&[u8]) -> Option<GroupId>,
+) -> ResolvedIntents {
+    let mut attempts = BTreeMap::<Stamp, AttemptTraces>::new();
+    for (&group_id, group) in &mut groups {
+        for intent in list_stored_intents(group.store) {
+            group.latest_vote = group.latest_vote.max(intent.record.vote);
+            let is_source = find_source(&intent.record.key) == Some(group_id);
+            attempts.entry(intent.record.attempt).or_default().add_intent(intent, is_source);
+        }
+    }
+    let mut resolver = Resolver { groups, find_source, committed_intents: Vec::new(), result: Default::default() };
+    for (attempt, traces) in attempts {
+        resolver.decide_attempt(attempt, traces);
+    }
+    // Ordered puts take effect in the order of their votes, and the other intents of one item commute.
+    resolver.committed_intents.sort_by_key(|intent| intent.record.vote);
+    for intent in std::mem::take(&mut resolver.committed_intents) {
+        resolver.apply_intent(intent);
+    }
+    resolver.result
+}
+
+impl<'a> Resolver<'a, '_> {
+    fn find_group(&mut self, key: &[u8]) -> Option<&mut SalvagedGroup<'a>> {
+        self.groups.get_mut(&(self.find_source)(key)?)
+    }
+
+    fn is_current(&mut self, key: &[u8]) -> bool {
+        self.find_group(key).is_some_and(|group| group.is_current)
+    }
+
+    fn find_token_timestamp(&mut self, attempt: Stamp, ledger_key: &Key) -> Option<Timestamp> {
+        let group = self.find_group(ledger_key)?;
+        match group.tokens.find_record(group.store, RecordId::from_ledger_key(ledger_key))? {
+            Retained::Token { attempt: committed, timestamp, .. } if committed == attempt => Some(timestamp),
+            _ => None,
+        }
+    }
+
+    fn decide_attempt(&mut self, attempt: Stamp, traces: AttemptTraces) {
+        let AttemptTraces { ledger_key, keys, is_ledger_prepared, verdict, committed_keys, prepared } = traces;
+        let timestamp = verdict.or_else(|| self.find_token_timestamp(attempt, &ledger_key));
+        let has_commit = timestamp.is_some() || !committed_keys.is_empty();
+        // A ledger intent that was committed or aborted long ago has no stored event either.
+        let has_unknown_keys = keys.is_none() && timestamp.is_none() && !self.is_current(&ledger_key);
+        let mut found_keys = committed_keys;
+        found_keys.extend(prepared.keys().cloned());
+        let mut missing_keys: Vec<_> = keys.into_iter().flatten().filter(|key| !found_keys.contains(key)).collect();
+
+        let (applied_keys, unapplied_keys, is_undecided);
+        if has_commit || (is_ledger_prepared && missing_keys.is_empty()) {
+            self.committed_intents.extend(prepared.into_values());
+            let has_prepare = |group: &mut SalvagedGroup<'_>| {
+                group.is_current || timestamp.is_some_and(|timestamp| timestamp <= group.latest_vote)
+            };
+            missing_keys.retain(|key| !self.find_group(key).is_some_and(has_prepare));
+            is_undecided = has_unknown_keys || !missing_keys.is_empty();
+            applied_keys = found_keys.into_iter().collect();
+            unapplied_keys = missing_keys;
+        } else {
+            let may_be_prepared = is_ledger_prepared && !missing_keys.iter().any(|key| self.is_current(key));
+            is_undecided = may_be_prepared || (has_unknown_keys && !prepared.is_empty());
+            applied_keys = Vec::new();
+            unapplied_keys = found_keys.into_iter().chain(missing_keys).collect();
+        }
+        if is_undecided {
+            let transaction = UndecidedTransaction { applied_keys, unapplied_keys, has_unknown_keys };
+            self.result.undecided_transactions.push(transaction);
+        }
+    }
+
+    fn read_item(&mut self, key: &Key) -> Option<Item> {
+        match self.result.items.get(key) {
+            Some(item) => item.clone(),
+            None => self.find_group(key)?.store.get(ITEMS, key).map(Item::from_encoded),
+        }
+    }
+
+    fn apply_intent(&mut self, StoredIntent { record, staged_item, .. }: StoredIntent) {
+        let item = match record.state {
+            IntentState::Action(action) => match action.evaluate(self.read_item(&record.key).as_ref()) {
+                Ok(Change::Put(item)) => Some(item),
+                Ok(Change::Delete) => None,
+                // A prepared action fails only on an item that no replica can read, which the caller reports.
+                Ok(Change::Keep) | Err(_) => return,
+            },
+            _ => staged_item.map(Item::from_encoded),
+        };
+        self.result.items.insert(record.key, item);
+    }
+}

@@ -1,0 +1,110 @@
+//! One replica of a stopped node.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use coppicedb_model::{Direction, Key, KeyRange, get_next_key};
+use coppicedb_protocol::{Column, Effect, GroupId, LogIndex};
+use coppicedb_storage::{DamagedRange, SpaceId, Storage, StorageError, Visitor};
+use raft::eraftpb::Entry;
+
+use crate::log::Payload;
+use crate::lost_ranges::apply_effects;
+use crate::replica::Core;
+
+/// The limit of the waits for the report that follows a failed read.
+const MAX_WAIT_COUNT: usize = 3_000;
+
+/// The storage that the replicas of one node share, and the damage that it has reported.
+pub(crate) struct SalvagedStorage {
+    storage: Storage,
+    damaged_ranges: Vec<DamagedRange>,
+    wait: fn(),
+}
+
+impl SalvagedStorage {
+    pub fn new(storage: Storage, wait: fn()) -> Self {
+        Self { storage, damaged_ranges: Vec::new(), wait }
+    }
+
+    /// Returns the key from which `space` may be readable again, after a scan from `key` has failed.
+    fn find_damage_end(&mut self, space: SpaceId, key: &Key) -> Key {
+        let position = (space, key.clone());
+        for _ in 0..MAX_WAIT_COUNT {
+            self.damaged_ranges.extend(self.storage.take_damaged_ranges());
+            if self.damaged_ranges.iter().any(|damage| damage.start <= position && position < damage.end) {
+                break;
+            }
+            (self.wait)();
+        }
+        let ends = self.damaged_ranges.iter().filter_map(|damage| Some(damage.intersect_space(space)?.end));
+        ends.filter(|end| end > key).min().unwrap_or(KeyRange::ALL.end)
+    }
+}
+
+/// A replica that is read without the agreement of its group.
+pub struct SalvagedReplica {
+    pub(super) core: Core,
+    storage: Rc<RefCell<SalvagedStorage>>,
+}
+
+impl SalvagedReplica {
+    pub(crate) fn new(core: Core, storage: Rc<RefCell<SalvagedStorage>>) -> Self {
+        Self { core, storage }
+    }
+
+    /// Returns the replica's group.
+    pub fn get_group_id(&self) -> GroupId {
+        self.core.group_id
+    }
+
+    pub(super) fn get_failure(&self) -> Option<StorageError> {
+        self.storage.borrow().storage.get_failure().cloned()
+    }
+
+    /// Returns the unapplied entries that lead to the end of the log of `newest`. If the two logs have no entry in
+    /// common, returns only the own committed entries, as an error.
+    pub(super) fn list_entries_up_to(&self, newest: &Core) -> Result<Vec<Entry>, Vec<Entry>> {
+        let (log, applied_index) = (self.core.get_log(), self.core.raft.raft_log.applied);
+        let list_own_entries =
+            |last_index: LogIndex| log.iterate_after(applied_index).take_while(move |entry| entry.index <= last_index);
+        let common_index = applied_index.max(newest.get_log().get_base_index());
+        let has_common_entry = common_index <= log.get_last_index()
+            && newest.raft.raft_log.match_term(common_index, log.get_position(common_index).term);
+        if has_common_entry {
+            Ok(list_own_entries(common_index).chain(newest.get_log().iterate_after(common_index)).cloned().collect())
+        } else {
+            Err(list_own_entries(self.core.raft.raft_log.committed).cloned().collect())
+        }
+    }
+
+    /// Applies `entries`, except their deletions of single keys of `retained_column`.
+    pub(super) fn apply_entries(&mut self, entries: &[Entry], retained_column: Column) {
+        let storage = &mut self.storage.borrow_mut().storage;
+        for entry in entries {
+            if let Some(Payload::Effects(mut effects)) = Payload::from_entry(entry) {
+                effects.retain(|effect| !matches!(effect, Effect::Delete { column, .. } if *column == retained_column));
+                apply_effects(storage, self.core.store_id, &mut self.core.lost_ranges, &effects);
+            }
+        }
+    }
+
+    /// Visits the entries of `range` up to the first damage, whose keys become lost. Returns the first key that was not
+    /// read, or `None` once `visit` returns false.
+    pub(super) fn scan_range(&mut self, column: Column, range: &KeyRange, visit: &mut Visitor<'_>) -> Option<Key> {
+        let (shared, space) = (&mut *self.storage.borrow_mut(), self.core.store_id.get_space(column));
+        let damaged_read_count = shared.storage.get_damaged_read_count();
+        let mut next_key = Some(range.start.clone());
+        shared.storage.scan(space, range, Direction::Forward, &mut |key, value| {
+            next_key = visit(key, value).then(|| get_next_key(key));
+            next_key.is_some()
+        });
+        let start = next_key?;
+        if shared.storage.get_damaged_read_count() == damaged_read_count {
+            return Some(range.end.clone());
+        }
+        let end = shared.find_damage_end(space, &start);
+        self.core.lost_ranges.add_ranges([(column, KeyRange { start: start.clone(), end })]);
+        Some(start)
+    }
+}
