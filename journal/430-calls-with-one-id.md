@@ -29,6 +29,8 @@ An SDK sends each attempt number once. The gateway draws a nonce for each HTTP r
 The record of a first try grew by 7 bytes. Plain writes, the items of a batch, catalog changes and transactions without a token share
 the code. For such a transaction, the result is the id of a ledger key, and the vote `OtherCallId` sends the coordinator there.
 Replacing the token under the same key would have made the earlier call's recovery conclude that it had aborted.
+The simulator then found a lost call: a ledger intent can stay pending for longer than the record of its tries, and the next
+call with that id waited for it and took its result. A first try now treats such an intent like a token.
 
 What no server can tell apart: if the first try of B never arrives, its retry looks like a retry of A. And A's retry gets B's
 result once B has run.

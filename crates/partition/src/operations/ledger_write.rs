@@ -6,11 +6,12 @@ use crate::retention::{RecordId, Retained};
 use coppicedb_model::KeyPosition;
 use coppicedb_protocol::{CallIdentity, CallRecords, LeaderContext, LedgerWrite, Prepare, Vote};
 
-/// Returns the id under which the call of a try without a token runs. `is_committed` tells whether `call.id` has a token.
-fn resolve_call_id(records: &mut TransactionRecords<'_>, call: CallIdentity, is_committed: bool) -> u128 {
+/// Returns the id under which the call of a try without a token runs. `is_key_used` tells whether the ledger key of
+/// `call.id` has a token or an intent.
+fn resolve_call_id(records: &mut TransactionRecords<'_>, call: CallIdentity, is_key_used: bool) -> u128 {
     records.answer_try(call).unwrap_or_else(|new_call| {
-        // A token outlives the record of its tries, but no first try arrives that late.
-        let is_id_taken = new_call.is_id_reused() || (is_committed && !call.is_possible_retry());
+        // Both can outlive the record of their tries, but no first try arrives that late.
+        let is_id_taken = new_call.is_id_reused() || (is_key_used && !call.is_possible_retry());
         let call_id = if is_id_taken { call.derive_request_id() } else { call.id };
         records.record_result(new_call, call_id);
         call_id
@@ -27,7 +28,8 @@ impl PartitionLeader {
         let token_id = RecordId::from_ledger_key(&prepare.ledger_key);
         let token = records.0.find_record(token_id);
         if is_key_ambiguous {
-            let call_id = resolve_call_id(&mut records, call, token.is_some());
+            let call_id =
+                resolve_call_id(&mut records, call, token.is_some() || self.intents.is_locked(&prepare.ledger_key));
             if call_id != call.id {
                 return Some(Vote::OtherCallId(call_id));
             }

@@ -1,8 +1,11 @@
 //! The size and the lifetime of retry records.
 
-use crate::harness::{Cluster, create_add, create_key, create_put};
+use crate::harness::{Cluster, ROOT, create_add, create_key, create_put};
 use coppicedb_model::{Item, WriteKind};
-use coppicedb_protocol::{CallIdentity, GroupRequest, GroupResponse, GroupResult, ItemWrite, ReturnedItems, TryNumber};
+use coppicedb_protocol::{
+    CallIdentity, GroupRequest, GroupResponse, GroupResult, ItemWrite, LedgerWrite, Prepare, ReturnedItems, TryNumber,
+    Vote,
+};
 use std::time::Duration;
 
 fn send_try(cluster: &mut Cluster, write: &ItemWrite, id: u128, try_number: TryNumber) -> GroupResult {
@@ -50,4 +53,20 @@ fn test_renewed_records_survive_migrations_without_multiplying() {
         cluster.advance_time(Duration::from_secs(250));
         retry_after_migration(&mut cluster, try_number);
     }
+}
+
+#[test]
+fn test_first_try_is_a_new_call_while_a_ledger_intent_outlives_the_record_of_its_tries() {
+    let mut cluster = Cluster::new();
+    let send_first_try = |cluster: &mut Cluster, call: CallIdentity| {
+        let (attempt, ledger_key) = (cluster.issue_stamp(), call.build_ledger_key());
+        let ledger_write = Some(LedgerWrite { digest: 0, call, is_key_ambiguous: true, keys: Vec::new() });
+        let prepare = Prepare { attempt, priority: attempt, ledger_key, ledger_write, writes: Vec::new() };
+        let ticket = cluster.submit_request(ROOT, GroupRequest::Prepare(prepare));
+        cluster.take_vote(ticket)
+    };
+    let [first_call, second_call] = [1, 2].map(|nonce| CallIdentity { id: 7, try_number: 1, nonce });
+    assert!(matches!(send_first_try(&mut cluster, first_call), Some(Vote::Yes(_))));
+    cluster.advance_time(Duration::from_secs(700));
+    assert_eq!(send_first_try(&mut cluster, second_call), Some(Vote::OtherCallId(second_call.derive_request_id())));
 }
