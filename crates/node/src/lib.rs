@@ -21,6 +21,7 @@ mod salvage;
 mod stalls;
 
 pub use coppicedb_network::{BatchingConfig, PeerCounters};
+pub use coppicedb_replica::summarize_truncated_records;
 pub use interface::*;
 pub use node::Node;
 pub use salvage::Salvage;

@@ -29,5 +29,6 @@ pub use host::{ReplicaEvent, ReplicaHost};
 pub use identity::ReplicaId;
 pub use leadership::{BarrierToken, LeaderStore, Witness};
 pub use message::ReplicaMessage;
+pub use records::summarize_truncated_records;
 pub use salvage::{SalvagedReplica, SalvagedStore};
 pub use status::{GroupStatus, ReplicaStatistics, Role};

@@ -55,6 +55,8 @@ pub(crate) enum Body {
     QueryResponse {
         nonce: u64,
         report: Option<Box<Report>>,
+        /// The position that the sender's log had reached before damage truncated it.
+        truncation_floor: Option<LogPosition>,
     },
     NoSuchReplica,
     SnapshotChunk(Box<SnapshotChunk>),

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use coppicedb_protocol::{GroupId, LogIndex, NodeId, Term, decode_stored};
+use coppicedb_protocol::{GroupId, LogIndex, NodeId, Term, decode_stored, encode};
 use coppicedb_storage::{Recovery, Storage};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -33,6 +33,7 @@ pub(crate) struct HardState {
 }
 
 /// The log positions that a rejoin learned, by reporting node. The replica votes for no log behind any of them.
+/// A floor under its own node is a position that a truncated log had reached.
 pub(crate) type VoteFloors = Vec<(NodeId, LogPosition)>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,6 +92,8 @@ pub(crate) enum Record {
         store_id: StoreId,
         ranges: Vec<ColumnRange>,
     },
+    /// Damage has removed synced records. Each group's log had reached at least this position.
+    TruncateLog(BTreeMap<GroupId, LogPosition>),
 }
 
 /// The durable state that belongs to no replica.
@@ -131,6 +134,29 @@ impl NodeState {
     pub fn find_tombstone(&self, group_id: GroupId, id: ReplicaId) -> Option<&Report> {
         self.tombstones.get(&group_id)?.iter().find(|tombstone| tombstone.id == id)
     }
+}
+
+/// Returns what must outlast the `records` after a damaged frame; see [`Storage::open_with_truncation`].
+pub fn summarize_truncated_records(records: &[Bytes]) -> Vec<Bytes> {
+    tracing::error!(later_record_count = records.len(), "a frame of the log is damaged; truncating it and rejoining");
+    let (mut summary, mut positions) = (Vec::new(), BTreeMap::new());
+    for record in records {
+        match decode_stored(record) {
+            Record::Append { group_id, first_index, entries, .. } => {
+                if let Some(last) = entries.last() {
+                    positions.insert(
+                        group_id,
+                        LogPosition { term: last.term, index: first_index + entries.len() as u64 - 1 },
+                    );
+                }
+            }
+            Record::Install { group_id, state, .. } => _ = positions.insert(group_id, state.applied.position),
+            Record::LoseRanges { .. } | Record::TruncateLog(_) => summary.push(record.clone()),
+            _ => {}
+        }
+    }
+    summary.push(encode(&Record::TruncateLog(positions)));
+    summary
 }
 
 /// Replays `recovery`, and drops the stores that no replica uses.
@@ -180,6 +206,13 @@ fn replay_record(
         Record::FinishRejoin { group_id, hard_state, vote_floors } => {
             let replica = replicas.get_mut(&group_id).expect(MISSING_REPLICA);
             (replica.hard_state, replica.vote_floors, replica.is_rejoining) = (hard_state, vote_floors, false);
+        }
+        Record::TruncateLog(positions) => {
+            for (group_id, replica) in replicas {
+                let floor = positions.get(group_id).copied().unwrap_or_default();
+                replica.vote_floors.push((replica.id.get_node_id(), floor));
+                replica.is_rejoining = true;
+            }
         }
         Record::SetNodeId(node_id) => node.node_id = Some(node_id),
         Record::SetNodeValue { key, value } => node.set_record(key, value),

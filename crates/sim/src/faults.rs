@@ -350,7 +350,7 @@ impl Injection {
         if fault == Fault::LoseStore {
             wait_until_repaired(&simulation).await;
         }
-        let is_rolled_back = matches!(fault, Fault::RestoreOldDisk | Fault::RunDiskCopy);
+        let is_rolled_back = matches!(fault, Fault::RestoreOldDisk | Fault::RunDiskCopy | Fault::CorruptLog);
         simulation.wait_until_replicated(is_rolled_back.then_some(index)).await;
         simulation.get_world().machines[index].may_be_damaged = false;
     }

@@ -5,6 +5,7 @@
 
 use crate::process::lower_thread_priority;
 use anyhow::{Context, Result, anyhow};
+use coppicedb_node::summarize_truncated_records;
 use coppicedb_rocksdb::{LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, TableIo, can_replace_store, find_recorded_damage};
 use coppicedb_storage::{OpenError, Opened, Storage, StorageConfig};
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -42,7 +43,13 @@ pub fn open_storage(
         }
         result => result,
     };
-    let recover_disk = |disk| Storage::open(disk, StorageConfig::from_memory_budget(memory_bytes));
+    let recover_disk = |disk| {
+        Storage::open_with_truncation(
+            disk,
+            StorageConfig::from_memory_budget(memory_bytes),
+            summarize_truncated_records,
+        )
+    };
     let result = match disk.and_then(recover_disk) {
         Err(OpenError::Damaged(cause)) => {
             tracing::error!(cause, "the data directory is damaged; starting as a new node");

@@ -116,3 +116,17 @@ fn test_two_nodes_with_truncated_manifests_keep_their_tables_and_are_refilled() 
         assert_eq!(quarantines.iter().flat_map(|path| find_paths(path, ".sst")).count(), expected_count);
     }
 }
+
+#[test]
+fn test_two_nodes_with_flipped_bits_in_their_logs_catch_up_from_the_third() {
+    let mut cluster = Cluster::start_default();
+    put_documents(cluster.create_client());
+    cluster.assert_replicas_equal();
+    (0..3).for_each(|index| cluster.signal_node(index, Signal::STOP));
+    (0..3).for_each(|index| cluster.stop_node(index, Signal::KILL));
+    (0..2).for_each(|index| damage_document(&cluster.nodes[index].data_dir, ".segment", ITEM_COUNT - 1 - index));
+    (0..3).for_each(|index| cluster.spawn_node(index));
+    assert_documents(cluster.create_client());
+    cluster.assert_replicas_equal();
+    assert_eq!(count_quarantines(&cluster), 0);
+}

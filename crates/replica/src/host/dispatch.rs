@@ -10,7 +10,7 @@ use crate::context::Address;
 use crate::identity::{CommittedState, ReplicaId};
 use crate::message::{Body, RaftBody, Report};
 use crate::records::Record;
-use crate::replica::Verdict;
+use crate::replica::{Replica, Verdict};
 
 impl ReplicaHost {
     /// Handles a message from the node `from`.
@@ -69,7 +69,9 @@ impl ReplicaHost {
             (None, Some(replica)) => Some(replica.prepare_report(&mut self.context)),
             (None, None) => self.node_state.tombstones.get(&group_id).and_then(|reports| reports.last()).cloned(),
         };
-        self.context.send_durably(address, Body::QueryResponse { nonce, report: report.map(Box::new) });
+        let truncation_floor = self.replicas.get_replica(group_id).and_then(Replica::get_truncation_floor);
+        self.context
+            .send_durably(address, Body::QueryResponse { nonce, report: report.map(Box::new), truncation_floor });
     }
 
     /// Leaves a tombstone, which answers the rejoin of a member whose log still names this replica.

@@ -14,6 +14,6 @@ impl ReplicaHost {
     pub fn into_salvaged_replicas(self, wait: fn()) -> Vec<SalvagedReplica> {
         let storage = Rc::new(RefCell::new(SalvagedStorage::new(self.context.storage, wait)));
         let replicas = self.replicas.by_group.into_values();
-        replicas.map(|replica| SalvagedReplica::new(replica.core, Rc::clone(&storage))).collect()
+        replicas.map(|replica| SalvagedReplica::new(*replica, Rc::clone(&storage))).collect()
     }
 }

@@ -54,6 +54,9 @@ impl Replica {
     /// The caller logs the start of the rejoin.
     pub fn begin_rejoin(&mut self, context: &mut Context) {
         self.step_down(context);
+        if self.get_truncation_floor().is_none() {
+            self.vote_floors.retain(|(node_id, _)| *node_id != context.node_id);
+        }
         self.rejoin = Some(Rejoin::new(context));
     }
 
@@ -146,6 +149,24 @@ impl Replica {
         }
     }
 
+    /// Returns `None` unless damage has truncated the log, and the replica is rejoining or still behind its old log.
+    pub fn get_truncation_floor(&self) -> Option<LogPosition> {
+        let floors = self.vote_floors.iter().filter(|(node_id, _)| *node_id == self.core.id.get_node_id());
+        floors
+            .map(|&(_, floor)| floor)
+            .max()
+            .filter(|&floor| self.is_rejoining() || floor > self.core.get_last_position())
+    }
+
+    /// An entry that two truncated logs had can be committed, although only one of them can still read its position.
+    pub(super) fn raise_truncation_floor(&mut self, reported_floor: Option<LogPosition>) {
+        if let Some((floor, reported_floor)) = self.get_truncation_floor().zip(reported_floor)
+            && reported_floor > floor
+        {
+            self.vote_floors.push((self.core.id.get_node_id(), reported_floor));
+        }
+    }
+
     fn iterate_unmet_floors(&self, context: &Context, last: LogPosition) -> impl Iterator<Item = NodeId> {
         let nodes = self.vote_floors.iter().filter(move |(_, floor)| last < *floor).map(|&(node_id, _)| node_id);
         nodes.filter(|node_id| !context.removed_nodes.contains(node_id))
@@ -209,6 +230,7 @@ impl Replica {
     }
 
     fn finish_rejoin(&mut self, context: &mut Context) {
+        let truncation_floor = self.get_truncation_floor();
         let Some(rejoin) = mem::take(&mut self.rejoin) else { return };
         let own_report = self.create_report();
         let configuration = rejoin.get_newest_configuration(&own_report);
@@ -217,6 +239,13 @@ impl Replica {
         let get_floor =
             |report: &Report| if configuration.is_voter(report.id) { report.last } else { report.committed.position };
         self.vote_floors = rejoin.reports.values().map(|report| (report.id.get_node_id(), get_floor(report))).collect();
+        if let Some(mut floor) = truncation_floor {
+            if configuration.voters == [self.core.id] {
+                // The damaged frame can have held entries that no other replica has.
+                floor = floor.max(LogPosition { index: own_report.last.index + 1, ..own_report.last });
+            }
+            self.vote_floors.push((context.node_id, floor));
+        }
 
         let term = rejoin.reports.values().map(|report| report.term).fold(own_report.term, u64::max);
         self.core.raft.become_follower(term, INVALID_ID);

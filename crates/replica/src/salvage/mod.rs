@@ -31,7 +31,8 @@ impl SalvagedStore {
         let newest = &replicas[0].core;
         let last_configuration = newest.get_log().iterate_configurations_after(newest.raft.raft_log.applied).last();
         let configuration = last_configuration.as_ref().unwrap_or(newest.get_configuration());
-        let has_quorum = configuration.has_quorum(|id| replicas.iter().any(|replica| replica.core.id == id));
+        let has_quorum = configuration
+            .has_quorum(|id| replicas.iter().any(|replica| replica.core.id == id && !replica.is_truncated));
         let logs: Vec<_> = replicas.iter().map(|replica| replica.list_entries_up_to(newest)).collect();
         for (replica, Ok(entries) | Err(entries)) in replicas.iter_mut().zip(&logs) {
             replica.apply_entries(entries, retained_column);

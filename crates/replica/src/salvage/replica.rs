@@ -10,7 +10,7 @@ use raft::eraftpb::Entry;
 
 use crate::log::Payload;
 use crate::lost_ranges::apply_effects;
-use crate::replica::Core;
+use crate::replica::{Core, Replica};
 
 /// The limit of the waits for the report that follows a failed read.
 const MAX_WAIT_COUNT: usize = 3_000;
@@ -45,12 +45,14 @@ impl SalvagedStorage {
 /// A replica that is read without the agreement of its group.
 pub struct SalvagedReplica {
     pub(super) core: Core,
+    /// Its log can lack entries that it has acknowledged.
+    pub(super) is_truncated: bool,
     storage: Rc<RefCell<SalvagedStorage>>,
 }
 
 impl SalvagedReplica {
-    pub(crate) fn new(core: Core, storage: Rc<RefCell<SalvagedStorage>>) -> Self {
-        Self { core, storage }
+    pub(crate) fn new(replica: Replica, storage: Rc<RefCell<SalvagedStorage>>) -> Self {
+        Self { is_truncated: replica.get_truncation_floor().is_some(), core: replica.core, storage }
     }
 
     /// Returns the replica's group.

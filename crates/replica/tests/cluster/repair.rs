@@ -1,8 +1,8 @@
-//! Replicas that lose keys of their stores.
+//! Replicas that lose keys of their stores, or frames of their logs.
 
 use coppicedb_replica::ReplicaConfig;
 
-use crate::harness::{Cluster, GROUP, SECOND};
+use crate::harness::{Cluster, GROUP, Operation, SECOND};
 
 /// Returns a cluster whose replicas have checkpointed values in two columns.
 fn create_cluster() -> Cluster {
@@ -98,4 +98,56 @@ fn test_group_does_not_serve_after_every_replica_has_lost_a_key() {
     (0..3).for_each(|index| damage_keys(&mut cluster, index, 0));
     cluster.run_for(SECOND);
     assert_eq!(cluster.run_until(10 * SECOND, |cluster| cluster.find_leader(GROUP).is_some()), None);
+}
+
+/// Makes the logs of `indexes` lose a frame that precedes those of `run_later`, and restarts all machines.
+fn damage_logs(cluster: &mut Cluster, indexes: &[usize], run_later: impl FnOnce(&mut Cluster)) {
+    const PATTERN: &str = "damaged frame";
+    for &index in indexes {
+        cluster.get_host(index).set_node_record(PATTERN, None);
+    }
+    cluster.run_for(SECOND / 4);
+    run_later(cluster);
+    for &index in indexes {
+        cluster.kill_process(index);
+        cluster.machines[index].has_damaged_log = true;
+        assert_eq!(cluster.machines[index].disk.damage_log_contents(PATTERN.as_bytes()), 1);
+    }
+    cluster.cycle_power();
+}
+
+#[test]
+fn test_two_truncated_logs_are_restored_from_the_third() {
+    let mut cluster = create_cluster();
+    damage_logs(&mut cluster, &[0, 1], |cluster| {
+        cluster.write_durably(GROUP);
+        cluster.run_for(SECOND);
+    });
+    cluster.verify_groups();
+    cluster.cycle_power();
+    cluster.verify_groups();
+}
+
+#[test]
+fn test_group_elects_no_leader_without_a_write_that_only_truncated_logs_had() {
+    let mut cluster = create_cluster();
+    damage_logs(&mut cluster, &[0, 1], |cluster| {
+        cluster.isolate_machine(2);
+        cluster.write_durably(GROUP);
+    });
+    for _ in 0..2 {
+        assert_eq!(cluster.run_until(10 * SECOND, |cluster| cluster.find_leader(GROUP).is_some()), None);
+        cluster.cycle_power();
+    }
+}
+
+#[test]
+fn test_uncommitted_entries_of_one_truncated_log_block_no_election() {
+    let mut cluster = create_cluster();
+    damage_logs(&mut cluster, &[0], |cluster| {
+        cluster.isolate_machine(0);
+        cluster.submit_operation(0, GROUP, Operation::Write).unwrap();
+        cluster.run_for(SECOND / 4);
+    });
+    cluster.verify_groups();
 }

@@ -6,7 +6,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use coppicedb_node::{Node, NodeConfig};
+use coppicedb_node::{Node, NodeConfig, summarize_truncated_records};
 use coppicedb_protocol::{MonotonicTime, NodeId, PeerAddress};
 use coppicedb_storage::memory::{DiskImage, MemoryDisk};
 use coppicedb_storage::{OpenError, Opened, Storage};
@@ -167,14 +167,19 @@ impl World {
         }
         let _span = tracing::info_span!("node", machine = index, now = ?self.now).entered();
         machine.has_failing_disk = false;
-        let Opened { storage, log_worker, checkpoint_worker, recovery } =
-            match Storage::open(machine.disk.create_disk(), self.profile.storage.clone()) {
-                Ok(opened) => opened,
-                Err(OpenError::Io(_)) if self.now <= machine.disk_full_until => {
-                    return self.schedule_event(self.now + RESTART_DELAY, Event::StartProcess(index));
-                }
-                Err(error) => return self.handle_fatal_error(index, &error),
-            };
+        let mut result = Storage::open(machine.disk.create_disk(), self.profile.storage.clone());
+        if machine.may_be_damaged && matches!(result, Err(OpenError::Damaged(_))) {
+            let config = self.profile.storage.clone();
+            result = Storage::open_with_truncation(machine.disk.create_disk(), config, summarize_truncated_records);
+            self.add_count("damage detected", 1);
+        }
+        let Opened { storage, log_worker, checkpoint_worker, recovery } = match result {
+            Ok(opened) => opened,
+            Err(OpenError::Io(_)) if self.now <= self.machines[index].disk_full_until => {
+                return self.schedule_event(self.now + RESTART_DELAY, Event::StartProcess(index));
+            }
+            Err(error) => return self.handle_fatal_error(index, &error),
+        };
         let is_current = recovery.is_current;
         self.add_count(if is_current { "start with a current marker" } else { "start without a marker" }, 1);
         let (config, unix_time, seed) = (self.build_node_config(index), self.choose_unix_time(), self.rng.u64(..));
@@ -200,7 +205,6 @@ impl World {
         if has_failing_disk {
             self.add_count("stop after an I/O error", 1);
         } else if may_be_damaged {
-            self.add_count("damage detected", 1);
             self.erase_disk(index);
         } else {
             self.report_failure(format!("machine={index} stopped without a disk fault: {error}"));

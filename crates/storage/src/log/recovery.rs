@@ -1,8 +1,10 @@
 //! Reads the log from a checkpoint's position to its end.
 //!
-//! The next frame is either at the start of some segment or directly after the previous frame; its number and the
-//! previous frame's checksum identify it. Where the chain ends, a header with a higher number proves that the missing
-//! frame had been synced, which is damage. Otherwise the missing frame is a torn tail.
+//! The next frame is either at the start of some segment or directly after the previous frame; the previous frame's
+//! checksum identifies it. Where the chain ends, a header with a higher number proves that the missing frame had been
+//! synced, which is damage. Otherwise the missing frame is a torn tail.
+//!
+//! A damaged log continues in a new segment, with a number above those of all frames after the damage.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -22,7 +24,18 @@ pub(crate) struct RecoveredLog {
     pub end: LogPosition,
     pub segments: VecDeque<Segment>,
     pub size_bytes: u64,
+    pub damage: Option<LogDamage>,
 }
+
+/// A synced frame is invalid, and the recovered log ends before it.
+pub(crate) struct LogDamage {
+    pub message: String,
+    /// The records of the valid batches after that frame.
+    pub later_records: Vec<Bytes>,
+}
+
+/// The frames after a missing one by number, each with its payload if that is valid.
+type Successors = BTreeMap<u64, (FrameHeader, Option<Bytes>)>;
 
 struct LogReader<'a> {
     pool: &'a SegmentPool,
@@ -61,20 +74,57 @@ impl LogReader<'_> {
             .and_then(|header| Some((header, Bytes::copy_from_slice(header.decode_payload(data)?)))))
     }
 
-    /// Fails if a file holds a header that was written after the frame `missing_frame_number` was synced.
-    fn check_no_successor(&mut self, file_number: u64, missing_frame_number: u64) -> Result<(), StorageError> {
+    /// Adds the frames of a file that were written after the frame `missing_frame_number` was synced.
+    fn find_successors(
+        &mut self,
+        file_number: u64,
+        missing_frame_number: u64,
+        successors: &mut Successors,
+    ) -> Result<(), StorageError> {
         let disk_identity = self.disk_identity;
-        let blocks = self.read_file(file_number, u64::MAX)?.chunks(BLOCK_BYTES);
-        let mut headers = blocks.filter_map(|block| FrameHeader::decode(disk_identity, block));
-        match headers.find(|header| header.frame_number > missing_frame_number) {
-            None => Ok(()),
-            Some(header) => Err(StorageError::Damaged(format!(
-                "log frame_number={missing_frame_number} is invalid, but frame_number={} exists in \
-                 file_number={file_number}",
-                header.frame_number
-            ))),
+        let contents = self.read_file(file_number, u64::MAX)?;
+        for data in (0..contents.len()).step_by(BLOCK_BYTES).map(|offset| &contents[offset..]) {
+            if let Some(header) = FrameHeader::decode(disk_identity, data)
+                && header.frame_number > missing_frame_number
+            {
+                successors
+                    .insert(header.frame_number, (header, header.decode_payload(data).map(Bytes::copy_from_slice)));
+            }
         }
+        Ok(())
     }
+}
+
+fn check_checkpoint_id(header: &FrameHeader, checkpoint: &CheckpointMetadata) -> Result<(), OpenError> {
+    if header.checkpoint_id > checkpoint.id {
+        return Err(OpenError::Damaged(format!(
+            "log frame_number={} follows checkpoint_id={}, but the engine holds checkpoint_id={}",
+            header.frame_number, header.checkpoint_id.0, checkpoint.id.0
+        )));
+    }
+    Ok(())
+}
+
+/// Adds a frame to `batch_parts`, the payloads of the incomplete batch. Returns the records if that completes it.
+fn assemble_batch(header: &FrameHeader, payload: Bytes, batch_parts: &mut Vec<Bytes>) -> Result<Vec<Bytes>, OpenError> {
+    let mut records = Vec::new();
+    if header.starts_batch {
+        batch_parts.clear();
+    } else if batch_parts.is_empty() {
+        return Ok(records);
+    }
+    batch_parts.push(payload);
+    if !header.ends_batch {
+        return Ok(records);
+    }
+    let mut batch = if let [part] = &batch_parts[..] { part.clone() } else { batch_parts.concat().into() };
+    while !batch.is_empty() {
+        let size_bytes = batch.try_get_u32_le().ok().map(|size| size as usize).filter(|size| *size <= batch.len());
+        let create_error =
+            || OpenError::Damaged(format!("log frame_number={} ends inside a record", header.frame_number));
+        records.push(batch.split_to(size_bytes.ok_or_else(create_error)?));
+    }
+    Ok(records)
 }
 
 /// Reads the log after `checkpoint`, and hands every file that it does not need to `pool`.
@@ -86,10 +136,14 @@ pub(crate) fn recover_log(
     let disk_identity = checkpoint.disk_identity;
     let mut reader =
         LogReader { pool, disk_identity, files: files.clone(), buffer: AlignedBuffer::default(), loaded_file: None };
-    let mut files_by_first_frame: BTreeMap<Option<u64>, Vec<u64>> = BTreeMap::new();
+    let mut first_frame_numbers = Vec::new();
+    let mut starts_by_previous_checksum: BTreeMap<u64, Vec<(u64, u64)>> = BTreeMap::new();
     for &file_number in files.keys() {
         let header = FrameHeader::decode(disk_identity, reader.read_file(file_number, BLOCK_BYTES as u64)?);
-        files_by_first_frame.entry(header.map(|header| header.frame_number)).or_default().push(file_number);
+        first_frame_numbers.push((file_number, header.map(|header| header.frame_number)));
+        if let Some(FrameHeader { previous_checksum, frame_number, .. }) = header {
+            starts_by_previous_checksum.entry(previous_checksum).or_default().push((file_number, frame_number));
+        }
     }
 
     let mut log = RecoveredLog {
@@ -98,12 +152,19 @@ pub(crate) fn recover_log(
         end: checkpoint.position,
         segments: VecDeque::new(),
         size_bytes: 0,
+        damage: None,
     };
     let mut batch_parts = Vec::new();
     'frames: loop {
         let end = log.end;
-        let segment_starts = files_by_first_frame.get(&Some(end.frame_number)).into_iter().flatten();
-        for position in segment_starts.map(|&file_number| LogPosition { file_number, offset: 0, ..end }).chain([end]) {
+        let segment_starts = starts_by_previous_checksum.get(&end.checksum).into_iter().flatten();
+        let segment_starts = segment_starts.map(|&(file_number, frame_number)| LogPosition {
+            file_number,
+            offset: 0,
+            frame_number,
+            ..end
+        });
+        for position in segment_starts.chain([end]) {
             if let Some((header, payload)) = reader.read_frame(&position)? {
                 log.append_frame(checkpoint, position, &header, payload, &mut batch_parts)?;
                 continue 'frames;
@@ -112,12 +173,14 @@ pub(crate) fn recover_log(
         break;
     }
 
-    reader.check_no_successor(log.end.file_number, log.end.frame_number)?;
-    for (first_frame_number, file_numbers) in &files_by_first_frame {
-        if first_frame_number.is_none_or(|frame_number| frame_number >= log.end.frame_number) {
-            file_numbers.iter().try_for_each(|number| reader.check_no_successor(*number, log.end.frame_number))?;
+    let mut successors = Successors::new();
+    for (file_number, first_frame_number) in first_frame_numbers {
+        if file_number == log.end.file_number || first_frame_number.is_none_or(|number| number >= log.end.frame_number)
+        {
+            reader.find_successors(file_number, log.end.frame_number, &mut successors)?;
         }
     }
+    log.skip_successors(checkpoint, successors)?;
     if log.end.sequence < checkpoint.sequence {
         let (end, expected) = (log.end.sequence.0, checkpoint.sequence.0);
         return Err(OpenError::Damaged(format!("log ends at sequence={end}, before checkpoint_sequence={expected}")));
@@ -145,12 +208,7 @@ impl RecoveredLog {
         batch_parts: &mut Vec<Bytes>,
     ) -> Result<(), OpenError> {
         let LogPosition { file_number, frame_number, .. } = position;
-        if header.checkpoint_id > checkpoint.id {
-            return Err(OpenError::Damaged(format!(
-                "log frame_number={frame_number} follows checkpoint_id={}, but the engine holds checkpoint_id={}",
-                header.checkpoint_id.0, checkpoint.id.0
-            )));
-        }
+        check_checkpoint_id(header, checkpoint)?;
         if self.segments.back().is_none_or(|segment| segment.file_number != file_number) {
             self.segments.push_back(Segment { file_number, first_frame_number: frame_number, is_prewritten: false });
         }
@@ -158,24 +216,35 @@ impl RecoveredLog {
         self.size_bytes += frame_bytes;
         let offset = position.offset + frame_bytes;
         self.end = LogPosition { offset, frame_number: frame_number + 1, checksum: header.checksum, ..position };
-        if header.starts_batch {
-            batch_parts.clear();
-        }
-        batch_parts.push(payload);
-        if !header.ends_batch {
-            return Ok(());
-        }
-        let mut batch = if let [part] = &batch_parts[..] { part.clone() } else { batch_parts.concat().into() };
-        while !batch.is_empty() {
-            let size_bytes = batch.try_get_u32_le().ok().map(|size| size as usize).filter(|size| *size <= batch.len());
-            let create_error = || OpenError::Damaged(format!("log frame_number={frame_number} ends inside a record"));
-            let record = batch.split_to(size_bytes.ok_or_else(create_error)?);
+        for record in assemble_batch(header, payload, batch_parts)? {
             self.end.sequence.0 += 1;
             if self.end.sequence > checkpoint.sequence {
                 self.records.push(record);
             }
         }
-        self.batch_boundaries.push(self.end);
+        if header.ends_batch {
+            self.batch_boundaries.push(self.end);
+        }
+        Ok(())
+    }
+
+    /// Unless `successors` is empty, records the damage, and moves the next frame number past them.
+    fn skip_successors(&mut self, checkpoint: &CheckpointMetadata, successors: Successors) -> Result<(), OpenError> {
+        let Some((&last_number, _)) = successors.last_key_value() else { return Ok(()) };
+        let (mut later_records, mut batch_parts, mut next_number) = (Vec::new(), Vec::new(), 0);
+        for (header, payload) in successors.into_values() {
+            check_checkpoint_id(&header, checkpoint)?;
+            let Some(payload) = payload else { continue };
+            if header.frame_number != next_number {
+                batch_parts.clear();
+            }
+            next_number = header.frame_number + 1;
+            later_records.extend(assemble_batch(&header, payload, &mut batch_parts)?);
+        }
+        let message =
+            format!("log frame_number={} is invalid, but frame_number={last_number} exists", self.end.frame_number);
+        self.damage = Some(LogDamage { message, later_records });
+        self.end.frame_number = last_number + 1;
         Ok(())
     }
 }

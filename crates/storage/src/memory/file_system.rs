@@ -45,6 +45,17 @@ impl MemoryFile {
         self.is_directory_entry_synced
     }
 
+    pub fn damage_contents(&mut self, pattern: &[u8]) -> usize {
+        let mut damaged_count = 0;
+        for block in &mut self.blocks {
+            while let Some(offset) = block.windows(pattern.len()).position(|bytes| bytes == pattern) {
+                Arc::make_mut(block)[offset] ^= 1;
+                damaged_count += 1;
+            }
+        }
+        damaged_count
+    }
+
     pub fn flip_bit(&mut self, rng: &mut fastrand::Rng) {
         if let Some(block) = rng.choice(&mut self.blocks) {
             // Half of the flips hit the start of the block, where a frame header can be.

@@ -33,6 +33,9 @@ const MAX_REUSED_BUFFER_BYTES: usize = 4 << 20;
 /// Ticks between checkpoints whose purpose is to free disk space.
 const RECLAIM_CHECKPOINT_TICKS: u64 = 30;
 
+/// Ticks after which any change is checkpointed. Nothing verifies the log, so no data depends on an old frame.
+const MAX_CHECKPOINT_INTERVAL_TICKS: u64 = 6_000;
+
 /// The outcome of a job, for [`Storage::handle_event`].
 pub struct StorageEvent(pub(crate) EventKind);
 
@@ -147,6 +150,7 @@ impl Storage {
                 || (self.uncheckpointed_tick_count >= RECLAIM_CHECKPOINT_TICKS
                     && !self.layers.active.is_empty()
                     && (self.get_health().is_full
+                        || self.uncheckpointed_tick_count >= MAX_CHECKPOINT_INTERVAL_TICKS
                         || self.config.should_reclaim(self.deleted_bytes, self.engine_status.used_bytes))))
     }
 

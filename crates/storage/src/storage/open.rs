@@ -19,6 +19,8 @@ use crate::{
     WriteBuffer,
 };
 
+type Summarize = fn(&[Bytes]) -> Vec<Bytes>;
+
 /// What a disk held when it was opened.
 #[derive(Clone, Debug)]
 pub struct Recovery {
@@ -44,8 +46,18 @@ pub struct Opened {
 }
 
 impl Storage {
-    /// Recovers `disk`, or initializes it if it is empty.
+    /// Recovers `disk`, or initializes it if it is empty. A damaged log is an error.
     pub fn open(disk: Disk, config: StorageConfig) -> Result<Opened, OpenError> {
+        Self::recover_disk(disk, config, None)
+    }
+
+    /// Like [`Self::open`], but truncates a damaged log, whose recovery is then not current. The records that are still
+    /// readable after the damage are atomically replaced with the result of `summarize`.
+    pub fn open_with_truncation(disk: Disk, config: StorageConfig, summarize: Summarize) -> Result<Opened, OpenError> {
+        Self::recover_disk(disk, config, Some(summarize))
+    }
+
+    fn recover_disk(disk: Disk, config: StorageConfig, summarize: Option<Summarize>) -> Result<Opened, OpenError> {
         let Disk { file_system, engine, marker } = disk;
         let files = file_system.list_files().and_then(|files| file_system.sync_directory().map(|()| files));
         let files = BTreeMap::from_iter(files.map_err(|error| StorageError::from_io("cannot list the log", &error))?);
@@ -73,19 +85,28 @@ impl Storage {
         let usage = file_system.get_usage().map_err(|error| StorageError::from_io("statvfs", &error))?;
         let config = config.limit_to_volume(usage.total_bytes);
         let pool = Arc::new(SegmentPool::new(file_system, &config));
-        let log = recover_log(&pool, files, &checkpoint)?;
+        let mut log = recover_log(&pool, files, &checkpoint)?;
+        let summary = match (log.damage, summarize) {
+            (None, _) => Vec::new(),
+            (Some(damage), None) => return Err(OpenError::Damaged(damage.message)),
+            (Some(damage), Some(summarize)) => summarize(&damage.later_records),
+        };
         engine.confirm_recovery()?;
         let mut marker = RestartMarker { store: marker, disk_identity };
         let is_current = marker.verify_positions(&log.batch_boundaries)?;
 
         let mut log_worker = LogWorker::new(Arc::clone(&pool), marker, log.segments, log.end);
-        let next_batch = LogJob {
+        let mut next_batch = LogJob {
             data: Vec::new(),
             last_sequence: log.end.sequence,
             should_write_marker: is_current,
             checkpoint_id: checkpoint.id,
             first_needed_frame_number: checkpoint.position.frame_number,
         };
+        for record in summary {
+            next_batch.append_record(|output| output.extend_from_slice(&record));
+            log.records.push(record);
+        }
         let log_progress = log_worker.write_batch(&next_batch)?;
         let checkpoint_worker = CheckpointWorker { engine: Arc::clone(&engine), pool: Arc::clone(&pool) };
         let mut storage = Self {

@@ -1,7 +1,7 @@
 //! Opens the data directories that a salvage reads.
 
 use anyhow::{Result, bail, ensure};
-use coppicedb_node::{Node, NodeConfig};
+use coppicedb_node::{Node, NodeConfig, summarize_truncated_records};
 use coppicedb_protocol::MonotonicTime;
 use coppicedb_rocksdb::{LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, TableIo, open_disk};
 use coppicedb_storage::{OpenError, Opened, Storage, StorageConfig};
@@ -20,7 +20,8 @@ pub fn open_nodes(data_directories: &[PathBuf]) -> Result<Vec<Node>> {
         ensure!(has_storage(data_directory), "{} is not the --data-dir of a node", data_directory.display());
         for directory in list_storage_directories(data_directory)? {
             let disk = open_disk(&directory, runtime_directory.path(), MEMORY_BYTES, TableIo::Buffered);
-            match disk.and_then(|disk| Storage::open(disk, StorageConfig::from_memory_budget(MEMORY_BYTES))) {
+            let config = StorageConfig::from_memory_budget(MEMORY_BYTES);
+            match disk.and_then(|disk| Storage::open_with_truncation(disk, config, summarize_truncated_records)) {
                 Ok(Opened { storage, recovery, .. }) => {
                     let config = NodeConfig::new("".into());
                     nodes.push(Node::open(config, storage, recovery, MonotonicTime::default(), Duration::ZERO, 0)?);

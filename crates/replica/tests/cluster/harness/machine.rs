@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use coppicedb_protocol::{MonotonicTime, NodeId};
-use coppicedb_replica::{ReplicaConfig, ReplicaEvent, ReplicaHost, ReplicaMessage};
+use coppicedb_replica::{ReplicaConfig, ReplicaEvent, ReplicaHost, ReplicaMessage, summarize_truncated_records};
 use coppicedb_storage::memory::MemoryDisk;
 use coppicedb_storage::{CheckpointJob, CheckpointWorker, LogJob, LogWorker, Opened, Storage, StorageConfig};
 
@@ -26,6 +26,7 @@ pub struct Machine {
     pub max_sync_latency: Duration,
     pub stalled_until: MonotonicTime,
     pub paused_until: MonotonicTime,
+    pub has_damaged_log: bool,
     process: Option<Process>,
 }
 
@@ -33,7 +34,15 @@ impl Machine {
     pub fn new(rng: &mut fastrand::Rng) -> Self {
         let (node_id, stalled_until, paused_until) = Default::default();
         let disk = MemoryDisk::new(rng.u64(..));
-        Self { node_id, disk, max_sync_latency: MILLISECOND, stalled_until, paused_until, process: None }
+        Self {
+            node_id,
+            disk,
+            max_sync_latency: MILLISECOND,
+            stalled_until,
+            paused_until,
+            has_damaged_log: false,
+            process: None,
+        }
     }
 
     pub fn inspect_host(&self) -> Option<&ReplicaHost> {
@@ -55,8 +64,11 @@ impl Machine {
             checkpoint_log_bytes: rng.u64(256 << 10..4 << 20),
             ..StorageConfig::from_memory_budget(8 << 20)
         };
-        let Opened { storage, mut log_worker, checkpoint_worker, recovery } =
-            Storage::open(self.disk.create_disk(), storage_config).unwrap();
+        let Opened { storage, mut log_worker, checkpoint_worker, recovery } = match self.has_damaged_log {
+            true => Storage::open_with_truncation(self.disk.create_disk(), storage_config, summarize_truncated_records),
+            false => Storage::open(self.disk.create_disk(), storage_config),
+        }
+        .unwrap();
         let mut host = ReplicaHost::open(storage, recovery, config, NodeId(rng.u64(1..1 << 40)), rng.u64(..), now);
         if host.get_node_id() != self.node_id {
             // A node announces a new id only once it is durable.
