@@ -138,7 +138,9 @@ impl IntentLog {
     }
 
     pub(crate) fn delete_unpinned_bundles(&mut self, store: &mut dyn GroupStore) {
-        while let Some(bundle) = self.bundles.pop_front_if(|bundle| bundle.pin_count == 0) {
+        while !store.is_batch_full()
+            && let Some(bundle) = self.bundles.pop_front_if(|bundle| bundle.pin_count == 0)
+        {
             store.write(Effect::Delete { column: INTENT_LOG, key: bundle.last_event.to_key() });
             self.first_bundle_number += 1;
         }

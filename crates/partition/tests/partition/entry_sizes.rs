@@ -102,3 +102,17 @@ fn test_vote_reports_returned_items_beyond_its_limit_as_errors() {
     let GroupResponse::Vote(Vote::No(rejections)) = response else { panic!("the conditions are false") };
     assert!(rejections[99].as_ref().unwrap().failure.to_string().contains("exceed size_bytes=33554432"));
 }
+
+#[test]
+fn test_events_behind_an_old_intent_are_deleted_over_several_entries() {
+    let (mut cluster, keys) = (Cluster::new(), create_keys(2));
+    let old_attempt = cluster.prepare_write(create_put(&keys[0], 0));
+    for _ in 0..50_000 {
+        let attempt = cluster.prepare_write(create_put(&keys[1], 0));
+        cluster.release_key(attempt, &keys[1]);
+    }
+    cluster.release_key(old_attempt, &keys[0]);
+    cluster.advance_time(Duration::from_secs(1));
+    assert!(cluster.count_stored_records() < 10);
+    assert_entries_are_bounded(&cluster);
+}
