@@ -9,6 +9,7 @@
 
 mod barriers;
 mod control;
+mod credit_pool;
 mod dispatch;
 mod groups;
 mod interface;
