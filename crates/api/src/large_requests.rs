@@ -4,18 +4,17 @@
 //! | --- | --- |
 //! | The API thread | One large step runs in each pass, and another thread hashes and decodes a large body |
 //! | Turns, peer connections and logs | Few bytes of large writes are in the cluster at once; the others wait here |
-//! | Memory | A multi-item read reserves the largest result that it could have, and soon only the expected one |
+//! | Memory | A multi-item read waits for capacity only after a sample has shown that its result is large |
 //!
 //! Requests wait for capacity in arrival order. One that is slow gives its reservation back, so that an unavailable
 //! group does not block the requests for the others. See `journal/133-large-writes.md` and
-//! `journal/300-calls-that-failed-after-a-restart.md`.
+//! `journal/452-memory-of-multi-item-reads.md`.
 
 use crate::connection::{Reservation, UNCOUNTED_BUFFER_BYTES};
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::message::Request;
 use crate::refusal::OVERLOAD_MESSAGE;
 use crate::{Backend, Server};
-use coppicedb_model::MAX_ITEM_BYTES;
 use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -27,17 +26,7 @@ const LARGE_BODY_BYTES: usize = 512 << 10;
 /// The size of the writes of large requests that a node submits at once.
 pub(crate) const WRITE_CAPACITY_BYTES: usize = 2 << 20;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(2);
-/// A read keeps the reservation for its largest possible result this long. That limits how many reads of a burst start
-/// before the first of their results corrects the expected size.
-const FULL_RESERVATION_TIMEOUT: Duration = Duration::from_millis(10);
-/// The expected size of a result is this multiple of the recent results' share of their largest possible sizes.
-const EXPECTED_SIZE_FACTOR: f64 = 2.0;
-/// Bounds the excess over the capacity when results become large during a stall.
-const MIN_EXPECTED_SHARE: f64 = 1.0 / 16.0;
-/// The weight of the latest result in the recent share.
-const RESULT_WEIGHT: f64 = 1.0 / 8.0;
-/// With the full reservation, 500 ms in all.
-const READ_RESERVATION_TIMEOUT: Duration = Duration::from_millis(490);
+const READ_RESERVATION_TIMEOUT: Duration = Duration::from_millis(500);
 const WRITE_RESERVATION_TIMEOUT: Duration = Duration::from_millis(100);
 /// The reservations of reads share this fraction of [`crate::ServerConfig::max_buffered_bytes`]. A result exists in several
 /// copies on its way from the leader.
@@ -105,46 +94,63 @@ impl<B: Backend> Server<B> {
         .await
     }
 
-    /// Runs `read`, whose result has at most `item_count` items and about `max_size_bytes`, and returns when the caller
-    /// may encode that result. `measure_result` returns its actual size.
-    pub(crate) async fn run_large_read<T>(
+    /// Runs `read`, whose result has at most `max_size_bytes`. Beside few others, it reserves that size and starts at
+    /// once. Otherwise `read_sample` runs first, and only a result that it shows to be large waits for capacity.
+    pub(crate) async fn run_multi_item_read<T>(
         &self,
-        item_count: usize,
         max_size_bytes: usize,
-        read: impl Future<Output = T>,
-        measure_result: impl FnOnce(&T) -> usize,
+        read_sample: impl AsyncFnOnce() -> ApiResult<ReadSample<T>>,
+        read: impl AsyncFnOnce() -> ApiResult<T>,
     ) -> ApiResult<T> {
         let capacity_bytes = (self.config.max_buffered_bytes / CAPACITY_DIVISOR).min(u32::MAX as usize);
-        let size_bytes = item_count.saturating_mul(MAX_ITEM_BYTES).min(max_size_bytes).min(capacity_bytes) as u32;
         let semaphore = self.config.read_capacity.get_or_init(|| Semaphore::new(capacity_bytes));
-        let reservation = timeout(WAIT_TIMEOUT, semaphore.acquire_many(size_bytes)).await.ok().and_then(Result::ok);
-        // Responses can have accumulated during the wait.
-        let Some(mut reservation) = reservation.filter(|_| !self.is_buffer_limit_exceeded(1)) else {
-            let message = format!("the node is overloaded: multi-item reads exceed limit_bytes={capacity_bytes}");
-            return Err(ApiError::new(ErrorKind::NotSubmitted, message));
-        };
-        let mut read = pin!(read);
-        let result = match timeout(FULL_RESERVATION_TIMEOUT, &mut read).await {
-            Ok(result) => {
-                drop(reservation);
-                result
-            }
-            Err(_) => {
-                let expected_share =
-                    (EXPECTED_SIZE_FACTOR * self.result_size_share.get()).clamp(MIN_EXPECTED_SHARE, 1.0);
-                drop(reservation.split((f64::from(size_bytes) * (1.0 - expected_share)) as usize));
-                run_with_reservation(Some(reservation), READ_RESERVATION_TIMEOUT, read).await
-            }
-        };
-        let result_bytes = measure_result(&result);
-        // A failed read has no size either, and says nothing about the next result.
-        if result_bytes > 0 {
-            let share = (result_bytes as f64 / f64::from(size_bytes)).min(1.0);
-            self.result_size_share.update(|mean| mean + RESULT_WEIGHT * (share - mean));
+        let mut reservation = None;
+        // Reads of unknown size leave a quarter of the capacity to those that are known to be large.
+        if semaphore.available_permits() >= capacity_bytes / 2 {
+            reservation = semaphore.try_acquire_many(max_size_bytes.min(capacity_bytes / 4) as u32).ok();
         }
-        self.wait_for_large_step(result_bytes).await;
-        Ok(result)
+        if reservation.is_none() {
+            match Box::pin(read_sample()).await? {
+                ReadSample::Complete(result) => return Ok(result),
+                ReadSample::Small => {}
+                ReadSample::Large { size_bytes } => {
+                    let acquire = semaphore.acquire_many(size_bytes.min(capacity_bytes) as u32);
+                    reservation = timeout(WAIT_TIMEOUT, acquire).await.ok().and_then(Result::ok);
+                    // Responses can have accumulated during the wait.
+                    if reservation.is_none() || self.is_buffer_limit_exceeded(1) {
+                        return Err(create_read_refusal(capacity_bytes));
+                    }
+                }
+            }
+        }
+        run_with_reservation(reservation, READ_RESERVATION_TIMEOUT, read()).await
     }
+
+    /// Counts an item of `size_bytes` while the rest of its batch is read, unless that exceeds the memory limit.
+    pub(crate) fn reserve_item(&self, size_bytes: usize) -> ApiResult<Reservation<'_>> {
+        let (mut reservation, limit_bytes) =
+            (Reservation::new(&self.config.buffered_bytes), self.config.max_buffered_bytes);
+        if reservation.grow_to(size_bytes, limit_bytes) {
+            Ok(reservation)
+        } else {
+            Err(create_read_refusal(limit_bytes))
+        }
+    }
+}
+
+/// What a small part of a multi-item read shows about its result.
+pub(crate) enum ReadSample<T> {
+    /// That part is the whole result.
+    Complete(T),
+    Small,
+    Large {
+        size_bytes: usize,
+    },
+}
+
+fn create_read_refusal(limit_bytes: usize) -> ApiError {
+    let message = format!("{OVERLOAD_MESSAGE}: multi-item reads exceed limit_bytes={limit_bytes}");
+    ApiError::new(ErrorKind::NotSubmitted, message)
 }
 
 /// Runs `future` to its end, and holds `reservation` meanwhile for at most `max_duration`.

@@ -73,8 +73,6 @@ pub struct Server<B> {
     resumed_at: Cell<Instant>,
     is_shutting_down: Cell<bool>,
     shutdown: Notify,
-    /// The mean size of recent multi-item results, relative to the largest that each could have had.
-    pub(crate) result_size_share: Cell<f64>,
     pub(crate) large_step: Mutex<()>,
     pub(crate) large_body: Mutex<()>,
 }
@@ -95,7 +93,6 @@ impl<B: Backend> Server<B> {
             resumed_at: Cell::new(Instant::now()),
             is_shutting_down: Cell::new(false),
             shutdown: Notify::new(),
-            result_size_share: Cell::new(1.0),
             large_step: Mutex::new(()),
             large_body: Mutex::new(()),
         }

@@ -43,6 +43,8 @@ struct Slot {
     /// The client's token. It is unused once the operation is a resolution.
     token: u64,
     redirect_count: u32,
+    /// The size of the items that the operation has received so far.
+    result_bytes: u64,
     /// The nodes at which a request waits for the commit of this transaction.
     awaiting_node_ids: SmallVec<[NodeId; 2]>,
 }
@@ -443,7 +445,14 @@ impl Router {
         step.start_phase();
         let operation = start(&mut step);
         self.coordinators.extend(operation.get_running_attempt().map(|attempt| (attempt, step.index)));
-        self.slots.insert(Slot { operation, phase, token, redirect_count: 0, awaiting_node_ids: SmallVec::new() });
+        self.slots.insert(Slot {
+            operation,
+            phase,
+            token,
+            redirect_count: 0,
+            result_bytes: 0,
+            awaiting_node_ids: SmallVec::new(),
+        });
     }
 
     /// Runs `handler` on the operation at `index`, if it is still in `phase`.
@@ -478,7 +487,7 @@ impl Router {
             Transition::Continue => {}
             Transition::AwaitVotes => self.vote_timeouts.push_back((context.now + VOTE_TIMEOUT, index, slot.phase)),
             Transition::Respond(result) => {
-                self.slots.remove(index);
+                self.remove_slot(index);
                 self.respond(token, result, redirect_count);
             }
             Transition::Commit(timestamp, resolution) => {
@@ -492,8 +501,14 @@ impl Router {
         }
     }
 
+    fn remove_slot(&mut self, index: usize) -> Operation {
+        let slot = self.slots.remove(index);
+        self.calls.flow.release_result(slot.result_bytes);
+        slot.operation
+    }
+
     fn finish_resolution(&mut self, context: &mut RouterContext<'_>, index: usize, marker_keys: Keys) {
-        let Operation::Resolution(Resolution { attempt, .. }) = self.slots.remove(index).operation else { return };
+        let Operation::Resolution(Resolution { attempt, .. }) = self.remove_slot(index) else { return };
         if self.recoveries.get(&attempt) == Some(&index) {
             self.recoveries.remove(&attempt);
         }
@@ -529,7 +544,7 @@ impl Router {
     }
 
     fn deliver_completion(&mut self, context: &mut RouterContext<'_>, completion: Completion) {
-        let Completion { owner, request, result, redirect_count } = completion;
+        let Completion { owner, request, mut result, redirect_count } = completion;
         match owner {
             Owner::Client { token } => {
                 let result = match result {
@@ -547,6 +562,9 @@ impl Router {
             Owner::Operation { index, phase } => {
                 if let Some(slot) = self.slots.get_mut(index).filter(|slot| slot.phase == phase) {
                     slot.redirect_count = slot.redirect_count.max(redirect_count);
+                    if request.is_item_read() {
+                        slot.result_bytes += self.calls.flow.charge_result(&mut result);
+                    }
                 }
                 self.step_operation(context, index, phase, |operation, step| match operation {
                     Operation::Read(transaction) => transaction.handle_result(step, request, result),

@@ -7,14 +7,15 @@
 mod schedule;
 
 use crate::error::{ApiError, ApiResult};
-use crate::operations::{build_hash_range, read_page};
+use crate::operations::{MAX_PAGE_BYTES, build_hash_range, read_page};
 use crate::{Backend, Server};
 use coppicedb_model::{
     Condition, Direction, ExpressionBinder, ExpressionNames, Item, KeyRange, WriteAction, WriteKind, get_next_key,
     parse_json,
 };
 use coppicedb_protocol::{
-    CallIdentity, CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, ItemWrite, ReturnedItems, TableRecord,
+    CallIdentity, CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, ItemWrite, ReturnedItems,
+    ScanRequest, TableRecord,
 };
 use futures_util::future::{join_all, select};
 use schedule::{PageResult, Schedule};
@@ -99,7 +100,9 @@ impl<B: Backend> Server<B> {
         range: KeyRange,
         agreed_time: &mut Option<AgreedTime>,
     ) -> ApiResult<PageResult> {
-        let page = read_page(&self.backend, range, Direction::Forward, PAGE_ITEM_COUNT, 1).await?;
+        let (direction, max_item_count) = (Direction::Forward, PAGE_ITEM_COUNT);
+        let request = ScanRequest { range, direction, max_item_count, max_size_bytes: MAX_PAGE_BYTES };
+        let page = read_page(&self.backend, request, 1).await?;
         let mut deletions = Vec::new();
         if let Some(attribute) = get_expiry_attribute(table).filter(|_| !page.items.is_empty())
             && let Some(unix_seconds) = self.refresh_agreed_time(agreed_time).await

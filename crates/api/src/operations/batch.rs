@@ -10,7 +10,7 @@ use super::decoding::{
     require_range,
 };
 use super::encoding::{begin_element, begin_member, write_item, write_member};
-use super::read::{get_item_size, measure_items};
+use super::read::get_item_size;
 use crate::Backend;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use coppicedb_model::{ExpressionNames, Item, Projection, TableId, WriteAction, WriteKind};
@@ -144,17 +144,23 @@ impl<B: Backend> Call<'_, B> {
         }
         require_distinct_keys(keys.iter(), DUPLICATE_KEY_MESSAGE)?;
 
-        let key_count = keys.len();
-        let measure_results = |results: &Vec<_>| results.iter().map(measure_items).sum();
-        let reads = join_all(keys.into_iter().map(|key| self.read_keys(smallvec![key])));
-        let results = self.server.run_large_read(key_count, usize::MAX, reads, measure_results).await?;
+        let (first_key, key_count) = (keys[0].clone(), keys.len());
+        let read_key = async |key| {
+            let items = self.read_keys(smallvec![key]).await?;
+            let reservation = self.server.reserve_item(get_item_size(items[0].as_ref()))?;
+            Ok((items, reservation))
+        };
+        let read = async || Ok(join_all(keys.into_iter().map(read_key)).await);
+        let results = self.run_multi_key_read(first_key, key_count, read).await?;
+        let item_sizes = results.iter().flatten().map(|(items, _)| get_item_size(items[0].as_ref()));
+        self.server.wait_for_large_step(item_sizes.sum()).await;
         check_results(&results, |kind| kind != ErrorKind::TableDropped)?;
         let (mut results, mut total_bytes) = (results.into_iter(), 0);
         begin_member(output, "Responses").push(b'{');
         for (batch, projection, is_consistent) in &mut batches {
             begin_member(output, &batch.reference).push(b'[');
             batch.elements.retain(|_| {
-                let Some(Ok(items)) = results.next() else { return true };
+                let Some(Ok((items, _))) = results.next() else { return true };
                 let size_bytes = get_item_size(items[0].as_ref());
                 if total_bytes + size_bytes > MAX_RESPONSE_BYTES {
                     return true;

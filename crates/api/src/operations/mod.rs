@@ -20,7 +20,7 @@ use crate::error::{ApiResult, ErrorKind};
 use crate::message::Request;
 use crate::{Backend, Operation, Server};
 use call::Call;
-pub(crate) use page::{build_hash_range, read_page};
+pub(crate) use page::{MAX_PAGE_BYTES, build_hash_range, read_page};
 use std::sync::Arc;
 use tokio::time::Instant;
 use write::ActionType;

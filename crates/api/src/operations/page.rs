@@ -11,16 +11,17 @@ use super::decoding::{
 use super::encoding::{begin_element, begin_member, write_item, write_member};
 use crate::Backend;
 use crate::error::{ApiError, ApiResult, ErrorKind};
+use crate::large_requests::{LARGE_STEP_BYTES, ReadSample};
 use crate::table_cache::Table;
 use coppicedb_model::{
-    Condition, Direction, ExpressionBinder, ExpressionNames, ExpressionValues, Item, KeyPosition, KeyRange, Projection,
-    TableId, get_next_key,
+    Condition, Direction, ExpressionBinder, ExpressionNames, ExpressionValues, Item, KeyPosition, KeyRange,
+    MAX_ITEM_BYTES, Projection, TableId, get_next_key,
 };
 use coppicedb_protocol::{ClientRequest, ClientResponse, Page, ScanRequest, TryNumber};
 use serde::Deserialize;
 use std::ops::RangeInclusive;
 
-const MAX_PAGE_BYTES: u32 = 1 << 20;
+pub(crate) const MAX_PAGE_BYTES: u32 = 1 << 20;
 const MAX_LIMIT: i64 = i32::MAX as i64;
 const MAX_SEGMENT_COUNT: i64 = 1_000_000;
 
@@ -129,21 +130,18 @@ pub(crate) fn build_hash_range(table_id: TableId, hashes: &RangeInclusive<u64>) 
 }
 
 /// Reads up to `max_item_count` items and about 1 MB. The range can be empty.
-pub(crate) async fn read_page(
-    backend: &impl Backend,
-    range: KeyRange,
-    direction: Direction,
-    max_item_count: u32,
-    try_number: TryNumber,
-) -> ApiResult<Page> {
-    if range.is_empty() {
+pub(crate) async fn read_page(backend: &impl Backend, request: ScanRequest, try_number: TryNumber) -> ApiResult<Page> {
+    if request.range.is_empty() {
         return Ok(Page::default());
     }
-    let request = ScanRequest { range, direction, max_item_count, max_size_bytes: MAX_PAGE_BYTES };
     match backend.execute(ClientRequest::Scan(request, try_number)).await? {
         ClientResponse::Page(page) => Ok(page),
         _ => Err(ApiError::from_unexpected_response()),
     }
+}
+
+fn measure_page(page: &Page) -> usize {
+    page.items.iter().map(Item::get_size_bytes).sum()
 }
 
 impl<B: Backend> Call<'_, B> {
@@ -184,12 +182,20 @@ impl<B: Backend> Call<'_, B> {
         output: &mut Vec<u8>,
     ) -> ApiResult {
         let max_item_count = input.limit.unwrap_or(MAX_LIMIT) as u32;
-        let measure_page =
-            |page: &ApiResult<Page>| page.iter().flat_map(|page| &page.items).map(Item::get_size_bytes).sum();
-        let read = read_page(&self.server.backend, range, direction, max_item_count, self.request.get_try_number());
-        let page =
-            self.server.run_large_read(max_item_count as usize, MAX_PAGE_BYTES as usize, read, measure_page).await??;
-        let size_bytes = page.items.iter().map(Item::get_size_bytes).sum();
+        let (server, try_number) = (self.server, self.request.get_try_number());
+        let read_up_to = |max_size_bytes| {
+            let request = ScanRequest { range: range.clone(), direction, max_item_count, max_size_bytes };
+            read_page(&server.backend, request, try_number)
+        };
+        let max_size_bytes = (max_item_count as usize).saturating_mul(MAX_ITEM_BYTES).min(MAX_PAGE_BYTES as usize);
+        let read_sample = async || {
+            let page = read_up_to(LARGE_STEP_BYTES as u32).await?;
+            let is_cut = measure_page(&page) >= LARGE_STEP_BYTES && page.items.len() < max_item_count as usize;
+            Ok(if is_cut { ReadSample::Large { size_bytes: max_size_bytes } } else { ReadSample::Complete(page) })
+        };
+        let page = server.run_multi_item_read(max_size_bytes, read_sample, || read_up_to(MAX_PAGE_BYTES)).await?;
+        let size_bytes = measure_page(&page);
+        server.wait_for_large_step(size_bytes).await;
         let is_match = |item: &&Item| expressions.filter.as_ref().is_none_or(|filter| filter.evaluate(Some(item)));
         let matching_items: Vec<_> = page.items.iter().filter(is_match).collect();
         if input.select != Some(Select::Count) {

@@ -5,8 +5,10 @@ use super::decoding::{BoundedList, ReturnConsumedCapacity, Text, bind_projection
 use super::encoding::{begin_element, begin_member, write_item};
 use super::transaction::{DUPLICATE_ITEM_MESSAGE, MAX_ACTION_COUNT, MAX_TRANSACTION_BYTES};
 use crate::Backend;
+use crate::connection::UNCOUNTED_BUFFER_BYTES;
 use crate::error::{ApiError, ApiResult};
-use coppicedb_model::{ExpressionNames, Item, Key, Projection, TableId};
+use crate::large_requests::ReadSample;
+use coppicedb_model::{ExpressionNames, Item, Key, MAX_ITEM_BYTES, Projection, TableId};
 use coppicedb_protocol::{ClientRequest, ClientResponse, ReadItems};
 use serde::Deserialize;
 use smallvec::{SmallVec, smallvec};
@@ -60,10 +62,6 @@ pub(super) fn get_item_size(item: Option<&Item>) -> usize {
     item.map_or(0, Item::get_size_bytes)
 }
 
-pub(super) fn measure_items(items: &ApiResult<ReadItems>) -> usize {
-    items.iter().flatten().flatten().map(Item::get_size_bytes).sum()
-}
-
 fn write_item_member(output: &mut Vec<u8>, item: Option<&Item>, projection: Option<&Projection>) {
     if let Some(item) = item {
         write_item(begin_member(output, "Item"), item, projection);
@@ -78,6 +76,24 @@ impl<B: Backend> Call<'_, B> {
             ClientResponse::Items(items) if items.len() == key_count => Ok(items),
             _ => Err(ApiError::from_unexpected_response()),
         }
+    }
+
+    /// Runs `read`, which returns `key_count` items. If memory is scarce, that of `first_key` predicts their size.
+    pub async fn run_multi_key_read<T>(
+        &self,
+        first_key: Key,
+        key_count: usize,
+        read: impl AsyncFnOnce() -> ApiResult<T>,
+    ) -> ApiResult<T> {
+        let read_sample = async || {
+            // After a failure, the other keys of a batch must still be read.
+            let items = self.read_keys(smallvec![first_key]).await;
+            Ok(match items.map_or(0, |items| get_item_size(items[0].as_ref())) {
+                0..=UNCOUNTED_BUFFER_BYTES => ReadSample::Small,
+                item_bytes => ReadSample::Large { size_bytes: item_bytes * key_count },
+            })
+        };
+        self.server.run_multi_item_read(key_count * MAX_ITEM_BYTES, read_sample, read).await
     }
 
     pub async fn get_item(&mut self, output: &mut Vec<u8>) -> ApiResult {
@@ -108,9 +124,11 @@ impl<B: Backend> Call<'_, B> {
         }
         require_distinct_keys(keys.iter(), DUPLICATE_ITEM_MESSAGE)?;
 
-        let items = self.server.run_large_read(keys.len(), usize::MAX, self.read_keys(keys), measure_items).await??;
+        let (first_key, key_count) = (Key::clone(&keys[0]), keys.len());
+        let items = self.run_multi_key_read(first_key, key_count, || self.read_keys(keys)).await?;
         let size_bytes = items.iter().flatten().map(Item::get_size_bytes).sum();
         require_range("total size_bytes of the items", size_bytes, 0..=MAX_TRANSACTION_BYTES)?;
+        self.server.admit_response(size_bytes).await?;
         begin_member(output, "Responses").push(b'[');
         for (item, (table_id, projection)) in items.iter().zip(results) {
             begin_element(output).push(b'{');

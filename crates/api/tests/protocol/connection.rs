@@ -158,32 +158,53 @@ fn test_pages_wait_for_capacity_and_slow_ones_release_it() {
         for index in 0..2 {
             fixture.put_item(build_key("a", index), json!({ "text": { "S": "x".repeat(300_000) } })).await;
         }
-        for (latency_ms, expected_ms) in [(100, 300), (3_000, 4_000)] {
+        // Three pages start at once. The other four are sampled, and then run two at a time.
+        for (latency_ms, expected_ms) in [(100, 300), (3_000, 6_500)] {
             fixture.latency.set(Duration::from_millis(latency_ms));
             let started_at = Instant::now();
-            let responses = futures_util::future::join_all((0..6).map(|_| fixture.call_table("Scan", json!({})))).await;
+            let responses = futures_util::future::join_all((0..7).map(|_| fixture.call_table("Scan", json!({})))).await;
             assert!(responses.iter().all(|response| response.status == 200), "responses={responses:?}");
-            assert_eq!(started_at.elapsed(), Duration::from_millis(expected_ms), "two pages run at a time");
+            assert_eq!(started_at.elapsed(), Duration::from_millis(expected_ms));
         }
-        let responses = futures_util::future::join_all((0..12).map(|_| fixture.call_table("Scan", json!({})))).await;
+        let responses = futures_util::future::join_all((0..15).map(|_| fixture.call_table("Scan", json!({})))).await;
         let refusal = responses.iter().find(|response| response.status != 200).expect("the last pages wait too long");
         refusal.assert_error("ThrottlingException", "multi-item reads");
     });
 }
 
 #[test]
-fn test_small_pages_of_a_slow_group_do_not_wait_for_each_other() {
+fn test_small_multi_item_reads_of_a_slow_group_do_not_wait_for_each_other() {
     run_test(async {
         let fixture = start_with_capacity_for_two_pages().await;
         fixture.put_item(build_key("a", 1), json!({})).await;
-        for _ in 0..30 {
-            fixture.call_table("Scan", json!({})).await;
-        }
         fixture.latency.set(Duration::from_millis(400));
-        let started_at = Instant::now();
-        let responses = futures_util::future::join_all((0..16).map(|_| fixture.call_table("Scan", json!({})))).await;
-        assert!(responses.iter().all(|response| response.status == 200), "responses={responses:?}");
-        assert!(started_at.elapsed() < Duration::from_millis(600), "elapsed={:?}", started_at.elapsed());
+        let keys: Vec<_> = (0..100).map(|index| build_key("a", index)).collect();
+        let calls = [
+            ("BatchGetItem", json!({ "RequestItems": { TABLE: { "Keys": keys } } }), 800),
+            ("TransactGetItems", json!({ "TransactItems": [{ "Get": { "TableName": TABLE, "Key": keys[1] } }] }), 800),
+            ("Scan", json!({ "TableName": TABLE }), 400),
+        ];
+        let check_call = async |(operation, input, max_latency_ms): &(&str, serde_json::Value, u128)| {
+            let started_at = Instant::now();
+            fixture.call_successfully(operation, input.clone()).await;
+            assert!(started_at.elapsed().as_millis() <= *max_latency_ms, "operation={operation}");
+        };
+        futures_util::future::join_all(calls.iter().cycle().take(90).map(check_call)).await;
+    });
+}
+
+#[test]
+fn test_items_of_a_batch_beyond_the_memory_limit_are_unprocessed() {
+    run_test(async {
+        let fixture = start_with_capacity_for_two_pages().await;
+        let keys: Vec<_> = (0..30).map(|index| build_key("a", index)).collect();
+        for key in &keys {
+            fixture.put_item(key.clone(), json!({ "text": { "S": "x".repeat(400_000) } })).await;
+        }
+        let output =
+            fixture.call_successfully("BatchGetItem", json!({ "RequestItems": { TABLE: { "Keys": keys } } })).await;
+        let lists = [&output["Responses"][TABLE], &output["UnprocessedKeys"][TABLE]["Keys"]];
+        assert_eq!(lists.map(|list| list.as_array().unwrap().len()), [20, 10]);
     });
 }
 

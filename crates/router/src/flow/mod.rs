@@ -98,6 +98,8 @@ pub(crate) struct FlowControl {
     blocked_destinations: VecDeque<Destination>,
     waiting_count: usize,
     waiting_bytes: u64,
+    /// The items of unfinished scans and read transactions.
+    result_bytes: u64,
     next_tick_at: MonotonicTime,
     decrease_count: u64,
 }
@@ -115,6 +117,7 @@ impl FlowControl {
             blocked_destinations: VecDeque::new(),
             waiting_count: 0,
             waiting_bytes: 0,
+            result_bytes: 0,
             next_tick_at: MonotonicTime::default(),
         }
     }
@@ -126,18 +129,17 @@ impl FlowControl {
 
     /// Decides about a request for `group_ids`. Only one that `has_waited` may overtake those that wait for the gateway.
     pub fn admit_request(&mut self, mut pending: PendingRequest, group_ids: &[GroupId], has_waited: bool) -> Admission {
-        let (used_bytes, max_bytes) = (self.get_used_bytes(), self.config.max_memory_bytes);
-        if used_bytes >= max_bytes && !has_waited {
-            return Admission::Refused(pending, Overload::new(Limit::GatewayMemory, None, used_bytes, max_bytes));
+        if let Some(overload) = self.find_memory_overload().filter(|_| !has_waited) {
+            return Admission::Refused(pending, overload);
         }
+        let free_bytes = self.config.max_memory_bytes.saturating_sub(self.get_used_bytes());
         let is_write = matches!(pending.request, ClientRequest::Write(..) | ClientRequest::Transaction(_));
         let mut blocked_destination = None;
         for &group_id in group_ids {
             let destination = Destination { group_id, is_write };
             let Some(flow) = self.groups.get(&destination) else { continue };
             // A destination that does not answer thus takes at most half of the memory.
-            let (flow_bytes, free_bytes) =
-                (flow.call_bytes + flow.queue.get_size_bytes(), max_bytes.saturating_sub(used_bytes));
+            let flow_bytes = flow.call_bytes + flow.queue.get_size_bytes();
             if flow_bytes >= free_bytes && !has_waited {
                 let overload = Overload::new(Limit::GroupMemory, Some(group_id), flow_bytes, free_bytes);
                 return Admission::Refused(pending, overload);
@@ -298,7 +300,27 @@ impl FlowControl {
     }
 
     fn get_used_bytes(&self) -> u64 {
-        self.gateway.call_bytes + self.waiting_bytes
+        self.gateway.call_bytes + self.waiting_bytes + self.result_bytes
+    }
+
+    /// Charges the items in one part of a read's result, and returns their size. Replaces them with an error if the
+    /// memory is full.
+    pub fn charge_result(&mut self, result: &mut GroupResult) -> u64 {
+        if let Some(overload) = self.find_memory_overload().filter(|_| result.is_ok()) {
+            *result = Err(GroupError::Overloaded(overload));
+        }
+        let size_bytes = result.as_ref().map_or(0, |response| response.count_item_bytes() as u64);
+        self.result_bytes += size_bytes;
+        size_bytes
+    }
+
+    pub fn release_result(&mut self, size_bytes: u64) {
+        self.result_bytes -= size_bytes;
+    }
+
+    fn find_memory_overload(&self) -> Option<Overload> {
+        let (used_bytes, max_bytes) = (self.get_used_bytes(), self.config.max_memory_bytes);
+        (used_bytes >= max_bytes).then(|| Overload::new(Limit::GatewayMemory, None, used_bytes, max_bytes))
     }
 
     pub fn create_charge(&mut self, request: &GroupRequest) -> Charge {

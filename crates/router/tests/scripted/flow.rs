@@ -221,3 +221,19 @@ fn test_transaction_passes_several_full_windows_and_prepares_nothing_before() {
     }
     panic!("the transaction starved");
 }
+
+#[test]
+fn test_items_of_an_unfinished_read_hold_memory_until_it_ends() {
+    let flow = FlowConfig { max_memory_bytes: 100_000, ..FlowConfig::default() };
+    let mut fixture = Fixture::with_config(&RouterConfig { flow, ..Default::default() });
+    let item = coppicedb_model::Item::from_json(&format!(r#"{{"id":{{"S":"{}"}}}}"#, "x".repeat(100_000))).unwrap();
+    fixture.submit_request(ClientRequest::Read(vec![create_key(1, 0), create_key(2, 0)].into(), 1));
+    let version = ReadVersion { group_id: GroupId(1), term: 1, change_count: 1, dependency_index: 0 };
+    let response = GroupResponse::Items { items: [Some(item)].into(), version };
+    fixture.answer_request(1, Ok(response.clone()));
+    assert!(fixture.router.is_overloaded());
+    fixture.answer_request(2, Ok(response));
+    assert!(matches!(fixture.take_response(), Some(Err(ClientError::Refused(_)))));
+    assert_eq!(fixture.router.get_counters().get_refusal_count(Limit::GatewayMemory), 1);
+    assert!(!fixture.router.is_overloaded());
+}
