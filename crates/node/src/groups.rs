@@ -62,11 +62,6 @@ pub(crate) struct GroupContext<'a> {
 
 impl GroupContext<'_> {
     pub fn send_reply(&mut self, requester: Requester, mut result: GroupResult) {
-        if let Some(pool) = &mut self.peers.credit_pool {
-            let Requester { node_id, group_id, .. } = requester;
-            let credit_count = pool.grant_credits((node_id, group_id), self.peers.queueing_delay.get_delay(), self.now);
-            self.peers.send_message(node_id, Message::Router(RouterMessage::Grant(group_id, credit_count)));
-        }
         if let Err(GroupError::Redirect(routes)) = &mut result {
             self.routes.add_newer_routes(routes, MAX_ADDED_ROUTE_COUNT);
         } else if result.as_ref().is_ok_and(|response| response.count_item_bytes() > LARGE_REPLY_BYTES)

@@ -9,7 +9,6 @@
 
 mod barriers;
 mod control;
-mod credit_pool;
 mod dispatch;
 mod groups;
 mod interface;

@@ -41,7 +41,6 @@ impl Message {
         match self {
             Self::Router(RouterMessage::ReleaseMarkers(..)) => MAX_RELEASE_DELAY,
             Self::Reply { result: Ok(GroupResponse::Done), .. } => MAX_BACKGROUND_DELAY,
-            Self::Router(RouterMessage::Grant(..)) => MAX_BACKGROUND_DELAY,
             _ => Duration::ZERO,
         }
     }

@@ -5,7 +5,6 @@
 //! storage has failed.
 
 use crate::control::AGENT_RECORD_KEY;
-use crate::credit_pool::CreditPool;
 use crate::groups::{GroupContext, LeadershipId, LedGroups, preload_items};
 use crate::message::Message;
 use crate::peers::{Peers, RouterTransport};
@@ -125,7 +124,6 @@ impl Node {
             replica_messages: Vec::new(),
             shutdown_started_at: None,
         };
-        node.peers.credit_pool = router.flow.is_receiver_driven.then(|| CreditPool::new(router.flow));
         node.store_join_addresses()?;
         node.apply_map(node.agent.get_map().clone());
         node.run_agent(|_, _, _| {});

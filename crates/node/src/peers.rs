@@ -1,6 +1,5 @@
 //! Sends the messages of a node's components, to a peer through the network or to the node itself.
 
-use crate::credit_pool::CreditPool;
 use crate::message::{MAX_BACKGROUND_DELAY, Message};
 use crate::queueing_delay::QueueingDelayMeter;
 use coppicedb_network::{BatchingConfig, Deadline, Network};
@@ -15,7 +14,6 @@ pub(crate) struct Peers {
     /// Messages from this node to itself. They are never encoded.
     pub loopback: VecDeque<Message>,
     pub network: Network,
-    pub credit_pool: Option<CreditPool>,
     pub queueing_delay: QueueingDelayMeter,
 }
 
@@ -24,7 +22,6 @@ impl Peers {
         Self {
             node_id,
             loopback: VecDeque::new(),
-            credit_pool: None,
             queueing_delay: QueueingDelayMeter::default(),
             network: Network::new(node_id, incarnation, batching),
         }

@@ -41,8 +41,6 @@ pub struct FlowConfig {
     pub initial_credit_count: u32,
     /// The least sum of all gateways' windows for a group.
     pub min_credit_count: u32,
-    /// Leaders size the windows for their groups. It exists only to compare the two designs in the simulator.
-    pub is_receiver_driven: bool,
 }
 
 impl Default for FlowConfig {
@@ -52,7 +50,6 @@ impl Default for FlowConfig {
             target_delay: Duration::from_millis(30),
             initial_credit_count: 512,
             min_credit_count: 64,
-            is_receiver_driven: false,
         }
     }
 }
@@ -101,8 +98,6 @@ pub enum RouterMessage {
     /// Tells an attempt's coordinator that a request at the sender waits for the commit, which otherwise waits for
     /// other traffic.
     AwaitCommit(Stamp),
-    /// Sets the receiver's windows for the group; see [`FlowConfig::is_receiver_driven`].
-    Grant(GroupId, f32),
 }
 
 /// What became of a request that was passed to [`Transport::send_request`].

@@ -276,7 +276,6 @@ impl Router {
                 routes.into_iter().for_each(|route| self.insert_route(route, context.map));
                 return self.gossip.advance_cursor(sender, cursor, has_more, context.now);
             }
-            RouterMessage::Grant(group_id, credit_count) => return self.calls.flow.apply_grant(group_id, credit_count),
             RouterMessage::Waited(try_id, wait) => return self.calls.discount_wait(try_id, wait),
             RouterMessage::Leader(group_id, leader) => {
                 if self.calls.leaders.observe_leader(group_id, leader, context.now) {

@@ -260,24 +260,12 @@ impl FlowControl {
         let Some(flow) = charge.get_destination().and_then(|destination| self.groups.get_mut(&destination)) else {
             return;
         };
-        if self.config.is_receiver_driven {
-            // At the target, a window keeps its size.
-            queueing_delay = self.config.target_delay;
-        }
         // A backlog halves the window. The queue of one item says nothing about the others.
         if matches!(result, Err(GroupError::Overloaded(overload)) if overload.limit != Limit::ItemQueue) {
             queueing_delay = queueing_delay.max(4 * self.config.target_delay);
         }
         let sample = flow.create_sample(queueing_delay, sent_at, 1);
         self.decrease_count += u64::from(flow.window.apply_sample(self.group_settings, sample, now));
-    }
-
-    pub fn apply_grant(&mut self, group_id: GroupId, credit_count: f32) {
-        for is_write in [false, true] {
-            if let Some(flow) = self.groups.get_mut(&Destination { group_id, is_write }) {
-                flow.window.set_size(credit_count.into());
-            }
-        }
     }
 
     /// Returns the number of calls to `group_id` that a client waits for.

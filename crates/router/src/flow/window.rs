@@ -41,10 +41,6 @@ impl Window {
         Self { size: settings.initial_size, settled_at: MonotonicTime(0), paused_until: MonotonicTime(0) }
     }
 
-    pub fn set_size(&mut self, size: f64) {
-        self.size = size;
-    }
-
     pub fn has_credit(&self, call_count: u32) -> bool {
         f64::from(call_count) < self.get_burst_size().round()
     }

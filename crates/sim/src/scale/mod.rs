@@ -15,7 +15,7 @@ use coppicedb_node::{BatchingConfig, REQUEST_TIMEOUT};
 use coppicedb_partition::PartitionConfig;
 use coppicedb_protocol::{ClusterSettings, GroupId};
 use coppicedb_replica::ReplicaConfig;
-use coppicedb_router::{FlowConfig, RouterConfig};
+use coppicedb_router::RouterConfig;
 use coppicedb_storage::StorageConfig;
 use fastrand::Rng;
 
@@ -103,9 +103,6 @@ pub struct ScaleOptions {
     /// The conditions to apply before the first fault, each for 10 s.
     #[arg(long, value_delimiter = ',')]
     pub disturbances: Vec<Disturbance>,
-    /// Leaders grant credits, and gateways do not size their windows.
-    #[arg(long)]
-    pub receiver_driven: bool,
     /// Determines the run.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -146,10 +143,7 @@ fn build_profile(options: &ScaleOptions, rng: &mut Rng) -> Profile {
         settings,
         partition: PartitionConfig::default(),
         replica: ReplicaConfig::default(),
-        router: RouterConfig {
-            flow: FlowConfig { is_receiver_driven: options.receiver_driven, ..FlowConfig::default() },
-            ..RouterConfig::default()
-        },
+        router: RouterConfig::default(),
         batching: BatchingConfig::default(),
         storage: StorageConfig { segment_bytes: 256 << 10, ..StorageConfig::from_memory_budget(64 << 20) },
         ..Profile::generate(rng)
