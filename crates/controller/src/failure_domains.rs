@@ -28,7 +28,7 @@ impl DomainLevel {
         others.iter().all(|other| match self {
             Self::Zone => node.zone != other.zone,
             Self::Machine => node.machine != other.machine,
-            Self::Process => node.process_id != other.process_id,
+            Self::Process => node.get_process_address() != other.get_process_address(),
         })
     }
 

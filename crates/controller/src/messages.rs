@@ -135,7 +135,7 @@ pub(crate) enum Query {
     /// Starts a checksum in each of these groups that the node leads. Answered by `Description`.
     StartChecksums(Vec<GroupId>),
     /// Answered by `Removed` once the removal is durable.
-    Remove(NodeId),
+    Remove(Vec<NodeId>),
     /// Answered by `Clock`.
     ReadClock,
 }

@@ -1,15 +1,6 @@
-//! Divides CPUs between the nodes of one machine, and between the threads of one node.
-//!
-//! Every request passes through core threads several times, so their time in a run queue multiplies. With no CPU to
-//! spare, the scheduler kept them waiting for a fifth of the time. See `journal/112-cpu-affinity.md`.
+//! Divides the CPUs of one machine between the nodes of `coppice cluster`. See `journal/112-cpu-affinity.md`.
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-use std::sync::OnceLock;
-
-/// The CPUs of this process before one was reserved.
-static PROCESS_CPUS: OnceLock<CpuSet> = OnceLock::new();
-/// The CPU of the core thread, if it has one of its own.
-static RESERVED_CPU: OnceLock<CpuSet> = OnceLock::new();
 
 /// Returns the CPUs on which the calling thread may run.
 fn list_allowed_cpus() -> Vec<usize> {
@@ -27,49 +18,9 @@ pub fn confine_thread(cpus: Option<&CpuSet>) {
     cpus.map(|cpus| sched_setaffinity(None, cpus));
 }
 
-/// Confines the calling thread to the reserved CPU, if there is one.
-pub fn join_reserved_cpu() {
-    confine_thread(RESERVED_CPU.get());
-}
-
-/// Gives the calling thread the CPUs of the main thread. One that the core thread spawns would share its reserved CPU.
-pub fn leave_reserved_cpu() {
-    confine_thread(sched_getaffinity(Some(rustix::process::getpid())).ok().as_ref());
-}
-
-/// Lets the calling thread also use the reserved CPU. Prefetch threads would otherwise starve compaction on the others.
-pub fn share_reserved_cpu() {
-    confine_thread(PROCESS_CPUS.get());
-}
-
 /// Returns the CPUs of the node `index` of `node_count`, or `None` if the nodes should share all.
 pub fn choose_node_cpus(index: usize, node_count: usize, thread_count: u32) -> Option<CpuSet> {
     select_share(&list_allowed_cpus(), index, node_count, thread_count).map(build_cpu_set)
-}
-
-/// If `thread_count` request threads occupy every CPU, takes one from the calling thread and returns true.
-pub fn reserve_core_cpu(thread_count: u32, peer_address: &str) -> bool {
-    let Some(mut cpus) = select_share(&list_allowed_cpus(), 0, 1, thread_count).map(<[_]>::to_vec) else {
-        return false;
-    };
-    PROCESS_CPUS.get_or_init(|| build_cpu_set(&cpus));
-    let reserved_cpu = cpus.remove(choose_cpu_index(peer_address, cpus.len()));
-    confine_thread(Some(&build_cpu_set(&cpus)));
-    RESERVED_CPU.get_or_init(|| build_cpu_set(&[reserved_cpu]));
-    true
-}
-
-/// Makes nodes that share their CPUs reserve different ones. They are usually numbered in one character of their host
-/// or port, so the sums of their addresses' bytes are consecutive.
-fn choose_cpu_index(peer_address: &str, cpu_count: usize) -> usize {
-    peer_address.bytes().map(usize::from).sum::<usize>() % cpu_count
-}
-
-/// Confines the API thread `index` of `thread_count` to one of its CPUs, if those are as many as the threads. The
-/// scheduler often woke two such threads on one CPU while another was idle.
-pub fn confine_api_thread(index: usize, thread_count: usize) {
-    let cpus = list_allowed_cpus();
-    confine_thread((cpus.len() == thread_count).then(|| build_cpu_set(&cpus[index..=index])).as_ref());
 }
 
 /// Returns an equal share of `cpus`, unless it has fewer than two or more than `thread_count` threads can use.
@@ -82,15 +33,6 @@ fn select_share(cpus: &[usize], index: usize, node_count: usize, thread_count: u
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn test_numbered_nodes_reserve_different_cpus() {
-        for pattern in ["127.0.0.1:1305#", "127.0.0.1:13#50", "db#:13050", "172.17.0.#:13050"] {
-            let mut indexes = ["2", "3", "4", "5"].map(|number| choose_cpu_index(&pattern.replace('#', number), 4));
-            indexes.sort_unstable();
-            assert_eq!(indexes, [0, 1, 2, 3], "pattern={pattern}");
-        }
-    }
 
     #[test]
     fn test_cpus_are_divided_only_if_none_is_spare() {

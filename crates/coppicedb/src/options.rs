@@ -10,10 +10,17 @@ use std::path::PathBuf;
 /// The distance from an API port to its peer port. It is not a multiple of 100, so clusters that are started at round
 /// port numbers do not collide.
 const PEER_PORT_OFFSET: u16 = 5050;
+/// The least memory of a node, and of each of its shards.
 const MIN_MEMORY_BYTES: u64 = 64 << 20;
+/// By default, each shard gets at least this much of the budget.
+const MIN_DEFAULT_SHARD_MEMORY_BYTES: u64 = 256 << 20;
+/// The default budget is at most the larger of these, the second for each thread.
 const MAX_DEFAULT_MEMORY_BYTES: u64 = 4 << 30;
-/// One thread runs a node's replicas, so further threads help less than further nodes.
-const MAX_DEFAULT_THREAD_COUNT: usize = 4;
+const MAX_DEFAULT_SHARD_MEMORY_BYTES: u64 = 2 << 30;
+/// A gateway-only node shares its machine with an application.
+const MAX_DEFAULT_GATEWAY_THREAD_COUNT: u32 = 4;
+/// A shard's index is one byte.
+const MAX_THREAD_COUNT: u32 = 256;
 
 /// Parses a size such as `64MB`, in which every unit is a power of 1,024.
 pub fn parse_size(text: &str) -> Result<u64, String> {
@@ -68,10 +75,12 @@ pub struct LogOptions {
 /// The options that `node` and `cluster` both take.
 #[derive(Args, Clone, Debug, Default)]
 pub struct SharedOptions {
-    /// Request threads of a node [default: its share of the cores, up to 4]
-    #[arg(long, env = "COPPICE_THREADS", value_name = "N", value_parser = value_parser!(u32).range(1..=256))]
+    /// Threads of a node, each with a shard of its replicas; at most one for each 64MB of --memory [default: its share
+    /// of the cores, and at most one for each 256MB]
+    #[arg(long, env = "COPPICE_THREADS", value_name = "N", value_parser = value_parser!(u32).range(1..=i64::from(MAX_THREAD_COUNT)))]
     pub threads: Option<u32>,
-    /// Memory budget of a node [default: a quarter of the machine, or half of it among a cluster's nodes; up to 4GB]
+    /// Memory budget of a node [default: a quarter of the machine, or half of it among a cluster's nodes; up to 2GB
+    /// for each thread, or 4GB]
     #[arg(long, env = "COPPICE_MEMORY", value_name = "SIZE", value_parser = parse_memory_size)]
     pub memory: Option<u64>,
     /// Size at which a leaf splits; read when the cluster is founded [default: 64MB]
@@ -106,9 +115,8 @@ pub struct SharedOptions {
     /// journal/026-replica-identity-and-rejoin.md [default: wait]
     #[arg(long, env = "COPPICE_REJOIN_TIMEOUT", value_name = "SECONDS", help_heading = "Switches")]
     pub rejoin_timeout: Option<u64>,
-    /// Always sleep between turns. A lightly loaded node with no more cores than --threads otherwise polls on one core,
-    /// which shortens a write by a fifth. Use this where CPU time is billed; see journal/221-polling-between-turns.md
-    #[arg(long, env = "COPPICE_NO_POLLING", help_heading = "Switches", value_parser = BoolishValueParser::new())]
+    /// Has no effect, because a node never polls. Earlier releases did
+    #[arg(long, env = "COPPICE_NO_POLLING", hide = true, value_parser = BoolishValueParser::new())]
     pub no_polling: bool,
     /// Refuse and retry a transaction that meets another, as DynamoDB's paper does. It holds no item while it waits, but
     /// makes a hot item far slower, so use it only for comparison; see journal/004-hot-items.md
@@ -123,13 +131,21 @@ pub struct SharedOptions {
 impl SharedOptions {
     /// Returns the threads of each of `node_count` nodes on this machine.
     pub fn get_thread_count(&self, node_count: usize) -> u32 {
-        self.threads.unwrap_or_else(|| (count_cores() / node_count).clamp(1, MAX_DEFAULT_THREAD_COUNT) as u32)
+        let shard_bytes = if self.threads.is_some() { MIN_MEMORY_BYTES } else { MIN_DEFAULT_SHARD_MEMORY_BYTES };
+        (self.get_memory_bytes(node_count) / shard_bytes).clamp(1, self.get_max_thread_count(node_count)) as u32
+    }
+
+    /// Returns the threads that each of `node_count` nodes would have with enough memory.
+    fn get_max_thread_count(&self, node_count: usize) -> u64 {
+        self.threads.unwrap_or_else(|| ((count_cores() / node_count) as u32).clamp(1, MAX_THREAD_COUNT)).into()
     }
 
     /// Returns the memory budget of each of `node_count` nodes on this machine.
     pub fn get_memory_bytes(&self, node_count: usize) -> u64 {
         let share_bytes = || get_memory_limit_bytes() / 2 / node_count.max(2) as u64;
-        self.memory.unwrap_or_else(|| share_bytes().clamp(MIN_MEMORY_BYTES, MAX_DEFAULT_MEMORY_BYTES))
+        let max_bytes =
+            MAX_DEFAULT_MEMORY_BYTES.max(MAX_DEFAULT_SHARD_MEMORY_BYTES * self.get_max_thread_count(node_count));
+        self.memory.unwrap_or_else(|| share_bytes().clamp(MIN_MEMORY_BYTES, max_bytes))
     }
 
     pub fn build_cluster_settings(&self) -> ClusterSettings {
@@ -168,7 +184,6 @@ impl SharedOptions {
             }
         }
         arguments.extend(self.direct_io.then(|| "--direct-io".into()));
-        arguments.extend(self.no_polling.then(|| "--no-polling".into()));
         arguments.extend(self.fail_fast_conflicts.then(|| "--fail-fast-conflicts".into()));
         arguments.extend(self.freeze_routes.then(|| "--freeze-routes".into()));
         Ok(arguments)
@@ -234,6 +249,13 @@ pub struct NodeAddresses {
 }
 
 impl NodeOptions {
+    /// Returns the number of shards that serve requests.
+    pub fn get_active_shard_count(&self) -> usize {
+        let is_limited = self.gateway_only && self.shared.threads.is_none();
+        let max_count = if is_limited { MAX_DEFAULT_GATEWAY_THREAD_COUNT } else { MAX_THREAD_COUNT };
+        self.shared.get_thread_count(1).min(max_count) as usize
+    }
+
     /// Applies the defaults, and refuses a node whose ports need authentication and lack it.
     pub fn resolve_addresses(&self) -> Result<NodeAddresses> {
         let advertised_port = self.advertise.as_ref().and_then(|address| address.rsplit_once(':')?.1.parse().ok());

@@ -42,7 +42,8 @@ impl Grid {
             (node.state == NodeState::Up).then_some(node.id)
         };
         for (index, node) in nodes.iter().enumerate() {
-            if index / width != local_index / width && index % width != local_index % width {
+            let is_local = node.process_id == nodes[local_index].process_id;
+            if !is_local && index / width != local_index / width && index % width != local_index % width {
                 let mut relays = [find_corner(local_index, index), find_corner(index, local_index)];
                 relays.rotate_left(usize::from((index < local_index) == ((index + local_index) % 2 == 0)));
                 self.relays.insert(node.id, relays);

@@ -17,8 +17,10 @@ mod frame;
 mod grid;
 mod interface;
 mod links;
+mod multiplexer;
 mod network;
 
 pub use frame::{Deadline, HEADER_BYTES, Header, LinkMessage, RelayPurpose};
 pub use interface::{BatchingConfig, NetworkEvent, Payload, PeerCounters, Sender, TrafficClass};
+pub use multiplexer::{Multiplexer, PeerEvent, ShardMessage};
 pub use network::{Network, Received, ReceivedHeader};

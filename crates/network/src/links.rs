@@ -80,6 +80,8 @@ pub(crate) struct Links {
     detour_count: u64,
     node_id: NodeId,
     links: FxHashMap<NodeId, Link>,
+    /// For each process with a detour to one of its shards, that relay. Its other shards are probed through it at once.
+    process_relays: FxHashMap<NodeId, NodeId>,
     /// For each saturated peer, how long its frames are held, and until when that applies.
     holds: FxHashMap<NodeId, (Duration, MonotonicTime)>,
     reply_timeout: Duration,
@@ -97,6 +99,7 @@ impl Links {
             detour_count: 0,
             node_id,
             links: FxHashMap::default(),
+            process_relays: FxHashMap::default(),
             holds: FxHashMap::default(),
             reply_timeout: BASE_REPLY_TIMEOUT,
             average_round_trip: Duration::ZERO,
@@ -297,9 +300,14 @@ impl Links {
         self.average_round_trip = self.average_round_trip.mul_f64(ROUND_TRIP_DECAY);
         self.max_round_trip = REPLY_TIMEOUT_PER_NODE * map.nodes.len() as u32;
         self.reply_timeout = BASE_REPLY_TIMEOUT + self.max_round_trip + self.average_round_trip * ROUND_TRIP_FACTOR;
+        let detours =
+            self.links.iter().filter_map(|(&id, link)| link.detour.map(|relay| (map.get_process_id(id), relay)));
+        self.process_relays = detours.collect();
         let mut due_node_ids = Vec::new();
         for (&node_id, link) in &mut self.links {
-            if link.reply_due_at.is_some_and(|due| due <= now) {
+            let has_unreachable_process =
+                || now >= link.keeps_direct_until && self.process_relays.contains_key(&map.get_process_id(node_id));
+            if link.reply_due_at.is_some_and(|due| due <= now || has_unreachable_process()) {
                 link.mark_suspect(now);
             }
             let needs_probe = match link.probe_round_count {
@@ -325,7 +333,7 @@ impl Links {
         };
         link.probe_round_count = Some(round + 1);
         link.next_probe_at = now + max_interval.min(self.reply_timeout * (1 << round.saturating_sub(2).min(8)));
-        let mut relays = Vec::from_iter(link.detour);
+        let mut relays = Vec::from_iter(link.detour.or(self.process_relays.get(&map.get_process_id(node_id)).copied()));
         if round > 0 {
             self.fail_direct_path(node_id, now);
             relays.extend(self.choose_relays(map, sparse_grid, node_id));
@@ -343,8 +351,9 @@ impl Links {
     /// `node_id`, and hundreds of handshakes keep a slow node from answering (journal/251-the-overload-repeated.md).
     fn choose_relays(&mut self, map: &ClusterMap, sparse_grid: Option<&Grid>, node_id: NodeId) -> Vec<NodeId> {
         let grid = sparse_grid.filter(|_| self.rng.usize(..map.nodes.len().max(1)) >= WIDE_SEARCH_WEIGHT);
+        let end_process_ids = [node_id, self.node_id].map(|id| map.get_process_id(id));
         let is_usable = |relay: &NodeId| {
-            ![node_id, self.node_id].contains(relay)
+            !end_process_ids.contains(&map.get_process_id(*relay))
                 && map.nodes.get(relay).is_some_and(|node| node.can_relay())
                 && self.links.get(relay).is_none_or(|link| link.detour.is_none())
         };

@@ -106,6 +106,8 @@ impl Node {
         self.peers.network.apply_map(map.clone());
         let removed_nodes = map.nodes.values().filter(|node| node.state == NodeState::Removed);
         self.host.set_removed_nodes(removed_nodes.map(|node| node.id));
+        let local_nodes = map.nodes.values().filter(|node| self.agent.is_in_own_process(node));
+        self.host.set_local_nodes(local_nodes.map(|node| node.id));
         for group_id in self.host.list_groups() {
             apply_placement(&mut self.host, &map, group_id);
         }

@@ -79,6 +79,8 @@ impl NodeConfig {
 pub struct Output {
     /// Frames for peers, to be sent in order.
     pub frames: Vec<(PeerAddress, Vec<u8>)>,
+    /// Messages for [`crate::Shard::handle_message`], by shard index. One for a shard that does not run is dropped.
+    pub shard_messages: Vec<(u8, crate::ShardMessage)>,
     /// The results of [`crate::Node::submit_request`], by token.
     pub responses: Vec<(u64, ClientResult)>,
     /// The results of [`crate::Node::submit_admin_request`], by token.

@@ -18,10 +18,13 @@ mod peers;
 mod queueing_delay;
 mod retries;
 mod salvage;
+mod shard;
 mod stalls;
 
+pub use coppicedb_network::ShardMessage;
 pub use coppicedb_network::{BatchingConfig, PeerCounters};
 pub use coppicedb_replica::summarize_truncated_records;
 pub use interface::*;
 pub use node::Node;
 pub use salvage::Salvage;
+pub use shard::{Shard, ShardConfig, combine_restart_checks};

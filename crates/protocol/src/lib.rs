@@ -15,6 +15,7 @@ mod map;
 mod memory_store;
 mod overload;
 mod range_map;
+mod shard_address;
 mod store;
 mod time;
 
@@ -30,5 +31,6 @@ pub use map::*;
 pub use memory_store::*;
 pub use overload::*;
 pub use range_map::*;
+pub use shard_address::*;
 pub use store::*;
 pub use time::*;

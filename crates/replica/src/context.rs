@@ -57,6 +57,8 @@ pub(crate) struct Context {
     pub has_begun_rejoin: bool,
     pub placements: FxHashMap<GroupId, Vec<NodeId>>,
     pub removed_nodes: BTreeSet<NodeId>,
+    /// The shards of this process. A restore rolls them back together.
+    pub local_nodes: BTreeSet<NodeId>,
     pub can_lead_alone: bool,
     pub is_shutting_down: bool,
 
@@ -99,6 +101,7 @@ impl Context {
             has_begun_rejoin: false,
             placements: FxHashMap::default(),
             removed_nodes: BTreeSet::new(),
+            local_nodes: BTreeSet::new(),
             can_lead_alone: true,
             is_shutting_down: false,
             outbox: Vec::new(),

@@ -4,11 +4,12 @@
 
 use crate::frame::{HEADER_SIZE_BYTES, append_frame, parse_payload_size, take_frame};
 use crate::tls::TlsEndpoints;
-use coppicedb_protocol::{PeerAddress, decode, encode};
+use coppicedb_protocol::{PeerAddress, decode, encode, parse_shard_address};
 use serde::{Deserialize, Serialize};
-use std::{io, time::Duration};
+use std::{io, os::fd::AsFd, time::Duration};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
 use tokio_rustls::rustls::pki_types::ServerName;
 
 const MAGIC: &[u8; 7] = b"COPPICE";
@@ -26,8 +27,28 @@ const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(5);
 /// Lets TLS encrypt a whole turn's frames before it writes to the socket.
 const TLS_BUFFER_LIMIT_BYTES: usize = 1 << 20;
 
-pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
+    fn get_socket_mut(&mut self) -> &mut TcpStream;
+
+    /// Makes the calling thread's runtime poll the socket, instead of the one that accepted it.
+    fn register_with_current_runtime(&mut self) -> io::Result<()> {
+        let socket = self.get_socket_mut();
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
+    }
+}
+
+impl Stream for TcpStream {
+    fn get_socket_mut(&mut self) -> &mut TcpStream {
+        self
+    }
+}
+
+impl Stream for TlsStream<TcpStream> {
+    fn get_socket_mut(&mut self) -> &mut TcpStream {
+        self.get_mut().0
+    }
+}
 
 /// Identifies one side's state for one peer, from one disconnect to the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,7 +121,8 @@ fn configure_socket(socket: &TcpStream) -> io::Result<()> {
 
 /// Connects to `hello.destination` and exchanges hellos.
 pub(crate) async fn dial_peer(hello: Hello, tls: Option<TlsEndpoints>) -> io::Result<Handshake> {
-    let socket = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(&*hello.destination)).await??;
+    let (process_address, _) = parse_shard_address(&hello.destination);
+    let socket = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(process_address)).await??;
     configure_socket(&socket)?;
     let ip_address = socket.peer_addr()?.ip();
     let handshake = async {
@@ -108,7 +130,7 @@ pub(crate) async fn dial_peer(hello: Hello, tls: Option<TlsEndpoints>) -> io::Re
             Some(tls) => {
                 let mut stream = tls.connector.connect(ServerName::from(ip_address), socket).await?;
                 stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_LIMIT_BYTES));
-                Box::new(stream)
+                Box::new(TlsStream::from(stream))
             }
             None if ip_address.to_canonical().is_loopback() => Box::new(socket),
             None => return Err(io::Error::other("a peer that is not on loopback requires --cluster-key-file")),
@@ -128,7 +150,7 @@ pub(crate) async fn accept_peer(socket: TcpStream, tls: Option<TlsEndpoints>) ->
             Some(tls) => {
                 let mut stream = tls.acceptor.accept(socket).await?;
                 stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_LIMIT_BYTES));
-                Box::new(stream)
+                Box::new(TlsStream::from(stream))
             }
             None => Box::new(socket),
         };

@@ -1,15 +1,17 @@
 //! Peer transport over TCP and TLS.
 //!
-//! [`Transport`] carries frames between advertised addresses. It is polled by the thread that owns the node, so a frame
-//! crosses no other thread. Frames to one peer arrive in order and at most once. After a gap, the sender gets
-//! [`Event::Disconnected`].
+//! [`Transport`] carries frames between advertised addresses. Each shard of a process polls one, and a
+//! [`PeerAcceptor`] gives each its incoming connections. Frames to one peer arrive in order and at most once. After a
+//! gap, the sender gets [`Event::Disconnected`].
 
+mod acceptor;
 mod connection;
 mod frame;
 mod handshake;
 mod tls;
 mod transport;
 
+pub use acceptor::PeerAcceptor;
 pub use frame::MAX_FRAME_SIZE_BYTES;
 pub use tls::{ClusterKey, ClusterKeyError, create_crypto_provider};
 pub use transport::{Event, Transport, TransportCounters};

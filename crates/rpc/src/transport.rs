@@ -8,18 +8,17 @@
 
 use crate::connection::Connection;
 use crate::frame::{MAX_FRAME_SIZE_BYTES, append_frame};
-use crate::handshake::{Handshake, Hello, SessionId, accept_peer, dial_peer};
-use crate::tls::{ClusterKey, TlsEndpoints};
+use crate::handshake::{Handshake, Hello, SessionId, dial_peer};
+use crate::tls::TlsEndpoints;
 use coppicedb_protocol::PeerAddress;
 use futures_util::task::AtomicWaker;
 use rustc_hash::FxHashMap;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Wake, Waker};
 use std::{io, mem, time::Duration};
-use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 /// A peer that falls further behind is disconnected.
 const MAX_QUEUE_SIZE_BYTES: usize = 2 * MAX_FRAME_SIZE_BYTES;
@@ -31,9 +30,6 @@ const DIAL_BURST_COUNT: u32 = 32;
 /// The delay before a dial doubles with each consecutive failure, between these bounds.
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(5);
 const MAX_REDIAL_DELAY: Duration = Duration::from_millis(200);
-/// Bounds the sockets and memory that unauthenticated connections can hold.
-const MAX_INCOMING_HANDSHAKE_COUNT: usize = 1024;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// What [`Transport::poll_events`] reports.
 #[derive(Debug, PartialEq, Eq)]
@@ -75,7 +71,7 @@ impl Wake for PeerWaker {
     }
 }
 
-enum HandshakeResult {
+pub(crate) enum HandshakeResult {
     Accepted(Handshake),
     Dialed { index: usize, session_id: SessionId, result: io::Result<Handshake> },
 }
@@ -100,7 +96,7 @@ struct Peer {
     is_disconnected: bool,
 }
 
-/// Sends and receives frames. It must be created and polled inside a Tokio runtime.
+/// Sends and receives the frames of one shard. It must be used inside one Tokio runtime.
 pub struct Transport {
     address: PeerAddress,
     tls: Option<TlsEndpoints>,
@@ -115,24 +111,16 @@ pub struct Transport {
     backlogged_indexes: Vec<usize>,
     handshake_sender: mpsc::UnboundedSender<HandshakeResult>,
     handshake_receiver: mpsc::UnboundedReceiver<HandshakeResult>,
-    accept_task: AbortHandle,
     /// When the next dial would start if there were no burst allowance.
     paced_dial_time: Instant,
     counters: TransportCounters,
 }
 
 impl Transport {
-    /// Accepts peers on `listener`, which they reach at `address`. Without `cluster_key`, traffic is plaintext and the
-    /// listener must be on loopback.
-    pub fn new(listener: TcpListener, address: PeerAddress, cluster_key: Option<&ClusterKey>) -> io::Result<Self> {
-        let local_address = listener.local_addr()?;
-        if cluster_key.is_none() && !local_address.ip().to_canonical().is_loopback() {
-            return Err(io::Error::other(format!("listening on {local_address} requires a cluster key")));
-        }
-        let tls = cluster_key.map(TlsEndpoints::new);
+    /// Creates the transport of the shard at `address`.
+    pub(crate) fn new(address: PeerAddress, tls: Option<TlsEndpoints>) -> Self {
         let (handshake_sender, handshake_receiver) = mpsc::unbounded_channel();
-        let accept_task = tokio::spawn(accept_peers(listener, tls.clone(), handshake_sender.clone())).abort_handle();
-        Ok(Self {
+        Self {
             address,
             tls,
             incarnation: fastrand::u64(..),
@@ -145,10 +133,13 @@ impl Transport {
             backlogged_indexes: Vec::new(),
             handshake_sender,
             handshake_receiver,
-            accept_task,
             paced_dial_time: Instant::now(),
             counters: TransportCounters::default(),
-        })
+        }
+    }
+
+    pub(crate) fn get_handshake_sender(&self) -> mpsc::UnboundedSender<HandshakeResult> {
+        self.handshake_sender.clone()
     }
 
     /// Returns the traffic totals.
@@ -295,6 +286,9 @@ impl Transport {
     fn handle_handshake(&mut self, result: HandshakeResult, handle_event: &mut impl FnMut(Event<'_>)) {
         match result {
             HandshakeResult::Accepted((mut stream, hello)) => {
+                if let Err(error) = stream.register_with_current_runtime() {
+                    return tracing::warn!(peer = %hello.source, %error, "cannot take over a peer connection");
+                }
                 let index = self.get_or_insert_peer(&hello.source);
                 if hello.destination != self.address {
                     // The reply names the advertised address, which the dialer uses from then on.
@@ -407,33 +401,6 @@ impl Transport {
 
 impl Drop for Transport {
     fn drop(&mut self) {
-        self.accept_task.abort();
         self.peers.iter().filter_map(|peer| peer.dial.as_ref()).for_each(AbortHandle::abort);
-    }
-}
-
-async fn accept_peers(
-    listener: TcpListener,
-    tls: Option<TlsEndpoints>,
-    sender: mpsc::UnboundedSender<HandshakeResult>,
-) {
-    let permits = Arc::new(Semaphore::new(MAX_INCOMING_HANDSHAKE_COUNT));
-    while let Ok(permit) = permits.clone().acquire_owned().await {
-        let (socket, remote_address) = match listener.accept().await {
-            Ok(accepted) => accepted,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a peer connection");
-                sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
-            }
-        };
-        let (tls, sender) = (tls.clone(), sender.clone());
-        tokio::spawn(async move {
-            match accept_peer(socket, tls).await {
-                Ok(handshake) => drop(sender.send(HandshakeResult::Accepted(handshake))),
-                Err(error) => tracing::warn!(%remote_address, %error, "refused a peer connection"),
-            }
-            drop(permit);
-        });
     }
 }

@@ -1,16 +1,19 @@
 //! Transports that talk to each other over loopback sockets.
 
 use coppicedb_protocol::PeerAddress;
-use coppicedb_rpc::{ClusterKey, Event, MAX_FRAME_SIZE_BYTES, Transport};
+use coppicedb_rpc::{ClusterKey, Event, MAX_FRAME_SIZE_BYTES, PeerAcceptor, Transport};
 use std::{future::poll_fn, task::Poll, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Endpoint {
     address: PeerAddress,
     transport: Transport,
+    /// Dropping it closes the port.
+    _accept_task: JoinSet<()>,
     frames: Vec<(PeerAddress, Vec<u8>)>,
     disconnects: Vec<PeerAddress>,
 }
@@ -18,8 +21,16 @@ struct Endpoint {
 async fn create_endpoint(listen_address: &str, key: Option<&ClusterKey>) -> Endpoint {
     let listener = TcpListener::bind(listen_address).await.unwrap();
     let address: PeerAddress = listener.local_addr().unwrap().to_string().into();
-    let transport = Transport::new(listener, address.clone(), key).unwrap();
-    Endpoint { address, transport, frames: Vec::new(), disconnects: Vec::new() }
+    let (acceptor, mut transports) = PeerAcceptor::new(&address, key, 1);
+    let mut accept_task = JoinSet::new();
+    accept_task.spawn(acceptor.accept_peers(listener).unwrap());
+    Endpoint {
+        address,
+        transport: transports.remove(0),
+        _accept_task: accept_task,
+        frames: Vec::new(),
+        disconnects: Vec::new(),
+    }
 }
 
 async fn create_pair(keys: [Option<&ClusterKey>; 2]) -> [Endpoint; 2] {
@@ -98,9 +109,8 @@ async fn test_restarted_peer_replaces_connection_that_never_closed() {
     poll_until(&mut endpoints, |all| all[0].frames.len() == 1).await;
     let silent_endpoint = endpoints.pop().unwrap();
     let mut successor = create_endpoint("127.0.0.1:0", None).await;
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     successor.address = silent_endpoint.address.clone();
-    successor.transport = Transport::new(listener, successor.address.clone(), None).unwrap();
+    successor.transport = PeerAcceptor::new(&successor.address, None, 1).1.remove(0);
     endpoints.push(successor);
 
     send_frame(&mut endpoints, 1, 0, b"after");

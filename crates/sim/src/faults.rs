@@ -11,14 +11,13 @@ use std::time::Duration;
 use anyhow::Result;
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_protocol::GroupId;
-use coppicedb_storage::memory::MemoryDisk;
 use fastrand::Rng;
 
 use crate::latent_damage::{corrupt_stores, wait_until_repaired};
 use crate::profile::{MAX_MACHINE_COUNT, choose_duration};
 use crate::simulation::Simulation;
 use crate::topology::DomainKind;
-use crate::world::{Input, MachineIndex, Termination};
+use crate::world::{Input, MachineIndex, Termination, Volume};
 
 const MIN_MACHINE_COUNT: usize = 3;
 const DISK_CAPACITY_BYTES: u64 = 1 << 40;
@@ -31,6 +30,7 @@ pub(crate) enum Fault {
     BlockLinks,
     CrashProcess,
     RestartProcess,
+    ChangeShardCount,
     CutPower,
     CutHostPower,
     CutZonePower,
@@ -56,13 +56,14 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 28] = [
+    pub const ALL: [Self; 29] = [
         Self::ResetConnections,
         Self::DelayLinks,
         Self::StallLinks,
         Self::BlockLinks,
         Self::CrashProcess,
         Self::RestartProcess,
+        Self::ChangeShardCount,
         Self::CutPower,
         Self::CutHostPower,
         Self::CutZonePower,
@@ -174,6 +175,11 @@ impl Injection {
                 simulation.sleep_randomly(10.0..1e3).await;
                 self.stop_machines(&[machine], Termination::Crash).await;
             }
+            Fault::ChangeShardCount => {
+                simulation.get_world().machines[machine].shard_count =
+                    self.rng.u8(1..=simulation.profile.max_shard_count);
+                self.stop_machines(&[machine], Termination::Crash).await;
+            }
             Fault::CutPower => self.stop_machines(&[machine], Termination::PowerLoss).await,
             Fault::CutHostPower => self.cut_domain_power(DomainKind::Host).await,
             Fault::CutZonePower => self.cut_domain_power(DomainKind::Zone).await,
@@ -250,19 +256,17 @@ impl Injection {
                 Fault::StallDisk => machine.disk_stalled_until = machine.disk_stalled_until.max(end),
                 Fault::FillDisk => {
                     machine.disk_full_until = machine.disk_full_until.max(end);
-                    machine
-                        .disk
-                        .set_capacity(machine.disk.get_used_bytes() + self.rng.u64(..2) * self.rng.u64(..100_000));
+                    machine.disk.set_free_bytes(self.rng.u64(..2) * self.rng.u64(..100_000));
                 }
                 _ => {
                     machine.has_failing_disk = true;
-                    machine.disk.fail_after(self.rng.u64(..8));
+                    machine.disk.choose_disk(&mut self.rng).fail_after(self.rng.u64(..8));
                 }
             }
         }
         self.simulation.sleep_until(end).await;
         if fault == Fault::FillDisk {
-            self.simulation.get_world().machines[self.machine].disk.set_capacity(DISK_CAPACITY_BYTES);
+            self.simulation.get_world().machines[self.machine].disk.set_free_bytes(DISK_CAPACITY_BYTES);
         }
     }
 
@@ -333,10 +337,11 @@ impl Injection {
             world.stop_process(index, termination);
             let machine = &mut world.machines[index];
             machine.may_be_damaged = fault == Fault::CorruptLog;
+            let shard_disk = machine.disk.choose_disk(&mut self.rng).clone();
             match (fault, machine.backup.take()) {
                 _ if let Some(disk) = original_disk => machine.disk = disk,
-                (Fault::LoseStore, _) => machine.disk.lose_engine(),
-                (Fault::CorruptLog, _) => (0..self.rng.u8(1..20)).for_each(|_| machine.disk.flip_log_bit()),
+                (Fault::LoseStore, _) => shard_disk.lose_engine(),
+                (Fault::CorruptLog, _) => (0..self.rng.u8(1..20)).for_each(|_| shard_disk.flip_log_bit()),
                 (Fault::RestoreOldDisk, Some(backup)) => {
                     machine.disk.restore_image(&backup);
                     world.add_count("old disk restored", 1);
@@ -374,7 +379,7 @@ impl Injection {
     }
 
     /// Runs a copy of the data directory without the restart marker, and returns the disk that has kept it.
-    async fn run_disk_copy(&mut self) -> MemoryDisk {
+    async fn run_disk_copy(&mut self) -> Volume {
         let original_disk = {
             let mut world = self.simulation.get_world();
             world.stop_process(self.machine, Termination::Crash);

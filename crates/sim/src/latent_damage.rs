@@ -31,7 +31,7 @@ pub(crate) async fn corrupt_stores(simulation: &Simulation, rng: &mut Rng, durat
     };
     for _ in 0..block_count {
         let machine = machines[rng.usize(..machines.len())];
-        let disk = simulation.get_world().machines[machine].disk.clone();
+        let disk = simulation.get_world().machines[machine].disk.choose_disk(rng).clone();
         let max_key_count = if divides_items { 1 } else { rng.usize(1..50) };
         disk.damage_engine_range(max_key_count, |space, key| find_owner(space, key) == Some(machine));
         simulation.sleep_for(duration / block_count).await;
@@ -45,8 +45,11 @@ pub(crate) async fn wait_until_repaired(simulation: &Simulation) {
     loop {
         let mut is_repaired = true;
         for machine in simulation.get_world().machines.iter().filter(|machine| !machine.is_retired) {
-            is_repaired &= !machine.disk.scrub_engine();
-            is_repaired &= machine.process.as_ref().is_some_and(|process| process.node.get_replica_host().is_intact());
+            is_repaired &= !machine.disk.scrub_engines();
+            is_repaired &= machine
+                .process
+                .as_ref()
+                .is_some_and(|process| process.iterate_nodes().all(|node| node.get_replica_host().is_intact()));
         }
         if is_repaired {
             return;

@@ -87,7 +87,7 @@ impl Simulation {
     /// Returns the cluster map of a random node, unless its process is down.
     pub fn get_map(&self) -> Option<Arc<ClusterMap>> {
         let machine = self.choose_gateway();
-        self.get_world().machines[machine].process.as_ref().map(|process| Arc::clone(process.node.get_map()))
+        self.get_world().machines[machine].process.as_ref().map(|process| Arc::clone(process.get_node().get_map()))
     }
 
     /// Splits and migrates random leaves until the fault phase ends.

@@ -44,11 +44,21 @@ fn check_change(old_map: &ClusterMap, new_map: &ClusterMap, kind: DomainKind) ->
     Ok(())
 }
 
+fn check_processes(map: &ClusterMap) -> Result<()> {
+    for group in map.groups.values() {
+        let members = group.target_members.iter().filter_map(|node_id| map.nodes.get(node_id));
+        let addresses: BTreeSet<_> = members.clone().map(NodeRecord::get_process_address).collect();
+        let process_ids: BTreeSet<_> = members.clone().map(|node| node.process_id).collect();
+        ensure!(addresses.len().min(process_ids.len()) == members.count(), "two replicas share a process: {group:?}");
+    }
+    Ok(())
+}
+
 impl Simulation {
     fn find_latest_map(&self) -> Option<Arc<ClusterMap>> {
         let world = self.get_world();
         let processes = world.machines.iter().filter_map(|machine| machine.process.as_ref());
-        processes.map(|process| process.node.get_map()).max_by_key(|map| map.version).cloned()
+        processes.map(|process| process.get_node().get_map()).max_by_key(|map| map.version).cloned()
     }
 
     /// Checks the controller's decisions. It returns only with an error.
@@ -58,6 +68,7 @@ impl Simulation {
             if let Some(new_map) = self.find_latest_map().filter(|map| map.version > old_map.version) {
                 check_change(&old_map, &new_map, DomainKind::Host)?;
                 check_change(&old_map, &new_map, DomainKind::Zone)?;
+                check_processes(&new_map)?;
                 old_map = new_map;
             }
             self.sleep_for(CHECK_INTERVAL).await;
@@ -88,7 +99,8 @@ impl Simulation {
             map.groups.values().flat_map(|group| group.target_members.iter().map(move |&id| (group, id)));
         let is_applied = replicas.all(|(group, node_id)| {
             let process = world.find_machine(node_id).and_then(|machine| world.machines[machine].process.as_ref());
-            let status = process.and_then(|process| process.node.get_replica_host().get_status(group.id));
+            let node = process.and_then(|process| process.iterate_nodes().find(|node| node.get_node_id() == node_id));
+            let status = node.and_then(|node| node.get_replica_host().get_status(group.id));
             status.is_some_and(|status| {
                 status.leader.is_some()
                     && status.awaited_nodes.is_empty()

@@ -48,6 +48,8 @@ pub(crate) struct Profile {
     pub machine_count: usize,
     /// The machines that follow the first `machine_count`, and run gateway-only nodes.
     pub gateway_only_count: usize,
+    /// Each start of a machine has up to this many active shards.
+    pub max_shard_count: u8,
     /// Nodes are given the addresses of this many machines.
     pub max_join_address_count: usize,
     pub hardware: Hardware,
@@ -88,6 +90,7 @@ impl Profile {
             max_join_address_count: MAX_MACHINE_COUNT,
             hardware: Hardware::default(),
             machine_count: [3, 3, 3, 4, 4, 5, 5, 6, MAX_MACHINE_COUNT][rng.usize(..9)],
+            max_shard_count: [1, 1, 2, 3][rng.usize(..4)],
             topology: Topology::generate(rng),
             founding_fault_duration: if rng.u8(..4) == 0 { choose_duration(rng, 1e3..5e3) } else { Duration::ZERO },
             fault_phase_duration: choose_duration(rng, 8e3..25e3),

@@ -82,7 +82,7 @@ impl Simulation {
         self.get_world().fault_phase_end = self.profile.founding_fault_duration;
         let is_founded = || {
             let world = self.get_world();
-            world.machines[0].process.as_ref().is_some_and(|process| process.node.get_map().cluster_id != 0)
+            world.machines[0].process.as_ref().is_some_and(|process| process.get_node().get_map().cluster_id != 0)
         };
         // Every init goes to one node, because two that cannot reach each other would found two clusters.
         let initialization = async {

@@ -24,6 +24,7 @@ const BRANCH_NAMES: &[&str] = &[
     "old disk restored",
     "rejoin waited for a lost node",
     "repair waited for a removal",
+    "retired shard deleted",
     "retry refused",
     "several disks of a host erased",
     "start with a current marker",

@@ -126,7 +126,7 @@ impl Fixture {
     pub fn open_connection(&self) -> Connection {
         let (server, (client_stream, server_stream)) = (self.0.clone(), tokio::io::duplex(1 << 16));
         tokio::task::spawn_local(async move {
-            drop(server.serve_connection(server_stream, || std::time::Duration::ZERO).await)
+            server.serve_connection(server_stream, || std::time::Duration::ZERO).await;
         });
         Connection(BufReader::new(client_stream))
     }

@@ -261,7 +261,7 @@ impl Collector {
         let mut in_doubt_transactions: Vec<_> = (self.in_doubt_attempts.into_iter())
             .map(|(stamp, (age_ms, group_ids))| InDoubtTransaction {
                 attempt: stamp.time.0.to_string(),
-                coordinator: stamp.node_id,
+                coordinator: self.map.get_process_id(stamp.node_id),
                 age_ms,
                 group_ids,
             })

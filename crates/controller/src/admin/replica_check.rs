@@ -98,10 +98,10 @@ impl ChecksumRun {
             }
         }
         let timeout = BASE_TIMEOUT + Duration::from_secs(self.max_size_bytes / MIN_BYTES_PER_SECOND);
-        (!is_pending || now - self.started_at >= timeout).then(|| self.build_result())
+        (!is_pending || now - self.started_at >= timeout).then(|| self.build_result(map))
     }
 
-    fn build_result(&self) -> ReplicaCheck {
+    fn build_result(&self, map: &ClusterMap) -> ReplicaCheck {
         let select_groups = |predicate: fn(&GroupProgress) -> bool| -> Vec<GroupId> {
             self.groups.iter().filter(|(_, progress)| predicate(progress)).map(|(&group_id, _)| group_id).collect()
         };
@@ -110,7 +110,7 @@ impl ChecksumRun {
         let replicas = self.groups.iter().flat_map(|(&group_id, progress)| {
             progress.checksums.iter().map(move |&(node_id, (log_index, checksum))| ReplicaChecksum {
                 group_id,
-                node_id,
+                node_id: map.get_process_id(node_id),
                 log_index,
                 checksum: format!("{checksum:016x}"),
             })

@@ -63,7 +63,7 @@ impl Agent {
     }
 
     pub(super) fn serve_map(&mut self, address: PeerAddress, known_version: u64) {
-        if known_version < self.copy.get_shared_version() && !self.is_standalone() {
+        if known_version < self.copy.get_shared_version() && self.can_admit(&address) {
             self.send_message(address, PeerMessage::Map(self.copy.versioned.build_delta(known_version)));
         }
     }
@@ -74,6 +74,7 @@ impl Agent {
         let interval = if self.is_in_cluster() { GREETING_INTERVAL } else { self.founding.get_greeting_interval(now) };
         self.gossip.next_greeting_at = now + interval;
 
+        let first_shard_address = parse_shard_address(&own.peer_address).0.into();
         let nodes = &self.copy.published.nodes;
         let members = nodes.range(own.id..).chain(nodes.range(..own.id)).map(|(_, node)| node);
         let members = members.filter(|node| node.id != own.id && node.state != NodeState::Removed);
@@ -89,6 +90,7 @@ impl Agent {
             let groups = groups.filter(|group| group.id == GroupId::CONTROLLER || group.members.contains(&own.id));
             addresses.extend(groups.flat_map(list_named_nodes).filter_map(|id| Some(&nodes.get(&id)?.peer_address)));
             addresses.extend(&self.config.join_addresses);
+            addresses.insert(&first_shard_address);
         } else if is_join_greeting_due {
             // A node that was removed and emptied may be waiting at a join address.
             let is_unused = |address: &&PeerAddress| members.clone().all(|node| node.peer_address != **address);

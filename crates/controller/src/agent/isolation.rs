@@ -42,7 +42,7 @@ impl Agent {
     /// stores the result.
     pub fn merge_join_addresses(&mut self, earlier_addresses: Vec<PeerAddress>) -> Vec<PeerAddress> {
         self.isolation.join_addresses.extend(earlier_addresses);
-        self.isolation.join_addresses.remove(&self.config.node.peer_address);
+        self.isolation.join_addresses.retain(|address| !is_same_process(address, &self.config.node.peer_address));
         self.isolation.join_addresses.iter().cloned().collect()
     }
 
@@ -51,13 +51,23 @@ impl Agent {
         !self.isolation.is_map_unconfirmed
     }
 
+    /// Returns whether `node` is this shard or another of its process.
+    pub fn is_in_own_process(&self, node: &NodeRecord) -> bool {
+        node.id == self.config.node.id || node.process_id == self.config.node.process_id
+    }
+
     fn iterate_other_nodes(&self) -> impl Iterator<Item = &NodeRecord> {
-        self.get_map().nodes.values().filter(|node| node.id != self.config.node.id && node.state != NodeState::Removed)
+        self.get_map().nodes.values().filter(|node| !self.is_in_own_process(node) && node.state != NodeState::Removed)
     }
 
     /// Returns whether the node is a cluster of its own that admits no other node.
-    pub(super) fn is_standalone(&self) -> bool {
+    fn is_standalone(&self) -> bool {
         !self.isolation.has_other_join_node && self.is_in_cluster() && self.iterate_other_nodes().next().is_none()
+    }
+
+    /// Returns whether the node at `address` may receive the map.
+    pub(super) fn can_admit(&self, address: &str) -> bool {
+        is_same_process(address, &self.config.node.peer_address) || !self.is_standalone()
     }
 
     fn list_unanswered_witnesses(&self) -> Vec<PeerAddress> {
@@ -79,7 +89,9 @@ impl Agent {
         let map = self.get_map();
         let is_removed = |node_id: &NodeId| map.nodes.get(node_id).is_some_and(|node| node.state == NodeState::Removed);
         let is_placed_here_alone = |group: &GroupRecord| {
-            group.target_members.iter().filter(|node_id| !is_removed(node_id)).eq([&self.config.node.id])
+            let mut members = group.target_members.iter().filter(|node_id| !is_removed(node_id)).peekable();
+            members.peek().is_some()
+                && members.all(|id| map.nodes.get(id).is_some_and(|node| self.is_in_own_process(node)))
         };
         if self.isolation.is_map_unconfirmed && map.groups.values().any(is_placed_here_alone) {
             self.list_unanswered_witnesses()
@@ -99,9 +111,15 @@ impl Agent {
         }
     }
 
-    pub(super) fn handle_probe_reply(&mut self, sender_id: NodeId, map_version: u64, nonce: u64, address: PeerAddress) {
+    pub(super) fn handle_probe_reply(
+        &mut self,
+        sender_address: &str,
+        map_version: u64,
+        nonce: u64,
+        address: PeerAddress,
+    ) {
         if nonce == self.isolation.nonce && map_version <= self.get_map().version {
-            let is_other_node = sender_id != self.config.node.id;
+            let is_other_node = !is_same_process(sender_address, &self.config.node.peer_address);
             self.isolation.has_other_join_node |= is_other_node && self.config.join_addresses.contains(&address);
             self.isolation.answered_addresses.insert(address);
         }

@@ -84,8 +84,14 @@ impl Agent {
         self.publish_map(now);
     }
 
-    pub(super) fn remove_node(&mut self, now: MonotonicTime, node_id: NodeId, address: PeerAddress, call_id: u64) {
-        self.copy.removed_nodes.insert(node_id);
+    pub(super) fn remove_nodes(
+        &mut self,
+        now: MonotonicTime,
+        node_ids: Vec<NodeId>,
+        address: PeerAddress,
+        call_id: u64,
+    ) {
+        self.copy.removed_nodes.extend(node_ids);
         self.copy.unwritten_answers.push((address, call_id));
         self.copy.has_unwritten_changes = true;
         self.persist_if_due(now);

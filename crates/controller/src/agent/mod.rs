@@ -149,7 +149,7 @@ impl Agent {
             sender_id: self.config.node.id,
             sender_address: self.config.node.peer_address.clone(),
             cluster_id: self.get_map().cluster_id,
-            map_version: if self.is_standalone() { 0 } else { self.copy.get_shared_version() },
+            map_version: if self.can_admit(&address) { self.copy.get_shared_version() } else { 0 },
             body,
         };
         if address == envelope.sender_address {
@@ -173,7 +173,7 @@ impl Agent {
         }
         match body {
             PeerMessage::Hello { needs_reply } => {
-                if needs_reply && self.is_standalone() {
+                if needs_reply && !self.can_admit(&address) {
                     self.refuse_waiting_node(address.clone());
                 } else if needs_reply && self.is_in_cluster() {
                     self.send_message(address.clone(), PeerMessage::Hello { needs_reply: false });
@@ -185,8 +185,8 @@ impl Agent {
             PeerMessage::Probe { nonce, address: probed_address } => {
                 self.send_message(address.clone(), PeerMessage::ProbeReply { nonce, address: probed_address });
             }
-            PeerMessage::ProbeReply { nonce, address } => {
-                self.handle_probe_reply(sender_id, map_version, nonce, address);
+            PeerMessage::ProbeReply { nonce, address: probed_address } => {
+                self.handle_probe_reply(&address, map_version, nonce, probed_address);
             }
             PeerMessage::OtherCluster { .. } => {}
             PeerMessage::Standalone => self.log_refusal(&address),
@@ -206,8 +206,8 @@ impl Agent {
                         Some(self.describe_node(node))
                     }
                     Query::ReadClock => Some(self.read_clock()),
-                    Query::Remove(node_id) => {
-                        self.remove_node(now, node_id, address.clone(), call_id);
+                    Query::Remove(node_ids) => {
+                        self.remove_nodes(now, node_ids, address.clone(), call_id);
                         None
                     }
                 };

@@ -5,6 +5,7 @@ use super::clocks::ClockReadings;
 use super::founding::Discovery;
 use super::tasks::{Reply, Target};
 use crate::admin::inspection::{Collector, InspectionPurpose};
+use crate::admin::processes::{combine_shards, iterate_shards};
 use crate::admin::replica_check::ChecksumRun;
 use crate::admin::status::build_status;
 use crate::messages::*;
@@ -110,14 +111,17 @@ impl Agent {
         table.cloned().ok_or_else(|| AdminError::NotFound(format!("table {name:?} does not exist")))
     }
 
-    fn find_node(&self, node_id: NodeId) -> Result<&NodeRecord, AdminError> {
-        let node = self.get_map().nodes.get(&node_id);
-        node.ok_or_else(|| AdminError::NotFound(format!("node_id={node_id} is not in the cluster")))
+    fn find_shards(&self, node_id: NodeId) -> Result<Vec<&NodeRecord>, AdminError> {
+        let shards: Vec<_> = iterate_shards(self.get_map(), node_id).collect();
+        if shards.is_empty() {
+            return Err(AdminError::NotFound(format!("node_id={node_id} is not in the cluster")));
+        }
+        Ok(shards)
     }
 
-    fn list_member_addresses(&self, excluded: Option<NodeId>) -> Vec<PeerAddress> {
+    fn list_member_addresses(&self, excluded_ids: &[NodeId]) -> Vec<PeerAddress> {
         let nodes = self.get_map().nodes.values();
-        let nodes = nodes.filter(|node| node.state != NodeState::Removed && Some(node.id) != excluded);
+        let nodes = nodes.filter(|node| node.state != NodeState::Removed && !excluded_ids.contains(&node.id));
         let nodes = nodes.filter(|node| !node.is_gateway_only || node.state != NodeState::Down);
         let mut addresses: Vec<_> = nodes.map(|node| node.peer_address.clone()).collect();
         addresses.sort();
@@ -126,7 +130,7 @@ impl Agent {
     }
 
     fn query_members(&self, operation: Operation, query: Query) -> StepResult {
-        let addresses = self.list_member_addresses(None).into_iter();
+        let addresses = self.list_member_addresses(&[]).into_iter();
         Ok(Step::Call(operation, addresses.map(|address| Target::Node(address, query.clone())).collect()))
     }
 
@@ -143,7 +147,7 @@ impl Agent {
     }
 
     fn start_drain(&self, node_id: NodeId, is_draining: bool) -> StepResult {
-        self.find_node(node_id)?;
+        self.find_shards(node_id)?;
         let message = match is_draining {
             true => format!("node {node_id} is draining; stop and remove it once status shows that it has 0 replicas"),
             false => format!("node {node_id} can host replicas"),
@@ -152,8 +156,9 @@ impl Agent {
     }
 
     fn start_probe(&self, node_id: NodeId, deadline: MonotonicTime) -> StepResult {
-        let target = Target::Node(self.find_node(node_id)?.peer_address.clone(), Query::Describe);
-        Ok(Step::Call(Operation::Probe { node_id, deadline, descriptions: Descriptions::new() }, vec![target]))
+        let shards = self.find_shards(node_id)?;
+        let targets = shards.iter().map(|shard| Target::Node(shard.peer_address.clone(), Query::Describe)).collect();
+        Ok(Step::Call(Operation::Probe { node_id, deadline, descriptions: Descriptions::new() }, targets))
     }
 
     fn describe_removal(&self, node_id: NodeId, unconfirmed_addresses: &[PeerAddress]) -> String {
@@ -256,7 +261,7 @@ impl Agent {
             },
             Operation::AwaitReplication { .. } if self.get_health(now).is_fully_replicated => {
                 let map = self.get_map();
-                confirm_change(format!("founded cluster {:x} with {} nodes", map.cluster_id, map.nodes.len()))
+                confirm_change(format!("founded cluster {:x} with {} nodes", map.cluster_id, map.count_processes()))
             }
             Operation::AwaitReplication { deadline } if now >= deadline => Err(AdminError::Unavailable(format!(
                 "the cluster is founded, but not fully replicated after {INIT_TIMEOUT:?}; see `coppice status`"
@@ -268,6 +273,7 @@ impl Agent {
                 if status.unavailable_group_count > 0 {
                     status.awaited_addresses = self.list_awaited_addresses().iter().map(ToString::to_string).collect();
                 }
+                combine_shards(&mut status, self.get_map());
                 Ok(Step::Done(AdminResponse::Status(status)))
             }
             Operation::Inspect(collector) => match collector.build_command()? {
@@ -276,8 +282,11 @@ impl Agent {
             },
             Operation::Change { group_id, message, response } => finish_change(group_id, message, response),
             Operation::Probe { node_id, deadline, descriptions } => {
+                let mut silent_shards = self.find_shards(node_id)?;
+                silent_shards.retain(|shard| !descriptions.contains_key(&shard.id));
                 // The node may be cut off from this one only, so the controller must agree if it can be asked.
-                let is_reporting = self.find_node(node_id)?.state == NodeState::Up && self.is_controller_reachable(now);
+                let is_reporting =
+                    silent_shards.iter().any(|shard| shard.state == NodeState::Up) && self.is_controller_reachable(now);
                 if descriptions.contains_key(&node_id) || (is_reporting && now >= deadline) {
                     return Err(AdminError::Refused(format!("node_id={node_id} is up; drain it and stop it first")));
                 }
@@ -285,8 +294,10 @@ impl Agent {
                     let operation = Operation::Probe { node_id, deadline, descriptions };
                     return Ok(Step::Wait(operation, now + LOCAL_CHECK_INTERVAL));
                 }
-                let unconfirmed_addresses = self.list_member_addresses(Some(node_id));
-                let targets = unconfirmed_addresses.iter().map(|to| Target::Node(to.clone(), Query::Remove(node_id)));
+                let shard_ids: Vec<_> = silent_shards.iter().map(|shard| shard.id).collect();
+                let unconfirmed_addresses = self.list_member_addresses(&shard_ids);
+                let targets =
+                    unconfirmed_addresses.iter().map(|to| Target::Node(to.clone(), Query::Remove(shard_ids.clone())));
                 let targets = targets.collect();
                 Ok(Step::Call(Operation::Remove { node_id, unconfirmed_addresses }, targets))
             }

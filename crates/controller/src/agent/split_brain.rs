@@ -68,7 +68,7 @@ impl Agent {
         let map = self.get_map();
         let has_tables = map.tables.keys().any(|&table_id| table_id != TableId::LEDGER);
         ClusterSummary {
-            rank: ClusterRank { has_tables, node_count: map.nodes.len() as u64, cluster_id: map.cluster_id },
+            rank: ClusterRank { has_tables, node_count: map.count_processes() as u64, cluster_id: map.cluster_id },
             join_addresses: self.config.join_addresses.iter().cloned().collect(),
             member_addresses: map.nodes.values().map(|node| node.peer_address.clone()).collect(),
         }

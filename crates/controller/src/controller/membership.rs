@@ -5,6 +5,7 @@
 
 use super::Controller;
 use crate::LedGroup;
+use crate::admin::processes::iterate_shards;
 use crate::failure_domains::{
     FailureDomains, count_possible_replicas, get_full_replica_count, get_planned_replica_count,
 };
@@ -14,18 +15,34 @@ use crate::topology::*;
 use crate::versioned_map::Record;
 use coppicedb_model::TableId;
 use coppicedb_protocol::*;
+use rustc_hash::FxHashSet;
 use std::time::Duration;
 
 /// A longer delay of a round means that the process was paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
 
+/// Returns the shards that are down although the first shard at their process's address is up.
+fn find_missing_shards(map: &ClusterMap) -> Vec<NodeId> {
+    let filter_nodes = |state| map.nodes.values().filter(move |node| node.state == state);
+    let down_shards: Vec<_> = filter_nodes(NodeState::Down).filter(|node| node.shard_index > 0).collect();
+    if down_shards.is_empty() {
+        return Vec::new();
+    }
+    let up_addresses: FxHashSet<&str> = filter_nodes(NodeState::Up).map(|node| &*node.peer_address).collect();
+    let is_missing = |node: &&NodeRecord| up_addresses.contains(node.get_process_address());
+    down_shards.into_iter().filter(is_missing).map(|node| node.id).collect()
+}
+
 impl Controller {
     pub(super) fn apply_report(&mut self, now: MonotonicTime, report: Report) {
         let node_id = report.node.id;
         let previous = self.state.get_map().nodes.get(&node_id);
-        let state = match previous.map(|node| node.state) {
-            Some(NodeState::Removed) => return,
-            Some(NodeState::Draining) => NodeState::Draining,
+        if previous.is_some_and(|node| node.state == NodeState::Removed) {
+            return;
+        }
+        // A shard is drained or removed together with its shard 0.
+        let state = match self.state.get_map().nodes.get(&report.node.process_id).map(|node| node.state) {
+            Some(state @ (NodeState::Draining | NodeState::Removed)) => state,
             _ => NodeState::Up,
         };
         let node = NodeRecord { state, ..report.node };
@@ -36,6 +53,7 @@ impl Controller {
             for other_id in others.filter(|other| other.state != NodeState::Removed).map(|n| n.id).collect::<Vec<_>>() {
                 self.state.set_node_state(other_id, NodeState::Down);
             }
+            self.relocate_shards(&node);
             self.state.put_node(node);
         }
         self.observations
@@ -46,6 +64,22 @@ impl Controller {
         }
         for group in report.groups {
             self.apply_group_report(now, node_id, group);
+        }
+    }
+
+    /// Gives all shards of the process of `node` its address and failure domains, so that they never count as two processes.
+    fn relocate_shards(&mut self, node: &NodeRecord) {
+        let shards = self.state.get_map().nodes.values().filter(|shard| shard.process_id == node.process_id);
+        for shard in shards.cloned().collect::<Vec<_>>() {
+            let relocated_shard = NodeRecord {
+                peer_address: format_shard_address(node.get_process_address(), shard.shard_index as u8),
+                machine: node.machine.clone(),
+                zone: node.zone.clone(),
+                ..shard.clone()
+            };
+            if relocated_shard != shard {
+                self.state.put_node(relocated_shard);
+            }
         }
     }
 
@@ -104,6 +138,7 @@ impl Controller {
                 unused_nodes.insert(node.id);
             }
         }
+        unused_nodes.extend(find_missing_shards(map));
         if !unused_nodes.is_empty() {
             for node_id in map.groups.values().flat_map(list_named_nodes) {
                 unused_nodes.remove(&node_id);
@@ -160,11 +195,18 @@ impl Controller {
             })
     }
 
+    fn set_process_state(&mut self, node_id: NodeId, state: NodeState) {
+        let shards = iterate_shards(self.state.get_map(), node_id).filter(|shard| shard.state != NodeState::Removed);
+        for shard_id in shards.map(|shard| shard.id).collect::<Vec<_>>() {
+            self.state.set_node_state(shard_id, state);
+        }
+    }
+
     pub(super) fn set_draining(&mut self, node_id: NodeId, is_draining: bool) -> Result<(), String> {
         let map = self.state.get_map();
         let state = map.nodes.get(&node_id).map(|node| node.state);
         let other_count = count_possible_replicas(
-            map.nodes.values().filter(|node| node.can_receive_replicas() && node.id != node_id),
+            map.nodes.values().filter(|node| node.can_receive_replicas() && node.process_id != node_id),
         );
         match (state, is_draining) {
             (None | Some(NodeState::Removed), _) => return Err(format!("node_id={node_id} is not in the cluster")),
@@ -176,9 +218,9 @@ impl Controller {
                          add a node first"
                     ));
                 }
-                self.state.set_node_state(node_id, NodeState::Draining);
+                self.set_process_state(node_id, NodeState::Draining);
             }
-            (Some(NodeState::Draining), false) => self.state.set_node_state(node_id, NodeState::Up),
+            (Some(NodeState::Draining), false) => self.set_process_state(node_id, NodeState::Up),
             _ => {}
         }
         self.has_changed = true;

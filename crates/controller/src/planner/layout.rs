@@ -118,7 +118,7 @@ impl<'a> Layout<'a> {
                     domains: [
                         intern_name(&mut zone_indexes, &node.zone),
                         intern_name(&mut machine_indexes, &node.machine),
-                        intern_name(&mut process_indexes, node.process_id),
+                        intern_name(&mut process_indexes, node.get_process_address()),
                     ],
                     ..NodeSlot::default()
                 }

@@ -118,6 +118,7 @@ fn test_replicas_share_no_process_and_avoid_gateway_only_nodes() {
         for (index, node) in model.map.nodes.values_mut().enumerate() {
             node.machine.clear();
             node.process_id = NodeId((index % process_count) as u64);
+            node.peer_address = format!("{}/{index}", node.process_id).into();
             node.shard_index = (index / process_count) as u32;
         }
         let gateway_ids = model.add_nodes(3, 3);

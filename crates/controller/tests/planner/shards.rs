@@ -10,7 +10,8 @@ fn add_shards(model: &mut Model, process_ids: &[NodeId], shard_indexes: Range<u3
         model.map.nodes.get_mut(&process_id).unwrap().thread_count = 1;
         for shard_index in shard_indexes.clone() {
             let id = model.add_nodes(1, 1)[0];
-            let peer_address = model.map.nodes[&id].peer_address.clone();
+            let peer_address =
+                coppicedb_protocol::format_shard_address(&model.map.nodes[&process_id].peer_address, shard_index as u8);
             let node = NodeRecord { id, peer_address, shard_index, ..model.map.nodes[&process_id].clone() };
             model.map.nodes.insert(id, node);
         }

@@ -1,44 +1,31 @@
-//! Accepting API connections, and serving each on one thread at a time.
+//! Accepting API connections, and serving each on the thread of one shard.
 
-use super::backend::NodeBackend;
-use super::balancer::{BALANCE_INTERVAL, Balancer};
+use super::backend::{LocalShard, NodeBackend};
 use super::shared::SharedState;
 use crate::process::get_open_file_limit;
 use coppicedb_api::{Server, ServerConfig};
-use std::os::fd::{AsFd, AsRawFd, RawFd};
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::{Arc, atomic::Ordering};
 use std::{io, rc::Rc, time::Duration};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::spawn_local;
-use tokio::time::MissedTickBehavior;
-use tokio_rustls::{TlsAcceptor, server::TlsStream};
+use tokio_rustls::TlsAcceptor;
 
 const MAX_CONNECTION_COUNT: u64 = 65_536;
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-enum ClientStream {
-    /// It is not yet registered with a runtime.
-    Accepted(std::net::TcpStream),
-    /// Another thread has released it.
-    Plain(TcpStream),
-    Tls(Box<TlsStream<TcpStream>>),
-}
-
-/// A connection on its way to a thread.
+/// A connection on its way to a shard.
 pub struct ClientConnection {
-    stream: ClientStream,
+    /// It is not yet registered with a runtime.
+    socket: std::net::TcpStream,
     /// Its share of the connection limit.
     permit: OwnedSemaphorePermit,
-    /// Returns the connection to the [`Acceptor`].
-    release_sender: mpsc::UnboundedSender<Self>,
 }
 
-/// The part of a thread that serves HTTP.
+/// The part of a shard's thread that serves HTTP.
 pub struct ApiThread {
-    pub shared: Arc<SharedState>,
-    pub thread_index: usize,
     pub config: ServerConfig,
     pub tls_acceptor: Option<TlsAcceptor>,
     pub connections: mpsc::UnboundedReceiver<ClientConnection>,
@@ -46,29 +33,21 @@ pub struct ApiThread {
 
 impl ApiThread {
     /// Spawns the tasks of this thread. They begin a graceful shutdown when the [`Acceptor`] stops.
-    pub fn spawn_tasks(mut self) {
-        self.shared.api_threads[self.thread_index].runtime.get_or_init(|| tokio::runtime::Handle::current().metrics());
-        let is_last_thread = self.thread_index + 1 == self.shared.api_threads.len();
-        let server = Rc::new(Server::new(NodeBackend::new(self.shared, self.thread_index), self.config));
-        let task_server = Rc::clone(&server);
-        spawn_local(async move { task_server.get_backend().exchange_batches().await });
-        if is_last_thread {
-            let task_server = Rc::clone(&server);
-            spawn_local(async move { task_server.run_expiry().await });
+    pub fn spawn_tasks(mut self, local: Rc<LocalShard>) {
+        let server = Rc::new(Server::new(NodeBackend::new(Rc::clone(&local)), self.config));
+        if local.get_index() == 0 {
+            let server = Rc::clone(&server);
+            spawn_local(async move { server.run_expiry().await });
         }
         spawn_local(async move {
-            while let Some(ClientConnection { stream, permit, release_sender }) = self.connections.recv().await {
-                let (server, tls_acceptor) = (Rc::clone(&server), self.tls_acceptor.clone());
+            while let Some(ClientConnection { socket, permit }) = self.connections.recv().await {
+                let (server, local, tls_acceptor) = (Rc::clone(&server), Rc::clone(&local), self.tls_acceptor.clone());
                 spawn_local(async move {
-                    let result = serve_stream(&server, stream, tls_acceptor).await;
-                    server.get_backend().get_thread_state().connection_count.fetch_sub(1, Ordering::Relaxed);
-                    match result {
-                        Ok(None) => {}
-                        Ok(Some(stream)) => {
-                            drop(release_sender.clone().send(ClientConnection { stream, permit, release_sender }))
-                        }
-                        Err(error) => tracing::debug!(%error, "cannot set up an API connection"),
+                    if let Err(error) = serve_socket(&server, socket, tls_acceptor).await {
+                        tracing::debug!(%error, "cannot set up an API connection");
                     }
+                    local.get_shared().get_connection_count(local.get_index()).fetch_sub(1, Ordering::Relaxed);
+                    drop(permit);
                 });
             }
             server.begin_shutdown();
@@ -76,40 +55,23 @@ impl ApiThread {
     }
 }
 
-/// Returns the stream if it is released for another thread.
-async fn serve_stream(
+async fn serve_socket(
     server: &Server<NodeBackend>,
-    stream: ClientStream,
+    socket: std::net::TcpStream,
     tls_acceptor: Option<TlsAcceptor>,
-) -> io::Result<Option<ClientStream>> {
-    let track_input_age = |descriptor| move || get_time_since_last_data(descriptor);
+) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let descriptor = socket.as_raw_fd();
+    let get_input_age = move || get_time_since_last_data(descriptor);
+    let socket = TcpStream::from_std(socket)?;
     // The futures are boxed, so that a connection's task holds only one of them.
-    Ok(match stream {
-        ClientStream::Accepted(socket) => {
-            socket.set_nodelay(true)?;
-            let get_input_age = track_input_age(socket.as_raw_fd());
-            let socket = TcpStream::from_std(socket)?;
-            let Some(acceptor) = tls_acceptor else {
-                return Ok(Box::pin(server.serve_connection(socket, get_input_age)).await.map(ClientStream::Plain));
-            };
-            let stream = Box::pin(tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket))).await??;
-            Box::pin(server.serve_connection(Box::new(stream), get_input_age)).await.map(ClientStream::Tls)
-        }
-        ClientStream::Plain(mut socket) => {
-            let get_input_age = track_input_age(adopt_socket(&mut socket)?);
-            Box::pin(server.resume_connection(socket, get_input_age)).await.map(ClientStream::Plain)
-        }
-        ClientStream::Tls(mut stream) => {
-            let get_input_age = track_input_age(adopt_socket(stream.get_mut().0)?);
-            Box::pin(server.resume_connection(stream, get_input_age)).await.map(ClientStream::Tls)
-        }
-    })
-}
-
-/// Registers `socket` with this thread's runtime instead of another's, and returns its new descriptor.
-fn adopt_socket(socket: &mut TcpStream) -> io::Result<RawFd> {
-    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-    Ok(socket.as_raw_fd())
+    if let Some(acceptor) = tls_acceptor {
+        let stream = Box::pin(tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket))).await??;
+        Box::pin(server.serve_connection(Box::new(stream), get_input_age)).await;
+    } else {
+        Box::pin(server.serve_connection(socket, get_input_age)).await;
+    }
+    Ok(())
 }
 
 /// Returns how long ago the kernel received data on a TCP socket, or zero if it does not report that.
@@ -124,7 +86,7 @@ fn get_time_since_last_data(socket: RawFd) -> Duration {
     Duration::from_millis(information.tcpi_last_data_recv.into())
 }
 
-/// Hands accepted connections to the API threads.
+/// Hands accepted connections to the shards.
 pub struct Acceptor {
     listener: TcpListener,
     shared: Arc<SharedState>,
@@ -134,7 +96,7 @@ pub struct Acceptor {
 }
 
 impl Acceptor {
-    /// `senders` has one entry for each of `shared.api_threads`.
+    /// `senders` has one entry for each active shard.
     pub fn new(
         listener: TcpListener,
         shared: Arc<SharedState>,
@@ -146,34 +108,11 @@ impl Acceptor {
         Self { listener, shared, senders, permits, max_connection_count }
     }
 
-    /// Accepts connections, and balances them between the threads, indefinitely.
+    /// Accepts connections indefinitely. At the connection limit, further ones wait in the listen backlog.
     pub async fn accept_connections(&self) {
-        let (release_sender, mut released_connections) = mpsc::unbounded_channel();
-        let balance_connections = async {
-            let mut balancer = Balancer::new(self.senders.len());
-            let mut interval = tokio::time::interval(BALANCE_INTERVAL);
-            interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
-            while self.senders.len() > 1 {
-                tokio::select! {
-                    _ = interval.tick() => balancer.balance_threads(&self.shared),
-                    Some(connection) = released_connections.recv() => {
-                        self.shared.moved_connection_count.fetch_add(1, Ordering::Relaxed);
-                        self.send_connection(balancer.choose_destination(), connection);
-                    }
-                }
-            }
-        };
-        tokio::join!(self.accept_sockets(release_sender), balance_connections);
-    }
-
-    /// At the connection limit, further connections wait in the listen backlog.
-    async fn accept_sockets(&self, release_sender: mpsc::UnboundedSender<ClientConnection>) {
         while let Ok(permit) = Arc::clone(&self.permits).acquire_owned().await {
             match self.listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
-                Ok(socket) => {
-                    let (stream, release_sender) = (ClientStream::Accepted(socket), release_sender.clone());
-                    self.send_connection(self.choose_thread(), ClientConnection { stream, permit, release_sender });
-                }
+                Ok(socket) => self.send_connection(ClientConnection { socket, permit }),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an API connection");
                     tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
@@ -182,19 +121,12 @@ impl Acceptor {
         }
     }
 
-    fn send_connection(&self, thread_index: usize, connection: ClientConnection) {
-        self.shared.api_threads[thread_index].connection_count.fetch_add(1, Ordering::Relaxed);
-        self.senders[thread_index].send(connection).ok();
-    }
-
-    /// Returns the thread for a new connection: one that is not too busy and has the fewest. The core thread wins
-    /// ties, because its requests cross no thread.
-    fn choose_thread(&self) -> usize {
-        let get_rank = |&index: &usize| {
-            let thread = &self.shared.api_threads[index];
-            (thread.is_too_busy.load(Ordering::Relaxed), thread.connection_count.load(Ordering::Relaxed))
-        };
-        (0..self.senders.len()).min_by_key(get_rank).unwrap_or(0)
+    /// Gives `connection` to the shard that has the fewest.
+    fn send_connection(&self, connection: ClientConnection) {
+        let count_connections = |&index: &usize| self.shared.get_connection_count(index).load(Ordering::Relaxed);
+        let shard_index = (0..self.senders.len()).min_by_key(count_connections).expect("a node has an active shard");
+        self.shared.get_connection_count(shard_index).fetch_add(1, Ordering::Relaxed);
+        self.senders[shard_index].send(connection).ok();
     }
 
     /// Closes the port, and waits until every connection has finished its request and closed.

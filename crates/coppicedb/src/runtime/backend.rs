@@ -1,118 +1,119 @@
-//! The node as one API thread sees it: requests go to the core thread in batches, and responses return in batches.
+//! A shard as the HTTP server on its thread sees it. A request reaches the shard's node without crossing a thread.
 
+use super::metrics::RequestMetrics;
 use super::routes;
-use super::shared::{ApiThreadState, CoreInput, RequestToken, SharedState};
+use super::shared::SharedState;
 use coppicedb_api::{Backend, Operation, OtherRequest, OtherResponse, TableStatistics};
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_model::TableId;
-use coppicedb_node::REQUEST_TIMEOUT;
+use coppicedb_node::{REQUEST_TIMEOUT, Shard};
 use coppicedb_protocol::{ClientError, ClientRequest, ClientResult, ClusterMap, MonotonicTime, NodeId};
 use slab::Slab;
-use std::cell::{Cell, RefCell};
-use std::sync::{Arc, atomic::Ordering};
-use std::task::{Poll, Waker};
-use std::{future::poll_fn, ops::RangeInclusive, time::Duration};
+use std::cell::{Cell, RefCell, RefMut};
+use std::{ops::RangeInclusive, rc::Rc, sync::Arc, task::Waker, time::Duration};
 use tokio::{sync::oneshot, time::Instant};
 
-/// A batch is sent when it has this many requests, or else when the thread has no other connection to serve.
-const MAX_BATCH_REQUEST_COUNT: usize = 4;
 /// `DescribeTable` asks every group for its share of a table, so on a larger cluster it reports zeros.
 const MAX_STATISTICS_GROUP_COUNT: usize = 128;
 const STATISTICS_TIMEOUT: Duration = Duration::from_millis(500);
 
-pub struct NodeBackend {
+/// What the core loop and the HTTP connections of one thread share.
+pub struct LocalShard {
+    shard: RefCell<Shard>,
+    index: usize,
     shared: Arc<SharedState>,
-    thread_index: usize,
-    unsent_requests: RefCell<Vec<CoreInput>>,
-    /// Wakes [`Self::exchange_batches`].
-    exchange_waker: Cell<Option<Waker>>,
+    /// Wakes the core loop.
+    request_waker: Cell<Option<Waker>>,
     replies: RefCell<Slab<oneshot::Sender<ClientResult>>>,
+    request_metrics: RefCell<RequestMetrics>,
 }
 
-impl NodeBackend {
-    pub fn new(shared: Arc<SharedState>, thread_index: usize) -> Self {
-        Self {
-            shared,
-            thread_index,
-            unsent_requests: RefCell::default(),
-            exchange_waker: Cell::new(None),
-            replies: RefCell::default(),
+impl LocalShard {
+    pub fn new(shard: Shard, index: usize, shared: Arc<SharedState>) -> Self {
+        let (request_waker, replies, request_metrics) = Default::default();
+        Self { shard: RefCell::new(shard), index, shared, request_waker, replies, request_metrics }
+    }
+
+    pub fn get_index(&self) -> usize {
+        self.index
+    }
+
+    pub fn get_shared(&self) -> &SharedState {
+        &self.shared
+    }
+
+    /// The result must not be held across an `await`.
+    pub fn borrow_shard(&self) -> RefMut<'_, Shard> {
+        self.shard.borrow_mut()
+    }
+
+    pub fn borrow_request_metrics(&self) -> RefMut<'_, RequestMetrics> {
+        self.request_metrics.borrow_mut()
+    }
+
+    /// Makes the next request wake `waker`.
+    pub fn register_request_waker(&self, waker: &Waker) {
+        self.request_waker.set(Some(waker.clone()));
+    }
+
+    /// Moves `responses` to the connections that wait for them.
+    pub fn deliver_responses(&self, responses: &mut Vec<(u64, ClientResult)>) {
+        let mut replies = self.replies.borrow_mut();
+        for (token, result) in responses.drain(..) {
+            replies.remove(token as usize).send(result).ok();
         }
-    }
-
-    pub fn get_thread_state(&self) -> &ApiThreadState {
-        &self.shared.api_threads[self.thread_index]
-    }
-
-    /// Sends requests and delivers responses in a loop. As a separate task, it is queued behind the connections that
-    /// are ready, which is what forms a batch.
-    pub async fn exchange_batches(&self) {
-        let mut responses = Vec::new();
-        poll_fn(|context| {
-            self.shared.core_inputs.send_batch(&mut self.unsent_requests.borrow_mut());
-            self.exchange_waker.set(Some(context.waker().clone()));
-            self.get_thread_state().receive_responses(&mut responses, context.waker());
-            if !responses.is_empty() {
-                let mut replies = self.replies.borrow_mut();
-                for (token, result) in responses.drain(..) {
-                    replies.remove(token.get_slot_index()).send(result).ok();
-                }
-                context.waker().wake_by_ref();
-            }
-            Poll::Pending
-        })
-        .await
     }
 
     fn submit_request(&self, request: ClientRequest, started_at: MonotonicTime) -> impl Future<Output = ClientResult> {
         let (sender, receiver) = oneshot::channel();
-        let token = RequestToken::new(self.thread_index, self.replies.borrow_mut().insert(sender));
-        let mut requests = self.unsent_requests.borrow_mut();
-        requests.push(CoreInput::Request { token, request, deadline: started_at + REQUEST_TIMEOUT });
-        // On the core thread, the core loop is itself queued behind the connections that are ready.
-        if self.thread_index == 0 || requests.len() >= MAX_BATCH_REQUEST_COUNT {
-            self.shared.core_inputs.send_batch(&mut requests);
-        } else if let Some(waker) = self.exchange_waker.take() {
+        let token = self.replies.borrow_mut().insert(sender) as u64;
+        self.borrow_shard().get_node_mut().submit_request(token, request, started_at + REQUEST_TIMEOUT);
+        if let Some(waker) = self.request_waker.take() {
             waker.wake();
         }
         async { receiver.await.unwrap_or(Err(ClientError::Unknown("the node is stopping".into()))) }
     }
 }
 
+pub struct NodeBackend {
+    local: Rc<LocalShard>,
+}
+
+impl NodeBackend {
+    pub fn new(local: Rc<LocalShard>) -> Self {
+        Self { local }
+    }
+}
+
 impl Backend for NodeBackend {
     fn get_map_version(&self) -> u64 {
-        self.shared.get_map_version()
+        self.local.borrow_shard().get_node().get_map().version
     }
 
     fn get_cluster_map(&self) -> Arc<ClusterMap> {
-        self.shared.get_map()
+        Arc::clone(self.local.borrow_shard().get_node().get_map())
     }
 
     fn execute(&self, request: ClientRequest) -> impl Future<Output = ClientResult> {
-        self.submit_request(request, self.shared.read_clock())
+        self.local.submit_request(request, self.local.shared.read_clock())
     }
 
     fn execute_write(&self, request: ClientRequest, received_at: Instant) -> impl Future<Output = ClientResult> {
-        let time_since_start = received_at.into_std().saturating_duration_since(self.shared.started_at);
-        self.submit_request(request, MonotonicTime::default() + time_since_start)
+        let time_since_start = received_at.into_std().saturating_duration_since(self.local.shared.get_start_time());
+        self.local.submit_request(request, MonotonicTime::default() + time_since_start)
     }
 
     fn is_overloaded(&self) -> bool {
-        self.shared.is_overloaded.load(Ordering::Relaxed)
-    }
-
-    fn should_release_connection(&self) -> bool {
-        let count = &self.get_thread_state().release_count;
-        count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| count.checked_sub(1)).is_ok()
+        self.local.borrow_shard().get_node().is_overloaded()
     }
 
     async fn get_table_statistics(&self, table_id: TableId) -> TableStatistics {
-        let map = self.shared.get_map();
+        let map = self.get_cluster_map();
         let Some(table) = map.tables.get(&table_id).filter(|_| map.groups.len() <= MAX_STATISTICS_GROUP_COUNT) else {
             return TableStatistics::default();
         };
         let request = AdminRequest::TableSize { table: table.name.clone() };
-        let call = self.shared.call_core(|reply| CoreInput::Admin(request, reply));
+        let call = self.local.shared.call_admin(request);
         match tokio::time::timeout(STATISTICS_TIMEOUT, call).await {
             Ok(Some(Ok(AdminResponse::TableSize(size)))) => {
                 TableStatistics { item_count: size.item_count, size_bytes: size.size_bytes }
@@ -122,25 +123,25 @@ impl Backend for NodeBackend {
     }
 
     fn get_expiry_range(&self) -> Option<RangeInclusive<u64>> {
-        let map = self.shared.get_map();
-        let node_ids = map.nodes.values().filter(|node| node.can_receive_replicas()).map(|node| node.id);
-        compute_hash_share(&node_ids.collect::<Vec<_>>(), self.shared.node_id)
+        let map = self.get_cluster_map();
+        let nodes = map.nodes.values().filter(|node| node.can_receive_replicas() && node.shard_index == 0);
+        let node_ids: Vec<_> = nodes.map(|node| node.id).collect();
+        compute_hash_share(&node_ids, self.local.borrow_shard().get_node().get_node_id())
     }
 
     async fn fetch_agreed_unix_seconds(&self) -> Option<u64> {
-        match self.shared.call_core(|reply| CoreInput::Admin(AdminRequest::Time, reply)).await {
+        match self.local.shared.call_admin(AdminRequest::Time).await {
             Some(Ok(AdminResponse::Time(time))) => Some(time.unix_seconds),
             _ => None,
         }
     }
 
     async fn serve_other(&self, request: OtherRequest<'_>) -> OtherResponse {
-        routes::serve_request(&self.shared, request).await
+        routes::serve_request(&self.local.shared, request).await
     }
 
     fn record_request(&self, operation: Operation, error_name: Option<&'static str>, duration: Duration) {
-        let mut metrics = self.get_thread_state().metrics.lock().expect("a panic ends the process");
-        metrics.record_request(operation, error_name, duration);
+        self.local.borrow_request_metrics().record_request(operation, error_name, duration);
     }
 }
 

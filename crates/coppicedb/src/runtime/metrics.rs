@@ -1,18 +1,29 @@
 //! The metrics of a node, in the Prometheus text format.
 //!
-//! Each thread counts in plain integers of its own, which are combined only when `/metrics` is read. Labels are
+//! Each shard counts in plain integers of its own, which are combined only when `/metrics` is read. Labels are
 //! constants of the program and never text of a user.
 
-use super::shared::SharedState;
+use super::backend::LocalShard;
 use coppicedb_api::Operation;
-use coppicedb_node::NodeMetrics;
+use coppicedb_node::{Node, NodeMetrics};
 use coppicedb_protocol::{DurationHistogram, Limit};
 use coppicedb_router::REDIRECT_BUCKETS;
 use coppicedb_rpc::TransportCounters;
 use std::collections::BTreeMap;
-use std::{fmt::Display, sync::atomic::Ordering, time::Duration};
+use std::{sync::atomic::Ordering, time::Duration};
 
-/// The DynamoDB requests of one API thread.
+/// A metric whose name has one of these endings is the maximum of the shards. Any other is their sum.
+const MAXIMUM_SUFFIXES: [&str; 7] = [
+    "_milliseconds",
+    "_microseconds",
+    "uptime_seconds",
+    "map_version",
+    "overloaded",
+    "relayed_peers",
+    "disk_free_bytes",
+];
+
+/// The DynamoDB requests of one shard.
 #[derive(Default)]
 pub struct RequestMetrics {
     durations: [DurationHistogram; Operation::ALL.len()],
@@ -26,45 +37,61 @@ impl RequestMetrics {
             *self.error_counts.entry(name).or_default() += 1;
         }
     }
+}
 
-    fn merge_from(&mut self, other: &Self) {
-        self.durations.iter_mut().zip(&other.durations).for_each(|(total, durations)| total.merge_from(durations));
-        other.error_counts.iter().for_each(|(name, count)| *self.error_counts.entry(name).or_default() += count);
+/// What the core loop knows.
+pub struct CoreMetrics<'a> {
+    pub transport: TransportCounters,
+    pub peer_connection_count: usize,
+    pub turn_durations: &'a DurationHistogram,
+}
+
+struct Family {
+    name: &'static str,
+    comments: String,
+    /// Names with labels, and their values.
+    samples: Vec<(String, f64)>,
+}
+
+impl Family {
+    /// Adds the samples of the same family of another shard.
+    fn merge_from(&mut self, other: Self) {
+        assert_eq!(self.name, other.name, "all shards must write the same families");
+        let is_maximum = MAXIMUM_SUFFIXES.iter().any(|suffix| self.name.ends_with(suffix));
+        for (key, value) in other.samples {
+            match self.samples.iter_mut().find(|sample| sample.0 == key) {
+                Some((_, total)) if is_maximum => *total = total.max(value),
+                Some((_, total)) => *total += value,
+                None => self.samples.push((key, value)),
+            }
+        }
     }
 }
 
-/// What the core thread knows.
-pub struct CoreMetrics {
-    pub node: NodeMetrics,
-    pub transport: TransportCounters,
-    pub peer_connection_count: usize,
-    pub turn_durations: DurationHistogram,
-}
-
-/// Appends metric families. Every name gets the prefix `coppice_`.
+/// The metric families of one shard. Every name gets the prefix `coppice_`.
 #[derive(Default)]
-struct MetricsWriter {
-    text: String,
-    family_name: &'static str,
+pub struct MetricsWriter {
+    families: Vec<Family>,
 }
 
 impl MetricsWriter {
     fn start_family(&mut self, name: &'static str, kind: &str, help: &str) {
-        self.text += &format!("# HELP coppice_{name} {help}\n# TYPE coppice_{name} {kind}\n");
-        self.family_name = name;
+        let comments = format!("# HELP coppice_{name} {help}\n# TYPE coppice_{name} {kind}\n");
+        self.families.push(Family { name, comments, samples: Vec::new() });
     }
 
-    fn write_sample(&mut self, suffix: &str, labels: &[(&str, &str)], value: impl Display) {
+    fn write_sample(&mut self, suffix: &str, labels: &[(&str, &str)], value: f64) {
         let labels: Vec<_> = labels.iter().map(|(name, value)| format!("{name}=\"{value}\"")).collect();
         let labels = if labels.is_empty() { String::new() } else { format!("{{{}}}", labels.join(",")) };
-        self.text += &format!("coppice_{}{suffix}{labels} {value}\n", self.family_name);
+        let family = self.families.last_mut().expect("a sample follows the start of its family");
+        family.samples.push((format!("coppice_{}{suffix}{labels}", family.name), value));
     }
 
     /// Writes one family for each name, value and help text. A name that ends in `_total` is a counter.
     fn write_values(&mut self, values: &[(&'static str, u64, &str)]) {
         for &(name, value, help) in values {
             self.start_family(name, if name.ends_with("_total") { "counter" } else { "gauge" }, help);
-            self.write_sample("", &[], value);
+            self.write_sample("", &[], value as f64);
         }
     }
 
@@ -73,10 +100,10 @@ impl MetricsWriter {
         let mut total_count = 0;
         for (bound, count) in bounds.iter().map(f64::to_string).chain(["+Inf".into()]).zip(counts) {
             total_count += count;
-            self.write_sample("_bucket", &[labels, &[("le", &bound)]].concat(), total_count);
+            self.write_sample("_bucket", &[labels, &[("le", &bound)]].concat(), total_count as f64);
         }
         self.write_sample("_sum", labels, sum);
-        self.write_sample("_count", labels, total_count);
+        self.write_sample("_count", labels, total_count as f64);
     }
 
     fn write_durations(&mut self, labels: &[(&str, &str)], histogram: &DurationHistogram) {
@@ -85,11 +112,26 @@ impl MetricsWriter {
     }
 }
 
-pub fn format_metrics(shared: &SharedState, core: &CoreMetrics) -> String {
+/// Returns the text of the combined metrics of `shards`.
+pub fn format_metrics(shards: Vec<MetricsWriter>) -> String {
+    let total = shards.into_iter().reduce(|mut total, shard| {
+        total.families.iter_mut().zip(shard.families).for_each(|(family, other)| family.merge_from(other));
+        total
+    });
+    let mut text = String::new();
+    for family in total.unwrap_or_default().families {
+        text += &family.comments;
+        text.extend(family.samples.iter().map(|(key, value)| format!("{key} {value}\n")));
+    }
+    text
+}
+
+pub fn collect_metrics(local: &LocalShard, node: &Node, core: &CoreMetrics) -> MetricsWriter {
     let mut writer = MetricsWriter::default();
-    write_request_metrics(&mut writer, shared);
-    write_node_metrics(&mut writer, &core.node);
+    write_request_metrics(&mut writer, local, node);
+    write_node_metrics(&mut writer, &node.get_metrics());
     let transport = &core.transport;
+    let has_replica = !node.get_replica_host().list_groups().is_empty();
     writer.write_values(&[
         ("peer_connections", core.peer_connection_count as u64, "Open connections to other nodes."),
         ("peer_disconnects_total", transport.disconnect_count, "Closed peer connections and failed dials."),
@@ -97,20 +139,18 @@ pub fn format_metrics(shared: &SharedState, core: &CoreMetrics) -> String {
         ("peer_sent_bytes_total", transport.sent_bytes, "Bytes queued for other nodes."),
         ("peer_received_frames_total", transport.received_frame_count, "Frames received from other nodes."),
         ("peer_received_bytes_total", transport.received_bytes, "Bytes received from other nodes."),
-        ("map_version", shared.get_map_version(), "Version of this node's cluster map."),
-        ("uptime_seconds", shared.started_at.elapsed().as_secs(), "Time since the node started."),
+        ("shards", 1, "Running shards, including those that a lower --threads has retired."),
+        ("shards_with_replicas", has_replica.into(), "Shards that host a replica."),
+        ("map_version", node.get_map().version, "Version of this node's cluster map."),
+        ("uptime_seconds", local.get_shared().get_start_time().elapsed().as_secs(), "Time since the node started."),
     ]);
-    writer.start_family("turn_duration_seconds", "histogram", "Time that the core thread spends on one batch.");
-    writer.write_durations(&[], &core.turn_durations);
-    writer.text
+    writer.start_family("turn_duration_seconds", "histogram", "Time that a shard spends on one batch.");
+    writer.write_durations(&[], core.turn_durations);
+    writer
 }
 
-fn write_request_metrics(writer: &mut MetricsWriter, shared: &SharedState) {
-    let (mut total, mut connection_count) = (RequestMetrics::default(), 0);
-    for thread in &shared.api_threads {
-        total.merge_from(&thread.metrics.lock().expect("a panic ends the process"));
-        connection_count += thread.connection_count.load(Ordering::Relaxed) as u64;
-    }
+fn write_request_metrics(writer: &mut MetricsWriter, local: &LocalShard, node: &Node) {
+    let total = local.borrow_request_metrics();
     writer.start_family("request_duration_seconds", "histogram", "Time from a request's arrival to its response.");
     for (operation, durations) in Operation::ALL.iter().zip(&total.durations) {
         if durations.get_counts().iter().any(|&count| count > 0) {
@@ -118,12 +158,11 @@ fn write_request_metrics(writer: &mut MetricsWriter, shared: &SharedState) {
         }
     }
     writer.start_family("request_errors_total", "counter", "Error responses by type.");
-    total.error_counts.iter().for_each(|(name, count)| writer.write_sample("", &[("type", name)], count));
-    let move_count = shared.moved_connection_count.load(Ordering::Relaxed);
+    total.error_counts.iter().for_each(|(name, count)| writer.write_sample("", &[("type", name)], *count as f64));
+    let connection_count = local.get_shared().get_connection_count(local.get_index()).load(Ordering::Relaxed) as u64;
     writer.write_values(&[
         ("api_connections", connection_count, "Open client connections."),
-        ("api_connection_moves_total", move_count, "Client connections that moved to another thread."),
-        ("overloaded", shared.is_overloaded.load(Ordering::Relaxed).into(), "1 while new requests are refused."),
+        ("overloaded", node.is_overloaded().into(), "1 while new requests are refused."),
     ]);
 }
 
@@ -134,7 +173,7 @@ fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
     writer.write_histogram(&[], &redirect_bounds, &router.redirect_histogram, router.redirect_count as f64);
     writer.start_family("refusals_total", "counter", "Requests that failed, by the limit that they met.");
     for (limit, count) in &router.refusal_counts {
-        writer.write_sample("", &[("limit", limit.get_name())], count);
+        writer.write_sample("", &[("limit", limit.get_name())], *count as f64);
     }
     writer.start_family("intent_lifetime_seconds", "histogram", "Time from an intent's prepare to its resolution.");
     writer.write_durations(&[], &partition.intent_lifetimes);
@@ -225,13 +264,33 @@ mod tests {
         let mut writer = MetricsWriter::default();
         writer.start_family("example", "histogram", "An example.");
         writer.write_durations(&[("operation", "Scan")], &histogram);
+        let text = format_metrics(vec![writer]);
         for expected_line in [
             r#"coppice_example_bucket{operation="Scan",le="0.0001"} 1"#,
             r#"coppice_example_bucket{operation="Scan",le="5"} 2"#,
             r#"coppice_example_bucket{operation="Scan",le="+Inf"} 3"#,
             r#"coppice_example_count{operation="Scan"} 3"#,
         ] {
-            assert!(writer.text.lines().any(|line| line == expected_line), "{}", writer.text);
+            assert!(text.lines().any(|line| line == expected_line), "{text}");
         }
+    }
+
+    #[test]
+    fn test_shards_are_combined_by_sum_or_maximum() {
+        let write_shard = |(value, error_name)| {
+            let mut writer = MetricsWriter::default();
+            writer.write_values(&[("splits_total", value, "Splits."), ("disk_free_bytes", value, "Space.")]);
+            writer.start_family("errors_total", "counter", "Errors.");
+            writer.write_sample("", &[("type", error_name)], 1.0);
+            writer
+        };
+        let text = format_metrics([(2, "a"), (5, "b"), (3, "a")].map(write_shard).into());
+        let expected_samples = [
+            "coppice_splits_total 10",
+            "coppice_disk_free_bytes 5",
+            r#"coppice_errors_total{type="a"} 2"#,
+            r#"coppice_errors_total{type="b"} 1"#,
+        ];
+        assert_eq!(text.lines().filter(|line| !line.starts_with('#')).collect::<Vec<_>>(), expected_samples);
     }
 }

@@ -2,18 +2,16 @@
 //!
 //! | Thread | Work |
 //! | --- | --- |
-//! | `core` | Owns the node and the peer sockets, and serves a share of the API connections |
-//! | `api-N` | Serves API connections; there are `--threads` minus one |
+//! | `shard-N` | Owns one shard and its peer sockets, and serves a share of the API connections; there are `--threads` |
 //! | `tokio-rt-worker` | Exist while large request bodies are hashed and decoded, at a lower priority |
-//! | `log` | Writes and syncs the log |
-//! | `checkpoint` | Two threads that write checkpoints and prewrite log segments, at a lower priority |
+//! | `log` | Writes and syncs the log of one shard |
+//! | `checkpoint` | Write checkpoints and prewrite log segments, at a lower priority |
 //! | `prefault` | Faults in free memory while the process grows, and returns it near the limit |
 //! | `prefetch`, `prefetch-scan` | Several threads that wait for reads from the disk, while the data exceeds the page cache |
-//! | main | Accepts and balances API connections, reloads credentials and handles signals |
+//! | main | Accepts connections, reloads credentials and handles signals |
 
 mod api_thread;
 mod backend;
-mod balancer;
 mod console;
 mod core_loop;
 mod data_directory;
@@ -22,42 +20,42 @@ mod keys;
 mod mailbox;
 mod memory;
 mod metrics;
-mod polling;
 mod routes;
+mod shard_directories;
+mod shard_thread;
 mod shared;
+mod storage_threads;
 
-use crate::affinity::{confine_api_thread, join_reserved_cpu, leave_reserved_cpu, reserve_core_cpu};
-use crate::allocator::enable_thread_cache;
 use crate::options::{NodeAddresses, NodeOptions};
 use crate::process::lower_thread_priority;
 use anyhow::{Context, Result};
 use api_thread::{Acceptor, ApiThread};
 use coppicedb_api::ServerConfig;
-use coppicedb_node::{Node, NodeConfig};
+use coppicedb_node::{NodeConfig, ShardConfig, combine_restart_checks};
 use coppicedb_partition::ConflictRule;
-use coppicedb_protocol::MonotonicTime;
 use coppicedb_rocksdb::TableIo;
-use coppicedb_rpc::{ClusterKey, Transport};
+use coppicedb_rpc::PeerAcceptor;
 use coppicedb_storage::Opened;
-use core_loop::{CoreLoop, StorageThreads};
-use polling::PollingState;
+use shard_directories::{count_stored_shards, get_shard_directory};
+use shard_thread::{ShardThread, StartedShard};
 use shared::{CoreInput, SharedState};
 use std::net::SocketAddr;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 use std::{io, sync::Arc, thread};
+use storage_threads::StorageThreads;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Builder, LocalRuntime};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
 
 const LISTEN_BACKLOG: u32 = 4096;
 /// Long enough for every request in progress to reach its deadline.
 const DRAIN_TIMEOUT: Duration = coppicedb_node::REQUEST_TIMEOUT.saturating_add(Duration::from_secs(1));
 const HANDOFF_TIMEOUT: Duration = Duration::from_secs(5);
 /// The part of `--memory` for the program, the threads' heaps and the buffers of compactions.
-const FIXED_MEMORY_BYTES: u64 = 192 << 20;
+const FIXED_MEMORY_BYTES: u64 = 176 << 20;
+const FIXED_MEMORY_BYTES_PER_SHARD: u64 = 16 << 20;
 /// The API must be able to buffer its largest request.
 const MIN_API_BUFFER_BYTES: u64 = 24 << 20;
 
@@ -69,8 +67,13 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     let cluster_key = keys::load_cluster_key(&options.shared)?;
     let tls_files = options.tls_cert_file.as_deref().zip(options.tls_key_file.as_deref());
     let tls_acceptor = tls_files.map(|(certificate, key)| keys::load_tls_acceptor(certificate, key)).transpose()?;
+    let active_count = options.get_active_shard_count();
+    let stored_count = count_stored_shards(&options.data_dir)
+        .with_context(|| format!("cannot list the shards in --data-dir {}", options.data_dir.display()))?;
+    let shard_count = active_count.max(stored_count);
     let budget_bytes = options.shared.get_memory_bytes(1);
-    let memory_bytes = budget_bytes - FIXED_MEMORY_BYTES.min(budget_bytes / 8 * 3);
+    let fixed_bytes = FIXED_MEMORY_BYTES + FIXED_MEMORY_BYTES_PER_SHARD * shard_count as u64;
+    let memory_bytes = budget_bytes - fixed_bytes.min(budget_bytes / 8 * 3);
     let mut server_config = ServerConfig::new(credentials.clone());
     server_config.max_buffered_bytes = (memory_bytes / 8).max(MIN_API_BUFFER_BYTES) as usize;
 
@@ -78,59 +81,103 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     // peers are refused at once and try another node.
     let api_socket = bind_socket("--listen", options.listen)?;
     let peer_socket = bind_socket("--peer-listen", addresses.peer_listen)?;
-    let runtime_directory = options.shared.runtime_dir.clone();
-    let runtime_directory = runtime_directory.unwrap_or_else(coppicedb_rocksdb::get_default_runtime_directory);
-    let config = build_node_config(options, &addresses, memory_bytes);
-    let has_reserved_cpu = reserve_core_cpu(config.thread_count, &config.peer_address);
-    let polling = PollingState::new(has_reserved_cpu && !options.shared.no_polling);
+    let node_config = build_node_config(options, &addresses, memory_bytes / shard_count as u64);
     memory::retain_and_prefault_memory(memory_bytes, budget_bytes)?;
-    let table_io = if options.shared.direct_io { TableIo::Direct } else { TableIo::Buffered };
     // The other eighths are for HTTP buffers and requests in flight. Raft entries take the memory of the item cache.
-    let opened = data_directory::open_storage(&options.data_dir, &runtime_directory, memory_bytes / 8 * 6, table_io)?;
+    let storages = open_storages(options, shard_count, node_config.memory_bytes / 8 * 6)?;
 
-    let parts = CoreParts { config, opened, peer_socket, cluster_key, server_config, tls_acceptor, polling };
-    let (started_sender, started_receiver) = oneshot::channel();
-    let (exit_sender, exit_receiver) = oneshot::channel();
-    spawn_runtime_thread("core".into(), async move || {
-        let mut core_loop = match parts.start_core() {
-            Ok((core_loop, started_core)) => {
-                started_sender.send(Ok(started_core)).ok();
-                core_loop
-            }
-            Err(error) => return drop(started_sender.send(Err(error))),
-        };
-        join_reserved_cpu();
-        exit_sender.send(core_loop.run_turns().await).ok();
-        // Dropping the node would close the store, which only delays the exit.
-        std::future::pending().await
-    })?;
+    let shared = Arc::new(SharedState::new(shard_count, active_count));
+    let (peer_acceptor, transports) = PeerAcceptor::new(&addresses.advertise, cluster_key.as_ref(), shard_count);
+    let (failure_sender, mut failures) = mpsc::unbounded_channel();
+    let (mut threads, mut connection_senders) = (Vec::new(), Vec::new());
+    for (index, (opened, transport)) in (0..=u8::MAX).zip(storages.into_iter().zip(transports)) {
+        let config = ShardConfig { index, active_count, process_id: None };
+        let api = (!config.is_retired()).then(|| {
+            let (sender, connections) = mpsc::unbounded_channel();
+            connection_senders.push(sender);
+            ApiThread { config: server_config.clone(), tls_acceptor: tls_acceptor.clone(), connections }
+        });
+        threads.push(ShardThread {
+            config,
+            node_config: node_config.clone(),
+            data_directory: options.data_dir.clone(),
+            storage: opened.storage,
+            recovery: opened.recovery,
+            storage_threads: StorageThreads::spawn_threads(
+                Arc::clone(&shared),
+                index.into(),
+                opened.log_worker,
+                opened.checkpoint_worker,
+            )?,
+            transport,
+            api,
+            shared: Arc::clone(&shared),
+            failure_sender: failure_sender.clone(),
+        });
+    }
 
     create_runtime()?.block_on(async {
-        let (shared, senders) = started_receiver.await??;
-        let acceptor = Acceptor::new(listen_on_socket("--listen", api_socket)?, Arc::clone(&shared), senders);
+        let first_shard = start_shards(threads).await?;
+        tokio::spawn(peer_acceptor.accept_peers(listen_on_socket("--peer-listen", peer_socket)?)?);
+        let acceptor =
+            Acceptor::new(listen_on_socket("--listen", api_socket)?, Arc::clone(&shared), connection_senders);
         tracing::info!(
             version = env!("CARGO_PKG_VERSION"),
-            node_id = shared.node_id.0,
+            node_id = first_shard.node_id.0,
             api_url = %addresses.api_url,
             peer_address = %addresses.advertise,
-            thread_count = shared.api_threads.len(),
+            thread_count = active_count,
+            retired_shard_count = shard_count - active_count,
             memory_bytes = budget_bytes,
             "node started"
         );
-        if shared.get_map().cluster_id == 0 {
-            tracing::info!("waiting to join a cluster; for a new one, run `coppice init --endpoint {}`", addresses.api_url);
+        if !first_shard.is_in_cluster {
+            tracing::info!(
+                "waiting to join a cluster; for a new one, run `coppice init --endpoint {}`",
+                addresses.api_url
+            );
         }
         if let Some(store) = credentials {
             tokio::spawn(keys::reload_credentials(store));
         }
         tokio::select! {
             result = serve_until_signal(acceptor, &shared) => result,
-            result = exit_receiver => result?.context("the node failed; started again, it recovers from its log or its peers"),
+            Some(error) = failures.recv() => {
+                Err(error).context("the node failed; started again, it recovers from its log or its peers")
+            }
         }
     })
 }
 
-/// Accepts connections until a signal, and then shuts down. After SIGTERM, returns at the handoff timeout.
+/// Opens the storage of each shard with `memory_bytes`. Shard 0 comes first, because it locks the data directory.
+fn open_storages(options: &NodeOptions, shard_count: usize, memory_bytes: u64) -> Result<Vec<Opened>> {
+    let runtime_directory = options.shared.runtime_dir.clone();
+    let runtime_directory = runtime_directory.unwrap_or_else(coppicedb_rocksdb::get_default_runtime_directory);
+    let table_io = if options.shared.direct_io { TableIo::Direct } else { TableIo::Buffered };
+    let open_storage = |shard_index| {
+        let directory = get_shard_directory(&options.data_dir, shard_index);
+        data_directory::open_storage(&directory, &runtime_directory, memory_bytes, table_io)
+    };
+    let mut storages = vec![open_storage(0)?];
+    storages.extend(thread::scope(|scope| {
+        let threads: Vec<_> = (1..shard_count).map(|index| scope.spawn(move || open_storage(index))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a panic ends the process")).collect::<Result<Vec<_>>>()
+    })?);
+    combine_restart_checks(storages.iter_mut().map(|opened| &mut opened.recovery));
+    Ok(storages)
+}
+
+/// Recovers shard 0, whose id the others need, and then the others in parallel. Returns shard 0.
+async fn start_shards(mut threads: Vec<ShardThread>) -> Result<StartedShard> {
+    let first_shard = threads.remove(0).spawn_thread()?.await??;
+    threads.iter_mut().for_each(|thread| thread.config.process_id = Some(first_shard.node_id));
+    for started_receiver in threads.into_iter().map(ShardThread::spawn_thread).collect::<Result<Vec<_>>>()? {
+        started_receiver.await??;
+    }
+    Ok(first_shard)
+}
+
+/// Accepts connections until a signal, and then shuts down. After SIGTERM, it also hands off leadership.
 async fn serve_until_signal(acceptor: Acceptor, shared: &SharedState) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let should_hand_off = tokio::select! {
@@ -144,9 +191,9 @@ async fn serve_until_signal(acceptor: Acceptor, shared: &SharedState) -> Result<
     }
     if should_hand_off {
         tracing::info!("stopping: handing off leadership");
-        shared.core_inputs.send_item(CoreInput::Shutdown);
-        tokio::time::sleep(HANDOFF_TIMEOUT).await;
-        tracing::warn!(timeout = ?HANDOFF_TIMEOUT, "stopping before leadership was handed off");
+        if timeout(HANDOFF_TIMEOUT, shared.call_shards(shared.get_shard_count(), CoreInput::Shutdown)).await.is_err() {
+            tracing::warn!(timeout = ?HANDOFF_TIMEOUT, "stopping before leadership was handed off");
+        }
     }
     Ok(())
 }
@@ -159,7 +206,6 @@ fn build_node_config(options: &NodeOptions, addresses: &NodeAddresses, memory_by
     config.zone = options.zone.clone();
     config.is_gateway_only = options.gateway_only;
     config.read_unix_seconds = || UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    config.thread_count = options.shared.get_thread_count(1);
     config.memory_bytes = memory_bytes;
     config.settings = options.shared.build_cluster_settings();
     config.replica.rejoin_timeout = options.shared.rejoin_timeout.map(Duration::from_secs);
@@ -170,93 +216,9 @@ fn build_node_config(options: &NodeOptions, addresses: &NodeAddresses, memory_by
     config
 }
 
-/// The cluster would drop the replicas of a node that became gateway-only, even if no other node can take them.
-fn check_gateway_directory(node: &Node) -> Result<()> {
-    let node_id = node.get_node_id();
-    anyhow::ensure!(
-        node.get_map().nodes.get(&node_id).is_none_or(|record| record.is_gateway_only),
-        "--data-dir belongs to node_id={node_id}, which stores data; give --gateway-only an empty directory"
-    );
-    Ok(())
-}
-
-/// The shared state, and the queue of new connections of each API thread.
-type StartedCore = (Arc<SharedState>, Vec<mpsc::UnboundedSender<api_thread::ClientConnection>>);
-
-/// What the core thread is started with.
-struct CoreParts {
-    config: NodeConfig,
-    opened: Opened,
-    peer_socket: TcpSocket,
-    cluster_key: Option<ClusterKey>,
-    server_config: ServerConfig,
-    tls_acceptor: Option<TlsAcceptor>,
-    polling: PollingState,
-}
-
-impl CoreParts {
-    /// Recovers the node on the calling thread, and spawns the storage and API threads.
-    fn start_core(self) -> Result<(CoreLoop, StartedCore)> {
-        let Opened { storage, log_worker, checkpoint_worker, recovery } = self.opened;
-        let (peer_address, thread_count) = (self.config.peer_address.clone(), self.config.thread_count as usize);
-        let started_at = Instant::now();
-        let unix_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let is_gateway_only = self.config.is_gateway_only;
-        let node = Node::open(self.config, storage, recovery, MonotonicTime::default(), unix_time, getrandom::u64()?)?;
-        if is_gateway_only {
-            check_gateway_directory(&node)?;
-        }
-        let shared = Arc::new(SharedState::new(
-            node.get_node_id(),
-            node.get_map().clone(),
-            thread_count,
-            started_at,
-            self.polling,
-        ));
-        let storage_threads = StorageThreads::spawn_threads(&shared, log_worker, checkpoint_worker)?;
-        let peer_listener = listen_on_socket("--peer-listen", self.peer_socket)?;
-        let transport = Transport::new(peer_listener, peer_address, self.cluster_key.as_ref())?;
-
-        let mut senders = Vec::new();
-        for thread_index in 0..thread_count {
-            let (sender, connections) = mpsc::unbounded_channel();
-            senders.push(sender);
-            let (config, tls_acceptor) = (self.server_config.clone(), self.tls_acceptor.clone());
-            let api_thread = ApiThread { shared: Arc::clone(&shared), thread_index, config, tls_acceptor, connections };
-            if thread_index == 0 {
-                api_thread.spawn_tasks();
-            } else {
-                spawn_runtime_thread(format!("api-{thread_index}"), async move || {
-                    confine_api_thread(thread_index - 1, thread_count - 1);
-                    api_thread.spawn_tasks();
-                    std::future::pending().await
-                })?;
-            }
-        }
-        Ok((CoreLoop::new(node, transport, storage_threads, Arc::clone(&shared)), (shared, senders)))
-    }
-}
-
 fn create_runtime() -> io::Result<LocalRuntime> {
     // The threads of the blocking pool hash and decode large request bodies.
-    let prepare_thread = || {
-        lower_thread_priority();
-        leave_reserved_cpu();
-    };
-    Builder::new_current_thread().on_thread_start(prepare_thread).enable_all().build_local(Default::default())
-}
-
-/// Runs `run_task` on a new thread with a runtime of its own.
-fn spawn_runtime_thread(name: String, run_task: impl AsyncFnOnce() + Send + 'static) -> io::Result<()> {
-    let run_thread = move || {
-        enable_thread_cache();
-        let runtime = create_runtime().expect("cannot create an event loop");
-        // A spawned task takes its turn in the run queue, whereas the future of `block_on` is polled out of order. It
-        // is unconstrained because a turn of the core loop must write to every peer.
-        let task = runtime.spawn_local(tokio::task::unconstrained(async move { run_task().await }));
-        runtime.block_on(task).expect("a panic ends the process");
-    };
-    thread::Builder::new().name(name).stack_size(8 << 20).spawn(run_thread).map(drop)
+    Builder::new_current_thread().on_thread_start(lower_thread_priority).enable_all().build_local(Default::default())
 }
 
 fn describe_bind_error(flag: &str, address: SocketAddr) -> String {

@@ -6,7 +6,7 @@
 use super::shared::{CoreInput, SharedState};
 use super::{console, metrics};
 use coppicedb_api::{OtherRequest, OtherResponse, Role};
-use coppicedb_controller::{AdminError, AdminRequest, AdminResponse, AdminResult};
+use coppicedb_controller::{AdminError, AdminRequest, AdminResponse, AdminResult, Health};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
@@ -15,18 +15,16 @@ const STOPPING_MESSAGE: &str = "the node is stopping";
 
 pub async fn serve_request(shared: &SharedState, request: OtherRequest<'_>) -> OtherResponse {
     match (request.method, request.path) {
-        ("GET", "/health") => match call_admin(shared, AdminRequest::Health).await {
+        ("GET", "/health") => match fetch_health(shared).await {
             Ok(AdminResponse::Health(health)) if !health.is_ready => create_json_response(503, &health),
             result => create_admin_response(result),
         },
-        ("GET", "/metrics") => match shared.call_core(CoreInput::Metrics).await {
-            Some(core_metrics) => OtherResponse {
-                status: 200,
-                content_type: "text/plain; version=0.0.4; charset=utf-8",
-                headers: &[],
-                body: metrics::format_metrics(shared, &core_metrics).into(),
-            },
-            None => create_error_response(503, STOPPING_MESSAGE),
+        ("GET", "/metrics") => OtherResponse {
+            status: 200,
+            content_type: "text/plain; version=0.0.4; charset=utf-8",
+            headers: &[],
+            body: metrics::format_metrics(shared.call_shards(shared.get_shard_count(), CoreInput::Metrics).await)
+                .into(),
         },
         ("GET", path) if let Some(response) = console::find_file(path) => response,
         (method, path) => match (path.strip_prefix("/admin/"), request.authentication) {
@@ -71,8 +69,23 @@ fn parse_admin_request(operation: &str, body: &[u8]) -> anyhow::Result<AdminRequ
 }
 
 async fn call_admin(shared: &SharedState, request: AdminRequest) -> AdminResult {
-    let result = shared.call_core(|reply| CoreInput::Admin(request, reply)).await;
+    if request == AdminRequest::Health {
+        return fetch_health(shared).await;
+    }
+    let result = shared.call_admin(request).await;
     result.unwrap_or_else(|| Err(AdminError::Unavailable(STOPPING_MESSAGE.into())))
+}
+
+/// Returns the health of the node, which is that of its least healthy active shard.
+async fn fetch_health(shared: &SharedState) -> AdminResult {
+    let create_input = |reply| CoreInput::Admin(AdminRequest::Health.into(), reply);
+    let results = shared.call_shards(shared.get_active_shard_count(), create_input).await;
+    let healths = results.into_iter().filter_map(|result| match result {
+        Ok(AdminResponse::Health(health)) => Some(health),
+        _ => None,
+    });
+    let health = healths.reduce(Health::add_shard).map(AdminResponse::Health);
+    health.ok_or_else(|| AdminError::Unavailable(STOPPING_MESSAGE.into()))
 }
 
 fn create_admin_response(result: AdminResult) -> OtherResponse {

@@ -149,8 +149,9 @@ impl Sandbox {
     /// Starts `coppice node` on the ports of `node_index`.
     pub fn spawn_node(&self, node_index: u16, arguments: &str) -> Process {
         let port = self.first_port + node_index;
-        let common = format!("--data-dir node-{node_index} --listen 127.0.0.1:{port} --threads 1 --memory 128MB");
-        self.spawn_command(&format!("node {common} {arguments}"))
+        let common = format!("--data-dir node-{node_index} --listen 127.0.0.1:{port} --memory 128MB");
+        let threads = if arguments.contains("--threads") { "" } else { "--threads 1" };
+        self.spawn_command(&format!("node {common} {threads} {arguments}"))
     }
 
     fn spawn_logged(&self, mut command: Command, log_path: &Path) -> Process {
@@ -243,6 +244,13 @@ impl Cluster {
     pub fn restart_node(&mut self, index: usize) {
         self.spawn_node(index);
         wait_until("the node is ready", || matches!(send_get(&self.nodes[index].api_url, "/health"), Some((200, _))));
+    }
+
+    /// Replaces the value of `flag` in the command that starts a node.
+    pub fn set_node_option(&mut self, index: usize, flag: &str, value: impl ToString) {
+        let command = &mut self.nodes[index].command;
+        let flag_index = command.iter().position(|argument| argument == flag).unwrap();
+        command[flag_index + 1] = value.to_string();
     }
 
     pub fn spawn_node(&mut self, index: usize) {

@@ -14,5 +14,6 @@ mod health;
 mod partial_partition;
 mod salvage;
 mod security;
+mod shards;
 mod stored_data;
 mod switches;

@@ -76,12 +76,11 @@ impl Network {
             self.flush_timers.pop_first();
             self.expedite_frame(node_id);
         }
-        let is_batch_due =
-            !self.pending_node_ids.is_empty() && self.batching.start_batch(self.map.nodes.len(), self.now);
+        let is_batch_due = !self.pending_node_ids.is_empty() && self.batching.start_batch(self.process_count, self.now);
         let uses_grid = is_batch_due && self.should_use_grid();
         // Frames that are relayed close first, so that each joins the open frame of its relay.
-        if is_batch_due && (uses_grid || self.batching.is_sparse(self.map.nodes.len())) {
-            self.close_grid_frames(uses_grid, self.batching.is_sparse(self.map.nodes.len()));
+        if is_batch_due && (uses_grid || self.batching.is_sparse(self.process_count)) {
+            self.close_grid_frames(uses_grid, self.batching.is_sparse(self.process_count));
             self.write_frames(header, frames);
         }
         self.close_frames(|links, node_id, frame| {
@@ -110,7 +109,7 @@ impl Network {
     }
 
     fn should_use_grid(&mut self) -> bool {
-        if !self.batching.is_enabled(self.map.nodes.len()) {
+        if !self.batching.is_enabled(self.process_count) {
             return false;
         }
         self.grid.apply_map(&self.map, self.node_id, self.now);
@@ -119,6 +118,8 @@ impl Network {
         let frames = frames.filter(|frame| frame.is_small_and_relayable());
         let (frame_count, message_count) =
             frames.fold((0, 0), |sums, frame| (sums.0 + 1, sums.1 + frame.message_count));
+        // The frames of a process's shards for one destination already share a write.
+        let frame_count = frame_count * self.process_count / self.map.nodes.len().max(1);
         self.batching.is_grid_cheaper(frame_count, message_count, self.grid.get_width())
     }
 
@@ -170,7 +171,7 @@ impl Network {
                 }
                 (Path::Fixed(Some(relay)), _) => (relay, RelayPurpose::Probe),
                 (Path::Current | Path::Direct | Path::Fixed(None), _) => {
-                    if let Some(delay) = self.batching.get_reported_delay(self.map.nodes.len()) {
+                    if let Some(delay) = self.batching.get_reported_delay(self.process_count) {
                         self.counters.saturation_report_count += 1;
                         encode_into(&Envelope::<()>::Link(LinkMessage::Saturated(delay)), &mut bytes);
                     }

@@ -127,6 +127,8 @@ pub struct Network {
     node_id: NodeId,
     incarnation: u64,
     map: Arc<ClusterMap>,
+    /// The processes in `map`. Their shards share connections, so this decides how frames are batched.
+    process_count: usize,
     links: Links,
     batching: Batching,
     counters: PeerCounters,
@@ -157,6 +159,7 @@ impl Network {
             node_id,
             incarnation,
             map: Arc::default(),
+            process_count: 0,
             current_origin: None,
             stopped_node_ids: Vec::new(),
             links: Links::new(node_id, incarnation),
@@ -176,6 +179,7 @@ impl Network {
         let mut nodes: Vec<_> = map.nodes.values().filter(|node| node.id != self.node_id).collect();
         nodes.sort_by_key(|node| (node.state == NodeState::Up, node.state != NodeState::Removed));
         self.node_ids_by_address = nodes.into_iter().map(|node| (node.peer_address.clone(), node.id)).collect();
+        self.process_count = map.count_processes();
         self.map = map;
     }
 
@@ -225,7 +229,7 @@ impl Network {
 
     /// Queues the events of the links that are due for a probe.
     pub fn check_links(&mut self) {
-        let sparse_grid = self.batching.is_sparse(self.map.nodes.len()).then_some(&self.grid);
+        let sparse_grid = self.batching.is_sparse(self.process_count).then_some(&self.grid);
         self.links.handle_tick(&self.map, sparse_grid, self.now);
     }
 
@@ -269,7 +273,7 @@ impl Network {
     /// of its own, unless either node is saturated: probes would then take most of its time.
     fn send_link_message(&mut self, node_id: NodeId, relay: Option<NodeId>, message: LinkMessage) {
         let is_saturated = !self.links.get_hold(node_id, self.now).is_zero()
-            || self.batching.get_reported_delay(self.map.nodes.len()).is_some();
+            || self.batching.get_reported_delay(self.process_count).is_some();
         let has_direct_path = self.links.is_connected(node_id) && self.links.get_detour(node_id).is_none();
         if is_saturated && has_direct_path && relay.is_none() {
             self.counters.shared_probe_count += 1;

@@ -217,6 +217,11 @@ impl ReplicaHost {
         }
     }
 
+    /// Sets the nodes that run in this process. A quorum of their replicas proves no more in a rejoin than one replica.
+    pub fn set_local_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.context.local_nodes = nodes.into_iter().collect();
+    }
+
     /// Sets whether a replica that is a quorum alone may end its rejoin. It may by default.
     pub fn allow_leading_alone(&mut self, is_allowed: bool) {
         self.context.can_lead_alone = is_allowed;

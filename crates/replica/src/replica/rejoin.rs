@@ -186,9 +186,10 @@ impl Replica {
         self.iterate_unmet_floors(context, last).next().is_none()
     }
 
-    /// Returns whether this replica is a quorum of `configuration`, alone or together with removed nodes.
+    /// Returns whether this process is a quorum of `configuration`, alone or together with removed nodes.
     fn is_sole_voter(&self, context: &Context, configuration: &Configuration) -> bool {
-        configuration.has_quorum(|id| id == self.core.id || context.is_removed(id))
+        let is_local = |id: ReplicaId| id == self.core.id || context.local_nodes.contains(&id.get_node_id());
+        configuration.has_quorum(|id| is_local(id) || context.is_removed(id))
     }
 
     fn list_awaited_members(&self, context: &Context) -> BTreeSet<ReplicaId> {

@@ -127,6 +127,7 @@ fn build_profile(options: &ScaleOptions, rng: &mut Rng) -> Profile {
     Profile {
         machine_count: options.nodes.into(),
         gateway_only_count: 0,
+        max_shard_count: 1,
         max_join_address_count: JOIN_ADDRESS_COUNT,
         hardware: Hardware {
             frame_cost: Duration::from_micros(options.frame_cost_us.into()),

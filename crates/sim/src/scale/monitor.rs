@@ -42,7 +42,7 @@ fn format_spread(values: impl Iterator<Item = f64>) -> String {
 }
 
 fn iterate_nodes(world: &World) -> impl Iterator<Item = &Node> {
-    world.machines.iter().filter_map(|machine| Some(&machine.process.as_ref()?.node))
+    world.machines.iter().filter_map(|machine| Some(machine.process.as_ref()?.get_node()))
 }
 
 /// Counts a transaction once for each group that holds it in doubt.
@@ -175,7 +175,10 @@ fn format_usage(world: &mut World, seconds: f64) -> String {
         )
     };
     let controller = world.machines.iter().position(|machine| {
-        machine.process.as_ref().is_some_and(|process| process.node.get_replica_host().is_leader(GroupId::CONTROLLER))
+        machine
+            .process
+            .as_ref()
+            .is_some_and(|process| process.get_node().get_replica_host().is_leader(GroupId::CONTROLLER))
     });
     let controller_usages = controller.map_or(&[][..], |index| &usages[index..=index]);
     format!("{} | controller: {}", format_usages(&usages), format_usages(controller_usages))

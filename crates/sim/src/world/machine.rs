@@ -3,16 +3,18 @@
 //! Invariant: a node stops by itself, or finds its disk damaged, only after a fault that explains it.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use coppicedb_node::{Node, NodeConfig, summarize_truncated_records};
-use coppicedb_protocol::{MonotonicTime, NodeId, PeerAddress};
-use coppicedb_storage::memory::{DiskImage, MemoryDisk};
+use coppicedb_node::{Node, NodeConfig, Shard, ShardConfig, combine_restart_checks, summarize_truncated_records};
+use coppicedb_protocol::{MonotonicTime, NodeId, PeerAddress, format_shard_address, parse_shard_address};
+use coppicedb_storage::memory::DiskImage;
 use coppicedb_storage::{OpenError, Opened, Storage};
 
-use super::process::Process;
-use super::{Event, ProcessId, Usage, World};
+use super::process::{Process, ShardThread};
+use super::volume::{Volume, VolumeImage};
+use super::{Endpoint, Event, Usage, World};
 use crate::profile::{MAX_CLOCK_DRIFT, choose_duration};
 use crate::topology::DomainKind;
 
@@ -22,12 +24,18 @@ const ADDRESS_PREFIX: &str = "machine:";
 const START_UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
 const RESTART_DELAY: Duration = Duration::from_millis(300);
 
-pub(super) fn build_address(index: MachineIndex) -> PeerAddress {
+fn build_address(index: MachineIndex) -> PeerAddress {
     format!("{ADDRESS_PREFIX}{index}").into()
 }
 
-pub(super) fn parse_address(address: &str) -> MachineIndex {
-    address[ADDRESS_PREFIX.len()..].parse().expect("nodes know only the addresses of machines")
+pub(super) fn build_shard_address(endpoint: Endpoint) -> PeerAddress {
+    format_shard_address(&build_address(endpoint.machine), endpoint.shard_index)
+}
+
+pub(super) fn parse_address(address: &str) -> Endpoint {
+    let (process_address, shard_index) = parse_shard_address(address);
+    let machine = process_address[ADDRESS_PREFIX.len()..].parse().expect("nodes know only the addresses of machines");
+    Endpoint { machine, shard_index }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -39,13 +47,16 @@ pub(crate) enum Termination {
 }
 
 pub(crate) struct Machine {
-    pub address: PeerAddress,
-    pub disk: MemoryDisk,
+    pub disk: Volume,
+    /// The number of active shards at the next start.
+    pub shard_count: u8,
     pub process: Option<Process>,
-    /// The id in the data directory, as of the last start.
+    /// The id of shard 0, as of the last start.
     pub node_id: Option<NodeId>,
+    /// The ids of all shards, by index.
+    shard_ids: BTreeMap<u8, NodeId>,
     /// An earlier state of the data directory.
-    pub backup: Option<DiskImage>,
+    pub backup: Option<VolumeImage>,
     /// It has left the cluster, and its process never starts again.
     pub is_retired: bool,
     /// A fault has corrupted the data directory.
@@ -63,22 +74,15 @@ pub(crate) struct Machine {
     pub usage: Usage,
 }
 
-impl Machine {
-    pub(super) fn get_process_id(&self) -> Option<ProcessId> {
-        self.process.as_ref().map(|process| process.id)
-    }
-}
-
 impl World {
     /// Adds a machine with an empty disk, and starts its process.
     pub fn add_machine(&mut self) {
         let index = self.machines.len();
-        let disk_seed = self.rng.u64(..);
-        let disk = MemoryDisk::new(disk_seed);
-        disk.set_cold(disk_seed.is_multiple_of(3));
+        let (max_shard_count, rng) = (self.profile.max_shard_count, &mut self.rng);
         self.machines.push(Machine {
-            address: build_address(index),
-            disk,
+            disk: Volume::new(rng, max_shard_count.into()),
+            shard_count: if rng.bool() { max_shard_count } else { rng.u8(1..=max_shard_count) },
+            shard_ids: BTreeMap::new(),
             process: None,
             node_id: None,
             backup: None,
@@ -117,16 +121,25 @@ impl World {
     }
 
     pub fn find_machine(&self, node_id: NodeId) -> Option<MachineIndex> {
-        self.machines.iter().position(|machine| machine.node_id == Some(node_id))
+        self.machines.iter().position(|machine| machine.shard_ids.values().any(|&id| id == node_id))
     }
 
     /// Empties the data directory of a machine whose process has stopped.
     pub fn erase_disk(&mut self, index: MachineIndex) {
         let machine = &mut self.machines[index];
         tracing::info!(machine = index, node_id = ?machine.node_id, "disk erased");
-        machine.disk.restore_image(&DiskImage::default());
-        self.lost_node_ids.extend(machine.node_id.take());
         (machine.backup, machine.may_be_damaged) = (None, false);
+        for shard_index in 0..self.profile.max_shard_count {
+            self.erase_shard(Endpoint { machine: index, shard_index });
+        }
+    }
+
+    /// Empties the directory of a shard that has stopped.
+    pub(super) fn erase_shard(&mut self, endpoint: Endpoint) {
+        let machine = &mut self.machines[endpoint.machine];
+        machine.disk.get_disk(endpoint.shard_index.into()).restore_image(&DiskImage::default());
+        self.lost_node_ids.extend(machine.shard_ids.remove(&endpoint.shard_index));
+        machine.node_id = machine.shard_ids.get(&0).copied();
     }
 
     fn choose_unix_time(&mut self) -> Duration {
@@ -167,45 +180,84 @@ impl World {
         }
         let _span = tracing::info_span!("node", machine = index, now = ?self.now).entered();
         machine.has_failing_disk = false;
-        let mut result = Storage::open(machine.disk.create_disk(), self.profile.storage.clone());
-        if machine.may_be_damaged && matches!(result, Err(OpenError::Damaged(_))) {
-            let config = self.profile.storage.clone();
-            result = Storage::open_with_truncation(machine.disk.create_disk(), config, summarize_truncated_records);
-            self.add_count("damage detected", 1);
-        }
-        let Opened { storage, log_worker, checkpoint_worker, recovery } = match result {
-            Ok(opened) => opened,
-            Err(OpenError::Io(_)) if self.now <= self.machines[index].disk_full_until => {
-                return self.schedule_event(self.now + RESTART_DELAY, Event::StartProcess(index));
-            }
-            Err(error) => return self.handle_fatal_error(index, &error),
+        let active_count = machine.shard_count;
+        let Some(threads) = self.open_storages(index).and_then(|storages| self.open_shards(index, storages)) else {
+            return;
         };
-        let is_current = recovery.is_current;
-        self.add_count(if is_current { "start with a current marker" } else { "start without a marker" }, 1);
-        let (config, unix_time, seed) = (self.build_node_config(index), self.choose_unix_time(), self.rng.u64(..));
-        let node = match Node::open(config, storage, recovery, MonotonicTime(0), unix_time, seed) {
-            Ok(node) => node,
-            Err(error) => return self.handle_fatal_error(index, &error),
-        };
-        let node_id = node.get_node_id();
-        tracing::info!(%node_id, is_current, "process started");
+        let shard_count = threads.len() as u8;
         let drift = if self.profile.has_clock_skew { MAX_CLOCK_DRIFT * (2.0 * self.rng.f64() - 1.0) } else { 0.0 };
-        let process = Process::new(self.allocate_id(), node, log_worker, checkpoint_worker, self.now, 1.0 + drift);
-        let machine = &mut self.machines[index];
-        self.lost_node_ids.extend(machine.node_id.replace(node_id).filter(|&previous| previous != node_id));
-        machine.process = Some(process);
-        self.schedule_turn(index, self.now);
+        self.machines[index].process =
+            Some(Process::new(self.allocate_id(), threads, active_count, self.now, 1.0 + drift));
+        (0..shard_count).for_each(|shard_index| self.schedule_turn(Endpoint { machine: index, shard_index }, self.now));
+    }
+
+    /// After a failure, schedules another start and returns `None`.
+    fn open_storages(&mut self, index: MachineIndex) -> Option<Vec<Opened>> {
+        let machine = &self.machines[index];
+        let mut storages = Vec::new();
+        for shard_index in 0..machine.shard_count.max(machine.disk.count_stored_shards() as u8) {
+            let disk = self.machines[index].disk.get_disk(shard_index.into());
+            let mut result = Storage::open(disk.create_disk(), self.profile.storage.clone());
+            if self.machines[index].may_be_damaged && matches!(result, Err(OpenError::Damaged(_))) {
+                let config = self.profile.storage.clone();
+                result = Storage::open_with_truncation(disk.create_disk(), config, summarize_truncated_records);
+                self.add_count("damage detected", 1);
+            }
+            match result {
+                Ok(opened) => storages.push(opened),
+                Err(OpenError::Io(_)) if self.now <= self.machines[index].disk_full_until => {
+                    self.schedule_event(self.now + RESTART_DELAY, Event::StartProcess(index));
+                    return None;
+                }
+                Err(error) => {
+                    self.handle_fatal_error(Endpoint { machine: index, shard_index }, &error);
+                    return None;
+                }
+            }
+        }
+        combine_restart_checks(storages.iter_mut().map(|opened| &mut opened.recovery));
+        let is_current = storages[0].recovery.is_current;
+        self.add_count(if is_current { "start with a current marker" } else { "start without a marker" }, 1);
+        Some(storages)
+    }
+
+    /// After a failure, schedules another start and returns `None`.
+    fn open_shards(&mut self, machine: MachineIndex, storages: Vec<Opened>) -> Option<Vec<ShardThread>> {
+        let (mut threads, mut shard_ids) = (Vec::new(), BTreeMap::new());
+        for (index, Opened { storage, log_worker, checkpoint_worker, recovery }) in (0..).zip(storages) {
+            let (active_count, is_current) = (self.machines[machine].shard_count.into(), recovery.is_current);
+            let config = ShardConfig { index, active_count, process_id: shard_ids.get(&0).copied() };
+            let (node_config, unix_time, seed) =
+                (self.build_node_config(machine), self.choose_unix_time(), self.rng.u64(..));
+            let shard = Shard::open(config, node_config, storage, recovery, MonotonicTime(0), unix_time, seed)
+                .inspect_err(|error| self.handle_fatal_error(Endpoint { machine, shard_index: index }, error))
+                .ok()?;
+            let node_id = shard.get_node().get_node_id();
+            tracing::info!(%node_id, ?config, is_current, "shard started");
+            shard_ids.insert(index, node_id);
+            threads.push(ShardThread::new(shard, log_worker, checkpoint_worker));
+        }
+        // A restored backup can bring back a shard that was deleted.
+        let machine = &mut self.machines[machine];
+        self.lost_node_ids.extend(machine.shard_ids.values());
+        self.lost_node_ids.retain(|lost_id| !shard_ids.values().any(|id| id == lost_id));
+        machine.node_id = shard_ids.get(&0).copied();
+        machine.shard_ids = shard_ids;
+        Some(threads)
     }
 
     /// Acts as the process supervisor: quarantines a damaged directory, and starts the process again.
-    pub(super) fn handle_fatal_error(&mut self, index: MachineIndex, error: &dyn std::error::Error) {
+    pub(super) fn handle_fatal_error(&mut self, endpoint: Endpoint, error: &dyn std::error::Error) {
+        let index = endpoint.machine;
         tracing::info!(%error, "process failed");
         let Machine { may_be_damaged, has_failing_disk, .. } = self.machines[index];
         self.stop_process(index, Termination::Crash);
         if has_failing_disk {
             self.add_count("stop after an I/O error", 1);
         } else if may_be_damaged {
-            self.erase_disk(index);
+            self.erase_shard(endpoint);
+            self.machines[index].backup = None;
+            self.machines[index].may_be_damaged = false;
         } else {
             self.report_failure(format!("machine={index} stopped without a disk fault: {error}"));
         }
@@ -227,13 +279,17 @@ impl World {
     pub fn stop_process(&mut self, index: MachineIndex, termination: Termination) {
         if let Some(mut process) = self.machines[index].process.take() {
             tracing::info!(machine = index, ?termination, "process stopped");
-            self.machines[index].disk.fail_after(self.rng.u64(..4));
-            process.run_pending_jobs();
-            for (name, count) in process.list_counters() {
-                self.add_count(name, count);
+            for shard_index in 0..self.profile.max_shard_count {
+                self.machines[index].disk.get_disk(shard_index.into()).fail_after(self.rng.u64(..4));
+            }
+            for thread in process.iterate_threads_mut() {
+                thread.run_pending_jobs();
+                for (name, count) in thread.list_counters() {
+                    self.add_count(name, count);
+                }
             }
             if self.profile.is_gateway_only(index) {
-                self.check_gateway_only_node(&process.node);
+                process.iterate_nodes().for_each(|node| self.check_gateway_only_node(node));
             }
             self.close_connections(index, termination == Termination::Crash);
             self.has_wakeup = true;

@@ -8,6 +8,7 @@ mod ownership;
 mod process;
 mod sizes;
 mod usage;
+mod volume;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -23,19 +24,27 @@ use self::network::{Frame, Network};
 pub(crate) use self::process::Input;
 use self::process::Worker;
 pub(crate) use self::usage::Usage;
+pub(crate) use self::volume::Volume;
 use crate::profile::{MAX_MACHINE_COUNT, Profile};
 use crate::{Counters, SeedReport};
 
 /// Identifies one run of a node's process. It is unique among all machines.
 type ProcessId = u64;
 
+/// One shard of a machine.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Endpoint {
+    machine: MachineIndex,
+    shard_index: u8,
+}
+
 pub(crate) enum Event {
     Wakeup(oneshot::Sender<()>),
     StartProcess(MachineIndex),
-    RunTurn(MachineIndex, ProcessId),
-    RunJob(MachineIndex, ProcessId, Worker),
+    RunTurn(Endpoint, ProcessId),
+    RunJob(Endpoint, ProcessId, Worker),
     DeliverFrame(Frame),
-    ReportDisconnect { machine: MachineIndex, process_id: ProcessId, peer: MachineIndex },
+    ReportDisconnect { sender: Endpoint, process_id: ProcessId, receiver: Endpoint },
 }
 
 pub(crate) struct World {
@@ -105,11 +114,11 @@ impl World {
             match event {
                 Event::Wakeup(sender) => self.has_wakeup = sender.send(()).is_ok(),
                 Event::StartProcess(index) => self.start_process(index),
-                Event::RunTurn(index, process_id) => self.run_turn(index, process_id),
-                Event::RunJob(index, process_id, worker) => self.run_job(index, process_id, worker),
+                Event::RunTurn(endpoint, process_id) => self.run_turn(endpoint, process_id),
+                Event::RunJob(endpoint, process_id, worker) => self.run_job(endpoint, process_id, worker),
                 Event::DeliverFrame(frame) => self.deliver_frame(frame),
-                Event::ReportDisconnect { machine, process_id, peer } => {
-                    self.report_disconnect(machine, process_id, peer);
+                Event::ReportDisconnect { sender, process_id, receiver } => {
+                    self.report_disconnect(sender, process_id, receiver);
                 }
             }
         }

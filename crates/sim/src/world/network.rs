@@ -3,19 +3,21 @@
 //! Invariant: a connection delivers a prefix of its frames, in order and once. After a failure the sender's frames are
 //! dropped until it gets a disconnect. The frames of a failed connection can arrive after those of its successor.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
-use super::{Event, Input, MachineIndex, ProcessId, World};
+use super::machine::build_shard_address;
+use super::{Endpoint, Event, Input, MachineIndex, ProcessId, World};
 use crate::profile::choose_duration;
 
 const SLOW_CONNECTION_DELAY_MS: Range<f64> = 500.0..4e3;
 
 pub(crate) struct Frame {
-    sender: MachineIndex,
-    receiver: MachineIndex,
+    sender: Endpoint,
+    receiver: Endpoint,
     connection: Connection,
     bytes: Vec<u8>,
 }
@@ -37,10 +39,23 @@ pub(crate) struct Link {
     pub slowdown: (u32, Duration),
     /// Every frame takes this much longer.
     pub added_latency: Duration,
+    /// By the indexes of the sending and the receiving shard.
+    sessions: BTreeMap<(u8, u8), Session>,
+}
+
+/// One direction between two shards.
+#[derive(Clone, Default)]
+struct Session {
     connection: Option<Connection>,
     /// The connection has failed, and the sender does not know yet.
     is_failed: bool,
     last_arrival: Duration,
+}
+
+impl Link {
+    fn count_connections(&self) -> usize {
+        self.sessions.values().filter(|session| session.connection.is_some()).count()
+    }
 }
 
 pub(crate) struct Network {
@@ -58,7 +73,19 @@ impl Network {
 
     /// Returns the number of connections that `sender` has open.
     pub fn count_connections(&self, sender: MachineIndex) -> usize {
-        self.links[sender].iter().filter(|link| link.connection.is_some()).count()
+        self.links[sender].iter().map(Link::count_connections).sum()
+    }
+
+    fn get_session(&mut self, sender: Endpoint, receiver: Endpoint) -> &mut Session {
+        let link = &mut self.links[sender.machine][receiver.machine];
+        link.sessions.entry((sender.shard_index, receiver.shard_index)).or_default()
+    }
+
+    /// Returns the two ends of each session that has been used from `sender` to `receiver`.
+    fn list_sessions(&self, sender: MachineIndex, receiver: MachineIndex) -> Vec<(Endpoint, Endpoint)> {
+        let build_endpoint = |machine, shard_index| Endpoint { machine, shard_index };
+        let indexes = self.links[sender][receiver].sessions.keys();
+        indexes.map(|&(from, to)| (build_endpoint(sender, from), build_endpoint(receiver, to))).collect()
     }
 }
 
@@ -67,36 +94,43 @@ impl World {
     fn delay_first_packet(&mut self, sender: MachineIndex, receiver: MachineIndex) {
         let (percent, links) = (self.profile.hardware.slow_connection_percent, &mut self.network.links);
         let pairs = [(sender, receiver), (receiver, sender)];
-        if percent > 0 && pairs.iter().all(|&(a, b)| links[a][b].connection.is_none()) && self.rng.u8(..100) < percent {
+        if percent > 0
+            && pairs.iter().all(|&(a, b)| links[a][b].count_connections() == 0)
+            && self.rng.u8(..100) < percent
+        {
             let end = self.now + choose_duration(&mut self.rng, SLOW_CONNECTION_DELAY_MS);
             pairs.into_iter().for_each(|(a, b)| links[a][b].stalled_until = links[a][b].stalled_until.max(end));
         }
     }
 
-    pub(super) fn send_frame(&mut self, sender: MachineIndex, receiver: MachineIndex, bytes: Vec<u8>) {
+    pub(super) fn send_frame(&mut self, sender: Endpoint, receiver: Endpoint, bytes: Vec<u8>) {
         self.digest.update(&self.now.as_nanos().to_le_bytes());
         self.digest.update(&bytes);
         let (latency, id) = (self.choose_latency(self.profile.network_latency), self.allocate_id());
-        self.delay_first_packet(sender, receiver);
-        let sent_at = self.machines[sender].usage.busy_until.max(self.now);
-        let receiver_process_id = self.machines.get(receiver).and_then(|machine| machine.get_process_id());
-        let is_answer = self.network.links[receiver][sender].connection.is_some();
-        let link = &mut self.network.links[sender][receiver];
-        if link.is_failed {
+        self.delay_first_packet(sender.machine, receiver.machine);
+        let sent_at = self.machines[sender.machine].usage.busy_until.max(self.now);
+        let receiver_process_id = self.find_process_id(receiver);
+        let is_answer = self.network.links[receiver.machine][sender.machine].count_connections() > 0;
+        let is_blocked = self.now < self.network.links[sender.machine][receiver.machine].blocked_until;
+        let session = self.network.get_session(sender, receiver);
+        if session.is_failed {
             return;
         }
-        if link.connection.is_none() {
-            if let Some(machine) = self.machines.get_mut(receiver).filter(|_| !is_answer) {
+        if session.connection.is_none() {
+            if let Some(machine) = self.machines.get_mut(receiver.machine).filter(|_| !is_answer) {
                 machine.usage.dial_count += 1;
             }
-            link.connection = receiver_process_id.map(|receiver_process_id| Connection { id, receiver_process_id });
+            session.connection = receiver_process_id.map(|receiver_process_id| Connection { id, receiver_process_id });
         }
-        let Some(connection) = link.connection.filter(|_| self.now >= link.blocked_until) else {
-            return self.fail_link(sender, receiver, false);
+        let Some(connection) = session.connection.filter(|_| !is_blocked) else {
+            return self.fail_session(sender, receiver, false);
         };
+        let link = &self.network.links[sender.machine][receiver.machine];
         let latency = if self.now < link.slowdown.1 { latency * link.slowdown.0 } else { latency };
-        link.last_arrival = (sent_at + latency + link.added_latency).max(link.stalled_until).max(link.last_arrival);
-        let arrival = link.last_arrival;
+        let arrival = (sent_at + latency + link.added_latency).max(link.stalled_until);
+        let session = self.network.get_session(sender, receiver);
+        let arrival = arrival.max(session.last_arrival);
+        session.last_arrival = arrival;
         self.schedule_event(arrival, Event::DeliverFrame(Frame { sender, receiver, connection, bytes }));
     }
 
@@ -104,34 +138,38 @@ impl World {
         if self.network.discarded_connection_ids.contains(&connection.id) {
             return;
         }
-        if self.machines[receiver].get_process_id() == Some(connection.receiver_process_id) {
-            let address = self.machines[sender].address.clone();
-            self.push_input(receiver, Input::Frame(address, bytes));
-        } else if self.network.links[sender][receiver].connection == Some(connection) {
-            self.fail_link(sender, receiver, false);
+        if self.find_process_id(receiver) == Some(connection.receiver_process_id) {
+            self.push_shard_input(receiver, Input::Frame(build_shard_address(sender), bytes));
+        } else if self.network.get_session(sender, receiver).connection == Some(connection) {
+            self.fail_session(sender, receiver, false);
         }
     }
 
-    /// Ends the connection from `sender` to `receiver`. Unless `is_reset` is set, the sender needs a timeout to notice.
+    /// Ends the connections from `sender` to `receiver`. Unless `is_reset` is set, the sender needs a timeout to notice.
     pub fn fail_link(&mut self, sender: MachineIndex, receiver: MachineIndex, is_reset: bool) {
-        let process_id = self.machines[sender].get_process_id();
-        let link = &mut self.network.links[sender][receiver];
-        if let Some(connection) = link.connection.take().filter(|_| self.rng.bool()) {
+        for (sender, receiver) in self.network.list_sessions(sender, receiver) {
+            self.fail_session(sender, receiver, is_reset);
+        }
+    }
+
+    fn fail_session(&mut self, sender: Endpoint, receiver: Endpoint, is_reset: bool) {
+        let process_id = self.find_process_id(sender);
+        let session = self.network.get_session(sender, receiver);
+        let (connection, is_report_pending) = (session.connection, session.is_failed);
+        *session = Session { is_failed: process_id.is_some(), ..Session::default() };
+        if let Some(connection) = connection.filter(|_| self.rng.bool()) {
             self.network.discarded_connection_ids.insert(connection.id);
         }
-        link.last_arrival = Duration::ZERO;
-        if let Some(process_id) = process_id.filter(|_| !link.is_failed) {
-            link.is_failed = true;
+        if let Some(process_id) = process_id.filter(|_| !is_report_pending) {
             let delay = choose_duration(&mut self.rng, if is_reset { 0.1..20.0 } else { 5.0..2e3 });
-            let event = Event::ReportDisconnect { machine: sender, process_id, peer: receiver };
-            self.schedule_event(self.now + delay, event);
+            self.schedule_event(self.now + delay, Event::ReportDisconnect { sender, process_id, receiver });
         }
     }
 
-    pub(super) fn report_disconnect(&mut self, machine: MachineIndex, process_id: ProcessId, peer: MachineIndex) {
-        if self.machines[machine].get_process_id() == Some(process_id) {
-            self.network.links[machine][peer].is_failed = false;
-            self.push_input(machine, Input::Disconnect(super::machine::build_address(peer)));
+    pub(super) fn report_disconnect(&mut self, sender: Endpoint, process_id: ProcessId, receiver: Endpoint) {
+        if self.find_process_id(sender) == Some(process_id) {
+            self.network.get_session(sender, receiver).is_failed = false;
+            self.push_shard_input(sender, Input::Disconnect(build_shard_address(receiver)));
         }
     }
 
@@ -139,9 +177,10 @@ impl World {
     pub(super) fn close_connections(&mut self, machine: MachineIndex, is_reset: bool) {
         for peer in 0..self.network.links.len() {
             self.fail_link(machine, peer, is_reset);
-            self.network.links[machine][peer].is_failed = false;
-            if is_reset && self.network.links[peer][machine].connection.is_some() {
-                self.fail_link(peer, machine, true);
+            for (sender, receiver) in self.network.list_sessions(peer, machine) {
+                if is_reset && self.network.get_session(sender, receiver).connection.is_some() {
+                    self.fail_session(sender, receiver, true);
+                }
             }
         }
     }

@@ -5,9 +5,11 @@
 
 use anyhow::{Result, ensure};
 use coppicedb_model::{KeyRange, TableId};
+use coppicedb_node::Node;
 use coppicedb_protocol::{GroupId, MonotonicTime};
 
 use super::World;
+use super::process::Process;
 
 /// The state of all data groups whose leaders are running.
 #[derive(Debug)]
@@ -23,7 +25,9 @@ impl World {
     pub fn check_ownership(&self) -> Result<Ownership> {
         let mut ownership = Ownership { leaves: Vec::new(), leader_count: 0, migration_count: 0 };
         let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
-        for (group_id, term, leader) in processes.flat_map(|process| process.node.iterate_partition_leaders()) {
+        for (group_id, term, leader) in
+            processes.flat_map(Process::iterate_nodes).flat_map(Node::iterate_partition_leaders)
+        {
             if Some(&term) == self.highest_terms.get(&group_id) {
                 ownership.leaves.extend(leader.list_owned_ranges().into_iter().map(|range| (range, group_id)));
                 ownership.leader_count += 1;

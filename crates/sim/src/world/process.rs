@@ -1,16 +1,16 @@
-//! Drives one node as the production runtime does: inputs, a turn, then frames, responses and disk jobs.
+//! Drives the shards of a process as the production runtime does: inputs, a turn, then frames, responses and disk jobs.
 
 use std::time::Duration;
 
 use coppicedb_controller::{AdminRequest, AdminResult};
-use coppicedb_node::{Node, Output};
+use coppicedb_node::{Node, Output, Shard, ShardMessage};
 use coppicedb_protocol::{ClientRequest, ClientResult, Limit, MonotonicTime, PeerAddress};
 use coppicedb_storage::{CheckpointJob, CheckpointWorker, LogJob, LogWorker, StorageEvent};
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 
 use super::machine::parse_address;
-use super::{Event, MachineIndex, ProcessId, World};
+use super::{Endpoint, Event, MachineIndex, ProcessId, World};
 
 /// The duration of a turn, which keeps time advancing when a node asks for another one at once.
 const TURN_DURATION: Duration = Duration::from_micros(5);
@@ -20,6 +20,7 @@ const CHECKPOINT_LATENCY_FACTOR: u32 = 5;
 pub(crate) enum Input {
     Frame(PeerAddress, Vec<u8>),
     Disconnect(PeerAddress),
+    Shard(ShardMessage),
     /// The sender is dropped if the process stops, or if it does not read the request before `deadline`.
     Request {
         request: ClientRequest,
@@ -38,20 +39,14 @@ pub(crate) enum Worker {
     Prefetch,
 }
 
-pub(crate) struct Process {
-    pub node: Node,
-    pub(super) id: ProcessId,
+pub(super) struct ShardThread {
+    shard: Shard,
     log_worker: LogWorker,
     checkpoint_worker: CheckpointWorker,
     log_job: Option<LogJob>,
     checkpoint_jobs: Vec<CheckpointJob>,
     /// Results that reach the node later than they were read, so that writes and checkpoints can come between.
     prefetch_events: Vec<StorageEvent>,
-    /// The world's time at which the process's monotonic clock read zero.
-    clock_origin: Duration,
-    /// The rate of that clock, relative to the world's.
-    clock_rate: f64,
-    paused_until: Duration,
     next_turn_at: Duration,
     inputs: Vec<Input>,
     last_token: u64,
@@ -59,26 +54,80 @@ pub(crate) struct Process {
     operators: FxHashMap<u64, oneshot::Sender<AdminResult>>,
 }
 
+pub(crate) struct Process {
+    pub(super) id: ProcessId,
+    /// By shard index. An evacuated shard is `None`.
+    threads: Vec<Option<ShardThread>>,
+    active_shard_count: u8,
+    clock: Clock,
+    paused_until: Duration,
+}
+
+/// The monotonic clock of a process.
+#[derive(Clone, Copy)]
+struct Clock {
+    /// The world's time at which it read zero.
+    origin: Duration,
+    /// Relative to the world's time.
+    rate: f64,
+}
+
+impl Clock {
+    fn convert_time(self, time: Duration) -> MonotonicTime {
+        MonotonicTime(((time - self.origin).as_nanos() as f64 * self.rate) as u64)
+    }
+}
+
 impl Process {
     pub(super) fn new(
         id: ProcessId,
-        node: Node,
-        log_worker: LogWorker,
-        checkpoint_worker: CheckpointWorker,
+        threads: Vec<ShardThread>,
+        active_shard_count: u8,
         now: Duration,
         clock_rate: f64,
     ) -> Self {
+        let (threads, clock) = (threads.into_iter().map(Some).collect(), Clock { origin: now, rate: clock_rate });
+        Self { id, threads, active_shard_count, clock, paused_until: now }
+    }
+
+    /// Returns the nodes of the running shards.
+    pub fn iterate_nodes(&self) -> impl Iterator<Item = &Node> {
+        self.threads.iter().flatten().map(|thread| thread.shard.get_node())
+    }
+
+    /// Returns the node of shard 0.
+    pub fn get_node(&self) -> &Node {
+        self.iterate_nodes().next().expect("shard 0 is never retired")
+    }
+
+    pub(super) fn iterate_threads_mut(&mut self) -> impl Iterator<Item = &mut ShardThread> {
+        self.threads.iter_mut().flatten()
+    }
+
+    pub fn count_in_doubt_transactions(&self, now: Duration) -> u32 {
+        let now = self.clock.convert_time(now.max(self.clock.origin));
+        let leaders = self.iterate_nodes().flat_map(Node::iterate_partition_leaders);
+        leaders.map(|(_, _, leader)| leader.get_load(now).in_doubt_transaction_count).sum()
+    }
+
+    /// Runs no turn until `end`. If `is_clock_frozen` is set, the monotonic clock omits that time.
+    pub fn pause_until(&mut self, now: Duration, end: Duration, is_clock_frozen: bool) {
+        if is_clock_frozen {
+            self.clock.origin += end.saturating_sub(self.paused_until.max(now));
+        }
+        self.paused_until = self.paused_until.max(end);
+    }
+}
+
+impl ShardThread {
+    pub(super) fn new(shard: Shard, log_worker: LogWorker, checkpoint_worker: CheckpointWorker) -> Self {
         Self {
-            node,
-            id,
+            shard,
             log_worker,
             checkpoint_worker,
             log_job: None,
             checkpoint_jobs: Vec::new(),
             prefetch_events: Vec::new(),
-            clock_origin: now,
-            clock_rate,
-            paused_until: now,
             next_turn_at: Duration::MAX,
             inputs: Vec::new(),
             last_token: 0,
@@ -87,35 +136,25 @@ impl Process {
         }
     }
 
-    /// Runs no turn until `end`. If `is_clock_frozen` is set, the monotonic clock omits that time.
-    pub fn pause_until(&mut self, now: Duration, end: Duration, is_clock_frozen: bool) {
-        if is_clock_frozen {
-            self.clock_origin += end.saturating_sub(self.paused_until.max(now));
-        }
-        self.paused_until = self.paused_until.max(end);
-    }
-
-    fn convert_time(&self, time: Duration) -> MonotonicTime {
-        MonotonicTime(((time - self.clock_origin).as_nanos() as f64 * self.clock_rate) as u64)
-    }
-
-    fn submit_inputs(&mut self, now: Duration) {
+    fn submit_inputs(&mut self, now: Duration, clock: Clock) {
         for input in std::mem::take(&mut self.inputs) {
             self.last_token += 1;
+            let node = self.shard.get_node_mut();
             match input {
-                Input::Frame(address, bytes) => self.node.handle_frame(&address, &bytes),
-                Input::Disconnect(address) => self.node.handle_disconnect(&address),
+                Input::Frame(address, bytes) => self.shard.handle_payload(&address, &bytes),
+                Input::Disconnect(address) => self.shard.handle_disconnect(&address),
+                Input::Shard(message) => self.shard.handle_message(message),
                 Input::Request { deadline, .. } if now >= deadline => {}
                 Input::Request { request, deadline, sender } => {
                     self.clients.insert(self.last_token, sender);
-                    self.node.submit_request(self.last_token, request, self.convert_time(deadline));
+                    node.submit_request(self.last_token, request, clock.convert_time(deadline));
                 }
                 Input::Admin(request, sender) => {
                     self.operators.insert(self.last_token, sender);
-                    self.node.submit_admin_request(self.last_token, request);
+                    node.submit_admin_request(self.last_token, request);
                 }
-                Input::Storage(event) => self.node.handle_storage_event(event),
-                Input::Shutdown => self.node.begin_shutdown(),
+                Input::Storage(event) => node.handle_storage_event(event),
+                Input::Shutdown => node.begin_shutdown(),
             }
         }
     }
@@ -134,16 +173,8 @@ impl Process {
         while self.run_job(Worker::Checkpoint).is_some() {}
     }
 
-    pub fn count_in_doubt_transactions(&self, now: Duration) -> u32 {
-        let now = self.convert_time(now.max(self.clock_origin));
-        self.node
-            .iterate_partition_leaders()
-            .map(|(_, _, leader)| leader.get_load(now).in_doubt_transaction_count)
-            .sum()
-    }
-
     pub(super) fn list_counters(&self) -> Vec<(&'static str, u64)> {
-        let metrics = self.node.get_metrics();
+        let metrics = self.shard.get_node().get_metrics();
         let (partition, replica, router) = (&metrics.partition, &metrics.replica, &metrics.router);
         vec![
             ("split", partition.split_count),
@@ -203,101 +234,143 @@ impl Process {
 }
 
 impl World {
-    /// Drops `input` if the machine has no process.
-    pub fn push_input(&mut self, index: MachineIndex, input: Input) {
-        if let Some(process) = &mut self.machines[index].process {
-            process.inputs.push(input);
+    /// Gives a client request to a random shard, a shutdown to all, and any other input to shard 0. Drops `input` if the
+    /// machine has no process.
+    pub fn push_input(&mut self, machine: MachineIndex, input: Input) {
+        let Some(process) = &self.machines[machine].process else { return };
+        match input {
+            Input::Request { .. } => {
+                let shard_index = self.rng.u8(..process.active_shard_count);
+                self.push_shard_input(Endpoint { machine, shard_index }, input);
+            }
+            Input::Shutdown => {
+                for shard_index in 0..process.threads.len() as u8 {
+                    self.push_shard_input(Endpoint { machine, shard_index }, Input::Shutdown);
+                }
+            }
+            _ => self.push_shard_input(Endpoint { machine, shard_index: 0 }, input),
+        }
+    }
+
+    /// Returns the process in which the shard `endpoint` runs, if it does.
+    pub(super) fn find_process_id(&self, endpoint: Endpoint) -> Option<ProcessId> {
+        let process = self.machines.get(endpoint.machine)?.process.as_ref()?;
+        process.threads.get(usize::from(endpoint.shard_index))?.as_ref().map(|_| process.id)
+    }
+
+    fn find_thread(&mut self, endpoint: Endpoint) -> Option<&mut ShardThread> {
+        self.machines[endpoint.machine].process.as_mut()?.threads.get_mut(usize::from(endpoint.shard_index))?.as_mut()
+    }
+
+    pub(super) fn push_shard_input(&mut self, endpoint: Endpoint, input: Input) {
+        if let Some(thread) = self.find_thread(endpoint) {
+            thread.inputs.push(input);
             let delay = self.profile.turn_delay.mul_f64(self.rng.f64());
-            self.schedule_turn(index, self.now + delay);
+            self.schedule_turn(endpoint, self.now + delay);
         }
     }
 
-    pub(super) fn schedule_turn(&mut self, index: MachineIndex, time: Duration) {
-        let Some(process) = &mut self.machines[index].process else { return };
+    pub(super) fn schedule_turn(&mut self, endpoint: Endpoint, time: Duration) {
+        let Some(process) = &self.machines[endpoint.machine].process else { return };
         let (time, process_id) = (time.max(process.paused_until), process.id);
-        if time < process.next_turn_at {
-            process.next_turn_at = time;
-            self.schedule_event(time, Event::RunTurn(index, process_id));
+        if let Some(thread) = self.find_thread(endpoint).filter(|thread| time < thread.next_turn_at) {
+            thread.next_turn_at = time;
+            self.schedule_event(time, Event::RunTurn(endpoint, process_id));
         }
     }
 
-    pub(super) fn run_turn(&mut self, index: MachineIndex, process_id: ProcessId) {
-        let (now, machine) = (self.now, &mut self.machines[index]);
+    pub(super) fn run_turn(&mut self, endpoint: Endpoint, process_id: ProcessId) {
+        let (now, machine) = (self.now, &mut self.machines[endpoint.machine]);
         let Some(process) = machine.process.as_mut().filter(|process| process.id == process_id) else { return };
-        if process.next_turn_at != now {
-            return;
-        }
-        process.next_turn_at = Duration::MAX;
+        let thread = process.threads[usize::from(endpoint.shard_index)].as_mut();
+        let Some(thread) = thread.filter(|thread| thread.next_turn_at == now) else { return };
+        thread.next_turn_at = Duration::MAX;
         if now < process.paused_until {
-            return self.schedule_turn(index, now);
+            return self.schedule_turn(endpoint, now);
         }
-        let _span = tracing::info_span!("node", machine = index, ?now).entered();
-        self.has_wakeup |= process.inputs.iter().any(|input| matches!(input, Input::Request { .. }));
-        machine.usage.begin_turn(&process.inputs);
-        process.submit_inputs(now);
+        let _span =
+            tracing::info_span!("node", machine = endpoint.machine, shard = endpoint.shard_index, ?now).entered();
+        self.has_wakeup |= thread.inputs.iter().any(|input| matches!(input, Input::Request { .. }));
+        machine.usage.begin_turn(&thread.inputs);
+        thread.submit_inputs(now, process.clock);
         let mut output = Output::default();
-        if let Err(error) = process.node.finish_turn(process.convert_time(now), &mut output) {
-            return self.handle_fatal_error(index, &error);
+        if let Err(error) = thread.shard.finish_turn(process.clock.convert_time(now), &mut output) {
+            return self.handle_fatal_error(endpoint, &error);
         }
         let start = now.max(machine.core_busy_until.get());
         let end = start + machine.usage.finish_turn(start, &output, &self.profile.hardware, machine.cpu_slowdown);
         machine.core_busy_until.set(end);
         process.paused_until = process.paused_until.max(end);
-        for (group_id, term, _) in process.node.iterate_partition_leaders() {
+        for (group_id, term, _) in thread.shard.get_node().iterate_partition_leaders() {
             let highest_term = self.highest_terms.entry(group_id).or_default();
             *highest_term = term.max(*highest_term);
         }
         self.has_wakeup |= !output.responses.is_empty() || !output.admin_responses.is_empty();
         // A send fails only if its task has stopped waiting.
         for (token, result) in output.responses {
-            let _ = process.clients.remove(&token).expect("a request gets one response").send(result);
+            let _ = thread.clients.remove(&token).expect("a request gets one response").send(result);
         }
         for (token, result) in output.admin_responses {
-            let _ = process.operators.remove(&token).expect("an admin request gets one response").send(result);
+            let _ = thread.operators.remove(&token).expect("an admin request gets one response").send(result);
         }
         let mut workers = Vec::new();
         for job in output.log_jobs {
-            assert!(process.log_job.replace(job).is_none(), "the log worker already has a job");
+            assert!(thread.log_job.replace(job).is_none(), "the log worker already has a job");
             workers.push(Worker::Log);
         }
         for job in output.checkpoint_jobs {
-            process.checkpoint_jobs.push(job);
-            assert!(process.checkpoint_jobs.len() <= 2, "the checkpoint workers have more than two jobs");
+            thread.checkpoint_jobs.push(job);
+            assert!(thread.checkpoint_jobs.len() <= 2, "the checkpoint workers have more than two jobs");
             workers.push(Worker::Checkpoint);
         }
         for job in output.prefetch_jobs {
-            process.prefetch_events.push(job.run());
+            thread.prefetch_events.push(job.run());
             workers.push(Worker::Prefetch);
         }
-        let deadline_ns = (process.node.get_next_deadline().0 as f64 / process.clock_rate).ceil();
-        let deadline = process.clock_origin + Duration::from_nanos(deadline_ns as u64);
+        let deadline_ns = (thread.shard.get_node().get_next_deadline().0 as f64 / process.clock.rate).ceil();
+        let deadline = process.clock.origin + Duration::from_nanos(deadline_ns as u64);
+        let is_evacuated = thread.shard.is_evacuated();
         let lateness = self.profile.turn_delay.mul_f64(self.rng.f64());
-        self.schedule_turn(index, deadline.max(now + TURN_DURATION) + lateness);
+        self.schedule_turn(endpoint, deadline.max(now + TURN_DURATION) + lateness);
         for worker in workers {
-            self.schedule_job(index, process_id, worker);
+            self.schedule_job(endpoint, process_id, worker);
         }
         for (address, bytes) in output.frames {
-            self.send_frame(index, parse_address(&address), bytes);
+            self.send_frame(endpoint, parse_address(&address), bytes);
+        }
+        for (shard_index, message) in output.shard_messages {
+            self.push_shard_input(Endpoint { shard_index, ..endpoint }, Input::Shard(message));
+        }
+        if is_evacuated {
+            self.delete_shard(endpoint);
         }
     }
 
-    fn schedule_job(&mut self, index: MachineIndex, process_id: ProcessId, worker: Worker) {
+    fn delete_shard(&mut self, endpoint: Endpoint) {
+        self.add_count("retired shard deleted", 1);
+        let process = self.machines[endpoint.machine].process.as_mut().expect("the shard has just run a turn");
+        process.threads[usize::from(endpoint.shard_index)] = None;
+        self.erase_shard(endpoint);
+    }
+
+    fn schedule_job(&mut self, endpoint: Endpoint, process_id: ProcessId, worker: Worker) {
         let mut latency = self.choose_latency(self.profile.disk_latency);
         if matches!(worker, Worker::Checkpoint) {
             latency *= CHECKPOINT_LATENCY_FACTOR;
         }
-        let machine = &self.machines[index];
+        let machine = &self.machines[endpoint.machine];
         if self.now < machine.disk_slowdown.1 {
             latency *= machine.disk_slowdown.0;
         }
         let time = (self.now + latency).max(machine.disk_stalled_until);
-        self.schedule_event(time, Event::RunJob(index, process_id, worker));
+        self.schedule_event(time, Event::RunJob(endpoint, process_id, worker));
     }
 
-    pub(super) fn run_job(&mut self, index: MachineIndex, process_id: ProcessId, worker: Worker) {
-        let process = self.machines[index].process.as_mut().filter(|process| process.id == process_id);
-        if let Some(event) = process.and_then(|process| process.run_job(worker)) {
-            self.push_input(index, Input::Storage(event));
+    pub(super) fn run_job(&mut self, endpoint: Endpoint, process_id: ProcessId, worker: Worker) {
+        if self.find_process_id(endpoint) == Some(process_id)
+            && let Some(event) = self.find_thread(endpoint).and_then(|thread| thread.run_job(worker))
+        {
+            self.push_shard_input(endpoint, Input::Storage(event));
         }
     }
 }

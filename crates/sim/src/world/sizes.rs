@@ -21,8 +21,9 @@ impl World {
         // The changes and the new keys of a chunk can each end with a sealed record.
         let max_snapshot_bytes = 2 * (replica.snapshot_chunk_bytes + max_seal_bytes);
         let max_message_bytes = max_entry_bytes.max(max_snapshot_bytes).max(MAX_PAGE_BYTES);
-        for process in self.machines.iter().filter_map(|machine| machine.process.as_ref()) {
-            let metrics = process.node.get_metrics();
+        let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        for node in processes.flat_map(|process| process.iterate_nodes()) {
+            let metrics = node.get_metrics();
             let (entry_bytes, message_bytes) =
                 (metrics.replica.largest_entry_bytes, metrics.peers.largest_message_bytes);
             ensure!(entry_bytes <= max_entry_bytes, "entry_bytes={entry_bytes} exceeds {max_entry_bytes}");

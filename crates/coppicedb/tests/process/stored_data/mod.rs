@@ -48,9 +48,13 @@ struct Server {
 
 impl Server {
     fn start_node(sandbox: Sandbox) -> Self {
+        Self::start_shards(sandbox, 1)
+    }
+
+    fn start_shards(sandbox: Sandbox, shard_count: usize) -> Self {
         // Without splits by heat, the tree does not depend on the speed of the machine.
         let limits = format!("--split-size {SPLIT_SIZE_BYTES} --split-write-rate 1000000 --split-read-rate 1000000");
-        let process = sandbox.spawn_node(0, &limits);
+        let process = sandbox.spawn_node(0, &format!("{limits} --threads {shard_count}"));
         wait_until("the node listens", || send_get(&sandbox.get_url(0), "/health").is_some());
         Self { process, client: Client::new(vec![sandbox.get_url(0)]), sandbox }
     }
@@ -144,6 +148,16 @@ fn check_archive(archive_path: &Path) -> bool {
     server.client.call_operation("PutItem", &json!({"TableName": TABLE_NAME, "Item": new_item})).unwrap();
     manifest.items.push(new_item);
     server.assert_items(&manifest.items);
+
+    for shard_count in [2, 1] {
+        drop(server.process);
+        server = Server::start_shards(server.sandbox, shard_count);
+        wait_until("the replicas are spread over the shards", || {
+            ["coppice_shards", "coppice_shards_with_replicas"].map(|name| server.fetch_metric(name))
+                == [shard_count as f64; 2]
+        });
+        server.assert_items(&manifest.items);
+    }
     has_recovered
 }
 

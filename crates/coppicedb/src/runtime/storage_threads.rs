@@ -1,0 +1,89 @@
+//! The threads that use the disk for one shard.
+
+use super::job_queue::JobQueue;
+use super::shared::{CoreInput, SharedState};
+use crate::process::{lower_thread_priority, shorten_time_slice};
+use coppicedb_node::Output;
+use coppicedb_storage::{CheckpointJob, CheckpointWorker, LogJob, LogWorker, PrefetchJob, StorageEvent};
+use std::{io, sync::Arc, thread};
+
+/// The number of batches of point reads that can wait for the disk at once in a process, and at least in each shard.
+const POINT_READ_THREAD_COUNT: usize = 4;
+const MIN_SHARD_POINT_READ_THREAD_COUNT: usize = 2;
+const POINT_READ_BATCH_SIZE: usize = 16;
+/// A scan waits for the disk alone, so scans need more threads.
+const SCAN_THREADS_PER_POINT_READ_THREAD: usize = 3;
+
+/// The queues of the threads.
+pub struct StorageThreads {
+    shared: Arc<SharedState>,
+    shard_index: usize,
+    log_jobs: Arc<JobQueue<LogJob>>,
+    checkpoint_jobs: Arc<JobQueue<CheckpointJob>>,
+    scan_jobs: Arc<JobQueue<PrefetchJob>>,
+    point_read_jobs: Arc<JobQueue<PrefetchJob>>,
+}
+
+impl StorageThreads {
+    pub fn spawn_threads(
+        shared: Arc<SharedState>,
+        shard_index: usize,
+        mut log_worker: LogWorker,
+        checkpoint_worker: CheckpointWorker,
+    ) -> io::Result<Self> {
+        let point_read_thread_count =
+            (POINT_READ_THREAD_COUNT / shared.get_active_shard_count()).max(MIN_SHARD_POINT_READ_THREAD_COUNT);
+        let (log_jobs, checkpoint_jobs, scan_jobs) = Default::default();
+        let point_read_jobs = Arc::new(JobQueue::with_batch_size(POINT_READ_BATCH_SIZE));
+        let threads = Self { shared, shard_index, log_jobs, checkpoint_jobs, scan_jobs, point_read_jobs };
+        threads.spawn_worker("log", &threads.log_jobs, shorten_time_slice, move |jobs, events| {
+            events.extend(jobs.drain(..).map(|job| log_worker.run(job)));
+        })?;
+        for mut worker in [checkpoint_worker.clone(), checkpoint_worker] {
+            threads.spawn_worker(
+                "checkpoint",
+                &threads.checkpoint_jobs,
+                lower_thread_priority,
+                move |jobs, events| {
+                    events.extend(jobs.drain(..).map(|job| worker.run(job)));
+                },
+            )?;
+        }
+        let run_prefetches = |jobs: &mut _, events: &mut Vec<_>| events.extend(PrefetchJob::run_batch(jobs));
+        for _ in 0..SCAN_THREADS_PER_POINT_READ_THREAD * point_read_thread_count {
+            threads.spawn_worker("prefetch-scan", &threads.scan_jobs, || {}, run_prefetches)?;
+        }
+        for _ in 0..point_read_thread_count {
+            threads.spawn_worker("prefetch", &threads.point_read_jobs, || {}, run_prefetches)?;
+        }
+        Ok(threads)
+    }
+
+    /// Moves the jobs of `output` to their threads.
+    pub fn send_jobs(&self, output: &mut Output) {
+        self.log_jobs.send_jobs(&mut output.log_jobs);
+        self.checkpoint_jobs.send_jobs(&mut output.checkpoint_jobs);
+        let mut scans = output.prefetch_jobs.extract_if(.., |job| !job.is_point_read()).collect();
+        self.point_read_jobs.send_jobs(&mut output.prefetch_jobs);
+        self.scan_jobs.send_jobs(&mut scans);
+    }
+
+    fn spawn_worker<Job: Send + 'static>(
+        &self,
+        name: &str,
+        jobs: &Arc<JobQueue<Job>>,
+        prepare_thread: fn(),
+        mut run_jobs: impl FnMut(&mut Vec<Job>, &mut Vec<StorageEvent>) + Send + 'static,
+    ) -> io::Result<()> {
+        let (shared, shard_index, jobs) = (Arc::clone(&self.shared), self.shard_index, Arc::clone(jobs));
+        thread::Builder::new().name(name.into()).spawn(move || {
+            prepare_thread();
+            let mut events = Vec::new();
+            jobs.run_worker(|batch| {
+                run_jobs(batch, &mut events);
+                events.drain(..).for_each(|event| shared.send_input(shard_index, CoreInput::Storage(event)));
+            })
+        })?;
+        Ok(())
+    }
+}
