@@ -22,7 +22,7 @@ pub trait Backend: 'static {
     /// pause of the process therefore cannot apply after its client's timeout.
     fn execute_write(&self, request: ClientRequest, received_at: Instant) -> impl Future<Output = ClientResult>;
 
-    /// Returns whether new requests are refused. Called once for every request, before authentication and parsing.
+    /// Returns whether requests wait for this node, so that background work should pause.
     fn is_overloaded(&self) -> bool;
 
     /// Returns the approximate size of a table, or zeros if it is not known.

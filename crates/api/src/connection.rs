@@ -176,17 +176,6 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
         }
         self.previous_received_at = Some(received_at);
 
-        if request.is_operation() && server.backend.is_overloaded() {
-            let (request_bytes, is_keep_alive) =
-                (request.size_bytes, request.is_keep_alive && !server.is_shutting_down());
-            let write_response = async |response: &mut ResponseBuffer| {
-                write_message(&mut self.stream, &mut self.timer, server, response.finish_message(is_keep_alive, true))
-                    .await
-            };
-            server.send_refusal(&request, received_at, write_response).await?;
-            return self.finish_request(request_bytes, None, is_keep_alive);
-        }
-
         server.wait_for_large_step(request.size_bytes).await;
         if has_resumed_recently {
             // The socket's readiness may date from before the pause. Yielding lets the runtime poll it again.

@@ -13,7 +13,6 @@
 use crate::connection::{Reservation, UNCOUNTED_BUFFER_BYTES};
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::message::Request;
-use crate::refusal::OVERLOAD_MESSAGE;
 use crate::{Backend, Server};
 use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -50,9 +49,7 @@ impl<B: Backend> Server<B> {
     /// admitted before the first returns, so this can still refuse one.
     pub(crate) async fn admit_response(&self, size_bytes: usize) -> ApiResult {
         if size_bytes > UNCOUNTED_BUFFER_BYTES {
-            if self.is_buffer_limit_exceeded(2) {
-                return Err(ApiError::new(ErrorKind::NotSubmitted, OVERLOAD_MESSAGE));
-            }
+            self.check_buffered_bytes(2)?;
             let mut reservation = Reservation::new(&self.config.buffered_bytes);
             reservation.grow_to(size_bytes, usize::MAX);
             self.wait_for_large_step(size_bytes).await;
@@ -116,10 +113,11 @@ impl<B: Backend> Server<B> {
                 ReadSample::Large { size_bytes } => {
                     let acquire = semaphore.acquire_many(size_bytes.min(capacity_bytes) as u32);
                     reservation = timeout(WAIT_TIMEOUT, acquire).await.ok().and_then(Result::ok);
-                    // Responses can have accumulated during the wait.
-                    if reservation.is_none() || self.is_buffer_limit_exceeded(1) {
+                    if reservation.is_none() {
                         return Err(create_read_refusal(capacity_bytes));
                     }
+                    // Responses can have accumulated during the wait.
+                    self.check_buffered_bytes(1)?;
                 }
             }
         }
@@ -149,7 +147,7 @@ pub(crate) enum ReadSample<T> {
 }
 
 fn create_read_refusal(limit_bytes: usize) -> ApiError {
-    let message = format!("{OVERLOAD_MESSAGE}: multi-item reads exceed limit_bytes={limit_bytes}");
+    let message = format!("the node is overloaded: multi-item reads exceed limit_bytes={limit_bytes}");
     ApiError::new(ErrorKind::NotSubmitted, message)
 }
 

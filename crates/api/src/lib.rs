@@ -12,7 +12,6 @@ mod expiry;
 mod large_requests;
 mod message;
 mod operations;
-mod refusal;
 mod role;
 mod server;
 mod sigv4;

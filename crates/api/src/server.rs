@@ -7,7 +7,6 @@ use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::large_requests::WRITE_CAPACITY_BYTES;
 use crate::message::{JSON_CONTENT_TYPE, Request, ResponseBuffer};
 use crate::operations::execute_operation;
-use crate::refusal::{OVERLOAD_MESSAGE, RefusalState};
 use crate::sigv4::compute_digest;
 use crate::table_cache::TableCache;
 use crate::{Backend, CredentialStore, Operation, OtherRequest, Role};
@@ -65,7 +64,6 @@ pub struct Server<B> {
     pub(crate) backend: B,
     pub(crate) config: ServerConfig,
     pub(crate) table_cache: RefCell<TableCache>,
-    pub(crate) refusals: RefusalState,
     verifier: Option<RefCell<Verifier>>,
     /// Starts at a random value, so that ids are unique across threads and processes.
     id_counter: Cell<u128>,
@@ -87,7 +85,6 @@ impl<B: Backend> Server<B> {
             verifier: config.credentials.clone().map(|store| RefCell::new(Verifier::new(store))),
             config,
             table_cache: RefCell::default(),
-            refusals: RefusalState::new(),
             id_counter: Cell::new(u128::from_le_bytes(seed)),
             latest_request_at: Cell::new(Instant::now()),
             resumed_at: Cell::new(Instant::now()),
@@ -173,17 +170,22 @@ impl<B: Backend> Server<B> {
     async fn admit_request(&self, operation: Operation, request: &Request<'_>) -> ApiResult {
         // Operations on one item are refused later, so that unread large responses do not starve them.
         let limit_multiple = if operation.is_multi_item_read() { 1 } else { 2 };
-        if self.is_buffer_limit_exceeded(limit_multiple) {
-            return Err(ApiError::new(ErrorKind::NotSubmitted, OVERLOAD_MESSAGE));
-        }
+        self.check_buffered_bytes(limit_multiple)?;
         let role = self.verify_signature(request).await?;
         let permission = role.require_role(operation.get_required_role(), operation.get_name());
         permission.map_err(|message| ApiError::new(ErrorKind::AccessDenied, message))
     }
 
-    pub(crate) fn is_buffer_limit_exceeded(&self, limit_multiple: usize) -> bool {
+    /// Refuses a request if the buffered requests and responses exceed `limit_multiple` times their limit.
+    pub(crate) fn check_buffered_bytes(&self, limit_multiple: usize) -> ApiResult {
         let limit_bytes = self.config.max_buffered_bytes.saturating_mul(limit_multiple);
-        self.config.buffered_bytes.load(Ordering::Relaxed) > limit_bytes
+        let buffered_bytes = self.config.buffered_bytes.load(Ordering::Relaxed);
+        if buffered_bytes > limit_bytes {
+            let message =
+                format!("the node is overloaded: buffered_bytes={buffered_bytes} exceed limit_bytes={limit_bytes}");
+            return Err(ApiError::new(ErrorKind::NotSubmitted, message));
+        }
+        Ok(())
     }
 
     /// Checks all that can be checked without the body, which decides whether a large one is buffered.

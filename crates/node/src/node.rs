@@ -241,7 +241,7 @@ impl Node {
         self.groups.iterate_partition_leaders()
     }
 
-    /// Returns whether a new client request would probably be refused, whatever it is.
+    /// Returns whether a new client request would wait or be refused, whatever it is.
     pub fn is_overloaded(&self) -> bool {
         self.router.is_overloaded()
     }

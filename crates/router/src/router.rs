@@ -391,9 +391,9 @@ impl Router {
         self.calls.flow.get_waiting_count()
     }
 
-    /// Returns whether a new request would probably be refused whatever its keys are.
+    /// Returns whether a new request would wait or be refused, whatever its keys are.
     pub fn is_overloaded(&self) -> bool {
-        self.calls.flow.is_nearly_full()
+        self.calls.flow.is_overloaded()
     }
 
     /// Returns the counters.

@@ -55,6 +55,17 @@ fn test_only_expired_items_are_deleted() {
 }
 
 #[test]
+fn test_expiry_pauses_in_an_overload() {
+    run_test(async {
+        let fixture = start_with_expired_items(10).await;
+        for (is_overloaded, expected_item_count) in [(true, 10), (false, 0)] {
+            fixture.is_overloaded.set(is_overloaded);
+            assert_eq!(run_expiry(&fixture, Duration::from_secs(60)).await, expected_item_count);
+        }
+    });
+}
+
+#[test]
 fn test_expiry_keeps_to_its_rate_and_hash_range() {
     run_test(async {
         let fixture = start_with_expired_items(2_000).await;

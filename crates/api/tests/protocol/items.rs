@@ -138,7 +138,13 @@ fn test_only_tries_of_one_call_share_an_identity() {
 #[test]
 fn test_refusal_is_reported_only_if_no_try_was_applied() {
     run_test(async {
-        let fixture = Fixture::start_with_table().await;
+        let mut config = coppicedb_api::ServerConfig::new(None);
+        config.max_buffered_bytes = 40_000;
+        let fixture = Fixture::new(config);
+        fixture.call_successfully("CreateTable", crate::client::build_table_definition(TABLE)).await;
+        for index in 0..30 {
+            fixture.put_item(build_key("a", index), json!({ "text": { "S": "x".repeat(10_000) } })).await;
+        }
         let call_operation = async |operation, table_name, attempt| {
             let body = json!({ "TableName": table_name, "Key": build_key("a", 1) }).to_string();
             let response =
@@ -153,8 +159,12 @@ fn test_refusal_is_reported_only_if_no_try_was_applied() {
         assert_eq!(call_operation("DeleteItem", "uncached", 1).await, refused);
         assert_eq!(call_operation("DeleteItem", "uncached", 2).await, unknown);
 
+        // An unread page fills the memory, so that the API refuses without the backend.
+        fixture.set_interceptor(|_, _| None);
+        let mut connection = fixture.open_connection();
+        connection.send_bytes(encode_request("Scan", "", json!({ "TableName": TABLE }).to_string())).await;
+        assert_eq!(connection.read_head().await.unwrap().0, 200);
         fixture.requests.take();
-        fixture.is_overloaded.set(true);
         assert_eq!(call_operation("DeleteItem", TABLE, 1).await, refused);
         assert_eq!(call_operation("DeleteItem", TABLE, 2).await, unknown);
         assert_eq!(call_operation("GetItem", TABLE, 2).await, refused);

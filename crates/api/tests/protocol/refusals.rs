@@ -1,4 +1,4 @@
-//! The requests that an overloaded server makes wait, and those that it refuses.
+//! The requests that an overloaded server makes wait.
 
 use crate::client::{Fixture, TABLE, build_key, encode_request, format_sdk_headers, run_test};
 use futures_util::future::join_all;
@@ -22,18 +22,10 @@ async fn measure_read(fixture: &Fixture, delay_ms: u64) -> (Duration, bool) {
 fn test_pages_that_wait_for_memory_do_not_delay_a_small_read() {
     run_test(async {
         let fixture = Fixture::start_with_table().await;
+        fixture.put_item(build_key("b", 1), json!({ "text": { "S": "x".repeat(300_000) } })).await;
         fixture.latency.set(Duration::from_millis(100));
         let pages = join_all((0..800).map(|_| fixture.call_table("Scan", json!({}))));
         let (_, (latency, is_refused)) = tokio::join!(pages, measure_read(&fixture, 550));
         assert!(!is_refused && latency < Duration::from_millis(150), "latency={latency:?}");
-    });
-}
-
-#[test]
-fn test_full_backend_refuses_at_once() {
-    run_test(async {
-        let fixture = Fixture::start_with_table().await;
-        fixture.is_overloaded.set(true);
-        assert_eq!(measure_read(&fixture, 0).await, (Duration::ZERO, true));
     });
 }

@@ -162,7 +162,7 @@ fn write_request_metrics(writer: &mut MetricsWriter, local: &LocalShard, node: &
     let connection_count = local.get_shared().get_connection_count(local.get_index()).load(Ordering::Relaxed) as u64;
     writer.write_values(&[
         ("api_connections", connection_count, "Open client connections."),
-        ("overloaded", node.is_overloaded().into(), "1 while new requests are refused."),
+        ("overloaded", node.is_overloaded().into(), "1 while every new request waits."),
     ]);
 }
 

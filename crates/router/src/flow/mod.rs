@@ -282,9 +282,9 @@ impl FlowControl {
         self.waiting_count
     }
 
-    /// Returns whether so little memory is free that requests for most groups are refused.
-    pub fn is_nearly_full(&self) -> bool {
-        self.get_used_bytes() >= self.config.max_memory_bytes - self.config.max_memory_bytes / 16
+    /// Returns whether a new request would wait or be refused, whatever its groups are.
+    pub fn is_overloaded(&self) -> bool {
+        !self.gateway.queue.is_empty() || self.find_memory_overload().is_some()
     }
 
     fn get_used_bytes(&self) -> u64 {
