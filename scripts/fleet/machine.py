@@ -28,6 +28,13 @@ def fetch_health(url: str) -> dict[str, object]:
     return health
 
 
+def wait_for_health(options: Options, field: str, timeout: float) -> None:
+    """Returns once `field` is true in the health of this machine's gateway, or after `timeout` seconds."""
+    deadline = time.time() + timeout
+    while time.time() < deadline and not fetch_health(options.list_endpoints()[0]).get(field):
+        time.sleep(0.5)
+
+
 def wait_for_nodes(options: Options) -> None:
     deadline = time.time() + STARTUP_TIMEOUT_SECONDS
 
@@ -45,7 +52,7 @@ def bootstrap_cluster(options: Options, database: Database, coordinator: Coordin
     logging.info("the nodes have started")
     while not fetch_health(options.list_endpoints()[0]).get("is_in_cluster") and not database.run_command("init"):
         time.sleep(1)
-    database.run_command("status", "--wait-healthy", f"--wait-timeout={STARTUP_TIMEOUT_SECONDS}")
+    wait_for_health(options, "is_fully_replicated", STARTUP_TIMEOUT_SECONDS)
     coordinator.create_table()
 
 
@@ -67,9 +74,7 @@ def run_machine(options: Options) -> bool:
             sys.exit(f"a node did not start; see the logs in {state_directory}")
     if options.machine_index == 0:
         bootstrap_cluster(options, database, coordinator)
-    deadline = time.time() + 2 * STARTUP_TIMEOUT_SECONDS
-    while time.time() < deadline and not fetch_health(options.list_endpoints()[0]).get("is_ready"):
-        time.sleep(0.5)
+    wait_for_health(options, "is_ready", 2 * STARTUP_TIMEOUT_SECONDS)
     runner = PhaseRunner(options, database, coordinator, nodes, results)
     for phase in options.phases:
         runner.run_phase(phase)

@@ -22,11 +22,10 @@ def compute_quantile_ms(entry: Document, quantile: float) -> float:
     return float(2 ** (index / BUCKETS_PER_DOUBLING))
 
 
-def has_few_failures(entries: list[Document]) -> bool:
-    failed_count, answered_count = (
-        sum(entry[name] for entry in entries) for name in ("failed_count", "answered_count")
-    )
-    return bool(answered_count > 0 and failed_count <= MAX_FAILED_FRACTION * answered_count)
+def compute_failed_fraction(entries: list[Document]) -> float:
+    failed_count = sum(entry["failed_count"] for entry in entries)
+    answered_count = sum(entry["answered_count"] for entry in entries)
+    return float(failed_count / (failed_count + answered_count)) if answered_count else 1.0
 
 
 def list_windows(entries: list[Document]) -> list[list[Document]]:
@@ -34,12 +33,14 @@ def list_windows(entries: list[Document]) -> list[list[Document]]:
 
 
 def find_recovery_seconds(before: list[Document], after: list[Document]) -> int | None:
-    """Returns the seconds of `after` that precede the first window with the latency of `before` and few failures."""
+    """Returns the seconds of `after` that precede the first window with about the latency and failures of `before`."""
     if not before:
         return None
     max_p99_ms = RECOVERY_FACTOR * statistics.median(compute_quantile_ms(entry, 0.99) for entry in before)
+    max_failed_fraction = max(MAX_FAILED_FRACTION, RECOVERY_FACTOR * compute_failed_fraction(before))
     for index, window in enumerate(list_windows(after)):
-        if has_few_failures(window) and all(compute_quantile_ms(entry, 0.99) <= max_p99_ms for entry in window):
+        is_fast = all(compute_quantile_ms(entry, 0.99) <= max_p99_ms for entry in window)
+        if is_fast and compute_failed_fraction(window) <= max_failed_fraction:
             return index
     return None
 
@@ -49,7 +50,8 @@ def find_served_second(entries: list[Document], requests_per_second: float) -> i
     served_second = None
     for index, window in reversed(list(enumerate(list_windows(entries)))):
         answered_rate = statistics.mean(entry["answered_count"] for entry in window)
-        if answered_rate < MIN_SERVED_FRACTION * requests_per_second or not has_few_failures(window):
+        has_failures = compute_failed_fraction(window) > MAX_FAILED_FRACTION
+        if has_failures or answered_rate < MIN_SERVED_FRACTION * requests_per_second:
             break
         served_second = index
     return served_second
