@@ -42,9 +42,9 @@ class Database:
             time.sleep(RETRY_SECONDS)
         return None
 
-    def run_command(self, *arguments: str) -> Document | None:
-        """Returns the JSON output of a `coppice` command, or None if it fails on every gateway."""
-        for endpoint in self._endpoints:
+    def run_command(self, *arguments: str, endpoint_count: int | None = None) -> Document | None:
+        """Returns the JSON of a `coppice` command, or None if it fails on the first `endpoint_count` gateways."""
+        for endpoint in self._endpoints[:endpoint_count]:
             flags = ["--json", f"--endpoint={endpoint}", f"--credentials-file={self._credentials_file}"]
             result = subprocess.run([self._coppice, *arguments, *flags], capture_output=True, text=True)
             if result.returncode == 0:

@@ -50,7 +50,9 @@ def wait_for_nodes(options: Options) -> None:
 def bootstrap_cluster(options: Options, database: Database, coordinator: Coordinator) -> None:
     wait_for_nodes(options)
     logging.info("the nodes have started")
-    while not fetch_health(options.list_endpoints()[0]).get("is_in_cluster") and not database.run_command("init"):
+    while not fetch_health(options.list_endpoints()[0]).get("is_in_cluster"):
+        # Two nodes that cannot reach each other would found two clusters.
+        database.run_command("init", endpoint_count=1)
         time.sleep(1)
     wait_for_health(options, "is_fully_replicated", STARTUP_TIMEOUT_SECONDS)
     coordinator.create_table()
