@@ -3,8 +3,9 @@
 //! A request that arrives whole costs one read and one write. Every wait for the client has a deadline, and every
 //! buffer beyond a small size counts against the memory limit that all connections share.
 
+use crate::chunked::{ChunkedDecoder, MAX_FRAMING_BYTES};
 use crate::error::{ApiError, ApiResult, ErrorKind};
-use crate::message::{MAX_HEAD_BYTES, MAX_HEADER_COUNT, Request, ResponseBuffer};
+use crate::message::{MAX_BODY_BYTES, MAX_HEAD_BYTES, MAX_HEADER_COUNT, Request, ResponseBuffer};
 use crate::{Backend, Server};
 use std::future::poll_fn;
 use std::mem::MaybeUninit;
@@ -26,6 +27,7 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// is younger than this, whatever pause the process had.
 const MAX_UNMEASURED_AGE: Duration = Duration::from_secs(1);
 const DISCARD_STEP_BYTES: usize = 1 << 20;
+const CONTINUE_RESPONSE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 
 /// Bytes that are counted in a shared total until this value is dropped.
 pub(crate) struct Reservation<'a> {
@@ -45,6 +47,15 @@ impl<'a> Reservation<'a> {
         }
         let added_bytes = size_bytes - std::mem::replace(&mut self.size_bytes, size_bytes);
         self.total_bytes.fetch_add(added_bytes, Ordering::Relaxed) + added_bytes <= limit_bytes
+    }
+
+    /// Like [`Self::grow_to`], but refuses the request if the total exceeds `limit_bytes`.
+    pub fn grow_for_input(&mut self, size_bytes: usize, limit_bytes: usize) -> ApiResult {
+        if self.grow_to(size_bytes, limit_bytes) {
+            return Ok(());
+        }
+        let message = format!("buffered requests and responses exceed limit_bytes={limit_bytes}");
+        Err(ApiError::new(ErrorKind::NotSubmitted, message))
     }
 }
 
@@ -89,6 +100,26 @@ enum Termination {
     Close,
     /// The request cannot be read to its end, so the connection closes after this response.
     Reject(ApiError),
+}
+
+/// What the reading of a chunked body needs of its request, which cannot be borrowed while the input grows.
+struct ChunkedHead {
+    size_bytes: usize,
+    expects_continue: bool,
+    is_retry: bool,
+    /// The refusal that applies if the body turns out to be large.
+    large_body_error: Option<ApiError>,
+}
+
+impl ChunkedHead {
+    fn new(server: &Server<impl Backend>, request: &Request<'_>) -> Self {
+        Self {
+            size_bytes: request.size_bytes,
+            expects_continue: request.expects_continue,
+            is_retry: request.is_possible_retry(),
+            large_body_error: server.check_request_head(request).err(),
+        }
+    }
 }
 
 struct Connection<'a, B, S> {
@@ -144,10 +175,20 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
         let started_at = Instant::now();
         let mut received_at = started_at;
         let mut input_reservation = Reservation::new(&server.config.buffered_bytes);
+        let deadline = started_at + server.config.transfer_timeout;
+        let mut decoded_body_bytes = None;
         let mut headers;
         let request = loop {
             headers = [const { MaybeUninit::uninit() }; MAX_HEADER_COUNT];
-            let (size_bytes, is_retry) = match Request::parse(&self.input, &mut headers).map_err(Termination::Reject)? {
+            let request = Request::parse(&self.input, &mut headers, decoded_body_bytes).map_err(Termination::Reject)?;
+            let (size_bytes, is_retry) = match request {
+                Some(request) if request.has_pending_chunks => {
+                    let head = ChunkedHead::new(server, &request);
+                    decoded_body_bytes =
+                        Some(Box::pin(self.read_chunks(head, deadline, &mut input_reservation)).await?);
+                    received_at = Instant::now();
+                    continue;
+                }
                 Some(request) if request.size_bytes <= self.input.len() => break request,
                 Some(request) => {
                     if request.size_bytes > UNCOUNTED_BUFFER_BYTES {
@@ -155,18 +196,14 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
                     }
                     let progress = (request.size_bytes, request.is_possible_retry());
                     if request.expects_continue {
-                        write_message(&mut self.stream, &mut self.timer, server, b"HTTP/1.1 100 Continue\r\n\r\n")
-                            .await?;
+                        write_message(&mut self.stream, &mut self.timer, server, CONTINUE_RESPONSE).await?;
                     }
                     progress
                 }
                 None => (self.input.len() + 1, false),
             };
             while self.input.len() < size_bytes {
-                let growth = self.grow_input(size_bytes, &mut input_reservation);
-                growth.map_err(|error| Termination::Reject(error.account_for_retry(is_retry)))?;
-                server.wait_for_large_step(self.input.len()).await;
-                self.read_input(started_at + server.config.transfer_timeout, is_retry).await?;
+                self.read_input(size_bytes, &mut input_reservation, deadline, is_retry).await?;
             }
             received_at = Instant::now();
         };
@@ -213,18 +250,49 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
     fn grow_input(&mut self, size_bytes: usize, reservation: &mut Reservation<'_>) -> ApiResult {
         if self.input.len() == self.input.capacity() {
             let capacity = size_bytes.max(UNCOUNTED_BUFFER_BYTES).min(self.input.len() * 4);
-            let limit_bytes = self.server.config.max_buffered_bytes;
-            if !reservation.grow_to(capacity, limit_bytes) {
-                let message = format!("buffered requests and responses exceed limit_bytes={limit_bytes}");
-                return Err(ApiError::new(ErrorKind::NotSubmitted, message));
-            }
+            reservation.grow_for_input(capacity, self.server.config.max_buffered_bytes)?;
             let input = Arc::make_mut(&mut self.input);
             input.reserve_exact(capacity - input.len());
         }
         Ok(())
     }
 
-    async fn read_input(&mut self, deadline: Instant, is_retry: bool) -> Result<(), Termination> {
+    /// Reads and decodes a chunked body, and returns its length.
+    async fn read_chunks(
+        &mut self,
+        mut head: ChunkedHead,
+        deadline: Instant,
+        reservation: &mut Reservation<'_>,
+    ) -> Result<usize, Termination> {
+        if head.expects_continue {
+            write_message(&mut self.stream, &mut self.timer, self.server, CONTINUE_RESPONSE).await?;
+        }
+        let mut decoder = ChunkedDecoder::new(head.size_bytes);
+        let max_input_bytes = head.size_bytes + MAX_BODY_BYTES + MAX_FRAMING_BYTES;
+        loop {
+            if let Some(body_bytes) =
+                decoder.decode_input(Arc::make_mut(&mut self.input)).map_err(Termination::Reject)?
+            {
+                return Ok(body_bytes);
+            }
+            if let Some(error) = head.large_body_error.take_if(|_| self.input.len() >= UNCOUNTED_BUFFER_BYTES) {
+                return Err(Termination::Reject(error));
+            }
+            self.read_input(max_input_bytes, reservation, deadline, head.is_retry).await?;
+        }
+    }
+
+    /// Reads once, for a request that has at most `size_bytes`.
+    async fn read_input(
+        &mut self,
+        size_bytes: usize,
+        reservation: &mut Reservation<'_>,
+        deadline: Instant,
+        is_retry: bool,
+    ) -> Result<(), Termination> {
+        let growth = self.grow_input(size_bytes, reservation);
+        growth.map_err(|error| Termination::Reject(error.account_for_retry(is_retry)))?;
+        self.server.wait_for_large_step(self.input.len()).await;
         match self.timer.run_until(deadline, self.stream.read_buf(Arc::make_mut(&mut self.input))).await {
             Some(Ok(1..)) => Ok(()),
             Some(_) => Err(Termination::Close),

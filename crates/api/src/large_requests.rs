@@ -59,7 +59,17 @@ impl<B: Backend> Server<B> {
 
     /// Applies `process` to the body of `request`. Large bodies take turns on another thread.
     pub(crate) async fn process_body<T: Send + 'static>(&self, request: &Request<'_>, process: fn(&[u8]) -> T) -> T {
-        if request.body.len() < LARGE_BODY_BYTES {
+        self.process_body_of_size(request, request.body.len(), process).await
+    }
+
+    /// Like [`Self::process_body`], for a `process` that reads or writes `size_bytes`.
+    pub(crate) async fn process_body_of_size<T: Send + 'static>(
+        &self,
+        request: &Request<'_>,
+        size_bytes: usize,
+        process: fn(&[u8]) -> T,
+    ) -> T {
+        if size_bytes < LARGE_BODY_BYTES {
             return process(request.body);
         }
         let (input, range) = (Arc::clone(request.input), request.size_bytes - request.body.len()..request.size_bytes);

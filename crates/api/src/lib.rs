@@ -5,10 +5,12 @@
 
 mod authentication;
 mod backend;
+mod chunked;
 mod connection;
 mod credentials;
 mod error;
 mod expiry;
+mod gzip;
 mod large_requests;
 mod message;
 mod operations;

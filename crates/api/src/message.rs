@@ -1,7 +1,7 @@
 //! HTTP/1.1 messages. A request borrows the connection's input buffer, and a response is one contiguous buffer.
 //!
-//! Only `Content-Length` frames a request, and any ambiguity about it is an error, so a proxy in front of the server
-//! cannot disagree about where a request ends.
+//! Either `Content-Length` or `Transfer-Encoding: chunked` frames a request. Any ambiguity is an error, so a proxy in
+//! front of the server cannot disagree about where a request ends.
 
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use coppicedb_protocol::{FENCING_TRY_NUMBER, TryNumber, UNKNOWN_TRY_NUMBER};
@@ -39,6 +39,10 @@ pub(crate) struct Request<'a> {
     user_agent: &'a [u8],
     pub expects_continue: bool,
     pub is_keep_alive: bool,
+    /// The body is chunked and has not been decoded, so `size_bytes` covers only the head.
+    pub has_pending_chunks: bool,
+    /// `Content-Encoding: gzip`. The signature covers the compressed body.
+    pub is_gzip: bool,
     /// The length of the head plus the declared length of the body.
     pub size_bytes: usize,
     /// Empty until the input holds `size_bytes`.
@@ -49,7 +53,12 @@ pub(crate) struct Request<'a> {
 
 impl<'a> Request<'a> {
     /// Parses the request at the start of `input`. Returns `None` while its head is incomplete.
-    pub fn parse(input: &'a Arc<Vec<u8>>, headers: &'a mut [MaybeUninit<Header<'a>>]) -> ApiResult<Option<Self>> {
+    /// `decoded_body_bytes` is the length of a chunked body that has been decoded in place.
+    pub fn parse(
+        input: &'a Arc<Vec<u8>>,
+        headers: &'a mut [MaybeUninit<Header<'a>>],
+        decoded_body_bytes: Option<usize>,
+    ) -> ApiResult<Option<Self>> {
         let reject = |status, message: String| Err(ApiError::new(ErrorKind::Http(status), message));
         let mut head = httparse::Request::new(&mut []);
         let head_bytes = match head.parse_with_uninit_headers(&input[..input.len().min(MAX_HEAD_BYTES)], headers) {
@@ -76,10 +85,13 @@ impl<'a> Request<'a> {
             legacy_retry_state: b"",
             user_agent: b"",
             expects_continue: false,
+            has_pending_chunks: false,
+            is_gzip: false,
             size_bytes: 0,
             body: b"",
         };
         let mut content_length = None;
+        let mut is_chunked = false;
         for &Header { name, value } in request.headers {
             let is_named = |expected: &str| name.eq_ignore_ascii_case(expected);
             match name.len() {
@@ -106,8 +118,16 @@ impl<'a> Request<'a> {
                     }
                 },
                 15 if is_named("amz-sdk-request") => request.retry_state = value,
+                16 if is_named("content-encoding") => request.is_gzip = value.eq_ignore_ascii_case(b"gzip"),
                 17 if is_named("transfer-encoding") => {
-                    return reject(411, "Transfer-Encoding is not supported; send Content-Length".into());
+                    if is_chunked || head.version != Some(1) || !value.eq_ignore_ascii_case(b"chunked") {
+                        let value = String::from_utf8_lossy(value);
+                        return reject(
+                            400,
+                            format!("Transfer-Encoding={value:?} must be a single `chunked` in HTTP/1.1"),
+                        );
+                    }
+                    is_chunked = true;
                 }
                 21 if is_named("amz-sdk-invocation-id") || is_named("aws-sdk-invocation-id") => {
                     request.invocation_id = value
@@ -115,7 +135,14 @@ impl<'a> Request<'a> {
                 _ => {}
             }
         }
-        let body_bytes = content_length.unwrap_or(0);
+        if is_chunked && content_length.is_some() {
+            return reject(400, "a request must not have both Transfer-Encoding and Content-Length".into());
+        }
+        if !request.path_and_query.starts_with('/') {
+            request.path_and_query = remove_origin(request.path_and_query, request.host)?;
+        }
+        request.has_pending_chunks = is_chunked && decoded_body_bytes.is_none();
+        let body_bytes = content_length.or(decoded_body_bytes).unwrap_or(0);
         if body_bytes > MAX_BODY_BYTES {
             return reject(413, format!("Content-Length={body_bytes} exceeds limit_bytes={MAX_BODY_BYTES}"));
         }
@@ -155,6 +182,18 @@ impl<'a> Request<'a> {
     pub fn is_possible_retry(&self) -> bool {
         self.get_try_number() != 1
     }
+}
+
+/// Returns the path and query of a `target` in absolute form, such as a client sends to a proxy.
+fn remove_origin<'a>(target: &'a str, host: &[u8]) -> ApiResult<&'a str> {
+    let Some((_, rest)) = target.split_once("://") else { return Ok(target) };
+    let (authority, path_and_query) = rest.find('/').map_or((rest, "/"), |index| rest.split_at(index));
+    if !authority.as_bytes().eq_ignore_ascii_case(host) {
+        let message =
+            format!("authority={authority:?} of the target differs from Host={:?}", String::from_utf8_lossy(host));
+        return Err(ApiError::new(ErrorKind::Http(400), message));
+    }
+    Ok(path_and_query)
 }
 
 fn parse_decimal(digits: &[u8]) -> Option<usize> {

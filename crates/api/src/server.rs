@@ -149,6 +149,14 @@ impl<B: Backend> Server<B> {
             Err(error) => return self.write_error(&error, response),
         };
         let result = match self.admit_request(operation, request).await {
+            Ok(()) if request.is_gzip => {
+                Box::pin(async {
+                    let (body, _reservation) = self.decompress_body(request).await?;
+                    let request = request.replace_body(&body);
+                    execute_operation(self, operation, &request, received_at, response.start_body()).await
+                })
+                .await
+            }
             Ok(()) => execute_operation(self, operation, request, received_at, response.start_body()).await,
             refusal => refusal,
         };

@@ -44,7 +44,7 @@ fn test_invalid_http_is_refused_and_closes_the_connection() {
             ("Content-Length: 1\r\nContent-Length: 1\r\n".into(), 400),
             ("Content-Length: +1\r\n".into(), 400),
             ("Content-Length: 99999999999999999999999\r\n".into(), 400),
-            ("Transfer-Encoding: chunked\r\n".into(), 411),
+            ("Transfer-Encoding: gzip, chunked\r\n".into(), 400),
             ("no colon\r\n".into(), 400),
             ("Host: localhost\r\n".into(), 400),
             ("a: b\r\n".repeat(65), 431),

@@ -5,6 +5,7 @@ mod backend;
 mod batches;
 mod client;
 mod connection;
+mod encodings;
 mod expiry;
 mod fuzz;
 mod items;
