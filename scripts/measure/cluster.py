@@ -82,9 +82,10 @@ def parse_cores(cores: str) -> list[int]:
 
 
 def select_node_cores(cores: str, index: int, node_count: int) -> str:
-    """Returns the share of one node if `cores` has two for each, as `coppice cluster` divides them."""
+    """Returns the share of one node if `cores` has equally many for each, as `coppice cluster` divides them."""
     numbers = parse_cores(cores)
-    return f"{numbers[2 * index]},{numbers[2 * index + 1]}" if len(numbers) == 2 * node_count else cores
+    share, remainder = divmod(len(numbers), node_count)
+    return cores if remainder else ",".join(map(str, numbers[share * index : share * (index + 1)]))
 
 
 def skew_command(offset_ms: float) -> list[str]:
@@ -130,6 +131,13 @@ class Topology:
     skew_ms: float = 0
     """The wall clocks are spread evenly over this interval."""
     last_node_arguments: tuple[str, ...] = ()
+    thread_count: int = 2
+
+    @staticmethod
+    def divide_cores(options: argparse.Namespace, node_count: int, round_trip_ms: float = 0) -> "Topology":
+        """Returns a topology with one thread for each of the server cores."""
+        thread_count = max(1, len(parse_cores(options.server_cores)) // node_count)
+        return Topology(node_count, round_trip_ms, thread_count=thread_count)
 
 
 DEFAULT_TOPOLOGY = Topology()
@@ -153,7 +161,8 @@ class Cluster:
     def start_proxy(self, port: int, round_trip_ms: float) -> None:
         command = [*pin_command(self.options.client_cores), sys.executable, Path(__file__).with_name("delay_proxy.py")]
         arguments = [port + PROXY_PORT_OFFSET, port + PEER_PORT_OFFSET, round_trip_ms / 2]
-        self.auxiliary_processes.append(subprocess.Popen([*map(str, command), *map(str, arguments)], text=True))
+        process = subprocess.Popen([*map(str, command), *map(str, arguments)], stdin=subprocess.PIPE, text=True)
+        self.auxiliary_processes.append(process)
 
     def start_nodes(self, node_arguments: Sequence[str], topology: Topology) -> None:
         ports = range(self.options.port, self.options.port + topology.node_count)
@@ -166,7 +175,7 @@ class Cluster:
                 "--credentials-file": self.credentials_file,
                 "--cluster-key-file": self.cluster_key_file,
                 **build_address_flags(ports, index, advertised_offset=advertised_offset),
-                "--threads": 2,
+                "--threads": topology.thread_count,
                 "--memory": f"{self.options.memory_mib}MB",
             }
             if topology.round_trip_ms:

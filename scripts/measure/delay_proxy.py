@@ -1,4 +1,7 @@
-"""Forwards TCP connections on loopback with a delay. Usage: delay_proxy.py LISTEN_PORT TARGET_PORT ONE_WAY_DELAY_MS"""
+"""Forwards TCP connections on loopback with a delay. Usage: delay_proxy.py LISTEN_PORT TARGET_PORT ONE_WAY_DELAY_MS
+
+A line "PROCESS_ID DELAY_MS" on the standard input sets the delay of what that process sends on its open connections.
+"""
 
 import contextlib
 import queue
@@ -7,8 +10,13 @@ import sys
 import threading
 import time
 
+from node_process import find_socket_owner
 
-def forward_bytes(source: socket.socket, destination: socket.socket, delay_seconds: float) -> None:
+# The delay of the bytes that arrive on each open socket.
+delay_seconds: dict[socket.socket, float] = {}
+
+
+def forward_bytes(source: socket.socket, destination: socket.socket) -> None:
     """Copies one direction until it ends. Threads sleep with microsecond resolution, which asyncio does not."""
     chunks: queue.SimpleQueue[tuple[float, bytes]] = queue.SimpleQueue()
 
@@ -23,13 +31,23 @@ def forward_bytes(source: socket.socket, destination: socket.socket, delay_secon
     threading.Thread(target=send_chunks).start()
     with contextlib.suppress(OSError):
         while chunk := source.recv(1 << 16):
-            chunks.put((time.monotonic() + delay_seconds, chunk))
+            chunks.put((time.monotonic() + delay_seconds[source], chunk))
+    del delay_seconds[source]
     chunks.put((0.0, b""))
 
 
+def read_delay_changes() -> None:
+    for process_id, delay_ms in map(str.split, sys.stdin):
+        for source in list(delay_seconds):
+            with contextlib.suppress(OSError):
+                if find_socket_owner(source.getpeername()[1], source.getsockname()[1], [int(process_id)]) is not None:
+                    delay_seconds[source] = float(delay_ms) / 1000
+
+
 def main() -> None:
-    listen_port, target_port, delay_seconds = int(sys.argv[1]), int(sys.argv[2]), float(sys.argv[3]) / 1000
+    listen_port, target_port, delay_ms = int(sys.argv[1]), int(sys.argv[2]), float(sys.argv[3])
     listener = socket.create_server(("127.0.0.1", listen_port))
+    threading.Thread(target=read_delay_changes, daemon=True).start()
     while True:
         client, _ = listener.accept()
         try:
@@ -38,7 +56,8 @@ def main() -> None:
             client.close()
             continue
         for source, destination in ((client, server), (server, client)):
-            threading.Thread(target=forward_bytes, args=(source, destination, delay_seconds)).start()
+            delay_seconds[source] = delay_ms / 1000
+            threading.Thread(target=forward_bytes, args=(source, destination)).start()
 
 
 if __name__ == "__main__":

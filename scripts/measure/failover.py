@@ -1,4 +1,4 @@
-"""Kills and pauses a node under `purlane` at 70% of its peak rate, and reports what clients see.
+"""Kills, stops and pauses a node under `purlane` at 70% of its peak rate, and reports what clients see.
 
 The generator avoids the node's endpoint once it stops answering, as a load balancer would. Requests that were sent to
 a paused node wait for their timeout, so a probe client on another node measures the write gap.
@@ -14,6 +14,7 @@ from client import RawClient, create_table
 from cluster import (
     Cluster,
     Node,
+    Topology,
     create_parser,
     print_timeline,
     run_periodically,
@@ -26,10 +27,12 @@ LOAD_FRACTION = 0.7
 OUTAGE_SECONDS = 8
 RETURN_SECONDS = 14
 PROBE_TABLE_COUNT = 12
+FAILOVER_SECONDS = 2
 PHASES = ["before", "outage", "return"]
 
 FAULTS: dict[str, tuple[Callable[[Node], None], Callable[[Node], None]]] = {
     "crash": (Node.kill_process, Node.start_process),
+    "stop": (Node.stop_process, Node.start_process),
     "silence": (Node.pause_process, Node.resume_process),
 }
 
@@ -71,6 +74,8 @@ def measure_fault(cluster: Cluster, rate: float, name: str) -> None:
             threads.enter_context(run_periodically(probe.send_write, 0.01))
         sleep_until(fault_time)
         begin_fault(victim)
+        sleep_until(fault_time + FAILOVER_SECONDS)
+        group_counts = [int(node.read_metric("led_groups")) for node in cluster.nodes if node is not victim]
         sleep_until(return_time)
         end_fault(victim)
         sleep_until(end_time + 0.5)
@@ -81,6 +86,11 @@ def measure_fault(cluster: Cluster, rate: float, name: str) -> None:
         f"{name}: failed calls {summary['failed_call_count']}, never sent {summary['dropped_count']}, "
         f"failed tries {summary['errors']['by_type']}, probe errors {sum(probe.error_count for probe in probes)}, "
         f"verified {summary['verified']}"
+    )
+    later_seconds = select_seconds(summary, fault_time + FAILOVER_SECONDS, return_time)
+    print(
+        f"  after {FAILOVER_SECONDS} s: the survivors lead {group_counts} groups, "
+        f"worst second's p99 {max(second['p99_ms'] for second in later_seconds):.0f} ms"
     )
     # A failed call counts in the phase in which it ended. The last phase includes the calls that outlast the load.
     boundaries = [start_time, fault_time, return_time, math.inf]
@@ -109,8 +119,9 @@ def run_measurement() -> None:
     parser.add_argument("--timeline", action="store_true", help="print every second")
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS), help="the kinds of fault")
     parser.add_argument("--rate", type=float, help="requests per second, instead of 70%% of the measured peak")
+    parser.add_argument("--node-count", type=int, default=3, help="nodes, which share the server cores equally")
     options = parser.parse_args()
-    with start_cluster(options) as cluster:
+    with start_cluster(options, topology=Topology.divide_cores(options, options.node_count)) as cluster:
         # The roots of the tables are spread over the groups, so that some of them lose their leader.
         for index in range(PROBE_TABLE_COUNT):
             create_table(RawClient(cluster.nodes[0].endpoint), f"probe-{index}")

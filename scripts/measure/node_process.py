@@ -3,7 +3,9 @@
 The measurements, tests/clients and tests/promises share this module; the two test directories link to it.
 """
 
+import contextlib
 import json
+import os
 import secrets
 import signal
 import subprocess
@@ -51,6 +53,20 @@ def build_address_flags(
     }
 
 
+def find_socket_owner(local_port: int, remote_port: int, process_ids: list[int | None]) -> int | None:
+    """Returns the index of the process that owns the loopback connection from `local_port` to `remote_port`."""
+    addresses = f":{local_port:04X} 0100007F:{remote_port:04X} 01 "
+    with open("/proc/net/tcp") as table:
+        inode = next((line.split()[9] for line in table if addresses in line), None)
+    for index, process_id in enumerate(process_ids):
+        with contextlib.suppress(OSError):
+            for descriptor in Path(f"/proc/{process_id}/fd").iterdir():
+                with contextlib.suppress(OSError):
+                    if os.readlink(descriptor) == f"socket:[{inode}]":
+                        return index
+    return None
+
+
 class Node:
     """One node. `program` is its command line up to `flags`."""
 
@@ -77,6 +93,10 @@ class Node:
 
     def kill_process(self) -> None:
         self.send_signal(signal.SIGKILL)
+        self.reap_process()
+
+    def stop_process(self) -> None:
+        self.send_signal(signal.SIGTERM)
         self.reap_process()
 
     def pause_process(self) -> None:

@@ -4,25 +4,11 @@ Blocked bytes are delayed, not dropped, as TCP does in a partition. They arrive 
 """
 
 import contextlib
-import os
 import socket
 import threading
 from collections.abc import Callable, Iterable
-from pathlib import Path
 
-
-def find_socket_owner(local_port: int, remote_port: int, process_ids: list[int | None]) -> int | None:
-    """Returns the index of the process that owns the loopback connection from `local_port` to `remote_port`."""
-    addresses = f":{local_port:04X} 0100007F:{remote_port:04X} 01 "
-    with open("/proc/net/tcp") as table:
-        inode = next((line.split()[9] for line in table if addresses in line), None)
-    for index, process_id in enumerate(process_ids):
-        with contextlib.suppress(OSError):
-            for descriptor in Path(f"/proc/{process_id}/fd").iterdir():
-                with contextlib.suppress(OSError):
-                    if os.readlink(descriptor) == f"socket:[{inode}]":
-                        return index
-    return None
+from node_process import find_socket_owner
 
 
 class Network:
