@@ -8,6 +8,7 @@ import { openPage, saveScreenshots, startCluster, waitForText, waitUntil } from 
 const LEAF_COUNT = 200_000;
 const NODE_COUNT = 1_000;
 const DOWN_NODE_ID = 777;
+const DEGRADED_NODE_ID = 2;
 
 const { url, stopCluster } = await startCluster(1);
 after(stopCluster);
@@ -45,6 +46,7 @@ function buildResponses({ expanded_ids: expandedIds = [], bucket_count: bucketCo
     ...createTotals(200, id),
     ...{ id, api_url: `http://db${id}.test:8000`, zone: "a", leader_count: 2, replica_count: 6 },
     ...{ up: id !== DOWN_NODE_ID, state: /** @type {const} */ ("up"), disk_capacity_bytes: 9, disk_free_bytes: 6 },
+    ...(id === DEGRADED_NODE_ID && { degradation: /** @type {const} */ ("network"), write_rate: 0 }),
   }));
   const groups = createList(2 * NODE_COUNT, (id) => {
     const members = [id, id + 1, id + 2].map((nodeId) => nodeId % NODE_COUNT);
@@ -109,6 +111,7 @@ test("test_large_cluster_has_bounded_dom_and_shows_problems_first", async (conte
   await waitForText(page, "#tree-totals", "200,000 leaves");
   await waitForText(page, "#tree", "Incomplete");
   await waitForText(page, "#nodes tbody tr:first-child", `down db${DOWN_NODE_ID}.test`);
+  await waitForText(page, "#nodes tbody tr:nth-child(2)", `slow network db${DEGRADED_NODE_ID}.test`);
   await waitForText(page, "#alerts", new RegExp(`waits for db${DOWN_NODE_ID}.test.*remove-node ${DOWN_NODE_ID}`));
   await waitForText(page, "#migrations", "1 → 2");
   await waitForText(page, "#transactions", "2.5 s");

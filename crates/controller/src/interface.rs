@@ -57,6 +57,15 @@ pub struct DiskSpace {
     pub free_bytes: u64,
 }
 
+/// The recent use of the thread that runs a node's turns.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ThreadUsage {
+    /// The fraction of the time that turns took.
+    pub utilization: f64,
+    /// The work that a second of turns did. Only its ratio to that of other nodes has a meaning.
+    pub capacity: f64,
+}
+
 /// The present state of the agent's own node.
 pub trait LocalNode {
     /// Returns the groups that the node leads and is ready to serve. Called about ten times a second.

@@ -2,7 +2,7 @@
 
 use crate::agent::ClusterSummary;
 use crate::versioned_map::MapDelta;
-use crate::{DiskSpace, HostedReplica, LedGroup};
+use crate::{DiskSpace, HostedReplica, LedGroup, ThreadUsage};
 use coppicedb_protocol::*;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -13,6 +13,7 @@ pub(crate) struct Report {
     pub node: NodeRecord,
     pub map_version: u64,
     pub disk: DiskSpace,
+    pub usage: ThreadUsage,
     pub groups: Vec<LedGroup>,
     /// Nodes that an operator removed, and that the reporter's map does not show as removed.
     pub removed_nodes: Vec<NodeId>,
@@ -164,4 +165,5 @@ pub(crate) struct NodeDescription {
     pub disk: DiskSpace,
     pub groups: Vec<LedGroup>,
     pub replicas: Vec<HostedReplica>,
+    pub degradation: Option<Degradation>,
 }

@@ -59,6 +59,7 @@ impl From<Version3NodeRecord> for NodeRecord {
             thread_count,
             is_gateway_only: false,
             state,
+            degradation: None,
         }
     }
 }

@@ -37,7 +37,9 @@ function describeHealth(status) {
   const { unavailable_group_count: unavailableCount, under_replicated_group_count: underReplicatedCount } = status;
   if (unavailableCount > 0) return ["critical", `${formatCount(unavailableCount, "group")} unavailable`];
   if (underReplicatedCount > 0) return ["warning", `${formatCount(underReplicatedCount, "group")} under-replicated`];
-  return downCount > 0 ? ["warning", `${formatCount(downCount, "node")} down`] : ["good", "Healthy"];
+  if (downCount > 0) return ["warning", `${formatCount(downCount, "node")} down`];
+  const degradedCount = status.nodes.filter((node) => node.degradation).length;
+  return degradedCount > 0 ? ["warning", `${formatCount(degradedCount, "node")} degraded`] : ["good", "Healthy"];
 }
 
 /** @param {ClusterStatus} status */
@@ -108,7 +110,7 @@ function describeNodeState(node) {
   if (node.is_gateway_only) return node.up ? ["good", "gateway"] : ["neutral", "gateway, down"];
   if (!node.up) return ["critical", "down"];
   if (node.state === "draining") return ["info", node.replica_count > 0 ? "draining" : "drained"];
-  return ["good", "up"];
+  return node.degradation ? ["warning", `slow ${node.degradation}`] : ["good", "up"];
 }
 
 /** @param {ClusterStatus} status */

@@ -23,6 +23,7 @@ export interface NodeStatus extends LeafTotals {
   up: boolean;
   is_gateway_only: boolean;
   state: "up" | "down" | "draining" | "removed";
+  degradation?: "cpu" | "disk" | "network";
   leader_count: number;
   replica_count: number;
   disk_capacity_bytes: number;

@@ -13,7 +13,8 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Grid {
-    /// The corners that are up for each node outside this node's row and column, the preferred one first.
+    /// The corners that are up and not degraded, for each node outside this node's row and column. The preferred one is
+    /// first.
     relays: FxHashMap<NodeId, [Option<NodeId>; 2]>,
     /// The position of each node, in row-major order.
     indexes: FxHashMap<NodeId, usize>,
@@ -39,7 +40,7 @@ impl Grid {
         let Some(local_index) = nodes.iter().position(|node| node.id == local_id) else { return };
         let find_corner = |row_index: usize, column_index: usize| {
             let node = nodes.get(row_index - row_index % width + column_index % width)?;
-            (node.state == NodeState::Up).then_some(node.id)
+            (node.state == NodeState::Up && node.degradation.is_none()).then_some(node.id)
         };
         for (index, node) in nodes.iter().enumerate() {
             let is_local = node.process_id == nodes[local_index].process_id;

@@ -100,6 +100,12 @@ impl Node {
         }
     }
 
+    /// Tells the replicas which nodes are degraded, and the agent whether this one is.
+    pub(crate) fn publish_degradation(&mut self) {
+        self.host.set_degraded_nodes(self.slowness.list_degraded_nodes(self.get_node_id()));
+        self.agent.set_condition(self.slowness.get_degradation(), self.slowness.get_usage());
+    }
+
     pub(crate) fn apply_map(&mut self, map: Arc<ClusterMap>) {
         self.router.apply_map(&map, self.now);
         self.retries.apply_map(&map, self.now);

@@ -13,6 +13,7 @@ use std::time::Duration;
 impl Node {
     /// Queues the messages of a frame from the node that listens at `from`. A malformed frame is dropped whole.
     pub fn handle_frame(&mut self, from: &PeerAddress, frame: &[u8]) {
+        self.slowness.meter.add_frame_bytes(frame.len());
         self.peers.network.decode_frame(from, frame, &mut self.inputs);
     }
 
@@ -44,6 +45,11 @@ impl Node {
             (Sender::Member(_), Message::Reply { try_id, result, queueing_delay_us }) => {
                 let queueing_delay = Duration::from_micros(queueing_delay_us.into());
                 self.run_router(|router, context| router.handle_reply(context, try_id, result, queueing_delay));
+            }
+            (Sender::Member(node_id), Message::Slowness(report)) => {
+                if self.slowness.handle_report(self.now, node_id, &report) {
+                    self.publish_degradation();
+                }
             }
             (Sender::Member(node_id), Message::Replica(message)) => self.host.handle_message(node_id, message),
             (Sender::Member(_), Message::Router(RouterMessage::ReleaseMarkers(group_id, attempt))) => {

@@ -135,4 +135,8 @@ pub struct NodeMetrics {
     pub led_group_count: usize,
     /// Groups with a replica on the node that have had no leader, or committed nothing, for 10 s.
     pub unavailable_group_count: usize,
+    /// Set while the node is far slower than its peers.
+    pub degradation: Option<Degradation>,
+    /// The times that it became so.
+    pub degradation_count: u64,
 }

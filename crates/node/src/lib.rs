@@ -19,6 +19,7 @@ mod queueing_delay;
 mod retries;
 mod salvage;
 mod shard;
+mod slowness;
 mod stalls;
 
 pub use coppicedb_network::ShardMessage;

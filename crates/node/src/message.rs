@@ -1,5 +1,6 @@
 //! The messages between nodes, and how urgent each is. A change of their encoding needs a new frame format version.
 
+use crate::slowness::SlownessReport;
 use bytes::Bytes;
 use coppicedb_network::{Deadline, Payload, TrafficClass};
 use coppicedb_protocol::{GroupId, GroupRequest, GroupResponse, GroupResult};
@@ -30,6 +31,8 @@ pub(crate) enum Message<R = GroupRequest> {
         queueing_delay_us: u32,
     },
     Replica(ReplicaMessage),
+    /// Accompanies a `Replica` message.
+    Slowness(Box<SlownessReport>),
     Router(RouterMessage),
     /// The only message that crosses cluster ids, since a node joins through it.
     Agent(Bytes),
@@ -61,7 +64,7 @@ impl<R: Serialize> Payload for Message<R> {
         match self {
             Self::Request { group_id: GroupId::CONTROLLER, .. } => Some(coppicedb_controller::HOLD_TIMEOUT),
             Self::Request { .. } | Self::Replica(_) => Some(Duration::ZERO),
-            Self::Reply { .. } | Self::Router(_) | Self::Agent(_) => None,
+            Self::Reply { .. } | Self::Router(_) | Self::Slowness(_) | Self::Agent(_) => None,
         }
     }
 }

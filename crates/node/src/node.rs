@@ -9,6 +9,7 @@ use crate::groups::{GroupContext, LeadershipId, LedGroups, preload_items};
 use crate::message::Message;
 use crate::peers::{Peers, RouterTransport};
 use crate::retries::{PendingWrite, Retries};
+use crate::slowness::SlownessMonitor;
 use crate::stalls::StallMonitor;
 use crate::{NodeConfig, NodeError, NodeMetrics, Output};
 use coppicedb_controller::{AdminRequest, AdminResult, Agent, AgentConfig};
@@ -59,6 +60,7 @@ pub struct Node {
     pub(crate) router: Router,
     pub(crate) agent: Agent,
     pub(crate) peers: Peers,
+    pub(crate) slowness: SlownessMonitor,
     pub(crate) stalls: StallMonitor,
     pub(crate) call_origins: Slab<CallOrigin>,
     pub(crate) retries: Retries,
@@ -85,6 +87,7 @@ impl Node {
         replica.log_memory_bytes = replica.log_memory_bytes.min((config.memory_bytes / 8) as usize);
         router.flow.max_memory_bytes = router.flow.max_memory_bytes.min(config.memory_bytes / 8);
 
+        let slowness = SlownessMonitor::new(&replica, now);
         let mut rng = fastrand::Rng::with_seed(seed);
         let host = ReplicaHost::open(storage, recovery, replica, NodeId(rng.u64(1..1 << 40)), rng.u64(..), now);
         let id = host.get_node_id();
@@ -100,6 +103,7 @@ impl Node {
                 thread_count,
                 is_gateway_only: config.is_gateway_only,
                 state: NodeState::Up,
+                degradation: None,
             },
             join_addresses: config.join_addresses,
             cluster_settings: config.settings,
@@ -114,6 +118,7 @@ impl Node {
             groups: LedGroups::new(config.partition, config.memory_bytes / 4, rng.fork()),
             router: Router::new(&router, id, rng.u64(..)),
             peers: Peers::new(id, rng.u64(..), config.batching),
+            slowness,
             stalls: StallMonitor::default(),
             call_origins: Slab::new(),
             retries: Retries::default(),
@@ -178,9 +183,18 @@ impl Node {
         self.check_storage()?;
         self.now = self.now.max(now);
         self.peers.network.begin_turn(self.now);
-        self.peers.queueing_delay.begin_turn(self.now);
+        let timer_lateness = self.peers.queueing_delay.begin_turn(self.now);
         self.clock.advance_to(now);
+        self.slowness.meter.begin_turn(
+            self.now,
+            timer_lateness,
+            self.host.get_storage().get_synced_sequence(),
+            self.inputs.len(),
+        );
         self.process_inputs();
+        if self.slowness.advance_window(self.now) {
+            self.publish_degradation();
+        }
         self.peers.network.check_links();
         self.handle_network_events();
         self.run_groups(|groups, context| {
@@ -196,12 +210,30 @@ impl Node {
         self.host.finish_turn(self.now, &mut self.replica_messages);
         for (node_id, message) in self.replica_messages.drain(..) {
             self.peers.send_message(node_id, Message::Replica(message));
+            if let Some(report) = self.slowness.take_report(self.now, node_id) {
+                self.peers.send_message(node_id, Message::Slowness(Box::new(report)));
+            }
         }
         self.process_local_work();
         self.check_storage()?;
+        let earlier_frame_count = output.frames.len();
         self.fill_output(output);
         self.peers.queueing_delay.finish_turn(self.get_next_deadline(), self.now);
+        self.measure_turn(&output.frames[earlier_frame_count..]);
         Ok(())
+    }
+
+    fn measure_turn(&mut self, frames: &[(PeerAddress, Vec<u8>)]) {
+        let last_sequence = self.host.get_storage().get_appended_sequence();
+        if !self.host.is_synced(last_sequence) {
+            self.slowness.meter.observe_unsynced_record(self.now, last_sequence);
+        }
+        self.slowness.meter.add_frame_bytes(frames.iter().map(|(_, frame)| frame.len()).sum());
+    }
+
+    /// Takes the time that the last turn and the dispatch of its output took. Nodes are compared by these times.
+    pub fn record_turn_duration(&mut self, duration: Duration) {
+        self.slowness.meter.record_turn_duration(duration);
     }
 
     /// Returns the time at which [`Self::finish_turn`] is due even without an input. It can be in the past.
@@ -268,6 +300,8 @@ impl Node {
             route_count: self.router.get_routes().get_route_count(),
             call_count: self.router.get_call_count(),
             led_group_count: self.groups.get_group_count(),
+            degradation: self.slowness.get_degradation(),
+            degradation_count: self.slowness.get_degradation_count(),
             unavailable_group_count: self.stalls.count_stalled_groups(),
         }
     }

@@ -15,10 +15,11 @@ pub(crate) struct QueueingDelayMeter {
 }
 
 impl QueueingDelayMeter {
-    pub fn begin_turn(&mut self, now: MonotonicTime) {
-        if let Some(due_at) = self.due_at.take_if(|due_at| *due_at <= now) {
-            self.samples = [self.samples[1], now - due_at];
-        }
+    /// Returns how late this turn is, or zero if no timer is due.
+    pub fn begin_turn(&mut self, now: MonotonicTime) -> Duration {
+        let Some(due_at) = self.due_at.take_if(|due_at| *due_at <= now) else { return Duration::ZERO };
+        self.samples = [self.samples[1], now - due_at];
+        now - due_at
     }
 
     /// Records the deadline that the turn at `now` has left, which may be in the past.

@@ -16,6 +16,7 @@ mod memory_store;
 mod overload;
 mod range_map;
 mod shard_address;
+mod statistics;
 mod store;
 mod time;
 
@@ -32,5 +33,6 @@ pub use memory_store::*;
 pub use overload::*;
 pub use range_map::*;
 pub use shard_address::*;
+pub use statistics::find_lower_median;
 pub use store::*;
 pub use time::*;

@@ -3,7 +3,7 @@
 use crate::{GroupId, NodeId, PeerAddress, TableSettings};
 use coppicedb_model::{KeySchema, TableId};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 /// The thresholds above which a leaf splits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +58,24 @@ pub enum NodeState {
     Removed,
 }
 
+/// The resource in which a degraded node is far slower than its peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Degradation {
+    /// Its thread runs late, because of pauses, other processes or a slow processor.
+    Cpu,
+    /// Its log syncs slowly.
+    Disk,
+    /// Its round trips are long.
+    Network,
+}
+
+impl fmt::Display for Degradation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
 /// One node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
@@ -75,6 +93,8 @@ pub struct NodeRecord {
     /// The node hosts no replica and is never a relay.
     pub is_gateway_only: bool,
     pub state: NodeState,
+    /// Set while its peers find it slow, as of its last report.
+    pub degradation: Option<Degradation>,
 }
 
 impl NodeRecord {
@@ -92,6 +112,7 @@ impl NodeRecord {
             thread_count: 1,
             is_gateway_only: false,
             state: NodeState::Up,
+            degradation: None,
         }
     }
 
@@ -103,6 +124,11 @@ impl NodeRecord {
     /// Returns whether other nodes may send their frames through this one.
     pub fn can_relay(&self) -> bool {
         self.state != NodeState::Removed && !self.is_gateway_only
+    }
+
+    /// Returns whether the node can receive replicas and is not degraded.
+    pub fn is_fit_to_lead(&self) -> bool {
+        self.can_receive_replicas() && self.degradation.is_none()
     }
 }
 

@@ -33,6 +33,15 @@ pub(crate) struct Address {
     pub remote: ReplicaId,
 }
 
+/// Orders the voters of a group by how much each should lead. The least is the best.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LeaderRank {
+    pub is_outside_placement: bool,
+    pub is_degraded: bool,
+    /// Its index in the placement.
+    pub position: Option<usize>,
+}
+
 /// Log entries of one replica that are appended and not yet synced.
 pub(crate) struct PendingSync {
     pub sequence: LogSequence,
@@ -59,6 +68,7 @@ pub(crate) struct Context {
     pub removed_nodes: BTreeSet<NodeId>,
     /// The shards of this process. A restore rolls them back together.
     pub local_nodes: BTreeSet<NodeId>,
+    pub degraded_nodes: Vec<NodeId>,
     pub can_lead_alone: bool,
     pub is_shutting_down: bool,
 
@@ -102,6 +112,7 @@ impl Context {
             placements: FxHashMap::default(),
             removed_nodes: BTreeSet::new(),
             local_nodes: BTreeSet::new(),
+            degraded_nodes: Vec::new(),
             can_lead_alone: true,
             is_shutting_down: false,
             outbox: Vec::new(),
@@ -188,6 +199,15 @@ impl Context {
 
     pub fn is_removed(&self, id: ReplicaId) -> bool {
         self.removed_nodes.contains(&id.get_node_id())
+    }
+
+    pub fn get_leader_rank(&self, group_id: GroupId, id: ReplicaId) -> LeaderRank {
+        let position = self.get_placement(group_id).iter().position(|&node_id| node_id == id.get_node_id());
+        LeaderRank {
+            is_outside_placement: position.is_none(),
+            is_degraded: self.degraded_nodes.contains(&id.get_node_id()),
+            position,
+        }
     }
 
     /// Returns whether this node is a suitable leader. An unsuitable one leads only groups that have no better voter.

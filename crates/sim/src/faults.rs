@@ -20,6 +20,8 @@ use crate::topology::DomainKind;
 use crate::world::{Input, MachineIndex, Termination, Volume};
 
 const MIN_MACHINE_COUNT: usize = 3;
+/// Repeated pauses last this much longer than other faults, so that most make their node degraded.
+const MAX_DETECTION_DURATION: Duration = Duration::from_secs(5);
 const DISK_CAPACITY_BYTES: u64 = 1 << 40;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -36,6 +38,7 @@ pub(crate) enum Fault {
     CutZonePower,
     CutAllPower,
     PauseProcess,
+    PauseRepeatedly,
     FreezeMachine,
     DelayDisk,
     StallDisk,
@@ -56,7 +59,7 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 29] = [
+    pub const ALL: [Self; 30] = [
         Self::ResetConnections,
         Self::DelayLinks,
         Self::StallLinks,
@@ -69,6 +72,7 @@ impl Fault {
         Self::CutZonePower,
         Self::CutAllPower,
         Self::PauseProcess,
+        Self::PauseRepeatedly,
         Self::FreezeMachine,
         Self::DelayDisk,
         Self::StallDisk,
@@ -148,6 +152,19 @@ pub(crate) async fn inject_faults(simulation: Simulation, end: Duration, is_repl
     futures::future::try_join_all(tasks).await.map(drop)
 }
 
+impl Simulation {
+    /// Pauses the process of `machine` for a tenth of the time until `end`.
+    pub async fn pause_repeatedly(self, machine: MachineIndex, pause_duration: Duration, end: Duration) {
+        while self.get_time() < end {
+            let now = self.get_time();
+            if let Some(process) = &mut self.get_world().machines[machine].process {
+                process.pause_until(now, now + pause_duration, false);
+            }
+            self.sleep_for(10 * pause_duration).await;
+        }
+    }
+}
+
 struct Injection {
     simulation: Simulation,
     rng: Rng,
@@ -187,6 +204,12 @@ impl Injection {
             Fault::PauseProcess | Fault::FreezeMachine => {
                 self.pause_process(end, fault == Fault::FreezeMachine);
                 simulation.sleep_until(end).await;
+            }
+            Fault::PauseRepeatedly => {
+                let pause_duration = choose_duration(&mut self.rng, 20.0..100.0);
+                simulation
+                    .pause_repeatedly(machine, pause_duration, self.phase_end.min(end + MAX_DETECTION_DURATION))
+                    .await;
             }
             Fault::DelayDisk | Fault::StallDisk | Fault::FillDisk | Fault::FailDisk => {
                 self.inject_disk_fault(fault, end).await;

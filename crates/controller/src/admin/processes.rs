@@ -20,6 +20,7 @@ impl Health {
             is_fully_replicated: self.is_fully_replicated && shard.is_fully_replicated,
             map_version: self.map_version.min(shard.map_version),
             problem: self.problem.or(shard.problem),
+            degradation: self.degradation.or(shard.degradation),
             ..self
         }
     }
@@ -27,6 +28,7 @@ impl Health {
 
 impl NodeStatus {
     fn add_shard(&mut self, shard: &Self) {
+        self.degradation = self.degradation.or(shard.degradation);
         self.leader_count += shard.leader_count;
         self.replica_count += shard.replica_count;
         self.leaf_count += shard.leaf_count;

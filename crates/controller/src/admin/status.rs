@@ -21,6 +21,7 @@ fn build_node_status(node: &NodeRecord, description: Option<&NodeDescription>) -
         up: description.is_some(),
         state: node.state,
         is_gateway_only: node.is_gateway_only,
+        degradation: description.and_then(|description| description.degradation),
         leader_count: 0,
         replica_count: 0,
         leaf_count: 0,

@@ -1,7 +1,7 @@
 //! Admin requests and their responses. Their JSON forms are the admin API and the `--json` output of the CLI.
 
 use crate::BlockedMove;
-use coppicedb_protocol::{GroupId, LogIndex, NodeId, NodeState, PartitionId, PartitionKind};
+use coppicedb_protocol::{Degradation, GroupId, LogIndex, NodeId, NodeState, PartitionId, PartitionKind};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -109,6 +109,9 @@ pub struct Health {
     /// Why the node is not ready.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub problem: Option<String>,
+    /// Set while the node is far slower than its peers. It still serves, but clients should prefer other gateways.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub degradation: Option<Degradation>,
 }
 
 /// The state of a cluster. Totals cover the groups whose leaders answered.
@@ -161,6 +164,9 @@ pub struct NodeStatus {
     /// Whether it serves requests without hosting replicas.
     #[serde(default)]
     pub is_gateway_only: bool,
+    /// Set while the node is far slower than its peers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub degradation: Option<Degradation>,
     /// The data groups that it leads.
     pub leader_count: u32,
     /// The groups in which it is a voter, the controller included. It is 0 when a drain has finished.

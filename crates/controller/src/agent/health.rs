@@ -54,6 +54,7 @@ impl Agent {
             is_fully_replicated: problem.is_none() && self.is_fully_replicated(now),
             map_version: self.get_map().version,
             problem,
+            degradation: self.config.node.degradation,
         }
     }
 

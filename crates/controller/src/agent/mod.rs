@@ -226,6 +226,7 @@ impl Agent {
             disk: node.get_disk_space(),
             groups: node.list_led_groups(),
             replicas: node.list_replicas(),
+            degradation: self.config.node.degradation,
         })
     }
 }

@@ -8,7 +8,7 @@ use super::Agent;
 use super::tasks::GROUP_TIMEOUT;
 use crate::messages::{ControllerRequest, ControllerResponse, Report, Watch};
 use crate::topology::{MIN_REPORT_INTERVAL, get_batch_interval, get_down_timeout, get_extra_report_interval};
-use crate::{AgentOutput, LedGroup, LocalNode};
+use crate::{AgentOutput, LedGroup, LocalNode, ThreadUsage};
 use coppicedb_protocol::*;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -37,6 +37,7 @@ pub(super) struct Reporting {
     /// The groups of the last report, or `None` if it failed.
     reported_groups: Option<Vec<LedGroup>>,
     report_interval: Duration,
+    usage: ThreadUsage,
     /// The time of the controller's last update, and whether it found the cluster fully replicated.
     last_update: Option<(MonotonicTime, bool)>,
 }
@@ -64,6 +65,14 @@ fn sum_load(groups: &[LedGroup]) -> f64 {
 }
 
 impl Agent {
+    /// Sets what the next reports say of the node's speed. A change of `degradation` is reported at the next poll.
+    pub fn set_condition(&mut self, degradation: Option<Degradation>, usage: ThreadUsage) {
+        self.reporting.usage = usage;
+        if std::mem::replace(&mut self.config.node.degradation, degradation) != degradation {
+            self.reporting.reported_groups = None;
+        }
+    }
+
     fn get_recent_update(&self, now: MonotonicTime) -> Option<bool> {
         let (received_at, is_fully_replicated) = self.reporting.last_update?;
         (now - received_at < get_down_timeout(self.get_map()) / 2).then_some(is_fully_replicated)
@@ -101,6 +110,7 @@ impl Agent {
                 node: self.config.node.clone(),
                 map_version: self.get_map().version,
                 disk: node.get_disk_space(),
+                usage: self.reporting.usage,
                 groups: groups.clone(),
                 removed_nodes: self.copy.removed_nodes.iter().copied().collect(),
             };

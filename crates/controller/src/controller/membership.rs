@@ -47,7 +47,7 @@ impl Controller {
         };
         let node = NodeRecord { state, ..report.node };
         if previous != Some(&node) {
-            tracing::info!(%node_id, address = &*node.peer_address, ?state, "node registered");
+            tracing::info!(%node_id, address = &*node.peer_address, ?state, degradation = ?node.degradation, "node registered");
             let others = self.state.get_map().nodes.values();
             let others = others.filter(|other| other.peer_address == node.peer_address && other.id != node_id);
             for other_id in others.filter(|other| other.state != NodeState::Removed).map(|n| n.id).collect::<Vec<_>>() {
@@ -56,9 +56,11 @@ impl Controller {
             self.relocate_shards(&node);
             self.state.put_node(node);
         }
-        self.observations
-            .nodes
-            .insert(node_id, NodeObservation { reported_at: now, disk: report.disk, is_lost: false });
+        let degraded_at = self.observations.nodes.get(&node_id).and_then(|node| node.degraded_at).unwrap_or(now);
+        let degraded_at = report.node.degradation.map(|_| degraded_at);
+        let observation =
+            NodeObservation { reported_at: now, disk: report.disk, usage: report.usage, degraded_at, is_lost: false };
+        self.observations.nodes.insert(node_id, observation);
         for removed_id in report.removed_nodes {
             self.state.set_node_state(removed_id, NodeState::Removed);
         }

@@ -1,7 +1,7 @@
 //! An index of the target placement that finds the best node for a replica without visiting every node.
 
-use super::Observations;
 use super::shards::count_common_shards;
+use super::{NodeObservation, Observations};
 use crate::DiskSpace;
 use crate::failure_domains::{DomainLevel, FailureDomains};
 use coppicedb_protocol::{ClusterMap, GroupId, NodeId, NodeState};
@@ -14,13 +14,16 @@ pub(super) const MAX_PEER_COUNT: usize = 12;
 const FREE_PEER_COUNT: usize = 10;
 /// The replicas that a node receives at one time, and those that it sends.
 pub(super) const MAX_MOVE_COUNT: u32 = 3;
+/// A node loses its replicas after it has been degraded for this many replacement timeouts.
+const DEGRADED_TIMEOUT_FACTOR: u32 = 10;
+const NODES_PER_EVACUATED_NODE: usize = 5;
 const CANDIDATE_ZONE_COUNT: usize = 3;
 const CANDIDATES_PER_ZONE: usize = 6;
 
 pub(super) type NodeIndex = usize;
 
-/// Orders the nodes of a zone: whether it is at its move limit, and its replica count.
-type Fill = (bool, u32);
+/// Orders the nodes of a zone: whether it is degraded, whether it is at its move limit, and its replica count.
+type Fill = (bool, bool, u32);
 
 #[derive(Debug, Default)]
 pub(super) struct NodeSlot {
@@ -33,6 +36,9 @@ pub(super) struct NodeSlot {
     pub is_leaving: bool,
     /// Unlike other leaving nodes, it keeps each replica until there is a replacement.
     pub is_draining: bool,
+    pub is_degraded: bool,
+    /// It has been degraded for so long that its replicas move, where another node is as good for the failure domains.
+    pub is_persistently_degraded: bool,
     pub disk: DiskSpace,
     /// Below [`Layout::get_shard_count`].
     pub shard_index: usize,
@@ -56,7 +62,7 @@ impl NodeSlot {
     }
 
     fn get_fill(&self) -> Fill {
-        (self.incoming_count >= MAX_MOVE_COUNT, self.replica_count)
+        (self.is_degraded, self.incoming_count >= MAX_MOVE_COUNT, self.replica_count)
     }
 }
 
@@ -66,6 +72,7 @@ pub(super) struct Cost {
     /// For each [`DomainLevel`], the members in the same domain.
     pub conflicts: [usize; 3],
     pub lacks_space: bool,
+    pub is_degraded: bool,
     pub peer_excess: usize,
     pub is_at_move_limit: bool,
     pub replica_count: u32,
@@ -97,10 +104,23 @@ fn intern_name<T: Eq + Hash>(indexes: &mut FxHashMap<T, usize>, name: T) -> usiz
     *indexes.entry(name).or_insert(next_index)
 }
 
+/// Returns no node if too many are degraded for the others to take their replicas.
+fn find_persistently_degraded_nodes(map: &ClusterMap, observations: &Observations) -> FxHashSet<NodeId> {
+    let nodes = map.nodes.values().filter(|node| node.can_receive_replicas());
+    let degraded_ids = nodes.clone().filter(|node| node.degradation.is_some()).map(|node| node.id);
+    if degraded_ids.clone().count() * NODES_PER_EVACUATED_NODE > nodes.count() {
+        return FxHashSet::default();
+    }
+    let delay = map.settings.replacement_timeout * DEGRADED_TIMEOUT_FACTOR;
+    let is_persistent = |node: &NodeObservation| node.degraded_at.is_some_and(|time| node.reported_at - time >= delay);
+    degraded_ids.filter(|node_id| observations.nodes.get(node_id).is_some_and(is_persistent)).collect()
+}
+
 impl<'a> Layout<'a> {
     pub fn new(map: &'a ClusterMap, observations: &Observations) -> Self {
         let (mut zone_indexes, mut machine_indexes, mut process_indexes) = Default::default();
         let superseded_nodes = crate::topology::find_superseded_nodes(map);
+        let persistently_degraded_nodes = find_persistently_degraded_nodes(map, observations);
         let shard_count = count_common_shards(map);
         let nodes: Vec<NodeSlot> = (map.nodes.values())
             .map(|node| {
@@ -113,6 +133,8 @@ impl<'a> Layout<'a> {
                     must_evacuate: is_leaving || observations.nodes.get(&node.id).is_some_and(|node| node.is_lost),
                     is_leaving,
                     is_draining: node.state == NodeState::Draining,
+                    is_degraded: node.degradation.is_some(),
+                    is_persistently_degraded: persistently_degraded_nodes.contains(&node.id),
                     disk: observations.get_disk(node.id),
                     shard_index: node.shard_index as usize % shard_count,
                     domains: [
@@ -238,6 +260,7 @@ impl<'a> Layout<'a> {
         Cost {
             conflicts: DomainLevel::ALL.map(|level| self.count_conflicts(level, node, members)),
             lacks_space: !slot.disk.has_space_for(size_bytes),
+            is_degraded: slot.is_degraded,
             peer_excess,
             is_at_move_limit: slot.incoming_count >= MAX_MOVE_COUNT,
             replica_count: slot.replica_count,

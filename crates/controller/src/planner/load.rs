@@ -4,6 +4,7 @@
 //! takes part in no further move until its reports show the result of the last one.
 
 use super::Observations;
+use super::capacity::CapacityWeights;
 use coppicedb_protocol::*;
 use rustc_hash::FxHashMap;
 use std::{cmp::Reverse, time::Duration};
@@ -46,10 +47,11 @@ const MAX_SETTLING_TIME: Duration = Duration::from_secs(4);
 /// The size of one move of bytes, and the excess that a group needs for it, in leaves of the default size limit.
 const LEAVES_PER_BYTE_MOVE: u64 = 4;
 
-/// Chooses migrations. It remembers only how long each node has been hot and when it was last in a move.
+/// Chooses migrations. It remembers only each node's weight, how long it has been hot and when it was last in a move.
 #[derive(Debug, Default)]
 pub struct LoadBalancer {
     planned_at: MonotonicTime,
+    weights: CapacityWeights,
     hot_periods: FxHashMap<NodeId, HotPeriod>,
     /// The latest end of the wait after the node's last move, and the time from which its reports show the result.
     settling: FxHashMap<NodeId, (MonotonicTime, MonotonicTime)>,
@@ -75,8 +77,11 @@ struct Group<'a> {
 #[derive(Default)]
 struct Node {
     id: NodeId,
+    /// It includes `capacity_offset`.
     load: f64,
-    /// `load` without the cost of following.
+    /// The mean load minus the node's share by weight. Equal sums of the two are loads in proportion to the weights.
+    capacity_offset: f64,
+    /// `load` without that offset and the cost of following.
     led_load: f64,
     led_groups: Vec<usize>,
     is_migrating: bool,
@@ -129,7 +134,8 @@ impl LoadBalancer {
         map: &ClusterMap,
         observations: &Observations,
     ) -> Vec<(GroupId, GroupCommand)> {
-        let mut round = Round::new(map, observations);
+        self.weights.update_weights(now - self.planned_at, map, observations);
+        let mut round = Round::new(map, observations, &self.weights);
         for node in &mut round.nodes {
             if let Some((deadline, settled_at)) = self.settling.get_mut(&node.id) {
                 let reported_at = observations.nodes.get(&node.id).map_or(now, |node| node.reported_at);
@@ -191,14 +197,14 @@ impl LoadBalancer {
 
 /// Returns the node that leads the group or is about to. Leaves must not move for an imbalance that a transfer ends.
 fn find_planned_leader<'a>(map: &ClusterMap, record: &'a GroupRecord) -> Option<&'a NodeId> {
-    let is_up = |node_id| map.nodes.get(node_id).is_some_and(|node| node.state == NodeState::Up);
-    let preferred_leader = record.target_members.first();
-    preferred_leader.filter(|node_id| record.members.contains(node_id) && is_up(node_id)).or(record.members.first())
+    let is_fit = |node_id| map.nodes.get(node_id).is_some_and(NodeRecord::is_fit_to_lead);
+    let mut candidates = record.target_members.iter();
+    candidates.find(|node_id| record.members.contains(node_id) && is_fit(node_id)).or(record.members.first())
 }
 
 impl<'a> Round<'a> {
-    fn new(map: &ClusterMap, observations: &'a Observations) -> Self {
-        let up_nodes = map.nodes.values().filter(|node| node.can_receive_replicas());
+    fn new(map: &ClusterMap, observations: &'a Observations, weights: &CapacityWeights) -> Self {
+        let up_nodes = map.nodes.values().filter(|node| node.is_fit_to_lead());
         let mut nodes: Vec<Node> =
             up_nodes.map(|node| Node { id: node.id, is_available: true, ..Node::default() }).collect();
         let mut groups = Vec::new();
@@ -209,7 +215,7 @@ impl<'a> Round<'a> {
             let mut members: Vec<usize> = record.members.iter().filter_map(find_node).collect();
             members.sort_by_key(|&member| member != leader);
             let can_receive = observation.is_healthy
-                && members.len() == record.members.len()
+                && record.members.iter().all(|id| map.nodes.get(id).is_some_and(NodeRecord::can_receive_replicas))
                 && record.members.iter().all(|&node_id| !observations.get_disk(node_id).is_nearly_full());
             let (summary, load) = (&observation.load, observation.load.get_load());
             nodes[leader].load += load;
@@ -221,6 +227,11 @@ impl<'a> Round<'a> {
         }
         let mean_load = nodes.iter().map(|node| node.load).sum::<f64>() / nodes.len().max(1) as f64;
         let mean_led_load = groups.iter().map(|group| group.load).sum::<f64>() / nodes.len().max(1) as f64;
+        let mean_weight = nodes.iter().map(|node| weights.get_weight(node.id)).sum::<f64>() / nodes.len().max(1) as f64;
+        for node in &mut nodes {
+            node.capacity_offset = mean_load * (1.0 - weights.get_weight(node.id) / mean_weight);
+            node.load += node.capacity_offset;
+        }
         let light_load = LIGHT_LOAD_FRACTION * f64::from(map.settings.split_limits.write_rate);
         let min_excess = light_load.min(NOISE_FACTOR * mean_led_load.sqrt());
         let hot_load = mean_load + min_excess.max(HOT_FRACTION * mean_led_load);
@@ -241,8 +252,8 @@ impl<'a> Round<'a> {
     /// Returns the load by which a node is hot. It includes at least half of the mean cost of following, or a node that
     /// follows nothing could lead 1.5 times the mean. Moves are judged by the real loads, so that none is undone.
     fn get_ranked_load(&self, node: usize) -> f64 {
-        let Node { load, led_load, .. } = self.nodes[node];
-        load.max(led_load + (self.mean_load - self.mean_led_load) / 2.0)
+        let Node { load, led_load, capacity_offset, .. } = self.nodes[node];
+        load.max(led_load + capacity_offset + (self.mean_load - self.mean_led_load) / 2.0)
     }
 
     /// Returns how long a hot node waits because of the bytes that it would copy, or `None` if no move is worth them.
@@ -318,8 +329,9 @@ impl<'a> Round<'a> {
         let get_change = |node: usize| changes.iter().find(|entry| entry.0 == node).map_or(1.0, |entry| entry.1.abs());
         let excess = self.nodes[group.members[0]].load - self.mean_load;
         // The receiver will also follow what others receive, so it should lead no more than the mean.
-        let Node { load: receiver_load, led_load, .. } = self.nodes[receiver];
-        let deficit = ((self.mean_load - receiver_load) / get_change(receiver)).min(self.mean_led_load - led_load);
+        let Node { load: receiver_load, led_load, capacity_offset, .. } = self.nodes[receiver];
+        let deficit = ((self.mean_load - receiver_load) / get_change(receiver))
+            .min(self.mean_led_load - led_load - capacity_offset);
         let mut load = best_load.min(excess / get_change(group.members[0])).min(deficit.max(share));
 
         // A leaf moves whole. It lowers the sum of squares if it is below twice the best load.

@@ -2,16 +2,18 @@
 //!
 //! Invariant: every optional move lowers a cost that no other move raises, so nothing moves back and forth.
 
+mod capacity;
 mod layout;
 mod leaders;
 mod load;
 mod placement;
 mod shards;
+mod successors;
 
 pub use load::LoadBalancer;
 pub use placement::{PlacementMove, plan_placement};
 
-use crate::DiskSpace;
+use crate::{DiskSpace, ThreadUsage};
 use coppicedb_protocol::{GroupId, GroupLoad, MonotonicTime, NodeId};
 use rustc_hash::FxHashMap;
 
@@ -31,6 +33,10 @@ pub struct NodeObservation {
     pub reported_at: MonotonicTime,
     /// Its data disk.
     pub disk: DiskSpace,
+    /// The use of its thread.
+    pub usage: ThreadUsage,
+    /// The time of the first of the consecutive reports in which it was degraded.
+    pub degraded_at: Option<MonotonicTime>,
     /// It has been down for the replacement timeout, or another node has its address.
     pub is_lost: bool,
 }

@@ -1,13 +1,14 @@
 //! Plans groups, replicas and leaders.
 //!
 //! Repairs come first, then new groups. An optional move touches only a settled, healthy group, and lowers the first
-//! of these that it changes: shared zones, shared machines, shared processes, nearly full disks, unequal shard indexes,
-//! the spread of replica counts, and peers.
+//! of these that it changes: shared zones, shared machines, shared processes, nearly full disks, unequal shard indexes
+//! and degraded nodes, the spread of replica counts, and peers.
 
 use super::Observations;
 use super::layout::{Cost, Layout, MAX_MOVE_COUNT, MAX_PEER_COUNT, NodeIndex};
 use super::leaders::balance_leaders;
 use super::shards::assign_shard_indexes;
+use super::successors::{Succession, spread_successors};
 use crate::failure_domains::get_planned_replica_count;
 use crate::topology::has_same_nodes;
 use coppicedb_protocol::{ClusterMap, GroupId, GroupRecord, NodeId, NodeState};
@@ -126,6 +127,7 @@ impl GroupPlan<'_> {
             let slot = &layout.nodes[node];
             let has_conflict = layout.has_avoidable_conflict(node, &self.target);
             let is_misaligned = is_data_group && slot.shard_index != self.shard_index;
+            let should_leave = is_misaligned || slot.is_persistently_degraded;
             let must_shed = slot.disk.is_nearly_full() && self.size_bytes > 0;
             let is_uneven =
                 is_data_group && min_replica_count.is_some_and(|min| slot.replica_count >= min + 2 || has_many_peers);
@@ -134,12 +136,13 @@ impl GroupPlan<'_> {
                     let is_lighter = new.replica_count + if new.exceeds_peer_limit { 2 } else { 0 } < old.replica_count;
                     let has_fewer_peers =
                         has_many_peers && new.replica_count <= old.replica_count && new.peer_excess < old.peer_excess;
-                    let is_better = must_shed || is_misaligned || (is_uneven && (is_lighter || has_fewer_peers));
-                    !new.lacks_space && (new.conflicts < old.conflicts || (new.conflicts == old.conflicts && is_better))
+                    let is_equivalent = new.conflicts == old.conflicts && (must_shed || !new.is_degraded);
+                    let is_better = must_shed || should_leave || (is_uneven && (is_lighter || has_fewer_peers));
+                    !new.lacks_space && (new.conflicts < old.conflicts || (is_equivalent && is_better))
                 })
             };
 
-            if (has_conflict || must_shed || is_misaligned || is_uneven)
+            if (has_conflict || must_shed || should_leave || is_uneven)
                 && self.replace_member(layout, Some(node), is_improvement)
             {
                 if must_shed {
@@ -194,6 +197,12 @@ pub fn plan_placement(map: &ClusterMap, observations: &Observations) -> Vec<Plac
         }
         let movable_plans = plans.iter_mut().filter(|plan| plan.is_settled && plan.record.id != GroupId::CONTROLLER);
         balance_leaders(&mut movable_plans.map(|plan| &mut plan.target).collect::<Vec<_>>(), &mut leader_counts);
+        let data_plans = plans.iter_mut().filter(|plan| plan.record.id != GroupId::CONTROLLER);
+        let successions = data_plans.map(|plan| {
+            let load = observations.groups[&plan.record.id].load.get_load();
+            Succession { target: &mut plan.target, load, is_settled: plan.is_settled }
+        });
+        spread_successors(successions.collect(), layout.nodes.len(), map.settings.split_limits.write_rate.into());
     }
 
     for plan in plans {

@@ -3,6 +3,7 @@
 mod failure_domains;
 mod model;
 mod shards;
+mod slow_nodes;
 
 use coppicedb_controller::DiskSpace;
 use coppicedb_protocol::*;

@@ -104,7 +104,8 @@ pub fn format_status(status: &ClusterStatus) -> String {
             node.id.to_string(),
             node.api_url.clone(),
             node.zone.clone(),
-            describe_node_state(node).into(),
+            describe_node_state(node).to_owned()
+                + &node.degradation.map(|cause| format!(", DEGRADED ({cause})")).unwrap_or_default(),
             node.leader_count.to_string(),
             node.replica_count.to_string(),
             node.leaf_count.to_string(),

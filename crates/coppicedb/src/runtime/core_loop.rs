@@ -137,7 +137,9 @@ impl CoreLoop {
         if let Some(reply) = self.shutdown_reply.take_if(|_| shard.get_node().is_shutdown_complete()) {
             reply.send(()).ok();
         }
-        self.turn_durations.record_duration(shared.read_clock() - now);
+        let duration = shared.read_clock() - now;
+        self.turn_durations.record_duration(duration);
+        shard.get_node_mut().record_turn_duration(duration);
         Ok(())
     }
 }

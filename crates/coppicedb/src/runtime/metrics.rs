@@ -13,12 +13,13 @@ use std::collections::BTreeMap;
 use std::{sync::atomic::Ordering, time::Duration};
 
 /// A metric whose name has one of these endings is the maximum of the shards. Any other is their sum.
-const MAXIMUM_SUFFIXES: [&str; 7] = [
+const MAXIMUM_SUFFIXES: [&str; 8] = [
     "_milliseconds",
     "_microseconds",
     "uptime_seconds",
     "map_version",
     "overloaded",
+    "degraded",
     "relayed_peers",
     "disk_free_bytes",
 ];
@@ -179,6 +180,8 @@ fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
     writer.write_durations(&[], &partition.intent_lifetimes);
     writer.write_values(&[
         ("led_groups", metrics.led_group_count as u64, "Groups that this node leads."),
+        ("degraded", metrics.degradation.is_some().into(), "1 while this node is far slower than its peers."),
+        ("degradations_total", metrics.degradation_count, "Times that this node became degraded."),
         ("unavailable_groups", metrics.unavailable_group_count as u64, "Hosted groups without a quorum for 10 s."),
         ("retry_index_bytes", storage.reserved_cache_bytes, "Memory of the indexes of retry records and tokens."),
         ("cached_routes", metrics.route_count as u64, "Ranges in the route cache."),

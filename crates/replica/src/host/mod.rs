@@ -198,8 +198,8 @@ impl ReplicaHost {
         self.install_replica(group_id, state, Vec::new(), None);
     }
 
-    /// Sets the nodes that should host the group, with the preferred leader first. It is not stored. While it is unset
-    /// or empty, a leader only removes members that are lost.
+    /// Sets the nodes that should host the group, in the order in which they should lead. It is not stored. While it is
+    /// unset or empty, a leader only removes members that are lost.
     pub fn set_placement(&mut self, group_id: GroupId, nodes: &[NodeId]) {
         if self.context.get_placement(group_id) != nodes {
             self.context.placements.insert(group_id, nodes.to_vec());
@@ -220,6 +220,15 @@ impl ReplicaHost {
     /// Sets the nodes that run in this process. A quorum of their replicas proves no more in a rejoin than one replica.
     pub fn set_local_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         self.context.local_nodes = nodes.into_iter().collect();
+    }
+
+    /// Sets the nodes that are far slower than their peers, which may include this one. They lead only groups that have
+    /// no other willing voter, and are the last choice for a quorum.
+    pub fn set_degraded_nodes(&mut self, node_ids: Vec<NodeId>) {
+        if self.context.degraded_nodes != node_ids {
+            self.context.degraded_nodes = node_ids;
+            self.replicas.touch_all(request_reconciliation);
+        }
     }
 
     /// Sets whether a replica that is a quorum alone may end its rejoin. It may by default.

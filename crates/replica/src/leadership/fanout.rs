@@ -68,18 +68,21 @@ impl Leadership {
             self.members.iter().filter(|member| configuration.is_voter(member.id)).collect();
         if !selects_all {
             // The low bits of a replica id are random, so ties spread over the nodes.
-            voters.sort_by_key(|member| (Reverse((member.is_live, get_progress(member))), member.id.0 as u16));
+            voters.sort_by_key(|member| {
+                (Reverse((member.is_live, !member.is_degraded, get_progress(member))), member.id.0 as u16)
+            });
             voters.truncate(configuration.voters.len() / 2);
         }
         voters.iter().map(|member| member.id).collect()
     }
 
-    /// Returns the member on the preferred node, unless it lags or earlier entries are uncommitted.
+    /// Returns the member on the preferred node, unless it lags or is degraded, or earlier entries are uncommitted.
     pub(super) fn find_preferred_follower(&self, core: &Core) -> Option<ReplicaId> {
         let raft_log = &core.raft.raft_log;
         let node_id = self.preferred_node_id.filter(|_| raft_log.committed + 1 == raft_log.last_index())?;
         self.members
             .iter()
+            .filter(|member| !member.is_degraded)
             .map(|member| member.id)
             .find(|&id| id.get_node_id() == node_id && self.is_caught_up(core, id))
     }

@@ -36,6 +36,8 @@ struct Member {
     is_missing: bool,
     /// Its last heartbeat response showed a store without lost keys.
     is_intact: bool,
+    /// Its node was far slower than its peers at the last tick.
+    is_degraded: bool,
     /// The ticks for which it has been live and willing to lead, or `None` if it is not.
     eligible_ticks: Option<u32>,
     confirmed_round: u64,
@@ -111,6 +113,7 @@ impl Leadership {
                     is_live,
                     is_missing,
                     is_intact: false,
+                    is_degraded: false,
                     eligible_ticks: None,
                     confirmed_round: 0,
                 };
@@ -207,6 +210,7 @@ impl Leadership {
         for member in &mut self.members {
             member.silent_ticks = member.silent_ticks.saturating_add(1);
             member.eligible_ticks = member.eligible_ticks.map(|ticks| ticks.saturating_add(1));
+            member.is_degraded = context.degraded_nodes.contains(&member.id.get_node_id());
             if member.silent_ticks > context.election_ticks / 2 {
                 member.mark_unreachable();
             }

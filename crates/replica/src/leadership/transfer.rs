@@ -19,6 +19,26 @@ pub(super) struct Transfer {
     is_requested: bool,
 }
 
+/// The ticks for which a successor must have been willing to lead, unless it is the preferred leader. It was up during
+/// the failover, whereas the preferred leader has just returned.
+const SUCCESSOR_STABLE_TICKS: u32 = 2;
+
+/// Returns whether a leader that could go on should hand over to `successor`.
+fn is_better_leader(core: &Core, context: &Context, successor: &Member) -> bool {
+    let [own_rank, rank] = [core.id, successor.id].map(|id| context.get_leader_rank(core.group_id, id));
+    let is_preferred = rank.position == Some(0);
+    // A transfer would restart the snapshot for the leader's replacement.
+    let awaits_replacement = own_rank.is_outside_placement
+        && !own_rank.is_degraded
+        && !is_preferred
+        && !is_placement_covered(core.get_configuration(), context.get_placement(core.group_id));
+    // The wait limits the rate of a group's transfers, also when two nodes disagree about its placement.
+    let is_stable = successor.eligible_ticks
+        >= Some(if is_preferred { context.election_ticks } else { SUCCESSOR_STABLE_TICKS })
+        && !context.catching_up_nodes.contains_key(&successor.id.get_node_id());
+    rank < own_rank && is_stable && !awaits_replacement
+}
+
 impl Leadership {
     pub fn get_transfer_target(&self) -> Option<NodeId> {
         self.transfer.as_ref().map(|transfer| transfer.target.get_node_id())
@@ -34,7 +54,7 @@ impl Leadership {
         self.iterate_successors(core).next().is_some()
     }
 
-    /// Starts a transfer if this node should not lead, or if the preferred leader is ready. Returns whether it did.
+    /// Starts a transfer if this node should not lead, or if a better leader is ready. Returns whether it did.
     pub(super) fn begin_transfer(&mut self, core: &mut Core, context: &mut Context) -> bool {
         if self.transfer.is_some() || (core.can_lead(context) && !self.can_propose(core)) {
             return false;
@@ -45,20 +65,13 @@ impl Leadership {
         {
             return false;
         }
-        let placement = context.get_placement(core.group_id);
-        let get_rank = |id: ReplicaId| placement.iter().position(|&node_id| node_id == id.get_node_id());
         let successors = self.iterate_successors(core).filter(|member| self.is_caught_up(core, member.id));
-        let Some(successor) = successors.min_by_key(|member| get_rank(member.id).unwrap_or(usize::MAX)) else {
+        let Some(successor) = successors.min_by_key(|member| context.get_leader_rank(core.group_id, member.id)) else {
             return false;
         };
         let target = successor.id;
         if core.can_lead(context) {
-            let is_leaving = get_rank(core.id).is_none() && is_placement_covered(core.get_configuration(), placement);
-            let is_preferred = get_rank(target) == Some(0) || (is_leaving && get_rank(target).is_some());
-            // The wait limits the rate of a group's transfers, also when two nodes disagree about its placement.
-            let is_stable = successor.eligible_ticks >= Some(context.election_ticks)
-                && !context.catching_up_nodes.contains_key(&target.get_node_id());
-            if !is_preferred || !is_stable || context.optional_transfer_budget == 0 {
+            if !is_better_leader(core, context, successor) || context.optional_transfer_budget == 0 {
                 return false;
             }
             context.optional_transfer_budget -= 1;

@@ -145,12 +145,11 @@ impl Replica {
         self.advance_election(context)
     }
 
-    /// Orders the voters alike on every node: the preferred leader first, and the others differently in each group.
+    /// Orders the voters alike on every node: by rank, and equal ranks differently in each group.
     fn get_stagger_delay(&self, context: &Context, lost_leader: ReplicaId) -> Duration {
         let group_id = self.core.group_id;
-        let preferred_node = context.get_placement(group_id).first().copied();
         let get_order = |id: ReplicaId| {
-            (Some(id.get_node_id()) != preferred_node, xxh3_64_with_seed(&id.0.to_le_bytes(), group_id.0.into()))
+            (context.get_leader_rank(group_id, id), xxh3_64_with_seed(&id.0.to_le_bytes(), group_id.0.into()))
         };
         let voters = &self.core.get_configuration().voters;
         let rank = voters.iter().filter(|&&id| id != lost_leader && get_order(id) < get_order(self.core.id)).count();

@@ -3,13 +3,18 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use coppicedb_protocol::NodeId;
 
+use super::monitor::iterate_nodes;
 use super::traffic::Traffic;
 use super::{SLOW_MACHINE_FACTOR, Scenario};
-use crate::world::{MachineIndex, Termination};
+use crate::world::{MachineIndex, Termination, World};
 
 const DISTURBANCE_DURATION: Duration = Duration::from_secs(10);
 const RECOVERY_DURATION: Duration = Duration::from_secs(5);
+const STARVATION_FACTOR: u32 = 10;
+const SLOW_DISK_FACTOR: u32 = 20;
+const PAUSE_DURATION: Duration = Duration::from_millis(100);
 const AFFECTED_MACHINE_COUNT: usize = 3;
 
 /// A condition that lasts for 10 s.
@@ -23,10 +28,33 @@ pub enum Disturbance {
     SlowLeaders,
     /// The frames of three machines arrive 150 ms later.
     DistantLeaders,
+    /// Three machines are ten times slower.
+    StarvedLeaders,
+    /// Three machines pause for 100 ms of each second.
+    PausingLeaders,
+    /// The disks of three machines are twenty times slower.
+    SlowDisks,
     /// Every round trip takes 250 ms longer.
     LongRoundTrip,
     /// Two replicas of one group are down.
     DeadGroup,
+}
+
+fn count_transfers(world: &World) -> u64 {
+    iterate_nodes(world).map(|node| node.get_metrics().replica.transfer_count).sum()
+}
+
+/// Counts the groups that `machines` lead although another machine has a voter, and the transfers since a time at which
+/// their number was `earlier_transfer_count`.
+fn record_leaderships(world: &mut World, machines: &[MachineIndex], earlier_transfer_count: u64) {
+    let is_affected = |&node_id: &NodeId| world.find_machine(node_id).is_some_and(|index| machines.contains(&index));
+    let mut kept_count = 0;
+    for node in iterate_nodes(world).filter(|node| is_affected(&node.get_node_id())) {
+        let statuses = node.iterate_partition_leaders().filter_map(|(id, _, _)| node.get_replica_host().get_status(id));
+        kept_count += statuses.filter(|status| !status.voters.iter().all(is_affected)).count() as u64;
+    }
+    world.add_count("leadership kept despite a disturbance", kept_count);
+    world.add_count("leader transfer in a disturbance", count_transfers(world).saturating_sub(earlier_transfer_count));
 }
 
 impl Scenario {
@@ -34,7 +62,9 @@ impl Scenario {
         let machines = self.choose_machines(disturbance)?;
         self.toggle_disturbance(disturbance, &machines, traffic, true);
         let served_count = traffic.get_served_count();
+        let transfer_count = count_transfers(&self.simulation.get_world());
         self.observe_cluster(&format!("{disturbance:?}"), DISTURBANCE_DURATION).await;
+        record_leaderships(&mut self.simulation.get_world(), &machines, transfer_count);
         self.simulation.get_world().add_count("served in disturbances", traffic.get_served_count() - served_count);
         self.toggle_disturbance(disturbance, &machines, traffic, false);
         self.observe_cluster(&format!("recovery from {disturbance:?}"), RECOVERY_DURATION).await;
@@ -45,9 +75,11 @@ impl Scenario {
         let map = self.simulation.get_map().context("a node is down")?;
         let world = self.simulation.get_world();
         Ok(match disturbance {
-            Disturbance::SlowLeaders | Disturbance::DistantLeaders => {
-                world.list_machines().into_iter().rev().take(AFFECTED_MACHINE_COUNT).collect()
-            }
+            Disturbance::SlowLeaders
+            | Disturbance::DistantLeaders
+            | Disturbance::StarvedLeaders
+            | Disturbance::PausingLeaders
+            | Disturbance::SlowDisks => world.list_machines().into_iter().rev().take(AFFECTED_MACHINE_COUNT).collect(),
             Disturbance::DeadGroup => {
                 let group = map.groups.values().rfind(|group| group.is_active).context("no group is active")?;
                 group.members.iter().take(2).filter_map(|&node_id| world.find_machine(node_id)).collect()
@@ -58,6 +90,7 @@ impl Scenario {
 
     fn toggle_disturbance(&self, disturbance: Disturbance, machines: &[MachineIndex], traffic: &Traffic, is_on: bool) {
         let mut world = self.simulation.get_world();
+        let end = world.now + DISTURBANCE_DURATION;
         for &index in machines {
             match disturbance {
                 Disturbance::ModerateOverload => traffic.set_rate_factor(if is_on { 3 } else { 1 }),
@@ -70,6 +103,14 @@ impl Scenario {
                         link.added_latency = Duration::from_millis(if is_on { delay_ms } else { 0 });
                     }
                 }
+                Disturbance::StarvedLeaders if is_on => world.machines[index].cpu_slowdown *= STARVATION_FACTOR,
+                Disturbance::StarvedLeaders => world.machines[index].cpu_slowdown /= STARVATION_FACTOR,
+                Disturbance::PausingLeaders if is_on => {
+                    let pauses = self.simulation.clone().pause_repeatedly(index, PAUSE_DURATION, end);
+                    self.simulation.spawn_task(pauses).forget();
+                }
+                Disturbance::SlowDisks if is_on => world.machines[index].disk_slowdown = (SLOW_DISK_FACTOR, end),
+                Disturbance::PausingLeaders | Disturbance::SlowDisks => {}
                 Disturbance::DeadGroup if is_on => world.stop_process(index, Termination::PowerLoss),
                 Disturbance::DeadGroup => world.start_process(index),
             }

@@ -41,7 +41,7 @@ fn format_spread(values: impl Iterator<Item = f64>) -> String {
     format!("{:.0}/{:.0}", values.get(values.len() / 2).unwrap_or(&0.0), values.last().unwrap_or(&0.0))
 }
 
-fn iterate_nodes(world: &World) -> impl Iterator<Item = &Node> {
+pub(super) fn iterate_nodes(world: &World) -> impl Iterator<Item = &Node> {
     world.machines.iter().filter_map(|machine| Some(machine.process.as_ref()?.get_node()))
 }
 

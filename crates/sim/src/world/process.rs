@@ -204,6 +204,7 @@ impl ShardThread {
             ("attempt fenced", partition.fence_count),
             ("entry sent first to the gateway", replica.preferred_follower_count),
             ("election won", replica.won_election_count),
+            ("node degraded", metrics.degradation_count),
             ("leader transfer", replica.transfer_count),
             ("snapshot installed", replica.installed_snapshot_count),
             ("disk superseded by its copy", replica.superseded_count),
@@ -300,6 +301,7 @@ impl World {
         let start = now.max(machine.core_busy_until.get());
         let end = start + machine.usage.finish_turn(start, &output, &self.profile.hardware, machine.cpu_slowdown);
         machine.core_busy_until.set(end);
+        thread.shard.get_node_mut().record_turn_duration(end - start);
         process.paused_until = process.paused_until.max(end);
         for (group_id, term, _) in thread.shard.get_node().iterate_partition_leaders() {
             let highest_term = self.highest_terms.entry(group_id).or_default();

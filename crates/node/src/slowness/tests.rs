@@ -1,0 +1,115 @@
+//! Monitors that exchange one report each way in each window of one second.
+
+use super::SlownessMonitor;
+use coppicedb_protocol::{Degradation, MonotonicTime, NodeId};
+use coppicedb_replica::ReplicaConfig;
+use coppicedb_storage::LogSequence;
+use std::time::Duration;
+
+#[derive(Clone, Copy)]
+struct Hardware {
+    lateness_ms: u64,
+    sync_ms: u64,
+    send_delay_ms: u64,
+    turn_us: u64,
+    inputs_per_turn: usize,
+}
+
+const HEALTHY: Hardware = Hardware { lateness_ms: 2, sync_ms: 1, send_delay_ms: 0, turn_us: 100, inputs_per_turn: 10 };
+const PAUSING: Hardware = Hardware { lateness_ms: 100, ..HEALTHY };
+
+struct Mesh {
+    monitors: Vec<SlownessMonitor>,
+    now: MonotonicTime,
+}
+
+impl Mesh {
+    fn new(node_count: usize) -> Self {
+        let now = MonotonicTime::default();
+        let monitors = (0..node_count).map(|_| SlownessMonitor::new(&ReplicaConfig::default(), now)).collect();
+        let mut mesh = Self { monitors, now };
+        mesh.run_windows(10, &[]);
+        mesh
+    }
+
+    /// The first nodes have `hardware`, and the others are healthy. Returns the degraded nodes at the end.
+    fn run_windows(&mut self, window_count: u32, hardware: &[Hardware]) -> Vec<(usize, Degradation)> {
+        let node_count = self.monitors.len();
+        for _ in 0..window_count {
+            for index in 0..node_count {
+                let Hardware { lateness_ms, sync_ms, send_delay_ms, turn_us, inputs_per_turn } =
+                    hardware.get(index).copied().unwrap_or(HEALTHY);
+                let meter = &mut self.monitors[index].meter;
+                let synced_at = self.now + Duration::from_millis(sync_ms);
+                meter.observe_unsynced_record(self.now, LogSequence(1));
+                meter.begin_turn(synced_at, Duration::from_millis(lateness_ms), LogSequence(1), inputs_per_turn);
+                meter.record_turn_duration(Duration::from_micros(turn_us));
+                let arrival = self.now + Duration::from_millis(send_delay_ms);
+                for receiver in (0..node_count).filter(|&receiver| receiver != index) {
+                    let report = self.monitors[index].take_report(self.now, NodeId(receiver as u64)).unwrap();
+                    self.monitors[receiver].handle_report(arrival, NodeId(index as u64), &report);
+                }
+                self.now = self.now + Duration::from_millis(1_020) / node_count as u32;
+            }
+            for monitor in &mut self.monitors {
+                assert!(monitor.advance_window(self.now));
+            }
+        }
+        self.monitors
+            .iter()
+            .enumerate()
+            .filter_map(|(index, monitor)| Some((index, monitor.get_degradation()?)))
+            .collect()
+    }
+}
+
+#[test]
+fn test_outlier_is_degraded_with_its_cause() {
+    for node_count in [3, 6] {
+        for (hardware, expected_cause) in [
+            (PAUSING, Degradation::Cpu),
+            (Hardware { lateness_ms: 40, turn_us: 10_000, inputs_per_turn: 300, ..HEALTHY }, Degradation::Cpu),
+            (Hardware { sync_ms: 20, ..HEALTHY }, Degradation::Disk),
+            (Hardware { send_delay_ms: 40, ..HEALTHY }, Degradation::Network),
+        ] {
+            assert_eq!(Mesh::new(node_count).run_windows(7, &[hardware]), [(0, expected_cause)]);
+            assert_eq!(Mesh::new(node_count).run_windows(20, &[hardware; 6]), [], "all are slow");
+        }
+    }
+}
+
+#[test]
+fn test_busy_node_is_not_degraded() {
+    let busy = Hardware { lateness_ms: 40, sync_ms: 20, send_delay_ms: 10, turn_us: 10_000, inputs_per_turn: 1_000 };
+    assert_eq!(Mesh::new(5).run_windows(20, &[busy]), []);
+}
+
+#[test]
+fn test_rare_pauses_degrade_no_node() {
+    let mut mesh = Mesh::new(5);
+    for _ in 0..5 {
+        mesh.run_windows(2, &[PAUSING]);
+        assert_eq!(mesh.run_windows(6, &[]), []);
+    }
+}
+
+#[test]
+fn test_at_most_a_third_of_the_nodes_are_degraded() {
+    assert_eq!(Mesh::new(6).run_windows(20, &[PAUSING; 3]).len(), 2);
+    assert_eq!(Mesh::new(2).run_windows(20, &[PAUSING]), []);
+    let mut mesh = Mesh::new(3);
+    mesh.run_windows(10, &[PAUSING]);
+    assert_eq!(mesh.run_windows(25, &[HEALTHY, PAUSING]), [(0, Degradation::Cpu)]);
+    assert_eq!(mesh.run_windows(20, &[HEALTHY, PAUSING]), [(1, Degradation::Cpu)]);
+}
+
+#[test]
+fn test_recovery_takes_longer_after_each_relapse() {
+    let mut mesh = Mesh::new(5);
+    for (healthy_window_count, expected_window_count) in [(0, 30), (0, 120), (0, 480), (2_000, 30)] {
+        mesh.run_windows(healthy_window_count, &[]);
+        mesh.run_windows(10, &[PAUSING]);
+        assert_eq!(mesh.run_windows(expected_window_count, &[]).len(), 1);
+        assert_eq!(mesh.run_windows(8, &[]), []);
+    }
+}
