@@ -8,6 +8,7 @@ import json
 import os
 import secrets
 import signal
+import socket
 import subprocess
 import time
 import urllib.request
@@ -29,6 +30,11 @@ def wait_until(condition: Callable[[], object], description: str, timeout_second
             raise TimeoutError(f"{description} did not happen within timeout_seconds={timeout_seconds}")
         time.sleep(0.02)
     return time.monotonic() - started_at
+
+
+def is_listening(port: int) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
 def write_credentials_file(path: Path, access_key_id: str, secret_access_key: str) -> None:

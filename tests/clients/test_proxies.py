@@ -12,16 +12,11 @@ import pytest
 from botocore.config import Config
 from botocore.exceptions import ClientError
 
-from node_process import wait_until
+from node_process import is_listening, wait_until
 from tables import build_item, expect_error
 
 PACKAGING_DIRECTORY = Path(__file__).parents[2] / "packaging"
 FILE_NAMES = {"nginx": "nginx.conf", "haproxy": "haproxy.cfg"}
-
-
-def is_listening(port):
-    with socket.socket() as probe:
-        return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
 @contextmanager

@@ -45,6 +45,7 @@ impl Backend for ConstantBackend {
         tokio::task::yield_now().await;
         let timestamp = Timestamp(1);
         Ok(match request {
+            ClientRequest::Job(_) => unreachable!("the API sends no job request"),
             ClientRequest::Read(keys, _) => {
                 ClientResponse::Items(keys.iter().map(|_| Some(self.item.clone())).collect())
             }
@@ -66,6 +67,10 @@ impl Backend for ConstantBackend {
 
     async fn get_table_statistics(&self, _: TableId) -> TableStatistics {
         TableStatistics::default()
+    }
+
+    async fn fetch_backup_state(&self) -> Option<coppicedb_api::BackupState> {
+        Some(coppicedb_api::BackupState::default())
     }
 
     async fn fetch_agreed_unix_seconds(&self) -> Option<u64> {

@@ -35,6 +35,9 @@ pub trait Backend: 'static {
     /// Returns a Unix time that has passed even if one machine's wall clock is wrong, or `None` if none is known.
     fn fetch_agreed_unix_seconds(&self) -> impl Future<Output = Option<u64>>;
 
+    /// Returns the state of the cluster's backup, or `None` if it is unavailable.
+    fn fetch_backup_state(&self) -> impl Future<Output = Option<BackupState>>;
+
     /// Serves every request other than `POST /`. A `GET` must have no side effect.
     fn serve_other(&self, request: OtherRequest<'_>) -> impl Future<Output = OtherResponse>;
 
@@ -49,6 +52,15 @@ pub struct TableStatistics {
     pub item_count: u64,
     /// The total size of the items.
     pub size_bytes: u64,
+}
+
+/// What `DescribeContinuousBackups` reports.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct BackupState {
+    /// A backup has started and not stopped.
+    pub is_running: bool,
+    /// In Unix seconds.
+    pub restorable_times: Option<RangeInclusive<u64>>,
 }
 
 /// An HTTP request outside the DynamoDB protocol. It has passed the `Host` and `Origin` checks.

@@ -20,7 +20,7 @@ mod sigv4;
 mod table_cache;
 mod target;
 
-pub use backend::{Backend, OtherRequest, OtherResponse, TableStatistics};
+pub use backend::{Backend, BackupState, OtherRequest, OtherResponse, TableStatistics};
 pub use credentials::{AccessKey, CredentialStore, Credentials, CredentialsError};
 pub use role::Role;
 pub use server::{Server, ServerConfig};

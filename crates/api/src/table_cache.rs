@@ -52,8 +52,7 @@ impl TableCache {
 pub(crate) fn parse_table_name<'a>(parameter: &str, reference: &'a str) -> ApiResult<&'a str> {
     let arn_resource = reference.strip_prefix("arn:").and_then(|fields| fields.splitn(5, ':').nth(4));
     let name = arn_resource.and_then(|resource| resource.strip_prefix("table/")).unwrap_or(reference);
-    let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'.' | b'-');
-    if (3..=255).contains(&name.len()) && name.bytes().all(is_name_byte) {
+    if coppicedb_protocol::is_valid_table_name(name) {
         return Ok(name);
     }
     let message = format!("{parameter} must be 3 to 255 characters of [a-zA-Z0-9_.-] or a table ARN: {reference:?}");

@@ -97,6 +97,11 @@ function renderTotals(status) {
     ["Migrations", formatInteger(status.migration_count), status.migration_count > 0 ? "info" : ""],
     ["In doubt", formatInteger(inDoubtCount), inDoubtCount > 0 ? "warning" : ""],
   ];
+  if (status.backup?.is_running) {
+    const { latest_restorable_time: time, problem } = status.backup;
+    const text = time === null ? "first scan" : new Date(time * 1000).toLocaleString();
+    totals.push(["Restorable to", text, problem === null ? "" : "warning"]);
+  }
   const cards = totals.map(([label, value, tone = ""]) => {
     const content = [createElement("span", { class: "muted" }, label), createElement("strong", { class: tone }, value)];
     return createElement("div", { class: "card" }, ...content);

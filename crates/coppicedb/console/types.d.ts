@@ -49,6 +49,7 @@ export interface ClusterStatus extends LeafTotals {
   nodes: NodeStatus[];
   groups: GroupStatus[];
   tables: string[];
+  backup?: { is_running: boolean; latest_restorable_time: number | null; problem: string | null } | null;
   conflicting_clusters?: string[];
   blocked_moves?: { message: string }[];
 }

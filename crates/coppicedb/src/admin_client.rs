@@ -3,8 +3,8 @@
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use coppicedb_api::{AccessKey, Credentials, Signer};
-use coppicedb_controller::{AdminRequest, Confirmation, Health};
-use serde::de::DeserializeOwned;
+use coppicedb_controller::{Confirmation, Health};
+use serde::{Serialize, de::DeserializeOwned};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 use ureq::http::{Response, Uri};
@@ -81,12 +81,12 @@ impl AdminClient {
         serde_json::from_str(&body).map_err(|_| self.describe_failure(status, &body))
     }
 
-    pub fn fetch_response<T: DeserializeOwned>(&self, request: &AdminRequest) -> Result<T> {
+    pub fn fetch_response<T: DeserializeOwned>(&self, request: &impl Serialize) -> Result<T> {
         Ok(serde_json::from_str(&self.fetch_json(request)?)?)
     }
 
     /// Returns the body of a successful response.
-    pub fn fetch_json(&self, request: &AdminRequest) -> Result<String> {
+    pub fn fetch_json(&self, request: &impl Serialize) -> Result<String> {
         let mut fields: serde_json::Map<_, _> = serde_json::from_value(serde_json::to_value(request)?)?;
         let operation: String = serde_json::from_value(fields.remove("operation").unwrap_or_default())?;
         let (path, body) = (format!("/admin/{operation}"), serde_json::to_vec(&fields)?);

@@ -6,7 +6,7 @@ use crate::groups::{IncomingRequest, Requester};
 use crate::message::Message;
 use crate::node::Node;
 use coppicedb_network::{Deadline, NetworkEvent, ReceivedHeader, Sender};
-use coppicedb_protocol::{GroupError, MonotonicTime, PeerAddress};
+use coppicedb_protocol::{GroupError, GroupRequest, MonotonicTime, PeerAddress};
 use coppicedb_router::RouterMessage;
 use std::time::Duration;
 
@@ -32,6 +32,13 @@ impl Node {
 
     pub(crate) fn handle_message(&mut self, sender: Sender, message: Message) {
         match (sender, message) {
+            (
+                Sender::Member(node_id),
+                Message::Request { try_id, request: GroupRequest::PollTask { task_id, payload }, .. },
+            ) => {
+                let response = self.poll_task(task_id, payload);
+                self.peers.send_message(node_id, self.peers.create_reply(try_id, Ok(response)));
+            }
             (Sender::Member(node_id), Message::Request { try_id, group_id, deadline, witness, request }) => {
                 let deadline = match deadline {
                     Deadline::At { incarnation, time } if incarnation == self.peers.network.get_incarnation() => time,

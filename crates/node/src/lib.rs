@@ -21,6 +21,7 @@ mod salvage;
 mod shard;
 mod slowness;
 mod stalls;
+mod tasks;
 
 pub use coppicedb_network::ShardMessage;
 pub use coppicedb_network::{BatchingConfig, PeerCounters};

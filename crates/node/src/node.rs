@@ -11,6 +11,7 @@ use crate::peers::{Peers, RouterTransport};
 use crate::retries::{PendingWrite, Retries};
 use crate::slowness::SlownessMonitor;
 use crate::stalls::StallMonitor;
+use crate::tasks::TaskQueue;
 use crate::{NodeConfig, NodeError, NodeMetrics, Output};
 use coppicedb_controller::{AdminRequest, AdminResult, Agent, AgentConfig};
 use coppicedb_model::TableId;
@@ -47,6 +48,7 @@ pub(crate) enum CallOrigin {
     Leader { id: LeadershipId, call_id: u64 },
     Agent { call_id: u64 },
     Catalog { token: u64, call: Option<CallIdentity> },
+    Job { token: u64 },
     RetryLookup { index: usize },
     RetryListing { table_id: TableId, group_id: GroupId },
 }
@@ -62,6 +64,7 @@ pub struct Node {
     pub(crate) peers: Peers,
     pub(crate) slowness: SlownessMonitor,
     pub(crate) stalls: StallMonitor,
+    pub(crate) task_queue: TaskQueue,
     pub(crate) call_origins: Slab<CallOrigin>,
     pub(crate) retries: Retries,
     pub(crate) unsynced_agent_record: Option<LogSequence>,
@@ -120,6 +123,7 @@ impl Node {
             peers: Peers::new(id, rng.u64(..), config.batching),
             slowness,
             stalls: StallMonitor::default(),
+            task_queue: TaskQueue::default(),
             call_origins: Slab::new(),
             retries: Retries::default(),
             unsynced_agent_record: None,
@@ -309,7 +313,7 @@ impl Node {
     pub(crate) fn start_call(
         &mut self,
         origin: CallOrigin,
-        group_id: GroupId,
+        group_id: impl Into<Option<GroupId>>,
         request: GroupRequest,
         deadline: Option<MonotonicTime>,
     ) {
@@ -368,6 +372,7 @@ impl Node {
             match request {
                 ClientRequest::Catalog(request) => self.start_catalog_request(token, request, deadline),
                 ClientRequest::Write(write, call) => self.start_write(PendingWrite { token, write, call, deadline }),
+                ClientRequest::Job(request) => self.start_job_request(token, *request, deadline),
                 request => self.route_request(token, request, deadline),
             }
         }
@@ -439,6 +444,7 @@ impl Node {
                 self.run_agent(|agent, now, _| agent.handle_call_result(now, call_id, result))
             }
             CallOrigin::Catalog { token, call } => self.finish_catalog_request(token, call, result),
+            CallOrigin::Job { token } => self.respond_to_job(token, JobResponse::Call(result)),
             CallOrigin::RetryLookup { index } => self.finish_lookup_call(index, result),
             CallOrigin::RetryListing { table_id, group_id } => self.finish_listing_call(table_id, group_id, result),
         }

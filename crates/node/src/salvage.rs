@@ -64,7 +64,7 @@ impl Salvage {
 
     /// Returns the tables of users that are not in deletion.
     pub fn iterate_tables(&self) -> impl Iterator<Item = &TableRecord> {
-        self.map.tables.values().map(Arc::as_ref).filter(|table| table.id != TableId::LEDGER && !table.is_deleting)
+        self.map.iterate_user_tables().map(Arc::as_ref)
     }
 
     /// Returns the data groups of which none of the nodes has a replica.

@@ -47,6 +47,8 @@ pub struct PartitionConfig {
     pub chunk_size_bytes: usize,
     /// A migration is sealed only while the leaf records and intents of its range, which the seal logs, fit this size.
     pub max_handoff_bytes: usize,
+    /// The size at which a change log drops its records, so that an unreachable archive stops no write.
+    pub max_change_log_bytes: u64,
 }
 
 impl Default for PartitionConfig {
@@ -62,6 +64,7 @@ impl Default for PartitionConfig {
             max_queue_length: 4_096,
             chunk_size_bytes: 256 << 10,
             max_handoff_bytes: 8 << 20,
+            max_change_log_bytes: 1 << 30,
         }
     }
 }

@@ -57,6 +57,14 @@ pub(crate) struct IntentRecord {
     pub(crate) state: IntentState,
 }
 
+impl IntentRecord {
+    /// Returns a timestamp below that of the change which the intent can still make to an item, if any.
+    pub(crate) fn get_resolved_bound(&self) -> Option<Timestamp> {
+        let is_pending = !matches!(self.state, IntentState::Committed | IntentState::Ledger { .. });
+        is_pending.then(|| Timestamp(self.vote.0 - 1))
+    }
+}
+
 pub(crate) struct Intent {
     pub(crate) record: IntentRecord,
     /// Also the key of its staged item.

@@ -20,6 +20,8 @@ pub(crate) const LEDGER_RECORDS: Column = Column(5);
 pub(crate) const RETENTION_INDEX: Column = Column(6);
 /// The changes of intents and outcome markers; see [`crate::intent_log`].
 pub const INTENT_LOG: Column = Column(7);
+/// Bundles of change records, by the sequence of their last record.
+pub(crate) const CHANGE_LOG: Column = Column(9);
 
 /// The first byte of a key in the metadata column.
 #[derive(Clone, Copy)]
@@ -34,6 +36,7 @@ pub(crate) enum RecordKind {
     TreeCounts = 6,
     RetriedWrite = 7,
     IntentClock = 8,
+    ChangeLog = 16,
 }
 
 impl RecordKind {

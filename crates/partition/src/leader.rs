@@ -1,5 +1,6 @@
 //! The state of a data group's leader, and its entry points.
 
+use crate::change_log::ChangeLog;
 use crate::config::PartitionConfig;
 use crate::intents::Intents;
 use crate::layout::{LEDGER_RECORDS, RETRY_RECORDS};
@@ -49,6 +50,9 @@ pub struct PartitionLeader {
     pub(crate) shaper: Shaper,
     pub(crate) migrations: Migrations,
     pub(crate) drop_progress: DropProgress,
+    pub(crate) change_log: ChangeLog,
+    /// The version of the last map in which the backup's table was looked up.
+    pub(crate) backup_map_version: u64,
     next_maintenance_at: MonotonicTime,
     /// No tick is due before this time, because a full batch could not be proposed.
     suspended_until: MonotonicTime,
@@ -74,6 +78,8 @@ impl PartitionLeader {
             shaper: Shaper::default(),
             migrations: Migrations::load(context.store, context.now),
             drop_progress: DropProgress::default(),
+            change_log: ChangeLog::load(context.store, config.max_change_log_bytes),
+            backup_map_version: 0,
             next_maintenance_at: context.now,
             suspended_until: context.now,
             config,
@@ -93,6 +99,7 @@ impl PartitionLeader {
         context.counters.relogged_intent_count +=
             self.intents.trim_log(context.store, context.now, self.config.recovery_delay);
         self.drop_deleted_tables(context);
+        self.change_log.free_unwanted_records(context.store, context.map);
         let elapsed_ms = self.state.get_elapsed_ms(context.now);
         for log in [&mut self.retry_records, &mut self.ledger_records] {
             if let Some(floor) = log.expire_records(context.store, elapsed_ms) {

@@ -4,6 +4,7 @@
 //! ahead of the commit index: every answer waits behind a barrier until the state that it came from is committed.
 
 mod call_records;
+mod change_log;
 mod config;
 mod inspection;
 mod intent_clock;

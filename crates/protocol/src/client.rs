@@ -141,6 +141,7 @@ impl TableSettings {
     /// Applies `change` without checking any limit. The error is a message for the client.
     pub fn apply_change(&mut self, change: TableChange) -> Result<(), String> {
         match change {
+            TableChange::Rename(_) => {}
             TableChange::SetDeletionProtection(is_protected) => self.is_deletion_protected = is_protected,
             TableChange::SetTimeToLive { attribute_name, is_enabled } => {
                 if let Some(current) = self.time_to_live_attribute.as_ref().filter(|name| **name != attribute_name) {
@@ -175,6 +176,8 @@ pub enum TableChange {
     SetProvisionedThroughput(Option<(u64, u64)>),
     /// Sets `split_limits`.
     SetSplitLimits(Option<SplitLimits>),
+    /// Gives a table that a job has loaded its name, unless another table has it.
+    Rename(String),
 }
 
 /// A linearizable operation on the table catalog, which the controller executes. A change runs once for each
@@ -232,13 +235,15 @@ pub enum ClientRequest {
     Transaction(WriteTransaction),
     /// Answered by [`ClientResponse::Catalog`].
     Catalog(CatalogRequest),
+    /// Answered by [`ClientResponse::Job`].
+    Job(Box<crate::JobRequest>),
 }
 
 impl ClientRequest {
     /// Returns the call of a request that changes something, or `None` for a read.
     pub fn get_call(&self) -> Option<CallIdentity> {
         match self {
-            Self::Read(..) | Self::Scan(..) => None,
+            Self::Read(..) | Self::Scan(..) | Self::Job(_) => None,
             Self::Write(_, call) | Self::Transaction(WriteTransaction { call, .. }) => Some(*call),
             Self::Catalog(request) => request.get_call(),
         }
@@ -265,6 +270,7 @@ pub enum ClientResponse {
     Write(WriteResult),
     Transaction(TransactionResult),
     Catalog(CatalogResponse),
+    Job(crate::JobResponse),
 }
 
 /// Why a [`ClientRequest`] has no answer.

@@ -158,6 +158,11 @@ pub enum GroupRequest {
     Command(GroupCommand),
     /// Answered by `Done` once a quorum has confirmed the leadership.
     Ping,
+    /// Answered by `Archive`.
+    Archive(Box<ArchiveRequest>),
+    /// Starts a task on the receiving node, unless it knows `task_id`. Answered by `Done` while the task runs, and then
+    /// by `Internal` with its result.
+    PollTask { task_id: u64, payload: Bytes },
     /// Answered by `Inspection`.
     Inspect(InspectionRequest),
     /// An idempotent message that the leader's own crate defines: a migration step, or a controller request. Answered
@@ -228,6 +233,7 @@ pub enum GroupResponse {
     /// A description of what was started, or of why nothing was.
     Command(Result<String, String>),
     Inspection(Inspection),
+    Archive(Box<ArchiveResponse>),
     Internal(Bytes),
     /// `cursor` selects the next page, if there is one.
     RetriedWrites {

@@ -3,6 +3,7 @@
 //! A request passes through them in this order: [`ClientRequest`] from the API to the router, [`GroupRequest`] from the
 //! router to a group's leader, and [`Effect`] from the leader to the replicated store.
 
+mod archive;
 mod call;
 mod client;
 mod codec;
@@ -20,6 +21,7 @@ mod statistics;
 mod store;
 mod time;
 
+pub use archive::*;
 pub use call::*;
 pub use client::*;
 pub use codec::*;

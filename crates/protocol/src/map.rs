@@ -164,6 +164,12 @@ pub struct TableRecord {
     pub settings: TableSettings,
 }
 
+/// Returns whether a client can name a table so. System tables have other names.
+pub fn is_valid_table_name(name: &str) -> bool {
+    let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'.' | b'-');
+    (3..=255).contains(&name.len()) && name.bytes().all(is_name_byte)
+}
+
 /// The committed state of the controller at one version.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct ClusterMap {
@@ -196,6 +202,11 @@ impl ClusterMap {
     /// Returns whether the deletion of a table is complete. Until then, transactions on it may need to be resolved.
     pub fn is_table_deleted(&self, table_id: TableId) -> bool {
         table_id < self.next_table_id && !self.tables.contains_key(&table_id)
+    }
+
+    /// Returns the tables that clients can use.
+    pub fn iterate_user_tables(&self) -> impl Iterator<Item = &Arc<TableRecord>> {
+        self.tables.values().filter(|table| is_valid_table_name(&table.name) && !table.is_deleting)
     }
 
     /// Returns the groups that can hold leaves.

@@ -14,7 +14,7 @@ pub struct Column(pub u8);
 
 impl Column {
     /// The number of columns.
-    pub const COUNT: u8 = 8;
+    pub const COUNT: u8 = 10;
 }
 
 /// A change to a group's store. With `&[u8]` for `K` and `V`, it borrows its keys and value from a log entry.
@@ -69,6 +69,11 @@ pub trait GroupStore {
 
     /// Returns whether a read has failed. Its result was meaningless, and the node stops without the turn's output.
     fn has_failed(&self) -> bool {
+        false
+    }
+
+    /// Returns whether the node's disk is full.
+    fn is_disk_full(&self) -> bool {
         false
     }
 

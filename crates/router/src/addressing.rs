@@ -49,7 +49,7 @@ impl Resolver<'_> {
             ClientRequest::Transaction(transaction) => {
                 (std::slice::from_ref(&transaction.ledger_key), &transaction.writes, None)
             }
-            ClientRequest::Catalog(_) => (&[], &[], None),
+            ClientRequest::Catalog(_) | ClientRequest::Job(_) => (&[], &[], None),
         };
         let keys = keys.iter().chain(writes.iter().map(|write| &write.key));
         let scan_target = scan.into_iter().map(|scan| self.resolve_scan(scan));
@@ -80,11 +80,13 @@ impl Resolver<'_> {
             | GroupRequest::Probe { keys, .. } => {
                 targets.extend(keys.iter().map(resolve_key));
             }
+            GroupRequest::Archive(request) => targets.extend(request.get_key().map(|key| self.resolve_client_key(key))),
             GroupRequest::Decide { ledger_key, .. } => targets.push(resolve_key(ledger_key)),
             GroupRequest::Validate { .. }
             | GroupRequest::OtherVotes { .. }
             | GroupRequest::Command(_)
             | GroupRequest::Ping
+            | GroupRequest::PollTask { .. }
             | GroupRequest::Inspect(_)
             | GroupRequest::FindWrite { .. }
             | GroupRequest::ListRetriedWrites { .. }

@@ -173,7 +173,9 @@ impl Router {
                     |step: &mut Step<'_>| Operation::Transaction(Coordinator::start(step, transaction, deadline));
                 self.start_operation(context, token, start);
             }
-            ClientRequest::Catalog(_) => self.refuse_request(token, &request, "a catalog request has no keys to route"),
+            ClientRequest::Catalog(_) | ClientRequest::Job(_) => {
+                self.refuse_request(token, &request, "the request has no keys to route")
+            }
         }
         self.run_calls(context);
     }
@@ -203,11 +205,11 @@ impl Router {
         &mut self,
         context: &mut RouterContext<'_>,
         token: u64,
-        group_id: GroupId,
+        group_id: impl Into<Option<GroupId>>,
         request: GroupRequest,
         deadline: MonotonicTime,
     ) {
-        self.calls.start_call(Owner::External { token }, Some(group_id), request, None, deadline);
+        self.calls.start_call(Owner::External { token }, group_id.into(), request, None, deadline);
         self.run_calls(context);
     }
 

@@ -3,6 +3,7 @@
 //! Invariant: a run is a function of its seed. The nodes, disks and network are state machines in one event queue
 //! (`world`). Clients, faults and checks are tasks on a single-threaded executor, woken only by that queue.
 
+mod backup;
 mod campaign;
 mod client;
 mod faults;

@@ -72,6 +72,8 @@ pub(crate) struct Profile {
     pub retry_percent: u8,
     /// Item queues and the requests in flight have limits that ordinary traffic reaches.
     pub has_small_queues: bool,
+    /// A backup runs, and restores from it are checked.
+    pub has_backup: bool,
     pub settings: ClusterSettings,
     pub partition: PartitionConfig,
     pub replica: ReplicaConfig,
@@ -128,6 +130,7 @@ impl Profile {
                 max_mesh_node_count: rng.usize(..MAX_MACHINE_COUNT),
             },
             faults,
+            has_backup: rng.clone().u64(..).is_multiple_of(6),
             gateway_only_count: [0, 0, 0, 0, 0, 0, 1, MAX_GATEWAY_ONLY_COUNT][rng.clone().usize(..8)],
         }
     }
@@ -171,6 +174,7 @@ fn generate_partition_config(rng: &mut Rng, has_frozen_clocks: bool, has_small_q
         max_queue_length: if has_small_queues && rng.bool() { 4 } else { defaults.max_queue_length },
         chunk_size_bytes: choose_magnitude(rng, 200.0..30e3) as usize,
         max_handoff_bytes: choose_magnitude(rng, 2e3..30e3) as usize,
+        max_change_log_bytes: if has_small_queues { 20_000 } else { defaults.max_change_log_bytes },
     }
 }
 

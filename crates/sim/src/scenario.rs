@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use coppicedb_controller::{AdminRequest, AdminResponse, GroupHealth};
-use futures::future::{select, try_join, try_join_all, try_join4};
+use futures::future::{OptionFuture, select, try_join, try_join_all, try_join5};
 
+use crate::backup::BackupCheck;
 use crate::faults::inject_faults;
 use crate::operator::POLL_INTERVAL;
 use crate::simulation::Simulation;
@@ -26,6 +27,11 @@ pub(crate) async fn run_scenario(simulation: Simulation) -> Result<()> {
 
 async fn run_phases(simulation: &Simulation) -> Result<()> {
     let workloads = simulation.run_phase("founding", PHASE_TIMEOUT, simulation.found_cluster()).await?;
+    let backup = simulation
+        .profile
+        .has_backup
+        .then(|| simulation.run_phase("backup table", PHASE_TIMEOUT, BackupCheck::create_table(simulation)));
+    let backup = OptionFuture::from(backup).await.transpose()?;
     let (duration, is_partitioned) = (simulation.profile.fault_phase_duration, simulation.fork_rng().u8(..3) == 0);
     let injection_end = simulation.get_time() + duration;
     simulation.get_world().fault_phase_end = if is_partitioned { Duration::MAX } else { injection_end };
@@ -40,10 +46,15 @@ async fn run_phases(simulation: &Simulation) -> Result<()> {
         Ok(())
     };
     let operators = try_join_all((0..simulation.profile.operator_count).map(|_| simulation.reshape_trees()));
-    let traffic = try_join4(recovery, workloads.run_traffic(), operators, simulation.monitor_ownership());
+    let backup_traffic = async { OptionFuture::from(backup.as_ref().map(BackupCheck::run_traffic)).await.transpose() };
+    let traffic =
+        try_join5(recovery, workloads.run_traffic(), backup_traffic, operators, simulation.monitor_ownership());
     simulation.run_phase("recovery", duration + PHASE_TIMEOUT, traffic).await?;
     simulation.run_phase("resolution", RESOLUTION_TIMEOUT, simulation.wait_until_resolved()).await?;
     simulation.run_phase("verification", PHASE_TIMEOUT, workloads.verify_results()).await?;
+    if let Some(backup) = backup {
+        simulation.run_phase("restores", 3 * PHASE_TIMEOUT, backup.verify_restores()).await?;
+    }
     if is_partitioned {
         simulation.cut_links();
         simulation.run_phase("gateways", PHASE_TIMEOUT, workloads.check_gateways()).await?;

@@ -81,13 +81,24 @@ impl<B: Backend> Call<'_, B> {
     }
 
     pub async fn describe_backups(&self) -> ApiResult<Value> {
-        self.fetch_record(&self.decode_table_name()?).await.map_err(|error| match error.kind {
+        let table = self.fetch_record(&self.decode_table_name()?).await.map_err(|error| match error.kind {
             ErrorKind::ResourceNotFound => ApiError { kind: ErrorKind::TableNotFound, ..error },
             _ => error,
         })?;
+        let state = self.server.backend.fetch_backup_state().await;
+        let state = state.ok_or_else(|| ApiError::new(ErrorKind::Refused, "the state of the backup is unavailable"))?;
+        let status = if state.is_running { "ENABLED" } else { "DISABLED" };
+        let mut recovery = json!({ "PointInTimeRecoveryStatus": status });
+        let created_unix_seconds = table.created_unix_ms.div_ceil(1_000);
+        if let Some(times) =
+            state.restorable_times.filter(|times| state.is_running && created_unix_seconds <= *times.end())
+        {
+            recovery["EarliestRestorableDateTime"] = created_unix_seconds.max(*times.start()).into();
+            recovery["LatestRestorableDateTime"] = (*times.end()).into();
+        }
         Ok(json!({ "ContinuousBackupsDescription": {
-            "ContinuousBackupsStatus": "DISABLED",
-            "PointInTimeRecoveryDescription": { "PointInTimeRecoveryStatus": "DISABLED" },
+            "ContinuousBackupsStatus": status,
+            "PointInTimeRecoveryDescription": recovery,
         }}))
     }
 

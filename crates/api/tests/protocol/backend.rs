@@ -163,6 +163,7 @@ impl Backend for MemoryBackend {
             return Err(error);
         }
         Ok(match request {
+            ClientRequest::Job(_) => unreachable!("the API sends no job request"),
             ClientRequest::Read(keys, _) => {
                 keys.iter().try_for_each(|key| self.check_table(key))?;
                 ClientResponse::Items(keys.iter().map(|key| self.items.borrow().get(key).cloned()).collect())
@@ -191,6 +192,10 @@ impl Backend for MemoryBackend {
         let (items, range) = (self.items.borrow(), table_id.get_range());
         let sizes = items.range(range.start..range.end).map(|(_, item)| item.get_size_bytes() as u64);
         TableStatistics { item_count: sizes.clone().count() as u64, size_bytes: sizes.sum() }
+    }
+
+    async fn fetch_backup_state(&self) -> Option<coppicedb_api::BackupState> {
+        Some(coppicedb_api::BackupState::default())
     }
 
     async fn fetch_agreed_unix_seconds(&self) -> Option<u64> {

@@ -93,7 +93,9 @@ fn test_invalid_and_unsupported_parameters_apply_nothing() {
             fixture.call_table(operation, input).await.assert_error("ValidationException", expected_text);
         }
         fixture.call_table("GetItem", json!({ "Key": 1 })).await.assert_error("SerializationException", "");
-        for (operation, feature) in [("ExecuteStatement", "PartiQL"), ("CreateBackup", "backups"), ("", "operation")] {
+        for (operation, feature) in
+            [("ExecuteStatement", "PartiQL"), ("CreateBackup", "coppice backup"), ("", "operation")]
+        {
             fixture.call_table(operation, json!({})).await.assert_error("UnknownOperationException", feature);
         }
         assert!(fixture.items.borrow().is_empty());

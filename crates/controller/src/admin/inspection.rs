@@ -274,10 +274,9 @@ impl Collector {
             Some(Migration { table, partition_id, source, destination: leaf.migrating_to?, size_bytes })
         });
         let migrations = migrations.collect();
-        let busy_tables =
-            self.table_rates.iter().filter(|&(&table_id, &rate)| table_id != TableId::LEDGER && rate >= 1.0);
-        let busiest_table = busy_tables.max_by(|left, right| left.1.total_cmp(right.1));
-        let busiest_table = busiest_table.and_then(|(table_id, _)| Some(self.map.tables.get(table_id)?.name.clone()));
+        let rates = self.map.iterate_user_tables().filter_map(|table| Some((*self.table_rates.get(&table.id)?, table)));
+        let busiest_table = rates.filter(|(rate, _)| *rate >= 1.0).max_by(|left, right| left.0.total_cmp(&right.0));
+        let busiest_table = busiest_table.map(|(_, table)| table.name.clone());
         Activity {
             in_doubt_transactions,
             migrations,

@@ -6,7 +6,6 @@ use super::types::*;
 use crate::failure_domains::{FailureDomains, get_full_replica_count};
 use crate::messages::NodeDescription;
 use crate::topology::has_same_nodes;
-use coppicedb_model::TableId;
 use coppicedb_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -95,8 +94,7 @@ pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, Nod
     let is_listed = |node: &NodeStatus| node.state != NodeState::Removed || node.replica_count > 0;
     let mut nodes: Vec<NodeStatus> = nodes.into_values().filter(is_listed).collect();
     nodes.sort_by(|left, right| left.api_url.cmp(&right.api_url));
-    let user_tables = map.tables.values().filter(|table| table.id != TableId::LEDGER && !table.is_deleting);
-    let tables: BTreeSet<String> = user_tables.map(|table| table.name.clone()).collect();
+    let tables: BTreeSet<String> = map.iterate_user_tables().map(|table| table.name.clone()).collect();
     let count_groups = |health| groups.iter().filter(|group| group.health == health).count() as u32;
     let sum_loads = |get: fn(&GroupLoad) -> u32| leaders.values().map(|(_, g)| u64::from(get(&g.load))).sum::<u64>();
     ClusterStatus {

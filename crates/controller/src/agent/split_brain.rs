@@ -7,7 +7,6 @@
 use super::Agent;
 use crate::messages::PeerMessage;
 use crate::topology::get_down_timeout;
-use coppicedb_model::TableId;
 use coppicedb_protocol::{MonotonicTime, PeerAddress};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -66,7 +65,7 @@ impl Agent {
 
     fn summarize_cluster(&self) -> ClusterSummary {
         let map = self.get_map();
-        let has_tables = map.tables.keys().any(|&table_id| table_id != TableId::LEDGER);
+        let has_tables = map.iterate_user_tables().next().is_some();
         ClusterSummary {
             rank: ClusterRank { has_tables, node_count: map.count_processes() as u64, cluster_id: map.cluster_id },
             join_addresses: self.config.join_addresses.iter().cloned().collect(),

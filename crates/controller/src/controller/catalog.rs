@@ -116,7 +116,13 @@ impl Controller {
             CatalogRequest::List { after, limit } => {
                 let start = after.map_or(Bound::Unbounded, Bound::Excluded);
                 let tables = self.state.get_table_ids().range((start, Bound::Unbounded));
-                CatalogResponse::Names(tables.take(limit as usize).map(|(name, _)| name.clone()).collect())
+                CatalogResponse::Names(
+                    tables
+                        .map(|(name, _)| name.clone())
+                        .filter(|name| is_valid_table_name(name))
+                        .take(limit as usize)
+                        .collect(),
+                )
             }
             CatalogRequest::Update { name, changes, .. } => self.update_table(context, &name, changes),
             CatalogRequest::Delete { name, .. } => match self.find_table(&name) {
@@ -185,6 +191,13 @@ impl Controller {
             return CatalogResponse::InUse;
         }
         let mut table = (*table).clone();
+        for change in &changes {
+            match change {
+                TableChange::Rename(name) if self.find_table(name).is_some() => return CatalogResponse::InUse,
+                TableChange::Rename(name) => table.name.clone_from(name),
+                _ => {}
+            }
+        }
         if let Err(message) = changes.into_iter().try_for_each(|change| table.settings.apply_change(change)) {
             return CatalogResponse::Invalid(message);
         }

@@ -124,6 +124,9 @@ impl MapState {
     /// Adds or changes a table. The version of a record in deletion is its drop version.
     pub fn put_table(&mut self, table: TableRecord) -> Arc<TableRecord> {
         if table.id != TableId::LEDGER {
+            if let Some(previous) = self.map.tables.get(&table.id) {
+                self.table_ids.remove(&previous.name);
+            }
             self.table_ids.insert(table.name.clone(), table.id);
         }
         if table.is_deleting {

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use clap::value_parser;
 use coppicedb_controller::{AdminRequest, Confirmation};
 use coppicedb_protocol::{GroupId, NodeId, PartitionId};
-use serde::de::DeserializeOwned;
+use serde::{Serialize, de::DeserializeOwned};
 use std::io::{Write, stdout};
 use std::time::{Duration, Instant};
 
@@ -109,7 +109,7 @@ pub fn found_cluster(options: &ClientOptions) -> Result<()> {
 /// Sends `request`, prints the response as JSON or through `format_response`, and returns it.
 pub fn print_response<T: DeserializeOwned>(
     options: &ClientOptions,
-    request: &AdminRequest,
+    request: &impl Serialize,
     format_response: impl FnOnce(&T) -> String,
 ) -> Result<T> {
     let json = AdminClient::from_options(options)?.fetch_json(request)?;

@@ -1,6 +1,7 @@
 //! The subcommands.
 
 mod admin;
+mod backup;
 mod cluster;
 mod demo;
 pub mod keygen;
@@ -83,6 +84,27 @@ pub enum Command {
         #[command(flatten)]
         client: ClientOptions,
     },
+    /// Back up all tables continuously, to a directory or an S3-compatible store
+    #[command(after_help = "Examples:
+  coppice backup start --destination s3://backups/game --s3-credentials-file s3-key
+  coppice backup status")]
+    Backup {
+        #[command(subcommand)]
+        command: backup::BackupCommand,
+        #[command(flatten)]
+        client: ClientOptions,
+    },
+    /// Restore all tables of a backup as they were at one time; never overwrites a table
+    #[command(after_help = "Example:
+  coppice restore --source file:///mnt/backup --time 2027-01-08T12:00:00Z --table-suffix -noon")]
+    Restore(backup::RestoreOptions),
+    /// Create a table from an export of DynamoDB
+    #[command(after_help = "Example:
+  coppice import inventory --source file:///mnt/export --hash-key player:S --sort-key slot:N")]
+    Import(backup::ImportOptions),
+    /// Write a table of the backup in DynamoDB's export format
+    #[command(after_help = "Example:\n  coppice export inventory --destination file:///mnt/export")]
+    Export(backup::ExportOptions),
     /// After the permanent loss of a majority, copy the tables of stopped nodes to a new cluster; recent writes can be lost
     #[command(after_help = "Example:\n  coppice salvage --data-dir /var/lib/coppice --endpoint http://new1:8000")]
     Salvage(salvage::SalvageOptions),
@@ -109,6 +131,10 @@ pub fn run_command(command: Command) -> Result<()> {
             admin::print_response(&client, &AdminRequest::HotKeys { table, limit }, report::format_hot_keys).map(drop)
         }
         Command::Admin { command, client } => admin::run_admin_command(command, &client),
+        Command::Backup { command, client } => backup::run_backup_command(command, &client),
+        Command::Restore(options) => backup::restore_tables(options),
+        Command::Import(options) => backup::import_table(options),
+        Command::Export(options) => backup::export_table(options),
         Command::Salvage(options) => salvage::run_salvage(&options),
         Command::Bench(arguments) => {
             ensure!(coppicedb_workload::run_bench(*arguments)?.is_clean(), "the check of the answers failed");

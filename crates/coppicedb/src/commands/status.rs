@@ -2,7 +2,7 @@
 
 use super::admin::print_response;
 use crate::admin_client::{AdminClient, ClientOptions};
-use crate::report::{format_count, format_status};
+use crate::report::{format_count, format_status_with_backup};
 use anyhow::{Result, bail, ensure};
 use clap::builder::BoolishValueParser;
 use coppicedb_controller::{AdminRequest, ClusterStatus};
@@ -27,7 +27,7 @@ pub fn print_status(options: &StatusOptions) -> Result<()> {
         let timeout = options.wait_timeout.map_or(Duration::MAX, Duration::from_secs);
         wait_until_healthy(&AdminClient::from_options(&options.client)?, timeout)?;
     }
-    print_response(&options.client, &AdminRequest::Status, format_status).map(drop)
+    print_response(&options.client, &AdminRequest::Status, format_status_with_backup).map(drop)
 }
 
 /// Prints each new reason for waiting to standard error.

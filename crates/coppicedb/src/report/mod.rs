@@ -1,7 +1,9 @@
 //! Admin responses as human-readable text. Keys that users wrote are escaped, so they cannot control a terminal.
 
+mod backup;
 mod tree;
 
+pub use backup::{StatusWithBackup, format_backup_status, format_status_with_backup};
 use comfy_table::{Table, presets};
 use coppicedb_controller::{ClusterStatus, GroupHealth, HotKeys, KeyRate, NodeStatus, ReplicaCheck};
 use coppicedb_protocol::{GroupId, NodeState};

@@ -1,9 +1,10 @@
 //! A shard as the HTTP server on its thread sees it. A request reaches the shard's node without crossing a thread.
 
+use super::backup::BackupHost;
 use super::metrics::RequestMetrics;
 use super::routes;
 use super::shared::SharedState;
-use coppicedb_api::{Backend, Operation, OtherRequest, OtherResponse, TableStatistics};
+use coppicedb_api::{Backend, BackupState, Operation, OtherRequest, OtherResponse, TableStatistics};
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_model::TableId;
 use coppicedb_node::{REQUEST_TIMEOUT, Shard};
@@ -83,6 +84,10 @@ impl NodeBackend {
     pub fn new(local: Rc<LocalShard>) -> Self {
         Self { local }
     }
+
+    pub fn get_node_id(&self) -> NodeId {
+        self.local.borrow_shard().get_node().get_node_id()
+    }
 }
 
 impl Backend for NodeBackend {
@@ -126,7 +131,7 @@ impl Backend for NodeBackend {
         let map = self.get_cluster_map();
         let nodes = map.nodes.values().filter(|node| node.can_receive_replicas() && node.shard_index == 0);
         let node_ids: Vec<_> = nodes.map(|node| node.id).collect();
-        compute_hash_share(&node_ids, self.local.borrow_shard().get_node().get_node_id())
+        compute_hash_share(&node_ids, self.get_node_id())
     }
 
     async fn fetch_agreed_unix_seconds(&self) -> Option<u64> {
@@ -136,8 +141,14 @@ impl Backend for NodeBackend {
         }
     }
 
+    async fn fetch_backup_state(&self) -> Option<BackupState> {
+        let status = BackupHost(self).fetch_status().await?;
+        let times = status.earliest_restorable_time.zip(status.latest_restorable_time);
+        Some(BackupState { is_running: status.is_running, restorable_times: times.map(|(first, last)| first..=last) })
+    }
+
     async fn serve_other(&self, request: OtherRequest<'_>) -> OtherResponse {
-        routes::serve_request(&self.local.shared, request).await
+        Box::pin(routes::serve_request(&self.local.shared, &BackupHost(self), request)).await
     }
 
     fn record_request(&self, operation: Operation, error_name: Option<&'static str>, duration: Duration) {

@@ -5,6 +5,7 @@
 
 use super::backend::LocalShard;
 use coppicedb_api::Operation;
+use coppicedb_backup::BackupStatus;
 use coppicedb_node::{Node, NodeMetrics};
 use coppicedb_protocol::{DurationHistogram, Limit};
 use coppicedb_router::REDIRECT_BUCKETS;
@@ -113,14 +114,19 @@ impl MetricsWriter {
     }
 }
 
-/// Returns the text of the combined metrics of `shards`.
-pub fn format_metrics(shards: Vec<MetricsWriter>) -> String {
+/// Returns the text of the combined metrics of `shards`, and of a running `backup`.
+pub fn format_metrics(shards: Vec<MetricsWriter>, backup: Option<BackupStatus>) -> String {
     let total = shards.into_iter().reduce(|mut total, shard| {
         total.families.iter_mut().zip(shard.families).for_each(|(family, other)| family.merge_from(other));
         total
     });
+    let mut total = total.unwrap_or_default();
+    if let Some(backup) = backup.filter(|backup| backup.is_running) {
+        let time = backup.latest_restorable_time.unwrap_or(0);
+        total.write_values(&[("latest_restorable_time_seconds", time, "The backup's latest point, as Unix time.")]);
+    }
     let mut text = String::new();
-    for family in total.unwrap_or_default().families {
+    for family in total.families {
         text += &family.comments;
         text.extend(family.samples.iter().map(|(key, value)| format!("{key} {value}\n")));
     }
@@ -267,7 +273,7 @@ mod tests {
         let mut writer = MetricsWriter::default();
         writer.start_family("example", "histogram", "An example.");
         writer.write_durations(&[("operation", "Scan")], &histogram);
-        let text = format_metrics(vec![writer]);
+        let text = format_metrics(vec![writer], None);
         for expected_line in [
             r#"coppice_example_bucket{operation="Scan",le="0.0001"} 1"#,
             r#"coppice_example_bucket{operation="Scan",le="5"} 2"#,
@@ -287,7 +293,7 @@ mod tests {
             writer.write_sample("", &[("type", error_name)], 1.0);
             writer
         };
-        let text = format_metrics([(2, "a"), (5, "b"), (3, "a")].map(write_shard).into());
+        let text = format_metrics([(2, "a"), (5, "b"), (3, "a")].map(write_shard).into(), None);
         let expected_samples = [
             "coppice_splits_total 10",
             "coppice_disk_free_bytes 5",

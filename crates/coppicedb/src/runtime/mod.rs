@@ -12,6 +12,7 @@
 
 mod api_thread;
 mod backend;
+mod backup;
 mod console;
 mod core_loop;
 mod data_directory;

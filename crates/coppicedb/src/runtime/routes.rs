@@ -3,9 +3,12 @@
 //! `/health` and `/metrics` need no signature, since probes and Prometheus cannot sign, so they must reveal no table
 //! name, key or item. The console's files are constants. Every other route is authenticated.
 
+use super::backup::BackupHost;
 use super::shared::{CoreInput, SharedState};
 use super::{console, metrics};
+use crate::report::StatusWithBackup;
 use coppicedb_api::{OtherRequest, OtherResponse, Role};
+use coppicedb_backup::{BackupError, Request as BackupRequest};
 use coppicedb_controller::{AdminError, AdminRequest, AdminResponse, AdminResult, Health};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
@@ -13,7 +16,13 @@ use serde_json::{Map, Value, json};
 const MAX_ADMIN_BODY_BYTES: usize = 64 << 10;
 const STOPPING_MESSAGE: &str = "the node is stopping";
 
-pub async fn serve_request(shared: &SharedState, request: OtherRequest<'_>) -> OtherResponse {
+#[expect(clippy::large_enum_variant, reason = "a value lives for one request")]
+enum OperatorRequest {
+    Admin(AdminRequest),
+    Backup(BackupRequest),
+}
+
+pub async fn serve_request(shared: &SharedState, backup: &BackupHost<'_>, request: OtherRequest<'_>) -> OtherResponse {
     match (request.method, request.path) {
         ("GET", "/health") => match fetch_health(shared).await {
             Ok(AdminResponse::Health(health)) if !health.is_ready => create_json_response(503, &health),
@@ -23,8 +32,11 @@ pub async fn serve_request(shared: &SharedState, request: OtherRequest<'_>) -> O
             status: 200,
             content_type: "text/plain; version=0.0.4; charset=utf-8",
             headers: &[],
-            body: metrics::format_metrics(shared.call_shards(shared.get_shard_count(), CoreInput::Metrics).await)
-                .into(),
+            body: metrics::format_metrics(
+                shared.call_shards(shared.get_shard_count(), CoreInput::Metrics).await,
+                backup.fetch_status().await,
+            )
+            .into(),
         },
         ("GET", path) if let Some(response) = console::find_file(path) => response,
         (method, path) => match (path.strip_prefix("/admin/"), request.authentication) {
@@ -34,8 +46,8 @@ pub async fn serve_request(shared: &SharedState, request: OtherRequest<'_>) -> O
             (Some(_), Err(message)) => create_error_response(403, &message),
             (Some(_), Ok(_)) if method != "POST" => create_error_response(405, "an admin request must use POST"),
             (Some(operation), Ok(role)) => match parse_admin_request(operation, request.body) {
-                Ok(admin_request) => match role.require_role(get_required_role(&admin_request), operation) {
-                    Ok(()) => create_admin_response(call_admin(shared, admin_request).await),
+                Ok(request) => match role.require_role(get_required_role(&request), operation) {
+                    Ok(()) => serve_operator(shared, backup, request).await,
                     Err(message) => create_error_response(403, &message),
                 },
                 Err(error) => create_error_response(400, &format!("the admin request is invalid: {error}")),
@@ -44,28 +56,52 @@ pub async fn serve_request(shared: &SharedState, request: OtherRequest<'_>) -> O
     }
 }
 
-/// A request that is not listed here needs an admin.
-fn get_required_role(request: &AdminRequest) -> Role {
+async fn serve_operator(shared: &SharedState, backup: &BackupHost<'_>, request: OperatorRequest) -> OtherResponse {
     match request {
-        AdminRequest::Health
-        | AdminRequest::Status
-        | AdminRequest::Tree { .. }
-        | AdminRequest::TreeSummary { .. }
-        | AdminRequest::TreeOutline { .. }
-        | AdminRequest::HotKeys { .. }
-        | AdminRequest::Activity
-        | AdminRequest::TableSize { .. }
-        | AdminRequest::Time => Role::ReadOnly,
+        OperatorRequest::Admin(request) => match call_admin(shared, request).await {
+            Ok(AdminResponse::Status(cluster)) => {
+                create_json_response(200, &StatusWithBackup { cluster, backup: backup.fetch_status().await })
+            }
+            result => create_admin_response(result),
+        },
+        OperatorRequest::Backup(request) => match coppicedb_backup::execute_request(backup, request).await {
+            Ok(response) => create_json_response(200, &response),
+            Err(BackupError::Permanent(message)) => create_error_response(400, &message),
+            Err(BackupError::Transient(message)) => create_error_response(503, &message),
+        },
+    }
+}
+
+/// A request that is not listed here needs an admin.
+fn get_required_role(request: &OperatorRequest) -> Role {
+    match request {
+        OperatorRequest::Backup(BackupRequest::BackupStatus | BackupRequest::JobStatus)
+        | OperatorRequest::Admin(
+            AdminRequest::Health
+            | AdminRequest::Status
+            | AdminRequest::Tree { .. }
+            | AdminRequest::TreeSummary { .. }
+            | AdminRequest::TreeOutline { .. }
+            | AdminRequest::HotKeys { .. }
+            | AdminRequest::Activity
+            | AdminRequest::TableSize { .. }
+            | AdminRequest::Time,
+        ) => Role::ReadOnly,
         _ => Role::Admin,
     }
 }
 
 /// Combines the operation in the path with the parameters in `body`, which is a JSON object or empty.
-fn parse_admin_request(operation: &str, body: &[u8]) -> anyhow::Result<AdminRequest> {
+fn parse_admin_request(operation: &str, body: &[u8]) -> anyhow::Result<OperatorRequest> {
     anyhow::ensure!(body.len() <= MAX_ADMIN_BODY_BYTES, "the body exceeds limit_bytes={MAX_ADMIN_BODY_BYTES}");
     let mut fields: Map<String, Value> = if body.is_empty() { Map::new() } else { serde_json::from_slice(body)? };
-    fields.insert("operation".into(), operation.replace('-', "_").into());
-    Ok(serde_json::from_value(fields.into())?)
+    let operation = operation.replace('-', "_");
+    let is_backup_request = BackupRequest::OPERATIONS.contains(&operation.as_str());
+    fields.insert("operation".into(), operation.into());
+    Ok(match is_backup_request {
+        true => OperatorRequest::Backup(serde_json::from_value(fields.into())?),
+        false => OperatorRequest::Admin(serde_json::from_value(fields.into())?),
+    })
 }
 
 async fn call_admin(shared: &SharedState, request: AdminRequest) -> AdminResult {

@@ -1,7 +1,8 @@
 //! The thread of a shard, from its recovery to its retirement.
 
 use super::api_thread::ApiThread;
-use super::backend::LocalShard;
+use super::backend::{LocalShard, NodeBackend};
+use super::backup::BackupHost;
 use super::core_loop::CoreLoop;
 use super::create_runtime;
 use super::shard_directories::delete_shard_directory;
@@ -14,6 +15,7 @@ use coppicedb_rpc::Transport;
 use coppicedb_storage::{Recovery, Storage};
 use std::{future::poll_fn, path::PathBuf, rc::Rc, sync::Arc, task::Poll, thread, time::UNIX_EPOCH};
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_local;
 
 const STACK_BYTES: usize = 8 << 20;
 
@@ -90,11 +92,15 @@ impl ShardThread {
         if let Some(api) = self.api {
             api.spawn_tasks(Rc::clone(&local));
         }
+        let backend = NodeBackend::new(Rc::clone(&local));
+        let backup_task = spawn_local(async move { coppicedb_backup::run_node(&BackupHost(&backend)).await });
         let mut core_loop = CoreLoop::new(local, self.transport, self.storage_threads);
         match core_loop.run_turns().await {
             // Dropping the node would close the store, which only delays the exit.
             Err(error) => drop(self.failure_sender.send(error)),
             Ok(()) => {
+                backup_task.abort();
+                backup_task.await.ok();
                 drop(core_loop);
                 match delete_shard_directory(&self.data_directory, index) {
                     Ok(()) => tracing::info!("deleted a retired shard, whose replicas have all moved"),

@@ -1,5 +1,6 @@
 //! Tests that run real `coppice` processes on loopback. They are one binary, so that it is linked once.
 
+mod backup;
 mod bank;
 mod calls;
 mod client;

@@ -1,5 +1,6 @@
 //! The requests that the two groups of a migration exchange. Each is idempotent and names its migration.
 
+use crate::change_log::ArchiveSettings;
 use crate::intent_clock::IntentTime;
 use crate::intents::IntentRecord;
 use crate::retention::Record;
@@ -50,7 +51,7 @@ pub(super) struct Handoff {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Step {
     /// To the destination. `generation` is the highest among the range's leaves.
-    Reserve { range: KeyRange, generation: u64 },
+    Reserve { range: KeyRange, generation: u64, archive_settings: ArchiveSettings },
     /// To the destination.
     Stage(Chunk),
     /// To the destination, after the seal is committed.

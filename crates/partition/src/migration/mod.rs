@@ -91,6 +91,11 @@ impl Migrations {
         outgoing.chain(self.incoming.values().map(Incoming::get_range))
     }
 
+    /// See [`Outgoing::get_resolved_bound`].
+    pub(crate) fn iterate_sealed_bounds(&self) -> impl Iterator<Item = Timestamp> {
+        self.outgoing.values().filter_map(Outgoing::get_resolved_bound)
+    }
+
     pub(crate) fn overlaps(&self, range: &KeyRange) -> bool {
         self.list_ranges().any(|other| other.overlaps(range))
     }
@@ -142,7 +147,10 @@ impl PartitionLeader {
             Step::CheckAlive if self.migrations.outgoing.contains_key(&id) => Reply::Accepted,
             Step::CheckAlive => Reply::Refused,
             _ if context.store.is_batch_full() => Reply::Busy,
-            Step::Reserve { range, generation } => self.reserve_range(context, id, range, generation, source_clock),
+            Step::Reserve { range, generation, archive_settings } => {
+                self.adopt_archive_settings(context, archive_settings);
+                self.reserve_range(context, id, range, generation, source_clock)
+            }
             Step::Stage(chunk) => self.stage_chunk(context, id, chunk),
             Step::Activate(handoff) => self.activate_range(context, id, handoff),
             Step::Discard => self.discard_range(context, id),

@@ -109,6 +109,18 @@ impl Outgoing {
         if let Phase::Sealed { generation } = self.phase { Some(generation - 1) } else { None }
     }
 
+    /// Returns a timestamp below that of every change that the destination of a sealed migration makes to the range.
+    pub(super) fn get_resolved_bound(&self) -> Option<Timestamp> {
+        let Some(Step::Activate(handoff)) = &self.pending_step else { return None };
+        Some(
+            handoff
+                .intents
+                .iter()
+                .filter_map(|(record, _)| record.get_resolved_bound())
+                .fold(handoff.high_water, Ord::min),
+        )
+    }
+
     pub(super) fn is_sealed(&self) -> bool {
         matches!(self.phase, Phase::Sealed { .. })
     }
@@ -156,7 +168,11 @@ impl PartitionLeader {
                 item_cursor: range.start.clone(),
                 ..CopyProgress::default()
             })),
-            pending_step: Some(Step::Reserve { range: range.clone(), generation }),
+            pending_step: Some(Step::Reserve {
+                range: range.clone(),
+                generation,
+                archive_settings: self.change_log.get_settings().clone(),
+            }),
             range,
             destination,
             pending_since: None,
@@ -317,6 +333,14 @@ impl PartitionLeader {
         self.advance_outgoing(context, id);
     }
 
+    pub(crate) fn abort_unsealed_migrations(&mut self, context: &mut LeaderContext<'_>) {
+        let unsealed =
+            self.migrations.outgoing.iter().filter(|(_, outgoing)| matches!(outgoing.phase, Phase::Copying(_)));
+        for (id, destination) in unsealed.map(|(&id, outgoing)| (id, outgoing.destination)).collect::<Vec<_>>() {
+            self.abort_migration(context, id, destination);
+        }
+    }
+
     fn abort_migration(&mut self, context: &mut LeaderContext<'_>, id: MigrationId, destination: GroupId) {
         self.migrations.outgoing.remove(&id);
         context.counters.aborted_migration_count += 1;
@@ -347,6 +371,9 @@ impl PartitionLeader {
             }
             (&Phase::Sealed { generation } | &Phase::Activated { generation }, Some(Reply::Accepted)) => {
                 let range = outgoing.range.clone();
+                let resolved = outgoing.get_resolved_bound().expect("a sealed migration keeps its handoff");
+                let sequence = self.state.issue_timestamp(context);
+                self.change_log.record_departure(context.store, context.map, [sequence, resolved]);
                 self.migrations.outgoing.remove(&id);
                 RecordKind::OutgoingMigration.delete_record(context.store, &encode(&id));
                 context.store.write(Effect::DeleteRange { column: ITEMS, range: range.clone() });

@@ -3,6 +3,7 @@
 //! Invariant: a try checks the deadline and the ownership of every key, and then has all of its effects or none. Only a
 //! commit, which is idempotent, can stop between two keys.
 
+mod archive;
 mod ledger_write;
 mod prepare;
 mod read;
@@ -98,6 +99,7 @@ impl PartitionLeader {
         if context.store.is_batch_full() && !operation.request.is_item_read() {
             return Err(Obstacle::FullBatch);
         }
+        self.follow_backup_table(context);
         // Discards the dependencies of earlier requests.
         context.store.take_read_dependency();
         match &mut operation.request {
@@ -128,7 +130,9 @@ impl PartitionLeader {
             GroupRequest::Decide { attempt, ledger_key, proposal } => {
                 self.try_decide(context, *attempt, ledger_key, *proposal)
             }
+            GroupRequest::Archive(request) => self.try_archive_request(context, request),
             GroupRequest::Command(_)
+            | GroupRequest::PollTask { .. }
             | GroupRequest::Ping
             | GroupRequest::Inspect(_)
             | GroupRequest::Internal(_)

@@ -100,6 +100,8 @@ impl PartitionLeader {
 
     fn can_join_holders(&mut self, store: &mut dyn GroupStore, write: &ItemWrite) -> bool {
         match write.action.kind {
+            // A put that supersedes another would leave no record of it, and a restore with half of its transaction.
+            WriteKind::Put(_) if self.change_log.is_logging() => false,
             WriteKind::Put(_) => self.intents.can_order_put(&write.key, &write.action, || read_item(store, &write.key)),
             _ => self.can_share_item(store, write),
         }

@@ -81,7 +81,7 @@ impl PartitionLeader {
     }
 
     /// Returns the part of `request.range` that the group owns contiguously from the first key in scan order.
-    fn find_owned_range(
+    pub(super) fn find_owned_range(
         &mut self,
         context: &mut LeaderContext<'_>,
         request: &ScanRequest,

@@ -8,7 +8,7 @@ use crate::intents::{IntentRecord, IntentState};
 use crate::leader::PartitionLeader;
 use crate::retention::{RecordId, Retained};
 use crate::tree::Usage;
-use coppicedb_model::Key;
+use coppicedb_model::{Change, Key, WriteKind};
 use coppicedb_protocol::*;
 use std::collections::BTreeMap;
 
@@ -47,6 +47,7 @@ impl PartitionLeader {
         let Some((state, staged_item)) = self.intents.commit_intent(context, attempt, key) else {
             return;
         };
+        let is_put = !matches!(state, IntentState::Action(_));
         let move_item = |store: &mut dyn GroupStore| staged_item.move_to_key(store, key);
         match state {
             IntentState::StagedPut { old, new } => self.write_item(context, key, move_item, old, new),
@@ -58,11 +59,20 @@ impl PartitionLeader {
             IntentState::Action(action) => {
                 let current = read_item(context.store, key);
                 match action.evaluate(current.as_ref()) {
-                    Ok(change) => self.apply_change(context, key, current.as_ref(), &change),
+                    Ok(change) => {
+                        self.apply_change(context, key, current.as_ref(), &change);
+                        self.log_change(context, key, timestamp, &action.kind, &change);
+                    }
                     Err(failure) => assert!(context.store.has_failed(), "a prepared action has failure={failure:?}"),
                 }
             }
             IntentState::Ledger { .. } | IntentState::Committed => unreachable!("both states have returned above"),
+        }
+        if is_put
+            && self.change_log.is_logging()
+            && let Some(item) = read_item(context.store, key)
+        {
+            self.log_change(context, key, timestamp, &WriteKind::Put(item.clone()), &Change::Put(item));
         }
         self.queues.mark_changed(key);
     }

@@ -17,7 +17,11 @@ impl PartitionLeader {
         ticket: Ticket,
         mut operation: Operation,
     ) {
-        if prefetch_items(context.store, &operation.request, ticket) {
+        let is_prefetching = match &operation.request {
+            GroupRequest::Archive(request) => self.prefetch_archive_read(context.store, request, ticket),
+            request => prefetch_items(context.store, request, ticket),
+        };
+        if is_prefetching {
             return self.queues.add_waiter(ticket, operation);
         }
         let result = self.try_operation(context, ticket, &mut operation);

@@ -77,6 +77,7 @@ impl PartitionLeader {
             let timestamp = self.state.issue_timestamp(context);
             self.changes.record_change(key, timestamp);
             self.apply_change(context, key, current.as_ref(), &change);
+            self.log_change(context, key, timestamp, &write.action.kind, &change);
             let new_item = match change {
                 Change::Put(item) => Some(item),
                 Change::Delete => None,

@@ -161,6 +161,18 @@ impl PartitionLeader {
         true
     }
 
+    /// Cuts `range` out of the owned leaf that holds its start, and returns the range of the resulting leaf.
+    pub(crate) fn isolate_leaf(&mut self, context: &mut LeaderContext<'_>, range: &KeyRange) -> KeyRange {
+        let (leaf_range, leaf) = self.tree.leaves.get(&range.start).expect("the caller has checked the ownership");
+        let (leaf_range, mut plan) = (leaf_range.clone(), ChildPlan::new(&leaf.record.shape));
+        plan.get_last_child().is_usage_estimated = true;
+        plan.isolate_range(range.clone());
+        if plan.children.len() > 1 {
+            self.split_leaf(context, &leaf_range, plan.children);
+        }
+        leaf_range.intersect(range)
+    }
+
     fn split_leaf(&mut self, context: &mut LeaderContext<'_>, range: &KeyRange, children: Vec<LeafShape>) {
         let parent = self.tree.retire_leaves(context.store, range).pop().expect("the range is that of a leaf");
         context.counters.split_count += 1;

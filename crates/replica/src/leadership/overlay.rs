@@ -201,6 +201,10 @@ impl<'a> LeaderStore<'a> {
 }
 
 impl GroupStore for LeaderStore<'_> {
+    fn is_disk_full(&self) -> bool {
+        self.storage.get_health().is_full
+    }
+
     fn has_failed(&self) -> bool {
         self.storage.get_failure().is_some() || self.storage.get_damaged_read_count() != self.initial_damaged_read_count
     }

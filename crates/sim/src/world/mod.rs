@@ -32,7 +32,7 @@ use crate::{Counters, SeedReport};
 type ProcessId = u64;
 
 /// One shard of a machine.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Endpoint {
     machine: MachineIndex,
     shard_index: u8,

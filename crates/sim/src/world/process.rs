@@ -259,11 +259,21 @@ impl World {
         process.threads.get(usize::from(endpoint.shard_index))?.as_ref().map(|_| process.id)
     }
 
+    /// Returns the running shards, each with the id of its process.
+    pub fn iterate_shards(&self) -> impl Iterator<Item = ((Endpoint, ProcessId), &Node)> {
+        let processes = self.machines.iter().enumerate().filter_map(|(index, m)| Some((index, m.process.as_ref()?)));
+        processes.flat_map(|(machine, process)| {
+            (0..).zip(&process.threads).filter_map(move |(shard_index, thread)| {
+                Some(((Endpoint { machine, shard_index }, process.id), thread.as_ref()?.shard.get_node()))
+            })
+        })
+    }
+
     fn find_thread(&mut self, endpoint: Endpoint) -> Option<&mut ShardThread> {
         self.machines[endpoint.machine].process.as_mut()?.threads.get_mut(usize::from(endpoint.shard_index))?.as_mut()
     }
 
-    pub(super) fn push_shard_input(&mut self, endpoint: Endpoint, input: Input) {
+    pub fn push_shard_input(&mut self, endpoint: Endpoint, input: Input) {
         if let Some(thread) = self.find_thread(endpoint) {
             thread.inputs.push(input);
             let delay = self.profile.turn_delay.mul_f64(self.rng.f64());

@@ -1,0 +1,91 @@
+//! Checksummed parts of objects. Objects are immutable, and no name is used twice.
+
+use crate::{Archive, BackupError, Result};
+use bytes::Bytes;
+use coppicedb_model::KeyRange;
+use coppicedb_protocol::decode;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The requests that one task has in flight to the object store.
+pub(crate) const REQUEST_CONCURRENCY: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Block {
+    pub object_name: String,
+    offset: u64,
+    pub size_bytes: u64,
+    checksum: u64,
+}
+
+/// A block whose keys are all in `range`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RangeBlock {
+    pub range: KeyRange,
+    pub block: Block,
+}
+
+pub(crate) fn create_damage_error(object_name: &str) -> BackupError {
+    BackupError::Permanent(format!("the object {object_name} is damaged"))
+}
+
+impl Block {
+    pub fn new(object_name: &str, offset: usize, content: &[u8]) -> Self {
+        let (offset, size_bytes) = (offset as u64, content.len() as u64);
+        Self { object_name: object_name.into(), offset, size_bytes, checksum: xxh3_64(content) }
+    }
+
+    /// Stores `content` as an object of one block.
+    pub async fn write_object(archive: &impl Archive, object_name: &str, content: Bytes) -> Result<Self> {
+        let block = Self::new(object_name, 0, &content);
+        archive.put_object(object_name, content).await?;
+        Ok(block)
+    }
+
+    pub async fn read_content(&self, archive: &impl Archive) -> Result<Bytes> {
+        let content = archive.get_object(&self.object_name, Some(self.offset..self.offset + self.size_bytes)).await?;
+        if xxh3_64(&content) == self.checksum { Ok(content) } else { Err(create_damage_error(&self.object_name)) }
+    }
+
+    pub async fn read_value<T: DeserializeOwned>(&self, archive: &impl Archive) -> Result<T> {
+        decode(&self.read_content(archive).await?).map_err(|_| create_damage_error(&self.object_name))
+    }
+}
+
+/// Returns the contents in the order of `blocks`.
+pub(crate) async fn read_blocks(archive: &impl Archive, blocks: &[Block]) -> Result<Vec<Bytes>> {
+    stream::iter(blocks).map(|block| block.read_content(archive)).buffered(REQUEST_CONCURRENCY).try_collect().await
+}
+
+/// Deletes the objects below `directory` whose name is selected.
+pub(crate) async fn delete_objects(
+    archive: &impl Archive,
+    directory: &str,
+    is_selected: impl Fn(&str) -> bool,
+) -> Result<()> {
+    let objects = archive.list_objects(directory).await?;
+    let names = objects.iter().map(|object| object.name.as_str()).filter(|name| is_selected(name));
+    stream::iter(names).map(|name| archive.delete_object(name)).buffered(REQUEST_CONCURRENCY).try_collect().await
+}
+
+/// Divides `elements` into consecutive batches, each of which ends with the element that reaches `batch_bytes`.
+pub(crate) fn divide_into_batches<T>(
+    elements: impl IntoIterator<Item = T>,
+    batch_bytes: u64,
+    get_size: impl Fn(&T) -> u64,
+) -> Vec<Vec<T>> {
+    let (mut batches, mut batch, mut size_bytes) = (Vec::new(), Vec::new(), 0);
+    for element in elements {
+        size_bytes += get_size(&element);
+        batch.push(element);
+        if size_bytes >= batch_bytes {
+            batches.push(std::mem::take(&mut batch));
+            size_bytes = 0;
+        }
+    }
+    if !batch.is_empty() {
+        batches.push(batch);
+    }
+    batches
+}

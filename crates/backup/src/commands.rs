@@ -1,0 +1,252 @@
+//! An operator's requests, which any node executes. Their JSON forms are part of the admin API.
+
+use crate::cluster::{create_system_table, delete_table, fetch_table, list_data_groups, wait_for_map};
+use crate::dynamodb_format::list_data_files;
+use crate::job::{JOB_STATE_NAME, Job, JobKind};
+use crate::loading::NewTable;
+use crate::manifest::{MARKER_DIRECTORY, Manifest, find_point};
+use crate::replay::ArchivedPoint;
+use crate::rounds::{BACKUP_STATE_NAME, Backup};
+use crate::state::{StoredState, find_state_table, open_state_table};
+use crate::task::{Task, run_task};
+use crate::{Archive, BackupError, Host, Location, Result};
+use coppicedb_model::{KeySchema, TableId};
+use coppicedb_protocol::{BACKUP_TABLE_NAME, TableSettings, Timestamp, is_valid_table_name};
+use futures_util::future::try_join_all;
+use serde::{Deserialize, Serialize};
+
+/// In JSON, `operation` holds the variant's name in snake case. Times are Unix seconds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "operation", rename_all = "snake_case", deny_unknown_fields)]
+#[allow(missing_docs)]
+pub enum Request {
+    /// Answered by `Backup`, like the next two.
+    BackupStart {
+        destination: Location,
+        retention_seconds: u64,
+    },
+    BackupStop,
+    BackupStatus,
+    /// Starts a job. Answered by `Job`, like the following ones.
+    Restore {
+        source: Location,
+        time: Option<u64>,
+        table_suffix: String,
+    },
+    Import {
+        source: Location,
+        table: String,
+        key_schema: KeySchema,
+    },
+    /// `source` is by default the destination of this cluster's backup.
+    Export {
+        source: Option<Location>,
+        time: Option<u64>,
+        table: String,
+        destination: Location,
+    },
+    JobStatus,
+}
+
+impl Request {
+    /// The values of `operation`.
+    pub const OPERATIONS: [&str; 7] =
+        ["backup_start", "backup_stop", "backup_status", "restore", "import", "export", "job_status"];
+}
+
+/// The answer to a [`Request`]. It serializes as its content.
+#[derive(Clone, Debug, Serialize)]
+#[serde(untagged)]
+#[allow(missing_docs)]
+pub enum Response {
+    Backup(BackupStatus),
+    Job(JobStatus),
+}
+
+/// The state of the latest backup.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct BackupStatus {
+    pub is_running: bool,
+    pub destination: Option<String>,
+    pub retention_seconds: Option<u64>,
+    pub earliest_restorable_time: Option<u64>,
+    pub latest_restorable_time: Option<u64>,
+    /// Why `latest_restorable_time` is not advancing.
+    pub problem: Option<String>,
+}
+
+/// The state of the latest job.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct JobStatus {
+    /// Counts the cluster's jobs.
+    pub job_id: u64,
+    /// The time that is restored or exported, and the commit timestamp that it stands for.
+    pub time: Option<u64>,
+    pub timestamp: Option<Timestamp>,
+    /// The number of tables that the job creates.
+    pub table_count: u64,
+    /// The directory of an export, below its destination.
+    pub directory: Option<String>,
+    pub phase: String,
+    pub task_count: u64,
+    pub finished_task_count: u64,
+    pub is_finished: bool,
+    pub error: Option<String>,
+}
+
+/// Executes an operator's request.
+pub async fn execute_request(host: &impl Host, request: Request) -> Result<Response> {
+    let kind = match request {
+        Request::BackupStart { destination, retention_seconds } => {
+            start_backup(host, destination, retention_seconds).await?;
+            return describe_backup(host).await;
+        }
+        Request::BackupStop => {
+            if let Some(table) = fetch_table(host, BACKUP_TABLE_NAME).await? {
+                delete_table(host, BACKUP_TABLE_NAME).await?;
+                wait_for_map(host, |map| map.is_table_dropped(table.id)).await?;
+            }
+            return describe_backup(host).await;
+        }
+        Request::BackupStatus => return describe_backup(host).await,
+        Request::JobStatus => return Ok(Response::Job(load_job(host).await?.value.status)),
+        Request::Restore { source, time, table_suffix } => {
+            JobKind::Restore { point: select_point(host, source, time).await?.0, table_suffix }
+        }
+        Request::Import { source, table, key_schema } => {
+            list_data_files(&host.open_archive(&source)?).await?;
+            JobKind::Import { source, table: NewTable { name: table, key_schema, settings: TableSettings::default() } }
+        }
+        Request::Export { source, time, table, destination } => {
+            plan_export(host, source, time, &table, destination).await?
+        }
+    };
+    start_job(host, kind).await.map(Response::Job)
+}
+
+async fn load_backup(host: &impl Host) -> Result<Option<Backup>> {
+    match find_state_table(host) {
+        Some(table_id) => Ok(StoredState::load(host, table_id, BACKUP_STATE_NAME).await?.value),
+        None => Ok(None),
+    }
+}
+
+async fn load_job(host: &impl Host) -> Result<StoredState<Job>> {
+    StoredState::load(host, open_state_table(host).await?, JOB_STATE_NAME).await
+}
+
+async fn describe_backup(host: &impl Host) -> Result<Response> {
+    let status = load_backup(host).await?.map(|backup| BackupStatus {
+        is_running: backup.is_running(&host.get_map()),
+        earliest_restorable_time: backup.bases.first().map(|base| base.first_unix_seconds),
+        latest_restorable_time: backup.latest_point.map(|point| point.unix_seconds),
+        destination: Some(backup.destination.url),
+        retention_seconds: Some(backup.retention_seconds),
+        problem: backup.problem,
+    });
+    Ok(Response::Backup(status.unwrap_or_default()))
+}
+
+/// Starting a running backup again changes its retention and its credentials.
+async fn start_backup(host: &impl Host, destination: Location, retention_seconds: u64) -> Result<()> {
+    let (archive, map) = (host.open_archive(&destination)?, host.get_map());
+    let cluster_name = format!("{:016x}", map.cluster_id);
+    if archive.list_objects(MARKER_DIRECTORY).await?.iter().any(|marker| !marker.name.contains(&cluster_name)) {
+        let message = format!("{} holds the backup of another cluster; choose another destination", destination.url);
+        return Err(BackupError::Permanent(message));
+    }
+    let mut state = StoredState::<Option<Backup>>::load(host, open_state_table(host).await?, BACKUP_STATE_NAME).await?;
+    let epoch = fetch_table(host, BACKUP_TABLE_NAME).await?.filter(|table| !table.is_deleting).map(|table| table.id);
+    if let Some(backup) = state.value.as_mut().filter(|backup| Some(backup.epoch) == epoch) {
+        if backup.destination.url != destination.url {
+            let message = format!("a backup to {} is running; stop it first", backup.destination.url);
+            return Err(BackupError::Permanent(message));
+        }
+        backup.destination = destination;
+        backup.retention_seconds = retention_seconds;
+        return state.save(host).await;
+    }
+    let backup = state.value.insert(Backup {
+        name: format!("{cluster_name}-{:016x}", host.generate_id()),
+        epoch: TableId::default(),
+        destination,
+        retention_seconds,
+        manifest_name: None,
+        bases: Vec::new(),
+        latest_point: None,
+        problem: None,
+    });
+    let marker_name = backup.get_names(0).get_marker_name();
+    archive.put_object(&marker_name, "CoppiceDB backup\n".into()).await?;
+    let probe = Task::Probe(marker_name);
+    let probes = list_data_groups(&map).into_iter().map(|id| run_task::<()>(host, &backup.destination, id, &probe));
+    try_join_all(probes).await.map_err(|error| match error {
+        BackupError::Permanent(message) => {
+            BackupError::Permanent(format!("not every node sees the destination: {message}"))
+        }
+        error => error,
+    })?;
+    backup.epoch = create_system_table(host, BACKUP_TABLE_NAME).await?.id;
+    state.save(host).await
+}
+
+async fn select_point(host: &impl Host, source: Location, time: Option<u64>) -> Result<(ArchivedPoint, Manifest)> {
+    let (point, manifest, manifest_name) = find_point(&host.open_archive(&source)?, time).await?;
+    let temporary_directory = format!("temporary/{:016x}", host.generate_id());
+    Ok((ArchivedPoint { source, manifest_name, point, temporary_directory }, manifest))
+}
+
+async fn plan_export(
+    host: &impl Host,
+    source: Option<Location>,
+    time: Option<u64>,
+    table_name: &str,
+    destination: Location,
+) -> Result<JobKind> {
+    let Some(source) = source.or(load_backup(host).await?.map(|backup| backup.destination)) else {
+        return Err(BackupError::Permanent("an export reads a backup; run `coppice backup start` first".into()));
+    };
+    let (point, manifest) = select_point(host, source, time).await?;
+    let Some(table) = manifest.list_tables(point.point).find(|table| table.name == table_name) else {
+        let time = crate::format_unix_time(point.point.unix_seconds);
+        return Err(BackupError::Permanent(format!("the backup has no table {table_name} at {time}")));
+    };
+    let directory = format!("AWSDynamoDB/{:014}-{:08x}", host.read_wall_clock().as_millis(), host.generate_id() as u32);
+    Ok(JobKind::Export { point, table_id: table.id, destination, directory })
+}
+
+async fn start_job(host: &impl Host, kind: JobKind) -> Result<JobStatus> {
+    let mut state = load_job(host).await?;
+    if state.value.kind.is_some() {
+        return Err(BackupError::Transient("another restore, import or export is running".into()));
+    }
+    let tables = kind.list_new_tables(host).await?;
+    for (_, table) in &tables {
+        if !is_valid_table_name(&table.name) {
+            let message = format!("the table name {:?} must be 3 to 255 characters of [a-zA-Z0-9_.-]", table.name);
+            return Err(BackupError::Permanent(message));
+        }
+        if fetch_table(host, &table.name).await?.is_some() {
+            return Err(table.create_existence_error());
+        }
+    }
+    let (point, directory) = match &kind {
+        JobKind::Restore { point, .. } => (Some(point.point), None),
+        JobKind::Export { point, directory, .. } => (Some(point.point), Some(directory.clone())),
+        JobKind::Import { .. } => (None, None),
+    };
+    let status = JobStatus {
+        job_id: state.value.status.job_id + 1,
+        time: point.map(|point| point.unix_seconds),
+        timestamp: point.map(|point| point.timestamp),
+        table_count: tables.len() as u64,
+        directory,
+        phase: "starting".into(),
+        ..JobStatus::default()
+    };
+    state.value = Job { kind: Some(kind), status, ..Job::default() };
+    state.save(host).await?;
+    Ok(state.value.status)
+}

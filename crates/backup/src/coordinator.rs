@@ -1,0 +1,46 @@
+//! Runs the coordinators on the node that leads the controller, and the workers on every node.
+
+use crate::job::{JOB_STATE_NAME, run_job};
+use crate::rounds::{BACKUP_STATE_NAME, run_rounds};
+use crate::state::{StoredState, find_state_table};
+use crate::task::run_workers;
+use crate::{Host, Result};
+use coppicedb_protocol::GroupId;
+use futures_util::future::{Either, join3, select};
+use serde::{Serialize, de::DeserializeOwned};
+use std::{pin::pin, time::Duration};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+fn is_coordinator(host: &impl Host) -> bool {
+    let map = host.get_map();
+    map.groups.get(&GroupId::CONTROLLER).and_then(|group| group.members.first()) == Some(&host.get_node_id())
+}
+
+/// Repeats `coordinate` on the stored state `name` whenever this node is the coordinator.
+async fn run_coordinator<T: Default + Serialize + DeserializeOwned>(
+    host: &impl Host,
+    name: &'static str,
+    coordinate: impl AsyncFn(StoredState<T>) -> Result<()>,
+) {
+    loop {
+        host.sleep(POLL_INTERVAL).await;
+        let Some(table_id) = is_coordinator(host).then(|| find_state_table(host)).flatten() else { continue };
+        let work = pin!(async { coordinate(StoredState::load(host, table_id, name).await?).await });
+        let wait_for_successor = pin!(async {
+            while is_coordinator(host) {
+                host.sleep(POLL_INTERVAL).await;
+            }
+        });
+        if let Either::Left((Err(error), _)) = select(work, wait_for_successor).await {
+            tracing::info!(%error, "the coordinator of the {name} starts again");
+        }
+    }
+}
+
+/// Does this node's part of backups and jobs, for ever.
+pub async fn run_node(host: &impl Host) {
+    let backup = run_coordinator(host, BACKUP_STATE_NAME, async |state| Box::pin(run_rounds(host, state)).await);
+    let job = run_coordinator(host, JOB_STATE_NAME, async |state| Box::pin(run_job(host, state)).await);
+    join3(backup, job, run_workers(host)).await;
+}

@@ -1,0 +1,132 @@
+//! What this crate needs from the node that it runs in.
+
+use bytes::Bytes;
+use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, NodeId};
+use serde::{Deserialize, Serialize};
+use std::{fmt, ops::Range, sync::Arc, time::Duration};
+
+/// The result of any operation of this crate.
+pub type Result<T, E = BackupError> = std::result::Result<T, E>;
+
+/// Why an operation failed. The text is for the operator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum BackupError {
+    /// A retry can succeed.
+    #[error("{0}")]
+    Transient(String),
+    /// A retry fails in the same way.
+    #[error("{0}")]
+    Permanent(String),
+}
+
+/// A directory of objects.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Location {
+    /// `file:///PATH` or `s3://BUCKET/PREFIX`.
+    pub url: String,
+    /// Required for an `s3` URL.
+    pub s3_access: Option<S3Access>,
+}
+
+/// How an S3-compatible store is reached. The debug output has no secret.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct S3Access {
+    /// `None` selects Amazon's endpoint for `region`.
+    pub endpoint: Option<String>,
+    pub region: String,
+    pub access_key_id: String,
+    pub secret_access_key: String,
+}
+
+impl fmt::Debug for S3Access {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("S3Access").field("endpoint", &self.endpoint).finish_non_exhaustive()
+    }
+}
+
+/// An entry of a listing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ObjectInfo {
+    /// The path below the [`Location`].
+    pub name: String,
+    /// The size of the content.
+    pub size_bytes: u64,
+}
+
+/// An opened [`Location`]. An error names its object, and a missing object is a [`BackupError::Permanent`].
+pub trait Archive {
+    /// Stores an object atomically and durably.
+    fn put_object(&self, name: &str, content: Bytes) -> impl Future<Output = Result<()>>;
+
+    /// Returns `range` of an object, or all of it. The result is shorter if the object is.
+    fn get_object(&self, name: &str, range: Option<Range<u64>>) -> impl Future<Output = Result<Bytes>>;
+
+    /// Returns the objects below `directory` at any depth, in any order.
+    fn list_objects(&self, directory: &str) -> impl Future<Output = Result<Vec<ObjectInfo>>>;
+
+    /// Deletes an object if it exists.
+    fn delete_object(&self, name: &str) -> impl Future<Output = Result<()>>;
+}
+
+/// The granularity of the work.
+#[derive(Clone, Copy, Debug)]
+pub struct BackupConfig {
+    /// The time between two manifests.
+    pub round_interval: Duration,
+    /// The size of a log segment or a base file. A task handles a few times this.
+    pub object_bytes: usize,
+}
+
+impl Default for BackupConfig {
+    fn default() -> Self {
+        Self { round_interval: Duration::from_secs(5), object_bytes: 4 << 20 }
+    }
+}
+
+impl BackupConfig {
+    pub(crate) fn get_task_bytes(self) -> u64 {
+        4 * self.object_bytes as u64
+    }
+
+    /// Returns the size of one request to a group, and of the unit in which a sorted run is read.
+    pub(crate) fn get_chunk_bytes(self) -> usize {
+        self.object_bytes / 16
+    }
+}
+
+/// A node. Neither it nor its futures need to be `Send`.
+pub trait Host {
+    /// The client of an object store.
+    type Archive: Archive;
+
+    /// Returns the settings.
+    fn get_config(&self) -> BackupConfig;
+
+    /// Returns the id of the node.
+    fn get_node_id(&self) -> NodeId;
+
+    /// Returns the node's copy of the cluster map.
+    fn get_map(&self) -> Arc<ClusterMap>;
+
+    /// Executes a request on the node.
+    fn execute_request(&self, request: ClientRequest) -> impl Future<Output = ClientResult>;
+
+    /// Returns a client for `location`.
+    fn open_archive(&self, location: &Location) -> Result<Self::Archive>;
+
+    /// Returns the wall clock's time since the Unix epoch.
+    fn read_wall_clock(&self) -> Duration;
+
+    /// Returns a Unix time that has passed even if one machine's wall clock is wrong, or `None` if none is known.
+    fn fetch_agreed_unix_seconds(&self) -> impl Future<Output = Option<u64>>;
+
+    /// Completes after `duration`.
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()>;
+
+    /// Returns a random value.
+    fn generate_id(&self) -> u64;
+
+    /// Runs `compute` where it delays no request.
+    fn run_blocking<T: Send + 'static>(&self, compute: impl FnOnce() -> T + Send + 'static) -> impl Future<Output = T>;
+}

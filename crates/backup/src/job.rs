@@ -1,0 +1,186 @@
+//! The coordinator of a restore, an import or an export. A cluster runs one job at a time, and the next coordinator
+//! starts an interrupted one again.
+
+use crate::block::delete_objects;
+use crate::cluster::{delete_table, list_data_groups};
+use crate::dynamodb_format::{DataFile, ImportFileTask, list_data_files, write_manifests};
+use crate::loading::{NewTable, parse_job_id, publish_tables, spread_table};
+use crate::manifest::Manifest;
+use crate::replay::{ArchivedPoint, MergeTask, Sink};
+use crate::state::StoredState;
+use crate::task::{Task, run_tasks};
+use crate::{BackupError, Host, JobStatus, Location, Result};
+use coppicedb_model::TableId;
+use futures_util::future::{Either, select};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{cell::RefCell, collections::BTreeMap, pin::pin, time::Duration};
+
+pub(crate) const JOB_STATE_NAME: &str = "job";
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+/// A job fails after this many runs that ended with a transient error.
+const MAX_FAILURE_COUNT: u32 = 5;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum JobKind {
+    Restore { point: ArchivedPoint, table_suffix: String },
+    Import { source: Location, table: NewTable },
+    Export { point: ArchivedPoint, table_id: TableId, destination: Location, directory: String },
+}
+
+/// The replicated state of the latest job.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Job {
+    /// `None` once the job has ended.
+    pub kind: Option<JobKind>,
+    pub status: JobStatus,
+    /// Every task has succeeded.
+    pub is_filled: bool,
+    pub failure_count: u32,
+}
+
+pub(crate) struct Progress(RefCell<JobStatus>);
+
+impl Progress {
+    pub async fn run_phase<T: DeserializeOwned>(
+        &self,
+        host: &impl Host,
+        phase: &str,
+        location: &Location,
+        tasks: Vec<Task>,
+    ) -> Result<Vec<T>> {
+        let task_count = tasks.len() as u64;
+        self.0.replace_with(|status| JobStatus {
+            phase: phase.into(),
+            task_count,
+            finished_task_count: 0,
+            ..status.clone()
+        });
+        run_tasks(host, location, tasks, || self.0.borrow_mut().finished_task_count += 1).await
+    }
+
+    async fn run_merges(&self, host: &impl Host, source: &Location, merges: Vec<MergeTask>) -> Result<Vec<DataFile>> {
+        let tasks = merges.into_iter().map(Task::Merge).collect();
+        let files: Vec<Option<DataFile>> = self.run_phase(host, "writing the items", source, tasks).await?;
+        Ok(files.into_iter().flatten().collect())
+    }
+}
+
+impl JobKind {
+    /// Returns the tables that the job creates, with their ids in the archive.
+    pub async fn list_new_tables(&self, host: &impl Host) -> Result<Vec<(TableId, NewTable)>> {
+        Ok(match self {
+            Self::Restore { point, table_suffix } => {
+                let manifest = Manifest::read_object(&host.open_archive(&point.source)?, &point.manifest_name).await?;
+                let tables = manifest.list_tables(point.point).map(|table| {
+                    let (key_schema, settings) = (table.key_schema.clone(), table.settings.clone());
+                    (table.id, NewTable { name: format!("{}{table_suffix}", table.name), key_schema, settings })
+                });
+                tables.collect()
+            }
+            Self::Import { table, .. } => vec![(TableId::default(), table.clone())],
+            Self::Export { .. } => Vec::new(),
+        })
+    }
+
+    async fn run_tasks(&self, host: &impl Host, job_id: u64, progress: &Progress) -> Result<()> {
+        match self {
+            Self::Restore { point, .. } => {
+                let mut table_ids = BTreeMap::new();
+                for (archived_id, table) in self.list_new_tables(host).await? {
+                    table_ids.insert(archived_id, table.create_hidden(host, job_id).await?);
+                }
+                let sinks = table_ids.iter().map(|(&archived_id, &id)| (archived_id, Sink::Table(id))).collect();
+                let merges = point.plan_merges(host, &sinks, progress).await?;
+                for (archived_id, table_id) in table_ids {
+                    let merge_count = merges.iter().filter(|merge| merge.get_table_id() == archived_id).count();
+                    spread_table(host, table_id, merge_count).await;
+                }
+                progress.run_merges(host, &point.source, interleave_merges(host, merges)).await.map(drop)
+            }
+            Self::Import { source, table } => import_table(host, job_id, source, table, progress).await,
+            Self::Export { point, table_id, destination, directory } => {
+                let sink = Sink::Export { destination: destination.clone(), directory: directory.clone() };
+                let merges = point.plan_merges(host, &[(*table_id, sink)].into(), progress).await?;
+                let files = progress.run_merges(host, &point.source, merges).await?;
+                write_manifests(host, destination, directory, point.point, files).await
+            }
+        }
+    }
+}
+
+/// Reorders `merges`, which are in key order, so that those which run together load different groups.
+fn interleave_merges(host: &impl Host, merges: Vec<MergeTask>) -> Vec<MergeTask> {
+    let stride = merges.len().div_ceil(list_data_groups(&host.get_map()).len().max(1));
+    let mut merges: Vec<_> = merges.into_iter().enumerate().collect();
+    merges.sort_by_key(|(index, _)| index % stride);
+    merges.into_iter().map(|(_, merge)| merge).collect()
+}
+
+async fn import_table(
+    host: &impl Host,
+    job_id: u64,
+    source: &Location,
+    table: &NewTable,
+    progress: &Progress,
+) -> Result<()> {
+    let files = list_data_files(&host.open_archive(source)?).await?;
+    let table_id = table.create_hidden(host, job_id).await?;
+    let size_bytes: u64 = files.iter().map(|(object, _)| object.size_bytes).sum();
+    let part_count = (size_bytes as usize).div_ceil(host.get_config().object_bytes).max(1);
+    spread_table(host, table_id, part_count).await;
+    let create_task = |(object, file)| {
+        Task::ImportFile(ImportFileTask { object, file, table_id, key_schema: table.key_schema.clone() })
+    };
+    let tasks = files.into_iter().map(create_task).collect();
+    progress.run_phase::<()>(host, "writing the items", source, tasks).await.map(drop)
+}
+
+/// Runs the job's tasks while it stores their progress.
+async fn fill_job(host: &impl Host, state: &mut StoredState<Job>, kind: &JobKind) -> Result<()> {
+    let progress = Progress(RefCell::new(state.value.status.clone()));
+    let mut tasks = pin!(kind.run_tasks(host, state.value.status.job_id, &progress));
+    loop {
+        if let Either::Left((result, _)) = select(tasks.as_mut(), pin!(host.sleep(PROGRESS_INTERVAL))).await {
+            return result;
+        }
+        state.value.status = progress.0.borrow().clone();
+        state.save(host).await?;
+    }
+}
+
+async fn complete_job(host: &impl Host, state: &mut StoredState<Job>, kind: &JobKind) -> Result<()> {
+    if !state.value.is_filled {
+        fill_job(host, state, kind).await?;
+        state.value.is_filled = true;
+        state.save(host).await?;
+    }
+    let tables: Vec<_> = kind.list_new_tables(host).await?.into_iter().map(|(_, table)| table).collect();
+    publish_tables(host, state.value.status.job_id, &tables).await
+}
+
+/// Runs the current job to its end, or else deletes the tables that failed jobs have left.
+pub(crate) async fn run_job(host: &impl Host, mut state: StoredState<Job>) -> Result<()> {
+    let Some(kind) = state.value.kind.clone() else {
+        for table in host.get_map().tables.values().filter(|table| !table.is_deleting) {
+            if parse_job_id(table).is_some_and(|job_id| job_id <= state.value.status.job_id) {
+                delete_table(host, &table.name).await?;
+            }
+        }
+        return Ok(());
+    };
+    let result = complete_job(host, &mut state, &kind).await;
+    state.value.failure_count += 1;
+    if matches!(result, Err(BackupError::Transient(_))) && state.value.failure_count < MAX_FAILURE_COUNT {
+        return state.save(host).await;
+    }
+    state.value.kind = None;
+    state.value.status.is_finished = true;
+    state.value.status.error = result.err().map(|error| error.to_string());
+    state.save(host).await?;
+    match kind {
+        JobKind::Restore { point, .. } | JobKind::Export { point, .. } => {
+            delete_objects(&host.open_archive(&point.source)?, &point.temporary_directory, |_| true).await
+        }
+        JobKind::Import { .. } => Ok(()),
+    }
+}

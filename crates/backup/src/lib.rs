@@ -1,0 +1,27 @@
+//! Continuous backup, restore, import and export.
+//!
+//! One node, the *coordinator*, divides the work into idempotent tasks, which the leaders' nodes execute in parallel.
+//! Everything reaches the cluster, the clock and the object store through [`Host`], so the simulator runs this code.
+
+mod base;
+mod block;
+mod cluster;
+mod commands;
+mod coordinator;
+mod dynamodb_format;
+mod host;
+mod job;
+mod loading;
+mod manifest;
+mod replay;
+mod retention;
+mod rounds;
+mod segment;
+mod state;
+mod task;
+mod unix_time;
+
+pub use commands::{BackupStatus, JobStatus, Request, Response, execute_request};
+pub use coordinator::run_node;
+pub use host::{Archive, BackupConfig, BackupError, Host, Location, ObjectInfo, Result, S3Access};
+pub use unix_time::{format_unix_time, parse_unix_time};

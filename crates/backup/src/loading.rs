@@ -1,0 +1,129 @@
+//! Fills new tables. A table has a name that no client can use until it is complete, so a partial one never serves.
+
+use crate::block::divide_into_batches;
+use crate::cluster::{
+    call_archive, call_catalog, create_response_error, create_table, fetch_table, list_data_groups, wait_for_map,
+};
+use crate::{BackupError, Host, Result};
+use coppicedb_model::{Item, Key, KeyPosition, KeyRange, KeySchema, TableId};
+use coppicedb_protocol::{
+    ArchiveRequest, ArchiveResponse, CatalogRequest, CatalogResponse, TableChange, TableRecord, TableSettings,
+};
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use serde::{Deserialize, Serialize};
+
+const HIDDEN_NAME_PREFIX: &str = "system:load:";
+/// The chunks that one task has in flight.
+const CHUNK_CONCURRENCY: usize = 4;
+/// The empty ranges that migrate at once.
+const PLACEMENT_CONCURRENCY: usize = 8;
+
+/// The definition of a table that a job creates.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct NewTable {
+    pub name: String,
+    pub key_schema: KeySchema,
+    pub settings: TableSettings,
+}
+
+/// Returns the job that `table` is being loaded by, if any.
+pub(crate) fn parse_job_id(table: &TableRecord) -> Option<u64> {
+    table.name.strip_prefix(HIDDEN_NAME_PREFIX)?.split(':').next()?.parse().ok()
+}
+
+impl NewTable {
+    fn get_hidden_name(&self, job_id: u64) -> String {
+        format!("{HIDDEN_NAME_PREFIX}{job_id}:{}", self.name)
+    }
+
+    pub fn create_existence_error(&self) -> BackupError {
+        BackupError::Permanent(format!("the table {} exists, and is never overwritten; choose another name", self.name))
+    }
+
+    /// Creates the table under its hidden name, without the settings that would disturb the job.
+    pub async fn create_hidden(&self, host: &impl Host, job_id: u64) -> Result<TableId> {
+        let settings =
+            TableSettings { is_deletion_protected: false, time_to_live_attribute: None, ..self.settings.clone() };
+        Ok(create_table(host, &self.get_hidden_name(job_id), &self.key_schema, &settings).await?.id)
+    }
+
+    async fn rename_hidden(&self, host: &impl Host, job_id: u64) -> Result<()> {
+        let protection = TableChange::SetDeletionProtection(self.settings.is_deletion_protected);
+        let mut changes = vec![TableChange::Rename(self.name.clone()), protection];
+        if let Some(attribute_name) = self.settings.time_to_live_attribute.clone() {
+            changes.push(TableChange::SetTimeToLive { attribute_name, is_enabled: true });
+        }
+        let name = self.get_hidden_name(job_id);
+        match call_catalog(host, |call| CatalogRequest::Update { name: name.clone(), changes: changes.clone(), call })
+            .await?
+        {
+            CatalogResponse::InUse => Err(self.create_existence_error()),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Divides an empty table into up to `max_part_count` equal ranges, each in another group. A range that cannot move
+/// stays, which only slows the job.
+pub(crate) async fn spread_table(host: &impl Host, table_id: TableId, max_part_count: usize) {
+    let map = host.get_map();
+    let mut group_ids = list_data_groups(&map);
+    group_ids.sort_by_key(|&id| map.tables.get(&table_id).is_some_and(|table| id < table.root_group_id));
+    group_ids.truncate(max_part_count);
+    let get_bound = |index: usize| match u64::try_from(((index as u128) << 64) / group_ids.len() as u128) {
+        Ok(hash) => KeyPosition { table_id, hash }.to_boundary(),
+        Err(_) => table_id.get_range().end,
+    };
+    let place_range = async |index: usize| {
+        let range = KeyRange { start: get_bound(index), end: get_bound(index + 1) };
+        call_archive(host, None, ArchiveRequest::PlaceRange { range, destination: group_ids[index] }).await.ok();
+    };
+    stream::iter(1..group_ids.len()).for_each_concurrent(PLACEMENT_CONCURRENCY, place_range).await;
+}
+
+/// Stores `items`, which are in key order.
+pub(crate) async fn load_items(host: &impl Host, items: impl IntoIterator<Item = (Key, Item)>) -> Result<()> {
+    let load_chunk = async |mut items: Vec<(Key, Item)>| {
+        while !items.is_empty() {
+            match call_archive(host, None, ArchiveRequest::Load(items.clone())).await? {
+                Some(ArchiveResponse::Loaded { item_count }) => drop(items.drain(..item_count)),
+                Some(ArchiveResponse::DuplicateKey) => {
+                    let message = "two different items have the same key; check the hash key and the sort key";
+                    return Err(BackupError::Permanent(message.into()));
+                }
+                _ => return Err(create_response_error()),
+            }
+        }
+        Ok(())
+    };
+    let chunk_bytes = host.get_config().get_chunk_bytes() as u64;
+    let chunks = divide_into_batches(items, chunk_bytes, |(key, item)| (key.len() + item.as_bytes().len()) as u64);
+    stream::iter(chunks).map(load_chunk).buffer_unordered(CHUNK_CONCURRENCY).try_collect().await
+}
+
+/// Gives complete tables their names. Every group first refuses further chunks, since a delayed one would overwrite a
+/// client's write.
+pub(crate) async fn publish_tables(host: &impl Host, job_id: u64, tables: &[NewTable]) -> Result<()> {
+    let mut table_ids = Vec::new();
+    for table in tables {
+        table_ids.extend(fetch_table(host, &table.get_hidden_name(job_id)).await?.map(|table| table.id));
+    }
+    let finish_load =
+        async |group_id| match call_archive(host, Some(group_id), ArchiveRequest::FinishLoad(table_ids.clone())).await?
+        {
+            Some(ArchiveResponse::LoadFinished { map_version }) => Ok(map_version),
+            _ => Err(create_response_error()),
+        };
+    loop {
+        let group_ids = list_data_groups(&host.get_map());
+        let map_versions = try_join_all(group_ids.iter().copied().map(finish_load)).await?;
+        let map = wait_for_map(host, |map| map_versions.iter().all(|&version| map.version >= version)).await?;
+        if list_data_groups(&map) == group_ids {
+            break;
+        }
+    }
+    for table in tables {
+        table.rename_hidden(host, job_id).await?;
+    }
+    Ok(())
+}

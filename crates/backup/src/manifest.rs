@@ -1,0 +1,156 @@
+//! The layout of an archive, and the manifests that describe it; see `docs/formats.md`.
+//!
+//! Invariant: a manifest, its base, and the manifests back to the base's first one hold every write whose commit
+//! timestamp is at or below one of its points.
+
+use crate::block::{Block, create_damage_error};
+use crate::{Archive, BackupError, Host, Result, format_unix_time};
+use coppicedb_model::TableId;
+use coppicedb_protocol::{GroupId, LogPosition, TableRecord, Timestamp, decode, encode_into};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{ops::RangeInclusive, sync::Arc};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Covers every object of an archive.
+const FORMAT_VERSION: u8 = 1;
+pub(crate) const MARKER_DIRECTORY: &str = "backups";
+const MANIFEST_DIRECTORY: &str = "manifests";
+const DATA_DIRECTORY: &str = "data";
+/// A failover of the coordinator leaves seconds without a point. An earlier one stands in for them, up to this age.
+const MAX_POINT_AGE_SECONDS: u64 = 60;
+
+/// Names the objects that belong to one manifest.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ObjectNames {
+    /// Unique for each start of a backup.
+    pub backup_name: String,
+    pub manifest_number: u64,
+}
+
+impl ObjectNames {
+    pub fn get_marker_name(&self) -> String {
+        format!("{MARKER_DIRECTORY}/{}", self.backup_name)
+    }
+
+    /// Fails on a node where the location is another directory, for example because a volume is not mounted.
+    pub async fn check_marker(&self, archive: &impl Archive) -> Result<()> {
+        let result = archive.get_object(&self.get_marker_name(), None).await;
+        result.map(drop).map_err(|error| BackupError::Transient(error.to_string()))
+    }
+
+    /// Returns the directories whose file names start with a manifest number, the manifests' first.
+    pub fn list_directories(&self) -> [String; 2] {
+        [MANIFEST_DIRECTORY, DATA_DIRECTORY].map(|directory| format!("{directory}/{}", self.backup_name))
+    }
+
+    pub fn generate_data_name(&self, host: &impl Host, kind: &str) -> String {
+        self.generate_name(host, DATA_DIRECTORY, kind)
+    }
+
+    fn generate_name(&self, host: &impl Host, directory: &str, label: &str) -> String {
+        format!("{directory}/{}/{:012}-{label}-{:016x}", self.backup_name, self.manifest_number, host.generate_id())
+    }
+}
+
+/// Returns the numbers at the start of an object's file name. The first is its manifest number.
+pub(crate) fn parse_name_numbers(object_name: &str) -> impl Iterator<Item = u64> {
+    let file_name = object_name.rsplit('/').next().unwrap_or_default();
+    file_name.split('-').map_while(|field| field.parse().ok())
+}
+
+/// A restorable state: every write up to `timestamp`, which the coordinator's clock showed in that second.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Point {
+    pub unix_seconds: u64,
+    pub timestamp: Timestamp,
+}
+
+/// A complete scan of the tables.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Base {
+    /// The list of its files.
+    pub index: Block,
+    /// No earlier manifest has a change that follows one of its pages.
+    pub first_manifest_number: u64,
+    pub started_unix_seconds: u64,
+    /// The highest sequence of its pages. It can restore no earlier timestamp.
+    pub last_sequence: Timestamp,
+    pub size_bytes: u64,
+    pub table_ids: BTreeSet<TableId>,
+    /// Tables from this id on were created after its start.
+    pub next_table_id: TableId,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub number: u64,
+    pub previous_name: Option<String>,
+    /// How far each group's log is archived.
+    pub positions: BTreeMap<GroupId, LogPosition>,
+    /// The segments since the previous manifest.
+    pub segments: Vec<Block>,
+    pub base: Option<Base>,
+    /// The size of the segments since `base` was completed.
+    pub log_bytes: u64,
+    pub points: Vec<Point>,
+    /// Each table, with the seconds of the points that have it.
+    pub tables: Vec<(Arc<TableRecord>, RangeInclusive<u64>)>,
+}
+
+impl Manifest {
+    /// Returns the object's name.
+    pub async fn write_object(&self, host: &impl Host, archive: &impl Archive, names: &ObjectNames) -> Result<String> {
+        let label = match self.points.first().zip(self.points.last()) {
+            Some((first, last)) => format!("{}-{}", first.unix_seconds, last.unix_seconds),
+            None => "none".into(),
+        };
+        let mut content = vec![FORMAT_VERSION];
+        encode_into(self, &mut content);
+        content.extend(xxh3_64(&content).to_le_bytes());
+        let name = names.generate_name(host, MANIFEST_DIRECTORY, &label);
+        names.check_marker(archive).await?;
+        archive.put_object(&name, content.into()).await?;
+        Ok(name)
+    }
+
+    pub async fn read_object(archive: &impl Archive, name: &str) -> Result<Self> {
+        let object = archive.get_object(name, None).await?;
+        match object.split_last_chunk().filter(|(content, checksum)| xxh3_64(content).to_le_bytes() == **checksum) {
+            Some(([FORMAT_VERSION, content @ ..], _)) => decode(content).map_err(|_| create_damage_error(name)),
+            Some(([version, ..], _)) => Err(BackupError::Permanent(format!(
+                "the object {name} has format_version={version}, and this program reads {FORMAT_VERSION}"
+            ))),
+            _ => Err(create_damage_error(name)),
+        }
+    }
+
+    pub fn list_tables(&self, point: Point) -> impl Iterator<Item = &Arc<TableRecord>> {
+        self.tables.iter().filter(move |(_, seconds)| seconds.contains(&point.unix_seconds)).map(|(table, _)| table)
+    }
+}
+
+/// Returns the latest point at or before `unix_seconds`, with its manifest and that manifest's name.
+pub(crate) async fn find_point(archive: &impl Archive, unix_seconds: Option<u64>) -> Result<(Point, Manifest, String)> {
+    let mut candidates = Vec::new();
+    for object in archive.list_objects(MANIFEST_DIRECTORY).await? {
+        if let [_, first, last] = parse_name_numbers(&object.name).take(3).collect::<Vec<_>>()[..] {
+            candidates.push((first, last, object.name));
+        }
+    }
+    let earliest = candidates.iter().map(|(first, ..)| *first).min();
+    let (Some(earliest), Some(latest)) = (earliest, candidates.iter().map(|(_, last, _)| *last).max()) else {
+        return Err(BackupError::Permanent("the source has no restorable backup".into()));
+    };
+    let unix_seconds = unix_seconds.unwrap_or(latest);
+    let create_error = || {
+        let [time, earliest, latest] = [unix_seconds, earliest, latest].map(format_unix_time);
+        BackupError::Permanent(format!("time={time} is outside the backup's {earliest} to {latest}, or in a gap of it"))
+    };
+    candidates.retain(|(first, ..)| (*first..=latest).contains(&unix_seconds));
+    let (_, name) = candidates.into_iter().map(|(_, last, name)| (last, name)).max().ok_or_else(create_error)?;
+    let manifest = Manifest::read_object(archive, &name).await?;
+    let usable_seconds = unix_seconds.saturating_sub(MAX_POINT_AGE_SECONDS)..=unix_seconds;
+    let point = manifest.points.iter().rfind(|point| usable_seconds.contains(&point.unix_seconds));
+    Ok((*point.ok_or_else(create_error)?, manifest, name))
+}

@@ -1,0 +1,201 @@
+//! `coppice backup`, `restore`, `import` and `export`.
+
+use super::admin::print_response;
+use crate::admin_client::{AdminClient, ClientOptions};
+use crate::report::{format_backup_status, format_count};
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, Subcommand};
+use coppicedb_api::Credentials;
+use coppicedb_backup::{JobStatus, Location, Request, S3Access, format_unix_time, parse_unix_time};
+use coppicedb_model::{KeyAttribute, KeySchema, KeyType};
+use std::io::{Write, stdout};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a command waits for an endpoint that has stopped answering during a job.
+const ENDPOINT_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Args)]
+#[command(next_help_heading = "S3")]
+pub struct S3Options {
+    /// AWS credentials file whose default key accesses the bucket; the cluster stores the key
+    #[arg(long, env = "COPPICE_S3_CREDENTIALS_FILE", value_name = "FILE")]
+    s3_credentials_file: Option<PathBuf>,
+    /// Address of an S3-compatible store [default: Amazon S3]
+    #[arg(long, env = "COPPICE_S3_ENDPOINT", value_name = "URL")]
+    s3_endpoint: Option<String>,
+    /// Region of the bucket
+    #[arg(long, env = "COPPICE_S3_REGION", value_name = "NAME", default_value = "us-east-1")]
+    s3_region: String,
+}
+
+impl S3Options {
+    fn build_location(&self, url: String) -> Result<Location> {
+        if !url.starts_with("s3://") {
+            return Ok(Location { url, s3_access: None });
+        }
+        let path =
+            self.s3_credentials_file.as_ref().with_context(|| format!("{url} requires --s3-credentials-file"))?;
+        let key = Credentials::load(path)?.get_default_key().clone();
+        let (endpoint, region) = (self.s3_endpoint.clone(), self.s3_region.clone());
+        Ok(Location {
+            url,
+            s3_access: Some(S3Access { endpoint, region, access_key_id: key.id, secret_access_key: key.secret }),
+        })
+    }
+}
+
+#[derive(Subcommand)]
+pub enum BackupCommand {
+    /// Back up all tables continuously; for a running backup, change its retention or its S3 key
+    Start {
+        /// A directory that every node shares, as file:///PATH, or s3://BUCKET/PREFIX
+        #[arg(long, env = "COPPICE_DESTINATION", value_name = "URL")]
+        destination: String,
+        /// How far back a restore can reach at least, such as 12h or 35d
+        #[arg(long, env = "COPPICE_RETENTION", value_name = "DURATION", default_value = "7d")]
+        #[arg(value_parser = humantime::parse_duration)]
+        retention: Duration,
+        #[command(flatten)]
+        s3: S3Options,
+    },
+    /// Stop the backup; its objects stay restorable
+    Stop,
+    /// Show the times that can be restored
+    Status,
+}
+
+pub fn run_backup_command(command: BackupCommand, client: &ClientOptions) -> Result<()> {
+    let request = match command {
+        BackupCommand::Start { destination, retention, s3 } => Request::BackupStart {
+            destination: s3.build_location(destination)?,
+            retention_seconds: retention.as_secs(),
+        },
+        BackupCommand::Stop => Request::BackupStop,
+        BackupCommand::Status => Request::BackupStatus,
+    };
+    print_response(client, &request, format_backup_status).map(drop)
+}
+
+#[derive(Args)]
+pub struct RestoreOptions {
+    /// The destination of a backup
+    #[arg(long, env = "COPPICE_SOURCE", value_name = "URL")]
+    source: String,
+    /// Unix seconds or RFC 3339 [default: the latest restorable time]
+    #[arg(long, env = "COPPICE_TIME", value_name = "TIME", value_parser = parse_unix_time)]
+    time: Option<u64>,
+    /// Text to append to the name of each table
+    #[arg(long, env = "COPPICE_TABLE_SUFFIX", value_name = "TEXT", default_value = "", allow_hyphen_values = true)]
+    table_suffix: String,
+    #[command(flatten)]
+    client: ClientOptions,
+    #[command(flatten)]
+    s3: S3Options,
+}
+
+pub fn restore_tables(options: RestoreOptions) -> Result<()> {
+    let RestoreOptions { source, time, table_suffix, client, s3 } = options;
+    let request = Request::Restore { source: s3.build_location(source)?, time, table_suffix };
+    run_job(&client, &request, |job| {
+        format!("Restored {} as of {}", format_count(job.table_count, "table", "tables"), format_job_time(job))
+    })
+}
+
+#[derive(Args)]
+pub struct ImportOptions {
+    /// Name of the new table
+    table: String,
+    /// The directory of one export, as file:///PATH or s3://BUCKET/PREFIX
+    #[arg(long, env = "COPPICE_SOURCE", value_name = "URL")]
+    source: String,
+    /// The partition key, with the type S, N or B
+    #[arg(long, env = "COPPICE_HASH_KEY", value_name = "NAME:TYPE", value_parser = parse_key_attribute)]
+    hash_key: KeyAttribute,
+    /// The sort key, if the table has one
+    #[arg(long, env = "COPPICE_SORT_KEY", value_name = "NAME:TYPE", value_parser = parse_key_attribute)]
+    sort_key: Option<KeyAttribute>,
+    #[command(flatten)]
+    client: ClientOptions,
+    #[command(flatten)]
+    s3: S3Options,
+}
+
+fn parse_key_attribute(text: &str) -> Result<KeyAttribute, &'static str> {
+    let (name, type_name) = text.rsplit_once(':').unwrap_or_default();
+    let mut key_types = [KeyType::String, KeyType::Number, KeyType::Binary].into_iter();
+    match key_types.find(|key_type| key_type.get_type_name().eq_ignore_ascii_case(type_name)) {
+        Some(key_type) if (1..=255).contains(&name.len()) => Ok(KeyAttribute { name: name.into(), key_type }),
+        _ => Err("expected the attribute's name and its type, such as player:S, slot:N or id:B"),
+    }
+}
+
+pub fn import_table(options: ImportOptions) -> Result<()> {
+    let ImportOptions { table, source, hash_key, sort_key, client, s3 } = options;
+    ensure!(sort_key.as_ref().is_none_or(|key| key.name != hash_key.name), "--sort-key must differ from --hash-key");
+    let (source, key_schema) = (s3.build_location(source)?, KeySchema { hash_key, sort_key });
+    run_job(&client, &Request::Import { source, table: table.clone(), key_schema }, |_| format!("Imported {table}"))
+}
+
+#[derive(Args)]
+pub struct ExportOptions {
+    /// Name of the table
+    table: String,
+    /// The directory that receives AWSDynamoDB/EXPORT_ID, as file:///PATH or s3://BUCKET/PREFIX
+    #[arg(long, env = "COPPICE_DESTINATION", value_name = "URL")]
+    destination: String,
+    /// The backup to read [default: this cluster's]
+    #[arg(long, env = "COPPICE_SOURCE", value_name = "URL")]
+    source: Option<String>,
+    /// Unix seconds or RFC 3339 [default: the latest restorable time]
+    #[arg(long, env = "COPPICE_TIME", value_name = "TIME", value_parser = parse_unix_time)]
+    time: Option<u64>,
+    #[command(flatten)]
+    client: ClientOptions,
+    #[command(flatten)]
+    s3: S3Options,
+}
+
+pub fn export_table(options: ExportOptions) -> Result<()> {
+    let ExportOptions { table, destination, source, time, client, s3 } = options;
+    let source = source.map(|url| s3.build_location(url)).transpose()?;
+    let request =
+        Request::Export { source, time, table: table.clone(), destination: s3.build_location(destination.clone())? };
+    run_job(&client, &request, |job| {
+        let (destination, directory) =
+            (destination.trim_end_matches('/'), job.directory.as_deref().unwrap_or_default());
+        format!("Exported {table} as of {} to {destination}/{directory}", format_job_time(job))
+    })
+}
+
+fn format_job_time(job: &JobStatus) -> String {
+    job.time.map(format_unix_time).unwrap_or_default()
+}
+
+/// Starts a job, shows its progress on standard error, and prints its result.
+fn run_job(options: &ClientOptions, request: &Request, describe_result: impl Fn(&JobStatus) -> String) -> Result<()> {
+    let client = AdminClient::from_options(options)?;
+    let mut job: JobStatus = client.fetch_response(request)?;
+    let (job_id, mut answered_at, mut printed_at) = (job.job_id, Instant::now(), Instant::now());
+    while !job.is_finished {
+        std::thread::sleep(POLL_INTERVAL);
+        match client.fetch_response(&Request::JobStatus) {
+            Ok(status) => job = status,
+            Err(_) if answered_at.elapsed() < ENDPOINT_TIMEOUT => continue,
+            Err(error) => return Err(error.context("the job continues in the cluster, but its state is unknown")),
+        }
+        answered_at = Instant::now();
+        ensure!(job.job_id == job_id, "the job has ended, and another has replaced its result");
+        if printed_at.elapsed() >= PROGRESS_INTERVAL && !job.is_finished {
+            eprintln!("{}: {} of {} tasks", job.phase, job.finished_task_count, job.task_count);
+            printed_at = Instant::now();
+        }
+    }
+    if let Some(error) = &job.error {
+        bail!("{error}");
+    }
+    let text = if options.json { serde_json::to_string(&job)? } else { describe_result(&job) };
+    Ok(writeln!(stdout(), "{text}")?)
+}

@@ -1,0 +1,69 @@
+//! A shard as backups and jobs see it.
+
+use super::backend::NodeBackend;
+use coppicedb_api::Backend;
+use coppicedb_backup::{BackupConfig, BackupStatus, Host, Location, Request, Response, Result};
+use coppicedb_object_store::ObjectArchive;
+use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, NodeId};
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+/// Reports that include the backup's state must not wait for a group without a quorum.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct BackupHost<'a>(pub &'a NodeBackend);
+
+impl BackupHost<'_> {
+    /// Returns `None` if the state is unavailable.
+    pub async fn fetch_status(&self) -> Option<BackupStatus> {
+        let request = Box::pin(coppicedb_backup::execute_request(self, Request::BackupStatus));
+        match tokio::time::timeout(STATUS_TIMEOUT, request).await {
+            Ok(Ok(Response::Backup(status))) => Some(status),
+            _ => None,
+        }
+    }
+}
+
+impl Host for BackupHost<'_> {
+    type Archive = ObjectArchive;
+
+    fn get_config(&self) -> BackupConfig {
+        BackupConfig::default()
+    }
+
+    fn get_node_id(&self) -> NodeId {
+        self.0.get_node_id()
+    }
+
+    fn get_map(&self) -> Arc<ClusterMap> {
+        self.0.get_cluster_map()
+    }
+
+    fn execute_request(&self, request: ClientRequest) -> impl Future<Output = ClientResult> {
+        self.0.execute(request)
+    }
+
+    fn open_archive(&self, location: &Location) -> Result<ObjectArchive> {
+        ObjectArchive::open(location)
+    }
+
+    fn read_wall_clock(&self) -> Duration {
+        UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn fetch_agreed_unix_seconds(&self) -> impl Future<Output = Option<u64>> {
+        self.0.fetch_agreed_unix_seconds()
+    }
+
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> {
+        tokio::time::sleep(duration)
+    }
+
+    fn generate_id(&self) -> u64 {
+        getrandom::u64().expect("the operating system provides random bytes")
+    }
+
+    async fn run_blocking<T: Send + 'static>(&self, compute: impl FnOnce() -> T + Send + 'static) -> T {
+        tokio::task::spawn_blocking(compute).await.expect("a panic ends the process")
+    }
+}

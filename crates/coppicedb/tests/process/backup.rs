@@ -1,0 +1,87 @@
+//! Backups to a directory, and restores from it.
+
+use crate::bank::{Bank, TABLE_NAME};
+use crate::harness::{Cluster, Sandbox, wait_until};
+use rustix::process::Signal;
+use serde_json::json;
+use std::{fs, path::PathBuf, time::UNIX_EPOCH};
+
+fn format_endpoint(cluster: &Cluster, index: usize) -> String {
+    format!("--endpoint {}", cluster.nodes[index].api_url)
+}
+
+/// Returns the destination.
+fn start_backup(cluster: &Cluster) -> PathBuf {
+    let (path, endpoint) = (cluster.sandbox.get_path("archive"), format_endpoint(cluster, 1));
+    cluster.sandbox.expect_success(&format!("backup start --destination file://{} {endpoint}", path.display()));
+    path
+}
+
+/// Waits until every acknowledged write is restorable.
+fn wait_until_archived(cluster: &Cluster) {
+    let unix_seconds = UNIX_EPOCH.elapsed().unwrap().as_secs() + 2;
+    wait_until("the writes are archived", || {
+        cluster.query_json(2, "status")["backup"]["latest_restorable_time"].as_u64() >= Some(unix_seconds)
+    });
+}
+
+#[test]
+fn test_new_cluster_restores_a_backup_that_outlasted_an_outage_and_a_crash() {
+    let mut cluster = Cluster::start_default();
+    let mut bank = Bank::start_load(|| cluster.create_client());
+    let path = start_backup(&cluster);
+    wait_until_archived(&cluster);
+    wait_until("the metric is set", || cluster.fetch_metric(1, "coppice_latest_restorable_time_seconds") > 0.0);
+
+    let (markers, hidden_markers) = (path.join("backups"), cluster.sandbox.get_path("hidden-markers"));
+    fs::rename(&markers, &hidden_markers).unwrap();
+    wait_until("the outage is reported", || cluster.query_json(1, "backup status")["problem"].is_string());
+    bank.wait_for_progress();
+    fs::rename(&hidden_markers, &markers).unwrap();
+    cluster.stop_node(0, Signal::KILL);
+    bank.wait_for_progress();
+    bank.stop_load();
+    wait_until_archived(&cluster);
+    cluster.stop_supervisor();
+
+    let mut new_cluster = Cluster::start_default();
+    let restore = format!("restore --source file://{} {}", path.display(), format_endpoint(&new_cluster, 2));
+    let command = new_cluster.sandbox.spawn_command(&restore);
+    let mut client = new_cluster.create_client();
+    let mut is_restored = || client.call_operation("DescribeTable", &json!({ "TableName": TABLE_NAME })).is_ok();
+    wait_until("the restore has started", || path.join("temporary").exists());
+    drop(command);
+    new_cluster.stop_node(0, Signal::KILL);
+    wait_until("the table is restored", &mut is_restored);
+    bank.assert_balances(new_cluster.create_client());
+}
+
+#[test]
+fn test_restore_names_a_damaged_or_missing_object_and_creates_no_table() {
+    let cluster = Cluster::start_in(Sandbox::new(), "");
+    let mut bank = Bank::start_load(|| cluster.create_client());
+    bank.stop_load();
+    let path = start_backup(&cluster);
+    wait_until_archived(&cluster);
+    cluster.sandbox.expect_success(&format!("backup stop {}", format_endpoint(&cluster, 1)));
+    let directory = fs::read_dir(path.join("data")).unwrap().next().unwrap().unwrap().path();
+    let mut names = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    let name = names.find(|name| name.contains("-base-")).unwrap();
+    let (object, content) = (directory.join(&name), fs::read(directory.join(&name)).unwrap());
+
+    let other_cluster = Cluster::start_in(Sandbox::new(), "");
+    let (sandbox, endpoint) = (&other_cluster.sandbox, format_endpoint(&other_cluster, 0));
+    sandbox
+        .expect_failure(&format!("backup start --destination file://{} {endpoint}", path.display()), "another cluster");
+    let restore = format!("restore --source file://{} {endpoint}", path.display());
+    for damaged_content in [content.iter().map(|byte| byte ^ 1).collect(), Vec::new()] {
+        fs::write(&object, damaged_content).unwrap();
+        sandbox.expect_failure(&restore, &format!("{name} is damaged"));
+    }
+    fs::remove_file(&object).unwrap();
+    sandbox.expect_failure(&restore, &name);
+    assert_eq!(other_cluster.query_json(0, "status")["tables"], json!([]));
+    fs::write(&object, content).unwrap();
+    sandbox.expect_success(&restore);
+    bank.assert_balances(other_cluster.create_client());
+}

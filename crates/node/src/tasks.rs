@@ -1,0 +1,75 @@
+//! Passes the tasks of backups and jobs from their coordinator to this node's workers, and their results back.
+//!
+//! Nothing here is durable. The coordinator repeats its poll with the whole task, so a forgotten one starts again.
+
+use crate::node::{CallOrigin, Node};
+use bytes::Bytes;
+use coppicedb_protocol::{ClientResponse, GroupResponse, JobRequest, JobResponse, MonotonicTime};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// A task that has not been polled for this long is forgotten.
+const POLL_TIMEOUT: Duration = Duration::from_secs(10);
+
+struct Task {
+    polled_at: MonotonicTime,
+    result: Option<Bytes>,
+}
+
+#[derive(Default)]
+pub(crate) struct TaskQueue {
+    tasks: BTreeMap<u64, Task>,
+    unstarted_tasks: VecDeque<(u64, Bytes)>,
+    /// The tokens of the workers' `TakeTask` requests.
+    idle_workers: Vec<u64>,
+}
+
+impl Node {
+    /// Returns the answer to a [`coppicedb_protocol::GroupRequest::PollTask`].
+    pub(crate) fn poll_task(&mut self, task_id: u64, payload: Bytes) -> GroupResponse {
+        let (now, TaskQueue { tasks, unstarted_tasks, .. }) = (self.now, &mut self.task_queue);
+        let task = tasks.entry(task_id).or_insert_with(|| {
+            unstarted_tasks.push_back((task_id, payload));
+            Task { polled_at: now, result: None }
+        });
+        task.polled_at = now;
+        let response = task.result.clone().map_or(GroupResponse::Done, GroupResponse::Internal);
+        tasks.retain(|_, task| now - task.polled_at < POLL_TIMEOUT);
+        unstarted_tasks.retain(|(task_id, _)| tasks.contains_key(task_id));
+        self.start_task();
+        response
+    }
+
+    fn start_task(&mut self) {
+        let TaskQueue { unstarted_tasks, idle_workers, .. } = &mut self.task_queue;
+        if !idle_workers.is_empty()
+            && let Some((task_id, payload)) = unstarted_tasks.pop_front()
+            && let Some(token) = idle_workers.pop()
+        {
+            self.respond_to_job(token, JobResponse::Task { task_id, payload });
+        }
+    }
+
+    pub(crate) fn respond_to_job(&mut self, token: u64, response: JobResponse) {
+        self.respond(token, Ok(ClientResponse::Job(response)));
+    }
+
+    pub(crate) fn start_job_request(&mut self, token: u64, request: JobRequest, deadline: MonotonicTime) {
+        match request {
+            JobRequest::Call { group_id, request } => {
+                self.start_call(CallOrigin::Job { token }, group_id, request, Some(deadline));
+            }
+            JobRequest::TakeTask => {
+                self.task_queue.idle_workers.push(token);
+                self.start_task();
+            }
+            JobRequest::FinishTask { task_id, result } => {
+                if let Some(task) = self.task_queue.tasks.get_mut(&task_id) {
+                    task.result = Some(result);
+                }
+                self.respond_to_job(token, JobResponse::Done);
+            }
+            JobRequest::ReadClock => self.respond_to_job(token, JobResponse::Clock(self.clock.get_latest())),
+        }
+    }
+}

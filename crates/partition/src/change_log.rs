@@ -1,0 +1,234 @@
+//! The changes of items that a backup has yet to archive.
+//!
+//! Invariants: a change and its record are in one log entry. A key whose changes are logged moves only to a group that
+//! logs them too, because a migration carries the [`ArchiveSettings`] and is aborted when they change before its seal.
+
+use crate::layout::{CHANGE_LOG, RecordKind};
+use coppicedb_model::{Direction, Item, Key, KeyRange, TableId, WriteKind};
+use coppicedb_protocol::{
+    ChangeRecord, ClusterMap, Effect, GroupStore, LogPosition, Timestamp, encode_into, take_stored,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// The stored size of the log lags by at most this.
+const MAX_UNSAVED_BYTES: u64 = 1 << 20;
+const MAX_DEPARTURE_COUNT: usize = 16;
+
+/// What every group that owns a key must know. Later settings supersede earlier ones.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ArchiveSettings {
+    /// The latest backup that is known to have started.
+    pub epoch: Option<TableId>,
+    /// The tables that take no further chunk.
+    pub loaded_table_ids: BTreeSet<TableId>,
+}
+
+/// A range that has migrated away.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Departure {
+    sequence: Timestamp,
+    /// Below the commit timestamp of each of its later changes.
+    resolved: Timestamp,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct LogState {
+    settings: ArchiveSettings,
+    is_logging: bool,
+    archived: LogPosition,
+    end: LogPosition,
+    /// The value of `end.logged_bytes` up to which no record is stored.
+    freed_bytes: u64,
+    departures: Vec<Departure>,
+    departure_map_version: u64,
+}
+
+pub(crate) struct ChangeLog {
+    state: LogState,
+    /// `end.logged_bytes` as it is stored, or `None` if no record was appended since the last mark.
+    saved_bytes: Option<u64>,
+    max_size_bytes: u64,
+}
+
+/// Returns the keys of the bundles that can hold records with a sequence above `after`.
+pub(crate) fn build_range_after(after: Timestamp) -> KeyRange {
+    KeyRange { start: Key::copy_from_slice(&(after.0 + 1).to_be_bytes()), end: Key::copy_from_slice(&[u8::MAX; 9]) }
+}
+
+fn delete_bundles(store: &mut dyn GroupStore, through: Timestamp) {
+    let range = KeyRange { start: Key::default(), end: build_range_after(through).start };
+    store.write(Effect::DeleteRange { column: CHANGE_LOG, range });
+}
+
+impl ChangeLog {
+    pub fn load(store: &mut dyn GroupStore, max_size_bytes: u64) -> Self {
+        let state = RecordKind::ChangeLog.load_records(store).pop().unwrap_or_default();
+        Self { state, saved_bytes: None, max_size_bytes }
+    }
+
+    fn save(&self, store: &mut dyn GroupStore) {
+        RecordKind::ChangeLog.put_record(store, &[], &self.state);
+    }
+
+    pub fn is_logging(&self) -> bool {
+        self.state.is_logging
+    }
+
+    pub fn is_logging_epoch(&self, epoch: TableId) -> bool {
+        self.state.is_logging && self.state.settings.epoch == Some(epoch)
+    }
+
+    pub fn get_settings(&self) -> &ArchiveSettings {
+        &self.state.settings
+    }
+
+    /// Returns a version of the map that has every group to which a range has migrated.
+    pub fn get_map_version(&self, map: &ClusterMap) -> u64 {
+        self.state.departure_map_version.max(map.version)
+    }
+
+    /// Returns whether `settings` had anything new.
+    pub fn merge_settings(&mut self, store: &mut dyn GroupStore, map: &ClusterMap, settings: ArchiveSettings) -> bool {
+        let state = &mut self.state;
+        let mut has_changed = false;
+        for table_id in settings.loaded_table_ids.into_iter().filter(|&id| !map.is_table_deleted(id)) {
+            has_changed |= state.settings.loaded_table_ids.insert(table_id);
+        }
+        if let Some(epoch) = settings.epoch.filter(|_| settings.epoch > state.settings.epoch) {
+            delete_bundles(store, Timestamp(u64::MAX - 1));
+            state.settings.epoch = Some(epoch);
+            state.is_logging = true;
+            state.end = LogPosition { epoch, ..LogPosition::default() };
+            state.archived = state.end;
+            state.freed_bytes = 0;
+            has_changed = true;
+        }
+        if has_changed {
+            state.settings.loaded_table_ids.retain(|&id| !map.is_table_deleted(id));
+            self.save(store);
+        }
+        has_changed
+    }
+
+    /// Frees the log if its backup has stopped, and drops its records if they exceed their limit or the disk is full.
+    pub fn free_unwanted_records(&mut self, store: &mut dyn GroupStore, map: &ClusterMap) {
+        let state = &mut self.state;
+        let size_bytes = state.end.logged_bytes - state.freed_bytes;
+        if !state.is_logging {
+            return;
+        } else if state.settings.epoch.is_some_and(|epoch| map.is_table_dropped(epoch)) {
+            state.is_logging = false;
+        } else if size_bytes > self.max_size_bytes || (size_bytes > MAX_UNSAVED_BYTES && store.is_disk_full()) {
+            state.end.gap_count += 1;
+        } else {
+            return;
+        }
+        state.freed_bytes = state.end.logged_bytes;
+        delete_bundles(store, Timestamp(u64::MAX - 1));
+        self.save(store);
+    }
+
+    /// Appends the change of `key` to `result`.
+    pub fn append_change(
+        &mut self,
+        store: &mut dyn GroupStore,
+        [sequence, timestamp]: [Timestamp; 2],
+        key: &Key,
+        kind: &WriteKind,
+        result: Option<&Item>,
+    ) {
+        assert!(timestamp <= sequence, "timestamp={timestamp:?} is above sequence={sequence:?}");
+        let checksum =
+            result.filter(|_| matches!(kind, WriteKind::Update(_))).map_or(0, ChangeRecord::compute_checksum);
+        let record = ChangeRecord { sequence, timestamp, key, kind, checksum };
+        let logged_bytes = &mut self.state.end.logged_bytes;
+        store.append_record(CHANGE_LOG, &sequence.0.to_be_bytes(), &mut |buffer| {
+            let offset = buffer.len();
+            encode_into(&record, buffer);
+            *logged_bytes += (buffer.len() - offset) as u64;
+        });
+        // The first record after a mark is always counted, because equal sizes mean that there is nothing to upload.
+        if self.saved_bytes.is_none_or(|saved_bytes| *logged_bytes > saved_bytes + MAX_UNSAVED_BYTES) {
+            self.saved_bytes = Some(*logged_bytes);
+            self.save(store);
+        }
+    }
+
+    /// Notes that the destination of a migration has taken over. It is also noted before a backup starts, because the
+    /// destination can answer its first mark earlier than this group.
+    pub fn record_departure(
+        &mut self,
+        store: &mut dyn GroupStore,
+        map: &ClusterMap,
+        [sequence, resolved]: [Timestamp; 2],
+    ) {
+        let departures = &mut self.state.departures;
+        departures.push(Departure { sequence, resolved });
+        if departures.len() > MAX_DEPARTURE_COUNT {
+            let oldest = departures.remove(0);
+            departures[0].resolved = departures[0].resolved.min(oldest.resolved);
+        }
+        self.state.departure_map_version = self.get_map_version(map);
+        self.save(store);
+    }
+
+    /// Frees the log up to `archived`, and returns its end at `sequence` with the departures' resolved timestamp. Returns
+    /// `None` if a later position was archived.
+    pub fn mark_end(
+        &mut self,
+        store: &mut dyn GroupStore,
+        archived: LogPosition,
+        sequence: Timestamp,
+    ) -> Option<(LogPosition, Timestamp)> {
+        let state = &mut self.state;
+        if archived.sequence < state.archived.sequence {
+            return None;
+        }
+        if archived.logged_bytes > state.freed_bytes {
+            delete_bundles(store, archived.sequence);
+            state.freed_bytes = archived.logged_bytes;
+        }
+        state.archived = archived;
+        state.departures.retain(|departure| departure.sequence > archived.sequence);
+        state.end.sequence = sequence;
+        self.saved_bytes = None;
+        self.save(store);
+        let resolved = self.state.departures.iter().map(|departure| departure.resolved).fold(sequence, Ord::min);
+        Some((self.state.end, resolved))
+    }
+
+    /// Returns about `max_bytes` of the records above `after`, and the sequence up to which they are complete. Returns
+    /// `None` if some of them may have been freed since `through` was marked.
+    pub fn read_records(
+        &self,
+        store: &mut dyn GroupStore,
+        after: Timestamp,
+        through: LogPosition,
+        max_bytes: usize,
+    ) -> Option<(Vec<u8>, Timestamp)> {
+        let LogState { archived, end, .. } = self.state;
+        if !self.is_logging_epoch(through.epoch) || after < archived.sequence || through.gap_count != end.gap_count {
+            return None;
+        }
+        let (mut records, mut last_sequence) = (Vec::new(), through.sequence);
+        store.scan(CHANGE_LOG, &build_range_after(after), Direction::Forward, &mut |key, mut bundle| {
+            let bundle_end = Timestamp(u64::from_be_bytes(key.try_into().expect("a bundle's key is a sequence")));
+            if take_stored::<Timestamp>(&mut &*bundle) > after && bundle_end <= through.sequence {
+                records.extend_from_slice(std::mem::take(&mut bundle));
+            }
+            while !bundle.is_empty() {
+                let unread = bundle;
+                let sequence = take_stored::<ChangeRecord>(&mut bundle).sequence;
+                if after < sequence && sequence <= through.sequence {
+                    records.extend_from_slice(&unread[..unread.len() - bundle.len()]);
+                }
+            }
+            if records.len() >= max_bytes {
+                last_sequence = last_sequence.min(bundle_end);
+            }
+            bundle_end < last_sequence
+        });
+        Some((records, last_sequence))
+    }
+}

@@ -1,0 +1,190 @@
+//! A group's side of backups, restores and imports.
+
+use super::{Obstacle, Purpose, TryResult, get_durable_barrier, read_item};
+use crate::change_log::{ArchiveSettings, build_range_after};
+use crate::intents::IntentState;
+use crate::layout::{CHANGE_LOG, ITEMS};
+use crate::leader::PartitionLeader;
+use bytes::Bytes;
+use coppicedb_model::{Change, Direction, Item, Key, KeyRange, TableId, WriteKind};
+use coppicedb_protocol::{
+    ArchiveRequest, ArchiveResponse, BACKUP_TABLE_NAME, BasePage, GroupError, GroupId, GroupResponse, GroupStore,
+    JOB_TABLE_NAME, LeaderContext, LogMark, LogPosition, ScanRequest, Ticket, Timestamp,
+};
+
+/// The caller repeats the request after a backoff.
+const RETRY_LATER: Obstacle = Obstacle::Refusal(GroupError::Contended);
+
+fn build_scan(range: KeyRange, size_bytes: usize) -> ScanRequest {
+    ScanRequest { range, direction: Direction::Forward, max_item_count: u32::MAX, max_size_bytes: size_bytes as u32 }
+}
+
+impl PartitionLeader {
+    /// Like [`GroupStore::prefetch_range`], for what `request` reads.
+    pub(super) fn prefetch_archive_read(
+        &self,
+        store: &mut dyn GroupStore,
+        request: &ArchiveRequest,
+        ticket: Ticket,
+    ) -> bool {
+        let (column, range) = match request {
+            ArchiveRequest::ReadLog { after, .. } => (CHANGE_LOG, build_range_after(*after)),
+            ArchiveRequest::ReadPage { range, .. } => (ITEMS, range.clone()),
+            _ => return false,
+        };
+        store.prefetch_range(column, &build_scan(range, self.config.chunk_size_bytes), ticket)
+    }
+
+    /// Starts to log changes if the map shows a new backup. It precedes the first write under each map.
+    pub(crate) fn follow_backup_table(&mut self, context: &mut LeaderContext<'_>) {
+        if std::mem::replace(&mut self.backup_map_version, context.map.version) != context.map.version {
+            let mut tables = context.map.tables.values();
+            let epoch =
+                tables.find(|table| table.name == BACKUP_TABLE_NAME && !table.is_deleting).map(|table| table.id);
+            self.adopt_archive_settings(context, ArchiveSettings { epoch, ..ArchiveSettings::default() });
+        }
+    }
+
+    pub(crate) fn adopt_archive_settings(&mut self, context: &mut LeaderContext<'_>, settings: ArchiveSettings) {
+        if self.change_log.merge_settings(context.store, context.map, settings) {
+            self.abort_unsealed_migrations(context);
+        }
+    }
+
+    /// Records that `kind`, with the commit timestamp `timestamp`, has made `change`.
+    pub(super) fn log_change(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        key: &Key,
+        timestamp: Timestamp,
+        kind: &WriteKind,
+        change: &Change,
+    ) {
+        let is_job_state = || context.map.tables.get(&TableId::from_key(key)).is_some_and(|t| t.name == JOB_TABLE_NAME);
+        if self.change_log.is_logging() && !matches!(change, Change::Keep) && !is_job_state() {
+            let result = if let Change::Put(item) = change { Some(item) } else { None };
+            let sequence = self.state.issue_timestamp(context);
+            self.change_log.append_change(context.store, [sequence, timestamp], key, kind, result);
+        }
+    }
+
+    pub(super) fn try_archive_request(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        request: &ArchiveRequest,
+    ) -> TryResult {
+        self.check_ownership(context, request.get_key(), Purpose::Access)?;
+        let response = match request {
+            &ArchiveRequest::Mark { epoch, archived } => {
+                self.mark_log(context, epoch, archived).map(ArchiveResponse::Mark)
+            }
+            &ArchiveRequest::ReadLog { after, through } => {
+                let result = self.change_log.read_records(context.store, after, through, self.config.chunk_size_bytes);
+                result.map(|(records, last_sequence)| ArchiveResponse::Log { records: records.into(), last_sequence })
+            }
+            ArchiveRequest::ReadPage { epoch, range } => {
+                self.read_base_page(context, *epoch, range)?.map(ArchiveResponse::Page)
+            }
+            ArchiveRequest::Load(items) => self.load_items(context, items)?,
+            ArchiveRequest::FinishLoad(table_ids) => {
+                let loaded_table_ids = table_ids.iter().copied().collect();
+                self.adopt_archive_settings(context, ArchiveSettings { epoch: None, loaded_table_ids });
+                Some(ArchiveResponse::LoadFinished { map_version: self.change_log.get_map_version(context.map) })
+            }
+            ArchiveRequest::PlaceRange { range, destination } => {
+                Some(self.place_range(context, range, *destination)?)
+            }
+        };
+        let response = GroupResponse::Archive(Box::new(response.unwrap_or(ArchiveResponse::Outdated)));
+        Ok((response, get_durable_barrier(context)))
+    }
+
+    /// Returns whether the group logs its changes for `epoch`.
+    fn join_epoch(&mut self, context: &mut LeaderContext<'_>, epoch: TableId) -> bool {
+        self.adopt_archive_settings(context, ArchiveSettings { epoch: Some(epoch), ..ArchiveSettings::default() });
+        self.change_log.is_logging_epoch(epoch)
+    }
+
+    fn mark_log(&mut self, context: &mut LeaderContext<'_>, epoch: TableId, archived: LogPosition) -> Option<LogMark> {
+        if !self.join_epoch(context, epoch) {
+            return None;
+        }
+        let sequence = self.state.issue_timestamp(context);
+        let (end, resolved) = self.change_log.mark_end(context.store, archived, sequence)?;
+        let resolved =
+            self.intents.iter().filter_map(|intent| intent.record.get_resolved_bound()).fold(resolved, Ord::min);
+        Some(LogMark {
+            end,
+            resolved: self.migrations.iterate_sealed_bounds().fold(resolved, Ord::min),
+            map_version: self.change_log.get_map_version(context.map),
+            loaded_table_ids: self.change_log.get_settings().loaded_table_ids.iter().copied().collect(),
+        })
+    }
+
+    fn read_base_page(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        epoch: TableId,
+        range: &KeyRange,
+    ) -> Result<Option<BasePage>, Obstacle> {
+        if !self.join_epoch(context, epoch) {
+            return Ok(None);
+        }
+        // An ordered put from before the backup discards an earlier put, which would then have no record.
+        if self.intents.iter().any(|intent| matches!(intent.record.state, IntentState::OrderedPut { .. })) {
+            return Err(RETRY_LATER);
+        }
+        let max_bytes = self.config.chunk_size_bytes;
+        let mut range = self.find_owned_range(context, &build_scan(range.clone(), max_bytes))?;
+        let (mut items, mut size_bytes, mut next_key) = (Vec::new(), 0, None);
+        let pause_key = context.store.scan_step(ITEMS, &range, Direction::Forward, &mut |key, value| {
+            if size_bytes >= max_bytes {
+                next_key = Some(Key::copy_from_slice(key));
+                return false;
+            }
+            size_bytes += key.len() + value.len();
+            items.push((Key::copy_from_slice(key), Item::from_encoded(Bytes::copy_from_slice(value))));
+            true
+        });
+        range.end = next_key.or(pause_key).unwrap_or(range.end);
+        Ok(Some(BasePage { range, sequence: self.state.issue_timestamp(context), items }))
+    }
+
+    fn load_items(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        items: &[(Key, Item)],
+    ) -> Result<Option<ArchiveResponse>, Obstacle> {
+        let loaded_table_ids = &self.change_log.get_settings().loaded_table_ids;
+        if items.first().is_none_or(|(key, _)| loaded_table_ids.contains(&TableId::from_key(key))) {
+            return Ok(None);
+        }
+        if context.is_storage_saturated {
+            return Err(RETRY_LATER);
+        }
+        let item_count = items.iter().take_while(|(key, _)| self.tree.leaves.get(key).is_some()).count();
+        for (key, item) in &items[..item_count] {
+            match read_item(context.store, key) {
+                None => self.apply_change(context, key, None, &Change::Put(item.clone())),
+                Some(current) if current == *item => {}
+                Some(_) => return Ok(Some(ArchiveResponse::DuplicateKey)),
+            }
+        }
+        Ok(Some(ArchiveResponse::Loaded { item_count }))
+    }
+
+    fn place_range(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        range: &KeyRange,
+        destination: GroupId,
+    ) -> Result<ArchiveResponse, Obstacle> {
+        if destination == self.group_id {
+            return Ok(ArchiveResponse::Placed);
+        }
+        let range = self.isolate_leaf(context, range);
+        // It fails while the migration of an earlier try is in progress.
+        self.start_migration(context, range, destination).ok();
+        Err(RETRY_LATER)
+    }
+}

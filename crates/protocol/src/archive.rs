@@ -1,0 +1,146 @@
+//! The requests with which backups read a group, and with which restores and imports fill it.
+
+use crate::{GroupId, GroupRequest, GroupResult, Timestamp};
+use bytes::Bytes;
+use coppicedb_model::{Item, Key, KeyRange, TableId, WriteKind};
+use serde::{Deserialize, Serialize};
+
+/// Groups log their changes while a table of this name exists. Its id is the backup's *epoch*.
+pub const BACKUP_TABLE_NAME: &str = "system:backup";
+/// The table with the state of the backup and of jobs. It holds credentials, so its changes are never logged.
+pub const JOB_TABLE_NAME: &str = "system:jobs";
+
+/// One change of an item. With references for `K` and `W`, it is encoded without a copy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeRecord<K = Key, W = WriteKind> {
+    /// When the change was applied. Sequences ascend for each group and for each key.
+    pub sequence: Timestamp,
+    /// The commit timestamp, which is at most `sequence`.
+    pub timestamp: Timestamp,
+    /// The item.
+    pub key: K,
+    /// The action and not its result, since commuting updates are not applied in the order of their timestamps.
+    pub kind: W,
+    /// The checksum of an update's result.
+    pub checksum: u32,
+}
+
+impl ChangeRecord {
+    /// Returns the value of [`Self::checksum`] for an update that gives `item`.
+    pub fn compute_checksum(item: &Item) -> u32 {
+        xxhash_rust::xxh3::xxh3_64(item.as_bytes()) as u32
+    }
+}
+
+/// A position in a group's change log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPosition {
+    /// The records before the position have this sequence or a lower one.
+    pub sequence: Timestamp,
+    /// The size of all records before the position.
+    pub logged_bytes: u64,
+    /// How often the log has overflowed and dropped its records.
+    pub gap_count: u64,
+    /// The epoch of the log.
+    pub epoch: TableId,
+}
+
+/// The state of a group's change log at one moment.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LogMark {
+    /// The end of the log.
+    pub end: LogPosition,
+    /// Below the commit timestamp of every later change of the group, and of the ranges that have left it since the
+    /// archived position.
+    pub resolved: Timestamp,
+    /// A map with this version has every group that a range has left for.
+    pub map_version: u64,
+    /// The tables whose first items were loaded without change records.
+    pub loaded_table_ids: Vec<TableId>,
+}
+
+/// All items of `range` as they were at `sequence`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct BasePage {
+    pub range: KeyRange,
+    pub sequence: Timestamp,
+    pub items: Vec<(Key, Item)>,
+}
+
+/// An idempotent request. Any of them is answered by `Outdated` if it comes from a backup or a job that has moved on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum ArchiveRequest {
+    /// Starts the log of `epoch` if necessary, and frees it up to `archived`. Answered by `Mark`.
+    Mark { epoch: TableId, archived: LogPosition },
+    /// Reads the next records with a sequence above `after`. Answered by `Log`.
+    ReadLog { after: Timestamp, through: LogPosition },
+    /// Reads the start of `range`, without waiting for intents and without adding heat. Answered by `Page`.
+    ReadPage { epoch: TableId, range: KeyRange },
+    /// Stores those of the first items that the group owns. Answered by `Loaded`.
+    Load(Vec<(Key, Item)>),
+    /// Refuses every later `Load` of these tables. Answered by `LoadFinished`.
+    FinishLoad(Vec<TableId>),
+    /// Cuts `range` out of its leaf and migrates it. Answered by `Placed` once `destination` owns its start.
+    PlaceRange { range: KeyRange, destination: GroupId },
+}
+
+impl ArchiveRequest {
+    /// Returns the key whose owner executes the request, unless it addresses a group.
+    pub fn get_key(&self) -> Option<&Key> {
+        match self {
+            Self::ReadPage { range, .. } | Self::PlaceRange { range, .. } => Some(&range.start),
+            Self::Load(items) => items.first().map(|(key, _)| key),
+            Self::Mark { .. } | Self::ReadLog { .. } | Self::FinishLoad(_) => None,
+        }
+    }
+}
+
+/// The answer to an [`ArchiveRequest`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum ArchiveResponse {
+    Mark(LogMark),
+    /// The encoded [`ChangeRecord`]s up to `last_sequence`.
+    Log {
+        records: Bytes,
+        last_sequence: Timestamp,
+    },
+    Page(BasePage),
+    Loaded {
+        item_count: usize,
+    },
+    /// An item differs from the one that its key already has.
+    DuplicateKey,
+    /// See [`LogMark::map_version`].
+    LoadFinished {
+        map_version: u64,
+    },
+    Placed,
+    Outdated,
+}
+
+/// A request of a backup or a job to the node that it runs in. No client can send one.
+#[derive(Clone, Debug, PartialEq)]
+#[allow(missing_docs)]
+pub enum JobRequest {
+    /// Sends an idempotent request to `group_id`, or else to the owner of its key. Answered by `Call`.
+    Call { group_id: Option<GroupId>, request: GroupRequest },
+    /// Waits, beyond any deadline, for a task of [`GroupRequest::PollTask`]. Answered by `Task`.
+    TakeTask,
+    /// Stores the result for the next poll. Answered by `Done`.
+    FinishTask { task_id: u64, result: Bytes },
+    /// Answered by `Clock`.
+    ReadClock,
+}
+
+/// The answer to a [`JobRequest`].
+#[derive(Clone, Debug, PartialEq)]
+#[allow(missing_docs)]
+pub enum JobResponse {
+    Call(GroupResult),
+    Task { task_id: u64, payload: Bytes },
+    Done,
+    Clock(Timestamp),
+}

@@ -1,0 +1,168 @@
+//! Runs the shipped backup code beside every simulated node, on one object store in memory.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::{future::poll_fn, ops::Range, pin::pin, rc::Rc, sync::Arc, task::Poll, time::Duration};
+
+use bytes::Bytes;
+use coppicedb_backup::{Archive, BackupConfig, BackupError, Host, Location, ObjectInfo, Result, run_node};
+use coppicedb_node::{Node, REQUEST_TIMEOUT};
+use coppicedb_protocol::{ClientError, ClientRequest, ClientResult, ClusterMap, NodeId};
+use futures::channel::oneshot;
+
+use crate::simulation::Simulation;
+use crate::world::{Endpoint, Input};
+
+const PROCESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const START_UNIX_TIME: Duration = Duration::from_secs(1_000_000);
+
+/// While faults are injected, some requests are slow, and some fail before or after their effect.
+#[derive(Clone)]
+pub(super) struct MemoryArchive {
+    simulation: Simulation,
+    objects: Rc<RefCell<BTreeMap<String, Bytes>>>,
+}
+
+impl MemoryArchive {
+    async fn transmit_message(&self) -> Result<()> {
+        let outcome = if self.simulation.is_fault_phase() { self.simulation.fork_rng().u8(..200) } else { u8::MAX };
+        self.simulation.sleep_randomly(if outcome == 1 { 100.0..2e3 } else { 0.1..3.0 }).await;
+        if outcome == 0 { Err(BackupError::Transient("the object store is unreachable".into())) } else { Ok(()) }
+    }
+}
+
+impl Archive for MemoryArchive {
+    async fn put_object(&self, name: &str, content: Bytes) -> Result<()> {
+        self.transmit_message().await?;
+        assert_eq!(self.objects.borrow_mut().insert(name.into(), content), None, "name={name} is used twice");
+        self.transmit_message().await
+    }
+
+    async fn get_object(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes> {
+        self.transmit_message().await?;
+        let content = self.objects.borrow().get(name).cloned();
+        let content = content.ok_or_else(|| BackupError::Permanent(format!("the object {name} is missing")))?;
+        Ok(range.map_or(content.clone(), |range| content.slice(range.start as usize..range.end as usize)))
+    }
+
+    async fn list_objects(&self, directory: &str) -> Result<Vec<ObjectInfo>> {
+        self.transmit_message().await?;
+        let objects = self.objects.borrow();
+        let objects = objects.iter().filter(|(name, _)| name.starts_with(directory));
+        Ok(objects.map(|(name, content)| ObjectInfo { name: name.clone(), size_bytes: content.len() as u64 }).collect())
+    }
+
+    async fn delete_object(&self, name: &str) -> Result<()> {
+        self.transmit_message().await?;
+        if self.objects.borrow_mut().remove(name).is_some() && name.starts_with("manifests") {
+            self.simulation.count_branch("manifest expired");
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct SimulatedHost {
+    archive: MemoryArchive,
+    config: BackupConfig,
+    /// The shard, and the id of its process.
+    instance: (Endpoint, u64),
+}
+
+impl SimulatedHost {
+    /// Returns a template without a node.
+    pub fn new(simulation: &Simulation, config: BackupConfig) -> Self {
+        let archive = MemoryArchive { simulation: simulation.clone(), objects: Rc::default() };
+        Self { archive, config, instance: Default::default() }
+    }
+
+    fn list_instances(&self) -> Vec<(Endpoint, u64)> {
+        self.archive.simulation.get_world().iterate_shards().map(|(instance, _)| instance).collect()
+    }
+
+    /// Returns `None` once the process has stopped.
+    fn read_node<T>(&self, read: impl FnOnce(&Node) -> T) -> Option<T> {
+        let world = self.archive.simulation.get_world();
+        world.iterate_shards().find(|(instance, _)| *instance == self.instance).map(|(_, node)| read(node))
+    }
+
+    /// Returns the host of a random running node, if there is one.
+    pub fn choose_node(&self) -> Option<Self> {
+        let instances = self.list_instances();
+        Some(Self { instance: self.archive.simulation.fork_rng().choice(instances)?, ..self.clone() })
+    }
+
+    /// Polls `future` only while the process runs, and returns `None` if it has stopped.
+    pub async fn run_in_process<T>(&self, future: impl Future<Output = T>) -> Option<T> {
+        let mut future = pin!(future);
+        poll_fn(|context| match self.read_node(|_| ()) {
+            Some(()) => future.as_mut().poll(context).map(Some),
+            None => Poll::Ready(None),
+        })
+        .await
+    }
+
+    /// Runs the backup code of each node for as long as its process runs.
+    pub async fn run_nodes(self) {
+        let simulation = &self.archive.simulation;
+        let mut tasks = BTreeMap::new();
+        loop {
+            let instances = self.list_instances();
+            tasks.retain(|instance, _| instances.contains(instance));
+            for instance in instances {
+                tasks.entry(instance).or_insert_with(|| {
+                    let host = Self { instance, ..self.clone() };
+                    simulation.spawn_task(async move { host.run_in_process(run_node(&host)).await })
+                });
+            }
+            simulation.sleep_for(PROCESS_POLL_INTERVAL).await;
+        }
+    }
+}
+
+impl Host for SimulatedHost {
+    type Archive = MemoryArchive;
+
+    fn get_config(&self) -> BackupConfig {
+        self.config
+    }
+
+    fn get_node_id(&self) -> NodeId {
+        self.read_node(Node::get_node_id).unwrap_or_default()
+    }
+
+    fn get_map(&self) -> Arc<ClusterMap> {
+        self.read_node(|node| node.get_map().clone()).unwrap_or_default()
+    }
+
+    async fn execute_request(&self, request: ClientRequest) -> ClientResult {
+        let (simulation, (sender, receiver)) = (&self.archive.simulation, oneshot::channel());
+        let input = Input::Request { request, deadline: simulation.get_time() + REQUEST_TIMEOUT, sender };
+        simulation.get_world().push_shard_input(self.instance.0, input);
+        receiver.await.unwrap_or(Err(ClientError::Unknown("the process has stopped".into())))
+    }
+
+    fn open_archive(&self, _: &Location) -> Result<MemoryArchive> {
+        Ok(self.archive.clone())
+    }
+
+    fn read_wall_clock(&self) -> Duration {
+        START_UNIX_TIME + self.archive.simulation.get_time()
+    }
+
+    async fn fetch_agreed_unix_seconds(&self) -> Option<u64> {
+        Some(self.read_wall_clock().as_secs())
+    }
+
+    async fn sleep(&self, duration: Duration) {
+        self.archive.simulation.sleep_for(duration).await;
+    }
+
+    fn generate_id(&self) -> u64 {
+        self.archive.simulation.fork_rng().u64(..)
+    }
+
+    async fn run_blocking<T: Send + 'static>(&self, compute: impl FnOnce() -> T + Send + 'static) -> T {
+        compute()
+    }
+}

@@ -1,0 +1,134 @@
+//! Backs up the cluster under faults, and compares restores to random times with the writes up to them.
+
+mod host;
+
+use std::rc::Rc;
+
+use anyhow::{Context, Result, bail};
+use coppicedb_backup::{BackupConfig, BackupError, BackupStatus, Host, JobStatus, Location, Request, Response};
+use futures::future::{RemoteHandle, try_join};
+
+use self::host::SimulatedHost;
+use crate::operator::POLL_INTERVAL;
+use crate::profile::choose_duration;
+use crate::simulation::Simulation;
+use crate::workloads::Receipts;
+
+const TABLE_NAME: &str = "receipts";
+const LONG_RETENTION_SECONDS: u64 = 100_000;
+
+pub(crate) struct BackupCheck {
+    simulation: Simulation,
+    host: SimulatedHost,
+    receipts: Rc<Receipts>,
+    _nodes: RemoteHandle<()>,
+}
+
+fn build_location() -> Location {
+    Location { url: "memory".into(), s3_access: None }
+}
+
+impl BackupCheck {
+    pub async fn create_table(simulation: &Simulation) -> Result<Self> {
+        let mut rng = simulation.fork_rng();
+        let config =
+            BackupConfig { round_interval: choose_duration(&mut rng, 20.0..1e3), object_bytes: 1_024 << rng.u32(..6) };
+        let host = SimulatedHost::new(simulation, config);
+        let receipts = Rc::new(Receipts::new(simulation.clone(), simulation.create_table(TABLE_NAME).await?));
+        Ok(Self {
+            simulation: simulation.clone(),
+            _nodes: simulation.spawn_task(host.clone().run_nodes()),
+            host,
+            receipts,
+        })
+    }
+
+    /// Repeats `request` on random nodes until it succeeds or fails for good.
+    async fn execute_request(&self, request: Request) -> Result<Response, BackupError> {
+        loop {
+            self.simulation.sleep_for(POLL_INTERVAL).await;
+            let Some(host) = self.host.choose_node().filter(|host| host.get_map().cluster_id != 0) else { continue };
+            match host.run_in_process(coppicedb_backup::execute_request(&host, request.clone())).await {
+                result @ (None | Some(Err(BackupError::Transient(_)))) => {
+                    tracing::debug!(?result, ?request, "retrying")
+                }
+                Some(result) => return result,
+            }
+        }
+    }
+
+    async fn start_backup(&self, retention_seconds: u64) -> Result<()> {
+        self.execute_request(Request::BackupStart { destination: build_location(), retention_seconds }).await?;
+        Ok(())
+    }
+
+    /// Starts the backup at a random time during the traffic.
+    pub async fn run_traffic(&self) -> Result<()> {
+        let start = async {
+            self.simulation.sleep_randomly(1.0..3e3).await;
+            self.start_backup(LONG_RETENTION_SECONDS).await
+        };
+        try_join(start, self.receipts.run_traffic()).await.map(drop)
+    }
+
+    async fn wait_for_backup(&self, condition: impl Fn(&BackupStatus) -> bool) -> Result<BackupStatus> {
+        loop {
+            match self.execute_request(Request::BackupStatus).await? {
+                Response::Backup(status) if condition(&status) => return Ok(status),
+                response => tracing::debug!(?response),
+            }
+        }
+    }
+
+    /// Returns `None` if `time` is in a gap of the backup.
+    async fn restore_tables(&self, time: u64, table_suffix: &str) -> Result<Option<JobStatus>> {
+        let request =
+            Request::Restore { source: build_location(), time: Some(time), table_suffix: table_suffix.into() };
+        if let Err(error) = self.execute_request(request).await {
+            return if error.to_string().contains("gap") { Ok(None) } else { Err(error.into()) };
+        }
+        loop {
+            match self.execute_request(Request::JobStatus).await? {
+                Response::Job(JobStatus { error: Some(error), .. }) => bail!("a restore failed: {error}"),
+                Response::Job(job) if job.is_finished => return Ok(Some(job)),
+                response => tracing::debug!(?response),
+            }
+        }
+    }
+
+    async fn check_restore(&self, time: u64, table_suffix: &str) -> Result<()> {
+        let Some(job) = self.restore_tables(time, table_suffix).await? else { return Ok(()) };
+        let name = format!("{TABLE_NAME}{table_suffix}");
+        let table_id = loop {
+            let map = self.simulation.get_map().unwrap_or_default();
+            if let Some(table) = map.iterate_user_tables().find(|table| table.name == name) {
+                break table.id;
+            }
+            self.simulation.sleep_for(POLL_INTERVAL).await;
+        };
+        self.simulation.count_branch("restore verified");
+        self.receipts.check_copy(table_id, job.timestamp.context("a restore has no timestamp")?).await
+    }
+
+    /// Checks restores to the time of the traffic, and in some runs one after the earlier bases have expired.
+    pub async fn verify_restores(&self) -> Result<()> {
+        let mut rng = self.simulation.fork_rng();
+        let end_time = self.host.read_wall_clock().as_secs();
+        let status = self.wait_for_backup(|status| status.latest_restorable_time > Some(end_time)).await?;
+        let earliest_time = status.earliest_restorable_time.context("a restorable backup has no earliest time")?;
+        let traffic_seconds = self.simulation.profile.fault_phase_duration.as_secs();
+        for table_suffix in ["-1", "-2"] {
+            let time = (earliest_time + rng.u64(..traffic_seconds)).min(end_time.max(earliest_time));
+            self.check_restore(time, table_suffix).await?;
+        }
+        if rng.u8(..4) == 0 {
+            self.start_backup(0).await?;
+            self.wait_for_backup(|status| status.earliest_restorable_time > Some(earliest_time)).await?;
+            self.start_backup(LONG_RETENTION_SECONDS).await?;
+            let time = self.wait_for_backup(|_| true).await?.earliest_restorable_time;
+            self.check_restore(time.context("every base has expired")?, "-3").await?;
+        }
+        self.execute_request(Request::BackupStop).await?;
+        Ok(())
+    }
+}

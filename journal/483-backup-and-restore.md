@@ -1,0 +1,23 @@
+# Backup and point-in-time restore
+
+**Goal.** Restore all tables to any second, with no half of a transaction, on a cluster of any size. [docs/backup.md](../docs/backup.md) has the result.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| What is archived | A change log of its own in each group, written in the Raft entry of the change | The Raft log. Its effects are physical: they hold migrations, intents and retry records, and it is truncated at a checkpoint. |
+| What a record holds | The action and its commit timestamp | The resulting item. Commuting updates apply out of timestamp order, so an image can contain a later transaction and lack an earlier one. A checksum of the image detects a replay that differs. |
+| Which times are complete | The coordinator pulls a mark from each group. The cut is the lowest bound of all pending intents. | Groups that push on their own. An idle group would have to write to say that nothing happened. |
+| A range that migrates during a round | The source keeps the range's bound until the coordinator has archived past the handoff | A record of arrival at the destination, which the coordinator would have to pair with the departure |
+| How a group learns of a backup | A hidden system table. Its id is the backup's epoch, and the map already spreads tables. | A field in the map's header, which is a stored format |
+| Where the coordinator's state is | Items of a second system table, written with a condition on their version | The controller's group, whose entries every node's map would then depend on |
+| How tasks reach nodes | The coordinator polls a group's leader with the whole task | A durable queue. Tasks are idempotent and no object name is used twice, so a lost task just runs again. |
+
+Two costs follow. While a backup runs, transactions that put one item are not ordered behind each other, because a superseded put would leave no record.
+And a restore writes the sorted log to the archive, since no node's memory or disk is assumed to hold it.
+
+## Checks
+
+The backup crate reaches the world through one trait, so the simulator runs it on every simulated shard, with an object store that is slow and fails before or after the effect.
+One seed in six backs up under faults. Each transaction there leaves a receipt, and a restore must have exactly the transactions whose commit timestamps are at or below its own.

@@ -1,0 +1,123 @@
+"""Backup, restore, export and import through an S3-compatible server."""
+
+import base64
+import gzip
+import hashlib
+import json
+import subprocess
+import time
+
+import boto3
+import pytest
+
+import s3_server
+from cluster import start_cluster
+from node_process import wait_until, write_credentials_file
+from tables import build_definition, build_item, put_items
+
+BUCKET = "archive"
+KEY_FLAGS = ["--hash-key", "pk:S", "--sort-key", "sk:N"]
+
+
+class Fixture:
+    def __init__(self, cluster, s3_endpoint, key_file):
+        self.cluster = cluster
+        self.client = boto3.client("dynamodb", endpoint_url=cluster.endpoints[0])
+        self.s3_flags = ["--s3-endpoint", s3_endpoint, "--s3-credentials-file", key_file]
+        key = {"aws_access_key_id": s3_server.ACCESS_KEY_ID, "aws_secret_access_key": s3_server.SECRET_ACCESS_KEY}
+        self.s3 = boto3.client("s3", endpoint_url=s3_endpoint, region_name="us-east-1", **key)
+        self.s3.create_bucket(Bucket=BUCKET)
+
+    def run_command(self, *arguments):
+        """Returns the JSON result, or else the error message."""
+        flags = ["--json", "--endpoint", self.cluster.endpoints[1], "--credentials-file", self.cluster.credentials_file]
+        result = subprocess.run([self.cluster.binary, *arguments, *flags], capture_output=True, text=True, timeout=300)
+        return json.loads(result.stdout) if result.returncode == 0 else result.stderr
+
+    def scan_items(self, table):
+        return [item for page in self.client.get_paginator("scan").paginate(TableName=table) for item in page["Items"]]
+
+    def read_objects(self, prefix):
+        keys = [entry["Key"] for entry in self.s3.list_objects_v2(Bucket=BUCKET, Prefix=prefix)["Contents"]]
+        return [self.s3.get_object(Bucket=BUCKET, Key=key)["Body"].read() for key in keys]
+
+    def import_export(self, name, text, item_count, output_format="DYNAMODB_JSON", removed_bytes=0):
+        """Writes an export as DynamoDB does, and imports it as the table `name`."""
+        content, directory = gzip.compress(text.encode()), f"{name}/AWSDynamoDB/01700000000000-1a2b3c4d"
+        checksum = base64.b64encode(hashlib.md5(content).digest()).decode()
+        file = {"itemCount": item_count, "md5Checksum": checksum, "etag": "1", "dataFileS3Key": "moved/data/a.json.gz"}
+        for key, body in {
+            "data/a.json.gz": content[: len(content) - removed_bytes],
+            "manifest-files.json": json.dumps(file) + "\n",
+            "manifest-summary.json": json.dumps({"itemCount": item_count, "outputFormat": output_format}),
+        }.items():
+            self.s3.put_object(Bucket=BUCKET, Key=f"{directory}/{key}", Body=body)
+        return self.run_command("import", name, "--source", f"s3://{BUCKET}/{name}", *KEY_FLAGS, *self.s3_flags)
+
+
+@pytest.fixture(scope="module")
+def fixture(cluster, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("backup")
+    write_credentials_file(directory / "s3-key", s3_server.ACCESS_KEY_ID, s3_server.SECRET_ACCESS_KEY)
+    with s3_server.start_s3_server(directory) as endpoint, start_cluster(cluster.binary, directory) as own_cluster:
+        yield Fixture(own_cluster, endpoint, directory / "s3-key")
+
+
+def format_lines(items, line_end="\n"):
+    return "".join(json.dumps({"Item": item}) + line_end for item in items)
+
+
+def test_restore_and_export_undo_a_bad_deploy(fixture):
+    client, source = fixture.client, f"s3://{BUCKET}/game"
+    client.create_table(**build_definition("wallets"))
+    put_items(client, "wallets", [build_item(f"player{index}", 0, gold=index, text="x" * 500) for index in range(500)])
+    assert fixture.run_command("backup", "start", "--destination", source, *fixture.s3_flags)["is_running"]
+    deposit = {"UpdateExpression": "ADD gold :n", "ExpressionAttributeValues": {":n": {"N": "7"}}}
+    client.update_item(TableName="wallets", Key=build_item("player1", 0), **deposit)
+    expected_items = fixture.scan_items("wallets")
+
+    def wait_until_restorable():
+        def get_latest_time():
+            description = client.describe_continuous_backups(TableName="wallets")["ContinuousBackupsDescription"]
+            latest_time = description["PointInTimeRecoveryDescription"].get("LatestRestorableDateTime")
+            return latest_time.timestamp() if latest_time else 0
+
+        unix_seconds = int(time.time()) + 2
+        wait_until(lambda: get_latest_time() >= unix_seconds, "the archiving of the writes")
+        return str(get_latest_time())
+
+    good_time = wait_until_restorable()
+    put_items(client, "wallets", [build_item(f"player{index}", 0, gold=0) for index in range(600)])
+    wait_until_restorable()
+
+    restore = ["restore", "--source", source, *fixture.s3_flags]
+    assert "never overwritten" in fixture.run_command(*restore)
+    assert "outside the backup" in fixture.run_command(*restore, "--time", "2020-01-01T00:00:00Z")
+    assert fixture.run_command(*restore, "--time", good_time, "--table-suffix", "-good")["table_count"] == 1
+    assert fixture.scan_items("wallets-good") == expected_items
+
+    destination = f"s3://{BUCKET}/exports"
+    fixture.run_command("export", "wallets", "--destination", destination, "--time", good_time, *fixture.s3_flags)
+    fixture.run_command("import", "copy", "--source", destination, *KEY_FLAGS, *fixture.s3_flags)
+    assert fixture.scan_items("copy") == expected_items
+    assert not fixture.run_command("backup", "stop")["is_running"]
+    assert not any(s3_server.SECRET_ACCESS_KEY.encode() in content for content in fixture.read_objects("game/data"))
+
+
+def test_import_reads_a_file_that_an_editor_saved(fixture):
+    items = [build_item("a", index) for index in range(3)]
+    fixture.import_export("edited", "\ufeff" + format_lines(items, "\r\n\r\n").rstrip(), 3)
+    assert fixture.scan_items("edited") == items
+
+
+def test_invalid_export_creates_no_table(fixture):
+    text = format_lines([build_item("a", 1)])
+    for name, arguments, expected_message in [
+        ("ion", (text, 1, "ION"), "ION is not supported"),
+        ("short", (text, 2), "a.json.gz: it has 1 items"),
+        ("truncated", (text, 1, "DYNAMODB_JSON", 4), "a.json.gz"),
+        ("keyless", (text + format_lines([{"pk": {"S": "a"}}]), 2), "a.json.gz: item 2"),
+        ("duplicate", (text + format_lines([build_item("a", 1, gold=1)]), 2), "the same key"),
+    ]:
+        assert expected_message in fixture.import_export(name, *arguments)
+        assert not any(name in table for table in fixture.client.list_tables()["TableNames"])
