@@ -65,7 +65,23 @@ pub(crate) fn create_options(checkpoint_bytes: u64, table_io: TableIo) -> Option
     options.set_max_log_file_size(4 * MIB as usize);
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);
-    options
+    options.get_options_from_string(select_layout_options(checkpoint_bytes)).expect("RocksDB has these options")
+}
+
+/// Returns the options of the experimental layout that `COPPICE_STORE_LAYOUT` names.
+fn select_layout_options(checkpoint_bytes: u64) -> String {
+    match std::env::var("COPPICE_STORE_LAYOUT").as_deref() {
+        Ok("fanout-3") => "max_bytes_for_level_multiplier=3".into(),
+        Ok("blobs") => format!(
+            "enable_blob_files=true;min_blob_size=512;blob_file_size={checkpoint_bytes};\
+             enable_blob_garbage_collection=true;blob_garbage_collection_force_threshold=0.5;\
+             blob_compaction_readahead_size=256K"
+        ),
+        Ok("universal") => "compaction_style=kCompactionStyleUniversal;\
+             compaction_options_universal={max_size_amplification_percent=50;min_merge_width=6;size_ratio=20;max_read_amp=24}"
+            .into(),
+        _ => String::new(),
+    }
 }
 
 /// Returns the capacity of the block cache, which holds the blocks of a scan from its prefetch until it runs. With
