@@ -6,6 +6,8 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
 
 use coppicedb_storage::{DiskUsage, File, FileSystem};
 
@@ -24,12 +26,13 @@ const SEGMENT_SUFFIX: &str = ".segment";
 pub(crate) struct LogDirectory {
     path: PathBuf,
     directory: fs::File,
+    busy_microseconds: Arc<AtomicU64>,
     _lock: Arc<DirectoryLock>,
 }
 
 impl LogDirectory {
     pub fn open(path: PathBuf, lock: Arc<DirectoryLock>) -> io::Result<Self> {
-        Ok(Self { directory: fs::File::open(&path)?, path, _lock: lock })
+        Ok(Self { directory: fs::File::open(&path)?, path, busy_microseconds: Arc::default(), _lock: lock })
     }
 
     fn get_segment_path(&self, file_number: u64) -> PathBuf {
@@ -61,7 +64,7 @@ impl FileSystem for LogDirectory {
             Err(rustix::io::Errno::INVAL) => rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?,
             Err(error) => return Err(error.into()),
         }
-        Ok(Box::new(SegmentFile(file)))
+        Ok(Box::new(SegmentFile { file, busy_microseconds: Arc::clone(&self.busy_microseconds) }))
     }
 
     fn remove_file(&self, file_number: u64) -> io::Result<()> {
@@ -74,6 +77,10 @@ impl FileSystem for LogDirectory {
 
     fn get_usage(&self) -> io::Result<DiskUsage> {
         read_volume_usage(&self.directory)
+    }
+
+    fn get_busy_microseconds(&self) -> u64 {
+        self.busy_microseconds.load(Ordering::Relaxed)
     }
 
     fn generate_nonce(&self) -> u64 {
@@ -92,18 +99,30 @@ pub(crate) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
-struct SegmentFile(fs::File);
+struct SegmentFile {
+    file: fs::File,
+    busy_microseconds: Arc<AtomicU64>,
+}
+
+impl SegmentFile {
+    fn time_operation(&self, operation: impl FnOnce(&fs::File) -> io::Result<()>) -> io::Result<()> {
+        let started_at = Instant::now();
+        let result = operation(&self.file);
+        self.busy_microseconds.fetch_add(started_at.elapsed().as_micros() as u64, Ordering::Relaxed);
+        result
+    }
+}
 
 impl File for SegmentFile {
     fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, offset)
     }
 
     fn write_at(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(data, offset)
+        self.time_operation(|file| file.write_all_at(data, offset))
     }
 
     fn sync_data(&mut self) -> io::Result<()> {
-        self.0.sync_data()
+        self.time_operation(fs::File::sync_data)
     }
 }

@@ -42,6 +42,10 @@ pub trait FileSystem: Send + Sync {
     fn sync_directory(&self) -> io::Result<()>;
     /// Returns the capacity of the volume. Must not block.
     fn get_usage(&self) -> io::Result<DiskUsage>;
+    /// Returns the time that all writes and syncs of files have taken.
+    fn get_busy_microseconds(&self) -> u64 {
+        0
+    }
     /// Returns a random number that no copy of this disk will ever be given.
     fn generate_nonce(&self) -> u64;
 }

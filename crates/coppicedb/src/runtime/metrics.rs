@@ -4,6 +4,7 @@
 //! constants of the program and never text of a user.
 
 use super::backend::LocalShard;
+use super::waits::list_wait_metrics;
 use coppicedb_api::Operation;
 use coppicedb_backup::BackupStatus;
 use coppicedb_node::{Node, NodeMetrics};
@@ -14,7 +15,11 @@ use std::collections::BTreeMap;
 use std::{sync::atomic::Ordering, time::Duration};
 
 /// A metric whose name has one of these endings is the maximum of the shards. Any other is their sum.
-const MAXIMUM_SUFFIXES: [&str; 8] = [
+const MAXIMUM_SUFFIXES: [&str; 12] = [
+    "_stall_milliseconds_total",
+    "cpu_queue_milliseconds_total",
+    "cpu_steal_milliseconds_total",
+    "store_sorted_runs",
     "_milliseconds",
     "_microseconds",
     "uptime_seconds",
@@ -260,6 +265,7 @@ fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
         ("disk_used_bytes", storage.used_disk_bytes, "Disk space of the log and the store."),
         ("disk_free_bytes", storage.free_disk_bytes, "Free space of the data volume."),
     ]);
+    writer.write_values(&list_wait_metrics(storage));
 }
 
 #[cfg(test)]

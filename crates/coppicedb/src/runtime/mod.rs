@@ -26,6 +26,7 @@ mod shard_directories;
 mod shard_thread;
 mod shared;
 mod storage_threads;
+mod waits;
 
 use crate::options::{NodeAddresses, NodeOptions};
 use crate::process::lower_thread_priority;

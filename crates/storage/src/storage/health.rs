@@ -48,6 +48,16 @@ pub struct StorageStatistics {
     pub damaged_range_count: u64,
     /// Stored bytes whose checksums the engine has verified in the background.
     pub scrubbed_bytes: u64,
+    /// Time in writes and syncs of the log.
+    pub log_sync_microseconds: u64,
+    /// The sum over all ticks of the unfinished prefetches.
+    pub prefetch_tick_count: u64,
+    /// Ticks at which unsynced records caused a backlog.
+    pub log_stall_tick_count: u64,
+    /// Ticks at which a checkpoint caused a backlog.
+    pub checkpoint_stall_tick_count: u64,
+    /// Ticks at which compaction caused a backlog.
+    pub compaction_stall_tick_count: u64,
     /// Memory of the item cache.
     pub cache_bytes: u64,
     /// The part of the item cache's capacity that the node uses otherwise.
@@ -66,18 +76,12 @@ impl Storage {
     /// Returns whether the node should admit client writes. Cheap enough to call for each request.
     pub fn get_health(&self) -> StorageHealth {
         let reserved_bytes = self.config.reserved_disk_bytes.min(self.disk_usage.total_bytes / 8);
-        let unsynced_bytes = (self.next_batch.data.len() + self.in_flight_bytes) as u64;
-        let is_checkpoint_behind = self.pending_checkpoint.is_some()
-            && (self.layers.active.get_size_bytes() as u64 > self.config.write_buffer_bytes.saturating_mul(5) / 4
-                || self.uncheckpointed_log_bytes > self.config.checkpoint_log_bytes.saturating_mul(2));
         StorageHealth {
             is_full: self.disk_usage.free_bytes < reserved_bytes
                 || self.log_worker.is_out_of_space
                 || self.checkpoint_worker.is_out_of_space
                 || self.maintenance_worker.is_out_of_space,
-            is_backlogged: is_checkpoint_behind
-                || unsynced_bytes > self.config.max_unsynced_bytes
-                || self.engine_status.is_backlogged,
+            is_backlogged: self.is_checkpoint_behind() || self.is_log_behind() || self.engine_status.is_backlogged,
             is_log_blocked: self.log_worker.is_out_of_space,
         }
     }
@@ -94,6 +98,7 @@ impl Storage {
             sync_count: self.log_progress.sync_count,
             log_written_bytes: self.log_progress.written_bytes,
             scrubbed_bytes: self.engine_status.scrubbed_bytes,
+            log_sync_microseconds: self.pool.file_system.get_busy_microseconds(),
             cache_bytes: self.cache.get_size_bytes() as u64,
             reserved_cache_bytes: self.reserved_cache_bytes,
             write_buffer_bytes: self.measure_write_buffers(),
@@ -128,6 +133,23 @@ impl Storage {
             excess_buffer_bytes + self.engine_status.memory_bytes + self.reserved_cache_bytes + self.raft_log_bytes;
         let min_cache_bytes = self.config.cache_bytes / MIN_CACHE_DIVISOR;
         self.cache.set_capacity(self.config.cache_bytes.saturating_sub(taken_bytes).max(min_cache_bytes) as usize);
+    }
+
+    pub(super) fn sample_waits(&mut self) {
+        self.counters.prefetch_tick_count += self.prefetches.pending_job_count as u64;
+        self.counters.log_stall_tick_count += u64::from(self.is_log_behind());
+        self.counters.checkpoint_stall_tick_count += u64::from(self.is_checkpoint_behind());
+        self.counters.compaction_stall_tick_count += u64::from(self.engine_status.is_backlogged);
+    }
+
+    fn is_log_behind(&self) -> bool {
+        (self.next_batch.data.len() + self.in_flight_bytes) as u64 > self.config.max_unsynced_bytes
+    }
+
+    fn is_checkpoint_behind(&self) -> bool {
+        self.pending_checkpoint.is_some()
+            && (self.layers.active.get_size_bytes() as u64 > self.config.write_buffer_bytes.saturating_mul(5) / 4
+                || self.uncheckpointed_log_bytes > self.config.checkpoint_log_bytes.saturating_mul(2))
     }
 
     fn measure_write_buffers(&self) -> u64 {

@@ -251,6 +251,7 @@ impl Storage {
         let checkpoint_backlog = buffer_backlog.max(log_backlog).max(mem::take(&mut self.is_checkpoint_awaited).into());
         self.engine.report_load(WriteLoad { log_bytes: self.log_progress.written_bytes, checkpoint_backlog });
         self.refresh_status();
+        self.sample_waits();
     }
 
     /// Returns the first fatal error. Once there is one, reads can be wrong and the node must stop without output.

@@ -146,7 +146,7 @@ struct Window {
 #[derive(Default)]
 pub(super) struct Prefetches {
     new_jobs: Vec<PrefetchJob>,
-    pending_job_count: usize,
+    pub pending_job_count: usize,
     finished_tags: VecDeque<PrefetchTag>,
     windows: VecDeque<Window>,
     /// Keys that the engine lacks, until the next checkpoint.
