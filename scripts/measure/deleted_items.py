@@ -43,7 +43,7 @@ def count_items(client: RawClient) -> int:
     parameters: Document = {"TableName": "large", "Select": "COUNT"}
     while True:
         page = client.call_operation("Scan", parameters)
-        item_count += page["Count"]
+        item_count += int(page["Count"])
         if "LastEvaluatedKey" not in page:
             return item_count
         parameters["ExclusiveStartKey"] = page["LastEvaluatedKey"]

@@ -186,6 +186,7 @@ fn open_node(arguments: &Arguments) -> Node {
         &runtime_directory,
         budget_bytes,
         coppicedb_rocksdb::TableIo::Buffered,
+        Default::default(),
     )
     .unwrap();
     let mut config = StorageConfig::from_memory_budget(budget_bytes);

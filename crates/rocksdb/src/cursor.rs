@@ -3,7 +3,7 @@
 //! One move of a plain iterator passes any number of deleted keys. The `rocksdb` crate can limit that number, but hides
 //! the key at which the iterator stopped, so this module uses the C interface.
 
-use std::ffi::{CStr, c_void};
+use std::ffi::c_void;
 use std::sync::Arc;
 use std::{ptr, slice};
 
@@ -13,6 +13,7 @@ use rocksdb::perf::{PerfContext, PerfMetric};
 use rocksdb::{AsRawPtr, DB};
 
 use crate::options::PREFIX_BYTES;
+use crate::status::take_status;
 use crate::tables::limit_reads;
 
 /// Reading this many bytes of a table file counts as much work as passing one key.
@@ -177,9 +178,7 @@ impl<'a> Cursor<'a> {
         // SAFETY: RocksDB sets `message` to a string that the caller frees, or leaves it null.
         unsafe {
             ffi::rocksdb_iter_get_error(self.iterator, &raw mut message);
-            let status = (!message.is_null()).then(|| CStr::from_ptr(message).to_string_lossy().into_owned());
-            ffi::rocksdb_free(message.cast());
-            status
+            take_status(message).err()
         }
     }
 

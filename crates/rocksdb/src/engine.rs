@@ -12,25 +12,22 @@ use std::time::Instant;
 use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange};
 use coppicedb_storage::{
-    DamageId, DamagedRange, Engine, EngineReader, EngineStatus, OpenError, ScanStep, SpaceId, StorageConfig,
-    StorageError, Visitor, WriteBuffer, WriteLoad,
+    BackgroundStatistics, DamageId, DamagedRange, Engine, EngineReader, EngineStatus, OpenError, ScanStep, SpaceId,
+    StorageConfig, StorageError, Visitor, WriteBuffer, WriteLoad,
 };
 use rocksdb::{DB, IngestExternalFileOptions, Options, ReadOptions, SstFileWriter, properties};
 use smallvec::SmallVec;
 
-use crate::TableIo;
+use crate::compaction::Compactor;
 use crate::cursor::Snapshot;
 use crate::damage::{DamageReports, Scrubber, is_damage, listen_for_corruption, parse_table_name};
-use crate::file_system::{DirectoryLock, ignore_not_found, read_volume_usage};
+use crate::file_system::{DirectoryLock, ignore_not_found};
 use crate::metadata_copy::MetadataCopy;
-use crate::options::{
-    MAX_COMPACTION_TRIGGER, compute_base_level_bytes, compute_block_cache_bytes, compute_compaction_trigger,
-    compute_file_bytes, create_options, estimate_compaction_factor,
-};
-use crate::range_compactor::RangeCompactor;
+use crate::options::{compute_block_cache_bytes, compute_file_bytes, create_options};
 use crate::read_monitor::ReadMonitor;
 use crate::scan::Scanner;
 use crate::tables::{PARTIAL_FILE_NAME, TableFiles, create_env};
+use crate::{DiskBudget, TableIo};
 
 /// The prefix of the reserved space, which sorts after every other key.
 pub(crate) const METADATA_KEY: [u8; 8] = u64::MAX.to_be_bytes();
@@ -53,7 +50,7 @@ fn encode_deleted_ranges(changes: &WriteBuffer) -> impl Iterator<Item = (Encoded
 }
 
 pub(crate) struct RocksEngine {
-    compactor: RangeCompactor,
+    compactor: Compactor,
     _scrubber: Scrubber,
     damage_reports: Arc<DamageReports>,
     metadata_copy: MetadataCopy,
@@ -62,14 +59,12 @@ pub(crate) struct RocksEngine {
     get_options: ReadOptions,
     directory: PathBuf,
     config: StorageConfig,
-    compaction_trigger: AtomicU64,
-    base_level_bytes: AtomicU64,
     read_monitor: ReadMonitor,
     /// As of the last checkpoint, since measuring it visits every file.
     memory_bytes: AtomicU64,
     table_files: Arc<TableFiles>,
     /// The data directory's lock file. Dropped after `database`.
-    lock: Arc<DirectoryLock>,
+    _lock: Arc<DirectoryLock>,
 }
 
 impl RocksEngine {
@@ -78,6 +73,7 @@ impl RocksEngine {
         metadata_copy: MetadataCopy,
         config: StorageConfig,
         table_io: TableIo,
+        budget: Arc<DiskBudget>,
         lock: Arc<DirectoryLock>,
     ) -> Result<Self, OpenError> {
         let had_tables = fs::read_dir(&directory)
@@ -87,7 +83,7 @@ impl RocksEngine {
             .any(|entry| entry.path().extension().is_some_and(|extension| extension == "sst"));
         let mut options = create_options(config.write_buffer_bytes, table_io);
         let file_bytes = compute_file_bytes(config.write_buffer_bytes);
-        let table_files = TableFiles::open(&directory, file_bytes, config.reserved_disk_bytes, table_io)
+        let table_files = TableFiles::open(&directory, file_bytes, config.reserved_disk_bytes, table_io, budget)
             .map_err(|error| OpenError::Io(format!("cannot open store_directory={}: {error}", directory.display())))?;
         options.set_env(&create_env(Arc::clone(&table_files)));
         let damage_reports = Arc::new(DamageReports::new(directory.clone()));
@@ -102,16 +98,15 @@ impl RocksEngine {
             }
         })?;
         let database = Arc::new(database);
-        let compactor = RangeCompactor::start(Arc::clone(&database))
-            .map_err(|error| OpenError::Io(format!("cannot start the compaction thread: {error}")))?;
-        let scrubber = Scrubber::start(Arc::clone(&database), Arc::clone(&damage_reports))
+        let compactor = Compactor::open(Arc::clone(&database), Arc::clone(&table_files), config.write_buffer_bytes)
+            .map_err(|error| OpenError::Io(format!("cannot list the table files: {error}")))?;
+        let scrubber = Scrubber::start(Arc::clone(&database), Arc::clone(&damage_reports), Arc::clone(&table_files))
             .map_err(|error| OpenError::Io(format!("cannot start the scrubber: {error}")))?;
-        let (mut get_options, compaction_trigger) = (ReadOptions::default(), AtomicU64::new(MAX_COMPACTION_TRIGGER));
+        let mut get_options = ReadOptions::default();
         // The item cache keeps the value.
         get_options.fill_cache(false);
-        let base_level_bytes = compute_base_level_bytes(config.write_buffer_bytes, MAX_COMPACTION_TRIGGER, 0).into();
         let (read_monitor, memory_bytes) = Default::default();
-        let engine = Self {
+        let mut engine = Self {
             compactor,
             _scrubber: scrubber,
             damage_reports,
@@ -121,15 +116,15 @@ impl RocksEngine {
             get_options,
             directory,
             config,
-            compaction_trigger,
-            base_level_bytes,
             read_monitor,
             memory_bytes,
             table_files,
-            lock,
+            _lock: lock,
         };
         engine.measure_memory();
         engine.verify_metadata(had_tables)?;
+        let describe_error = |error| OpenError::Io(format!("cannot start the compaction threads: {error}"));
+        engine.compactor.start_threads().map_err(describe_error)?;
         Ok(engine)
     }
 
@@ -203,50 +198,18 @@ impl RocksEngine {
     }
 
     fn ingest_table(&self, path: &Path) -> Result<(), rocksdb::Error> {
+        self.compactor.prepare_checkpoint()?;
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         self.database.ingest_external_file_opts(&options, vec![path])
     }
 
-    /// Fits the size of compactions to the free space, and the levels to the data.
-    fn adjust_compaction(&self, free_bytes: u64) -> Result<(), StorageError> {
-        let trigger = compute_compaction_trigger(self.config.write_buffer_bytes, free_bytes);
-        let files = self.database.live_files().map_err(|error| self.classify_error(error))?;
-        let compacted_bytes = files.iter().filter(|file| file.level > 0).map(|file| file.size as u64).sum();
-        let base_bytes = compute_base_level_bytes(self.config.write_buffer_bytes, trigger, compacted_bytes);
-        let factor = estimate_compaction_factor(self.config.write_buffer_bytes, trigger, compacted_bytes);
-        self.table_files.pacing.set_compaction_factor(factor);
-        let settings = [(&self.compaction_trigger, trigger), (&self.base_level_bytes, base_bytes)];
-        if settings.iter().any(|(setting, value)| setting.load(Ordering::Relaxed) != *value) {
-            let [file_count, base_bytes] = [trigger, base_bytes].map(|value| value.to_string());
-            let options =
-                [("level0_file_num_compaction_trigger", &*file_count), ("max_bytes_for_level_base", &base_bytes)];
-            self.database.set_options(&options).map_err(|error| self.classify_error(error))?;
-            settings.iter().for_each(|(setting, value)| setting.store(*value, Ordering::Relaxed));
-        }
-        Ok(())
-    }
-
-    /// Returns the number of level 0 files over the number that starts a compaction.
-    fn measure_compaction_backlog(&self) -> f64 {
-        let file_count = self.database.property_int_value(properties::num_files_at_level(0)).ok().flatten();
-        file_count.unwrap_or(0) as f64 / self.compaction_trigger.load(Ordering::Relaxed) as f64
-    }
-
-    /// Compacts the large ranges that `changes` deleted. Otherwise only further writes would push the deletions down.
-    fn reclaim_deleted_ranges(&self, changes: &WriteBuffer, is_space_low: bool) -> Result<(), StorageError> {
-        let (mut ranges, mut deleted_bytes) = (Vec::new(), 0);
-        for (start, end) in encode_deleted_ranges(changes) {
-            let size_bytes = estimate_range_bytes(&self.database, &start, &end);
-            deleted_bytes += size_bytes;
-            if size_bytes >= self.config.write_buffer_bytes / 64 {
-                ranges.push((start.to_vec(), end.to_vec()));
-            }
-        }
-        if is_space_low || self.config.should_reclaim(deleted_bytes, self.get_status()?.used_bytes) {
-            self.compactor.compact_ranges(ranges);
-        }
-        Ok(())
+    fn record_checkpoint(&self, changes: &WriteBuffer) -> Result<(), StorageError> {
+        let measure_range = |(start, end): (EncodedKey, EncodedKey)| {
+            (start.to_vec()..end.to_vec(), estimate_range_bytes(&self.database, &start, &end))
+        };
+        let deleted_ranges = encode_deleted_ranges(changes).map(measure_range).collect();
+        self.compactor.record_checkpoint(deleted_ranges).map_err(|status| self.classify_error(status))
     }
 }
 
@@ -294,8 +257,6 @@ impl Engine for RocksEngine {
 
     fn write_checkpoint(&self, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), StorageError> {
         let path = self.directory.join(PARTIAL_FILE_NAME);
-        let usage = read_volume_usage(&self.lock.0).map_err(|error| StorageError::from_io("statvfs", &error))?;
-        self.adjust_compaction(usage.free_bytes)?;
         self.table_files.set_checkpoint_size(changes.count_live_bytes());
         self.metadata_copy.begin_update(metadata)?;
         let result = self.write_table(&path, changes, metadata).and_then(|()| self.ingest_table(&path));
@@ -304,11 +265,12 @@ impl Engine for RocksEngine {
         result.map_err(|error| self.classify_error(error))?;
         self.metadata_copy.commit_update()?;
         self.measure_memory();
-        self.reclaim_deleted_ranges(changes, usage.free_bytes < 2 * self.config.reserved_disk_bytes)
+        self.record_checkpoint(changes)
     }
 
     fn report_load(&self, load: WriteLoad) {
-        self.table_files.pacing.update_rates(Instant::now(), load, self.measure_compaction_backlog());
+        let status = self.compactor.get_status();
+        self.table_files.pacing.update_rates(Instant::now(), load, status.checkpoint_backlog, status.slice_backlog);
     }
 
     fn estimate_size_bytes(&self, start: (SpaceId, &[u8]), end: (SpaceId, &[u8])) -> u64 {
@@ -341,13 +303,20 @@ impl Engine for RocksEngine {
 
     fn get_status(&self) -> Result<EngineStatus, StorageError> {
         let used_bytes = self.database.property_int_value(properties::TOTAL_SST_FILES_SIZE);
+        let (pacing, compaction) = (&self.table_files.pacing, self.compactor.get_status());
         Ok(EngineStatus {
             scrubbed_bytes: self.damage_reports.get_scrubbed_bytes()?,
             is_cold: self.read_monitor.is_cold(),
             memory_bytes: self.memory_bytes.load(Ordering::Relaxed),
             used_bytes: used_bytes.map_err(|error| self.classify_error(error))?.unwrap_or(0),
-            is_backlogged: self.table_files.pacing.is_backlogged(),
-            is_near_backlog: self.table_files.pacing.is_near_backlog(),
+            is_backlogged: pacing.is_backlogged(),
+            is_near_backlog: pacing.is_near_backlog(),
+            is_disk_busy: pacing.get_budget().is_exhausted(Instant::now()),
+            mean_value_bytes: compaction.mean_value_bytes,
+            background: BackgroundStatistics {
+                sorted_run_count: compaction.sorted_run_count,
+                ..pacing.get_statistics()
+            },
         })
     }
 }

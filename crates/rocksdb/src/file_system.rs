@@ -11,6 +11,8 @@ use std::time::Instant;
 
 use coppicedb_storage::{DiskUsage, File, FileSystem};
 
+use crate::DiskBudget;
+
 /// The locked file of a data directory.
 pub(crate) struct DirectoryLock(pub fs::File);
 
@@ -27,12 +29,13 @@ pub(crate) struct LogDirectory {
     path: PathBuf,
     directory: fs::File,
     busy_microseconds: Arc<AtomicU64>,
+    budget: Arc<DiskBudget>,
     _lock: Arc<DirectoryLock>,
 }
 
 impl LogDirectory {
-    pub fn open(path: PathBuf, lock: Arc<DirectoryLock>) -> io::Result<Self> {
-        Ok(Self { directory: fs::File::open(&path)?, path, busy_microseconds: Arc::default(), _lock: lock })
+    pub fn open(path: PathBuf, lock: Arc<DirectoryLock>, budget: Arc<DiskBudget>) -> io::Result<Self> {
+        Ok(Self { directory: fs::File::open(&path)?, path, busy_microseconds: Arc::default(), budget, _lock: lock })
     }
 
     fn get_segment_path(&self, file_number: u64) -> PathBuf {
@@ -76,7 +79,7 @@ impl FileSystem for LogDirectory {
     }
 
     fn get_usage(&self) -> io::Result<DiskUsage> {
-        read_volume_usage(&self.directory)
+        read_volume_usage(&self.directory, &self.budget)
     }
 
     fn get_busy_microseconds(&self) -> u64 {
@@ -89,10 +92,11 @@ impl FileSystem for LogDirectory {
     }
 }
 
-/// Returns the capacity of the volume that holds `file`.
-pub(crate) fn read_volume_usage(file: &fs::File) -> io::Result<DiskUsage> {
+/// Returns one store's share of the volume that holds `file`.
+pub(crate) fn read_volume_usage(file: &fs::File, budget: &DiskBudget) -> io::Result<DiskUsage> {
     let volume = rustix::fs::fstatvfs(file)?;
-    Ok(DiskUsage { free_bytes: volume.f_bavail * volume.f_frsize, total_bytes: volume.f_blocks * volume.f_frsize })
+    let compute_share = |block_count| block_count * volume.f_frsize / budget.get_store_count();
+    Ok(DiskUsage { free_bytes: compute_share(volume.f_bavail), total_bytes: compute_share(volume.f_blocks) })
 }
 
 pub(crate) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {

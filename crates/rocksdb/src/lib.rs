@@ -1,6 +1,8 @@
 //! The real disk under `coppicedb-storage`: RocksDB as the engine, log segments as files, and the restart marker on
 //! tmpfs.
 
+mod budget;
+mod compaction;
 mod cursor;
 mod damage;
 mod engine;
@@ -8,10 +10,10 @@ mod file_system;
 mod marker;
 mod metadata_copy;
 mod options;
-mod range_compactor;
 mod read_monitor;
 mod scan;
 mod start_reserve;
+mod status;
 mod tables;
 
 use std::fs::{self, TryLockError};
@@ -20,6 +22,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
 
+pub use budget::DiskBudget;
 use coppicedb_storage::{Disk, OpenError, StorageConfig};
 pub use marker::get_default_runtime_directory;
 
@@ -46,12 +49,14 @@ pub enum TableIo {
 ///
 /// `runtime_directory` holds the restart marker. If it is not a private directory on tmpfs, a warning is logged and
 /// every restart is treated like a reboot. `memory_budget_bytes` is the number also given to
-/// [`StorageConfig::from_memory_budget`], and sizes the engine's levels.
+/// [`StorageConfig::from_memory_budget`], and sizes the engine's compactions. The result reports its share of the
+/// volume among the stores of `budget`.
 pub fn open_disk(
     data_directory: &Path,
     runtime_directory: &Path,
     memory_budget_bytes: u64,
     table_io: TableIo,
+    budget: Arc<DiskBudget>,
 ) -> Result<Disk, OpenError> {
     let describe_error =
         |error| OpenError::Io(format!("cannot use data_directory={}: {error}", data_directory.display()));
@@ -63,18 +68,20 @@ pub fn open_disk(
     let lock = Arc::new(lock_directory(&data_directory).map_err(describe_error)?);
     // An earlier process can have been killed between the creation of the two directories and the sync of their entries.
     fs::File::open(&data_directory).and_then(|directory| directory.sync_all()).map_err(describe_error)?;
-    if let Err(error) = start_reserve::adjust_start_reserve(&data_directory) {
+    if let Err(error) = start_reserve::adjust_start_reserve(&data_directory, &budget) {
         tracing::warn!(
             "cannot reserve space for a start on a full disk in data_directory={}: {error}",
             data_directory.display()
         );
     }
-    let usage = read_volume_usage(&lock.0).map_err(describe_error)?;
+    let usage = read_volume_usage(&lock.0, &budget).map_err(describe_error)?;
     let config = StorageConfig::from_memory_budget(memory_budget_bytes).limit_to_volume(usage.total_bytes);
     let metadata_copy = MetadataCopy::new(&log_directory);
     Ok(Disk {
-        file_system: Box::new(LogDirectory::open(log_directory, Arc::clone(&lock)).map_err(describe_error)?),
-        engine: Arc::new(RocksEngine::open(store_directory, metadata_copy, config, table_io, lock)?),
+        file_system: Box::new(
+            LogDirectory::open(log_directory, Arc::clone(&lock), Arc::clone(&budget)).map_err(describe_error)?,
+        ),
+        engine: Arc::new(RocksEngine::open(store_directory, metadata_copy, config, table_io, budget, lock)?),
         marker: Box::new(MarkerDirectory::open(runtime_directory)),
     })
 }

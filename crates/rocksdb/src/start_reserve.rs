@@ -9,6 +9,7 @@ use std::path::Path;
 
 use rustix::fs::{FallocateFlags, fallocate};
 
+use crate::DiskBudget;
 use crate::file_system::read_volume_usage;
 
 const FILE_NAME: &str = "reserve";
@@ -17,9 +18,9 @@ const MAX_RESERVE_BYTES: u64 = 16 << 20;
 const VOLUME_DIVISOR: u64 = 64;
 
 /// Halves the file if the volume has less free space than that frees, and restores it if there is ample space.
-pub(crate) fn adjust_start_reserve(data_directory: &Path) -> io::Result<()> {
+pub(crate) fn adjust_start_reserve(data_directory: &Path, budget: &DiskBudget) -> io::Result<()> {
     let file = OpenOptions::new().write(true).create(true).truncate(false).open(data_directory.join(FILE_NAME))?;
-    let (usage, size_bytes) = (read_volume_usage(&file)?, file.metadata()?.len());
+    let (usage, size_bytes) = (read_volume_usage(&file, budget)?, file.metadata()?.len());
     let full_size_bytes = MAX_RESERVE_BYTES.min(usage.total_bytes / VOLUME_DIVISOR);
     if usage.free_bytes < size_bytes / 2 {
         file.set_len(size_bytes / 2)?;

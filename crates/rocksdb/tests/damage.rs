@@ -76,8 +76,13 @@ impl Fixture {
     }
 
     fn open_storage(&self) -> Result<Opened, OpenError> {
-        let disk =
-            open_disk(self.directory.path(), &self.directory.path().join("markers"), BUDGET_BYTES, TableIo::Buffered)?;
+        let disk = open_disk(
+            self.directory.path(),
+            &self.directory.path().join("markers"),
+            BUDGET_BYTES,
+            TableIo::Buffered,
+            Default::default(),
+        )?;
         Storage::open(
             disk,
             StorageConfig { segment_bytes: 64 << 10, ..StorageConfig::from_memory_budget(BUDGET_BYTES) },

@@ -46,7 +46,7 @@ fn open_storage(data_directory: &Path, runtime_directory: &Path, table_io: Table
         max_skipped_key_count: 2,
         ..StorageConfig::from_memory_budget(BUDGET_BYTES)
     };
-    Storage::open(open_disk(data_directory, runtime_directory, BUDGET_BYTES, table_io)?, config)
+    Storage::open(open_disk(data_directory, runtime_directory, BUDGET_BYTES, table_io, Default::default())?, config)
 }
 
 fn complete_checkpoint(opened: &mut Opened) {
@@ -193,7 +193,9 @@ fn test_batch_of_cold_reads_returns_each_value_and_the_damage() {
         file.sync_all().unwrap();
         rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
 
-        let engine = open_disk(directories.0.path(), directories.1.path(), BUDGET_BYTES, table_io).unwrap().engine;
+        let engine = open_disk(directories.0.path(), directories.1.path(), BUDGET_BYTES, table_io, Default::default())
+            .unwrap()
+            .engine;
         let numbers: Vec<u32> = (100..1_100).step_by(10).chain([0]).collect();
         let keys: Vec<_> = numbers.iter().map(|number| number.to_be_bytes()).collect();
         let mut results = engine.get_values(&keys.iter().map(|key| (SPACE, &key[..])).collect::<Vec<_>>());

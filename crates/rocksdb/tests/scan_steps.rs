@@ -14,7 +14,11 @@ fn open_storage(directory: &TempDir, table_io: TableIo, max_scan_step_work: usiz
     let max_skipped_key_count = usize::MAX;
     let config =
         StorageConfig { max_scan_step_work, max_skipped_key_count, ..StorageConfig::from_memory_budget(BUDGET_BYTES) };
-    Storage::open(open_disk(directory.path(), directory.path(), BUDGET_BYTES, table_io).unwrap(), config).unwrap()
+    Storage::open(
+        open_disk(directory.path(), directory.path(), BUDGET_BYTES, table_io, Default::default()).unwrap(),
+        config,
+    )
+    .unwrap()
 }
 
 fn write_checkpoint(opened: &mut Opened) {

@@ -46,12 +46,6 @@ impl StorageConfig {
         }
     }
 
-    /// Returns whether deleted ranges of `deleted_bytes`, in an engine of `used_bytes`, are worth a checkpoint and a
-    /// compaction of their own. Smaller ones are freed when later writes cause those.
-    pub fn should_reclaim(&self, deleted_bytes: u64, used_bytes: u64) -> bool {
-        deleted_bytes >= (used_bytes / 4).max(self.write_buffer_bytes / 2)
-    }
-
     /// Lowers the thresholds so that the log and one checkpoint fit in the reserve of a volume of `total_bytes`.
     pub fn limit_to_volume(self, total_bytes: u64) -> Self {
         Self {

@@ -98,6 +98,21 @@ pub trait EngineReader: Send + Sync {
     fn find_space(&self, start: SpaceId) -> Result<Option<SpaceId>, StorageError>;
 }
 
+/// The background work of an engine since it was opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BackgroundStatistics {
+    /// Bytes that checkpoints have written.
+    pub checkpoint_written_bytes: u64,
+    /// Bytes that compactions have written.
+    pub compaction_written_bytes: u64,
+    /// Bytes that compactions have read.
+    pub compaction_read_bytes: u64,
+    /// Time for which background threads have left the disk to clients.
+    pub paused_microseconds: u64,
+    /// The most sorted runs that a read now has to consult.
+    pub sorted_run_count: u64,
+}
+
 /// The condition of an engine's background work.
 #[derive(Clone, Debug, Default)]
 pub struct EngineStatus {
@@ -113,6 +128,12 @@ pub struct EngineStatus {
     pub memory_bytes: u64,
     /// Stored bytes whose checksums were verified in the background.
     pub scrubbed_bytes: u64,
+    /// Whether background work exceeds its share of the disk, so that bulk reads and writes should slow down.
+    pub is_disk_busy: bool,
+    /// The disk space that the deletion of one key is expected to free.
+    pub mean_value_bytes: u64,
+    /// For the metrics.
+    pub background: BackgroundStatistics,
 }
 
 /// What an engine needs to pace its background work.
@@ -120,6 +141,8 @@ pub struct EngineStatus {
 pub struct WriteLoad {
     /// Bytes written to the log since it was opened.
     pub log_bytes: u64,
+    /// Prefetches for requests since the storage was opened.
+    pub client_prefetch_count: u64,
     /// Grows from 0 when a checkpoint begins to 1 when the next one is due.
     pub checkpoint_backlog: f64,
 }

@@ -30,8 +30,8 @@ mod write_buffer;
 pub use checkpoint::{CheckpointId, CheckpointJob, CheckpointWorker};
 pub use config::StorageConfig;
 pub use disk::{
-    BLOCK_BYTES, Disk, DiskUsage, Engine, EngineReader, EngineStatus, File, FileSystem, MarkerStore, ScanStep,
-    WriteLoad,
+    BLOCK_BYTES, BackgroundStatistics, Disk, DiskUsage, Engine, EngineReader, EngineStatus, File, FileSystem,
+    MarkerStore, ScanStep, WriteLoad,
 };
 pub use error::{OpenError, StorageError};
 pub use log::{AlignedBuffer, LogJob, LogSequence, LogWorker, MAX_RECORD_BYTES};

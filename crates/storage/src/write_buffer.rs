@@ -45,6 +45,7 @@ pub struct SpaceBuffer {
     /// Start to end of ranges that neither overlap nor touch.
     deleted_ranges: BTreeMap<Key, Key>,
     index_bytes: usize,
+    deletion_count: usize,
     arena: ValueArena,
 }
 
@@ -73,6 +74,7 @@ impl SpaceBuffer {
         match self.entries.entry(Key::copy_from_slice(key)) {
             btree_map::Entry::Vacant(slot) => {
                 self.index_bytes += get_entry_bytes(key);
+                self.deletion_count += usize::from(value.is_none());
                 slot.insert(Entry { value, is_new });
             }
             btree_map::Entry::Occupied(slot) if value.is_none() && slot.get().is_new => {
@@ -146,6 +148,7 @@ pub struct WriteBuffer {
     spaces: BTreeMap<SpaceId, Arc<SpaceBuffer>>,
     dropped_spaces: Vec<Range<SpaceId>>,
     size_bytes: usize,
+    deletion_count: usize,
 }
 
 impl WriteBuffer {
@@ -256,6 +259,11 @@ impl WriteBuffer {
         self.size_bytes
     }
 
+    /// Returns the number of keys whose first write to this buffer was a deletion.
+    pub(crate) fn get_deletion_count(&self) -> usize {
+        self.deletion_count
+    }
+
     /// Returns the size of the keys and their last values. Visits every entry.
     pub fn count_live_bytes(&self) -> u64 {
         let entries = self.spaces.values().flat_map(|buffer| buffer.iterate_entries());
@@ -311,7 +319,9 @@ impl WriteBuffer {
         assert!(SpaceId::ALL.contains(&space), "space={space:?} is reserved");
         let buffer = Arc::make_mut(self.spaces.entry(space).or_default());
         self.size_bytes -= buffer.get_size_bytes();
+        self.deletion_count -= buffer.deletion_count;
         let result = update(buffer);
+        self.deletion_count += buffer.deletion_count;
         self.size_bytes += buffer.get_size_bytes();
         result
     }

@@ -6,8 +6,11 @@
 use crate::process::lower_thread_priority;
 use anyhow::{Context, Result, anyhow};
 use coppicedb_node::summarize_truncated_records;
-use coppicedb_rocksdb::{LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, TableIo, can_replace_store, find_recorded_damage};
+use coppicedb_rocksdb::{
+    DiskBudget, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, TableIo, can_replace_store, find_recorded_damage,
+};
 use coppicedb_storage::{OpenError, Opened, Storage, StorageConfig};
+use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 use std::{fs, io, path::Path, thread};
 
@@ -21,12 +24,13 @@ pub fn open_storage(
     runtime_directory: &Path,
     memory_bytes: u64,
     table_io: TableIo,
+    budget: &Arc<DiskBudget>,
 ) -> Result<Opened> {
     // RocksDB's compaction threads inherit the priority of the thread that opens it.
     let open_disk = || {
         let open = || {
             lower_thread_priority();
-            coppicedb_rocksdb::open_disk(data_directory, runtime_directory, memory_bytes, table_io)
+            coppicedb_rocksdb::open_disk(data_directory, runtime_directory, memory_bytes, table_io, Arc::clone(budget))
         };
         match find_recorded_damage(data_directory).filter(|_| can_replace_store(data_directory)) {
             Some(cause) => Err(OpenError::Damaged(cause)),

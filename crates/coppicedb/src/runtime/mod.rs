@@ -35,7 +35,7 @@ use api_thread::{Acceptor, ApiThread};
 use coppicedb_api::ServerConfig;
 use coppicedb_node::{NodeConfig, ShardConfig, combine_restart_checks};
 use coppicedb_partition::ConflictRule;
-use coppicedb_rocksdb::TableIo;
+use coppicedb_rocksdb::{DiskBudget, TableIo};
 use coppicedb_rpc::PeerAcceptor;
 use coppicedb_storage::Opened;
 use shard_directories::{count_stored_shards, get_shard_directory};
@@ -156,9 +156,10 @@ fn open_storages(options: &NodeOptions, shard_count: usize, memory_bytes: u64) -
     let runtime_directory = options.shared.runtime_dir.clone();
     let runtime_directory = runtime_directory.unwrap_or_else(coppicedb_rocksdb::get_default_runtime_directory);
     let table_io = if options.shared.direct_io { TableIo::Direct } else { TableIo::Buffered };
+    let budget = Arc::new(DiskBudget::new(shard_count));
     let open_storage = |shard_index| {
         let directory = get_shard_directory(&options.data_dir, shard_index);
-        data_directory::open_storage(&directory, &runtime_directory, memory_bytes, table_io)
+        data_directory::open_storage(&directory, &runtime_directory, memory_bytes, table_io, &budget)
     };
     let mut storages = vec![open_storage(0)?];
     storages.extend(thread::scope(|scope| {

@@ -8,7 +8,17 @@ const TICK_MILLISECONDS: u64 = 100;
 
 /// Returns the name, value and help text of each metric.
 pub fn list_wait_metrics(storage: &StorageStatistics) -> Vec<(&'static str, u64, &'static str)> {
+    let background = &storage.background;
     vec![
+        ("checkpoint_written_bytes_total", background.checkpoint_written_bytes, "Bytes that checkpoints wrote."),
+        ("compaction_written_bytes_total", background.compaction_written_bytes, "Bytes that compactions wrote."),
+        ("compaction_read_bytes_total", background.compaction_read_bytes, "Bytes that compactions read."),
+        ("store_sorted_runs", background.sorted_run_count, "The most sorted runs that a read consults."),
+        (
+            "background_paused_milliseconds_total",
+            background.paused_microseconds / 1_000,
+            "Time for which background threads left the disk to clients.",
+        ),
         ("log_sync_milliseconds_total", storage.log_sync_microseconds / 1_000, "Time in writes and syncs of the log."),
         (
             "cold_read_milliseconds_total",

@@ -7,10 +7,11 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{fs, ptr, slice};
 
-use librocksdb_sys::{rocksdb_free, rocksdb_options_t, rocksdb_t};
+use librocksdb_sys::{rocksdb_options_t, rocksdb_t};
 use rocksdb::{AsRawPtr, DB, Options};
 
 use super::DamageReports;
+use crate::status::take_status;
 
 unsafe extern "C" {
     fn coppicedb_listen_for_corruption(
@@ -37,16 +38,6 @@ unsafe extern "C" {
     fn coppicedb_close_table(cursor: *mut c_void);
 }
 
-/// `status` must be a result of the adapter.
-unsafe fn convert_status(status: *mut c_char) -> Result<(), String> {
-    if status.is_null() {
-        return Ok(());
-    }
-    let message = unsafe { CStr::from_ptr(status) }.to_string_lossy().into_owned();
-    unsafe { rocksdb_free(status.cast()) };
-    Err(message)
-}
-
 /// Makes a compaction that reads damaged data pass its error to `reports`, instead of stopping the database.
 pub(crate) fn listen_for_corruption(options: &mut Options, reports: Arc<DamageReports>) {
     unsafe extern "C" fn report_error(context: *const c_void, message: *const c_char) {
@@ -65,7 +56,7 @@ pub(crate) fn listen_for_corruption(options: &mut Options, reports: Arc<DamageRe
 pub(super) fn compact_table(database: &DB, name: &str, level: i32) -> Result<(), String> {
     let name = CString::new(name).map_err(|error| error.to_string())?;
     // SAFETY: both pointers outlive the call.
-    unsafe { convert_status(coppicedb_compact_table(database.as_raw_ptr(), name.as_ptr(), level)) }
+    unsafe { take_status(coppicedb_compact_table(database.as_raw_ptr(), name.as_ptr(), level)) }
 }
 
 /// A key, and the size of its value.
@@ -81,7 +72,7 @@ impl TableCursor {
         let path = CString::new(path.as_os_str().as_bytes()).map_err(|error| error.to_string())?;
         let mut cursor = ptr::null_mut();
         // SAFETY: `path` outlives the call, and a successful one sets `cursor`.
-        unsafe { convert_status(coppicedb_open_table(path.as_ptr(), is_direct, is_sequential, &mut cursor)) }?;
+        unsafe { take_status(coppicedb_open_table(path.as_ptr(), is_direct, is_sequential, &mut cursor)) }?;
         Ok(Self(cursor))
     }
 
@@ -92,7 +83,7 @@ impl TableCursor {
             let (mut key, mut key_bytes, mut value_bytes) = (ptr::null(), 0, 0);
             // SAFETY: `target` is null only after a move to an entry, whose key is valid until the next move.
             let entry = unsafe {
-                convert_status(coppicedb_move_table_cursor(
+                take_status(coppicedb_move_table_cursor(
                     self.0,
                     target,
                     start.len(),

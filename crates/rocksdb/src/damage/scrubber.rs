@@ -18,6 +18,7 @@ use rocksdb::{DB, LiveFile};
 use super::adapter::{TableCursor, compact_table};
 use super::block::DamagedBlock;
 use super::{DamageReports, Task};
+use crate::tables::TableFiles;
 
 /// The time in which the whole store is verified, unless the minimum rate is faster.
 const SCRUB_PERIOD: Duration = Duration::from_secs(24 * 3600);
@@ -37,7 +38,7 @@ pub(crate) struct Scrubber {
 }
 
 impl Scrubber {
-    pub fn start(database: Arc<DB>, reports: Arc<DamageReports>) -> io::Result<Self> {
+    pub fn start(database: Arc<DB>, reports: Arc<DamageReports>, table_files: Arc<TableFiles>) -> io::Result<Self> {
         for entry in fs::read_dir(&reports.store_directory)? {
             let path = entry?.path();
             if path.extension().is_some_and(|extension| extension == LINK_EXTENSION) {
@@ -47,6 +48,8 @@ impl Scrubber {
         let mut worker = Worker {
             database,
             reports: Arc::clone(&reports),
+            table_files,
+            step_started_at: Instant::now(),
             reported_blocks: BTreeMap::new(),
             last_number: 0,
             bytes_per_second: MIN_BYTES_PER_SECOND,
@@ -85,6 +88,9 @@ struct ReportedBlock {
 struct Worker {
     database: Arc<DB>,
     reports: Arc<DamageReports>,
+    table_files: Arc<TableFiles>,
+    /// When the thread last stopped waiting.
+    step_started_at: Instant,
     reported_blocks: BTreeMap<DamageId, ReportedBlock>,
     /// Numbers both links and damaged ranges.
     last_number: u64,
@@ -129,9 +135,10 @@ impl Worker {
         }
     }
 
-    /// Waits until the rate permits another `size_bytes` of reads.
+    /// Waits until the disk budget and the rate permit another `size_bytes` of reads.
     fn pace_read(&mut self, size_bytes: usize) {
         self.reports.state.lock().scrubbed_bytes += size_bytes as u64;
+        self.table_files.pacing.wait_after_deferrable_step(self.step_started_at);
         self.run_tasks(Duration::from_secs_f64(size_bytes as f64 / self.bytes_per_second));
     }
 
@@ -154,6 +161,7 @@ impl Worker {
                 }
             }
         }
+        self.step_started_at = Instant::now();
     }
 
     fn find_live_file(&self, name: &str) -> Option<LiveFile> {

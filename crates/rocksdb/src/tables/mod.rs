@@ -10,10 +10,11 @@ mod reader;
 mod spares;
 mod writer;
 
+use std::cell::RefCell;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 pub(crate) use adapter::create_env;
@@ -21,14 +22,16 @@ use pacing::Pacing;
 pub(crate) use reader::{MAX_READ_COUNT, limit_reads, run_lookups};
 use spares::SpareFiles;
 
-use crate::TableIo;
 use crate::file_system::read_volume_usage;
+use crate::{DiskBudget, TableIo};
 
 /// The table file of the checkpoint that is being written.
 pub(crate) const PARTIAL_FILE_NAME: &str = "checkpoint.partial";
 const TRIM_INTERVAL: Duration = Duration::from_millis(100);
 /// Spare files hold at most the log's writes of this long, so an idle node has none.
 const SPARE_SECONDS: f64 = 120.0;
+/// They also hold at most this many of a compaction's files: the inputs of two compactions.
+const MAX_SPARE_FILE_COUNT: u64 = 128;
 /// Spare files take at most this fraction of the free space above the reserve.
 const FREE_SPACE_DIVISOR: u64 = 4;
 
@@ -48,11 +51,44 @@ impl FileKind {
     }
 }
 
+/// Why a background thread reads and writes table files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum WorkKind {
+    Checkpoint,
+    /// A compaction of level 0.
+    CheckpointMerge,
+    SliceMerge,
+    /// A compaction whose only purpose is to free disk space.
+    Reclaim,
+}
+
+impl WorkKind {
+    const COUNT: usize = 4;
+
+    /// Returns that of the calling thread.
+    fn get_current() -> Self {
+        RUNNING_WORK.with_borrow(|work| work.as_ref().map_or(Self::Checkpoint, |(_, kind)| *kind))
+    }
+}
+
+thread_local! {
+    /// Is set during [`TableFiles::run_work`].
+    static RUNNING_WORK: RefCell<Option<(Arc<TableFiles>, WorkKind)>> = const { RefCell::new(None) };
+}
+
+/// Returns the result of `read`, after a pause if it belongs to a compaction.
+fn pace_read(read: impl FnOnce() -> io::Result<usize>) -> io::Result<usize> {
+    let Ok(Some((files, kind))) = RUNNING_WORK.try_with(|work| work.borrow().clone()) else { return read() };
+    let started_at = Instant::now();
+    read().inspect(|&size_bytes| files.pacing.wait_after_read(kind, size_bytes as u64, started_at))
+}
+
 /// The state that the writers of one store directory share.
 pub(crate) struct TableFiles {
     pub pacing: Pacing,
     pub table_io: TableIo,
     spares: SpareFiles,
+    directory: fs::File,
     /// For each [`FileKind`].
     expected_bytes: [AtomicU64; 2],
 }
@@ -64,12 +100,19 @@ impl TableFiles {
         compaction_file_bytes: u64,
         reserved_disk_bytes: u64,
         table_io: TableIo,
+        budget: Arc<DiskBudget>,
     ) -> io::Result<Arc<Self>> {
         let expected_bytes = [0, compaction_file_bytes].map(AtomicU64::new);
-        let files =
-            Arc::new(Self { pacing: Pacing::new(), table_io, spares: SpareFiles::open(directory)?, expected_bytes });
-        let (weak_files, directory) = (Arc::downgrade(&files), fs::File::open(directory)?);
-        let run_thread = move || trim_spares(&weak_files, &directory, reserved_disk_bytes);
+        let files = Arc::new(Self {
+            pacing: Pacing::new(budget),
+            table_io,
+            spares: SpareFiles::open(directory)?,
+            directory: fs::File::open(directory)?,
+            expected_bytes,
+        });
+        let weak_files = Arc::downgrade(&files);
+        let run_thread =
+            move || trim_spares(&weak_files, MAX_SPARE_FILE_COUNT * compaction_file_bytes, reserved_disk_bytes);
         thread::Builder::new().name("trim".into()).spawn(run_thread)?;
         Ok(files)
     }
@@ -79,18 +122,31 @@ impl TableFiles {
         self.spares.allow_deletions()
     }
 
+    /// Runs `work`, and paces its reads and writes of table files as `kind`.
+    pub fn run_work<T>(self: &Arc<Self>, kind: WorkKind, work: impl FnOnce() -> T) -> T {
+        RUNNING_WORK.set(Some((Arc::clone(self), kind)));
+        let result = work();
+        RUNNING_WORK.set(None);
+        result
+    }
+
+    /// Returns the space for new files: this store's share of the volume's, and that of its spare files.
+    pub fn read_free_bytes(&self) -> io::Result<u64> {
+        Ok(read_volume_usage(&self.directory, self.pacing.get_budget())?.free_bytes + self.spares.sum_bytes())
+    }
+
     /// Sets the size for which the next checkpoint's spare file is chosen.
     pub fn set_checkpoint_size(&self, size_bytes: u64) {
         self.expected_bytes[FileKind::Checkpoint as usize].store(size_bytes, Ordering::Relaxed);
     }
 }
 
-fn trim_spares(files: &Weak<TableFiles>, directory: &fs::File, reserved_disk_bytes: u64) {
+fn trim_spares(files: &Weak<TableFiles>, max_bytes: u64, reserved_disk_bytes: u64) {
     while let Some(files) = files.upgrade() {
-        let result = read_volume_usage(directory).and_then(|usage| {
+        let result = read_volume_usage(&files.directory, files.pacing.get_budget()).and_then(|usage| {
             let available_bytes = usage.free_bytes.saturating_sub(2 * reserved_disk_bytes) / FREE_SPACE_DIVISOR;
             let useful_bytes = (files.pacing.get_sustained_rate() * SPARE_SECONDS) as u64;
-            files.spares.remove_surplus_file(useful_bytes.min(available_bytes), &files.pacing)
+            files.spares.remove_surplus_file(useful_bytes.min(available_bytes).min(max_bytes), &files.pacing)
         });
         drop(files);
         if !result.inspect_err(|error| tracing::warn!("cannot remove a spare table file: {error}")).unwrap_or(false) {

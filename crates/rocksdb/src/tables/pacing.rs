@@ -1,36 +1,40 @@
-//! Sets the rates of checkpoints, compactions and deletions.
+//! Sets the rates of one store's checkpoints, compactions and deletions.
 //!
 //! Each runs in proportion to the rate of the log while it keeps up, and exponentially faster as it falls behind, so it
-//! settles at the rate that it needs. Nothing is limited while the log is idle. If compaction falls behind at any rate,
+//! settles at the rate that it needs. The [`DiskBudget`] adds pauses that shrink as that rate grows.
+//! If compaction falls behind at any rate,
 //! client writes are admitted in proportion to its progress, because one compaction can last too long to stop them for it.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 
-use coppicedb_storage::WriteLoad;
+use coppicedb_storage::{BackgroundStatistics, WriteLoad};
 use parking_lot::Mutex;
 
-use super::FileKind;
+use super::WorkKind;
+use crate::DiskBudget;
 
 const MIB: f64 = (1 << 20) as f64;
 /// A log that is written more slowly is idle.
 const IDLE_BYTES_PER_SECOND: f64 = MIB / 8.0;
-const MIN_BYTES_PER_SECOND: f64 = 32.0 * MIB;
+/// The lowest rate of each kind of work, for all stores of the process together.
+const MIN_BYTES_PER_SECOND: f64 = 16.0 * MIB;
+/// The same for the reclamation of deleted keys.
+const RECLAIM_BYTES_PER_SECOND: f64 = 64.0 * MIB;
 const DELETION_BYTES_PER_SECOND: f64 = 256.0 * MIB;
+/// The longest pause for the budget after one step of work for which no write waits.
+const MAX_DEFERRABLE_PAUSE: Duration = Duration::from_millis(50);
 /// The rate grows by this factor for each unit of lag.
 const LAG_FACTOR: f64 = 16.0;
 const MAX_LAG: f64 = 2.0;
 /// Compaction keeps an even rate up to this backlog, by which it has usually finished.
 const EVEN_BACKLOG: f64 = 1.5;
 /// From this compaction backlog on, a byte of the log needs `MIN_COMPACTION_RATIO` bytes of compaction.
-const THROTTLE_BACKLOG: f64 = 2.0;
-const MIN_COMPACTION_RATIO: f64 = 2.0;
+const THROTTLE_BACKLOG: f64 = 2.5;
+const MIN_COMPACTION_RATIO: f64 = 1.0;
 /// That ratio grows by this factor for each further unit of backlog, so it settles at the write amplification.
 const RATIO_GROWTH_FACTOR: f64 = 8.0;
-/// Up to `PEAK_BACKLOG`, the ratio is at most this. A compaction's input counts as backlog until it ends, so bulk writes
-/// raise the backlog that far although compaction keeps up. See `journal/320-admission-after-bulk-writes.md`.
-const USUAL_COMPACTION_RATIO: f64 = 3.5;
-const PEAK_BACKLOG: f64 = 3.0;
 /// Limits the credit in both directions.
 const MAX_CREDIT_BYTES: f64 = 32.0 * MIB;
 /// The time constants of the two moving averages of the log's rate.
@@ -38,68 +42,103 @@ const RECENT_SECONDS: f64 = 0.5;
 const SUSTAINED_SECONDS: f64 = 5.0;
 
 struct State {
+    store_count: f64,
     reported_at: Instant,
-    log_bytes: u64,
-    /// Written by compactions since `reported_at`.
+    load: WriteLoad,
+    /// Read by compactions since `reported_at`.
     compacted_bytes: u64,
     /// The bytes that the log may grow by before client writes are shed.
     credit_bytes: f64,
     recent_rate: f64,
     sustained_rate: f64,
-    /// The even rate of compaction, as a multiple of the log's.
-    compaction_factor: f64,
-    /// For each [`FileKind`].
-    backlogs: [f64; 2],
-    /// For each [`FileKind`], when its last step was due.
-    due_times: [Instant; 2],
+    checkpoint_merge_backlog: f64,
+    slice_backlog: f64,
+    /// For each [`WorkKind`], when its last step was due.
+    due_times: [Instant; WorkKind::COUNT],
+    statistics: BackgroundStatistics,
 }
 
 impl State {
-    fn compute_rate(&self, kind: FileKind) -> f64 {
-        if self.recent_rate < IDLE_BYTES_PER_SECOND {
+    fn is_idle(&self) -> bool {
+        self.recent_rate < IDLE_BYTES_PER_SECOND
+    }
+
+    fn get_compaction_backlog(&self) -> f64 {
+        self.checkpoint_merge_backlog.max(self.slice_backlog)
+    }
+
+    fn compute_lag(&self, kind: WorkKind) -> f64 {
+        let lag = match kind {
+            WorkKind::Checkpoint => 2.0 * self.load.checkpoint_backlog - 1.0,
+            WorkKind::CheckpointMerge => self.checkpoint_merge_backlog - EVEN_BACKLOG,
+            WorkKind::SliceMerge | WorkKind::Reclaim => self.slice_backlog - EVEN_BACKLOG,
+        };
+        lag.clamp(0.0, MAX_LAG)
+    }
+
+    fn compute_rate(&self, kind: WorkKind) -> f64 {
+        if self.is_idle() {
             return f64::INFINITY;
         }
-        let backlog = self.backlogs[kind as usize];
-        let (rate, lag) = match kind {
-            FileKind::Checkpoint => (self.recent_rate, 2.0 * backlog - 1.0),
-            FileKind::Compaction => (self.compaction_factor * self.recent_rate, 2.0 * (backlog - EVEN_BACKLOG)),
-        };
-        rate.max(MIN_BYTES_PER_SECOND) * LAG_FACTOR.powf(lag.clamp(0.0, MAX_LAG))
+        let min_rate = if kind == WorkKind::Reclaim { RECLAIM_BYTES_PER_SECOND } else { MIN_BYTES_PER_SECOND };
+        self.recent_rate.max(min_rate / self.store_count) * LAG_FACTOR.powf(self.compute_lag(kind))
+    }
+
+    fn compute_step_time(&self, kind: WorkKind, size_bytes: u64) -> Duration {
+        Duration::from_secs_f64(size_bytes as f64 / self.compute_rate(kind))
+    }
+
+    /// Returns for how long the budget may pause `kind` after it has read or written `size_bytes`.
+    fn compute_max_pause(&self, kind: WorkKind, size_bytes: u64) -> Duration {
+        let is_deferrable = self.compute_lag(kind) == 0.0 && (self.is_idle() || kind == WorkKind::Reclaim);
+        if is_deferrable { MAX_DEFERRABLE_PAUSE } else { self.compute_step_time(kind, size_bytes) / 2 }
     }
 }
 
-/// Returns the bytes that compaction must write for each byte of the log at `backlog`.
-fn compute_compaction_ratio(backlog: f64) -> f64 {
-    let max_ratio = USUAL_COMPACTION_RATIO * RATIO_GROWTH_FACTOR.powf((backlog - PEAK_BACKLOG).max(0.0));
-    (MIN_COMPACTION_RATIO * RATIO_GROWTH_FACTOR.powf(backlog - THROTTLE_BACKLOG)).min(max_ratio)
+pub(crate) struct Pacing {
+    budget: Arc<DiskBudget>,
+    state: Mutex<State>,
 }
 
-pub(crate) struct Pacing(Mutex<State>);
-
 impl Pacing {
-    pub fn new() -> Self {
+    pub fn new(budget: Arc<DiskBudget>) -> Self {
         let now = Instant::now();
-        Self(Mutex::new(State {
+        let state = Mutex::new(State {
+            store_count: budget.get_store_count() as f64,
             reported_at: now,
-            log_bytes: 0,
+            load: WriteLoad::default(),
             compacted_bytes: 0,
             credit_bytes: 0.0,
             recent_rate: 0.0,
             sustained_rate: 0.0,
-            compaction_factor: 1.0,
-            backlogs: [0.0; 2],
-            due_times: [now; 2],
-        }))
+            checkpoint_merge_backlog: 0.0,
+            slice_backlog: 0.0,
+            due_times: [now; _],
+            statistics: BackgroundStatistics::default(),
+        });
+        Self { budget, state }
     }
 
-    /// `compaction_backlog` is the number of level 0 files over the number that starts a compaction.
-    pub fn update_rates(&self, now: Instant, load: WriteLoad, compaction_backlog: f64) {
-        let state = &mut *self.0.lock();
-        let seconds = (now - state.reported_at).as_secs_f64().max(0.001);
-        let logged_bytes = (load.log_bytes - state.log_bytes) as f64;
-        let ratio = compute_compaction_ratio(compaction_backlog);
+    pub fn get_budget(&self) -> &DiskBudget {
+        &self.budget
+    }
+
+    pub fn get_statistics(&self) -> BackgroundStatistics {
+        self.state.lock().statistics
+    }
+
+    /// The backlogs are those of [`crate::compaction::CompactionStatus`].
+    pub fn update_rates(&self, now: Instant, load: WriteLoad, checkpoint_merge_backlog: f64, slice_backlog: f64) {
+        let state = &mut *self.state.lock();
+        let seconds = (now - mem::replace(&mut state.reported_at, now)).as_secs_f64().max(0.001);
+        let previous_load = mem::replace(&mut state.load, load);
+        state.checkpoint_merge_backlog = checkpoint_merge_backlog;
+        state.slice_backlog = slice_backlog;
+        let logged_bytes = (load.log_bytes - previous_load.log_bytes) as f64;
+        let excess_backlog = state.get_compaction_backlog() - THROTTLE_BACKLOG;
+        let ratio = MIN_COMPACTION_RATIO * RATIO_GROWTH_FACTOR.powf(excess_backlog);
         let credit_bytes = state.credit_bytes + mem::take(&mut state.compacted_bytes) as f64 / ratio - logged_bytes;
-        state.credit_bytes = if compaction_backlog < THROTTLE_BACKLOG {
+        state.credit_bytes = if excess_backlog < 0.0 {
             MAX_CREDIT_BYTES
         } else {
             credit_bytes.clamp(-MAX_CREDIT_BYTES, MAX_CREDIT_BYTES)
@@ -110,53 +149,74 @@ impl Pacing {
         {
             *average += (rate - *average) * (1.0 - (-seconds / period).exp());
         }
-        (state.reported_at, state.log_bytes) = (now, load.log_bytes);
-        state.backlogs = [load.checkpoint_backlog, compaction_backlog];
-    }
-
-    /// Sets the even rate of compaction, as a multiple of the log's.
-    pub fn set_compaction_factor(&self, factor: f64) {
-        self.0.lock().compaction_factor = factor;
+        if !state.is_idle() || load.client_prefetch_count > previous_load.client_prefetch_count {
+            self.budget.record_client_activity(now);
+        }
     }
 
     /// Returns whether client writes are ahead of compaction's progress.
     pub fn is_backlogged(&self) -> bool {
-        self.0.lock().credit_bytes < 0.0
+        self.state.lock().credit_bytes < 0.0
     }
 
     /// Returns whether client writes are admitted only in proportion to compaction's progress.
     pub fn is_near_backlog(&self) -> bool {
-        self.0.lock().backlogs[FileKind::Compaction as usize] >= THROTTLE_BACKLOG
+        self.state.lock().get_compaction_backlog() >= THROTTLE_BACKLOG
     }
 
-    pub(super) fn is_idle(&self) -> bool {
-        self.0.lock().recent_rate < IDLE_BYTES_PER_SECOND
+    pub fn is_idle(&self) -> bool {
+        self.state.lock().is_idle()
     }
 
     /// Returns the log's bytes per second over the last seconds, or zero if it is idle.
     pub(super) fn get_sustained_rate(&self) -> f64 {
-        let state = self.0.lock();
-        if state.recent_rate < IDLE_BYTES_PER_SECOND { 0.0 } else { state.sustained_rate }
+        let state = self.state.lock();
+        if state.is_idle() { 0.0 } else { state.sustained_rate }
     }
 
-    /// Sleeps until the next step of `kind` is due. All compactions share one rate.
-    pub(super) fn wait_after_write(&self, kind: FileKind, size_bytes: u64) {
-        let (now, mut state) = (Instant::now(), self.0.lock());
-        let step_time = Duration::from_secs_f64(size_bytes as f64 / state.compute_rate(kind));
+    /// Sleeps after a write that began at `started_at`, until the next one is due and the budget permits it.
+    pub(super) fn wait_after_write(&self, kind: WorkKind, size_bytes: u64, started_at: Instant) {
+        let mut state = self.state.lock();
+        let (step_time, max_pause) =
+            (state.compute_step_time(kind, size_bytes), state.compute_max_pause(kind, size_bytes));
         // RocksDB fills a buffer of several steps at once, so the next step can make up for one late one.
-        let due_at = (state.due_times[kind as usize] + step_time).max(now - step_time);
+        let due_at = (state.due_times[kind as usize] + step_time).max(Instant::now() - step_time);
         state.due_times[kind as usize] = due_at;
-        if matches!(kind, FileKind::Compaction) {
-            state.compacted_bytes += size_bytes;
+        match kind {
+            WorkKind::Checkpoint => state.statistics.checkpoint_written_bytes += size_bytes,
+            _ => state.statistics.compaction_written_bytes += size_bytes,
         }
         drop(state);
-        thread::sleep(due_at - now);
+        self.pause_for_budget(started_at, max_pause);
+        thread::sleep(due_at - Instant::now());
     }
 
-    pub(super) fn wait_after_deletion(&self, size_bytes: u64) {
+    /// Sleeps after a compaction's read that began at `started_at`, until the budget permits the next one.
+    pub(super) fn wait_after_read(&self, kind: WorkKind, size_bytes: u64, started_at: Instant) {
+        let mut state = self.state.lock();
+        state.compacted_bytes += size_bytes;
+        state.statistics.compaction_read_bytes += size_bytes;
+        let max_pause = state.compute_max_pause(kind, size_bytes);
+        drop(state);
+        self.pause_for_budget(started_at, max_pause);
+    }
+
+    /// Like [`Self::wait_after_read`], for a step of work for which nothing waits.
+    pub fn wait_after_deferrable_step(&self, started_at: Instant) {
+        self.pause_for_budget(started_at, MAX_DEFERRABLE_PAUSE);
+    }
+
+    /// The budget does not slow deletions, since they must keep up with compaction.
+    pub(super) fn wait_after_deletion(&self, size_bytes: u64, started_at: Instant) {
+        self.pause_for_budget(started_at, Duration::ZERO);
         if !self.is_idle() {
             thread::sleep(Duration::from_secs_f64(size_bytes as f64 / DELETION_BYTES_PER_SECOND));
         }
+    }
+
+    fn pause_for_budget(&self, started_at: Instant, max_pause: Duration) {
+        let pause = self.budget.pause_after_step(started_at, max_pause);
+        self.state.lock().statistics.paused_microseconds += pause.as_micros() as u64;
     }
 }
 
@@ -166,49 +226,50 @@ mod tests {
 
     #[test]
     fn test_rates_follow_the_log_and_grow_with_the_backlog() {
-        let (pacing, mut now, mut log_bytes) = (Pacing::new(), Instant::now(), 0);
-        pacing.set_compaction_factor(1.25);
-        let mut measure_rates = |log_mib_per_second: u64, checkpoint_backlog, compaction_backlog| {
-            for _ in 0..20 {
-                (now, log_bytes) = (now + Duration::from_secs(1), log_bytes + (log_mib_per_second << 20));
-                pacing.update_rates(now, WriteLoad { log_bytes, checkpoint_backlog }, compaction_backlog);
-            }
-            [FileKind::Checkpoint, FileKind::Compaction].map(|kind| (pacing.0.lock().compute_rate(kind) / MIB).round())
-        };
-        assert_eq!(measure_rates(1, 0.1, 0.5), [32.0, 32.0]);
-        assert_eq!(measure_rates(40, 0.5, 1.0), [40.0, 50.0]);
-        assert_eq!(measure_rates(40, 0.75, 1.5), [160.0, 50.0]);
-        assert_eq!(measure_rates(40, 1.0, 2.0), [640.0, 800.0]);
-        assert_eq!(measure_rates(0, 0.0, 1.0), [f64::INFINITY; 2]);
+        let (pacing, mut now, mut log_bytes) = (Pacing::new(Arc::default()), Instant::now(), 0);
+        let mut measure_rates =
+            |log_mib_per_second: u64, [checkpoint_backlog, merge_backlog, slice_backlog]: [f64; 3]| {
+                for _ in 0..20 {
+                    now += Duration::from_secs(1);
+                    log_bytes += log_mib_per_second << 20;
+                    let load = WriteLoad { log_bytes, checkpoint_backlog, ..WriteLoad::default() };
+                    pacing.update_rates(now, load, merge_backlog, slice_backlog);
+                }
+                let kinds = [WorkKind::Checkpoint, WorkKind::CheckpointMerge, WorkKind::SliceMerge];
+                kinds.map(|kind| (pacing.state.lock().compute_rate(kind) / MIB).round())
+            };
+        assert_eq!(measure_rates(1, [0.1, 0.5, 0.5]), [16.0; 3]);
+        assert_eq!(measure_rates(40, [0.5, 1.0, 1.5]), [40.0; 3]);
+        assert_eq!(measure_rates(40, [0.75, 1.5, 2.0]), [160.0, 40.0, 160.0]);
+        assert_eq!(measure_rates(40, [1.0, 2.5, 1.0]), [640.0, 640.0, 40.0]);
+        assert_eq!(measure_rates(0, [0.0, 1.0, 1.0]), [f64::INFINITY; 3]);
+    }
+
+    /// Returns how many of 1,000 writes of 1 MiB are admitted while compaction reads `compacted_mib` beside each.
+    fn count_admitted_writes(compaction_backlog: f64, compacted_mib: u64) -> u64 {
+        let (pacing, now, mut log_mib) = (Pacing::new(Arc::default()), Instant::now(), 0);
+        pacing.update_rates(now, WriteLoad::default(), 0.0, 0.0);
+        for _ in 0..1_000 {
+            log_mib += u64::from(!pacing.is_backlogged());
+            pacing.state.lock().compacted_bytes = compacted_mib << 20;
+            let load = WriteLoad { log_bytes: log_mib << 20, ..WriteLoad::default() };
+            pacing.update_rates(now, load, compaction_backlog, 0.0);
+        }
+        log_mib
     }
 
     #[test]
     fn test_moderate_writes_are_admitted_at_the_peak_backlog_of_bulk_writes() {
-        let (pacing, now) = (Pacing::new(), Instant::now());
-        for tick in 0..300 {
-            pacing.0.lock().compacted_bytes = 12 << 20;
-            pacing.update_rates(now, WriteLoad { log_bytes: tick * (3 << 20), checkpoint_backlog: 0.5 }, 2.75);
-            assert!(!pacing.is_backlogged(), "tick={tick}");
-        }
+        assert_eq!(count_admitted_writes(3.0, 4), 1_000);
     }
 
     #[test]
     fn test_writes_are_admitted_in_proportion_to_compaction() {
-        for (compaction_backlog, compacted_mib, expected_mib) in
-            [(1.9, 0, 1_000), (2.0, 0, 33), (2.0, 1, 533), (3.0, 1, 318), (4.0, 1, 68)]
+        for (compaction_backlog, compacted_mib, expected_count) in
+            [(2.4, 0, 1_000), (2.5, 0, 33), (3.0, 1, 386), (3.5, 1, 157)]
         {
-            let (pacing, now, mut log_mib) = (Pacing::new(), Instant::now(), 0);
-            pacing.update_rates(now, WriteLoad::default(), 0.0);
-            for _ in 0..1_000 {
-                log_mib += u64::from(!pacing.is_backlogged());
-                pacing.0.lock().compacted_bytes = compacted_mib << 20;
-                pacing.update_rates(
-                    now,
-                    WriteLoad { log_bytes: log_mib << 20, checkpoint_backlog: 0.0 },
-                    compaction_backlog,
-                );
-            }
-            assert!(log_mib.abs_diff(expected_mib) <= 1, "compaction_backlog={compaction_backlog}, log_mib={log_mib}");
+            let count = count_admitted_writes(compaction_backlog, compacted_mib);
+            assert!(count.abs_diff(expected_count) <= 1, "compaction_backlog={compaction_backlog}, count={count}");
         }
     }
 }

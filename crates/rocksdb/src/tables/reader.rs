@@ -22,6 +22,7 @@ use rustix::fs::{Advice, fadvise};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
 use super::async_io::{AsyncContext, ReadRequest};
+use super::pace_read;
 
 /// The most direct reads that one call of [`run_lookups`] defers. Further ones block.
 pub(crate) const MAX_READ_COUNT: usize = 32;
@@ -164,7 +165,7 @@ impl TableReader {
     fn read_unlimited(self: &Arc<Self>, offset: u64, output: &mut [u8]) -> io::Result<usize> {
         // A thread that is ending has no batch.
         let result = BATCH.try_with(|batch| self.read_in_batch(&mut batch.borrow_mut(), offset, output));
-        result.ok().flatten().unwrap_or_else(|| self.read_blocking(offset, output))
+        result.ok().flatten().unwrap_or_else(|| pace_read(|| self.read_blocking(offset, output)))
     }
 
     /// Starts to read a part of the file into the page cache.

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
 use std::{fs, io};
 
 use parking_lot::Mutex;
@@ -73,6 +74,10 @@ impl SpareFiles {
         Ok(())
     }
 
+    pub fn sum_bytes(&self) -> u64 {
+        self.files.lock().iter().map(|(size_bytes, _)| size_bytes).sum()
+    }
+
     /// Returns the file `path`, which is the spare that is nearest to `expected_bytes`, or empty.
     pub fn create_file(&self, path: &Path, expected_bytes: u64) -> io::Result<fs::File> {
         // A crash can leave a checkpoint's name as a second link to an ingested table.
@@ -94,10 +99,8 @@ impl SpareFiles {
     /// Removes the oldest spare, whose size is the least in demand, if all of them exceed `limit_bytes`. Returns whether
     /// they did.
     pub fn remove_surplus_file(&self, limit_bytes: u64, pacing: &Pacing) -> io::Result<bool> {
-        let mut files = self.files.lock();
-        let has_surplus = files.iter().map(|(size_bytes, _)| size_bytes).sum::<u64>() >= limit_bytes;
-        let Some((_, path)) = has_surplus.then(|| files.pop_front()).flatten() else { return Ok(false) };
-        drop(files);
+        let has_surplus = self.sum_bytes() >= limit_bytes;
+        let Some((_, path)) = self.files.lock().pop_front_if(|_| has_surplus) else { return Ok(false) };
         if claim_spare(&path)? {
             let file = fs::File::options().write(true).open(&path)?;
             fs::remove_file(&path)?;
@@ -122,9 +125,10 @@ pub(super) fn shrink_file(file: &fs::File, size_bytes: u64, pacing: &Pacing) -> 
     while current_bytes > size_bytes {
         let step_bytes = if pacing.is_idle() { u64::MAX } else { SHRINK_STEP_BYTES };
         current_bytes = current_bytes.saturating_sub(step_bytes).max(size_bytes);
+        let started_at = Instant::now();
         file.set_len(current_bytes)?;
         file.sync_data()?;
-        pacing.wait_after_deletion(SHRINK_STEP_BYTES);
+        pacing.wait_after_deletion(SHRINK_STEP_BYTES, started_at);
     }
     Ok(())
 }
@@ -160,7 +164,7 @@ mod tests {
         for name in ["1.spare", "2.spare", "3.sst"] {
             fs::write(directory.path().join(name), [0; 100]).unwrap();
         }
-        let (spares, pacing) = (SpareFiles::open(directory.path()).unwrap(), Pacing::new());
+        let (spares, pacing) = (SpareFiles::open(directory.path()).unwrap(), Pacing::new(Default::default()));
         for (limit_bytes, expected_count) in [(300, 3), (150, 2), (0, 1)] {
             while spares.remove_surplus_file(limit_bytes, &pacing).unwrap() {}
             assert_eq!(fs::read_dir(directory.path()).unwrap().count(), expected_count, "limit_bytes={limit_bytes}");

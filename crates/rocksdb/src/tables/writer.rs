@@ -7,12 +7,13 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 use std::{fs, io};
 
 use coppicedb_storage::{AlignedBuffer, BLOCK_BYTES};
 
 use super::spares::shrink_file;
-use super::{FileKind, TableFiles};
+use super::{FileKind, TableFiles, WorkKind};
 use crate::TableIo;
 
 /// A multiple of the page size, so that overwriting a spare file reads none of it.
@@ -20,7 +21,7 @@ const STEP_BYTES: usize = 256 << 10;
 
 pub(super) struct TableWriter {
     files: Arc<TableFiles>,
-    kind: FileKind,
+    kind: WorkKind,
     file: fs::File,
     /// The file offset of `buffer`.
     offset: u64,
@@ -36,16 +37,26 @@ impl TableWriter {
         if files.table_io == TableIo::Direct {
             rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT)?;
         }
-        Ok(Self { files, kind, file, offset: 0, buffer: AlignedBuffer::default(), buffered_bytes: 0, is_synced: false })
+        Ok(Self {
+            files,
+            kind: WorkKind::get_current(),
+            file,
+            offset: 0,
+            buffer: AlignedBuffer::default(),
+            buffered_bytes: 0,
+            is_synced: false,
+        })
     }
 
     pub fn append_data(&mut self, mut data: &[u8]) -> io::Result<()> {
         self.is_synced = false;
         while let Some(head) = data.split_off(..STEP_BYTES - self.buffered_bytes) {
             self.extend_buffer(head);
+            let started_at = Instant::now();
             self.write_buffer()?;
-            (self.offset, self.buffered_bytes) = (self.offset + STEP_BYTES as u64, 0);
-            self.files.pacing.wait_after_write(self.kind, STEP_BYTES as u64);
+            self.offset += STEP_BYTES as u64;
+            self.buffered_bytes = 0;
+            self.files.pacing.wait_after_write(self.kind, STEP_BYTES as u64, started_at);
         }
         self.extend_buffer(data);
         Ok(())
@@ -97,7 +108,7 @@ mod tests {
     fn test_file_that_overwrites_a_longer_spare_holds_only_the_appended_bytes() {
         for table_io in [TableIo::Buffered, TableIo::Direct] {
             let directory = tempfile::tempdir().unwrap();
-            let files = TableFiles::open(directory.path(), 8 << 20, 0, table_io).unwrap();
+            let files = TableFiles::open(directory.path(), 8 << 20, 0, table_io, Arc::default()).unwrap();
             let path = directory.path().join("1.sst");
             let mut writer = TableWriter::create(files, &path).unwrap();
             writer.file.set_len(9 << 20).unwrap();
@@ -132,7 +143,7 @@ mod tests {
     fn test_missing_range_sync_is_tolerated_and_its_write_errors_are_not() {
         for (error_number, expected_error) in [(libc::ENOSYS, None), (libc::EIO, Some(libc::EIO))] {
             let directory = tempfile::tempdir().unwrap();
-            let files = TableFiles::open(directory.path(), 8 << 20, 0, TableIo::Buffered).unwrap();
+            let files = TableFiles::open(directory.path(), 8 << 20, 0, TableIo::Buffered, Arc::default()).unwrap();
             let mut writer = TableWriter::create(files, &directory.path().join("1.sst")).unwrap();
             let write_table = move || {
                 inject_range_sync_error(error_number);

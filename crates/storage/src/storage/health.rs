@@ -1,10 +1,12 @@
 //! Back-pressure and statistics.
 
 use crate::config::compute_usual_buffer_bytes;
-use crate::{Storage, StorageError};
+use crate::{BackgroundStatistics, Storage, StorageError};
 
 /// The item cache keeps this fraction of its capacity, since a prefetched value must stay until its request runs.
 const MIN_CACHE_DIVISOR: u64 = 16;
+/// Bulk reads and writes proceed in one of this many ticks even if the disk stays busy.
+const BUSY_DISK_TICK_PERIOD: u64 = 3;
 
 /// Whether the node should admit client writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -58,6 +60,8 @@ pub struct StorageStatistics {
     pub checkpoint_stall_tick_count: u64,
     /// Ticks at which compaction caused a backlog.
     pub compaction_stall_tick_count: u64,
+    /// The engine's checkpoints and compactions.
+    pub background: BackgroundStatistics,
     /// Memory of the item cache.
     pub cache_bytes: u64,
     /// The part of the item cache's capacity that the node uses otherwise.
@@ -89,7 +93,13 @@ impl Storage {
     /// Returns whether bulk writes should wait, so that they do not cause the backlog at which client writes are shed.
     pub fn is_near_backlog(&self) -> bool {
         let is_buffer_filling = self.layers.active.get_size_bytes() as u64 > self.config.write_buffer_bytes / 4 * 3;
-        (self.pending_checkpoint.is_some() && is_buffer_filling) || self.engine_status.is_near_backlog
+        (self.pending_checkpoint.is_some() && is_buffer_filling)
+            || self.engine_status.is_near_backlog
+            || self.is_disk_busy()
+    }
+
+    pub(super) fn is_disk_busy(&self) -> bool {
+        self.engine_status.is_disk_busy && !self.uncheckpointed_tick_count.is_multiple_of(BUSY_DISK_TICK_PERIOD)
     }
 
     /// Returns the counters and current sizes. Disk figures are as of the last tick.
@@ -99,6 +109,7 @@ impl Storage {
             log_written_bytes: self.log_progress.written_bytes,
             scrubbed_bytes: self.engine_status.scrubbed_bytes,
             log_sync_microseconds: self.pool.file_system.get_busy_microseconds(),
+            background: self.engine_status.background,
             cache_bytes: self.cache.get_size_bytes() as u64,
             reserved_cache_bytes: self.reserved_cache_bytes,
             write_buffer_bytes: self.measure_write_buffers(),

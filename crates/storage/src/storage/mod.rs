@@ -32,6 +32,8 @@ use crate::{
 const MAX_REUSED_BUFFER_BYTES: usize = 4 << 20;
 /// Ticks between checkpoints whose purpose is to free disk space.
 const RECLAIM_CHECKPOINT_TICKS: u64 = 30;
+/// The smallest deletions that cause a checkpoint wait for this many of those periods.
+const MAX_RECLAIM_PERIOD_COUNT: u64 = 8;
 
 /// Ticks after which any change is checkpointed. Nothing verifies the log, so no data depends on an old frame.
 const MAX_CHECKPOINT_INTERVAL_TICKS: u64 = 6_000;
@@ -151,7 +153,16 @@ impl Storage {
                     && !self.layers.active.is_empty()
                     && (self.get_health().is_full
                         || self.uncheckpointed_tick_count >= MAX_CHECKPOINT_INTERVAL_TICKS
-                        || self.config.should_reclaim(self.deleted_bytes, self.engine_status.used_bytes))))
+                        || self.has_large_deletions())))
+    }
+
+    /// Returns whether the buffered deletions are worth a checkpoint of their own: soon if they free a quarter of the
+    /// engine's space, and after proportionally longer if they free less.
+    fn has_large_deletions(&self) -> bool {
+        let key_bytes = self.layers.active.get_deletion_count() as u64 * self.engine_status.mean_value_bytes;
+        let period_count = (self.uncheckpointed_tick_count / RECLAIM_CHECKPOINT_TICKS).min(MAX_RECLAIM_PERIOD_COUNT);
+        let min_bytes = (self.engine_status.used_bytes / 4).max(self.config.write_buffer_bytes / 2);
+        (self.deleted_bytes + key_bytes) * period_count >= min_bytes
     }
 
     /// Starts a checkpoint of the store as it is now, together with `state`. Returns `None` while one is running.
@@ -249,7 +260,11 @@ impl Storage {
         let buffer_backlog = self.layers.active.get_size_bytes() as f64 / self.config.write_buffer_bytes as f64;
         let log_backlog = self.uncheckpointed_log_bytes as f64 / self.config.checkpoint_log_bytes as f64;
         let checkpoint_backlog = buffer_backlog.max(log_backlog).max(mem::take(&mut self.is_checkpoint_awaited).into());
-        self.engine.report_load(WriteLoad { log_bytes: self.log_progress.written_bytes, checkpoint_backlog });
+        self.engine.report_load(WriteLoad {
+            log_bytes: self.log_progress.written_bytes,
+            client_prefetch_count: self.prefetches.tagged_job_count,
+            checkpoint_backlog,
+        });
         self.refresh_status();
         self.sample_waits();
     }

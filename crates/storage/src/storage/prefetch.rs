@@ -147,6 +147,8 @@ struct Window {
 pub(super) struct Prefetches {
     new_jobs: Vec<PrefetchJob>,
     pub pending_job_count: usize,
+    /// The jobs so far for which a request waited.
+    pub tagged_job_count: u64,
     finished_tags: VecDeque<PrefetchTag>,
     windows: VecDeque<Window>,
     /// Keys that the engine lacks, until the next checkpoint.
@@ -189,11 +191,12 @@ impl Storage {
     }
 
     /// Returns whether the next step of a long forward scan, about `step_bytes` from the start of `range`, should run
-    /// now. If not, that step is being prefetched and the caller asks again later.
+    /// now. If not, that step is being prefetched or the disk is busy, and the caller asks again later.
     pub fn prepare_scan_step(&mut self, space: SpaceId, range: &KeyRange, step_bytes: usize) -> bool {
         if !self.should_prefetch() || range.is_empty() {
             return true;
         }
+        let is_disk_busy = self.is_disk_busy();
         let windows = &mut self.prefetches.windows;
         let is_covering = |window: &&mut Window| {
             window.space == space
@@ -204,6 +207,9 @@ impl Storage {
             window.start = range.start.clone();
             window.is_used = window.last_key.is_some();
             return window.is_used;
+        }
+        if is_disk_busy {
+            return false;
         }
         // With more scans than windows, each would evict another's unused window, and none would run.
         if windows.len() >= MAX_WINDOW_COUNT
@@ -315,6 +321,7 @@ impl Storage {
         let job = PrefetchJob { engine, space, target, tag, checkpoint_count, max_step_work, is_repeated: false };
         self.prefetches.new_jobs.push(job);
         self.prefetches.pending_job_count += 1;
+        self.prefetches.tagged_job_count += u64::from(tag.is_some());
         self.counters.prefetch_count += 1;
     }
 }

@@ -19,7 +19,8 @@ pub fn open_nodes(data_directories: &[PathBuf]) -> Result<Vec<Node>> {
     for data_directory in data_directories {
         ensure!(has_storage(data_directory), "{} is not the --data-dir of a node", data_directory.display());
         for directory in list_storage_directories(data_directory)? {
-            let disk = open_disk(&directory, runtime_directory.path(), MEMORY_BYTES, TableIo::Buffered);
+            let disk =
+                open_disk(&directory, runtime_directory.path(), MEMORY_BYTES, TableIo::Buffered, Default::default());
             let config = StorageConfig::from_memory_budget(MEMORY_BYTES);
             match disk.and_then(|disk| Storage::open_with_truncation(disk, config, summarize_truncated_records)) {
                 Ok(Opened { storage, recovery, .. }) => {

@@ -1,0 +1,117 @@
+//! The share of the disk's time that the background work of a process takes while clients use the disk.
+//!
+//! Each read or write of a background thread is timed, and leaves the disk to clients for as long again. The budget thus
+//! needs no figure about the disk: a slow or contended one makes each step longer, and so the pauses too.
+//!
+//! Invariant: every pause has a limit that its caller sets, so the budget stops no work altogether.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+/// Background work keeps the disk busy for this share of the time.
+const BACKGROUND_SHARE: f64 = 0.5;
+/// Work that could not pause leaves at most this much debt to the other work.
+const MAX_DEBT: Duration = Duration::from_millis(200);
+/// Unused time is saved up to this much.
+const MAX_CREDIT: Duration = Duration::from_millis(2);
+/// The budget applies for this long after clients have used the disk.
+const CLIENT_ACTIVITY_DURATION: Duration = Duration::from_millis(500);
+
+struct State {
+    /// When the steps so far will be within the share.
+    repaid_at: Instant,
+    clients_active_until: Instant,
+}
+
+/// What the stores of one process share.
+pub struct DiskBudget {
+    store_count: u64,
+    state: Mutex<State>,
+}
+
+impl Default for DiskBudget {
+    /// Returns the budget of a single store.
+    fn default() -> Self {
+        Self::new(1)
+    }
+}
+
+impl DiskBudget {
+    /// `store_count` stores share one volume.
+    pub fn new(store_count: usize) -> Self {
+        assert!(store_count > 0, "a budget needs store_count of at least 1");
+        let now = Instant::now();
+        let state = Mutex::new(State { repaid_at: now, clients_active_until: now });
+        Self { store_count: store_count as u64, state }
+    }
+
+    pub(crate) fn get_store_count(&self) -> u64 {
+        self.store_count
+    }
+
+    /// Notes that a store writes its log or reads for clients.
+    pub(crate) fn record_client_activity(&self, now: Instant) {
+        self.state.lock().clients_active_until = now + CLIENT_ACTIVITY_DURATION;
+    }
+
+    /// Returns whether background work has exceeded its share for some time.
+    pub(crate) fn is_exhausted(&self, now: Instant) -> bool {
+        self.state.lock().repaid_at > now + MAX_DEBT / 2
+    }
+
+    /// Charges a step that has run since `started_at`, and pauses for up to `max_pause`. Returns the pause.
+    pub(crate) fn pause_after_step(&self, started_at: Instant, max_pause: Duration) -> Duration {
+        let pause = self.charge_step(started_at, Instant::now()).min(max_pause);
+        thread::sleep(pause);
+        pause
+    }
+
+    /// Returns the debt.
+    fn charge_step(&self, started_at: Instant, now: Instant) -> Duration {
+        let mut state = self.state.lock();
+        if now >= state.clients_active_until {
+            return Duration::ZERO;
+        }
+        let repaid_at = state.repaid_at.max(started_at - MAX_CREDIT) + (now - started_at).div_f64(BACKGROUND_SHARE);
+        state.repaid_at = repaid_at.min(now + MAX_DEBT);
+        state.repaid_at - now
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the share of 10 s for which each worker uses the disk, and whether the budget ends exhausted.
+    fn simulate_workers<const N: usize>(step_ms: u64, max_pauses_ms: [u64; N], has_clients: bool) -> ([u64; N], bool) {
+        let (budget, start, step) = (DiskBudget::default(), Instant::now(), Duration::from_millis(step_ms));
+        let (mut ready_times, mut busy_ms) = ([start; N], [0; N]);
+        loop {
+            let index = (0..N).min_by_key(|&index| ready_times[index]).unwrap();
+            let now = ready_times[index] + step;
+            if now > start + Duration::from_secs(10) {
+                return (busy_ms.map(|busy_ms| (busy_ms + 50) / 100), budget.is_exhausted(now));
+            }
+            if has_clients {
+                budget.record_client_activity(now);
+            }
+            let debt = budget.charge_step(ready_times[index], now);
+            ready_times[index] = now + debt.min(Duration::from_millis(max_pauses_ms[index]));
+            busy_ms[index] += step_ms;
+        }
+    }
+
+    #[test]
+    fn test_background_work_takes_half_of_a_fast_or_slow_disk_only_while_clients_use_it() {
+        assert_eq!(simulate_workers(1, [500], true), ([50], false));
+        assert_eq!(simulate_workers(20, [500, 500], true), ([25, 25], false));
+        assert_eq!(simulate_workers(1, [500], false), ([100], false));
+    }
+
+    #[test]
+    fn test_work_that_cannot_pause_leaves_a_minimum_to_the_other() {
+        assert_eq!(simulate_workers(1, [0, 49], true), ([100, 2], true));
+    }
+}

@@ -1,0 +1,274 @@
+//! Compacts the store as *slices*: ranges of keys that each have a base run and a stack of newer runs above it.
+//!
+//! One thread merges the checkpoints of level 0 into one run, cut at the slices' boundaries, and moves each part onto its
+//! slice. Another merges one slice at a time. A value is thus written about three times, and a merge needs free space for
+//! one slice. RocksDB's own compaction is off. See `journal/422-tiered-slices.md`.
+//!
+//! Invariant: RocksDB extends or refuses a job that would reorder the versions of a key, so a stale [`Layout`] or a poor
+//! choice costs only time.
+
+mod adapter;
+mod boundaries;
+mod dead_files;
+mod layout;
+mod policy;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+use std::{io, mem};
+
+pub(crate) use adapter::set_partitioner;
+use boundaries::Boundaries;
+use dead_files::DeadFileFinder;
+pub(crate) use layout::LEVEL_COUNT;
+use layout::{Layout, STAGING_LEVEL, compute_mean_value_bytes};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use policy::{Job, JobKind, Policy};
+use rocksdb::{DB, WriteOptions};
+
+use crate::engine::METADATA_KEY;
+use crate::options::compute_file_bytes;
+use crate::tables::{TableFiles, WorkKind};
+
+/// A thread without work looks again after this long, because the free space or the load can have changed. So does one
+/// whose job has failed.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The store as of its last change.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct CompactionStatus {
+    /// The checkpoints in level 0 over the number that starts their merge.
+    pub checkpoint_backlog: f64,
+    /// Likewise for the runs of the slices.
+    pub slice_backlog: f64,
+    pub sorted_run_count: u64,
+    pub mean_value_bytes: u64,
+}
+
+struct State {
+    layout: Arc<Layout>,
+    status: CompactionStatus,
+    boundaries: Boundaries,
+    /// The disk space that the range deletions in level 0 cover.
+    deleted_range_bytes: u64,
+    /// Those that the [`DeadFileFinder`] has yet to see.
+    deleted_ranges: Vec<Range<Vec<u8>>>,
+    is_stopped: bool,
+}
+
+struct Scheduler {
+    database: Arc<DB>,
+    table_files: Arc<TableFiles>,
+    checkpoint_bytes: u64,
+    state: Mutex<State>,
+    has_changed: Condvar,
+    /// Orders the readings of the layout.
+    refresh_lock: Mutex<()>,
+    /// Held during a job that reads level 0 or the staging level.
+    upper_levels_lock: Mutex<()>,
+    /// Held during a job that reads the other levels. Only its holder may wait for the other lock.
+    slices_lock: Mutex<DeadFileFinder>,
+}
+
+/// Dropping it stops all of the database's background work.
+pub(crate) struct Compactor {
+    scheduler: Arc<Scheduler>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+fn read_layout(database: &DB) -> Result<Layout, rocksdb::Error> {
+    Ok(Layout::new(database.live_files()?.into_iter().map(Into::into).collect()))
+}
+
+impl Compactor {
+    /// `checkpoint_bytes` is the usual size of a checkpoint.
+    pub fn open(database: Arc<DB>, table_files: Arc<TableFiles>, checkpoint_bytes: u64) -> Result<Self, String> {
+        let layout = Arc::new(read_layout(&database)?);
+        let state = Mutex::new(State {
+            boundaries: Boundaries::from_slices(&layout.list_slices(STAGING_LEVEL + 1)),
+            layout,
+            status: CompactionStatus::default(),
+            deleted_range_bytes: 0,
+            deleted_ranges: Vec::new(),
+            is_stopped: false,
+        });
+        let (has_changed, refresh_lock, upper_levels_lock, slices_lock) = Default::default();
+        let scheduler = Scheduler {
+            database,
+            table_files,
+            checkpoint_bytes,
+            state,
+            has_changed,
+            refresh_lock,
+            upper_levels_lock,
+            slices_lock,
+        };
+        scheduler.refresh_layout()?;
+        Ok(Self { scheduler: Arc::new(scheduler), threads: Vec::new() })
+    }
+
+    /// Until this call, no file changes.
+    pub fn start_threads(&mut self) -> io::Result<()> {
+        self.spawn_thread("compact-level-0", Scheduler::run_upper_job)?;
+        self.spawn_thread("compact-slices", Scheduler::run_slice_job)
+    }
+
+    pub fn get_status(&self) -> CompactionStatus {
+        self.scheduler.state.lock().status
+    }
+
+    /// Makes the next checkpoint enter level 0. In another level, its file would join all slices.
+    pub fn prepare_checkpoint(&self) -> Result<(), rocksdb::Error> {
+        let (database, layout) = (&self.scheduler.database, self.scheduler.get_layout());
+        if !layout.has_metadata_on_top()
+            && let Ok(Some(metadata)) = database.get(METADATA_KEY)
+        {
+            // This changes no content. Only a flush is certain to add a file to level 0.
+            let mut options = WriteOptions::default();
+            options.disable_wal(true);
+            database.put_opt(METADATA_KEY, metadata, &options)?;
+            database.flush()?;
+        }
+        Ok(())
+    }
+
+    /// Is called after the ingestion of each checkpoint, with its deleted ranges and their disk space.
+    pub fn record_checkpoint(&self, deleted_ranges: Vec<(Range<Vec<u8>>, u64)>) -> Result<(), String> {
+        let mut state = self.scheduler.state.lock();
+        for (range, size_bytes) in deleted_ranges {
+            state.deleted_range_bytes += size_bytes;
+            state.deleted_ranges.push(range);
+        }
+        drop(state);
+        self.scheduler.refresh_layout().map(drop)
+    }
+
+    fn spawn_thread(&mut self, name: &str, run_job: fn(&Scheduler) -> Result<bool, String>) -> io::Result<()> {
+        let scheduler = Arc::clone(&self.scheduler);
+        self.threads.push(thread::Builder::new().name(name.into()).spawn(move || scheduler.run_jobs(run_job))?);
+        Ok(())
+    }
+}
+
+impl Drop for Compactor {
+    fn drop(&mut self) {
+        self.scheduler.state.lock().is_stopped = true;
+        self.scheduler.has_changed.notify_all();
+        self.scheduler.database.cancel_all_background_work(false);
+        for thread in self.threads.drain(..) {
+            thread.join().ok();
+        }
+    }
+}
+
+impl Scheduler {
+    /// `run_job` returns whether it had work.
+    fn run_jobs(&self, run_job: fn(&Self) -> Result<bool, String>) {
+        let mut has_failed = false;
+        loop {
+            let layout = self.get_layout();
+            let result = run_job(self);
+            let mut state = self.state.lock();
+            let is_idle =
+                |state: &mut State| !state.is_stopped && (result.is_err() || Arc::ptr_eq(&state.layout, &layout));
+            if result != Ok(true) {
+                self.has_changed.wait_while_for(&mut state, is_idle, RETRY_INTERVAL);
+            }
+            if state.is_stopped {
+                return;
+            }
+            if !mem::replace(&mut has_failed, result.is_err())
+                && let Err(status) = result
+            {
+                tracing::warn!("a compaction has failed and will be retried: {status}");
+            }
+        }
+    }
+
+    fn run_upper_job(&self) -> Result<bool, String> {
+        let guard = self.upper_levels_lock.lock();
+        let layout = self.get_layout();
+        let policy = self.create_policy(&layout)?;
+        let deleted_range_bytes = self.state.lock().deleted_range_bytes;
+        if let Some(job) = policy.plan_staged_move() {
+            self.run_job(&job, &policy, WorkKind::CheckpointMerge)?;
+        } else if policy.are_checkpoints_due(deleted_range_bytes, self.table_files.pacing.is_idle()) {
+            match policy.plan_store_merge().and_then(|job| Some((job, self.slices_lock.try_lock()?))) {
+                Some((job, _slices_guard)) => self.run_job(&job, &policy, WorkKind::CheckpointMerge)?,
+                None => self.run_job(&policy.plan_checkpoint_merge(), &policy, WorkKind::CheckpointMerge)?,
+            }
+            self.state.lock().deleted_range_bytes -= deleted_range_bytes;
+        } else {
+            return Ok(false);
+        }
+        MutexGuard::unlock_fair(guard);
+        Ok(true)
+    }
+
+    fn run_slice_job(&self) -> Result<bool, String> {
+        let mut finder = self.slices_lock.lock();
+        self.delete_dead_files(&mut finder)?;
+        let layout = self.get_layout();
+        let policy = self.create_policy(&layout)?;
+        let Some(job) = policy.plan_slice_job(&self.fit_boundaries(&policy)) else { return Ok(false) };
+        let kind = if job.kind == JobKind::Reclaim { WorkKind::Reclaim } else { WorkKind::SliceMerge };
+        self.run_job(&job, &policy, kind).map(|()| true)
+    }
+
+    fn run_job(&self, job: &Job, policy: &Policy<'_>, kind: WorkKind) -> Result<(), String> {
+        let (boundaries, file_bytes) = (self.fit_boundaries(policy), compute_file_bytes(self.checkpoint_bytes));
+        tracing::debug!(?job, "starting a compaction");
+        let result = self.table_files.run_work(kind, || adapter::run_job(&self.database, job, boundaries, file_bytes));
+        self.refresh_layout()?;
+        result
+    }
+
+    fn delete_dead_files(&self, finder: &mut DeadFileFinder) -> Result<(), String> {
+        let deleted_ranges = mem::take(&mut self.state.lock().deleted_ranges);
+        let file_numbers = finder.find_dead_files(&self.database, &self.get_layout(), &deleted_ranges);
+        if !file_numbers.is_empty() {
+            let _guard = self.upper_levels_lock.lock();
+            let size_bytes = dead_files::delete_dead_files(&self.database, &*self.refresh_layout()?, &file_numbers)?;
+            // After a restart, only this shows that level 0 can have large range deletions.
+            self.state.lock().deleted_range_bytes += size_bytes;
+            self.refresh_layout()?;
+        }
+        Ok(())
+    }
+
+    fn fit_boundaries(&self, policy: &Policy<'_>) -> Boundaries {
+        let mut state = self.state.lock();
+        policy.fit_boundaries(&mut state.boundaries);
+        state.boundaries.clone()
+    }
+
+    fn create_policy<'a>(&self, layout: &'a Layout) -> Result<Policy<'a>, String> {
+        let free_bytes =
+            self.table_files.read_free_bytes().map_err(|error| format!("cannot read the free space: {error}"))?;
+        Ok(Policy::new(layout, self.checkpoint_bytes, free_bytes))
+    }
+
+    fn get_layout(&self) -> Arc<Layout> {
+        Arc::clone(&self.state.lock().layout)
+    }
+
+    /// Reads the files after a change, and wakes both threads.
+    fn refresh_layout(&self) -> Result<Arc<Layout>, String> {
+        let _guard = self.refresh_lock.lock();
+        let layout = Arc::new(read_layout(&self.database)?);
+        let policy = self.create_policy(&layout)?;
+        let status = CompactionStatus {
+            checkpoint_backlog: policy.measure_checkpoint_backlog(),
+            slice_backlog: policy.measure_slice_backlog(),
+            sorted_run_count: policy.count_sorted_runs() as u64,
+            mean_value_bytes: compute_mean_value_bytes(layout.get_files()),
+        };
+        let mut state = self.state.lock();
+        state.layout = Arc::clone(&layout);
+        state.status = status;
+        self.has_changed.notify_all();
+        Ok(layout)
+    }
+}

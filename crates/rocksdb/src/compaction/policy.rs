@@ -1,0 +1,204 @@
+//! Chooses the next compaction. It does no I/O. `journal/422-tiered-slices.md` has the measurements behind the constants.
+
+use super::boundaries::Boundaries;
+use super::layout::{
+    LAST_LEVEL, Layout, Run, STAGING_LEVEL, Slice, TableFile, compute_mean_value_bytes, iterate_files, sum_bytes,
+};
+
+/// Checkpoints that are merged into one run, on a volume with ample free space.
+const MAX_CHECKPOINT_COUNT: u64 = 12;
+/// A slice with this many runs above its base is merged.
+const MAX_UPPER_RUN_COUNT: usize = 10;
+/// So is one whose upper runs reach this share of its base, on a volume with ample free space.
+const MAX_UPPER_SHARE: f64 = 0.5;
+/// So is one of which deletions would free this share.
+const MAX_DELETED_SHARE: f64 = 0.25;
+/// Checkpoints are merged early once their deletions would free this share of the store: without client writes, and with.
+const EARLY_MERGE_SHARES: (f64, f64) = (1.0 / 32.0, 0.5);
+/// Smaller deletions cause no early merge.
+const MIN_EARLY_MERGE_BYTES: f64 = (512 << 10) as f64;
+/// The free space holds this many times the checkpoints of one merge: a backlog of three, its output, and a slice.
+const FREE_SPACE_FACTOR: u64 = 6;
+/// A slice of this many times the usual size is divided before it is merged.
+const OVERSIZE_FACTOR: u64 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum JobKind {
+    /// Changes only the level of its files.
+    Move,
+    /// Must keep up with the writes.
+    Merge,
+    /// A merge whose only purpose is to free disk space.
+    Reclaim,
+}
+
+#[derive(Debug)]
+pub(super) struct Job {
+    pub kind: JobKind,
+    pub file_numbers: Vec<u64>,
+    pub output_level: i32,
+}
+
+impl Job {
+    fn new<'a>(kind: JobKind, files: impl IntoIterator<Item = &'a TableFile>, output_level: i32) -> Self {
+        Self { kind, file_numbers: files.into_iter().map(|file| file.number).collect(), output_level }
+    }
+
+    /// Merges `runs` into the level of the oldest.
+    fn from_runs(kind: JobKind, runs: &[Run<'_>]) -> Self {
+        Self::new(kind, iterate_files(runs), runs.last().expect("a merge has a run").level)
+    }
+}
+
+/// The thresholds for one layout and the free space beside it.
+pub(super) struct Policy<'a> {
+    layout: &'a Layout,
+    /// Those below the staging level.
+    slices: Vec<Slice<'a>>,
+    free_bytes: u64,
+    checkpoint_count: u64,
+    slice_bytes: u64,
+    max_upper_share: f64,
+}
+
+impl<'a> Policy<'a> {
+    /// `checkpoint_bytes` is the usual size of a checkpoint. Compactions shrink as the volume fills.
+    pub fn new(layout: &'a Layout, checkpoint_bytes: u64, free_bytes: u64) -> Self {
+        let checkpoint_count = (free_bytes / (FREE_SPACE_FACTOR * checkpoint_bytes)).clamp(1, MAX_CHECKPOINT_COUNT);
+        let free_share = free_bytes as f64 / sum_bytes(layout.get_files()).max(1) as f64;
+        Self {
+            layout,
+            slices: layout.list_slices(STAGING_LEVEL + 1),
+            free_bytes,
+            checkpoint_count,
+            slice_bytes: checkpoint_count * checkpoint_bytes,
+            max_upper_share: free_share.clamp(MAX_UPPER_SHARE / 8.0, MAX_UPPER_SHARE),
+        }
+    }
+
+    pub fn fit_boundaries(&self, boundaries: &mut Boundaries) {
+        boundaries.fit_to_slices(&self.slices, self.slice_bytes);
+    }
+
+    /// Returns the checkpoints in level 0 over the number that starts a merge.
+    pub fn measure_checkpoint_backlog(&self) -> f64 {
+        self.layout.iterate_checkpoints().count() as f64 / self.checkpoint_count as f64
+    }
+
+    /// Like [`Self::measure_checkpoint_backlog`], for the slices. Their size alone never raises it to 2.
+    pub fn measure_slice_backlog(&self) -> f64 {
+        let upper_bytes = sum_bytes(self.slices.iter().flat_map(|slice| iterate_files(slice.get_upper_runs())));
+        let base_bytes = sum_bytes(self.slices.iter().flat_map(Slice::iterate_base_files)).max(self.slice_bytes);
+        let size_backlog = upper_bytes as f64 / base_bytes as f64 / self.max_upper_share;
+        (self.count_upper_runs() as f64 / MAX_UPPER_RUN_COUNT as f64).max(size_backlog.min(1.75))
+    }
+
+    /// Returns the most sorted runs that a read can have to consult.
+    pub fn count_sorted_runs(&self) -> usize {
+        self.layout.iterate_checkpoints().count() + self.count_upper_runs() + 1
+    }
+
+    /// Returns whether level 0 should be merged. Its range deletions cover `deleted_range_bytes`.
+    pub fn are_checkpoints_due(&self, deleted_range_bytes: u64, is_idle: bool) -> bool {
+        let deleted_bytes =
+            deleted_range_bytes + estimate_deleted_bytes(self.layout.iterate_checkpoints(), self.layout.get_files());
+        let share = if is_idle { EARLY_MERGE_SHARES.0 } else { EARLY_MERGE_SHARES.1 };
+        let backlog = self.measure_checkpoint_backlog();
+        let min_deleted_bytes = (share * sum_bytes(self.layout.get_files()) as f64).max(MIN_EARLY_MERGE_BYTES);
+        backlog >= 1.0 || (backlog > 0.0 && deleted_bytes as f64 >= min_deleted_bytes)
+    }
+
+    /// Returns the merge of level 0 into the staging level.
+    pub fn plan_checkpoint_merge(&self) -> Job {
+        Job::new(
+            JobKind::Merge,
+            self.layout.get_files().iter().filter(|file| file.level <= STAGING_LEVEL),
+            STAGING_LEVEL,
+        )
+    }
+
+    /// Returns the merge of all files if the store is so small that this writes less than a further run would cause.
+    pub fn plan_store_merge(&self) -> Option<Job> {
+        let slice_bytes = sum_bytes(self.slices.iter().flat_map(|slice| iterate_files(&slice.runs)));
+        let is_small = 2 * slice_bytes <= 3 * sum_bytes(self.layout.iterate_checkpoints()).max(self.slice_bytes / 8);
+        let has_space = sum_bytes(self.layout.get_files()) < self.free_bytes;
+        (is_small && has_space).then(|| Job::new(JobKind::Merge, self.layout.get_files(), LAST_LEVEL))
+    }
+
+    /// Returns a move from the staging level onto a slice.
+    pub fn plan_staged_move(&self) -> Option<Job> {
+        plan_move(&self.layout.list_slices(STAGING_LEVEL), |level| level == STAGING_LEVEL)
+    }
+
+    /// Returns the next job below the staging level.
+    pub fn plan_slice_job(&self, boundaries: &Boundaries) -> Option<Job> {
+        plan_move(&self.slices, |_| true).or_else(|| {
+            let jobs = self.slices.iter().filter_map(|slice| self.plan_merge(slice, boundaries));
+            jobs.max_by(|(left, _), (right, _)| left.total_cmp(right)).map(|(_, job)| job)
+        })
+    }
+
+    /// Returns the urgency of the slice's merge, and that merge.
+    fn plan_merge(&self, slice: &Slice<'_>, boundaries: &Boundaries) -> Option<(f64, Job)> {
+        let upper_runs = slice.get_upper_runs();
+        let (upper_bytes, base_bytes) = (sum_bytes(iterate_files(upper_runs)), sum_bytes(slice.iterate_base_files()));
+        let total_bytes = upper_bytes + base_bytes;
+        let deleted_bytes =
+            estimate_deleted_bytes(iterate_files(upper_runs), iterate_files(&slice.runs)).min(total_bytes);
+        let run_score = upper_runs.len() as f64 / MAX_UPPER_RUN_COUNT as f64;
+        let size_score = upper_bytes as f64 / base_bytes as f64 / self.max_upper_share;
+        let (urgency, kind) = match run_score.max(size_score.min(1.5)) {
+            urgency if urgency >= 1.0 => (urgency, JobKind::Merge),
+            _ => (deleted_bytes as f64 / total_bytes as f64, JobKind::Reclaim),
+        };
+        if urgency < MAX_DELETED_SHARE {
+            return None;
+        }
+        let has_space = total_bytes - deleted_bytes < self.free_bytes;
+        let is_oversized = !has_space || base_bytes > OVERSIZE_FACTOR * self.slice_bytes;
+        let is_worth_the_base = size_score >= 0.5 || deleted_bytes as f64 >= MAX_DELETED_SHARE * total_bytes as f64;
+        let runs = if is_oversized && boundaries.can_divide(slice) {
+            upper_runs
+        } else if is_worth_the_base && has_space {
+            &slice.runs
+        } else if run_score >= 1.0 {
+            select_similar_runs(upper_runs)
+        } else {
+            return None;
+        };
+        Some((urgency, Job::from_runs(kind, runs)))
+    }
+
+    fn count_upper_runs(&self) -> usize {
+        self.slices.iter().map(|slice| slice.get_upper_runs().len()).max().unwrap_or(0)
+    }
+}
+
+/// Returns the space of `files` that the deletions of `newer_files` would free.
+fn estimate_deleted_bytes<'a>(
+    newer_files: impl Iterator<Item = &'a TableFile>,
+    files: impl IntoIterator<Item = &'a TableFile>,
+) -> u64 {
+    newer_files.map(|file| file.deletion_count).sum::<u64>().saturating_mul(compute_mean_value_bytes(files))
+}
+
+/// Returns the newest of `runs`, up to the last that is at most a third of them all. Each merge thus triples the size of
+/// the run that a value is in.
+fn select_similar_runs<'a, 'b>(runs: &'a [Run<'b>]) -> &'a [Run<'b>] {
+    let measure_runs = |runs: &[Run<'_>]| sum_bytes(iterate_files(runs));
+    let is_small = |&index: &usize| 2 * measure_runs(&runs[index..=index]) <= measure_runs(&runs[..index]);
+    &runs[..=(1..runs.len()).rfind(is_small).unwrap_or(1)]
+}
+
+/// Returns the move of a run into the free levels below it, together with the equal moves of the next slices.
+fn plan_move(slices: &[Slice<'_>], may_leave: impl Fn(i32) -> bool) -> Option<Job> {
+    let mut moves = slices.iter().map(|slice| {
+        let free_levels = slice.runs.iter().skip(1).map(|run| run.level - 1).chain([LAST_LEVEL]);
+        slice.runs.iter().zip(free_levels).filter(|(run, level)| run.level < *level && may_leave(run.level)).last()
+    });
+    let (first_run, output_level) = moves.by_ref().flatten().next()?;
+    let is_equal = |(run, level): &(&Run<'_>, i32)| (run.level, *level) == (first_run.level, output_level);
+    let later_runs = moves.map_while(|next_move| next_move.filter(is_equal)).map(|(run, _)| run);
+    let files = [first_run].into_iter().chain(later_runs).flat_map(|run| run.files.iter().copied());
+    Some(Job::new(JobKind::Move, files, output_level))
+}
