@@ -126,6 +126,11 @@ class Node:
         prefixes = (f"coppice_{name} ", f"coppice_{name}{{")
         return sum(float(line.split()[-1]) for line in lines if line.startswith(prefixes))
 
+    def read_cpu_seconds(self) -> float:
+        """Returns the user and system time of all threads."""
+        fields = Path(f"/proc/{self.process.pid}/stat").read_text().rpartition(")")[2].split()
+        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
     def read_peak_rss_mib(self) -> int:
         status = Path(f"/proc/{self.process.pid}/status").read_text()
         return int(status.split("VmHWM:")[1].split()[0]) // 1024

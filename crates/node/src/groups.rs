@@ -7,7 +7,7 @@ use crate::barriers::{BarrierQueues, WaitKind};
 use crate::message::Message;
 use crate::peers::Peers;
 use coppicedb_controller::Controller;
-use coppicedb_partition::{ITEM_COLUMN, PartitionConfig, PartitionLeader};
+use coppicedb_partition::{ITEM_COLUMN, PartitionConfig, PartitionLeader, RecordIndexSize};
 use coppicedb_protocol::*;
 use coppicedb_replica::{ReplicaEvent, ReplicaHost, Witness};
 use coppicedb_router::{RouteCache, RouterMessage, TryId};
@@ -24,8 +24,6 @@ const MIN_REPORTED_WAIT: Duration = Duration::from_millis(20);
 const MAX_ADDED_ROUTE_COUNT: usize = 128;
 /// A reply with more item bytes is withheld while its requester is backlogged. Gateways limit only their requests' size.
 const LARGE_REPLY_BYTES: usize = 8 << 10;
-/// The mean memory of a retry record or a token in its index, whose hash tables grow by doubling.
-const INDEXED_RECORD_BYTES: u64 = 32;
 const NEVER: MonotonicTime = MonotonicTime(u64::MAX);
 
 /// Where the reply to a request goes.
@@ -204,9 +202,8 @@ pub(crate) struct LedGroups {
     held_requests: BTreeMap<GroupId, (MonotonicTime, Vec<IncomingRequest>)>,
     /// No later than the next tick of any leadership.
     next_tick: MonotonicTime,
-    /// Client writes are refused while the leaderships index more records than this.
-    max_record_count: usize,
-    has_excess_records: bool,
+    /// The memory of the indexes of retry records and tokens, over all leaderships.
+    max_index_bytes: u64,
     shared: Shared,
 }
 
@@ -218,8 +215,7 @@ impl LedGroups {
             leaderships: FxHashMap::default(),
             held_requests: BTreeMap::new(),
             next_tick: NEVER,
-            max_record_count: (max_index_bytes / INDEXED_RECORD_BYTES) as usize,
-            has_excess_records: false,
+            max_index_bytes,
             shared,
         }
     }
@@ -246,15 +242,20 @@ impl LedGroups {
         })
     }
 
-    /// Takes the memory of the indexes of retry records and tokens from the item cache. A record is never dropped early.
+    fn iterate_index_sizes(&self) -> impl Iterator<Item = RecordIndexSize> {
+        self.iterate_partition_leaders().flat_map(|(_, _, partition)| partition.measure_record_indexes())
+    }
+
+    /// Divides `max_index_bytes` equally among all records, and takes the memory that is in use from the item cache.
     pub fn account_for_records(&mut self, host: &mut ReplicaHost) {
-        let indexes = self.iterate_partition_leaders().flat_map(|(_, _, partition)| partition.measure_record_indexes());
-        let (record_count, size_bytes) = indexes.fold((0, 0), |sum, index| (sum.0 + index.0, sum.1 + index.1));
-        host.get_storage_mut().set_reserved_cache_bytes(size_bytes as u64);
-        let had_excess = std::mem::replace(&mut self.has_excess_records, record_count > self.max_record_count);
-        if self.has_excess_records && !had_excess {
-            tracing::warn!(record_count, "refusing writes until retry records expire; raise --memory or add nodes");
+        let record_count: usize = self.iterate_index_sizes().map(|size| size.record_count).sum();
+        for leadership in self.leaderships.values_mut() {
+            if let Logic::Partition(partition) = &mut leadership.logic {
+                partition.limit_record_indexes(self.max_index_bytes as f64 / record_count.max(1) as f64);
+            }
         }
+        let memory_bytes: usize = self.iterate_index_sizes().map(|size| size.memory_bytes).sum();
+        host.get_storage_mut().set_reserved_cache_bytes(memory_bytes as u64);
     }
 
     pub fn pop_task(&mut self) -> Option<(LeadershipId, LeaderOutput)> {
@@ -350,7 +351,7 @@ impl LedGroups {
 
     fn execute_request(&mut self, context: &mut GroupContext<'_>, group_id: GroupId, incoming: IncomingRequest) {
         let IncomingRequest { requester, request, deadline, witness } = incoming;
-        if let Some(error) = find_refusal(context, group_id, &request, deadline, self.has_excess_records) {
+        if let Some(error) = find_refusal(context, group_id, &request, deadline) {
             return context.send_reply(requester, Err(error));
         }
         if matches!(request, GroupRequest::Prepare(_)) {
@@ -392,6 +393,7 @@ impl LedGroups {
             let next_tick = logic.get_leader().get_next_tick();
             self.next_tick = self.next_tick.min(next_tick);
             self.leaderships.insert(group_id, Leadership { logic, pending, next_tick });
+            self.account_for_records(context.host);
         }
     }
 
@@ -435,7 +437,6 @@ fn find_refusal(
     group_id: GroupId,
     request: &GroupRequest,
     deadline: MonotonicTime,
-    has_excess_records: bool,
 ) -> Option<GroupError> {
     if context.now >= deadline {
         return Some(GroupError::Expired);
@@ -448,8 +449,6 @@ fn find_refusal(
         Limit::StorageBacklog
     } else if context.host.is_backlogged(group_id) {
         Limit::ReplicationBacklog
-    } else if has_excess_records {
-        Limit::RetryRecords
     } else {
         return None;
     };

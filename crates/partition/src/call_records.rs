@@ -47,3 +47,31 @@ impl CallRecords for TransactionRecords<'_> {
         self.0.write_record(RecordId::from_transaction_call(id), Retained::TransactionCall(record), is_replacement);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layout::RETRY_RECORDS;
+    use crate::retention::RetentionLog;
+    use coppicedb_model::{Item, KeyPosition};
+    use coppicedb_protocol::{CallIdentity, MemoryGroupStore, Timestamp, WriteReceipt};
+    use std::time::Duration;
+
+    #[test]
+    fn test_version_3_result_is_projected_once_for_all_retries() {
+        let create_result = |elements: &str| {
+            let new_item = Some(Item::from_json(&format!(r#"{{"slots":{{"L":[{elements}]}}}}"#)).unwrap());
+            Ok(WriteReceipt { timestamp: Timestamp(1), old_item: None, new_item, size_bytes: 9 })
+        };
+        let mut store = MemoryGroupStore::default();
+        let mut log = RetentionLog::load(&mut store, RETRY_RECORDS, Duration::from_secs(300));
+        let content = Retained::Version3Write(create_result(r#"{"N":"1"},{"N":"2"}"#));
+        log.insert_record(&mut store, 0, RecordId::from_write_call(7), b"key", content);
+        let paths = Projection::parse("slots[1]").unwrap();
+        let writer = log.open_writer(&mut store, 0, KeyPosition::from_key(b"key"));
+        let mut records = WriteRecords { writer, returned_paths: Some(&paths) };
+        for try_number in [2, 3] {
+            assert_eq!(records.answer_try(CallIdentity::new(7, try_number)).ok(), Some(create_result(r#"{"N":"2"}"#)));
+        }
+    }
+}

@@ -49,11 +49,6 @@ impl PartitionLeader {
         load
     }
 
-    /// Returns the number of records, and the memory, of the index of retry records and of that of tokens.
-    pub fn measure_record_indexes(&self) -> [(usize, usize); 2] {
-        [self.retry_records.measure_index(), self.ledger_records.measure_index()]
-    }
-
     /// Returns the ranges of the group's leaves in key order, as of the leader's latest write.
     pub fn list_owned_ranges(&self) -> Vec<KeyRange> {
         self.tree.leaves.iter().map(|(range, _)| range.clone()).collect()

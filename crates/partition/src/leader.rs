@@ -46,6 +46,7 @@ pub struct PartitionLeader {
     pub(crate) changes: ChangeTracker,
     pub(crate) retry_records: RetentionLog,
     pub(crate) ledger_records: RetentionLog,
+    pub(crate) next_index_step_at: MonotonicTime,
     pub(crate) retried_writes: RetriedWrites,
     pub(crate) shaper: Shaper,
     pub(crate) migrations: Migrations,
@@ -74,6 +75,7 @@ impl PartitionLeader {
             changes: ChangeTracker::new(),
             retry_records: RetentionLog::load(context.store, RETRY_RECORDS, config.retry_record_lifetime),
             ledger_records: RetentionLog::load(context.store, LEDGER_RECORDS, config.ledger_lifetime),
+            next_index_step_at: context.now,
             retried_writes: RetriedWrites::new(config.retry_record_lifetime),
             shaper: Shaper::default(),
             migrations: Migrations::load(context.store, context.now),
@@ -100,12 +102,7 @@ impl PartitionLeader {
             self.intents.trim_log(context.store, context.now, self.config.recovery_delay);
         self.drop_deleted_tables(context);
         self.change_log.free_unwanted_records(context.store, context.map);
-        let elapsed_ms = self.state.get_elapsed_ms(context.now);
-        for log in [&mut self.retry_records, &mut self.ledger_records] {
-            if let Some(floor) = log.expire_records(context.store, elapsed_ms) {
-                self.state.raise_attempt_floor(context, floor);
-            }
-        }
+        self.expire_records(context);
     }
 
     fn execute_command(&mut self, context: &mut LeaderContext<'_>, command: GroupCommand) -> Result<String, String> {
@@ -174,7 +171,8 @@ impl GroupLeader for PartitionLeader {
     }
 
     fn handle_prefetch(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket) {
-        self.retry_waiter(context, ticket);
+        self.resume_chunk(context, ticket);
+        self.resume_prefetched_waiter(context, ticket);
         self.serve_changed_items(context);
     }
 
@@ -190,7 +188,9 @@ impl GroupLeader for PartitionLeader {
             self.next_maintenance_at = align_after(context.now, MAINTENANCE_INTERVAL);
             self.run_maintenance(context);
         }
-        for run_step in [Self::reshape_tree, Self::advance_migrations, Self::retry_deferred_writes] {
+        for run_step in
+            [Self::advance_record_indexes, Self::reshape_tree, Self::advance_migrations, Self::retry_deferred_writes]
+        {
             if !context.store.is_batch_full() {
                 run_step(self, context);
             }
@@ -202,7 +202,8 @@ impl GroupLeader for PartitionLeader {
         if !self.paused_scans.is_empty() || !self.deferred_writes.is_empty() {
             return self.suspended_until;
         }
-        let optional_ticks = [self.queues.get_next_timeout(), self.migrations.get_next_step()];
+        let optional_ticks =
+            [self.queues.get_next_timeout(), self.migrations.get_next_step(), self.get_next_index_step()];
         let periodic_tick = self.next_maintenance_at.min(self.shaper.get_next_step());
         optional_ticks.into_iter().flatten().fold(periodic_tick, Ord::min).max(self.suspended_until)
     }

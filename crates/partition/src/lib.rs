@@ -28,4 +28,5 @@ pub use config::{ConflictRule, PartitionConfig};
 pub use layout::{INTENT_LOG as INTENT_LOG_COLUMN, ITEMS as ITEM_COLUMN, STAGED_ITEMS as STAGED_ITEM_COLUMN};
 pub use leader::PartitionLeader;
 pub use migration::{RangeCopy, list_stored_ranges};
+pub use retention::RecordIndexSize;
 pub use salvage::{ResolvedIntents, SalvagedGroup, UndecidedTransaction, resolve_intents};

@@ -99,6 +99,8 @@ pub struct PartitionCounters {
     pub shared_write_count: u64,
     /// Writes that were answered from a retry record.
     pub repeated_write_count: u64,
+    /// Lookups of a retry record or a token in a stored page of its index.
+    pub record_page_read_count: u64,
     /// Attempts that were fenced.
     pub fence_count: u64,
     /// Tries of requests that waited for the next log entry, because the open batch was full.

@@ -25,8 +25,6 @@ pub enum Limit {
     ReplicationBacklog,
     /// The replies that a leader has yet to send to a gateway.
     ReplyBacklog,
-    /// The retry records that a leader indexes.
-    RetryRecords,
     /// The requests that wait for one item.
     ItemQueue,
 }
@@ -44,7 +42,6 @@ impl Limit {
             Self::StorageBacklog => "storage_backlog",
             Self::ReplicationBacklog => "replication_backlog",
             Self::ReplyBacklog => "reply_backlog",
-            Self::RetryRecords => "retry_records",
             Self::ItemQueue => "item_queue_length",
         }
     }

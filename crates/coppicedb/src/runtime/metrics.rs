@@ -223,6 +223,7 @@ fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
         ("give_ways_total", partition.give_way_count, "Prepares and reads that gave way to another transaction."),
         ("wounds_total", partition.wound_count, "Intents that blocked an older transaction."),
         ("shared_writes_total", partition.shared_write_count, "Commuting writes that shared an item."),
+        ("retry_index_page_reads_total", partition.record_page_read_count, "Reads of stored pages of retry indexes."),
         ("repeated_writes_total", partition.repeated_write_count, "Retries answered from a retry record."),
         ("fences_total", partition.fence_count, "Transaction attempts that were fenced."),
         ("internal_retries_total", router.retry_count, "Requests to a group that were sent again."),

@@ -36,31 +36,34 @@ fn test_items_in_replies_to_writes_do_not_fill_the_connection_to_a_peer() {
 }
 
 #[test]
-fn test_retry_records_shrink_the_cache_and_then_limit_writes_until_they_expire() {
+fn test_retry_records_stay_within_their_memory_and_refuse_no_write() {
     const MEMORY_BYTES: u64 = 1 << 20;
-    let mut cluster = Cluster::found_cluster(1, 91, |_, config| {
-        config.memory_bytes = MEMORY_BYTES;
-        config.partition.retry_record_lifetime = Duration::from_secs(20);
-    });
+    /// Two bytes of the quarter of `MEMORY_BYTES` remain for each record.
+    const WRITE_COUNT: u32 = 1 << 17;
+    let mut cluster = Cluster::found_cluster(1, 91, |_, config| config.memory_bytes = MEMORY_BYTES);
     let table = Table::create_table(&mut cluster);
-    let mut write_count = 0;
-    let error = loop {
-        let token = table.submit_put(&mut cluster, 0, 0, write_count);
-        match cluster.wait_for_response(token) {
-            Ok(_) => write_count += 1,
-            Err(error) => break error,
-        }
-        assert!(write_count < 20_000, "no write was refused");
+    let submit_try = |cluster: &mut Cluster, value: u32, try_number| {
+        let call = CallIdentity::new(u128::from(value) << 64, try_number);
+        cluster.submit_request(0, ClientRequest::Write(table.create_write(0, value), call))
     };
-    assert!(matches!(error, ClientError::Refused(_)) && write_count > 8_000, "{error}, write_count={write_count}");
-    table.assert_values(&mut cluster, 0, 0..1, write_count - 1);
-    let metrics = cluster.get_node(0).get_metrics();
+    let mut max_reserved_bytes = 0;
+    for value in 0..WRITE_COUNT {
+        let token = submit_try(&mut cluster, value, 1);
+        cluster.wait_for_response(token).unwrap();
+        max_reserved_bytes = max_reserved_bytes.max(cluster.get_node(0).get_metrics().storage.reserved_cache_bytes);
+    }
     assert!(
-        (16 * u64::from(write_count)..MEMORY_BYTES / 2).contains(&metrics.storage.reserved_cache_bytes),
-        "{metrics:?}"
+        (MEMORY_BYTES / 8..=MEMORY_BYTES / 4).contains(&max_reserved_bytes),
+        "max_reserved_bytes={max_reserved_bytes}"
     );
 
-    cluster.advance_time(Duration::from_secs(30));
-    table.put_items(&mut cluster, 0, 0..1, 0);
+    cluster.crash_node(0);
+    cluster.start_node(0);
+    for value in (0..WRITE_COUNT).step_by(101) {
+        let token = submit_try(&mut cluster, value, 2);
+        cluster.wait_for_response(token).unwrap();
+    }
+    table.assert_values(&mut cluster, 0, 0..1, WRITE_COUNT - 1);
+    cluster.advance_time(Duration::from_secs(360));
     assert!(cluster.get_node(0).get_metrics().storage.reserved_cache_bytes < 1_000);
 }

@@ -8,6 +8,7 @@
 //! Invariant: only the source's log decides between seal and abort. An unsealed migration exists only in its leader's
 //! memory, so the end of that leadership aborts it. The destination never decides on a timeout: it asks the source.
 
+mod chunk_prefetch;
 mod destination;
 mod messages;
 mod pacer;
@@ -21,6 +22,7 @@ use crate::layout::RecordKind;
 use crate::leader::PartitionLeader;
 use crate::tree::Tree;
 use bytes::Bytes;
+use chunk_prefetch::ReceivedChunk;
 use coppicedb_model::{Key, KeyRange};
 use coppicedb_protocol::*;
 use destination::Incoming;
@@ -34,6 +36,7 @@ pub(crate) struct Migrations {
     incoming: BTreeMap<MigrationId, Incoming>,
     /// Each migration has at most one call in flight.
     calls: BTreeMap<u64, MigrationId>,
+    prefetching_chunks: BTreeMap<Ticket, ReceivedChunk>,
     next_ordinal: u64,
     pacer: Pacer,
 }
@@ -75,6 +78,7 @@ impl Migrations {
             outgoing: outgoing.map(|record| Outgoing::from_record(record, Some(now))).collect(),
             incoming: incoming.map(|record| Incoming::from_record(record, now)).collect(),
             calls: BTreeMap::new(),
+            prefetching_chunks: BTreeMap::new(),
             next_ordinal: 0,
             pacer: Pacer::default(),
         }
@@ -163,6 +167,9 @@ impl PartitionLeader {
                 let source_clock = IntentClock::from_reading(sent_at, context.now);
                 if let Some(incoming) = self.migrations.incoming.get_mut(&id) {
                     incoming.observe_source_clock(source_clock);
+                }
+                if let Step::Stage(chunk) = step {
+                    return self.prefetch_or_stage_chunk(context, ticket, ReceivedChunk::new(id, chunk, source_clock));
                 }
                 self.execute_step(context, id, step, source_clock)
             }

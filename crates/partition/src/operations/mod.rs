@@ -29,6 +29,7 @@ pub(crate) struct Operation {
     scanned_items: Vec<Item>,
     /// The highest uncommitted entry that earlier tries have read.
     read_dependency: LogIndex,
+    has_prefetched_records: bool,
     has_asked_votes: bool,
     /// The only data keys of a prepare's attempt that were not prepared, once its coordinator has named them.
     last_keys: Option<Keys>,
@@ -42,6 +43,7 @@ impl Operation {
             arrival_ordinal,
             scanned_items: Vec::new(),
             read_dependency: 0,
+            has_prefetched_records: false,
             has_asked_votes: false,
             last_keys: None,
         }

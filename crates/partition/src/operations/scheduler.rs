@@ -21,7 +21,7 @@ impl PartitionLeader {
             GroupRequest::Archive(request) => self.prefetch_archive_read(context.store, request, ticket),
             request => prefetch_items(context.store, request, ticket),
         };
-        if is_prefetching {
+        if is_prefetching || self.prefetch_records_once(context.store, &mut operation, ticket) {
             return self.queues.add_waiter(ticket, operation);
         }
         let result = self.try_operation(context, ticket, &mut operation);
@@ -29,6 +29,22 @@ impl PartitionLeader {
             context.counters.queued_request_count += 1;
             self.queues.add_waiter(ticket, operation);
             self.wait_for_obstacle(context, ticket, obstacle);
+        }
+    }
+
+    fn prefetch_records_once(&self, store: &mut dyn GroupStore, operation: &mut Operation, ticket: Ticket) -> bool {
+        !std::mem::replace(&mut operation.has_prefetched_records, true)
+            && self.prefetch_record_pages(store, &operation.request, ticket)
+    }
+
+    pub(crate) fn resume_prefetched_waiter(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket) {
+        let Some(mut operation) = self.queues.get_waiter(ticket).and_then(|waiter| waiter.operation.take()) else {
+            return;
+        };
+        let is_prefetching = self.prefetch_records_once(context.store, &mut operation, ticket);
+        self.queues.get_waiter(ticket).expect("a prefetch removes no waiter").operation = Some(operation);
+        if !is_prefetching {
+            self.retry_waiter(context, ticket);
         }
     }
 

@@ -200,6 +200,7 @@ impl ShardThread {
             ("commit awaited", partition.awaited_intent_count),
             ("holder wounded", partition.wound_count),
             ("item shared in escrow", partition.shared_write_count),
+            ("page of a record index read", partition.record_page_read_count),
             ("write answered from its retry record", partition.repeated_write_count),
             ("attempt fenced", partition.fence_count),
             ("entry sent first to the gateway", replica.preferred_follower_count),

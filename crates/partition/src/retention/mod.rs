@@ -1,0 +1,155 @@
+//! Records that are kept for a fixed time: retry records, fences and committed tokens.
+//!
+//! Records have ascending sequence numbers, and those of one Raft entry share a bundle. They expire by one range delete
+//! and never by a delete each. The leader finds them through a [`RecordIndex`].
+//!
+//! Invariant: a record is found until it is dropped, and the caller raises the attempt floor above every dropped one.
+
+mod filter;
+mod index;
+mod maintenance;
+mod prefetch;
+mod record;
+mod segment;
+mod transfer;
+
+pub use index::RecordIndexSize;
+pub(crate) use record::{Record, RecordId, Retained};
+pub(crate) use transfer::ExportCursor;
+
+use coppicedb_model::{Direction, Key, KeyPosition, KeyRange};
+use coppicedb_protocol::{Column, Effect, GroupStore, Timestamp, encode_into, iterate_stored};
+use index::RecordIndex;
+use record::{RecordHeader, build_range_from, decode_bundle, encode_sequence};
+use segment::Summary;
+use std::time::Duration;
+
+/// Expiry runs this many times in a lifetime. A record outlives its lifetime by at most two such periods.
+const EXPIRY_STEP_COUNT: u64 = 20;
+
+pub(crate) struct RetentionLog {
+    column: Column,
+    lifetime_ms: u64,
+    index: RecordIndex,
+    next_expiry_ms: u64,
+}
+
+/// Reads records of a log, and adds records with one position and expiry time.
+pub(crate) struct RecordWriter<'a> {
+    log: &'a mut RetentionLog,
+    store: &'a mut dyn GroupStore,
+    position: KeyPosition,
+    expiry_ms: u64,
+}
+
+impl RecordWriter<'_> {
+    pub(crate) fn find_record(&mut self, id: RecordId) -> Option<Retained> {
+        self.log.find_record(self.store, id)
+    }
+
+    /// `may_replace` must be set if `id` can have a record with other content, or one that this renews.
+    pub(crate) fn write_record(&mut self, id: RecordId, mut content: Retained, may_replace: bool) {
+        if may_replace && let Some((_, previous)) = self.log.read_record(self.store, id) {
+            content = previous.create_replacement(content);
+        }
+        let header = RecordHeader { id, position: self.position, expiry_ms: self.expiry_ms };
+        self.log.append_record(self.store, &(header, content));
+    }
+}
+
+fn summarize_record(sequence: u64, (header, content): &Record) -> Summary {
+    Summary { end_sequence: sequence + 1, expiry_ms: header.expiry_ms, floor: content.get_floor() }
+}
+
+impl RetentionLog {
+    pub(crate) fn load(store: &mut dyn GroupStore, column: Column, lifetime: Duration) -> Self {
+        let mut index = RecordIndex::load(store, column);
+        let first_sequence = index.get_end_sequence();
+        store.scan(column, &build_range_from(first_sequence), Direction::Forward, &mut |key, value| {
+            let mut uncounted_bytes = value.len();
+            for (sequence, record) in decode_bundle(key, value, first_sequence) {
+                let summary = summarize_record(sequence, &record);
+                index.add_record(record.0.id.compute_hash(), summary, std::mem::take(&mut uncounted_bytes));
+            }
+            true
+        });
+        Self { column, lifetime_ms: lifetime.as_millis() as u64, index, next_expiry_ms: 0 }
+    }
+
+    /// No fence or token names a later attempt, so a lookup for one can be skipped.
+    pub(crate) fn get_latest_attempt_time(&self) -> Timestamp {
+        self.index.get_latest_floor()
+    }
+
+    fn append_record(&mut self, store: &mut dyn GroupStore, record: &Record) {
+        let sequence = self.index.get_end_sequence();
+        let mut size_bytes = 0;
+        store.append_record(self.column, &sequence.to_be_bytes(), &mut |bundle| {
+            let previous_bytes = bundle.len();
+            encode_into(record, bundle);
+            size_bytes = bundle.len() - previous_bytes;
+        });
+        self.index.add_record(record.0.id.compute_hash(), summarize_record(sequence, record), size_bytes);
+        self.index.write_full_block(store);
+    }
+
+    /// Returns a writer of records that move with the keys at `position`.
+    pub(crate) fn open_writer<'a>(
+        &'a mut self,
+        store: &'a mut dyn GroupStore,
+        elapsed_ms: u64,
+        position: KeyPosition,
+    ) -> RecordWriter<'a> {
+        RecordWriter { expiry_ms: elapsed_ms + self.lifetime_ms, log: self, store, position }
+    }
+
+    /// Adds a record that moves with `key`.
+    pub(crate) fn insert_record(
+        &mut self,
+        store: &mut dyn GroupStore,
+        elapsed_ms: u64,
+        id: RecordId,
+        key: &[u8],
+        content: Retained,
+    ) {
+        self.open_writer(store, elapsed_ms, KeyPosition::from_key(key)).write_record(id, content, false);
+    }
+
+    pub(crate) fn find_record(&self, store: &mut dyn GroupStore, id: RecordId) -> Option<Retained> {
+        match self.read_record(store, id)? {
+            (_, Retained::Replacement(_, content)) => Some(*content),
+            (_, content) => Some(content),
+        }
+    }
+
+    pub(crate) fn find_position(&self, store: &mut dyn GroupStore, id: RecordId) -> Option<KeyPosition> {
+        self.read_record(store, id).map(|(header, _)| header.position)
+    }
+
+    fn read_record(&self, store: &mut dyn GroupStore, id: RecordId) -> Option<Record> {
+        let mut sequence = u64::MAX;
+        let mut record = None;
+        while record.is_none() {
+            sequence = self.index.find_sequence(store, id.compute_hash(), sequence)?;
+            store.scan(self.column, &build_range_from(sequence), Direction::Forward, &mut |_, value| {
+                record = iterate_stored::<Record>(value).filter(|(header, _)| header.id == id).last();
+                false
+            });
+        }
+        record
+    }
+
+    /// Drops expired records when a step is due. It then returns the attempt floor, which the caller logs together
+    /// with the elapsed time.
+    fn expire_records(&mut self, store: &mut dyn GroupStore, elapsed_ms: u64) -> Option<Timestamp> {
+        if elapsed_ms < self.next_expiry_ms || self.index.count_records() == 0 {
+            return None;
+        }
+        self.next_expiry_ms = elapsed_ms + self.lifetime_ms / EXPIRY_STEP_COUNT;
+        self.index.close_segment(store);
+        let Some(expired) = self.index.expire_segments(store, elapsed_ms) else { return Some(Timestamp::default()) };
+        let range = KeyRange { start: Key::EMPTY, end: encode_sequence(expired.end_sequence) };
+        store.write(Effect::DeleteRange { column: self.column, range });
+        Some(expired.floor)
+    }
+}

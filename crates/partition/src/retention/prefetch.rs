@@ -1,0 +1,84 @@
+//! Has other threads read what a lookup of records will need, while the store's reads wait for the disk.
+
+use super::RetentionLog;
+use super::record::{Record, RecordId, encode_sequence};
+use crate::layout::RETENTION_INDEX;
+use crate::leader::PartitionLeader;
+use coppicedb_model::{Direction, Key, KeyRange};
+use coppicedb_protocol::{GroupRequest, GroupStore, Prepare, ScanRequest, Ticket};
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
+
+/// Bounds the prefetch for one import. It covers a chunk whose range has a hundredth of the log's records.
+const MAX_PREFETCH_BYTES: u32 = 8 << 20;
+
+/// Returns whether `ticket` will be resumed. `list_keys` runs only if the store prefetches at present.
+fn prefetch_pages(store: &mut dyn GroupStore, list_keys: impl FnOnce() -> BTreeSet<Key>, ticket: Ticket) -> bool {
+    let keys = LazyCell::new(list_keys);
+    store.prefetch_values(RETENTION_INDEX, &mut std::iter::once(&keys).flat_map(|keys| keys.iter()), ticket)
+}
+
+impl RetentionLog {
+    fn iterate_page_keys(&self, id: RecordId) -> impl Iterator<Item = Key> {
+        self.index.iterate_page_keys(id.compute_hash())
+    }
+
+    /// The first prefetch for [`Self::import_records`]. Returns whether `ticket` will be resumed.
+    pub(crate) fn prefetch_import_pages(&self, store: &mut dyn GroupStore, records: &[Record], ticket: Ticket) -> bool {
+        prefetch_pages(
+            store,
+            || records.iter().flat_map(|(header, _)| self.iterate_page_keys(header.id)).collect(),
+            ticket,
+        )
+    }
+
+    /// The second prefetch for [`Self::import_records`], of the copies that the log already has.
+    pub(crate) fn prefetch_import_copies(
+        &self,
+        store: &mut dyn GroupStore,
+        records: &[Record],
+        ticket: Ticket,
+    ) -> bool {
+        let mut find_sequence =
+            |record: Option<&Record>| self.index.find_sequence(store, record?.0.id.compute_hash(), u64::MAX);
+        // Both logs have the records in the same order.
+        let Some(first_sequence) = find_sequence(records.first()) else { return false };
+        let end_sequence = find_sequence(records.last())
+            .map_or(self.index.get_end_sequence(), |sequence| sequence.max(first_sequence) + 1);
+        let request = ScanRequest {
+            range: KeyRange { start: encode_sequence(first_sequence), end: encode_sequence(end_sequence) },
+            direction: Direction::Forward,
+            max_item_count: u32::MAX,
+            max_size_bytes: MAX_PREFETCH_BYTES,
+        };
+        store.prefetch_range(self.column, &request, ticket)
+    }
+}
+
+impl PartitionLeader {
+    /// Returns whether `request` waits for pages of the record indexes to be read from the disk.
+    pub(crate) fn prefetch_record_pages(
+        &self,
+        store: &mut dyn GroupStore,
+        request: &GroupRequest,
+        ticket: Ticket,
+    ) -> bool {
+        match request {
+            GroupRequest::Write { call, .. } => {
+                let list_keys = || self.retry_records.iterate_page_keys(RecordId::from_write_call(call.id)).collect();
+                prefetch_pages(store, list_keys, ticket)
+            }
+            GroupRequest::Prepare(Prepare { ledger_key, ledger_write: Some(write), .. }) => {
+                let list_keys = || {
+                    let try_pages =
+                        self.retry_records.iterate_page_keys(RecordId::from_transaction_call(write.call.id));
+                    try_pages
+                        .chain(self.ledger_records.iterate_page_keys(RecordId::from_ledger_key(ledger_key)))
+                        .collect()
+                };
+                prefetch_pages(store, list_keys, ticket)
+            }
+            _ => false,
+        }
+    }
+}

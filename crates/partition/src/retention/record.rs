@@ -1,0 +1,132 @@
+//! The stored form of retained records and of their bundles.
+
+use coppicedb_model::{Key, KeyPosition, KeyRange};
+use coppicedb_protocol::{CallRecord, Stamp, Timestamp, WriteResult, encode, iterate_stored};
+use serde::{Deserialize, Serialize};
+
+/// Identifies a record. The constructors keep the kinds apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct RecordId(#[serde(with = "postcard::fixint::le")] u128);
+
+impl RecordId {
+    pub(crate) fn from_write_call(call_id: u128) -> Self {
+        Self(call_id)
+    }
+
+    pub(crate) fn from_transaction_call(call_id: u128) -> Self {
+        Self(!call_id)
+    }
+
+    pub(crate) fn from_attempt(attempt: Stamp) -> Self {
+        Self(u128::from(attempt.time.0) << 64 | u128::from(attempt.node_id.0))
+    }
+
+    pub(crate) fn from_ledger_key(key: &[u8]) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_128(key))
+    }
+
+    pub(super) fn compute_hash(self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&self.0.to_le_bytes())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Retained {
+    /// The result of a plain write, with whole items, as version 3 of the format stored it.
+    Version3Write(WriteResult),
+    /// The attempt can no longer prepare.
+    Fence { attempt: Stamp },
+    /// Lower tries of a transaction's call can no longer prepare.
+    LatestTry { try_number: u32 },
+    /// A committed token.
+    Token {
+        #[serde(with = "postcard::fixint::le")]
+        digest: u128,
+        attempt: Stamp,
+        timestamp: Timestamp,
+    },
+    /// The result of a plain write.
+    Write(CallRecord<WriteResult>),
+    /// See [`crate::call_records::TransactionRecords`].
+    TransactionCall(CallRecord<u128>),
+    /// Content that has replaced a record with the same id. Lookups return only the content.
+    Replacement(Revision, Box<Retained>),
+}
+
+/// Orders the records of one id, so that an import can skip those that the log has already replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Revision {
+    /// A hash of the first content. It differs if the id has expired and is in use again.
+    origin_hash: u64,
+    replacement_count: u64,
+}
+
+impl Retained {
+    /// Returns the attempt floor that must hold once this record is dropped.
+    pub(super) fn get_floor(&self) -> Timestamp {
+        match self {
+            Self::Fence { attempt } | Self::Token { attempt, .. } => attempt.time,
+            Self::Replacement(_, content) => content.get_floor(),
+            Self::Version3Write(_) | Self::Write(_) | Self::TransactionCall(_) | Self::LatestTry { .. } => {
+                Timestamp::default()
+            }
+        }
+    }
+
+    fn get_revision(&self) -> Revision {
+        match self {
+            Self::Replacement(revision, _) => *revision,
+            _ => Revision { origin_hash: xxhash_rust::xxh3::xxh3_64(&encode(self)), replacement_count: 0 },
+        }
+    }
+
+    /// Returns `content` as the next revision of this record.
+    pub(super) fn create_replacement(&self, content: Self) -> Self {
+        let mut revision = self.get_revision();
+        revision.replacement_count += 1;
+        Self::Replacement(revision, Box::new(content))
+    }
+
+    /// Returns whether this is `other` or one of its replacements.
+    pub(super) fn supersedes(&self, other: &Self) -> bool {
+        let Self::Replacement(revision, _) = self else { return self == other };
+        let Revision { origin_hash, replacement_count } = other.get_revision();
+        revision.origin_hash == origin_hash && revision.replacement_count >= replacement_count
+    }
+}
+
+/// The start of a stored record. Its content follows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RecordHeader {
+    pub(super) id: RecordId,
+    /// Decides which migrations carry the record.
+    pub(super) position: KeyPosition,
+    /// The group's elapsed time at expiry. In a migration it is the remaining lifetime.
+    pub(super) expiry_ms: u64,
+}
+
+pub(crate) type Record = (RecordHeader, Retained);
+
+pub(super) fn encode_sequence(sequence: u64) -> Key {
+    Key::copy_from_slice(&sequence.to_be_bytes())
+}
+
+pub(super) fn decode_sequence(key: &[u8]) -> u64 {
+    u64::from_be_bytes(key.try_into().expect("a sequence number has 8 bytes"))
+}
+
+/// Returns the records of a bundle whose sequence numbers are at least `min_sequence`, each with its number.
+pub(super) fn decode_bundle(
+    key: &[u8],
+    value: &[u8],
+    min_sequence: u64,
+) -> impl Iterator<Item = (u64, Record)> + use<> {
+    let records: Vec<Record> = iterate_stored(value).collect();
+    let first_sequence = decode_sequence(key) + 1 - records.len() as u64;
+    (first_sequence..).zip(records).filter(move |(sequence, _)| *sequence >= min_sequence)
+}
+
+/// Returns the keys of the bundles that hold the records from `sequence` on.
+pub(super) fn build_range_from(sequence: u64) -> KeyRange {
+    KeyRange { start: encode_sequence(sequence), end: KeyRange::ALL.end }
+}

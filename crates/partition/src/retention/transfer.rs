@@ -1,0 +1,122 @@
+//! Copies the records of a migrating range from one group's log to another's.
+
+use super::RetentionLog;
+use super::record::{Record, RecordHeader, RecordId, Retained, build_range_from, decode_bundle, decode_sequence};
+use coppicedb_model::{Direction, KeyPosition, KeyRange};
+use coppicedb_protocol::{GroupStore, Timestamp, get_encoded_bytes};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+/// What an export charges for a record that it reads and does not send.
+const SKIPPED_RECORD_BYTES: usize = 16;
+/// A typical stored record is about this many times `SKIPPED_RECORD_BYTES`.
+const SKIPPED_RECORD_FACTOR: usize = 4;
+/// Scanning past this many records costs about as much as starting another scan.
+const MAX_SCANNED_GAP: u64 = 32;
+
+/// The progress of one migration through a log.
+#[derive(Default)]
+pub(crate) struct ExportCursor {
+    next_sequence: u64,
+    /// The attempt floor of the expired records that were left out.
+    pub(crate) floor: Timestamp,
+    /// The fences and try numbers that were sent, by id, position and try number. One id can have several of them,
+    /// and the import recognizes only a copy of the latest.
+    sent_records: FxHashSet<(RecordId, KeyPosition, u32)>,
+}
+
+impl ExportCursor {
+    /// Returns false for a further copy of a record that was sent.
+    fn register_record(&mut self, header: &RecordHeader, content: &Retained) -> bool {
+        match *content {
+            Retained::Fence { .. } => self.sent_records.insert((header.id, header.position, 0)),
+            Retained::LatestTry { try_number } => self.sent_records.insert((header.id, header.position, try_number)),
+            _ => true,
+        }
+    }
+}
+
+impl RetentionLog {
+    /// Returns the next live records of `range`, and subtracts the bytes that it read from `budget_bytes`. The export
+    /// is complete if some budget remains. Where `range` is part of a hash key, it gets all records of that hash key.
+    pub(crate) fn export_records(
+        &self,
+        store: &mut dyn GroupStore,
+        elapsed_ms: u64,
+        range: &KeyRange,
+        cursor: &mut ExportCursor,
+        budget_bytes: &mut usize,
+    ) -> Vec<Record> {
+        let (first, last) = (KeyPosition::from_key(&range.start), KeyPosition::from_key(&range.end));
+        let is_last_included = last.to_boundary() < range.end;
+        let mut records = Vec::new();
+        let unread = build_range_from(cursor.next_sequence);
+        if *budget_bytes == 0 || !store.prepare_scan_step(self.column, &unread, *budget_bytes * SKIPPED_RECORD_FACTOR) {
+            *budget_bytes = 0;
+            return records;
+        }
+        store.scan(self.column, &unread, Direction::Forward, &mut |key, value| {
+            for (_, (header, content)) in decode_bundle(key, value, cursor.next_sequence) {
+                let RecordHeader { position, expiry_ms, .. } = header;
+                let mut size_bytes = SKIPPED_RECORD_BYTES;
+                if (first..last).contains(&position) || (position == last && is_last_included) {
+                    size_bytes = get_encoded_bytes(&(&header, &content));
+                    match expiry_ms.checked_sub(elapsed_ms) {
+                        Some(_) if !cursor.register_record(&header, &content) => {}
+                        Some(expiry_ms) => records.push((RecordHeader { expiry_ms, ..header }, content)),
+                        None => cursor.floor = cursor.floor.max(content.get_floor()),
+                    }
+                }
+                *budget_bytes = budget_bytes.saturating_sub(size_bytes);
+            }
+            cursor.next_sequence = decode_sequence(key) + 1;
+            *budget_bytes > 0
+        });
+        records
+    }
+
+    /// Skips the records that the log still has from an earlier stay of their range. Otherwise their number would grow
+    /// exponentially while a range moves back and forth.
+    pub(crate) fn import_records(&mut self, store: &mut dyn GroupStore, elapsed_ms: u64, records: Vec<Record>) {
+        let sequences = self.find_sequences(store, &records);
+        let mut stored_records = self.read_records(store, &sequences);
+        for (header, content) in records {
+            if stored_records.get(&header.id).is_some_and(|(latest_header, latest_content)| {
+                latest_header.position == header.position && latest_content.supersedes(&content)
+            }) {
+                continue;
+            }
+            let record = (RecordHeader { expiry_ms: elapsed_ms + header.expiry_ms, ..header }, content);
+            self.append_record(store, &record);
+            stored_records.insert(header.id, record);
+        }
+    }
+
+    /// Returns the ascending sequence numbers of the latest records that probably have the ids of `records`.
+    fn find_sequences(&self, store: &mut dyn GroupStore, records: &[Record]) -> Vec<u64> {
+        let hashes = records.iter().map(|(header, _)| header.id.compute_hash());
+        let mut sequences: Vec<u64> =
+            hashes.filter_map(|hash| self.index.find_sequence(store, hash, u64::MAX)).collect();
+        sequences.sort_unstable();
+        sequences
+    }
+
+    /// Returns the records with the ascending `sequences`. Nearby records share one scan.
+    fn read_records(&self, store: &mut dyn GroupStore, mut sequences: &[u64]) -> FxHashMap<RecordId, Record> {
+        let mut records = FxHashMap::default();
+        while let Some(&first_sequence) = sequences.first() {
+            let mut unread = std::mem::take(&mut sequences);
+            store.scan(self.column, &build_range_from(first_sequence), Direction::Forward, &mut |key, value| {
+                let last_sequence = decode_sequence(key);
+                let (bundled, later) = unread.split_at(unread.partition_point(|&sequence| sequence <= last_sequence));
+                if !bundled.is_empty() {
+                    let bundle = decode_bundle(key, value, bundled[0]);
+                    let matches = bundle.filter(|(sequence, _)| bundled.binary_search(sequence).is_ok());
+                    records.extend(matches.map(|(_, record)| (record.0.id, record)));
+                }
+                (unread, sequences) = (later, later);
+                later.first().is_some_and(|&sequence| sequence - last_sequence <= MAX_SCANNED_GAP)
+            });
+        }
+        records
+    }
+}
