@@ -12,6 +12,7 @@ import pytest
 from mypy_boto3_dynamodb import DynamoDBClient
 
 from cluster import Cluster, start_cluster
+from service_model import check_response
 from tables import build_definition
 
 
@@ -38,8 +39,11 @@ def cluster() -> Iterator[Cluster]:
 
 @pytest.fixture(scope="session")
 def clients(cluster: Cluster) -> list[DynamoDBClient]:
-    """One client for each node."""
-    return [boto3.client("dynamodb", endpoint_url=endpoint) for endpoint in cluster.endpoints]
+    """One client for each node. Each checks every response against the service model."""
+    clients = [boto3.client("dynamodb", endpoint_url=endpoint) for endpoint in cluster.endpoints]
+    for client in clients:
+        client.meta.events.register("before-parse.dynamodb", check_response)
+    return clients
 
 
 @pytest.fixture

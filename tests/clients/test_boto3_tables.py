@@ -108,7 +108,7 @@ def test_unsupported_features_are_named(client, cluster, table):
         client.update_table(TableName=table, StreamSpecification={"StreamEnabled": True})
     with expect_error("UnknownOperationException", "PartiQL"):
         client.execute_statement(Statement="SELECT * FROM inventory")
-    with expect_error("UnknownOperationException", "backups"):
+    with expect_error("UnknownOperationException", "coppice backup"):
         client.create_backup(TableName=table, BackupName="nightly")
     with expect_error("UnknownOperationException", "Streams"):
         boto3.client("dynamodbstreams", endpoint_url=cluster.endpoints[0]).list_streams()
