@@ -34,6 +34,8 @@ NODE_COUNT = 5
 BASELINE_SECONDS = 10
 DETECTION_SECONDS = 10
 PROXY_ROUND_TRIP_MS = 0.01
+# The proxies of the kind `delay` saturate long before the nodes do.
+PROXY_RATE = 3_000
 
 
 @contextmanager
@@ -109,7 +111,7 @@ def measure_slowness(cluster: Cluster, kind: str) -> Summary:
     cluster.endpoints.remove(victim.endpoint)
     # The table spreads over the nodes during this run.
     earlier_peak = cluster.measure_peak_rate()
-    rate = round(options.rate or options.load_fraction * earlier_peak)
+    rate = round(options.rate or (PROXY_RATE if kind == "delay" else options.load_fraction * earlier_peak))
     start_time = int(time.time()) + 3
     fault_time = start_time + 1 + BASELINE_SECONDS
     end_time = fault_time + options.fault_seconds

@@ -16,5 +16,6 @@ mod partial_partition;
 mod salvage;
 mod security;
 mod shards;
+mod slow_node;
 mod stored_data;
 mod switches;
