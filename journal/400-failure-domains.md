@@ -37,8 +37,8 @@ empties all disks of a host. A monitor compares successive maps with its own cou
 Two tests required the old results, and now require the new ones: the lost zone is repaired only after its removal, and two
 replicas after a removal are healthy but not full replication.
 
-## What remains
+## The voter in between
 
-A move between two nodes of one machine gives that machine two of four voters for a moment. Every acknowledged write is then on
-another machine too, but if both disks are lost in that moment, the group needs `coppice salvage`. Removing the old voter first
-only moves the exposure to the other two machines. Joint consensus would close it.
+The rule judges targets only. A move between two nodes of one machine still gave that machine two of four voters for a moment,
+and removing the old voter first would only have moved the exposure to the other two machines. Commit 59a9f1c closed it: a voter
+is replaced through joint consensus.

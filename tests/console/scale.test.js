@@ -46,6 +46,7 @@ function buildResponses({ expanded_ids: expandedIds = [], bucket_count: bucketCo
     ...createTotals(200, id),
     ...{ id, api_url: `http://db${id}.test:8000`, zone: "a", leader_count: 2, replica_count: 6 },
     ...{ up: id !== DOWN_NODE_ID, state: /** @type {const} */ ("up"), disk_capacity_bytes: 9, disk_free_bytes: 6 },
+    is_gateway_only: false,
     ...(id === DEGRADED_NODE_ID && { degradation: /** @type {const} */ ("network"), write_rate: 0 }),
   }));
   const groups = createList(2 * NODE_COUNT, (id) => {
