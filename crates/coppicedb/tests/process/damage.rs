@@ -72,7 +72,8 @@ fn test_flipped_bits_on_every_running_node_are_repaired_under_load() {
     bank.assert_balances(cluster.create_client());
     cluster.assert_replicas_equal();
     assert!(cluster.sum_metric("coppice_damaged_ranges_total") >= 9.0);
-    assert!(cluster.sum_metric("coppice_repaired_bytes_total") < 5e6);
+    // The key range of a block also has the items of newer files. The three stores hold 120 MB.
+    assert!(cluster.sum_metric("coppice_repaired_bytes_total") < 20e6);
     assert_eq!(count_quarantines(&cluster), 0);
 }
 

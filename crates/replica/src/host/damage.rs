@@ -31,8 +31,8 @@ impl ReplicaHost {
 
     pub(super) fn handle_damage(&mut self) {
         let synced = self.context.storage.get_synced_sequence();
-        while let Some((_, id)) = self.unsynced_damage.pop_front_if(|(sequence, _)| *sequence <= synced) {
-            self.context.storage.discard_damaged_range(id);
+        while let Some((_, damage)) = self.unsynced_damage.pop_front_if(|(sequence, _)| *sequence <= synced) {
+            self.context.storage.discard_damaged_range(damage.id);
         }
         for damage in self.context.storage.take_damaged_ranges() {
             let context = &mut self.context;
@@ -47,7 +47,7 @@ impl ReplicaHost {
                 }
             });
             self.discard_staged_snapshots(|store_id| !list_damaged_ranges(&damage, store_id).is_empty());
-            self.unsynced_damage.push_back((self.context.storage.get_appended_sequence(), damage.id));
+            self.unsynced_damage.push_back((self.context.storage.get_appended_sequence(), damage));
             // The range can include the engine's copy of the checkpoint state.
             self.context.storage.request_checkpoint();
         }

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use bytes::Bytes;
 use coppicedb_protocol::{GroupId, LogIndex, MonotonicTime, NodeId, encode};
-use coppicedb_storage::{CheckpointId, DamageId, LogSequence, Recovery, Storage};
+use coppicedb_storage::{CheckpointId, DamagedRange, LogSequence, Recovery, Storage};
 use rustc_hash::FxHashMap;
 
 use self::staging::StagedSnapshot;
@@ -86,7 +86,7 @@ pub struct ReplicaHost {
     replicas: Replicas,
     staged_snapshots: BTreeMap<GroupId, StagedSnapshot>,
     /// Damaged ranges, each with the last record of its loss.
-    unsynced_damage: VecDeque<(LogSequence, DamageId)>,
+    unsynced_damage: VecDeque<(LogSequence, DamagedRange)>,
     timers: BinaryHeap<Reverse<(MonotonicTime, GroupId)>>,
     next_tick: MonotonicTime,
 }

@@ -23,12 +23,12 @@ pub(crate) struct SalvagedStorage {
 }
 
 impl SalvagedStorage {
-    pub fn new(storage: Storage, wait: fn()) -> Self {
-        Self { storage, damaged_ranges: Vec::new(), wait }
+    pub fn new(storage: Storage, damaged_ranges: Vec<DamagedRange>, wait: fn()) -> Self {
+        Self { storage, damaged_ranges, wait }
     }
 
-    /// Returns the key from which `space` may be readable again, after a scan from `key` has failed.
-    fn find_damage_end(&mut self, space: SpaceId, key: &Key) -> Key {
+    /// Returns the damaged range of `space` on which a scan from `key` has failed.
+    fn find_damage(&mut self, space: SpaceId, key: &Key) -> KeyRange {
         let position = (space, key.clone());
         for _ in 0..MAX_WAIT_COUNT {
             self.damaged_ranges.extend(self.storage.take_damaged_ranges());
@@ -37,8 +37,8 @@ impl SalvagedStorage {
             }
             (self.wait)();
         }
-        let ends = self.damaged_ranges.iter().filter_map(|damage| Some(damage.intersect_space(space)?.end));
-        ends.filter(|end| end > key).min().unwrap_or(KeyRange::ALL.end)
+        let ranges = self.damaged_ranges.iter().filter_map(|damage| damage.intersect_space(space));
+        ranges.filter(|range| range.end > *key).min_by_key(|range| range.end.clone()).unwrap_or(KeyRange::ALL)
     }
 }
 
@@ -105,8 +105,12 @@ impl SalvagedReplica {
         if shared.storage.get_damaged_read_count() == damaged_read_count {
             return Some(range.end.clone());
         }
-        let end = shared.find_damage_end(space, &start);
-        self.core.lost_ranges.add_ranges([(column, KeyRange { start: start.clone(), end })]);
+        let mut lost = shared.find_damage(space, &start);
+        // The next scan ends before the damage and reads the buffered keys up to it. If that fails too, they are lost.
+        if lost.start >= range.end {
+            lost.start = start.clone();
+        }
+        self.core.lost_ranges.add_ranges([(column, lost)]);
         Some(start)
     }
 }
