@@ -347,8 +347,8 @@ impl Links {
     /// a leader reaches its followers, however few other nodes it reaches. Other choices would open connections, whose
     /// handshakes make an overloaded cluster probe even more.
     ///
-    /// In a sparse cluster, most rounds use only relays that are connected to both nodes. Each other relay would dial
-    /// `node_id`, and hundreds of handshakes keep a slow node from answering (journal/251-the-overload-repeated.md).
+    /// In a sparse cluster, most rounds use only the neighbours of `node_id` in the grid. Each other relay would dial
+    /// it, and hundreds of handshakes keep a slow node from answering (journal/251-the-overload-repeated.md).
     fn choose_relays(&mut self, map: &ClusterMap, sparse_grid: Option<&Grid>, node_id: NodeId) -> Vec<NodeId> {
         let grid = sparse_grid.filter(|_| self.rng.usize(..map.nodes.len().max(1)) >= WIDE_SEARCH_WEIGHT);
         let end_process_ids = [node_id, self.node_id].map(|id| map.get_process_id(id));
@@ -360,12 +360,14 @@ impl Links {
         let groups = map.groups.values().filter(|group| group.members.contains(&node_id));
         let mut group_peers: Vec<_> = groups.flat_map(|group| &group.members).copied().filter(is_usable).collect();
         let connected_links = self.links.iter().filter(|(_, link)| link.is_connected && link.is_direct());
-        let mut connected_peers: Vec<_> = connected_links.map(|(&id, _)| id).filter(is_usable).collect();
+        let mut candidates: Vec<_> = connected_links.map(|(&id, _)| id).filter(is_usable).collect();
         if let Some(grid) = grid {
             group_peers.retain(|&relay| self.is_connected(relay));
-            connected_peers.retain(|&relay| grid.are_neighbours(relay, node_id));
+            candidates.retain(|&relay| grid.are_neighbours(relay, node_id));
+            let neighbours = list_grid_candidates(map, grid, self.node_id, node_id).filter(is_usable);
+            candidates.extend(self.rng.choose_multiple(neighbours, 2));
         }
-        let mut relays = self.rng.choose_multiple(connected_peers, 2);
+        let mut relays = self.rng.choose_multiple(candidates, 2);
         relays.extend(self.rng.choice(group_peers));
         relays
     }
@@ -390,6 +392,21 @@ impl Links {
             self.events.push(LinkEvent::FramesLost(relayed_node_id));
         }
     }
+}
+
+/// Returns the neighbours of `peer_id` that `local_id` may dial to reach it, since an idle node is connected to few.
+/// Any neighbour will do for the few nodes that share a group with the peer. All others use only their own neighbours.
+fn list_grid_candidates(
+    map: &ClusterMap,
+    grid: &Grid,
+    local_id: NodeId,
+    peer_id: NodeId,
+) -> impl Iterator<Item = NodeId> {
+    let shares_group = map.groups.values().any(|group| {
+        [local_id, peer_id].iter().all(|id| group.members.contains(id) || group.target_members.contains(id))
+    });
+    let neighbours = map.nodes.keys().copied().filter(move |&id| grid.are_neighbours(id, peer_id));
+    neighbours.filter(move |&id| shares_group || grid.are_neighbours(id, local_id))
 }
 
 impl Link {
@@ -423,12 +440,27 @@ mod tests {
         assert_eq!(links.events, [LinkEvent::SendProbe { node_id: peer, relay: None }]);
     }
 
+    fn build_sparse_cluster(local_id: NodeId) -> (ClusterMap, Grid) {
+        let nodes = (0..1_024).map(NodeId).map(|id| (id, coppicedb_protocol::NodeRecord::from_id(id))).collect();
+        let map = ClusterMap { version: 1, nodes, ..ClusterMap::default() };
+        let mut grid = Grid::default();
+        grid.apply_map(&map, local_id, MonotonicTime::default());
+        (map, grid)
+    }
+
+    #[test]
+    fn test_node_without_connections_tries_its_common_neighbours() {
+        let (map, grid) = build_sparse_cluster(NodeId(0));
+        let mut links = Links::new(NodeId(0), 0);
+        let relays: FxHashSet<_> = (0..10).flat_map(|_| links.choose_relays(&map, Some(&grid), NodeId(33))).collect();
+        assert_eq!(relays, FxHashSet::from_iter([NodeId(1), NodeId(32)]));
+    }
+
     #[test]
     fn test_few_relays_of_a_sparse_cluster_have_to_dial_the_probed_node() {
-        let nodes = (0..1_024).map(NodeId).map(|id| (id, coppicedb_protocol::NodeRecord::from_id(id))).collect();
-        let (map, local, peer) = (ClusterMap { version: 1, nodes, ..ClusterMap::default() }, NodeId(0), NodeId(1));
-        let (mut links, mut grid) = (Links::new(local, 0), Grid::default());
-        grid.apply_map(&map, local, MonotonicTime::default());
+        let (local, peer) = (NodeId(0), NodeId(1));
+        let (map, grid) = build_sparse_cluster(local);
+        let mut links = Links::new(local, 0);
         for &node_id in map.nodes.keys().filter(|&&node_id| grid.are_neighbours(local, node_id)) {
             links.observe_frame(node_id, None);
         }

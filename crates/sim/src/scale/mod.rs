@@ -97,6 +97,9 @@ pub struct ScaleOptions {
     /// The percentage of pairs of machines whose first packet takes 0.5 to 4 s.
     #[arg(long, default_value_t = 10)]
     pub slow_connection_percent: u8,
+    /// Also cuts the links from 2% of the machines to half of the others before the cluster is founded.
+    #[arg(long)]
+    pub partition_at_start: bool,
     /// The phases to leave out.
     #[arg(long, value_delimiter = ',')]
     pub skip: Vec<Phase>,
@@ -189,15 +192,7 @@ impl Scenario {
             Phase::ControllerDown => {
                 self.interrupt_machines("controller down", self.find_controllers()?, Termination::Crash).await
             }
-            Phase::PartialPartition => {
-                let (mut rng, mut world) = (self.simulation.fork_rng(), self.simulation.get_world());
-                for machine in rng.choose_multiple(machines.iter().copied(), machines.len().div_ceil(50)) {
-                    for &peer in machines.iter().filter(|_| rng.bool()) {
-                        world.network.links[machine][peer].stalled_until = NEVER;
-                        world.network.links[peer][machine].stalled_until = NEVER;
-                    }
-                }
-            }
+            Phase::PartialPartition => self.cut_links(&machines),
             Phase::ZoneLoss => self.interrupt_machines("zone down", first_zone.collect(), Termination::PowerLoss).await,
             Phase::MachineLoss => self.destroy_machines(first_zone.rev().take(machines.len().div_ceil(100))),
             Phase::Overload => {
@@ -224,6 +219,17 @@ impl Scenario {
         .await
     }
 
+    fn cut_links(&self, machines: &[MachineIndex]) {
+        let mut rng = self.simulation.fork_rng();
+        let mut world = self.simulation.get_world();
+        for machine in rng.choose_multiple(machines.iter().copied(), machines.len().div_ceil(50)) {
+            for &peer in machines.iter().filter(|_| rng.bool()) {
+                world.network.links[machine][peer].stalled_until = NEVER;
+                world.network.links[peer][machine].stalled_until = NEVER;
+            }
+        }
+    }
+
     fn destroy_machines(&self, machines: impl Iterator<Item = MachineIndex>) {
         let mut world = self.simulation.get_world();
         for index in machines {
@@ -248,6 +254,10 @@ impl Scenario {
         let machine_count = simulation.profile.machine_count;
         let interval = Duration::from_secs(self.options.start_seconds.into()) / machine_count as u32;
         let mut initialization = None;
+        if self.options.partition_at_start {
+            // A node that reaches no join address cannot join.
+            self.cut_links(&Vec::from_iter(JOIN_ADDRESS_COUNT..machine_count));
+        }
         for index in 0..machine_count {
             simulation.get_world().add_machine();
             if rng.u8(..100) < self.options.slow_machine_percent {
