@@ -9,8 +9,8 @@ from botocore.auth import SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
 
-ACCESS_KEY_ID = "MEASURE"
-SECRET_ACCESS_KEY = "dummy"
+from node_process import ACCESS_KEY_ID, SECRET_ACCESS_KEY
+
 REGION = "us-east-1"
 
 Document = dict[str, Any]

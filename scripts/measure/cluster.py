@@ -16,16 +16,9 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from client import ACCESS_KEY_ID, SECRET_ACCESS_KEY
-from node_process import (
-    PEER_PORT_OFFSET,
-    build_address_flags,
-    found_cluster,
-    wait_until_replicated,
-    write_cluster_key_file,
-    write_credentials_file,
-)
+from node_process import PEER_PORT_OFFSET, LocalCluster, build_address_flags
 from node_process import Node as Node
+from node_process import select_leaves as select_leaves
 from node_process import wait_until as wait_until
 
 PROXY_PORT_OFFSET = 5060
@@ -64,10 +57,6 @@ def print_runs(parser: argparse.ArgumentParser, measure_run: Callable[[argparse.
 
 def create_table_name() -> str:
     return f"measure-{secrets.token_hex(4)}"
-
-
-def select_leaves(tree: Summary) -> list[Summary]:
-    return [partition for partition in tree["partitions"] if partition["kind"] != "forwarder"]
 
 
 def pin_command(cores: str) -> list[str]:
@@ -143,20 +132,16 @@ class Topology:
 DEFAULT_TOPOLOGY = Topology()
 
 
-class Cluster:
+class Cluster(LocalCluster[Node]):
     """Nodes that verify signatures, or the running cluster of --endpoints."""
 
     def __init__(self, options: argparse.Namespace, directory: Path) -> None:
-        self.options, self.directory = options, directory
-        self.credentials_file = directory / "credentials"
-        write_credentials_file(self.credentials_file, ACCESS_KEY_ID, SECRET_ACCESS_KEY)
-        self.cluster_key_file = write_cluster_key_file(directory)
-        self.runtime_directory = Path("/dev/shm") / directory.name
-        self.nodes: list[Node] = []
+        super().__init__(options.binary, directory, Path("/dev/shm") / directory.name, Node)
+        self.options = options
         self.auxiliary_processes: list[subprocess.Popen[str]] = []
-        running_endpoints = getattr(options, "endpoints", None)
-        self.endpoints: list[str] = running_endpoints.split(",") if running_endpoints else []
-        self.credential_flags = [] if running_endpoints else [f"--credentials-file={self.credentials_file}"]
+        if running_endpoints := getattr(options, "endpoints", None):
+            self.endpoints = running_endpoints.split(",")
+            self.credential_flags = []
 
     def start_proxy(self, port: int, round_trip_ms: float) -> None:
         command = [*pin_command(self.options.client_cores), sys.executable, Path(__file__).with_name("delay_proxy.py")]
@@ -168,54 +153,29 @@ class Cluster:
         ports = range(self.options.port, self.options.port + topology.node_count)
         advertised_offset = PROXY_PORT_OFFSET if topology.round_trip_ms else PEER_PORT_OFFSET
         for index, port in enumerate(ports):
-            data_directory = self.directory / f"node-{index}"
             flags = {
-                "--data-dir": data_directory,
-                "--runtime-dir": self.runtime_directory,
-                "--credentials-file": self.credentials_file,
-                "--cluster-key-file": self.cluster_key_file,
                 **build_address_flags(ports, index, advertised_offset=advertised_offset),
                 "--threads": topology.thread_count,
                 "--memory": f"{self.options.memory_mib}MB",
             }
             if topology.round_trip_ms:
                 self.start_proxy(port, topology.round_trip_ms)
-            command = pin_command(select_node_cores(self.options.server_cores, index, len(ports)))
-            command += skew_command(topology.skew_ms * index / (len(ports) - 1))
-            command += [self.options.binary, "node", *node_arguments]
-            command += ["--direct-io"] if self.options.direct_io else []
-            command += topology.last_node_arguments if port == ports[-1] else ()
-            self.nodes.append(Node(command, flags, data_directory.with_suffix(".log")))
-        self.endpoints = [node.endpoint for node in self.nodes]
-        found_cluster(self.options.binary, self.nodes, self.credentials_file)
+            prefix = pin_command(select_node_cores(self.options.server_cores, index, len(ports)))
+            prefix += skew_command(topology.skew_ms * index / (len(ports) - 1))
+            arguments = [*node_arguments, *(topology.last_node_arguments if port == ports[-1] else ())]
+            arguments += ["--direct-io"] if self.options.direct_io else []
+            self.add_node(flags, arguments, prefix)
+        self.bootstrap_cluster()
         wait_until(
             lambda: sum(node["leader_count"] > 0 for node in self.query_json("status")["nodes"]) == len(ports),
             "a leader on every node",
         )
-
-    def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
-        """Runs a `coppice` command against the first node."""
-        flags = [f"--endpoint={self.endpoints[0]}", *self.credential_flags]
-        return subprocess.run([self.options.binary, *arguments, *flags], capture_output=True, text=True, check=False)
-
-    def query_json(self, *arguments: str) -> Summary:
-        """Returns the JSON output of a `coppice` command that must succeed."""
-        result = self.run_command(*arguments, "--json")
-        if result.returncode != 0:
-            sys.exit(f"command={result.args} failed: {result.stderr}{result.stdout[:2000]}")
-        return dict(json.loads(result.stdout))
-
-    def list_leaves(self, table_name: str) -> list[Summary]:
-        return select_leaves(self.query_json("tree", table_name))
 
     def fill_single_leaf(self, table_name: str, player_count: int) -> None:
         """Fills a new table of `purlane` with its split thresholds out of reach."""
         self.run_bench(f"purlane --tables={table_name} --players={player_count} --phases=create")
         self.query_json("admin", "set-limits", table_name, *UNLIMITED)
         self.run_bench(f"purlane --tables={table_name} --phases=fill --concurrency=8")
-
-    def wait_until_replicated(self, timeout_seconds: float = 120) -> float:
-        return wait_until_replicated(self.nodes, timeout_seconds)
 
     def start_bench(self, arguments: str) -> subprocess.Popen[str]:
         """Starts `coppice bench` with the space-separated `arguments`."""
@@ -262,8 +222,7 @@ def start_cluster(
             for process in cluster.auxiliary_processes:
                 process.kill()
                 process.wait()
-            for node in cluster.nodes:
-                node.kill_process()
+            cluster.kill_nodes()
             shutil.rmtree(cluster.runtime_directory, ignore_errors=True)
 
 

@@ -14,9 +14,11 @@ import time
 import urllib.request
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, Generic, TypeVar
 
 PEER_PORT_OFFSET = 5050
+ACCESS_KEY_ID = "LOCALCLUSTER"
+SECRET_ACCESS_KEY = "dummy/secret+for=tests"
 
 # No proxy of the environment may receive requests for loopback.
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -39,12 +41,6 @@ def is_listening(port: int) -> bool:
 
 def write_credentials_file(path: Path, access_key_id: str, secret_access_key: str) -> None:
     path.write_text(f"[default]\naws_access_key_id = {access_key_id}\naws_secret_access_key = {secret_access_key}\n")
-
-
-def write_cluster_key_file(directory: Path) -> Path:
-    path = directory / "cluster.key"
-    path.write_text(secrets.token_hex(32))
-    return path
 
 
 def build_address_flags(
@@ -143,10 +139,71 @@ def wait_until_replicated(nodes: Sequence[Node], timeout_seconds: float = 120) -
     return wait_until(is_replicated, "full replication", timeout_seconds)
 
 
-def found_cluster(binary: str | Path, nodes: Sequence[Node], credentials_file: Path) -> None:
-    """Starts `nodes`, runs `coppice init`, and returns once every node has joined and every group has its replicas."""
-    for node in nodes:
-        node.start_process()
-    flags = [f"--endpoint={nodes[0].endpoint}", f"--credentials-file={credentials_file}"]
-    subprocess.run([binary, "init", *flags], check=True, stdout=subprocess.DEVNULL)
-    wait_until_replicated(nodes)
+NodeType = TypeVar("NodeType", bound=Node)
+
+
+class LocalCluster(Generic[NodeType]):
+    """Nodes that verify signatures, with their keys, logs and data in `directory`."""
+
+    def __init__(self, binary: str | Path, directory: Path, runtime_directory: Path, node_type: type[NodeType]) -> None:
+        self.node_type = node_type
+        self.binary = str(binary)
+        self.directory = directory
+        self.runtime_directory = runtime_directory
+        self.credentials_file = directory / "credentials"
+        self.credential_flags = [f"--credentials-file={self.credentials_file}"]
+        self.nodes: list[NodeType] = []
+        self.endpoints: list[str] = []
+        write_credentials_file(self.credentials_file, ACCESS_KEY_ID, SECRET_ACCESS_KEY)
+        (directory / "cluster.key").write_text(secrets.token_hex(32))
+
+    def add_node(
+        self, flags: Mapping[str, object], arguments: Sequence[str] = (), prefix: Sequence[str] = ()
+    ) -> NodeType:
+        """Adds a node without starting it. `flags` override the defaults, and `prefix` wraps the program."""
+        index = len(self.nodes)
+        defaults = {
+            "--data-dir": self.directory / f"node-{index}",
+            "--runtime-dir": self.runtime_directory,
+            "--credentials-file": self.credentials_file,
+            "--cluster-key-file": self.directory / "cluster.key",
+        }
+        node = self.node_type(
+            [*prefix, self.binary, "node", *arguments], {**defaults, **flags}, self.directory / f"node-{index}.log"
+        )
+        self.nodes.append(node)
+        self.endpoints.append(node.endpoint)
+        return node
+
+    def bootstrap_cluster(self) -> None:
+        """Starts the nodes, runs `coppice init`, and returns once every group has its replicas."""
+        for node in self.nodes:
+            node.start_process()
+        self.query_json("init")
+        self.wait_until_replicated()
+
+    def wait_until_replicated(self, timeout_seconds: float = 120) -> float:
+        return wait_until_replicated(self.nodes, timeout_seconds)
+
+    def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        """Runs a `coppice` command against the first node."""
+        flags = [f"--endpoint={self.endpoints[0]}", *self.credential_flags]
+        return subprocess.run([self.binary, *arguments, *flags], capture_output=True, text=True, check=False)
+
+    def query_json(self, *arguments: str) -> dict[str, Any]:
+        """Returns the JSON output of a `coppice` command that must succeed."""
+        result = self.run_command(*arguments, "--json")
+        if result.returncode != 0:
+            raise RuntimeError(f"command={result.args} failed: {result.stderr}{result.stdout[:2000]}")
+        return dict(json.loads(result.stdout))
+
+    def list_leaves(self, table_name: str) -> list[dict[str, Any]]:
+        return select_leaves(self.query_json("tree", table_name))
+
+    def kill_nodes(self) -> None:
+        for node in self.nodes:
+            node.kill_process()
+
+
+def select_leaves(tree: dict[str, Any]) -> list[dict[str, Any]]:
+    return [partition for partition in tree["partitions"] if partition["kind"] != "forwarder"]

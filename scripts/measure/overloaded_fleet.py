@@ -22,7 +22,7 @@ from cluster import (
     sleep_until,
     start_cluster,
 )
-from node_process import build_address_flags, found_cluster
+from node_process import build_address_flags
 
 NODES_PER_MACHINE = 10
 ZONE_COUNT = 3
@@ -35,26 +35,19 @@ SUMMARY_NAMES = ["item_writes_per_second", "failed_call_count", "dropped_count",
 NODE_ARGUMENTS = ["--threads=1", "--split-size=1MB", "--split-write-rate=100", "--split-read-rate=300"]
 
 
-def create_nodes(cluster: Cluster) -> list[Node]:
+def add_nodes(cluster: Cluster) -> None:
     options = cluster.options
     ports = range(options.port, options.port + options.nodes)
-    nodes = []
     for index in range(options.nodes):
-        machine_index, data_directory = index // NODES_PER_MACHINE, cluster.directory / f"node-{index}"
+        machine_index = index // NODES_PER_MACHINE
         flags = {
             **build_address_flags(ports, index),
             "--join": build_address_flags(ports[:3], 0)["--join"],
-            "--data-dir": data_directory,
-            "--runtime-dir": cluster.runtime_directory,
-            "--credentials-file": cluster.credentials_file,
-            "--cluster-key-file": cluster.cluster_key_file,
             "--machine": f"machine-{machine_index}",
             "--zone": f"zone-{machine_index % ZONE_COUNT}",
             "--memory": f"{options.memory_mib}MB",
         }
-        command = [*pin_command(options.server_cores), options.binary, "node", *NODE_ARGUMENTS]
-        nodes.append(Node(command, flags, data_directory.with_suffix(".log")))
-    return nodes
+        cluster.add_node(flags, NODE_ARGUMENTS, pin_command(options.server_cores))
 
 
 def lower_priority(node: Node) -> None:
@@ -71,12 +64,11 @@ def read_oldest_intent_seconds(node: Node) -> float | None:
 
 
 def measure_run(cluster: Cluster, options: argparse.Namespace) -> Summary:
-    cluster.nodes = create_nodes(cluster)
-    found_cluster(options.binary, cluster.nodes, cluster.credentials_file)
+    add_nodes(cluster)
+    cluster.bootstrap_cluster()
     zone_nodes = [node for index, node in enumerate(cluster.nodes) if index // NODES_PER_MACHINE % ZONE_COUNT == 1]
     slow_nodes, victims = zone_nodes[:NODES_PER_MACHINE], zone_nodes[-int(options.nodes * KILLED_FRACTION) :]
     survivors = [node for node in cluster.nodes if node not in victims]
-    cluster.endpoints = [node.endpoint for node in cluster.nodes]
     cluster.run_bench(f"purlane --players={PLAYERS_PER_NODE * options.nodes} --phases=create,fill --setup-timeout=300")
 
     for node in slow_nodes:

@@ -13,8 +13,9 @@ from functools import partial
 import boto3
 from botocore import xform_name
 
-from client import ACCESS_KEY_ID, REGION, SECRET_ACCESS_KEY, Document, RawClient, create_table
+from client import REGION, Document, RawClient, create_table
 from cluster import Cluster, create_parser, parse_cores, start_cluster
+from node_process import ACCESS_KEY_ID, SECRET_ACCESS_KEY
 
 TABLE = "width"
 ITEM_SIZES = {"100 B": 100, "4 KB": 4_000, "400 KB": 400_000}

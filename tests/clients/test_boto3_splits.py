@@ -13,9 +13,9 @@ PADDING_BY_ROUND = ["x" * 500, "x" * 1_500, "x" * 4_500]
 
 def force_splits(client, cluster, table, items):
     """Writes `items`, which exceed the split size, and waits until the table has more leaves."""
-    leaf_count = cluster.count_leaves(table)
+    leaf_count = len(cluster.list_leaves(table))
     put_items(client, table, items)
-    wait_until(lambda: cluster.count_leaves(table) > leaf_count, f"a split beyond leaf_count={leaf_count}")
+    wait_until(lambda: len(cluster.list_leaves(table)) > leaf_count, f"a split beyond leaf_count={leaf_count}")
 
 
 def get_sort_keys(page):

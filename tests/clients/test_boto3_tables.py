@@ -4,8 +4,7 @@ import time
 
 import boto3
 
-from cluster import ACCESS_KEY_ID
-from node_process import wait_until
+from node_process import ACCESS_KEY_ID, wait_until
 from tables import build_definition, build_item, expect_error, put_items
 
 FAST_POLLING = {"Delay": 1, "MaxAttempts": 120}

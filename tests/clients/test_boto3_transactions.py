@@ -68,7 +68,7 @@ def test_largest_transaction_spans_two_tables(client, table):
 def test_concurrent_trades_across_partitions_conserve_gold(clients, cluster, table):
     players = [f"player{index}" for index in range(20)]
     put_items(clients[0], table, [build_item(player, 0, gold=100, padding="x" * 20_000) for player in players])
-    wait_until(lambda: cluster.count_leaves(table) >= 5, "the split into 5 leaves")
+    wait_until(lambda: len(cluster.list_leaves(table)) >= 5, "the split into 5 leaves")
 
     def execute_trade(seed):
         generator, client = random.Random(seed), clients[seed % len(clients)]

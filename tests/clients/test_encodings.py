@@ -9,7 +9,8 @@ from botocore.auth import SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
 
-from cluster import ACCESS_KEY_ID, SECRET_ACCESS_KEY, Cluster
+from cluster import Cluster
+from node_process import ACCESS_KEY_ID, SECRET_ACCESS_KEY
 
 
 @pytest.mark.parametrize("is_chunked", [False, True])

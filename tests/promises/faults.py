@@ -244,7 +244,7 @@ def run_test() -> None:
         try:
             if arguments.mount_disks:
                 cluster.mount_disks()
-            cluster.found_cluster()
+            cluster.bootstrap_cluster()
             is_verified = run_faults(cluster, directory, arguments)
             is_passed = print_verdicts(load_calls(directory.glob("*.jsonl.gz")), outage_seconds=0) and is_verified
         except FaultTestError as error:

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 from collections import Counter
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import node_process
@@ -31,29 +32,15 @@ class FaultTestError(Exception):
 
 
 class Node(node_process.Node):
-    def __init__(self, binary: Path, directory: Path, runtime_directory: Path, port: int, index: int) -> None:
-        self.index = index
-        self.disk_directory = directory / f"disk-{index}"
-        self.runtime_directory = runtime_directory / str(index)
+    index: int
+
+    def __init__(self, program: Sequence[str], flags: Mapping[str, object], log_file: Path) -> None:
+        super().__init__(program, flags, log_file)
+        self.disk_directory = self.data_directory.parent
+        self.runtime_directory = Path(str(flags["--runtime-dir"]))
         # A node that finds damage while it runs exits, and its next start quarantines the data.
         self.is_damaged = False
         self.counters: Counter[str] = Counter()
-        ports = range(port, port + NODE_COUNT)
-        flags = {
-            "--data-dir": self.disk_directory / "data",
-            "--runtime-dir": self.runtime_directory,
-            **node_process.build_address_flags(ports, index, PEER_PORT_OFFSET, PROXY_PORT_OFFSET),
-            "--machine": f"machine-{index}",
-            "--threads": 1,
-            "--memory": "128MB",
-            "--split-size": "256KB",
-            "--split-write-rate": 40,
-            "--split-read-rate": 120,
-            "--migration-rate": "512KB",
-            "--credentials-file": directory / "credentials",
-            "--cluster-key-file": directory / "cluster.key",
-        }
-        super().__init__([str(binary), "node"], flags, directory / f"node-{index}.log")
         self.disk_directory.mkdir()
 
     def check_process(self) -> None:
@@ -82,12 +69,24 @@ class Node(node_process.Node):
                     raise
 
 
-class Cluster:
+class Cluster(node_process.LocalCluster[Node]):
     def __init__(self, binary: Path, directory: Path, runtime_directory: Path, port: int) -> None:
-        subprocess.run([binary, "keygen"], cwd=directory, check=True, stdout=subprocess.DEVNULL)
-        self.binary = binary
-        self.credentials_file = directory / "credentials"
-        self.nodes = [Node(binary, directory, runtime_directory, port, index) for index in range(NODE_COUNT)]
+        super().__init__(binary, directory, runtime_directory, Node)
+        ports = range(port, port + NODE_COUNT)
+        for index in range(NODE_COUNT):
+            flags = {
+                "--data-dir": directory / f"disk-{index}" / "data",
+                "--runtime-dir": runtime_directory / str(index),
+                **node_process.build_address_flags(ports, index, PEER_PORT_OFFSET, PROXY_PORT_OFFSET),
+                "--machine": f"machine-{index}",
+                "--threads": 1,
+                "--memory": "128MB",
+                "--split-size": "256KB",
+                "--split-write-rate": 40,
+                "--split-read-rate": 120,
+                "--migration-rate": "512KB",
+            }
+            self.add_node(flags).index = index
         self.network = Network(lambda: [node.process.pid if node.is_started else None for node in self.nodes])
         for index in range(NODE_COUNT):
             self.network.start_proxy(index, port + PROXY_PORT_OFFSET + index, port + PEER_PORT_OFFSET + index)
@@ -104,8 +103,8 @@ class Cluster:
                 shutil.copytree(node.data_directory, node.disk_directory.with_name(f"saved-disk-{node.index}"))
             subprocess.run(["umount", node.disk_directory], check=True)
 
-    def found_cluster(self) -> None:
-        node_process.found_cluster(self.binary, self.nodes, self.credentials_file)
+    def bootstrap_cluster(self) -> None:
+        super().bootstrap_cluster()
         self.wait_until_healthy()
 
     def start_nodes(self, nodes: list[Node]) -> None:
