@@ -9,7 +9,7 @@ from collections import Counter
 from contextlib import nullcontext, suppress
 from pathlib import Path
 
-from cluster import MIB, Cluster, Summary, create_parser, run_periodically, start_cluster
+from cluster import MIB, Cluster, Summary, Topology, create_parser, run_periodically, start_cluster
 from page_cache import limit_page_cache
 
 CLASS_GROUPS = {
@@ -55,16 +55,17 @@ def run_measurement() -> None:
     parser = create_parser(__doc__, memory_mib=4096)
     parser.set_defaults(client_cores="6-15", client_threads=6)
     parser.add_argument("--write-rates", default="30000", help="item writes/s of each step; empty for a closed loop")
+    parser.add_argument("--concurrency", type=int, default=768, help="clients of a closed loop")
     parser.add_argument("--players", type=int, default=10_000, help="each has about 140 KB of items")
     parser.add_argument("--page-cache-mib", type=int, help="cached table files of each node; unlimited if absent")
     parser.add_argument("--warmup", type=int, default=10, help="seconds before the first step")
     parser.add_argument("--duration", type=int, default=60, help="seconds of each step")
     parser.add_argument("--summary-file", type=Path, help="receives the benchmark's summary, for plot_latency.py")
     options = parser.parse_args()
-    load = f"--write-rate={options.write_rates}" if options.write_rates else "--concurrency=768"
+    load = f"--write-rate={options.write_rates}" if options.write_rates else f"--concurrency={options.concurrency}"
     samples: list[CpuSample] = []
     with (
-        start_cluster(options) as cluster,
+        start_cluster(options, topology=Topology.divide_cores(options, node_count=3)) as cluster,
         run_periodically(lambda: samples.append(read_cpu_sample(cluster)), 1),
         limit_page_cache(cluster, options.page_cache_mib) if options.page_cache_mib else nullcontext(),
     ):

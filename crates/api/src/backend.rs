@@ -25,6 +25,11 @@ pub trait Backend: 'static {
     /// Returns whether requests wait for this node, so that background work should pause.
     fn is_overloaded(&self) -> bool;
 
+    /// Returns whether a connection that has just become idle should leave this thread. Called after every response.
+    fn should_release_connection(&self) -> bool {
+        false
+    }
+
     /// Returns the approximate size of a table, or zeros if it is not known.
     fn get_table_statistics(&self, table_id: TableId) -> impl Future<Output = TableStatistics>;
 

@@ -135,13 +135,32 @@ struct Connection<'a, B, S> {
 impl<B: Backend> Server<B> {
     /// Serves requests on an accepted connection until either side closes it. The caller sets `TCP_NODELAY` and limits
     /// the number of connections. `get_input_age` returns the time since the kernel last received data on `stream`.
-    pub async fn serve_connection(
+    ///
+    /// Returns the idle `stream` if [`Backend::should_release_connection`] asks for it.
+    pub async fn serve_connection<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
-        stream: impl AsyncRead + AsyncWrite + Unpin,
+        stream: S,
         get_input_age: impl Fn() -> Duration,
-    ) {
+    ) -> Option<S> {
         // A new connection sends its first request at once, so it gets the shorter timeout.
-        let mut idle_timeout = self.config.transfer_timeout;
+        self.serve_requests(stream, self.config.transfer_timeout, get_input_age).await
+    }
+
+    /// Like [`Self::serve_connection`], for a `stream` that another server has released.
+    pub async fn resume_connection<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        stream: S,
+        get_input_age: impl Fn() -> Duration,
+    ) -> Option<S> {
+        self.serve_requests(stream, self.config.idle_timeout, get_input_age).await
+    }
+
+    async fn serve_requests<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        stream: S,
+        mut idle_timeout: Duration,
+        get_input_age: impl Fn() -> Duration,
+    ) -> Option<S> {
         let timer = DeadlineTimer(Box::pin(tokio::time::sleep(self.config.transfer_timeout)));
         let input = Arc::new(Vec::with_capacity(INITIAL_INPUT_BYTES));
         let response = ResponseBuffer::default();
@@ -154,9 +173,13 @@ impl<B: Backend> Server<B> {
             if let Err(termination) = connection.serve_request(&get_input_age).await {
                 break termination;
             }
+            if connection.input.is_empty() && self.backend.should_release_connection() {
+                return Some(connection.stream);
+            }
             idle_timeout = self.config.idle_timeout;
         };
         Box::pin(connection.close_stream(termination)).await;
+        None
     }
 }
 

@@ -10,16 +10,17 @@ use std::path::PathBuf;
 /// The distance from an API port to its peer port. It is not a multiple of 100, so clusters that are started at round
 /// port numbers do not collide.
 const PEER_PORT_OFFSET: u16 = 5050;
-/// The least memory of a node, and of each of its shards.
 const MIN_MEMORY_BYTES: u64 = 64 << 20;
-/// By default, each shard gets at least this much of the budget.
-const MIN_DEFAULT_SHARD_MEMORY_BYTES: u64 = 256 << 20;
+/// A shard's own work takes about as much CPU as the HTTP for it. See `journal/461-shards.md`.
+const THREADS_PER_SHARD: usize = 2;
+/// Each of several shards gets at least this much of the budget, with and without `--threads`.
+const MIN_SHARD_MEMORY_BYTES: u64 = 128 << 20;
+const MIN_DEFAULT_SHARD_MEMORY_BYTES: u64 = 512 << 20;
 /// The default budget is at most the larger of these, the second for each thread.
 const MAX_DEFAULT_MEMORY_BYTES: u64 = 4 << 30;
-const MAX_DEFAULT_SHARD_MEMORY_BYTES: u64 = 2 << 30;
+const MAX_DEFAULT_THREAD_MEMORY_BYTES: u64 = 2 << 30;
 /// A gateway-only node shares its machine with an application.
 const MAX_DEFAULT_GATEWAY_THREAD_COUNT: u32 = 4;
-/// A shard's index is one byte.
 const MAX_THREAD_COUNT: u32 = 256;
 
 /// Parses a size such as `64MB`, in which every unit is a power of 1,024.
@@ -75,8 +76,7 @@ pub struct LogOptions {
 /// The options that `node` and `cluster` both take.
 #[derive(Args, Clone, Debug, Default)]
 pub struct SharedOptions {
-    /// Threads of a node, each with a shard of its replicas; at most one for each 64MB of --memory [default: its share
-    /// of the cores, and at most one for each 256MB]
+    /// Request threads of a node; every two run one shard of its replicas [default: its share of the cores]
     #[arg(long, env = "COPPICE_THREADS", value_name = "N", value_parser = value_parser!(u32).range(1..=i64::from(MAX_THREAD_COUNT)))]
     pub threads: Option<u32>,
     /// Memory budget of a node [default: a quarter of the machine, or half of it among a cluster's nodes; up to 2GB
@@ -131,20 +131,14 @@ pub struct SharedOptions {
 impl SharedOptions {
     /// Returns the threads of each of `node_count` nodes on this machine.
     pub fn get_thread_count(&self, node_count: usize) -> u32 {
-        let shard_bytes = if self.threads.is_some() { MIN_MEMORY_BYTES } else { MIN_DEFAULT_SHARD_MEMORY_BYTES };
-        (self.get_memory_bytes(node_count) / shard_bytes).clamp(1, self.get_max_thread_count(node_count)) as u32
-    }
-
-    /// Returns the threads that each of `node_count` nodes would have with enough memory.
-    fn get_max_thread_count(&self, node_count: usize) -> u64 {
-        self.threads.unwrap_or_else(|| ((count_cores() / node_count) as u32).clamp(1, MAX_THREAD_COUNT)).into()
+        self.threads.unwrap_or_else(|| ((count_cores() / node_count) as u32).clamp(1, MAX_THREAD_COUNT))
     }
 
     /// Returns the memory budget of each of `node_count` nodes on this machine.
     pub fn get_memory_bytes(&self, node_count: usize) -> u64 {
         let share_bytes = || get_memory_limit_bytes() / 2 / node_count.max(2) as u64;
-        let max_bytes =
-            MAX_DEFAULT_MEMORY_BYTES.max(MAX_DEFAULT_SHARD_MEMORY_BYTES * self.get_max_thread_count(node_count));
+        let max_bytes = MAX_DEFAULT_MEMORY_BYTES
+            .max(MAX_DEFAULT_THREAD_MEMORY_BYTES * u64::from(self.get_thread_count(node_count)));
         self.memory.unwrap_or_else(|| share_bytes().clamp(MIN_MEMORY_BYTES, max_bytes))
     }
 
@@ -249,11 +243,19 @@ pub struct NodeAddresses {
 }
 
 impl NodeOptions {
-    /// Returns the number of shards that serve requests.
-    pub fn get_active_shard_count(&self) -> usize {
+    /// Returns the number of threads that serve requests.
+    pub fn get_thread_count(&self) -> usize {
         let is_limited = self.gateway_only && self.shared.threads.is_none();
         let max_count = if is_limited { MAX_DEFAULT_GATEWAY_THREAD_COUNT } else { MAX_THREAD_COUNT };
         self.shared.get_thread_count(1).min(max_count) as usize
+    }
+
+    /// Returns the number of shards among which those threads are divided.
+    pub fn get_active_shard_count(&self) -> usize {
+        let shard_bytes =
+            if self.shared.threads.is_some() { MIN_SHARD_MEMORY_BYTES } else { MIN_DEFAULT_SHARD_MEMORY_BYTES };
+        let max_count = (self.shared.get_memory_bytes(1) / shard_bytes) as usize;
+        (self.get_thread_count() / THREADS_PER_SHARD).min(max_count).max(1)
     }
 
     /// Applies the defaults, and refuses a node whose ports need authentication and lack it.

@@ -1,77 +1,139 @@
-//! Accepting API connections, and serving each on the thread of one shard.
+//! Accepting API connections, and serving each on one thread at a time.
 
-use super::backend::{LocalShard, NodeBackend};
+use super::backend::NodeBackend;
+use super::backup::BackupHost;
+use super::balancer::{BALANCE_INTERVAL, Balancer};
 use super::shared::SharedState;
 use crate::process::get_open_file_limit;
 use coppicedb_api::{Server, ServerConfig};
-use std::os::fd::{AsRawFd, RawFd};
+use coppicedb_protocol::NodeId;
+use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::sync::{Arc, atomic::Ordering};
 use std::{io, rc::Rc, time::Duration};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::task::spawn_local;
-use tokio_rustls::TlsAcceptor;
+use tokio::task::{JoinSet, spawn_local};
+use tokio::time::MissedTickBehavior;
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 const MAX_CONNECTION_COUNT: u64 = 65_536;
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// A connection on its way to a shard.
-pub struct ClientConnection {
+enum ClientStream {
     /// It is not yet registered with a runtime.
-    socket: std::net::TcpStream,
-    /// Its share of the connection limit.
-    permit: OwnedSemaphorePermit,
+    Accepted(std::net::TcpStream),
+    /// Another thread has released it.
+    Plain(TcpStream),
+    Tls(Box<TlsStream<TcpStream>>),
 }
 
-/// The part of a shard's thread that serves HTTP.
+/// A connection on its way to a thread.
+pub struct ClientConnection {
+    stream: ClientStream,
+    /// It moves only between the threads of this shard.
+    shard_index: usize,
+    /// Its share of the connection limit.
+    permit: OwnedSemaphorePermit,
+    /// Returns the connection to the [`Acceptor`].
+    release_sender: mpsc::UnboundedSender<Self>,
+}
+
+/// The part of a thread that serves HTTP.
 pub struct ApiThread {
+    pub shared: Arc<SharedState>,
+    pub shard_index: usize,
+    /// Among the threads of its shard.
+    pub thread_index: usize,
     pub config: ServerConfig,
     pub tls_acceptor: Option<TlsAcceptor>,
     pub connections: mpsc::UnboundedReceiver<ClientConnection>,
 }
 
 impl ApiThread {
-    /// Spawns the tasks of this thread. They begin a graceful shutdown when the [`Acceptor`] stops.
-    pub fn spawn_tasks(mut self, local: Rc<LocalShard>) {
-        let server = Rc::new(Server::new(NodeBackend::new(Rc::clone(&local)), self.config));
-        if local.get_index() == 0 {
+    /// Spawns the tasks of this thread, and returns the background work, which ends when the result is dropped. The
+    /// others begin a graceful shutdown when the [`Acceptor`] stops.
+    pub fn spawn_tasks(mut self, node_id: NodeId) -> JoinSet<()> {
+        let is_last_thread = self.thread_index + 1 == self.shared.get_shard(self.shard_index).get_api_threads().len();
+        let backend = NodeBackend::new(self.shared, node_id, self.shard_index, self.thread_index);
+        backend.get_thread_state().runtime.get_or_init(|| tokio::runtime::Handle::current().metrics());
+        let server = Rc::new(Server::new(backend, self.config));
+        let task_server = Rc::clone(&server);
+        spawn_local(async move { task_server.get_backend().exchange_batches().await });
+        let mut background_tasks = JoinSet::new();
+        if is_last_thread {
             let server = Rc::clone(&server);
-            spawn_local(async move { server.run_expiry().await });
+            background_tasks
+                .spawn_local(async move { coppicedb_backup::run_node(&BackupHost(server.get_backend())).await });
+        }
+        if is_last_thread && self.shard_index == 0 {
+            let server = Rc::clone(&server);
+            background_tasks.spawn_local(async move { server.run_expiry().await });
         }
         spawn_local(async move {
-            while let Some(ClientConnection { socket, permit }) = self.connections.recv().await {
-                let (server, local, tls_acceptor) = (Rc::clone(&server), Rc::clone(&local), self.tls_acceptor.clone());
+            while let Some(ClientConnection { stream, shard_index, permit, release_sender }) =
+                self.connections.recv().await
+            {
+                let (server, tls_acceptor) = (Rc::clone(&server), self.tls_acceptor.clone());
                 spawn_local(async move {
-                    if let Err(error) = serve_socket(&server, socket, tls_acceptor).await {
-                        tracing::debug!(%error, "cannot set up an API connection");
+                    let result = serve_stream(&server, stream, tls_acceptor).await;
+                    let thread = server.get_backend().get_thread_state();
+                    thread.connection_count.fetch_sub(1, Ordering::Relaxed);
+                    match result {
+                        Ok(None) => {}
+                        Ok(Some(stream)) => {
+                            thread.moved_connection_count.fetch_add(1, Ordering::Relaxed);
+                            drop(release_sender.clone().send(ClientConnection {
+                                stream,
+                                shard_index,
+                                permit,
+                                release_sender,
+                            }))
+                        }
+                        Err(error) => tracing::debug!(%error, "cannot set up an API connection"),
                     }
-                    local.get_shared().get_connection_count(local.get_index()).fetch_sub(1, Ordering::Relaxed);
-                    drop(permit);
                 });
             }
             server.begin_shutdown();
         });
+        background_tasks
     }
 }
 
-async fn serve_socket(
+/// Returns the stream if it is released for another thread.
+async fn serve_stream(
     server: &Server<NodeBackend>,
-    socket: std::net::TcpStream,
+    stream: ClientStream,
     tls_acceptor: Option<TlsAcceptor>,
-) -> io::Result<()> {
-    socket.set_nodelay(true)?;
-    let descriptor = socket.as_raw_fd();
-    let get_input_age = move || get_time_since_last_data(descriptor);
-    let socket = TcpStream::from_std(socket)?;
+) -> io::Result<Option<ClientStream>> {
+    let track_input_age = |descriptor| move || get_time_since_last_data(descriptor);
     // The futures are boxed, so that a connection's task holds only one of them.
-    if let Some(acceptor) = tls_acceptor {
-        let stream = Box::pin(tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket))).await??;
-        Box::pin(server.serve_connection(Box::new(stream), get_input_age)).await;
-    } else {
-        Box::pin(server.serve_connection(socket, get_input_age)).await;
-    }
-    Ok(())
+    Ok(match stream {
+        ClientStream::Accepted(socket) => {
+            socket.set_nodelay(true)?;
+            let get_input_age = track_input_age(socket.as_raw_fd());
+            let socket = TcpStream::from_std(socket)?;
+            let Some(acceptor) = tls_acceptor else {
+                return Ok(Box::pin(server.serve_connection(socket, get_input_age)).await.map(ClientStream::Plain));
+            };
+            let stream = Box::pin(tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket))).await??;
+            Box::pin(server.serve_connection(Box::new(stream), get_input_age)).await.map(ClientStream::Tls)
+        }
+        ClientStream::Plain(mut socket) => {
+            let get_input_age = track_input_age(adopt_socket(&mut socket)?);
+            Box::pin(server.resume_connection(socket, get_input_age)).await.map(ClientStream::Plain)
+        }
+        ClientStream::Tls(mut stream) => {
+            let get_input_age = track_input_age(adopt_socket(stream.get_mut().0)?);
+            Box::pin(server.resume_connection(stream, get_input_age)).await.map(ClientStream::Tls)
+        }
+    })
+}
+
+/// Registers `socket` with this thread's runtime instead of another's, and returns its new descriptor.
+fn adopt_socket(socket: &mut TcpStream) -> io::Result<RawFd> {
+    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    Ok(socket.as_raw_fd())
 }
 
 /// Returns how long ago the kernel received data on a TCP socket, or zero if it does not report that.
@@ -86,21 +148,21 @@ fn get_time_since_last_data(socket: RawFd) -> Duration {
     Duration::from_millis(information.tcpi_last_data_recv.into())
 }
 
-/// Hands accepted connections to the shards.
+/// Hands accepted connections to the API threads.
 pub struct Acceptor {
     listener: TcpListener,
     shared: Arc<SharedState>,
-    senders: Vec<mpsc::UnboundedSender<ClientConnection>>,
+    senders: Vec<Vec<mpsc::UnboundedSender<ClientConnection>>>,
     permits: Arc<Semaphore>,
     max_connection_count: u32,
 }
 
 impl Acceptor {
-    /// `senders` has one entry for each active shard.
+    /// `senders` has one entry for each thread of each active shard.
     pub fn new(
         listener: TcpListener,
         shared: Arc<SharedState>,
-        senders: Vec<mpsc::UnboundedSender<ClientConnection>>,
+        senders: Vec<Vec<mpsc::UnboundedSender<ClientConnection>>>,
     ) -> Self {
         // The other quarter of the file descriptors is for the store and for peers.
         let max_connection_count = (get_open_file_limit() / 4 * 3).min(MAX_CONNECTION_COUNT) as u32;
@@ -108,11 +170,41 @@ impl Acceptor {
         Self { listener, shared, senders, permits, max_connection_count }
     }
 
-    /// Accepts connections indefinitely. At the connection limit, further ones wait in the listen backlog.
+    /// Accepts connections, and balances them between each shard's threads, indefinitely.
     pub async fn accept_connections(&self) {
+        let (release_sender, mut released_connections) = mpsc::unbounded_channel::<ClientConnection>();
+        let balance_connections = async {
+            let mut balancers: Vec<_> = self.senders.iter().map(|senders| Balancer::new(senders.len())).collect();
+            let mut interval = tokio::time::interval(BALANCE_INTERVAL);
+            interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            while self.senders[0].len() > 1 {
+                tokio::select! {
+                    _ = interval.tick() => {
+                        for (shard_index, balancer) in balancers.iter_mut().enumerate() {
+                            balancer.balance_threads(self.shared.get_shard(shard_index).get_api_threads());
+                        }
+                    }
+                    Some(connection) = released_connections.recv() => {
+                        self.send_connection(balancers[connection.shard_index].choose_destination(), connection);
+                    }
+                }
+            }
+        };
+        tokio::join!(self.accept_sockets(release_sender), balance_connections);
+    }
+
+    /// At the connection limit, further connections wait in the listen backlog.
+    async fn accept_sockets(&self, release_sender: mpsc::UnboundedSender<ClientConnection>) {
         while let Ok(permit) = Arc::clone(&self.permits).acquire_owned().await {
             match self.listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
-                Ok(socket) => self.send_connection(ClientConnection { socket, permit }),
+                Ok(socket) => {
+                    let (stream, release_sender) = (ClientStream::Accepted(socket), release_sender.clone());
+                    let (shard_index, thread_index) = self.choose_thread();
+                    self.send_connection(
+                        thread_index,
+                        ClientConnection { stream, shard_index, permit, release_sender },
+                    );
+                }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an API connection");
                     tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
@@ -121,12 +213,23 @@ impl Acceptor {
         }
     }
 
-    /// Gives `connection` to the shard that has the fewest.
-    fn send_connection(&self, connection: ClientConnection) {
-        let count_connections = |&index: &usize| self.shared.get_connection_count(index).load(Ordering::Relaxed);
-        let shard_index = (0..self.senders.len()).min_by_key(count_connections).expect("a node has an active shard");
-        self.shared.get_connection_count(shard_index).fetch_add(1, Ordering::Relaxed);
-        self.senders[shard_index].send(connection).ok();
+    fn send_connection(&self, thread_index: usize, connection: ClientConnection) {
+        let thread = &self.shared.get_shard(connection.shard_index).get_api_threads()[thread_index];
+        thread.connection_count.fetch_add(1, Ordering::Relaxed);
+        self.senders[connection.shard_index][thread_index].send(connection).ok();
+    }
+
+    /// Returns the shard with the fewest connections, and its thread that is not too busy and has the fewest. The
+    /// shard's own thread wins ties, because its requests cross no thread.
+    fn choose_thread(&self) -> (usize, usize) {
+        let count_connections = |&index: &usize| self.shared.get_shard(index).count_connections();
+        let shard_index = (0..self.senders.len()).min_by_key(count_connections).unwrap_or(0);
+        let threads = self.shared.get_shard(shard_index).get_api_threads();
+        let get_rank = |&index: &usize| {
+            let thread = &threads[index];
+            (thread.is_too_busy.load(Ordering::Relaxed), thread.connection_count.load(Ordering::Relaxed))
+        };
+        (shard_index, (0..threads.len()).min_by_key(get_rank).unwrap_or(0))
     }
 
     /// Closes the port, and waits until every connection has finished its request and closed.

@@ -1,115 +1,122 @@
-//! A shard as the HTTP server on its thread sees it. A request reaches the shard's node without crossing a thread.
+//! A shard as one API thread sees it: requests go to the shard's thread in batches, and responses return in batches.
 
 use super::backup::BackupHost;
-use super::metrics::RequestMetrics;
 use super::routes;
-use super::shared::SharedState;
+use super::shared::{ApiThreadState, CoreInput, RequestToken, ShardState, SharedState};
 use coppicedb_api::{Backend, BackupState, Operation, OtherRequest, OtherResponse, TableStatistics};
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_model::TableId;
-use coppicedb_node::{REQUEST_TIMEOUT, Shard};
+use coppicedb_node::REQUEST_TIMEOUT;
 use coppicedb_protocol::{ClientError, ClientRequest, ClientResult, ClusterMap, MonotonicTime, NodeId};
 use slab::Slab;
-use std::cell::{Cell, RefCell, RefMut};
-use std::{ops::RangeInclusive, rc::Rc, sync::Arc, task::Waker, time::Duration};
+use std::cell::{Cell, RefCell};
+use std::sync::{Arc, atomic::Ordering};
+use std::task::{Poll, Waker};
+use std::{future::poll_fn, ops::RangeInclusive, time::Duration};
 use tokio::{sync::oneshot, time::Instant};
 
+/// A batch is sent when it has this many requests, or else when the thread has no other connection to serve.
+const MAX_BATCH_REQUEST_COUNT: usize = 4;
 /// `DescribeTable` asks every group for its share of a table, so on a larger cluster it reports zeros.
 const MAX_STATISTICS_GROUP_COUNT: usize = 128;
 const STATISTICS_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// What the core loop and the HTTP connections of one thread share.
-pub struct LocalShard {
-    shard: RefCell<Shard>,
-    index: usize,
+pub struct NodeBackend {
     shared: Arc<SharedState>,
-    /// Wakes the core loop.
-    request_waker: Cell<Option<Waker>>,
+    node_id: NodeId,
+    shard_index: usize,
+    thread_index: usize,
+    unsent_requests: RefCell<Vec<CoreInput>>,
+    /// Wakes [`Self::exchange_batches`].
+    exchange_waker: Cell<Option<Waker>>,
     replies: RefCell<Slab<oneshot::Sender<ClientResult>>>,
-    request_metrics: RefCell<RequestMetrics>,
 }
 
-impl LocalShard {
-    pub fn new(shard: Shard, index: usize, shared: Arc<SharedState>) -> Self {
-        let (request_waker, replies, request_metrics) = Default::default();
-        Self { shard: RefCell::new(shard), index, shared, request_waker, replies, request_metrics }
-    }
-
-    pub fn get_index(&self) -> usize {
-        self.index
-    }
-
-    pub fn get_shared(&self) -> &SharedState {
-        &self.shared
-    }
-
-    /// The result must not be held across an `await`.
-    pub fn borrow_shard(&self) -> RefMut<'_, Shard> {
-        self.shard.borrow_mut()
-    }
-
-    pub fn borrow_request_metrics(&self) -> RefMut<'_, RequestMetrics> {
-        self.request_metrics.borrow_mut()
-    }
-
-    /// Makes the next request wake `waker`.
-    pub fn register_request_waker(&self, waker: &Waker) {
-        self.request_waker.set(Some(waker.clone()));
-    }
-
-    /// Moves `responses` to the connections that wait for them.
-    pub fn deliver_responses(&self, responses: &mut Vec<(u64, ClientResult)>) {
-        let mut replies = self.replies.borrow_mut();
-        for (token, result) in responses.drain(..) {
-            replies.remove(token as usize).send(result).ok();
+impl NodeBackend {
+    pub fn new(shared: Arc<SharedState>, node_id: NodeId, shard_index: usize, thread_index: usize) -> Self {
+        Self {
+            shared,
+            node_id,
+            shard_index,
+            thread_index,
+            unsent_requests: RefCell::default(),
+            exchange_waker: Cell::new(None),
+            replies: RefCell::default(),
         }
+    }
+
+    pub fn get_node_id(&self) -> NodeId {
+        self.node_id
+    }
+
+    fn get_shard(&self) -> &ShardState {
+        self.shared.get_shard(self.shard_index)
+    }
+
+    pub fn get_thread_state(&self) -> &ApiThreadState {
+        &self.get_shard().get_api_threads()[self.thread_index]
+    }
+
+    /// Sends requests and delivers responses in a loop. As a separate task, it is queued behind the connections that
+    /// are ready, which is what forms a batch.
+    pub async fn exchange_batches(&self) {
+        let mut responses = Vec::new();
+        poll_fn(|context| {
+            self.get_shard().get_inputs().send_batch(&mut self.unsent_requests.borrow_mut());
+            self.exchange_waker.set(Some(context.waker().clone()));
+            self.get_thread_state().responses.receive_batch(&mut responses, Some(context.waker()));
+            if !responses.is_empty() {
+                let mut replies = self.replies.borrow_mut();
+                for (token, result) in responses.drain(..) {
+                    replies.remove(token.get_slot_index()).send(result).ok();
+                }
+                context.waker().wake_by_ref();
+            }
+            Poll::Pending
+        })
+        .await
     }
 
     fn submit_request(&self, request: ClientRequest, started_at: MonotonicTime) -> impl Future<Output = ClientResult> {
         let (sender, receiver) = oneshot::channel();
-        let token = self.replies.borrow_mut().insert(sender) as u64;
-        self.borrow_shard().get_node_mut().submit_request(token, request, started_at + REQUEST_TIMEOUT);
-        if let Some(waker) = self.request_waker.take() {
+        let token = RequestToken::new(self.thread_index, self.replies.borrow_mut().insert(sender));
+        let mut requests = self.unsent_requests.borrow_mut();
+        requests.push(CoreInput::Request { token, request, deadline: started_at + REQUEST_TIMEOUT });
+        // On the shard's thread, the core loop is itself queued behind the connections that are ready.
+        if self.thread_index == 0 || requests.len() >= MAX_BATCH_REQUEST_COUNT {
+            self.get_shard().get_inputs().send_batch(&mut requests);
+        } else if let Some(waker) = self.exchange_waker.take() {
             waker.wake();
         }
         async { receiver.await.unwrap_or(Err(ClientError::Unknown("the node is stopping".into()))) }
     }
 }
 
-pub struct NodeBackend {
-    local: Rc<LocalShard>,
-}
-
-impl NodeBackend {
-    pub fn new(local: Rc<LocalShard>) -> Self {
-        Self { local }
-    }
-
-    pub fn get_node_id(&self) -> NodeId {
-        self.local.borrow_shard().get_node().get_node_id()
-    }
-}
-
 impl Backend for NodeBackend {
     fn get_map_version(&self) -> u64 {
-        self.local.borrow_shard().get_node().get_map().version
+        self.get_shard().get_map_version()
     }
 
     fn get_cluster_map(&self) -> Arc<ClusterMap> {
-        Arc::clone(self.local.borrow_shard().get_node().get_map())
+        self.get_shard().get_map()
     }
 
     fn execute(&self, request: ClientRequest) -> impl Future<Output = ClientResult> {
-        self.local.submit_request(request, self.local.shared.read_clock())
+        self.submit_request(request, self.shared.read_clock())
     }
 
     fn execute_write(&self, request: ClientRequest, received_at: Instant) -> impl Future<Output = ClientResult> {
-        let time_since_start = received_at.into_std().saturating_duration_since(self.local.shared.get_start_time());
-        self.local.submit_request(request, MonotonicTime::default() + time_since_start)
+        let time_since_start = received_at.into_std().saturating_duration_since(self.shared.get_start_time());
+        self.submit_request(request, MonotonicTime::default() + time_since_start)
     }
 
     fn is_overloaded(&self) -> bool {
-        self.local.borrow_shard().get_node().is_overloaded()
+        self.get_shard().is_overloaded()
+    }
+
+    fn should_release_connection(&self) -> bool {
+        let count = &self.get_thread_state().release_count;
+        count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| count.checked_sub(1)).is_ok()
     }
 
     async fn get_table_statistics(&self, table_id: TableId) -> TableStatistics {
@@ -118,7 +125,7 @@ impl Backend for NodeBackend {
             return TableStatistics::default();
         };
         let request = AdminRequest::TableSize { table: table.name.clone() };
-        let call = self.local.shared.call_admin(request);
+        let call = self.shared.call_admin(request);
         match tokio::time::timeout(STATISTICS_TIMEOUT, call).await {
             Ok(Some(Ok(AdminResponse::TableSize(size)))) => {
                 TableStatistics { item_count: size.item_count, size_bytes: size.size_bytes }
@@ -135,7 +142,7 @@ impl Backend for NodeBackend {
     }
 
     async fn fetch_agreed_unix_seconds(&self) -> Option<u64> {
-        match self.local.shared.call_admin(AdminRequest::Time).await {
+        match self.shared.call_admin(AdminRequest::Time).await {
             Some(Ok(AdminResponse::Time(time))) => Some(time.unix_seconds),
             _ => None,
         }
@@ -148,11 +155,12 @@ impl Backend for NodeBackend {
     }
 
     async fn serve_other(&self, request: OtherRequest<'_>) -> OtherResponse {
-        Box::pin(routes::serve_request(&self.local.shared, &BackupHost(self), request)).await
+        Box::pin(routes::serve_request(&self.shared, &BackupHost(self), request)).await
     }
 
     fn record_request(&self, operation: Operation, error_name: Option<&'static str>, duration: Duration) {
-        self.local.borrow_request_metrics().record_request(operation, error_name, duration);
+        let mut metrics = self.get_thread_state().metrics.lock().expect("a panic ends the process");
+        metrics.record_request(operation, error_name, duration);
     }
 }
 

@@ -3,36 +3,50 @@
 //! No turn waits for more input. Batches grow by themselves, because inputs accumulate while a turn runs. See
 //! `journal/130-adaptive-batching.md`.
 
-use super::backend::LocalShard;
 use super::metrics::{CoreMetrics, collect_metrics};
-use super::shared::CoreInput;
+use super::shared::{CoreInput, RequestToken, SharedState};
 use super::storage_threads::StorageThreads;
 use coppicedb_controller::AdminResult;
 use coppicedb_node::{NodeError, Output, Shard};
-use coppicedb_protocol::{DurationHistogram, MonotonicTime};
+use coppicedb_protocol::{ClientResult, DurationHistogram, MonotonicTime};
 use coppicedb_rpc::{Event, Transport};
 use slab::Slab;
 use std::task::{Context, Poll};
-use std::{future::poll_fn, pin::Pin, rc::Rc, time::Duration};
+use std::{future::poll_fn, pin::Pin, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 use tokio::time::Sleep;
 
 pub struct CoreLoop {
-    local: Rc<LocalShard>,
+    shard: Shard,
+    shard_index: usize,
+    shared: Arc<SharedState>,
     transport: Transport,
     storage_threads: StorageThreads,
     timer: Pin<Box<Sleep>>,
     inputs: Vec<CoreInput>,
     output: Output,
+    /// For each API thread of the shard.
+    responses: Vec<Vec<(RequestToken, ClientResult)>>,
     admin_replies: Slab<oneshot::Sender<AdminResult>>,
     turn_durations: DurationHistogram,
     shutdown_reply: Option<oneshot::Sender<()>>,
 }
 
 impl CoreLoop {
-    pub fn new(local: Rc<LocalShard>, transport: Transport, storage_threads: StorageThreads) -> Self {
+    pub fn new(
+        shard: Shard,
+        shard_index: usize,
+        shared: Arc<SharedState>,
+        transport: Transport,
+        storage_threads: StorageThreads,
+    ) -> Self {
+        let state = shared.get_shard(shard_index);
+        state.publish_state(shard.get_node());
         Self {
-            local,
+            responses: state.get_api_threads().iter().map(|_| Vec::new()).collect(),
+            shard,
+            shard_index,
+            shared,
             transport,
             storage_threads,
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
@@ -46,42 +60,40 @@ impl CoreLoop {
 
     /// Runs until the shard is evacuated or fails. It outlasts its shutdown, because other shards use its connections.
     pub async fn run_turns(&mut self) -> Result<(), NodeError> {
-        let local = Rc::clone(&self.local);
-        while !local.borrow_shard().is_evacuated() {
-            poll_fn(|context| self.poll_inputs(context, &mut local.borrow_shard())).await;
-            self.run_turn(&mut local.borrow_shard())?;
+        while !self.shard.is_evacuated() {
+            poll_fn(|context| self.poll_inputs(context)).await;
+            self.run_turn()?;
             // The runtime polls the sockets and runs this thread's HTTP connections before it resumes a yielded task.
             tokio::task::yield_now().await;
         }
         Ok(())
     }
 
-    /// Passes the available inputs to `shard`. Is ready if there were any, or if the shard's deadline has passed.
-    fn poll_inputs(&mut self, context: &mut Context<'_>, shard: &mut Shard) -> Poll<()> {
+    /// Passes the available inputs to the shard. Is ready if there were any, or if the shard's deadline has passed.
+    fn poll_inputs(&mut self, context: &mut Context<'_>) -> Poll<()> {
         let mut has_input = false;
         self.transport.poll_events(context, |event| {
             has_input = true;
             match event {
-                Event::Frame(address, payload) => shard.handle_payload(address, payload),
-                Event::Disconnected(address) => shard.handle_disconnect(address),
+                Event::Frame(address, payload) => self.shard.handle_payload(address, payload),
+                Event::Disconnected(address) => self.shard.handle_disconnect(address),
             }
         });
         let mut inputs = std::mem::take(&mut self.inputs);
         let waker = (!has_input).then_some(context.waker());
-        self.local.get_shared().receive_inputs(self.local.get_index(), &mut inputs, waker);
+        self.shared.get_shard(self.shard_index).get_inputs().receive_batch(&mut inputs, waker);
         has_input |= !inputs.is_empty();
-        inputs.drain(..).for_each(|input| self.handle_input(shard, input));
+        inputs.drain(..).for_each(|input| self.handle_input(input));
         self.inputs = inputs;
         if has_input {
             return Poll::Ready(());
         }
-        self.local.register_request_waker(context.waker());
-        self.poll_deadline(context, shard.get_node().get_next_deadline())
+        self.poll_deadline(context, self.shard.get_node().get_next_deadline())
     }
 
     /// The timer is moved only when it has fired or is too late, so most turns do not touch the timer wheel.
     fn poll_deadline(&mut self, context: &mut Context<'_>, deadline: MonotonicTime) -> Poll<()> {
-        let shared = self.local.get_shared();
+        let shared = &self.shared;
         if deadline <= shared.read_clock() {
             return Poll::Ready(());
         }
@@ -92,10 +104,11 @@ impl CoreLoop {
         self.timer.as_mut().poll(context)
     }
 
-    fn handle_input(&mut self, shard: &mut Shard, input: CoreInput) {
-        let node = shard.get_node_mut();
+    fn handle_input(&mut self, input: CoreInput) {
+        let node = self.shard.get_node_mut();
         match input {
-            CoreInput::Shard(message) => shard.handle_message(message),
+            CoreInput::Request { token, request, deadline } => node.submit_request(token.0, request, deadline),
+            CoreInput::Shard(message) => self.shard.handle_message(message),
             CoreInput::Admin(request, reply) => {
                 node.submit_admin_request(self.admin_replies.insert(reply) as u64, *request);
             }
@@ -105,7 +118,7 @@ impl CoreLoop {
                     peer_connection_count: self.transport.count_connections(),
                     turn_durations: &self.turn_durations,
                 };
-                reply.send(collect_metrics(&self.local, node, &core)).ok();
+                reply.send(collect_metrics(&self.shared, self.shard_index, node, &core)).ok();
             }
             CoreInput::Storage(event) => node.handle_storage_event(event),
             CoreInput::Shutdown(reply) => {
@@ -115,31 +128,38 @@ impl CoreLoop {
         }
     }
 
-    fn run_turn(&mut self, shard: &mut Shard) -> Result<(), NodeError> {
-        let shared = self.local.get_shared();
+    fn run_turn(&mut self) -> Result<(), NodeError> {
+        let shared = &self.shared;
         let now = shared.read_clock();
-        shard.set_backlogged_peers(self.transport.list_backlogged_peers());
-        shard.finish_turn(now, &mut self.output)?;
+        self.shard.set_backlogged_peers(self.transport.list_backlogged_peers());
+        self.shard.finish_turn(now, &mut self.output)?;
 
         // Other threads start first, so that their work overlaps with the socket writes.
         self.storage_threads.send_jobs(&mut self.output);
         for (shard_index, message) in self.output.shard_messages.drain(..) {
             shared.send_input(shard_index.into(), CoreInput::Shard(message));
         }
+        let state = shared.get_shard(self.shard_index);
+        state.publish_state(self.shard.get_node());
+        for (token, result) in self.output.responses.drain(..) {
+            self.responses[RequestToken(token).get_thread_index()].push((RequestToken(token), result));
+        }
+        for (thread, batch) in state.get_api_threads().iter().zip(&mut self.responses) {
+            thread.responses.send_batch(batch);
+        }
         for (address, payload) in self.output.frames.drain(..) {
             self.transport.send_frame(&address, &payload);
         }
         self.transport.flush_frames();
-        self.local.deliver_responses(&mut self.output.responses);
         for (token, result) in self.output.admin_responses.drain(..) {
             self.admin_replies.remove(token as usize).send(result).ok();
         }
-        if let Some(reply) = self.shutdown_reply.take_if(|_| shard.get_node().is_shutdown_complete()) {
+        if let Some(reply) = self.shutdown_reply.take_if(|_| self.shard.get_node().is_shutdown_complete()) {
             reply.send(()).ok();
         }
         let duration = shared.read_clock() - now;
         self.turn_durations.record_duration(duration);
-        shard.get_node_mut().record_turn_duration(duration);
+        self.shard.get_node_mut().record_turn_duration(duration);
         Ok(())
     }
 }

@@ -21,13 +21,21 @@ impl<T> Default for Mailbox<T> {
 
 impl<T> Mailbox<T> {
     pub fn send_item(&self, item: T) {
-        let mut state = self.lock_state();
-        state.items.push(item);
-        let waker = state.waker.take();
-        drop(state);
-        if let Some(waker) = waker {
-            waker.wake();
+        self.modify_items(|items| items.push(item)).into_iter().for_each(Waker::wake);
+    }
+
+    /// Moves all of `batch` into the queue.
+    pub fn send_batch(&self, batch: &mut Vec<T>) {
+        self.append_batch(batch).into_iter().for_each(Waker::wake);
+    }
+
+    /// Like [`Self::send_batch`], but returns the waker of a waiting receiver. The caller must have it woken.
+    #[must_use]
+    pub fn append_batch(&self, batch: &mut Vec<T>) -> Option<Waker> {
+        if batch.is_empty() {
+            return None;
         }
+        self.modify_items(|items| if items.is_empty() { std::mem::swap(items, batch) } else { items.append(batch) })
     }
 
     /// Moves the queue into the empty `batch`. If there is nothing, the next send wakes `waker`.
@@ -36,6 +44,12 @@ impl<T> Mailbox<T> {
         let mut state = self.lock_state();
         std::mem::swap(&mut state.items, batch);
         state.waker = waker.filter(|_| batch.is_empty()).cloned();
+    }
+
+    fn modify_items(&self, modify: impl FnOnce(&mut Vec<T>)) -> Option<Waker> {
+        let mut state = self.lock_state();
+        modify(&mut state.items);
+        state.waker.take()
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State<T>> {
@@ -53,7 +67,12 @@ mod tests {
         const ITEM_COUNT: usize = 30_000;
         let mailbox = Arc::new(Mailbox::default());
         let sender = Arc::clone(&mailbox);
-        std::thread::spawn(move || (0..ITEM_COUNT).for_each(|index| sender.send_item(index)));
+        std::thread::spawn(move || {
+            for index in (0..ITEM_COUNT).step_by(3) {
+                sender.send_item(index);
+                sender.send_batch(&mut vec![index + 1, index + 2]);
+            }
+        });
         let (mut received, mut batch) = (Vec::new(), Vec::new());
         while received.len() < ITEM_COUNT {
             poll_fn(|context| {

@@ -3,7 +3,7 @@
 //! Each shard counts in plain integers of its own, which are combined only when `/metrics` is read. Labels are
 //! constants of the program and never text of a user.
 
-use super::backend::LocalShard;
+use super::shared::{ShardState, SharedState};
 use super::waits::list_wait_metrics;
 use coppicedb_api::Operation;
 use coppicedb_backup::BackupStatus;
@@ -43,6 +43,11 @@ impl RequestMetrics {
         if let Some(name) = error_name {
             *self.error_counts.entry(name).or_default() += 1;
         }
+    }
+
+    fn merge_from(&mut self, other: &Self) {
+        self.durations.iter_mut().zip(&other.durations).for_each(|(total, durations)| total.merge_from(durations));
+        other.error_counts.iter().for_each(|(name, count)| *self.error_counts.entry(name).or_default() += count);
     }
 }
 
@@ -138,9 +143,9 @@ pub fn format_metrics(shards: Vec<MetricsWriter>, backup: Option<BackupStatus>) 
     text
 }
 
-pub fn collect_metrics(local: &LocalShard, node: &Node, core: &CoreMetrics) -> MetricsWriter {
+pub fn collect_metrics(shared: &SharedState, shard_index: usize, node: &Node, core: &CoreMetrics) -> MetricsWriter {
     let mut writer = MetricsWriter::default();
-    write_request_metrics(&mut writer, local, node);
+    write_request_metrics(&mut writer, shared.get_shard(shard_index), node);
     write_node_metrics(&mut writer, &node.get_metrics());
     let transport = &core.transport;
     let has_replica = !node.get_replica_host().list_groups().is_empty();
@@ -154,15 +159,19 @@ pub fn collect_metrics(local: &LocalShard, node: &Node, core: &CoreMetrics) -> M
         ("shards", 1, "Running shards, including those that a lower --threads has retired."),
         ("shards_with_replicas", has_replica.into(), "Shards that host a replica."),
         ("map_version", node.get_map().version, "Version of this node's cluster map."),
-        ("uptime_seconds", local.get_shared().get_start_time().elapsed().as_secs(), "Time since the node started."),
+        ("uptime_seconds", shared.get_start_time().elapsed().as_secs(), "Time since the node started."),
     ]);
     writer.start_family("turn_duration_seconds", "histogram", "Time that a shard spends on one batch.");
     writer.write_durations(&[], core.turn_durations);
     writer
 }
 
-fn write_request_metrics(writer: &mut MetricsWriter, local: &LocalShard, node: &Node) {
-    let total = local.borrow_request_metrics();
+fn write_request_metrics(writer: &mut MetricsWriter, shard: &ShardState, node: &Node) {
+    let (mut total, mut move_count) = (RequestMetrics::default(), 0);
+    for thread in shard.get_api_threads() {
+        total.merge_from(&thread.metrics.lock().expect("a panic ends the process"));
+        move_count += thread.moved_connection_count.load(Ordering::Relaxed);
+    }
     writer.start_family("request_duration_seconds", "histogram", "Time from a request's arrival to its response.");
     for (operation, durations) in Operation::ALL.iter().zip(&total.durations) {
         if durations.get_counts().iter().any(|&count| count > 0) {
@@ -171,9 +180,9 @@ fn write_request_metrics(writer: &mut MetricsWriter, local: &LocalShard, node: &
     }
     writer.start_family("request_errors_total", "counter", "Error responses by type.");
     total.error_counts.iter().for_each(|(name, count)| writer.write_sample("", &[("type", name)], *count as f64));
-    let connection_count = local.get_shared().get_connection_count(local.get_index()).load(Ordering::Relaxed) as u64;
     writer.write_values(&[
-        ("api_connections", connection_count, "Open client connections."),
+        ("api_connections", shard.count_connections() as u64, "Open client connections."),
+        ("api_connection_moves_total", move_count, "Client connections that moved to another thread."),
         ("overloaded", node.is_overloaded().into(), "1 while every new request waits."),
     ]);
 }

@@ -2,17 +2,19 @@
 //!
 //! | Thread | Work |
 //! | --- | --- |
-//! | `shard-N` | Owns one shard and its peer sockets, and serves a share of the API connections; there are `--threads` |
+//! | `shard-N` | Owns one shard and its peer sockets, and serves a share of the API connections; half of `--threads` |
+//! | `api-N` | Serves API connections for shard N; the other half |
 //! | `tokio-rt-worker` | Exist while large request bodies are hashed and decoded, at a lower priority |
 //! | `log` | Writes and syncs the log of one shard |
 //! | `checkpoint` | Write checkpoints and prewrite log segments, at a lower priority |
 //! | `prefault` | Faults in free memory while the process grows, and returns it near the limit |
 //! | `prefetch`, `prefetch-scan` | Several threads that wait for reads from the disk, while the data exceeds the page cache |
-//! | main | Accepts connections, reloads credentials and handles signals |
+//! | main | Accepts and balances connections, reloads credentials and handles signals |
 
 mod api_thread;
 mod backend;
 mod backup;
+mod balancer;
 mod console;
 mod core_loop;
 mod data_directory;
@@ -28,6 +30,7 @@ mod shared;
 mod storage_threads;
 mod waits;
 
+use crate::affinity::{leave_reserved_cpu, reserve_cpus};
 use crate::options::{NodeAddresses, NodeOptions};
 use crate::process::lower_thread_priority;
 use anyhow::{Context, Result};
@@ -69,7 +72,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     let cluster_key = keys::load_cluster_key(&options.shared)?;
     let tls_files = options.tls_cert_file.as_deref().zip(options.tls_key_file.as_deref());
     let tls_acceptor = tls_files.map(|(certificate, key)| keys::load_tls_acceptor(certificate, key)).transpose()?;
-    let active_count = options.get_active_shard_count();
+    let (thread_count, active_count) = (options.get_thread_count(), options.get_active_shard_count());
     let stored_count = count_stored_shards(&options.data_dir)
         .with_context(|| format!("cannot list the shards in --data-dir {}", options.data_dir.display()))?;
     let shard_count = active_count.max(stored_count);
@@ -84,21 +87,27 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     let api_socket = bind_socket("--listen", options.listen)?;
     let peer_socket = bind_socket("--peer-listen", addresses.peer_listen)?;
     let node_config = build_node_config(options, &addresses, memory_bytes / shard_count as u64);
+    reserve_cpus(active_count, thread_count, &addresses.advertise);
     memory::retain_and_prefault_memory(memory_bytes, budget_bytes)?;
     // The other eighths are for HTTP buffers and requests in flight. Raft entries take the memory of the item cache.
     let storages = open_storages(options, shard_count, node_config.memory_bytes / 8 * 6)?;
 
-    let shared = Arc::new(SharedState::new(shard_count, active_count));
+    let shared = Arc::new(SharedState::new(shard_count, active_count, thread_count));
     let (peer_acceptor, transports) = PeerAcceptor::new(&addresses.advertise, cluster_key.as_ref(), shard_count);
     let (failure_sender, mut failures) = mpsc::unbounded_channel();
     let (mut threads, mut connection_senders) = (Vec::new(), Vec::new());
     for (index, (opened, transport)) in (0..=u8::MAX).zip(storages.into_iter().zip(transports)) {
         let config = ShardConfig { index, active_count, process_id: None };
-        let api = (!config.is_retired()).then(|| {
+        let create_api_thread = |thread_index| {
             let (sender, connections) = mpsc::unbounded_channel();
-            connection_senders.push(sender);
-            ApiThread { config: server_config.clone(), tls_acceptor: tls_acceptor.clone(), connections }
-        });
+            let (shared, config, tls_acceptor) = (Arc::clone(&shared), server_config.clone(), tls_acceptor.clone());
+            (sender, ApiThread { shared, shard_index: index.into(), thread_index, config, tls_acceptor, connections })
+        };
+        let api_thread_count = shared.get_shard(index.into()).get_api_threads().len();
+        let (senders, api_threads): (Vec<_>, _) = (0..api_thread_count).map(create_api_thread).unzip();
+        if !config.is_retired() {
+            connection_senders.push(senders);
+        }
         threads.push(ShardThread {
             config,
             node_config: node_config.clone(),
@@ -112,7 +121,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
                 opened.checkpoint_worker,
             )?,
             transport,
-            api,
+            api_threads,
             shared: Arc::clone(&shared),
             failure_sender: failure_sender.clone(),
         });
@@ -128,7 +137,8 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
             node_id = first_shard.node_id.0,
             api_url = %addresses.api_url,
             peer_address = %addresses.advertise,
-            thread_count = active_count,
+            thread_count,
+            shard_count = active_count,
             retired_shard_count = shard_count - active_count,
             memory_bytes = budget_bytes,
             "node started"
@@ -221,7 +231,11 @@ fn build_node_config(options: &NodeOptions, addresses: &NodeAddresses, memory_by
 
 fn create_runtime() -> io::Result<LocalRuntime> {
     // The threads of the blocking pool hash and decode large request bodies.
-    Builder::new_current_thread().on_thread_start(lower_thread_priority).enable_all().build_local(Default::default())
+    let prepare_thread = || {
+        lower_thread_priority();
+        leave_reserved_cpu();
+    };
+    Builder::new_current_thread().on_thread_start(prepare_thread).enable_all().build_local(Default::default())
 }
 
 fn describe_bind_error(flag: &str, address: SocketAddr) -> String {

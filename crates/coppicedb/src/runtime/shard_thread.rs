@@ -1,21 +1,20 @@
 //! The thread of a shard, from its recovery to its retirement.
 
 use super::api_thread::ApiThread;
-use super::backend::{LocalShard, NodeBackend};
-use super::backup::BackupHost;
 use super::core_loop::CoreLoop;
 use super::create_runtime;
 use super::shard_directories::delete_shard_directory;
 use super::shared::SharedState;
 use super::storage_threads::StorageThreads;
+use crate::affinity::join_reserved_cpu;
 use crate::allocator::enable_thread_cache;
 use coppicedb_node::{Node, NodeConfig, NodeError, Shard, ShardConfig};
 use coppicedb_protocol::NodeId;
 use coppicedb_rpc::Transport;
 use coppicedb_storage::{Recovery, Storage};
-use std::{future::poll_fn, path::PathBuf, rc::Rc, sync::Arc, task::Poll, thread, time::UNIX_EPOCH};
+use std::future::{pending, poll_fn};
+use std::{io, path::PathBuf, sync::Arc, task::Poll, thread, time::UNIX_EPOCH};
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::spawn_local;
 
 const STACK_BYTES: usize = 8 << 20;
 
@@ -36,8 +35,8 @@ pub struct ShardThread {
     pub recovery: Recovery,
     pub storage_threads: StorageThreads,
     pub transport: Transport,
-    /// `None` for a retired shard.
-    pub api: Option<ApiThread>,
+    /// The first runs on the shard's own thread.
+    pub api_threads: Vec<ApiThread>,
     pub shared: Arc<SharedState>,
     /// Receives the error that stops the shard after it has started.
     pub failure_sender: mpsc::UnboundedSender<NodeError>,
@@ -53,23 +52,31 @@ fn check_gateway_directory(node: &Node) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Runs `run_task` on a new thread with a runtime of its own.
+fn spawn_runtime_thread(name: String, run_task: impl AsyncFnOnce() + Send + 'static) -> io::Result<()> {
+    let run_thread = move || {
+        enable_thread_cache();
+        let runtime = create_runtime().expect("cannot create an event loop");
+        // A spawned task takes its turn in the run queue, whereas the future of `block_on` is polled out of order. It
+        // is unconstrained because a turn of the core loop must write to every peer.
+        let task = runtime.spawn_local(tokio::task::unconstrained(async move { run_task().await }));
+        runtime.block_on(task).expect("a panic ends the process");
+    };
+    thread::Builder::new().name(name).stack_size(STACK_BYTES).spawn(run_thread).map(drop)
+}
+
 impl ShardThread {
     pub fn spawn_thread(self) -> anyhow::Result<oneshot::Receiver<StartResult>> {
         let (index, seed) = (self.config.index, getrandom::u64()?);
         let (started_sender, started_receiver) = oneshot::channel();
-        thread::Builder::new().name(format!("shard-{index}")).stack_size(STACK_BYTES).spawn(move || {
-            enable_thread_cache();
+        spawn_runtime_thread(format!("shard-{index}"), async move || {
             let _span = (index > 0).then(|| tracing::error_span!("shard", index).entered());
-            let runtime = create_runtime().expect("cannot create an event loop");
-            // A spawned task takes its turn in the run queue, whereas the future of `block_on` is polled out of order.
-            // It is unconstrained because a turn of the core loop must write to every peer.
-            let task = runtime.spawn_local(tokio::task::unconstrained(self.run_shard(seed, started_sender)));
-            runtime.block_on(task).expect("a panic ends the process");
+            self.run_shard(seed, started_sender).await;
         })?;
         Ok(started_receiver)
     }
 
-    async fn run_shard(self, seed: u64, started_sender: oneshot::Sender<StartResult>) {
+    async fn run_shard(mut self, seed: u64, started_sender: oneshot::Sender<StartResult>) {
         let (index, shared) = (usize::from(self.config.index), self.shared);
         let (now, unix_time) = (shared.read_clock(), UNIX_EPOCH.elapsed().unwrap_or_default());
         let is_gateway_only = self.node_config.is_gateway_only;
@@ -77,6 +84,13 @@ impl ShardThread {
             let shard = Shard::open(self.config, self.node_config, self.storage, self.recovery, now, unix_time, seed)?;
             if is_gateway_only {
                 check_gateway_directory(shard.get_node())?;
+            }
+            let node_id = shard.get_node().get_node_id();
+            for api_thread in self.api_threads.drain(1..) {
+                spawn_runtime_thread(format!("api-{index}"), async move || {
+                    let _background_tasks = api_thread.spawn_tasks(node_id);
+                    pending().await
+                })?;
             }
             Ok(shard)
         };
@@ -88,20 +102,14 @@ impl ShardThread {
         let started = StartedShard { node_id: node.get_node_id(), is_in_cluster: node.get_map().cluster_id != 0 };
         started_sender.send(Ok(started)).ok();
 
-        let local = Rc::new(LocalShard::new(shard, index, Arc::clone(&shared)));
-        if let Some(api) = self.api {
-            api.spawn_tasks(Rc::clone(&local));
-        }
-        let backend = NodeBackend::new(Rc::clone(&local));
-        let backup_task = spawn_local(async move { coppicedb_backup::run_node(&BackupHost(&backend)).await });
-        let mut core_loop = CoreLoop::new(local, self.transport, self.storage_threads);
+        join_reserved_cpu(index);
+        let background_tasks = self.api_threads.remove(0).spawn_tasks(node.get_node_id());
+        let mut core_loop = CoreLoop::new(shard, index, Arc::clone(&shared), self.transport, self.storage_threads);
         match core_loop.run_turns().await {
             // Dropping the node would close the store, which only delays the exit.
             Err(error) => drop(self.failure_sender.send(error)),
             Ok(()) => {
-                backup_task.abort();
-                backup_task.await.ok();
-                drop(core_loop);
+                drop((background_tasks, core_loop));
                 match delete_shard_directory(&self.data_directory, index) {
                     Ok(()) => tracing::info!("deleted a retired shard, whose replicas have all moved"),
                     Err(error) => tracing::warn!(%error, "cannot delete a retired shard; the next start tries again"),
@@ -111,7 +119,7 @@ impl ShardThread {
         // Other shards keep sending until their maps no longer name this one.
         poll_fn(|context| {
             let mut inputs = Vec::new();
-            shared.receive_inputs(index, &mut inputs, Some(context.waker()));
+            shared.get_shard(index).get_inputs().receive_batch(&mut inputs, Some(context.waker()));
             if !inputs.is_empty() {
                 context.waker().wake_by_ref();
             }

@@ -1,16 +1,42 @@
-//! What the threads of a process share: a mailbox and a connection count for each shard.
+//! What the threads of a process share. Everything here is either a mailbox or changes rarely.
 
 use super::mailbox::Mailbox;
-use super::metrics::MetricsWriter;
+use super::metrics::{MetricsWriter, RequestMetrics};
 use coppicedb_controller::{AdminRequest, AdminResult};
-use coppicedb_node::ShardMessage;
-use coppicedb_protocol::MonotonicTime;
+use coppicedb_node::{Node, ShardMessage};
+use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, MonotonicTime};
 use coppicedb_storage::StorageEvent;
-use std::{sync::atomic::AtomicUsize, task::Waker, time::Instant};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant};
+use tokio::runtime::RuntimeMetrics;
 use tokio::sync::oneshot;
+
+/// Names the API thread of a shard, and the slot in it, that waits for a response.
+#[derive(Clone, Copy)]
+pub struct RequestToken(pub u64);
+
+impl RequestToken {
+    pub fn new(thread_index: usize, slot_index: usize) -> Self {
+        Self((thread_index as u64) << 32 | slot_index as u64)
+    }
+
+    pub fn get_thread_index(self) -> usize {
+        (self.0 >> 32) as usize
+    }
+
+    pub fn get_slot_index(self) -> usize {
+        self.0 as u32 as usize
+    }
+}
 
 /// A message to the thread of a shard.
 pub enum CoreInput {
+    Request {
+        token: RequestToken,
+        request: ClientRequest,
+        deadline: MonotonicTime,
+    },
     Shard(ShardMessage),
     Admin(Box<AdminRequest>, oneshot::Sender<AdminResult>),
     Metrics(oneshot::Sender<MetricsWriter>),
@@ -19,12 +45,77 @@ pub enum CoreInput {
     Shutdown(oneshot::Sender<()>),
 }
 
-/// The alignment keeps it off its neighbours' cache lines.
+/// The state of one thread that serves HTTP. The alignment keeps it off its neighbours' cache lines.
 #[derive(Default)]
 #[repr(align(128))]
-struct ShardState {
-    inputs: Mailbox<CoreInput>,
-    connection_count: AtomicUsize,
+pub struct ApiThreadState {
+    pub responses: Mailbox<(RequestToken, ClientResult)>,
+    pub connection_count: AtomicUsize,
+    pub moved_connection_count: AtomicU64,
+    /// The number of connections that the thread should give to another, each after its next response.
+    pub release_count: AtomicUsize,
+    /// The thread was busier than the others at the last measurement, so it gets no new connection.
+    pub is_too_busy: AtomicBool,
+    pub runtime: OnceLock<RuntimeMetrics>,
+    /// Locked by another thread only to read it for `/metrics`.
+    pub metrics: Mutex<RequestMetrics>,
+}
+
+impl ApiThreadState {
+    /// Returns the total time for which the thread has run tasks, as of its last poll of the sockets.
+    pub fn get_busy_duration(&self) -> Duration {
+        self.runtime.get().map_or(Duration::ZERO, |metrics| metrics.worker_total_busy_duration(0))
+    }
+}
+
+/// What other threads see of a shard.
+#[derive(Default)]
+pub struct ShardState {
+    /// Boxed, so that its lock does not share a cache line with the fields that every request reads.
+    inputs: Box<Mailbox<CoreInput>>,
+    api_threads: Vec<ApiThreadState>,
+    is_overloaded: AtomicBool,
+    map: Mutex<Arc<ClusterMap>>,
+    map_version: AtomicU64,
+}
+
+impl ShardState {
+    pub fn get_inputs(&self) -> &Mailbox<CoreInput> {
+        &self.inputs
+    }
+
+    /// Returns the threads that submit their requests to this shard. The first is the shard's own.
+    pub fn get_api_threads(&self) -> &[ApiThreadState] {
+        &self.api_threads
+    }
+
+    pub fn count_connections(&self) -> usize {
+        self.api_threads.iter().map(|thread| thread.connection_count.load(Ordering::Relaxed)).sum()
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.is_overloaded.load(Ordering::Relaxed)
+    }
+
+    pub fn get_map_version(&self) -> u64 {
+        self.map_version.load(Ordering::Acquire)
+    }
+
+    pub fn get_map(&self) -> Arc<ClusterMap> {
+        self.map.lock().expect("a panic ends the process").clone()
+    }
+
+    /// Makes the map and the overload of `node` visible to the API threads, if they have changed.
+    pub fn publish_state(&self, node: &Node) {
+        let map = node.get_map();
+        if map.version != self.get_map_version() {
+            *self.map.lock().expect("a panic ends the process") = Arc::clone(map);
+            self.map_version.store(map.version, Ordering::Release);
+        }
+        if node.is_overloaded() != self.is_overloaded() {
+            self.is_overloaded.store(node.is_overloaded(), Ordering::Relaxed);
+        }
+    }
 }
 
 pub struct SharedState {
@@ -35,8 +126,12 @@ pub struct SharedState {
 }
 
 impl SharedState {
-    pub fn new(shard_count: usize, active_shard_count: usize) -> Self {
-        let shards = (0..shard_count).map(|_| ShardState::default()).collect();
+    /// Divides `thread_count` among the active shards. Each retired shard has one further thread.
+    pub fn new(shard_count: usize, active_shard_count: usize, thread_count: usize) -> Self {
+        let mut shards: Vec<_> = (0..shard_count).map(|_| ShardState::default()).collect();
+        for index in (0..active_shard_count).cycle().take(thread_count).chain(active_shard_count..shard_count) {
+            shards[index].api_threads.push(ApiThreadState::default());
+        }
         Self { shards, active_shard_count, started_at: Instant::now() }
     }
 
@@ -49,9 +144,8 @@ impl SharedState {
         self.active_shard_count
     }
 
-    /// Returns the counter of a shard's client connections.
-    pub fn get_connection_count(&self, shard_index: usize) -> &AtomicUsize {
-        &self.shards[shard_index].connection_count
+    pub fn get_shard(&self, shard_index: usize) -> &ShardState {
+        &self.shards[shard_index]
     }
 
     /// Returns the instant at which [`Self::read_clock`] was zero.
@@ -68,11 +162,6 @@ impl SharedState {
         if let Some(shard) = self.shards.get(shard_index) {
             shard.inputs.send_item(input);
         }
-    }
-
-    /// Moves a shard's inputs into the empty `batch`. If there are none, the next one wakes `waker`.
-    pub fn receive_inputs(&self, shard_index: usize, batch: &mut Vec<CoreInput>, waker: Option<&Waker>) {
-        self.shards[shard_index].inputs.receive_batch(batch, waker);
     }
 
     /// Sends an input that carries a reply channel, before it is awaited. Yields `None` if the shard has stopped.

@@ -2,6 +2,7 @@
 
 use super::job_queue::JobQueue;
 use super::shared::{CoreInput, SharedState};
+use crate::affinity::share_reserved_cpus;
 use crate::process::{lower_thread_priority, shorten_time_slice};
 use coppicedb_node::Output;
 use coppicedb_storage::{CheckpointJob, CheckpointWorker, LogJob, LogWorker, PrefetchJob, StorageEvent};
@@ -51,10 +52,10 @@ impl StorageThreads {
         }
         let run_prefetches = |jobs: &mut _, events: &mut Vec<_>| events.extend(PrefetchJob::run_batch(jobs));
         for _ in 0..SCAN_THREADS_PER_POINT_READ_THREAD * point_read_thread_count {
-            threads.spawn_worker("prefetch-scan", &threads.scan_jobs, || {}, run_prefetches)?;
+            threads.spawn_worker("prefetch-scan", &threads.scan_jobs, share_reserved_cpus, run_prefetches)?;
         }
         for _ in 0..point_read_thread_count {
-            threads.spawn_worker("prefetch", &threads.point_read_jobs, || {}, run_prefetches)?;
+            threads.spawn_worker("prefetch", &threads.point_read_jobs, share_reserved_cpus, run_prefetches)?;
         }
         Ok(threads)
     }

@@ -1,4 +1,4 @@
-//! Client connections on several shards of a node.
+//! Client connections that move between the threads of a node.
 
 use crate::harness::{Sandbox, TIMEOUT, find_metric, wait_until};
 use rustix::process::Signal;
@@ -74,7 +74,8 @@ fn format_request(operation: &str, parameters: &Value) -> String {
     )
 }
 
-fn check_connections(uses_tls: bool) {
+/// A node spreads new connections over its threads, and moves them to their shards' threads while its load is light.
+fn check_moving_connections(uses_tls: bool) {
     let sandbox = Sandbox::new();
     let port = sandbox.first_port;
     let tls_config = uses_tls.then(|| {
@@ -98,24 +99,33 @@ fn check_connections(uses_tls: bool) {
     connections[0].send_text(&format_request("CreateTable", &crate::client::build_table_definition("counters")));
     connections[0].read_body();
 
-    for count in (0..30).step_by(3) {
+    let initial_move_count = connections[0].fetch_metric("coppice_api_connection_moves_total");
+    let mut counts = (0..).step_by(3);
+    let mut increment_counters = |connections: &mut [Connection]| {
+        let count = counts.next().unwrap();
         connections.iter_mut().enumerate().for_each(|(id, connection)| connection.increment_counter(id, count));
-    }
+    };
+    wait_until("half of the connections have moved", || {
+        increment_counters(&mut connections);
+        let move_count = connections[0].fetch_metric("coppice_api_connection_moves_total") - initial_move_count;
+        move_count >= (CONNECTION_COUNT / 2) as f64
+    });
+    increment_counters(&mut connections);
     wait_until("each connection is counted once", || {
         connections[0].fetch_metric("coppice_api_connections") == CONNECTION_COUNT as f64
     });
 
     assert!(node.signal_and_wait(Signal::INT).success());
     let log = fs::read_to_string(sandbox.get_path("commands.log")).unwrap();
-    assert!(!log.contains("connections that did not finish"), "the shutdown did not reach every shard");
+    assert!(!log.contains("connections that did not finish"), "the shutdown did not reach a moved connection");
 }
 
 #[test]
-fn test_connections_answer_each_request_once() {
-    check_connections(false);
+fn test_moved_connections_answer_each_request_once() {
+    check_moving_connections(false);
 }
 
 #[test]
-fn test_tls_connections_answer_each_request_once() {
-    check_connections(true);
+fn test_moved_tls_connections_answer_each_request_once() {
+    check_moving_connections(true);
 }

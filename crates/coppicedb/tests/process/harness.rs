@@ -149,9 +149,9 @@ impl Sandbox {
     /// Starts `coppice node` on the ports of `node_index`.
     pub fn spawn_node(&self, node_index: u16, arguments: &str) -> Process {
         let port = self.first_port + node_index;
-        let common = format!("--data-dir node-{node_index} --listen 127.0.0.1:{port} --memory 128MB");
-        let threads = if arguments.contains("--threads") { "" } else { "--threads 1" };
-        self.spawn_command(&format!("node {common} {threads} {arguments}"))
+        let common = format!("--data-dir node-{node_index} --listen 127.0.0.1:{port}");
+        let resources = if arguments.contains("--threads") { "" } else { "--threads 1 --memory 128MB" };
+        self.spawn_command(&format!("node {common} {resources} {arguments}"))
     }
 
     fn spawn_logged(&self, mut command: Command, log_path: &Path) -> Process {
@@ -208,7 +208,7 @@ impl Cluster {
         let manifest_path = self.sandbox.get_path("cluster.json");
         fs::remove_file(&manifest_path).ok();
         let (port, arguments) = (self.sandbox.first_port, &self.arguments);
-        let common = format!("--data-dir . --nodes {node_count} --port {port} --threads 2 --memory 128MB");
+        let common = format!("--data-dir . --nodes {node_count} --port {port} --threads 4 --memory 256MB");
         let supervisor = self.supervisor.insert(self.sandbox.spawn_command(&format!("cluster {common} {arguments}")));
         wait_until("cluster.json exists", || {
             assert_eq!(supervisor.0.try_wait().unwrap(), None, "`coppice cluster` ended");

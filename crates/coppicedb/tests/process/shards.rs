@@ -10,10 +10,10 @@ fn list_node_ids(cluster: &Cluster) -> Vec<Value> {
     cluster.query_json(0, "status")["nodes"].as_array().unwrap().iter().map(|node| node["id"].clone()).collect()
 }
 
-fn restart_with_threads(cluster: &mut Cluster, index: usize, thread_count: usize) {
+fn restart_with_shards(cluster: &mut Cluster, index: usize, shard_count: usize) {
     cluster.stop_node(index, Signal::TERM);
-    cluster.set_node_option(index, "--threads", thread_count);
-    cluster.set_node_option(index, "--memory", "256MB");
+    cluster.set_node_option(index, "--threads", 2 * shard_count);
+    cluster.set_node_option(index, "--memory", "384MB");
     cluster.restart_node(index);
 }
 
@@ -22,12 +22,12 @@ fn test_changing_threads_under_load_loses_nothing() {
     let mut cluster = Cluster::start_default();
     let mut bank = Bank::start_load(|| cluster.create_client());
     let expected_node_ids = list_node_ids(&cluster);
-    (0..3).for_each(|index| restart_with_threads(&mut cluster, index, 3));
+    (0..3).for_each(|index| restart_with_shards(&mut cluster, index, 3));
     wait_until("every shard has a replica", || cluster.sum_metric("coppice_shards_with_replicas") == 9.0);
     bank.wait_for_progress();
 
-    for (index, thread_count) in [1, 2, 1].into_iter().enumerate() {
-        restart_with_threads(&mut cluster, index, thread_count);
+    for (index, shard_count) in [1, 2, 1].into_iter().enumerate() {
+        restart_with_shards(&mut cluster, index, shard_count);
     }
     wait_until("the retired shards are deleted", || {
         let has_shard = |name| [0, 1, 2].map(|index| cluster.nodes[index].data_dir.join(name).exists());
