@@ -172,7 +172,8 @@ impl SlownessMonitor {
         // Nodes that reach the cap must choose the same peers, or none would have a majority.
         peers.sort_unstable_by_key(|(node_id, _)| **node_id);
         for (_, peer) in peers {
-            peer.sent_verdict = baseline.find_cause(&peer.sample).filter(|_| peer.is_degraded || spare_count > 0);
+            peer.sent_verdict =
+                baseline.find_cause(&peer.sample, peer.is_degraded).filter(|_| peer.is_degraded || spare_count > 0);
             if peer.sent_verdict.is_some() && !peer.is_degraded {
                 spare_count -= 1;
             }

@@ -38,30 +38,34 @@ impl NodeSample {
 /// The medians of some nodes.
 pub(super) struct Baseline {
     /// In the order of `MARGINS`.
-    median_delays: [Duration; 3],
-    min_capacity: f64,
+    delays: [DelaySummary; 3],
+    capacity: f64,
+}
+
+fn find_median_duration(durations: impl Iterator<Item = Duration>) -> Duration {
+    Duration::from_secs_f64(find_lower_median(durations.map(|duration| duration.as_secs_f64())).unwrap_or(0.0))
 }
 
 impl Baseline {
     pub fn new(samples: &[NodeSample]) -> Self {
-        let find_median = |(cause, _): (Degradation, Duration)| {
-            let median_seconds =
-                find_lower_median(samples.iter().map(|sample| sample.get_delay(cause).tail.as_secs_f64()))
-                    .unwrap_or(0.0);
-            Duration::from_secs_f64(median_seconds)
-        };
-        let median_capacity =
-            find_lower_median(samples.iter().map(|sample| sample.measurements.usage.capacity)).unwrap_or(0.0);
-        Self { median_delays: MARGINS.map(find_median), min_capacity: MIN_CAPACITY_FRACTION * median_capacity }
+        let delays = MARGINS.map(|(cause, _)| DelaySummary {
+            sustained: find_median_duration(samples.iter().map(|sample| sample.get_delay(cause).sustained)),
+            tail: find_median_duration(samples.iter().map(|sample| sample.get_delay(cause).tail)),
+        });
+        let capacities = samples.iter().map(|sample| sample.measurements.usage.capacity);
+        Self { delays, capacity: find_lower_median(capacities).unwrap_or(0.0) }
     }
 
-    /// Returns the first cause for which `sample` is an outlier.
-    pub fn find_cause(&self, sample: &NodeSample) -> Option<Degradation> {
+    /// Returns the first cause for which `sample` is an outlier. The limits are lower if its node `is_degraded`, because
+    /// the handoff of its groups has lowered its delays.
+    pub fn find_cause(&self, sample: &NodeSample, is_degraded: bool) -> Option<Degradation> {
         let Measurements { turn_duration, usage, .. } = sample.measurements;
-        let queueing_delay =
-            if usage.capacity >= self.min_capacity { turn_duration.tail * QUEUEING_TURN_COUNT } else { Duration::ZERO };
-        MARGINS.into_iter().zip(self.median_delays).find_map(|((cause, margin), median)| {
-            (sample.get_delay(cause).sustained > median * OUTLIER_FACTOR + margin.max(queueing_delay)).then_some(cause)
+        let is_fast = usage.capacity >= MIN_CAPACITY_FRACTION * self.capacity;
+        let queueing_delay = if is_fast { turn_duration.tail * QUEUEING_TURN_COUNT } else { Duration::ZERO };
+        MARGINS.into_iter().zip(self.delays).find_map(|((cause, margin), median)| {
+            let (reference, margin) = if is_degraded { (median.sustained, margin / 2) } else { (median.tail, margin) };
+            let limit = reference * OUTLIER_FACTOR + margin.max(queueing_delay);
+            (sample.get_delay(cause).sustained > limit).then_some(cause)
         })
     }
 }

@@ -104,6 +104,15 @@ fn test_at_most_a_third_of_the_nodes_are_degraded() {
 }
 
 #[test]
+fn test_smaller_delay_keeps_a_node_degraded_than_makes_it_so() {
+    let mut mesh = Mesh::new(5);
+    let slightly_late = Hardware { lateness_ms: 7, ..HEALTHY };
+    assert_eq!(mesh.run_windows(60, &[slightly_late]), []);
+    mesh.run_windows(10, &[PAUSING]);
+    assert_eq!(mesh.run_windows(60, &[slightly_late]), [(0, Degradation::Cpu)]);
+}
+
+#[test]
 fn test_recovery_takes_longer_after_each_relapse() {
     let mut mesh = Mesh::new(5);
     for (healthy_window_count, expected_window_count) in [(0, 30), (0, 120), (0, 480), (2_000, 30)] {
