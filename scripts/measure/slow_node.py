@@ -34,8 +34,8 @@ NODE_COUNT = 5
 BASELINE_SECONDS = 10
 DETECTION_SECONDS = 10
 PROXY_ROUND_TRIP_MS = 0.01
-# The proxies of the kind `delay` saturate long before the nodes do.
-PROXY_RATE = 3_000
+# The proxies of the kind `delay` saturate long before the nodes do, so it has a fixed rate and no peak.
+PROXY_RATE = 1_500
 
 
 @contextmanager
@@ -106,12 +106,19 @@ def measure_healthy_peak(cluster: Cluster) -> Summary:
     return {"peak": round(summary["requests_per_second"]), "transfers": count_transfers(cluster) - transfer_count}
 
 
+def measure_peak(cluster: Cluster, kind: str) -> int | None:
+    if kind != "delay":
+        return round(cluster.measure_peak_rate())
+    cluster.run_bench(f"purlane --players=300 --rate={PROXY_RATE} --duration=10")
+    return None
+
+
 def measure_slowness(cluster: Cluster, kind: str) -> Summary:
     options, victim = cluster.options, cluster.nodes[-1]
     cluster.endpoints.remove(victim.endpoint)
     # The table spreads over the nodes during this run.
-    earlier_peak = cluster.measure_peak_rate()
-    rate = round(options.rate or (PROXY_RATE if kind == "delay" else options.load_fraction * earlier_peak))
+    earlier_peak = measure_peak(cluster, kind)
+    rate = round(options.rate or (options.load_fraction * earlier_peak if earlier_peak else PROXY_RATE))
     start_time = int(time.time()) + 3
     fault_time = start_time + 1 + BASELINE_SECONDS
     end_time = fault_time + options.fault_seconds
@@ -120,7 +127,7 @@ def measure_slowness(cluster: Cluster, kind: str) -> Summary:
     with KINDS[kind](cluster, victim):
         summary = cluster.finish_bench(bench)
         degradation = victim.read_health().get("degradation")
-        later_peak = cluster.measure_peak_rate()
+        later_peak = measure_peak(cluster, kind) if earlier_peak else None
     if options.timeline:
         print_timeline(summary, fault_time)
     return {
@@ -128,8 +135,8 @@ def measure_slowness(cluster: Cluster, kind: str) -> Summary:
         "p99_ms_before": summarize_p99(summary, start_time + 1, fault_time),
         "p99_ms_after": summarize_p99(summary, fault_time + DETECTION_SECONDS, end_time),
         "failed_calls": summary["failed_call_count"] + summary["dropped_count"],
-        "peak_before": round(earlier_peak),
-        "peak_after": round(later_peak),
+        "peak_before": earlier_peak,
+        "peak_after": later_peak,
         "degradation": degradation,
     }
 
