@@ -107,14 +107,19 @@ impl Batching {
         }
         let delay = self.get_queueing_delay();
         if self.is_enabled(node_count) && delay >= self.config.min_queueing_delay {
-            self.next_batch_at = now + delay.mul_f64(HOLD_FACTOR).min(self.config.max_hold);
+            self.next_batch_at = now
+                + delay
+                    .mul_f64(HOLD_FACTOR)
+                    .min(self.config.max_hold)
+                    .min(coppicedb_protocol::Experiment::MaxHoldMs.get_duration());
         }
         true
     }
 
     /// Returns whether so many small frames would fit into fewer on the rows and columns of a grid.
     pub fn is_grid_cheaper(&self, frame_count: usize, message_count: usize, grid_width: usize) -> bool {
-        frame_count as f64 >= self.config.grid_frames_per_column * grid_width as f64
+        coppicedb_protocol::Experiment::UsesGrid.get_value() > 0
+            && frame_count as f64 >= self.config.grid_frames_per_column * grid_width as f64
             && message_count as f64 <= MAX_GRID_MESSAGES_PER_FRAME * frame_count as f64
     }
 }

@@ -3,7 +3,7 @@
 //! Invariant: only agent messages are accepted from another cluster.
 
 use crate::groups::{IncomingRequest, Requester};
-use crate::message::Message;
+use crate::message::{ForwardedRead, Message};
 use crate::node::Node;
 use coppicedb_network::{Deadline, NetworkEvent, ReceivedHeader, Sender};
 use coppicedb_protocol::{GroupError, GroupRequest, MonotonicTime, PeerAddress};
@@ -45,9 +45,29 @@ impl Node {
                     Deadline::AfterMicros(timeout_us) => self.now + Duration::from_micros(timeout_us),
                     Deadline::At { .. } | Deadline::Expired => MonotonicTime::default(),
                 };
-                let incoming =
-                    IncomingRequest { requester: Requester { node_id, try_id, group_id }, request, deadline, witness };
+                let requester = Requester { node_id, try_id, group_id, is_cleanup: request.is_cleanup() };
+                let incoming = IncomingRequest { requester, request, deadline, witness };
                 self.run_groups(|groups, context| groups.handle_request(context, group_id, incoming));
+            }
+            (Sender::Member(gateway_id), Message::ReadThroughFollower { leader_id, read }) => {
+                let witness = self.host.get_witness(read.group_id);
+                self.peers.send_message(leader_id, Message::ReadFromFollower { gateway_id, witness, read });
+            }
+            (Sender::Member(_), Message::ReadFromFollower { gateway_id, witness, read }) => {
+                let ForwardedRead { try_id, group_id, timeout, request } = read;
+                let requester = Requester { node_id: gateway_id, try_id, group_id, is_cleanup: false };
+                let incoming = IncomingRequest { requester, request, deadline: self.now + timeout, witness };
+                self.run_groups(|groups, context| groups.handle_request(context, group_id, incoming));
+            }
+            (
+                Sender::Member(_),
+                Message::DelegatedReply { gateway_id, condition, try_id, result, queueing_delay_us },
+            ) => {
+                self.delegated_replies.push_reply(
+                    gateway_id,
+                    condition,
+                    Message::Reply { try_id, result, queueing_delay_us },
+                );
             }
             (Sender::Member(_), Message::Reply { try_id, result, queueing_delay_us }) => {
                 let queueing_delay = Duration::from_micros(queueing_delay_us.into());

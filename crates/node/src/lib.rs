@@ -9,6 +9,7 @@
 
 mod barriers;
 mod control;
+mod delegated_replies;
 mod dispatch;
 mod groups;
 mod interface;

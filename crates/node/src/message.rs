@@ -3,16 +3,23 @@
 use crate::slowness::SlownessReport;
 use bytes::Bytes;
 use coppicedb_network::{Deadline, Payload, TrafficClass};
-use coppicedb_protocol::{GroupId, GroupRequest, GroupResponse, GroupResult};
-use coppicedb_replica::{ReplicaMessage, Witness};
+use coppicedb_protocol::{GroupId, GroupRequest, GroupResult, NodeId};
+use coppicedb_replica::{CommitCondition, ReplicaMessage, Witness};
 use coppicedb_router::{RouterMessage, TryId};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// How long a commit or its reply may wait for other traffic, unless a request waits for it.
-pub(crate) const MAX_BACKGROUND_DELAY: Duration = Duration::from_millis(10);
 /// A quarter of the age at which a marker is recovered.
 const MAX_RELEASE_DELAY: Duration = Duration::from_millis(250);
+
+/// A read that takes a follower's [`Witness`] to the leader.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ForwardedRead<R> {
+    pub try_id: TryId,
+    pub group_id: GroupId,
+    pub timeout: Duration,
+    pub request: R,
+}
 
 /// A message in a frame. `R` is a [`GroupRequest`], or a reference to one while encoding.
 #[derive(Debug, Serialize, Deserialize)]
@@ -30,6 +37,25 @@ pub(crate) enum Message<R = GroupRequest> {
         /// The queueing delay of the leader's node, by which the gateway sizes its window for the group.
         queueing_delay_us: u32,
     },
+    /// The first hop of a read through a follower.
+    ReadThroughFollower {
+        leader_id: NodeId,
+        read: ForwardedRead<R>,
+    },
+    /// Its second hop. The leader replies to the gateway.
+    ReadFromFollower {
+        gateway_id: NodeId,
+        witness: Option<Witness>,
+        read: ForwardedRead<R>,
+    },
+    /// The reply to a write, which a follower passes to the gateway once it meets `condition`.
+    DelegatedReply {
+        gateway_id: NodeId,
+        condition: CommitCondition,
+        try_id: TryId,
+        result: GroupResult,
+        queueing_delay_us: u32,
+    },
     Replica(ReplicaMessage),
     /// Accompanies a `Replica` message.
     Slowness(Box<SlownessReport>),
@@ -43,7 +69,6 @@ impl Message {
     pub fn get_max_delay(&self) -> Duration {
         match self {
             Self::Router(RouterMessage::ReleaseMarkers(..)) => MAX_RELEASE_DELAY,
-            Self::Reply { result: Ok(GroupResponse::Done), .. } => MAX_BACKGROUND_DELAY,
             _ => Duration::ZERO,
         }
     }
@@ -54,6 +79,11 @@ impl<R: Serialize> Payload for Message<R> {
         match self {
             // Every request of a group waits for its Raft messages.
             Self::Replica(_) => TrafficClass::Immediate,
+            Self::ReadFromFollower { .. } if coppicedb_protocol::Experiment::ThreeHopReads.get_value() == 2 => {
+                TrafficClass::Immediate
+            }
+            Self::ReadFromFollower { .. } => TrafficClass::Direct,
+            Self::DelegatedReply { .. } => TrafficClass::Immediate,
             // The few fixed peers of gossip are worth a connection.
             Self::Router(RouterMessage::GetRoutes(_)) => TrafficClass::Direct,
             _ => TrafficClass::Relayable,
@@ -65,6 +95,7 @@ impl<R: Serialize> Payload for Message<R> {
             Self::Request { group_id: GroupId::CONTROLLER, .. } => Some(coppicedb_controller::HOLD_TIMEOUT),
             Self::Request { .. } | Self::Replica(_) => Some(Duration::ZERO),
             Self::Reply { .. } | Self::Router(_) | Self::Slowness(_) | Self::Agent(_) => None,
+            Self::ReadThroughFollower { .. } | Self::ReadFromFollower { .. } | Self::DelegatedReply { .. } => None,
         }
     }
 }

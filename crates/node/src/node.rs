@@ -5,6 +5,7 @@
 //! storage has failed.
 
 use crate::control::AGENT_RECORD_KEY;
+use crate::delegated_replies::DelegatedReplies;
 use crate::groups::{GroupContext, LeadershipId, LedGroups, preload_items};
 use crate::message::Message;
 use crate::peers::{Peers, RouterTransport};
@@ -59,6 +60,7 @@ pub struct Node {
     pub(crate) map: Arc<ClusterMap>,
     pub(crate) host: ReplicaHost,
     pub(crate) groups: LedGroups,
+    pub(crate) delegated_replies: DelegatedReplies,
     pub(crate) router: Router,
     pub(crate) agent: Agent,
     pub(crate) peers: Peers,
@@ -125,6 +127,7 @@ impl Node {
             stalls: StallMonitor::default(),
             task_queue: TaskQueue::default(),
             call_origins: Slab::new(),
+            delegated_replies: DelegatedReplies::default(),
             retries: Retries::default(),
             unsynced_agent_record: None,
             admin_responses: Vec::new(),
@@ -218,7 +221,9 @@ impl Node {
                 self.peers.send_message(node_id, Message::Slowness(Box::new(report)));
             }
         }
+        self.delegated_replies.send_due_replies(&self.host, &mut self.peers);
         self.process_local_work();
+        self.run_groups(LedGroups::delegate_replies);
         self.check_storage()?;
         let earlier_frame_count = output.frames.len();
         self.fill_output(output);

@@ -1,7 +1,8 @@
 //! Sends the messages of a node's components, to a peer through the network or to the node itself.
 
-use crate::message::{MAX_BACKGROUND_DELAY, Message};
+use crate::message::{ForwardedRead, Message};
 use crate::queueing_delay::QueueingDelayMeter;
+use coppicedb_model::TableId;
 use coppicedb_network::{BatchingConfig, Deadline, Network};
 use coppicedb_protocol::{GroupId, GroupRequest, GroupResult, MonotonicTime, NodeId};
 use coppicedb_replica::ReplicaHost;
@@ -35,10 +36,16 @@ impl Peers {
 
     /// Queues `message`, or drops it if the node's address is unknown.
     pub fn send_message(&mut self, node_id: NodeId, message: Message) {
+        let max_delay = message.get_max_delay();
+        self.send_within(node_id, message, max_delay);
+    }
+
+    /// Like [`Self::send_message`], for a message that may wait `max_delay` for another one to the same node.
+    pub fn send_within(&mut self, node_id: NodeId, message: Message, max_delay: Duration) {
         if node_id == self.node_id {
             self.loopback.push_back(message);
         } else {
-            self.network.send_message(node_id, &message, message.get_max_delay());
+            self.network.send_message(node_id, &message, max_delay);
         }
     }
 }
@@ -66,8 +73,13 @@ impl Transport for RouterTransport<'_> {
             return Delivery::Executable;
         }
         let witness = if request.is_item_read() { self.host.get_witness(group_id) } else { None };
-        let is_commit = matches!(request, GroupRequest::Commit { .. });
-        let max_delay = if is_commit { MAX_BACKGROUND_DELAY } else { Duration::ZERO };
+        let max_delay = match request {
+            GroupRequest::Commit { keys, .. } if TableId::from_key(&keys[0]) == TableId::LEDGER => {
+                coppicedb_protocol::Experiment::CleanupDelayMs.get_duration()
+            }
+            GroupRequest::Commit { .. } => coppicedb_protocol::Experiment::CommitDelayMs.get_duration(),
+            _ => Duration::ZERO,
+        };
         // A late catalog change could delete a table that was created after its timeout.
         let deadline = match request.is_client_write() || group_id == GroupId::CONTROLLER {
             true => self.peers.network.convert_deadline(node_id, deadline),
@@ -78,6 +90,19 @@ impl Transport for RouterTransport<'_> {
             return Delivery::Unaddressable;
         }
         if deadline == Deadline::Expired { Delivery::Expired } else { Delivery::Executable }
+    }
+
+    fn send_read_through_follower(
+        &mut self,
+        follower_id: NodeId,
+        leader_id: NodeId,
+        try_id: TryId,
+        group_id: GroupId,
+        request: &GroupRequest,
+        deadline: MonotonicTime,
+    ) -> bool {
+        let read = ForwardedRead { try_id, group_id, timeout: deadline - self.now, request };
+        self.peers.network.send_message(follower_id, &Message::ReadThroughFollower { leader_id, read }, Duration::ZERO)
     }
 
     fn send_message(&mut self, node_id: NodeId, message: RouterMessage) {

@@ -8,6 +8,11 @@ use bytes::Bytes;
 use coppicedb_model::{Item, Key, KeyRange, Projection, TableId};
 use serde::{Deserialize, Deserializer, Serialize};
 use smallvec::SmallVec;
+use std::time::Duration;
+
+/// How long a message for which nothing waits may wait for another one to the same node. Three such delays and the
+/// release of the markers end a transaction well before its recovery would start.
+pub const MAX_CLEANUP_DELAY: Duration = Duration::from_millis(100);
 
 /// The keys of one request.
 pub type Keys = SmallVec<[Key; 1]>;
@@ -188,6 +193,12 @@ impl GroupRequest {
     /// clock. These are also the requests that are refused while the disk is full or backlogged.
     pub fn is_client_write(&self) -> bool {
         matches!(self, Self::Write { .. } | Self::Prepare(_))
+    }
+
+    /// Returns whether the request only ends a transaction or informs its participants, so that no client and no item
+    /// waits for the reply. That reply can take [`MAX_CLEANUP_DELAY`] longer, and so can the commit of a ledger key.
+    pub fn is_cleanup(&self) -> bool {
+        matches!(self, Self::Commit { .. } | Self::Release { .. } | Self::Withdraw { .. } | Self::OtherVotes { .. })
     }
 
     /// Returns the keys of the items that a read, a write or a prepare looks up.

@@ -80,6 +80,7 @@ pub(crate) struct MemoryLog {
     entries: VecDeque<Entry>,
     size_bytes: usize,
     appended_bytes: usize,
+    are_entries_withheld: bool,
     /// Raft reads entries through a shared reference.
     catch_up_limit: Cell<Option<CatchUpLimit>>,
     /// The applied configuration.
@@ -93,9 +94,15 @@ impl MemoryLog {
             entries: VecDeque::new(),
             size_bytes: 0,
             appended_bytes: 0,
+            are_entries_withheld: false,
             catch_up_limit: Cell::new(None),
             configuration,
         }
+    }
+
+    /// While `is_withheld` is set, Raft sends no append message that has entries.
+    pub fn withhold_entries(&mut self, is_withheld: bool) {
+        self.are_entries_withheld = is_withheld;
     }
 
     pub fn set_catch_up_limit(&mut self, limit: Option<CatchUpLimit>) {
@@ -188,7 +195,7 @@ impl raft::Storage for MemoryLog {
         // Only a read for an append message can be postponed. The next tick sends that message again.
         let limit = self.catch_up_limit.get().filter(|limit| context.can_async() && low <= limit.last_index);
         let remaining_bytes = limit.map_or(u64::MAX, |limit| limit.remaining_bytes as u64);
-        if remaining_bytes == 0 {
+        if remaining_bytes == 0 || (self.are_entries_withheld && context.can_async()) {
             return Err(StorageError::LogTemporarilyUnavailable.into());
         }
         let max_bytes = max_size.into().unwrap_or(u64::MAX).min(remaining_bytes);

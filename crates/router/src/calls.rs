@@ -24,6 +24,8 @@ use std::time::Duration;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Checks are rounded up to a multiple of this many nanoseconds, so that many share one wake-up.
 const CHECK_RESOLUTION_NS: u64 = 10_000_000;
+/// A read through a follower is also sent straight to the leader at its first check after this many median round trips.
+const FOLLOWER_ROUND_TRIP_COUNT: u32 = 4;
 const MAX_BACKOFF_EXPONENT: u32 = 6;
 /// Failures that come with new information are retried without delay this many times.
 const MAX_IMMEDIATE_RETRY_COUNT: u32 = 3;
@@ -59,6 +61,8 @@ struct Try {
     sequence: u64,
     group_id: GroupId,
     node_id: NodeId,
+    /// The follower through which a read went to `node_id`.
+    follower_id: Option<NodeId>,
     sent_at: MonotonicTime,
     is_executable: bool,
 }
@@ -98,6 +102,7 @@ pub(crate) struct Calls {
     pub completions: VecDeque<Completion>,
     pub retry_count: u64,
     pub late_reply_count: u64,
+    node_id: NodeId,
     calls: Slab<Call>,
     ready_indices: VecDeque<usize>,
     delayed_indices: BinaryHeap<Reverse<(MonotonicTime, usize)>>,
@@ -108,7 +113,7 @@ pub(crate) struct Calls {
 }
 
 impl Calls {
-    pub fn new(config: &RouterConfig, mut rng: fastrand::Rng) -> Self {
+    pub fn new(config: &RouterConfig, node_id: NodeId, mut rng: fastrand::Rng) -> Self {
         Self {
             routes: RouteCache::default(),
             leaders: Leaders::default(),
@@ -118,6 +123,7 @@ impl Calls {
             completions: VecDeque::new(),
             retry_count: 0,
             late_reply_count: 0,
+            node_id,
             calls: Slab::new(),
             ready_indices: VecDeque::new(),
             delayed_indices: BinaryHeap::new(),
@@ -214,7 +220,7 @@ impl Calls {
         call.current_try = None;
         self.flow.observe_reply(call.charge, &result, queueing_delay, sent_at, context.now);
         call.progress.queueing_delay = queueing_delay;
-        if call.progress.fixed_group_id.is_none() {
+        if call.progress.fixed_group_id.is_none() && !call.request.is_cleanup() {
             self.round_trips.record_sample(context.now - sent_at);
         }
         if !matches!(result, Err(GroupError::NotLeader { .. } | GroupError::Expired | GroupError::Unknown)) {
@@ -247,9 +253,12 @@ impl Calls {
     /// Fails the tries that were sent to `node_id`.
     pub fn abandon_tries(&mut self, context: &RouterContext<'_>, node_id: NodeId) {
         let tries = self.calls.iter().filter_map(|(index, call)| Some((index, call.current_try?)));
-        let lost_tries: Vec<_> = tries.filter(|(_, lost_try)| lost_try.node_id == node_id).collect();
-        for (index, lost_try) in lost_tries {
-            self.outages.observe_missing_leader(context, lost_try.group_id);
+        let is_lost =
+            |(_, sent_try): &(usize, Try)| sent_try.node_id == node_id || sent_try.follower_id == Some(node_id);
+        for (index, lost_try) in tries.filter(is_lost).collect::<Vec<_>>() {
+            if lost_try.node_id == node_id {
+                self.outages.observe_missing_leader(context, lost_try.group_id);
+            }
             self.abandon_try(context, index, lost_try);
         }
     }
@@ -295,7 +304,11 @@ impl Calls {
             Target::Unmapped => return self.delay_call(context, index, no_leader),
         };
         let call = &mut self.calls[index];
-        self.flow.move_charge(&mut call.charge, Some(group_id));
+        // Cleanup is slow by design, so it takes a credit of its group only once it is overdue or has failed.
+        let is_first_try = call.progress.immediate_retry_count == 0 && call.progress.delay_count == 0;
+        if !(is_first_try && call.request.is_cleanup()) {
+            self.flow.move_charge(&mut call.charge, Some(group_id));
+        }
         if !is_client_request(&call.request) && !self.outages.admit_background_try(context, group_id) {
             return self.delay_call(context, index, no_leader);
         }
@@ -304,14 +317,32 @@ impl Calls {
         };
         self.last_sequence += 1;
         let try_id = TryId { call_index: index, sequence: self.last_sequence };
-        let delivery = context.transport.send_request(node_id, try_id, group_id, &call.request, call.progress.deadline);
+        let Call { ref request, progress: Progress { deadline, .. }, .. } = *call;
+        let needs_confirmation =
+            matches!(request, GroupRequest::Read { mode: ReadMode::Complete, .. } | GroupRequest::Validate { .. });
+        let follower_id = (is_first_try && needs_confirmation && Experiment::ThreeHopReads.get_value() > 0)
+            .then(|| self.leaders.choose_follower(context, self.node_id, group_id, node_id))
+            .flatten()
+            .filter(|&id| {
+                context.transport.send_read_through_follower(id, node_id, try_id, group_id, request, deadline)
+            });
+        let delivery = match follower_id {
+            Some(_) => Delivery::Executable,
+            None => context.transport.send_request(node_id, try_id, group_id, request, deadline),
+        };
         if delivery == Delivery::Unaddressable {
             self.leaders.reject_node(context, group_id, node_id);
             return self.delay_call(context, index, no_leader);
         }
         let is_executable = delivery == Delivery::Executable;
-        call.current_try =
-            Some(Try { sequence: try_id.sequence, group_id, node_id, sent_at: context.now, is_executable });
+        call.current_try = Some(Try {
+            sequence: try_id.sequence,
+            group_id,
+            node_id,
+            follower_id,
+            sent_at: context.now,
+            is_executable,
+        });
         self.schedule_check(try_id, context.now);
     }
 
@@ -333,6 +364,17 @@ impl Calls {
             self.abandon_try(context, index, current_try);
         } else {
             let round_trip = self.round_trips.get_median();
+            let call = &mut self.calls[index];
+            let sent_at = sent_at + if call.request.is_cleanup() { 2 * MAX_CLEANUP_DELAY } else { Duration::ZERO };
+            if context.now > sent_at {
+                self.flow.move_charge(&mut call.charge, Some(group_id));
+            }
+            if current_try.follower_id.is_some() && context.now - sent_at > FOLLOWER_ROUND_TRIP_COUNT * round_trip {
+                // The try keeps its id, so whichever reply comes first ends it.
+                self.leaders.avoid_followers(group_id, context.now);
+                call.current_try = Some(Try { follower_id: None, ..current_try });
+                context.transport.send_request(node_id, try_id, group_id, &call.request, call.progress.deadline);
+            }
             let outage_duration = self.outages.get_duration(group_id, context.now);
             if self.leaders.probe_if_silent(context, group_id, node_id, sent_at, round_trip, outage_duration) {
                 self.outages.observe_missing_leader(context, group_id);

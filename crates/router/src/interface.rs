@@ -124,6 +124,18 @@ pub trait Transport {
         deadline: MonotonicTime,
     ) -> Delivery;
 
+    /// Like [`Self::send_request`], for a read that passes `follower_id`, which confirms the leadership of `leader_id` for
+    /// it. Returns whether it was sent.
+    fn send_read_through_follower(
+        &mut self,
+        follower_id: NodeId,
+        leader_id: NodeId,
+        try_id: TryId,
+        group_id: GroupId,
+        request: &GroupRequest,
+        deadline: MonotonicTime,
+    ) -> bool;
+
     /// Sends `message` to the router of a node, which may be the local one.
     fn send_message(&mut self, node_id: NodeId, message: RouterMessage);
 

@@ -1,7 +1,7 @@
 //! Chooses the node to which a group's requests are sent. Every choice is a hint: a wrong one costs a round trip.
 
 use crate::{RouterContext, RouterMessage};
-use coppicedb_protocol::{ClusterMap, GroupId, MonotonicTime, NodeId};
+use coppicedb_protocol::{ClusterMap, GroupId, MonotonicTime, NodeId, NodeState};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -10,6 +10,8 @@ use std::time::Duration;
 const NAMED_EXCLUSION: Duration = Duration::from_millis(200);
 /// After a disconnect, a node is skipped for this long when the members of a group are tried in turn.
 const ROTATION_EXCLUSION: Duration = Duration::from_secs(2);
+/// After a read through a follower was overdue, a group's reads go straight to its leader for this long.
+const FOLLOWER_AVOIDANCE: Duration = Duration::from_secs(5);
 /// The other members of a group are asked for its leader once it has been silent for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The controller holds some requests for half a second by design.
@@ -31,6 +33,8 @@ struct GroupHint {
     is_leader: bool,
     replied_at: MonotonicTime,
     next_probe_at: MonotonicTime,
+    /// Until then, reads go straight to the leader.
+    avoids_followers_until: MonotonicTime,
 }
 
 #[derive(Default)]
@@ -51,6 +55,34 @@ impl Leaders {
         let local_leader = context.transport.get_local_leader(group_id);
         let known_node = local_leader.filter(|&leader| self.observe_leader(group_id, leader, context.now));
         known_node.or(usable_candidate).or_else(|| self.rotate_candidate(context, group_id, candidate))
+    }
+
+    /// Returns the follower through which a read should reach `leader_id`, unless the local replica can confirm it. Gateways
+    /// in other processes all choose the same one, so that their reads share its frames.
+    pub fn choose_follower(
+        &self,
+        context: &RouterContext<'_>,
+        gateway_id: NodeId,
+        group_id: GroupId,
+        leader_id: NodeId,
+    ) -> Option<NodeId> {
+        let hint = self.hints.get(&group_id)?;
+        if !hint.is_leader || context.now < hint.avoids_followers_until {
+            return None;
+        }
+        let members = &context.map.groups.get(&group_id)?.members;
+        if members.len() > 3 || leader_id == gateway_id || members.contains(&gateway_id) {
+            return None;
+        }
+        let process_id = context.map.nodes.get(&gateway_id)?.process_id;
+        let followers =
+            members.iter().filter(|&&id| id != leader_id && !self.is_excluded(id, ROTATION_EXCLUSION, context.now));
+        let followers = followers.filter_map(|id| context.map.nodes.get(id)).filter(|node| node.state == NodeState::Up);
+        followers.min_by_key(|node| node.process_id != process_id).map(|node| node.id)
+    }
+
+    pub fn avoid_followers(&mut self, group_id: GroupId, now: MonotonicTime) {
+        self.hints.entry(group_id).or_default().avoids_followers_until = now + FOLLOWER_AVOIDANCE;
     }
 
     /// Returns whether another node than `node_id` is believed to lead the group.

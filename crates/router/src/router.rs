@@ -80,7 +80,7 @@ impl Router {
             node_id,
             is_gossip_frozen: config.is_gossip_frozen,
             gossip: Gossip::new(rng.u64(1..), config.gossip_interval),
-            calls: Calls::new(config, rng),
+            calls: Calls::new(config, node_id, rng),
             slots: Slab::new(),
             last_phase: 0,
             recoveries: FxHashMap::default(),

@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use coppicedb_protocol::MonotonicTime;
+use raft::ProgressState;
 use smallvec::SmallVec;
 
 use super::{Leadership, Member, get_matched_index};
@@ -19,12 +20,8 @@ use crate::replica::Core;
 
 /// A quorum is late after this many times its average latency, within the bounds below.
 const LATENCY_FACTOR: u32 = 2;
-const MIN_DELAY: Duration = Duration::from_millis(2);
-const MAX_DELAY: Duration = Duration::from_millis(10);
 /// The weight of the previous value in the average latency.
 const LATENCY_SMOOTHING: u32 = 15;
-/// A larger backlog would arrive as a burst that delays the follower's turn and its next sync.
-const MAX_WITHHELD_BYTES: usize = 64 << 10;
 
 /// Times one log index or round at a time, to detect a late quorum.
 #[derive(Default)]
@@ -40,7 +37,7 @@ impl QuorumTimer {
     /// just become late.
     fn update_progress(&mut self, now: MonotonicTime, sent: u64, answered: u64) -> bool {
         if let Some((_, started_at)) = self.sample.take_if(|(awaited, _)| *awaited <= answered) {
-            let latency = (now - started_at).min(MAX_DELAY);
+            let latency = (now - started_at).min(coppicedb_protocol::Experiment::LateQuorumMs.get_duration());
             self.average_latency = (self.average_latency * LATENCY_SMOOTHING + latency) / (LATENCY_SMOOTHING + 1);
             self.is_late = false;
         }
@@ -53,7 +50,10 @@ impl QuorumTimer {
     }
 
     fn get_deadline(&self) -> Option<MonotonicTime> {
-        let delay = (self.average_latency * LATENCY_FACTOR).clamp(MIN_DELAY, MAX_DELAY);
+        let delay = (self.average_latency * LATENCY_FACTOR).clamp(
+            coppicedb_protocol::Experiment::MinLateQuorumMs.get_duration(),
+            coppicedb_protocol::Experiment::LateQuorumMs.get_duration(),
+        );
         self.sample.filter(|_| !self.is_late).map(|(_, started_at)| started_at + delay)
     }
 }
@@ -87,10 +87,32 @@ impl Leadership {
             .find(|&id| id.get_node_id() == node_id && self.is_caught_up(core, id))
     }
 
+    fn needs_every_member(&self, core: &Core) -> bool {
+        self.entry_timer.is_late || self.transfer.is_some() || !core.get_configuration().learners.is_empty()
+    }
+
+    /// Returns whether a response of `id` should not fetch the entries since the last broadcast, because a quorum without
+    /// it has been sent them. Otherwise each response would cause another append, sync and response.
+    pub fn can_withhold_entries(&self, core: &Core, id: ReplicaId) -> bool {
+        let was_sent = |id: ReplicaId, index| {
+            let progress = core.raft.prs().get(id.0);
+            progress.is_some_and(|progress| progress.state == ProgressState::Replicate && progress.next_idx > index)
+        };
+        let last_index = core.raft.raft_log.last_index();
+        coppicedb_protocol::Experiment::WithholdsEntries.get_value() > 0
+            && !self.needs_every_member(core)
+            && was_sent(id, self.broadcast_index)
+            && core
+                .get_configuration()
+                .has_quorum(|other| other == core.id || (other != id && was_sent(other, last_index)))
+    }
+
     pub(super) fn send_entries(&mut self, core: &mut Core, is_for_all: bool) {
-        let is_for_all = is_for_all || self.withheld_bytes >= MAX_WITHHELD_BYTES;
-        if is_for_all || self.entry_timer.is_late || !core.get_configuration().learners.is_empty() {
+        let is_for_all = is_for_all
+            || self.withheld_bytes >= (coppicedb_protocol::Experiment::WithheldKb.get_value() << 10) as usize;
+        if is_for_all || self.needs_every_member(core) {
             self.withheld_bytes = 0;
+            self.broadcast_index = core.raft.raft_log.last_index();
             for member in &self.members {
                 if core
                     .raft

@@ -5,6 +5,7 @@
 
 mod barrier;
 mod catch_up;
+mod delegation;
 mod fanout;
 mod membership;
 mod overlay;
@@ -17,6 +18,7 @@ use raft::ProgressState;
 
 pub(crate) use self::barrier::BarrierProgress;
 pub use self::barrier::{BarrierToken, Witness};
+pub use self::delegation::CommitCondition;
 pub use self::overlay::LeaderStore;
 use self::{fanout::QuorumTimer, overlay::Overlay, snapshot::SnapshotSender, transfer::Transfer};
 use crate::ReplicaEvent;
@@ -68,6 +70,8 @@ pub(crate) struct Leadership {
     is_round_needed: bool,
     /// The size of the entries that were proposed since every member was last sent its entries.
     withheld_bytes: usize,
+    /// The last entry at that time.
+    broadcast_index: LogIndex,
     entry_timer: QuorumTimer,
     round_timer: QuorumTimer,
 
@@ -90,6 +94,7 @@ impl Leadership {
             round: 0,
             is_round_needed: false,
             withheld_bytes: 0,
+            broadcast_index: core.raft.raft_log.last_index(),
             entry_timer: QuorumTimer::default(),
             round_timer: QuorumTimer::default(),
             needs_reconciliation: true,
@@ -249,7 +254,14 @@ impl Leadership {
             let deadline = *self.batch_deadline.get_or_insert(context.now + context.config.lazy_batch_delay);
             let uncommitted_count = core.raft.raft_log.last_index() - core.raft.raft_log.committed;
             let is_due = self.is_batch_urgent || deadline <= context.now;
-            if self.is_batch_full(context) || (is_due && uncommitted_count < context.config.max_uncommitted_entries) {
+            if self.is_batch_full(context)
+                || (is_due
+                    && uncommitted_count
+                        < context
+                            .config
+                            .max_uncommitted_entries
+                            .min(coppicedb_protocol::Experiment::UncommittedEntries.get_value()))
+            {
                 self.propose_batch(core, context);
             }
         }

@@ -102,13 +102,23 @@ impl Replica {
     }
 
     fn step_raft(&mut self, context: &mut Context, from: ReplicaId, term: Term, body: RaftBody) {
+        let mut withholds_entries = false;
         if let Some(leadership) = self.leadership.as_mut().filter(|leadership| leadership.term == term) {
             leadership.observe_message(&self.core, from, &body);
+            // The append after a heartbeat response is also what detects a lost append of a member that lags.
+            let is_routine = match body {
+                RaftBody::AppendResponse { rejection_hint, .. } => rejection_hint.is_none(),
+                RaftBody::HeartbeatResponse { .. } => leadership.is_caught_up(&self.core, from),
+                _ => false,
+            };
+            withholds_entries = is_routine && leadership.can_withhold_entries(&self.core, from);
         }
 
         let raft = &mut self.core.raft;
+        raft.mut_store().withhold_entries(withholds_entries);
         // Only proposals can fail, and no message translates to one.
         let _ = raft.step(body.into_message(from, self.core.id, term));
+        raft.mut_store().withhold_entries(false);
         if self.leadership.is_some()
             && let Some(progress) = raft.mut_prs().get_mut(from.0)
         {

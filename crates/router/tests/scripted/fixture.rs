@@ -22,6 +22,7 @@ pub const LOCAL_NODE_ID: NodeId = NodeId(9);
 #[derive(Debug)]
 pub struct SentRequest {
     pub node_id: NodeId,
+    pub follower_id: Option<NodeId>,
     pub try_id: TryId,
     pub group_id: GroupId,
     pub request: GroupRequest,
@@ -45,8 +46,27 @@ impl Transport for RecordingTransport {
         request: &GroupRequest,
         _: MonotonicTime,
     ) -> Delivery {
-        self.requests.push(SentRequest { node_id, try_id, group_id, request: request.clone() });
+        self.requests.push(SentRequest { node_id, follower_id: None, try_id, group_id, request: request.clone() });
         if self.lacks_clock_readings { Delivery::Expired } else { Delivery::Executable }
+    }
+
+    fn send_read_through_follower(
+        &mut self,
+        follower_id: NodeId,
+        node_id: NodeId,
+        try_id: TryId,
+        group_id: GroupId,
+        request: &GroupRequest,
+        _: MonotonicTime,
+    ) -> bool {
+        self.requests.push(SentRequest {
+            node_id,
+            follower_id: Some(follower_id),
+            try_id,
+            group_id,
+            request: request.clone(),
+        });
+        true
     }
 
     fn send_message(&mut self, node_id: NodeId, message: RouterMessage) {
