@@ -18,11 +18,11 @@ The simulator read the gauge only in its scale scenario, where no clock is skewe
 | Followers keep the age of each intent | They apply effects without interpreting them |
 | **A monotonic clock for each group, which a new leader continues** | Chosen |
 
-Each intent logs that clock's reading, in about 4 bytes. While an intent is older than 100 ms, the leader also logs the reading every 100 ms.
+Each intent logs that clock's reading, in about 4 bytes. While an intent is older than 300 ms, the leader also logs the reading every 100 ms.
 A new leader adds the time since its own replica logged the last entry. Every step of a migration carries the source's reading, and the
 destination uses the step that was delayed least, so a slow handoff counts too.
 
-An age is never too high. It omits about 200 ms for each election, and any time after the last entry during which the new leader's
+An age is never too high. It omits up to 400 ms for each election, and any time after the last entry during which the new leader's
 process did not run. An intent whose resolution is lost in an election is counted twice.
 
 Each resolution adds to `coppice_intent_lifetime_seconds` and `coppice_max_intent_lifetime_milliseconds`. Like all metrics, they end with their process.

@@ -18,7 +18,6 @@ static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 fn main() -> ExitCode {
     process::install_panic_hook();
-    coppicedb_protocol::Experiment::watch_file();
     process::raise_open_file_limit();
     match commands::run_command(commands::Command::parse()) {
         Ok(()) => ExitCode::SUCCESS,

@@ -100,26 +100,28 @@ impl Batching {
         self.next_batch_at
     }
 
+    /// Returns the least time between two batches, which is zero without queueing.
+    pub fn get_batch_interval(&self, node_count: usize) -> Duration {
+        let delay = self.get_queueing_delay();
+        if self.is_enabled(node_count) && delay >= self.config.min_queueing_delay {
+            delay.mul_f64(HOLD_FACTOR).min(self.config.max_hold)
+        } else {
+            Duration::ZERO
+        }
+    }
+
     /// Returns whether the held frames leave now.
     pub fn start_batch(&mut self, node_count: usize, now: MonotonicTime) -> bool {
         if now < self.next_batch_at {
             return false;
         }
-        let delay = self.get_queueing_delay();
-        if self.is_enabled(node_count) && delay >= self.config.min_queueing_delay {
-            self.next_batch_at = now
-                + delay
-                    .mul_f64(HOLD_FACTOR)
-                    .min(self.config.max_hold)
-                    .min(coppicedb_protocol::Experiment::MaxHoldMs.get_duration());
-        }
+        self.next_batch_at = now + self.get_batch_interval(node_count);
         true
     }
 
     /// Returns whether so many small frames would fit into fewer on the rows and columns of a grid.
     pub fn is_grid_cheaper(&self, frame_count: usize, message_count: usize, grid_width: usize) -> bool {
-        coppicedb_protocol::Experiment::UsesGrid.get_value() > 0
-            && frame_count as f64 >= self.config.grid_frames_per_column * grid_width as f64
+        frame_count as f64 >= self.config.grid_frames_per_column * grid_width as f64
             && message_count as f64 <= MAX_GRID_MESSAGES_PER_FRAME * frame_count as f64
     }
 }

@@ -41,12 +41,6 @@ impl<T> BarrierQueues<T> {
         self.queues.iter_mut().find_map(|queue| queue.pop_front_if(|entry| is_passed(entry.1))).map(|entry| entry.2)
     }
 
-    /// Returns the outputs that wait for the commit of an entry after `index`, in the order of their entries.
-    pub fn iterate_commits_after(&self, index: LogIndex) -> impl Iterator<Item = &(LogIndex, BarrierToken, T)> {
-        let queue = &self.queues[WaitKind::Commit as usize];
-        queue.range(queue.partition_point(|entry| entry.0 <= index)..)
-    }
-
     pub fn into_outputs(self) -> impl Iterator<Item = (BarrierToken, T)> {
         self.queues.into_iter().flatten().map(|(_, token, output)| (token, output))
     }

@@ -59,16 +59,6 @@ impl Node {
                 let incoming = IncomingRequest { requester, request, deadline: self.now + timeout, witness };
                 self.run_groups(|groups, context| groups.handle_request(context, group_id, incoming));
             }
-            (
-                Sender::Member(_),
-                Message::DelegatedReply { gateway_id, condition, try_id, result, queueing_delay_us },
-            ) => {
-                self.delegated_replies.push_reply(
-                    gateway_id,
-                    condition,
-                    Message::Reply { try_id, result, queueing_delay_us },
-                );
-            }
             (Sender::Member(_), Message::Reply { try_id, result, queueing_delay_us }) => {
                 let queueing_delay = Duration::from_micros(queueing_delay_us.into());
                 self.run_router(|router, context| router.handle_reply(context, try_id, result, queueing_delay));

@@ -72,11 +72,7 @@ impl GroupContext<'_> {
             let is_write = matches!(result, Ok(GroupResponse::Write(_) | GroupResponse::Vote(_)));
             result = Err(if is_write { GroupError::Unknown } else { GroupError::Overloaded(overload) });
         }
-        let max_delay = if requester.is_cleanup && result.is_ok() {
-            Experiment::CleanupDelayMs.get_duration()
-        } else {
-            Duration::ZERO
-        };
+        let max_delay = if requester.is_cleanup && result.is_ok() { MAX_CLEANUP_DELAY } else { Duration::ZERO };
         self.peers.send_within(requester.node_id, self.peers.create_reply(requester.try_id, result), max_delay);
     }
 
@@ -106,8 +102,6 @@ struct OpenTicket {
     is_read: bool,
     /// A witness has confirmed the leadership for this read.
     is_confirmed: bool,
-    /// The follower that sends the reply once it has synced this entry.
-    delegate: Option<(NodeId, LogIndex)>,
 }
 
 /// What a leadership has outstanding.
@@ -116,8 +110,6 @@ struct Pending {
     /// The requests whose reply has not left.
     tickets: Slab<OpenTicket>,
     barriers: BarrierQueues<LeaderOutput>,
-    /// The replies up to this entry were considered for delegation.
-    delegated_index: LogIndex,
 }
 
 impl Pending {
@@ -129,17 +121,7 @@ impl Pending {
     }
 
     fn answer_ticket(&mut self, context: &mut GroupContext<'_>, ticket: Ticket, result: GroupResult) {
-        let OpenTicket { mut requester, delegate, .. } = self.tickets.remove(ticket.0 as usize);
-        if let Some((follower_id, index)) = delegate
-            && context.host.has_acknowledged(requester.group_id, follower_id, index)
-        {
-            if follower_id == requester.node_id {
-                return;
-            }
-            // The follower's reply is lost if it cannot reach the gateway.
-            requester.is_cleanup = true;
-        }
-        context.send_reply(requester, result);
+        context.send_reply(self.tickets.remove(ticket.0 as usize).requester, result);
     }
 }
 
@@ -191,8 +173,7 @@ impl Shared {
         for (mut barrier, output) in self.outputs.drain(..) {
             let mut kind = WaitKind::Commit;
             if let LeaderOutput::Reply { ticket, .. } = &output {
-                let OpenTicket { requester, started_at, is_read, is_confirmed, .. } =
-                    pending.tickets[ticket.0 as usize];
+                let OpenTicket { requester, started_at, is_read, is_confirmed } = pending.tickets[ticket.0 as usize];
                 if is_read {
                     barrier.needs_confirmation &= !is_confirmed;
                     kind = WaitKind::ReadDependency;
@@ -322,36 +303,6 @@ impl LedGroups {
         }
     }
 
-    /// Passes the replies to writes whose entries this node has synced to a follower, which knows first that they commit.
-    pub fn delegate_replies(&mut self, context: &mut GroupContext<'_>) {
-        let mode = Experiment::ThreeHopWrites.get_value();
-        for (&group_id, Leadership { pending, .. }) in self.leaderships.iter_mut().filter(|_| mode > 0) {
-            let synced_index = context.host.get_synced_index(group_id);
-            let previous_index = std::mem::replace(&mut pending.delegated_index, synced_index);
-            for (index, token, output) in
-                pending.barriers.iterate_commits_after(previous_index).take_while(|entry| entry.0 <= synced_index)
-            {
-                if let LeaderOutput::Reply {
-                    ticket,
-                    result: result @ Ok(response @ (GroupResponse::Write(_) | GroupResponse::Vote(_))),
-                } = output
-                    && let ticket = &mut pending.tickets[ticket.0 as usize]
-                    && let Requester { node_id: gateway_id, try_id, .. } = ticket.requester
-                    && gateway_id != context.peers.node_id
-                    && response.count_item_bytes() <= LARGE_REPLY_BYTES
-                    && let Some((follower_id, condition)) = context.host.delegate_barrier(group_id, *token, gateway_id)
-                    && (mode == 2 || follower_id == gateway_id)
-                    && let Message::Reply { result, queueing_delay_us, .. } =
-                        context.peers.create_reply(try_id, result.clone())
-                {
-                    ticket.delegate = Some((follower_id, *index));
-                    let message = Message::DelegatedReply { gateway_id, condition, try_id, result, queueing_delay_us };
-                    context.peers.send_message(follower_id, message);
-                }
-            }
-        }
-    }
-
     pub fn handle_prefetches(&mut self, context: &mut GroupContext<'_>) {
         while let Some((group_id, ticket)) = context.host.pop_finished_prefetch() {
             self.run_leader(context, group_id, |leader, context| leader.handle_prefetch(context, ticket));
@@ -406,16 +357,14 @@ impl LedGroups {
         if let Some(error) = find_refusal(context, group_id, &request, deadline) {
             return context.send_reply(requester, Err(error));
         }
-        if matches!(request, GroupRequest::Prepare(_))
-            || (request.is_client_write() && Experiment::ThreeHopWrites.get_value() > 0)
-        {
+        if matches!(request, GroupRequest::Prepare(_)) {
             // The other participants start to sync their own entries one hop later than the gateway does, so an entry
             // would wait longer for them (journal/212-one-clients-transaction.md).
             context.host.prefer_follower(group_id, requester.node_id);
         }
         let is_confirmed = witness.is_some_and(|witness| context.host.is_confirmed_by(group_id, witness));
         let is_read = request.is_item_read();
-        let open_ticket = OpenTicket { requester, started_at: context.now, is_read, is_confirmed, delegate: None };
+        let open_ticket = OpenTicket { requester, started_at: context.now, is_read, is_confirmed };
         let tickets = &mut self.leaderships.get_mut(&group_id).expect("the group is ready").pending.tickets;
         let ticket = Ticket(tickets.insert(open_ticket) as u64);
         self.run_leader(context, group_id, |leader, context| leader.handle_request(context, ticket, request, deadline));
@@ -438,7 +387,7 @@ impl LedGroups {
     fn begin_leadership(&mut self, context: &mut GroupContext<'_>, group_id: GroupId) {
         let Some(term) = context.host.get_leader_store(group_id).map(|store| store.get_term()) else { return };
         let id = LeadershipId { group_id, term };
-        let mut pending = Pending { id, tickets: Slab::new(), barriers: BarrierQueues::new(), delegated_index: 0 };
+        let mut pending = Pending { id, tickets: Slab::new(), barriers: BarrierQueues::new() };
         let logic = self.shared.run_logic(context, &mut pending, |context| match group_id {
             GroupId::CONTROLLER => Logic::Controller(Box::new(Controller::load(context))),
             _ => Logic::Partition(Box::new(PartitionLeader::load(context, group_id, self.config.clone()))),

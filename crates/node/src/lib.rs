@@ -9,7 +9,6 @@
 
 mod barriers;
 mod control;
-mod delegated_replies;
 mod dispatch;
 mod groups;
 mod interface;

@@ -4,7 +4,7 @@ use crate::slowness::SlownessReport;
 use bytes::Bytes;
 use coppicedb_network::{Deadline, Payload, TrafficClass};
 use coppicedb_protocol::{GroupId, GroupRequest, GroupResult, NodeId};
-use coppicedb_replica::{CommitCondition, ReplicaMessage, Witness};
+use coppicedb_replica::{ReplicaMessage, Witness};
 use coppicedb_router::{RouterMessage, TryId};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -48,14 +48,6 @@ pub(crate) enum Message<R = GroupRequest> {
         witness: Option<Witness>,
         read: ForwardedRead<R>,
     },
-    /// The reply to a write, which a follower passes to the gateway once it meets `condition`.
-    DelegatedReply {
-        gateway_id: NodeId,
-        condition: CommitCondition,
-        try_id: TryId,
-        result: GroupResult,
-        queueing_delay_us: u32,
-    },
     Replica(ReplicaMessage),
     /// Accompanies a `Replica` message.
     Slowness(Box<SlownessReport>),
@@ -79,11 +71,8 @@ impl<R: Serialize> Payload for Message<R> {
         match self {
             // Every request of a group waits for its Raft messages.
             Self::Replica(_) => TrafficClass::Immediate,
-            Self::ReadFromFollower { .. } if coppicedb_protocol::Experiment::ThreeHopReads.get_value() == 2 => {
-                TrafficClass::Immediate
-            }
+            // A follower has a connection to its leader.
             Self::ReadFromFollower { .. } => TrafficClass::Direct,
-            Self::DelegatedReply { .. } => TrafficClass::Immediate,
             // The few fixed peers of gossip are worth a connection.
             Self::Router(RouterMessage::GetRoutes(_)) => TrafficClass::Direct,
             _ => TrafficClass::Relayable,
@@ -95,7 +84,7 @@ impl<R: Serialize> Payload for Message<R> {
             Self::Request { group_id: GroupId::CONTROLLER, .. } => Some(coppicedb_controller::HOLD_TIMEOUT),
             Self::Request { .. } | Self::Replica(_) => Some(Duration::ZERO),
             Self::Reply { .. } | Self::Router(_) | Self::Slowness(_) | Self::Agent(_) => None,
-            Self::ReadThroughFollower { .. } | Self::ReadFromFollower { .. } | Self::DelegatedReply { .. } => None,
+            Self::ReadThroughFollower { .. } | Self::ReadFromFollower { .. } => None,
         }
     }
 }

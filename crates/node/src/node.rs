@@ -5,7 +5,6 @@
 //! storage has failed.
 
 use crate::control::AGENT_RECORD_KEY;
-use crate::delegated_replies::DelegatedReplies;
 use crate::groups::{GroupContext, LeadershipId, LedGroups, preload_items};
 use crate::message::Message;
 use crate::peers::{Peers, RouterTransport};
@@ -29,7 +28,7 @@ use std::time::Duration;
 /// How long a call of a leader is retried.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a shutdown waits for acknowledged transactions to finish. Recovery finishes the rest.
-const SHUTDOWN_COMMIT_TIMEOUT: Duration = Duration::from_millis(300);
+const SHUTDOWN_COMMIT_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(crate) enum Input {
     Peer(Received<Message>),
@@ -60,7 +59,6 @@ pub struct Node {
     pub(crate) map: Arc<ClusterMap>,
     pub(crate) host: ReplicaHost,
     pub(crate) groups: LedGroups,
-    pub(crate) delegated_replies: DelegatedReplies,
     pub(crate) router: Router,
     pub(crate) agent: Agent,
     pub(crate) peers: Peers,
@@ -127,7 +125,6 @@ impl Node {
             stalls: StallMonitor::default(),
             task_queue: TaskQueue::default(),
             call_origins: Slab::new(),
-            delegated_replies: DelegatedReplies::default(),
             retries: Retries::default(),
             unsynced_agent_record: None,
             admin_responses: Vec::new(),
@@ -214,6 +211,7 @@ impl Node {
         self.run_router(|router, context| router.handle_tick(context));
         self.process_local_work();
 
+        self.host.set_entry_interval(self.peers.network.get_batch_interval());
         self.host.finish_turn(self.now, &mut self.replica_messages);
         for (node_id, message) in self.replica_messages.drain(..) {
             self.peers.send_message(node_id, Message::Replica(message));
@@ -221,9 +219,7 @@ impl Node {
                 self.peers.send_message(node_id, Message::Slowness(Box::new(report)));
             }
         }
-        self.delegated_replies.send_due_replies(&self.host, &mut self.peers);
         self.process_local_work();
-        self.run_groups(LedGroups::delegate_replies);
         self.check_storage()?;
         let earlier_frame_count = output.frames.len();
         self.fill_output(output);

@@ -4,11 +4,14 @@ use crate::message::{ForwardedRead, Message};
 use crate::queueing_delay::QueueingDelayMeter;
 use coppicedb_model::TableId;
 use coppicedb_network::{BatchingConfig, Deadline, Network};
-use coppicedb_protocol::{GroupId, GroupRequest, GroupResult, MonotonicTime, NodeId};
+use coppicedb_protocol::{GroupId, GroupRequest, GroupResult, MAX_CLEANUP_DELAY, MonotonicTime, NodeId};
 use coppicedb_replica::ReplicaHost;
 use coppicedb_router::{Delivery, RouterMessage, Transport, TryId};
 use std::collections::VecDeque;
 use std::time::Duration;
+
+/// How long the commit of data keys may wait for other traffic, unless a request waits for one of them.
+const MAX_COMMIT_DELAY: Duration = Duration::from_millis(10);
 
 pub(crate) struct Peers {
     pub node_id: NodeId,
@@ -74,10 +77,8 @@ impl Transport for RouterTransport<'_> {
         }
         let witness = if request.is_item_read() { self.host.get_witness(group_id) } else { None };
         let max_delay = match request {
-            GroupRequest::Commit { keys, .. } if TableId::from_key(&keys[0]) == TableId::LEDGER => {
-                coppicedb_protocol::Experiment::CleanupDelayMs.get_duration()
-            }
-            GroupRequest::Commit { .. } => coppicedb_protocol::Experiment::CommitDelayMs.get_duration(),
+            GroupRequest::Commit { keys, .. } if TableId::from_key(&keys[0]) == TableId::LEDGER => MAX_CLEANUP_DELAY,
+            GroupRequest::Commit { .. } => MAX_COMMIT_DELAY,
             _ => Duration::ZERO,
         };
         // A late catalog change could delete a table that was created after its timeout.

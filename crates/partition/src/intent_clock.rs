@@ -3,7 +3,7 @@
 //! It counts monotonic time. A new leader continues from the latest logged reading, plus the time since its replica
 //! logged the group's last entry. See `journal/442-intent-lifetimes.md`.
 //!
-//! Invariant: an age never exceeds the real one. It omits about two maintenance intervals for each election, and the time
+//! Invariant: an age never exceeds the real one. It omits up to 400 ms for each election, and the time
 //! after the last entry during which the new leader's process did not run.
 
 use crate::layout::RecordKind;

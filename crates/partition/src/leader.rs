@@ -20,6 +20,8 @@ use std::time::Duration;
 
 /// The period of recovery checks, expiry and other maintenance.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
+/// The intent clock is logged while an intent is older than this. A ledger intent reaches two cleanup delays by design.
+const CLOCK_SAVE_AGE: Duration = MAX_CLEANUP_DELAY.saturating_mul(3);
 /// The pause between two steps of a survey or of a migration's copy, in which requests are served.
 pub(crate) const BACKGROUND_STEP_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -95,7 +97,7 @@ impl PartitionLeader {
 
     fn run_maintenance(&mut self, context: &mut LeaderContext<'_>) {
         self.request_recoveries(context);
-        if self.measure_oldest_intent_age(context.now) >= MAINTENANCE_INTERVAL || self.migrations.has_sealed_range() {
+        if self.measure_oldest_intent_age(context.now) >= CLOCK_SAVE_AGE || self.migrations.has_sealed_range() {
             self.intents.get_clock().save(context.store, context.now);
         }
         context.counters.relogged_intent_count +=

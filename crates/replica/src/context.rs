@@ -3,6 +3,7 @@
 //! Invariant: a message is released only once the record that it depends on is synced.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use coppicedb_protocol::{GroupId, MonotonicTime, NodeId, encode_into};
 use coppicedb_storage::{LogSequence, Storage};
@@ -71,6 +72,8 @@ pub(crate) struct Context {
     pub degraded_nodes: Vec<NodeId>,
     pub can_lead_alone: bool,
     pub is_shutting_down: bool,
+    /// See [`crate::ReplicaHost::set_entry_interval`].
+    pub entry_interval: Duration,
 
     pub outbox: Vec<(NodeId, ReplicaMessage)>,
     pub held_messages: VecDeque<(LogSequence, NodeId, ReplicaMessage)>,
@@ -115,6 +118,7 @@ impl Context {
             degraded_nodes: Vec::new(),
             can_lead_alone: true,
             is_shutting_down: false,
+            entry_interval: Duration::ZERO,
             outbox: Vec::new(),
             held_messages: VecDeque::new(),
             pending_syncs: VecDeque::new(),

@@ -102,6 +102,8 @@ pub(crate) struct Calls {
     pub completions: VecDeque<Completion>,
     pub retry_count: u64,
     pub late_reply_count: u64,
+    pub follower_read_count: u64,
+    pub overdue_follower_read_count: u64,
     node_id: NodeId,
     calls: Slab<Call>,
     ready_indices: VecDeque<usize>,
@@ -123,6 +125,8 @@ impl Calls {
             completions: VecDeque::new(),
             retry_count: 0,
             late_reply_count: 0,
+            follower_read_count: 0,
+            overdue_follower_read_count: 0,
             node_id,
             calls: Slab::new(),
             ready_indices: VecDeque::new(),
@@ -320,12 +324,13 @@ impl Calls {
         let Call { ref request, progress: Progress { deadline, .. }, .. } = *call;
         let needs_confirmation =
             matches!(request, GroupRequest::Read { mode: ReadMode::Complete, .. } | GroupRequest::Validate { .. });
-        let follower_id = (is_first_try && needs_confirmation && Experiment::ThreeHopReads.get_value() > 0)
+        let follower_id = (is_first_try && needs_confirmation)
             .then(|| self.leaders.choose_follower(context, self.node_id, group_id, node_id))
             .flatten()
             .filter(|&id| {
                 context.transport.send_read_through_follower(id, node_id, try_id, group_id, request, deadline)
             });
+        self.follower_read_count += u64::from(follower_id.is_some());
         let delivery = match follower_id {
             Some(_) => Delivery::Executable,
             None => context.transport.send_request(node_id, try_id, group_id, request, deadline),
@@ -371,6 +376,7 @@ impl Calls {
             }
             if current_try.follower_id.is_some() && context.now - sent_at > FOLLOWER_ROUND_TRIP_COUNT * round_trip {
                 // The try keeps its id, so whichever reply comes first ends it.
+                self.overdue_follower_read_count += 1;
                 self.leaders.avoid_followers(group_id, context.now);
                 call.current_try = Some(Try { follower_id: None, ..current_try });
                 context.transport.send_request(node_id, try_id, group_id, &call.request, call.progress.deadline);

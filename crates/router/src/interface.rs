@@ -181,6 +181,10 @@ pub struct RouterCounters {
     pub retry_count: u64,
     /// Commits, releases and steps of recoveries that the reply to an abandoned try completed.
     pub late_reply_count: u64,
+    /// Reads that went to their leader through a follower.
+    pub follower_read_count: u64,
+    /// Those of them that were overdue, and were also sent straight to the leader.
+    pub overdue_follower_read_count: u64,
     /// Attempts of read and write transactions after the first.
     pub transaction_retry_count: u64,
     /// Recoveries of in-doubt transactions that were started.

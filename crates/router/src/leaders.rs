@@ -1,7 +1,7 @@
 //! Chooses the node to which a group's requests are sent. Every choice is a hint: a wrong one costs a round trip.
 
 use crate::{RouterContext, RouterMessage};
-use coppicedb_protocol::{ClusterMap, GroupId, MonotonicTime, NodeId, NodeState};
+use coppicedb_protocol::{ClusterMap, GroupId, MonotonicTime, NodeId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -10,6 +10,8 @@ use std::time::Duration;
 const NAMED_EXCLUSION: Duration = Duration::from_millis(200);
 /// After a disconnect, a node is skipped for this long when the members of a group are tried in turn.
 const ROTATION_EXCLUSION: Duration = Duration::from_secs(2);
+/// In a larger group, the leader and one follower are not a quorum.
+const MAX_MEMBER_COUNT: usize = 3;
 /// After a read through a follower was overdue, a group's reads go straight to its leader for this long.
 const FOLLOWER_AVOIDANCE: Duration = Duration::from_secs(5);
 /// The other members of a group are asked for its leader once it has been silent for this long.
@@ -71,13 +73,13 @@ impl Leaders {
             return None;
         }
         let members = &context.map.groups.get(&group_id)?.members;
-        if members.len() > 3 || leader_id == gateway_id || members.contains(&gateway_id) {
+        if members.len() > MAX_MEMBER_COUNT || leader_id == gateway_id || members.contains(&gateway_id) {
             return None;
         }
         let process_id = context.map.nodes.get(&gateway_id)?.process_id;
         let followers =
             members.iter().filter(|&&id| id != leader_id && !self.is_excluded(id, ROTATION_EXCLUSION, context.now));
-        let followers = followers.filter_map(|id| context.map.nodes.get(id)).filter(|node| node.state == NodeState::Up);
+        let followers = followers.filter_map(|id| context.map.nodes.get(id)).filter(|node| node.is_fit_to_lead());
         followers.min_by_key(|node| node.process_id != process_id).map(|node| node.id)
     }
 

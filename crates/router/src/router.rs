@@ -400,10 +400,12 @@ impl Router {
 
     /// Returns the counters.
     pub fn get_counters(&self) -> RouterCounters {
-        let Calls { retry_count, late_reply_count, .. } = self.calls;
+        let Calls { retry_count, late_reply_count, follower_read_count, overdue_follower_read_count, .. } = self.calls;
         RouterCounters {
             retry_count,
             late_reply_count,
+            follower_read_count,
+            overdue_follower_read_count,
             window_decrease_count: self.calls.flow.get_decrease_count(),
             ..self.counters.clone()
         }

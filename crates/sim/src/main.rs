@@ -50,7 +50,6 @@ fn parse_range(text: &str) -> anyhow::Result<Range<u64>> {
 }
 
 fn main() -> ExitCode {
-    coppicedb_protocol::Experiment::watch_file();
     let arguments = Arguments::parse();
     if arguments.trace {
         tracing_subscriber::fmt().without_time().with_target(false).with_max_level(tracing::Level::TRACE).init();

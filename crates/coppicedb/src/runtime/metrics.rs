@@ -236,6 +236,8 @@ fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
         ("repeated_writes_total", partition.repeated_write_count, "Retries answered from a retry record."),
         ("fences_total", partition.fence_count, "Transaction attempts that were fenced."),
         ("internal_retries_total", router.retry_count, "Requests to a group that were sent again."),
+        ("follower_reads_total", router.follower_read_count, "Reads sent to their leader through a follower."),
+        ("overdue_follower_reads_total", router.overdue_follower_read_count, "Such reads repeated directly."),
         ("transaction_retries_total", router.transaction_retry_count, "Transaction attempts after the first."),
         ("transaction_recoveries_total", router.recovery_count, "Recoveries of in-doubt transactions."),
         ("shed_requests_total", router.count_shed_requests(), "Requests that failed because of an overload."),

@@ -209,6 +209,11 @@ impl Network {
         self.batching.get_queueing_delay()
     }
 
+    /// Returns how long frames wait for further messages at the current load.
+    pub fn get_batch_interval(&self) -> Duration {
+        self.batching.get_batch_interval(self.process_count)
+    }
+
     /// Returns the number of peers that are reached only through a relay.
     pub fn count_detours(&self) -> usize {
         self.links.count_detours()

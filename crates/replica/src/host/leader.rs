@@ -1,12 +1,14 @@
 //! The host's interface to the logic that runs on a leader.
 
+use std::time::Duration;
+
 use coppicedb_model::Key;
 use coppicedb_protocol::{Barrier, Column, GroupId, LogIndex, NodeId, Ticket};
 
 use super::ReplicaHost;
 use crate::leadership::Leadership;
 use crate::log::Payload;
-use crate::{BarrierToken, CommitCondition, LeaderStore, Witness};
+use crate::{BarrierToken, LeaderStore, Witness};
 
 impl ReplicaHost {
     /// Makes the replica on `node_id`, if the group has one there, the first to get the open batch of an otherwise idle
@@ -16,6 +18,12 @@ impl ReplicaHost {
         {
             leadership.preferred_node_id = Some(node_id);
         }
+    }
+
+    /// While an entry is uncommitted and younger than `interval`, its group's next entry collects further writes. That
+    /// saves frames and syncs on a busy node, and affects only latency.
+    pub fn set_entry_interval(&mut self, interval: Duration) {
+        self.context.entry_interval = interval;
     }
 
     fn get_leadership(&self, group_id: GroupId) -> Option<&Leadership> {
@@ -63,38 +71,6 @@ impl ReplicaHost {
     /// [`crate::ReplicaEvent::BarriersPassed`] and [`crate::ReplicaEvent::LeadershipLost`] of its group.
     pub fn is_barrier_passed(&self, group_id: GroupId, token: BarrierToken) -> bool {
         self.replicas.get_replica(group_id).is_some_and(|replica| replica.barrier_progress.is_passed(token))
-    }
-
-    /// Returns the last entry that the local replica has synced.
-    pub fn get_synced_index(&self, group_id: GroupId) -> LogIndex {
-        self.replicas.get_replica(group_id).map_or(0, |replica| replica.core.raft.raft_log.persisted)
-    }
-
-    /// Returns a follower, preferably `node_id`, and the condition under which it knows that the barrier passes.
-    pub fn delegate_barrier(
-        &self,
-        group_id: GroupId,
-        token: BarrierToken,
-        node_id: NodeId,
-    ) -> Option<(NodeId, CommitCondition)> {
-        let replica = self.replicas.get_replica(group_id)?;
-        replica.get_serving_leadership()?.delegate_barrier(&replica.core, &self.context, token, node_id)
-    }
-
-    /// Returns whether the local replica meets `condition`, or `None` while it still may.
-    pub fn check_condition(&self, condition: CommitCondition) -> Option<bool> {
-        self.replicas
-            .get_replica(condition.group_id)
-            .map_or(Some(false), |replica| condition.check_replica(replica, &self.context))
-    }
-
-    /// Returns whether this node leads the group, and the follower on `node_id` has acknowledged the entry `index`.
-    pub fn has_acknowledged(&self, group_id: GroupId, node_id: NodeId, index: LogIndex) -> bool {
-        self.replicas.get_replica(group_id).is_some_and(|replica| {
-            replica
-                .get_serving_leadership()
-                .is_some_and(|leadership| leadership.has_acknowledged(&replica.core, node_id, index))
-        })
     }
 
     /// Returns the local voter's statement of its term. A gateway takes it after the client's request has arrived.

@@ -24,11 +24,6 @@ pub struct BarrierToken {
 impl BarrierToken {
     pub(crate) const NEVER_PASSED: Self = Self { term: Term::MAX, index: 0, round: 0, confirming_index: 0 };
     const ALWAYS_PASSED: Self = Self { term: 0, ..Self::NEVER_PASSED };
-
-    /// Returns the term and the index of the entry whose commit alone passes the barrier.
-    pub(super) fn get_sufficient_entry(self) -> Option<(Term, LogIndex)> {
-        (self.round == 0).then_some((self.term, self.index))
-    }
 }
 
 /// A replica's statement of its term at some time after a client's request arrived.

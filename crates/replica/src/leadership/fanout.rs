@@ -1,8 +1,8 @@
 //! Chooses the followers that get an entry or a confirmation round at once.
 //!
 //! A message costs far more than its content, so a leader sends first to just enough voters for a quorum: those that
-//! answered last. The others get the entries with the next heartbeat, after each of their own responses, and when
-//! many bytes have accumulated. If the quorum is late, the leader sends to every member, and the voters that answer
+//! answered last. The others get the entries with the next heartbeat, and when many bytes have accumulated.
+//! If the quorum is late, the leader sends to every member, and the voters that answer
 //! become its first choice. Only latency depends on these choices (journal/005-messages-per-operation.md).
 
 use std::cmp::Reverse;
@@ -20,8 +20,12 @@ use crate::replica::Core;
 
 /// A quorum is late after this many times its average latency, within the bounds below.
 const LATENCY_FACTOR: u32 = 2;
+const MIN_DELAY: Duration = Duration::from_millis(5);
+const MAX_DELAY: Duration = Duration::from_millis(50);
 /// The weight of the previous value in the average latency.
 const LATENCY_SMOOTHING: u32 = 15;
+/// A larger backlog would arrive as a burst that delays the follower's turn and its next sync.
+const MAX_WITHHELD_BYTES: usize = 64 << 10;
 
 /// Times one log index or round at a time, to detect a late quorum.
 #[derive(Default)]
@@ -37,7 +41,7 @@ impl QuorumTimer {
     /// just become late.
     fn update_progress(&mut self, now: MonotonicTime, sent: u64, answered: u64) -> bool {
         if let Some((_, started_at)) = self.sample.take_if(|(awaited, _)| *awaited <= answered) {
-            let latency = (now - started_at).min(coppicedb_protocol::Experiment::LateQuorumMs.get_duration());
+            let latency = (now - started_at).min(MAX_DELAY);
             self.average_latency = (self.average_latency * LATENCY_SMOOTHING + latency) / (LATENCY_SMOOTHING + 1);
             self.is_late = false;
         }
@@ -50,10 +54,7 @@ impl QuorumTimer {
     }
 
     fn get_deadline(&self) -> Option<MonotonicTime> {
-        let delay = (self.average_latency * LATENCY_FACTOR).clamp(
-            coppicedb_protocol::Experiment::MinLateQuorumMs.get_duration(),
-            coppicedb_protocol::Experiment::LateQuorumMs.get_duration(),
-        );
+        let delay = (self.average_latency * LATENCY_FACTOR).clamp(MIN_DELAY, MAX_DELAY);
         self.sample.filter(|_| !self.is_late).map(|(_, started_at)| started_at + delay)
     }
 }
@@ -99,17 +100,15 @@ impl Leadership {
             progress.is_some_and(|progress| progress.state == ProgressState::Replicate && progress.next_idx > index)
         };
         let last_index = core.raft.raft_log.last_index();
-        coppicedb_protocol::Experiment::WithholdsEntries.get_value() > 0
-            && !self.needs_every_member(core)
+        !self.needs_every_member(core)
             && was_sent(id, self.broadcast_index)
-            && core
-                .get_configuration()
-                .has_quorum(|other| other == core.id || (other != id && was_sent(other, last_index)))
+            && core.get_configuration().has_quorum(|other| {
+                other == core.id || (other != id && self.is_intact(core, other) && was_sent(other, last_index))
+            })
     }
 
     pub(super) fn send_entries(&mut self, core: &mut Core, is_for_all: bool) {
-        let is_for_all = is_for_all
-            || self.withheld_bytes >= (coppicedb_protocol::Experiment::WithheldKb.get_value() << 10) as usize;
+        let is_for_all = is_for_all || self.withheld_bytes >= MAX_WITHHELD_BYTES;
         if is_for_all || self.needs_every_member(core) {
             self.withheld_bytes = 0;
             self.broadcast_index = core.raft.raft_log.last_index();

@@ -5,7 +5,6 @@
 
 mod barrier;
 mod catch_up;
-mod delegation;
 mod fanout;
 mod membership;
 mod overlay;
@@ -18,7 +17,6 @@ use raft::ProgressState;
 
 pub(crate) use self::barrier::BarrierProgress;
 pub use self::barrier::{BarrierToken, Witness};
-pub use self::delegation::CommitCondition;
 pub use self::overlay::LeaderStore;
 use self::{fanout::QuorumTimer, overlay::Overlay, snapshot::SnapshotSender, transfer::Transfer};
 use crate::ReplicaEvent;
@@ -63,6 +61,8 @@ pub(crate) struct Leadership {
     /// A barrier that is not lazy waits on the open batch.
     is_batch_urgent: bool,
     batch_deadline: Option<MonotonicTime>,
+    /// Until then, a batch that is not full waits for the commit of the previous one.
+    next_entry_at: MonotonicTime,
     /// The node that should get the open batch first; see [`crate::ReplicaHost::prefer_follower`].
     pub preferred_node_id: Option<NodeId>,
     /// The last confirmation round that was sent.
@@ -90,6 +90,7 @@ impl Leadership {
             commit_samples: [core.raft.raft_log.last_index(); 2],
             is_batch_urgent: false,
             batch_deadline: None,
+            next_entry_at: context.now,
             preferred_node_id: None,
             round: 0,
             is_round_needed: false,
@@ -254,14 +255,8 @@ impl Leadership {
             let deadline = *self.batch_deadline.get_or_insert(context.now + context.config.lazy_batch_delay);
             let uncommitted_count = core.raft.raft_log.last_index() - core.raft.raft_log.committed;
             let is_due = self.is_batch_urgent || deadline <= context.now;
-            if self.is_batch_full(context)
-                || (is_due
-                    && uncommitted_count
-                        < context
-                            .config
-                            .max_uncommitted_entries
-                            .min(coppicedb_protocol::Experiment::UncommittedEntries.get_value()))
-            {
+            let max_count = if context.now < self.next_entry_at { 1 } else { context.config.max_uncommitted_entries };
+            if self.is_batch_full(context) || (is_due && uncommitted_count < max_count) {
                 self.propose_batch(core, context);
             }
         }
@@ -272,7 +267,8 @@ impl Leadership {
         self.send_snapshot_chunks(core, context);
         let quorum_deadline = self.advance_fanout(core, context);
         // An overdue batch waits for a commit or for the end of a transfer, each of which starts a turn.
-        self.batch_deadline.filter(|&deadline| deadline > context.now).into_iter().chain(quorum_deadline).min()
+        let batch_deadlines = self.batch_deadline.into_iter().flat_map(|deadline| [deadline, self.next_entry_at]);
+        batch_deadlines.filter(|&deadline| deadline > context.now).chain(quorum_deadline).min()
     }
 
     pub fn is_batch_full(&self, context: &Context) -> bool {
@@ -289,6 +285,7 @@ impl Leadership {
             let index = core.raft.raft_log.last_index() + 1;
             let entry = self.overlay.seal_batch(index);
             self.withheld_bytes += entry.data.len();
+            self.next_entry_at = context.now + context.entry_interval;
             append_entry(core, context, entry);
             context.statistics.preferred_follower_count += u64::from(self.find_preferred_follower(core).is_some());
             self.send_entries(core, false);

@@ -1,5 +1,7 @@
 //! Elections, barriers, snapshots and membership, one scenario each. All times are virtual.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use coppicedb_protocol::GroupId;
 use coppicedb_replica::{ReplicaConfig, Role};
@@ -367,4 +369,41 @@ fn test_node_regains_no_leadership_while_it_catches_up_in_another_group() {
     assert_eq!(cluster.find_leader(idle_group_id), cluster.find_leader(GROUP));
     write_many(&mut cluster, 1000);
     cluster.wait_for_convergence();
+}
+
+/// Writes in every step for a second. Returns the number of entries, and how often each follower's log grew.
+fn count_entries_and_appends(cluster: &mut Cluster) -> (u64, [u64; 2]) {
+    let get_last_indexes =
+        |cluster: &Cluster| [0, 1, 2].map(|index| cluster.get_status(index, GROUP).unwrap().last_index);
+    cluster.verify_groups();
+    let (first_index, end, mut append_counts) = (get_last_indexes(cluster)[0], cluster.now + SECOND, [0; 2]);
+    while cluster.now < end {
+        let previous_indexes = get_last_indexes(cluster);
+        cluster.submit_operation(0, GROUP, Operation::Write).unwrap();
+        cluster.run_step();
+        for index in [1, 2] {
+            append_counts[index - 1] += u64::from(get_last_indexes(cluster)[index] > previous_indexes[index]);
+        }
+    }
+    let entry_count = get_last_indexes(cluster)[0] - first_index;
+    cluster.verify_groups();
+    (entry_count, append_counts)
+}
+
+#[test]
+fn test_third_replica_gets_few_appends() {
+    let (_, mut append_counts) = count_entries_and_appends(&mut Cluster::with_group(3, ReplicaConfig::default()));
+    append_counts.sort_unstable();
+    assert!(append_counts[0] <= 30 && append_counts[1] >= 200, "append_counts={append_counts:?}");
+}
+
+#[test]
+fn test_entry_interval_makes_fewer_entries_and_does_not_delay_a_single_write() {
+    let entry_counts = [Duration::ZERO, SECOND].map(|interval| {
+        let mut cluster = Cluster::with_group(3, ReplicaConfig::default());
+        cluster.get_host(0).set_entry_interval(interval);
+        assert!(cluster.write_durably(GROUP) + cluster.write_durably(GROUP) < SECOND / 10);
+        count_entries_and_appends(&mut cluster).0
+    });
+    assert!(2 * entry_counts[1] < entry_counts[0], "entry_counts={entry_counts:?}");
 }

@@ -81,3 +81,57 @@ fn test_read_of_many_keys_is_divided_and_validated() {
     fixture.answer_request(2, Ok(GroupResponse::Validated(true)));
     assert_eq!(fixture.take_response(), create_items_response(&numbers));
 }
+
+/// Returns a gateway that is in the map, hosts no replica, and knows that node 1 leads group 2.
+fn create_distant_gateway() -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.map.nodes.insert(LOCAL_NODE_ID, NodeRecord::from_id(LOCAL_NODE_ID));
+    assert_eq!(read_and_get_follower(&mut fixture), None);
+    fixture
+}
+
+fn send_read(fixture: &mut Fixture) -> SentRequest {
+    fixture.submit_request(ClientRequest::Read([create_key(2, 0)].into(), 1));
+    fixture.take_request(2)
+}
+
+fn answer_read(fixture: &mut Fixture, sent: &SentRequest) {
+    assert_eq!(sent.node_id, NodeId(1));
+    fixture.deliver_reply(sent, create_items_reply(2, &[1]));
+    assert_eq!(fixture.take_response(), create_items_response(&[1]));
+}
+
+fn read_and_get_follower(fixture: &mut Fixture) -> Option<NodeId> {
+    let sent = send_read(fixture);
+    answer_read(fixture, &sent);
+    sent.follower_id
+}
+
+#[test]
+fn test_read_passes_a_healthy_follower_preferably_in_the_same_process() {
+    let mut fixture = create_distant_gateway();
+    assert_eq!(read_and_get_follower(&mut fixture), Some(NodeId(2)));
+    fixture.map.nodes.get_mut(&NodeId(3)).unwrap().process_id = LOCAL_NODE_ID;
+    assert_eq!(read_and_get_follower(&mut fixture), Some(NodeId(3)));
+    fixture.map.nodes.get_mut(&NodeId(3)).unwrap().degradation = Some(Degradation::Cpu);
+    assert_eq!(read_and_get_follower(&mut fixture), Some(NodeId(2)));
+}
+
+#[test]
+fn test_read_goes_straight_to_the_leader_if_its_follower_is_silent_or_disconnects() {
+    for is_silent in [false, true] {
+        let mut fixture = create_distant_gateway();
+        send_read(&mut fixture);
+        if is_silent {
+            fixture.advance_time(110);
+        } else {
+            fixture.run_router(|router, context| router.handle_disconnect(context, NodeId(2)));
+        }
+        let repeated = fixture.take_request(2);
+        assert_eq!(repeated.follower_id, None);
+        answer_read(&mut fixture, &repeated);
+        assert_ne!(read_and_get_follower(&mut fixture), Some(NodeId(2)));
+        fixture.advance_time(5_000);
+        assert_eq!(read_and_get_follower(&mut fixture), Some(NodeId(2)));
+    }
+}

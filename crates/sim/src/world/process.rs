@@ -216,6 +216,8 @@ impl ShardThread {
             ("transaction retried", router.transaction_retry_count),
             ("transaction recovered", router.recovery_count),
             ("late reply accepted", router.late_reply_count),
+            ("read through a follower", router.follower_read_count),
+            ("read through a follower overdue", router.overdue_follower_read_count),
             ("request waited for a credit", router.delayed_request_count),
             ("window decreased", router.window_decrease_count),
             ("request shed", router.count_shed_requests()),
