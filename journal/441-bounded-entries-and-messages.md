@@ -39,3 +39,4 @@ The same steps now end with a write that succeeds at once, and the migration fin
 The simulator draws a handoff limit of 2-30 KB and puts of up to 4 KB, and fails if an entry or a message exceeds the bound that follows
 from its limits. In 200 seeds, 7,837 tries waited for the next entry and 7 seals waited for intents. Seed 1208 then found a loop that
 the reading had missed: the resolution of an old intent deleted every later bundle of the intent log in one entry.
+Few seeds come near the bound: without the check for a full batch, 200 still passed, so its planted bug names a directed test.
