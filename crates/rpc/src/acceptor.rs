@@ -4,19 +4,24 @@ use crate::handshake::accept_peer;
 use crate::tls::{ClusterKey, TlsEndpoints};
 use crate::transport::{HandshakeResult, Transport};
 use coppicedb_protocol::{format_shard_address, parse_shard_address};
-use std::{io, sync::Arc, time::Duration};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use std::{io, net::SocketAddr};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, mpsc};
 
 /// Bounds the sockets and memory that unauthenticated connections can hold.
 const MAX_INCOMING_HANDSHAKE_COUNT: usize = 1024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A peer with another key dials several times a second, so at most one refusal in this interval is a warning.
+const REFUSAL_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The peer port of a process.
 pub struct PeerAcceptor {
     tls: Option<TlsEndpoints>,
     /// By shard index.
     senders: Vec<mpsc::UnboundedSender<HandshakeResult>>,
+    next_warning_at: Mutex<Instant>,
 }
 
 impl PeerAcceptor {
@@ -26,7 +31,8 @@ impl PeerAcceptor {
         let tls = cluster_key.map(TlsEndpoints::new);
         let addresses = (0..=u8::MAX).take(shard_count).map(|index| format_shard_address(address, index));
         let transports: Vec<_> = addresses.map(|address| Transport::new(address, tls.clone())).collect();
-        (Self { tls, senders: transports.iter().map(Transport::get_handshake_sender).collect() }, transports)
+        let senders = transports.iter().map(Transport::get_handshake_sender).collect();
+        (Self { tls, senders, next_warning_at: Mutex::new(Instant::now()) }, transports)
     }
 
     /// Returns a task that accepts peers indefinitely. Without a cluster key, `listener` must be on loopback.
@@ -49,12 +55,23 @@ impl PeerAcceptor {
                 let acceptor = Arc::clone(&acceptor);
                 tokio::spawn(async move {
                     if let Err(error) = acceptor.pass_connection(socket).await {
-                        tracing::warn!(%remote_address, %error, "refused a peer connection");
+                        acceptor.log_refusal(remote_address, &error);
                     }
                     drop(permit);
                 });
             }
         })
+    }
+
+    fn log_refusal(&self, remote_address: SocketAddr, error: &io::Error) {
+        let now = Instant::now();
+        let mut next_warning_at = self.next_warning_at.lock().expect("the lock holder cannot panic");
+        if now >= *next_warning_at {
+            *next_warning_at = now + REFUSAL_WARNING_INTERVAL;
+            tracing::warn!(%remote_address, %error, "refused a peer connection");
+        } else {
+            tracing::debug!(%remote_address, %error, "refused a peer connection");
+        }
     }
 
     /// Closes a connection for a shard that does not run.
