@@ -99,14 +99,14 @@ impl RocksEngine {
         })?;
         let database = Arc::new(database);
         let compactor = Compactor::open(Arc::clone(&database), Arc::clone(&table_files), config.write_buffer_bytes)
-            .map_err(|error| OpenError::Io(format!("cannot list the table files: {error}")))?;
+            .map_err(|error| OpenError::Io(format!("cannot start compaction: {error}")))?;
         let scrubber = Scrubber::start(Arc::clone(&database), Arc::clone(&damage_reports), Arc::clone(&table_files))
             .map_err(|error| OpenError::Io(format!("cannot start the scrubber: {error}")))?;
         let mut get_options = ReadOptions::default();
         // The item cache keeps the value.
         get_options.fill_cache(false);
         let (read_monitor, memory_bytes) = Default::default();
-        let mut engine = Self {
+        let engine = Self {
             compactor,
             _scrubber: scrubber,
             damage_reports,
@@ -123,8 +123,6 @@ impl RocksEngine {
         };
         engine.measure_memory();
         engine.verify_metadata(had_tables)?;
-        let describe_error = |error| OpenError::Io(format!("cannot start the compaction threads: {error}"));
-        engine.compactor.start_threads().map_err(describe_error)?;
         Ok(engine)
     }
 
@@ -285,9 +283,9 @@ impl Engine for RocksEngine {
         if (self.metadata_copy.is_update_pending() || self.metadata_copy.read_metadata().is_none())
             && let Some(metadata) = self.read_metadata()?
         {
-            self.metadata_copy.begin_update(&metadata)?;
-            self.metadata_copy.commit_update()?;
+            self.metadata_copy.restore_copy(&metadata)?;
         }
+        self.compactor.enable_jobs();
         self.table_files
             .allow_deletions()
             .map_err(|error| StorageError::from_io("cannot remove an obsolete table", &error))

@@ -53,6 +53,15 @@ impl MetadataCopy {
         })
     }
 
+    /// Makes the copy equal the store's `metadata`. After a failed checkpoint, as on a full disk, that needs no space.
+    pub fn restore_copy(&self, metadata: &[u8]) -> Result<(), StorageError> {
+        if self.read_metadata().as_deref() == Some(metadata) {
+            return self.change_directory(|| fs::remove_file(self.log_directory.join(PENDING_FILE_NAME)));
+        }
+        self.begin_update(metadata)?;
+        self.commit_update()
+    }
+
     /// Runs `change`, and syncs the directory.
     fn change_directory(&self, change: impl FnOnce() -> io::Result<()>) -> Result<(), StorageError> {
         let operation =

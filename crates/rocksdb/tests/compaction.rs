@@ -25,7 +25,9 @@ struct Store {
 }
 
 fn open_engine(directory: &TempDir) -> Arc<dyn Engine> {
-    open_disk(directory.path(), directory.path(), BUDGET_BYTES, TableIo::Buffered, Arc::default()).unwrap().engine
+    let disk = open_disk(directory.path(), directory.path(), BUDGET_BYTES, TableIo::Buffered, Arc::default()).unwrap();
+    disk.engine.confirm_recovery().unwrap();
+    disk.engine
 }
 
 fn build_value(version: u32) -> Vec<u8> {

@@ -55,6 +55,7 @@ struct State {
     deleted_range_bytes: u64,
     /// Those that the [`DeadFileFinder`] has yet to see.
     deleted_ranges: Vec<Range<Vec<u8>>>,
+    is_enabled: bool,
     is_stopped: bool,
 }
 
@@ -92,6 +93,7 @@ impl Compactor {
             status: CompactionStatus::default(),
             deleted_range_bytes: 0,
             deleted_ranges: Vec::new(),
+            is_enabled: false,
             is_stopped: false,
         });
         let (has_changed, refresh_lock, upper_levels_lock, slices_lock) = Default::default();
@@ -106,13 +108,16 @@ impl Compactor {
             slices_lock,
         };
         scheduler.refresh_layout()?;
-        Ok(Self { scheduler: Arc::new(scheduler), threads: Vec::new() })
+        let mut compactor = Self { scheduler: Arc::new(scheduler), threads: Vec::new() };
+        compactor.spawn_thread("compact-level-0", Scheduler::run_upper_job).map_err(|error| error.to_string())?;
+        compactor.spawn_thread("compact-slices", Scheduler::run_slice_job).map_err(|error| error.to_string())?;
+        Ok(compactor)
     }
 
-    /// Until this call, no file changes.
-    pub fn start_threads(&mut self) -> io::Result<()> {
-        self.spawn_thread("compact-level-0", Scheduler::run_upper_job)?;
-        self.spawn_thread("compact-slices", Scheduler::run_slice_job)
+    /// Until this call, no compaction runs.
+    pub fn enable_jobs(&self) {
+        self.scheduler.state.lock().is_enabled = true;
+        self.scheduler.has_changed.notify_all();
     }
 
     pub fn get_status(&self) -> CompactionStatus {
@@ -166,6 +171,7 @@ impl Drop for Compactor {
 impl Scheduler {
     /// `run_job` returns whether it had work.
     fn run_jobs(&self, run_job: fn(&Self) -> Result<bool, String>) {
+        self.has_changed.wait_while(&mut self.state.lock(), |state| !state.is_enabled && !state.is_stopped);
         let mut has_failed = false;
         loop {
             let layout = self.get_layout();
@@ -194,10 +200,12 @@ impl Scheduler {
         let deleted_range_bytes = self.state.lock().deleted_range_bytes;
         if let Some(job) = policy.plan_staged_move() {
             self.run_job(&job, &policy, WorkKind::CheckpointMerge)?;
-        } else if policy.are_checkpoints_due(deleted_range_bytes, self.table_files.pacing.is_idle()) {
+        } else if policy.are_checkpoints_due(deleted_range_bytes, self.table_files.pacing.is_idle())
+            && let Some(checkpoint_merge) = policy.plan_checkpoint_merge(deleted_range_bytes)
+        {
             match policy.plan_store_merge().and_then(|job| Some((job, self.slices_lock.try_lock()?))) {
                 Some((job, _slices_guard)) => self.run_job(&job, &policy, WorkKind::CheckpointMerge)?,
-                None => self.run_job(&policy.plan_checkpoint_merge(), &policy, WorkKind::CheckpointMerge)?,
+                None => self.run_job(&checkpoint_merge, &policy, WorkKind::CheckpointMerge)?,
             }
             self.state.lock().deleted_range_bytes -= deleted_range_bytes;
         } else {

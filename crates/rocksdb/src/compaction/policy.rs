@@ -1,4 +1,5 @@
-//! Chooses the next compaction. It does no I/O. `journal/422-tiered-slices.md` has the measurements behind the constants.
+//! Chooses the next compaction, whose output must fit in the free space. It does no I/O.
+//! `journal/422-tiered-slices.md` has the measurements behind the constants.
 
 use super::boundaries::Boundaries;
 use super::layout::{
@@ -108,13 +109,18 @@ impl<'a> Policy<'a> {
         backlog >= 1.0 || (backlog > 0.0 && deleted_bytes as f64 >= min_deleted_bytes)
     }
 
-    /// Returns the merge of level 0 into the staging level.
-    pub fn plan_checkpoint_merge(&self) -> Job {
-        Job::new(
-            JobKind::Merge,
-            self.layout.get_files().iter().filter(|file| file.level <= STAGING_LEVEL),
-            STAGING_LEVEL,
-        )
+    /// Returns the merge of level 0 into the staging level, or of as many of its oldest files as the free space holds.
+    pub fn plan_checkpoint_merge(&self, deleted_range_bytes: u64) -> Option<Job> {
+        let mut files: Vec<_> = self.layout.get_files().iter().filter(|file| file.level <= STAGING_LEVEL).collect();
+        files.sort_by_key(|file| (-file.level, file.number));
+        let slice_bytes = sum_bytes(self.layout.get_files()) - sum_bytes(files.iter().copied());
+        let mut available_bytes = self.free_bytes + deleted_range_bytes.saturating_sub(slice_bytes);
+        while sum_bytes(files.iter().copied()) > available_bytes {
+            files.pop();
+            // The range deletions can be in that file.
+            available_bytes = self.free_bytes;
+        }
+        (files.last()?.level == 0).then(|| Job::new(JobKind::Merge, files, STAGING_LEVEL))
     }
 
     /// Returns the merge of all files if the store is so small that this writes less than a further run would cause.
@@ -154,7 +160,7 @@ impl<'a> Policy<'a> {
         if urgency < MAX_DELETED_SHARE {
             return None;
         }
-        let has_space = total_bytes - deleted_bytes < self.free_bytes;
+        let has_space = total_bytes - deleted_bytes <= self.free_bytes;
         let is_oversized = !has_space || base_bytes > OVERSIZE_FACTOR * self.slice_bytes;
         let is_worth_the_base = size_score >= 0.5 || deleted_bytes as f64 >= MAX_DELETED_SHARE * total_bytes as f64;
         let runs = if is_oversized && boundaries.can_divide(slice) {
@@ -166,7 +172,7 @@ impl<'a> Policy<'a> {
         } else {
             return None;
         };
-        Some((urgency, Job::from_runs(kind, runs)))
+        (has_space || sum_bytes(iterate_files(runs)) <= self.free_bytes).then(|| (urgency, Job::from_runs(kind, runs)))
     }
 
     fn count_upper_runs(&self) -> usize {
@@ -201,4 +207,31 @@ fn plan_move(slices: &[Slice<'_>], may_leave: impl Fn(i32) -> bool) -> Option<Jo
     let later_runs = moves.map_while(|next_move| next_move.filter(is_equal)).map(|(run, _)| run);
     let files = [first_run].into_iter().chain(later_runs).flat_map(|run| run.files.iter().copied());
     Some(Job::new(JobKind::Move, files, output_level))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_merges_take_no_more_than_the_free_space() {
+        let build_file =
+            |(number, level)| TableFile { number, level, last_key: vec![1], size_bytes: 100, ..TableFile::default() };
+        let layout = Layout::new((1..).zip([0; 3].into_iter().chain(20..=LAST_LEVEL)).map(build_file).collect());
+        for (free_bytes, deleted_range_bytes, expected_numbers, expected_slice_file_count) in [
+            (99, 0, None, None),
+            (250, 0, Some(vec![1, 2]), None),
+            (0, 1_500, Some(vec![1, 2, 3]), None),
+            (1_200, 0, Some(vec![1, 2, 3]), Some(12)),
+        ] {
+            let policy = Policy::new(&layout, 100, free_bytes);
+            assert_eq!(policy.plan_checkpoint_merge(deleted_range_bytes).map(|job| job.file_numbers), expected_numbers);
+            let slice_job = policy.plan_slice_job(&Boundaries::default());
+            assert_eq!(
+                slice_job.map(|job| job.file_numbers.len()),
+                expected_slice_file_count,
+                "free_bytes={free_bytes}"
+            );
+        }
+    }
 }

@@ -23,6 +23,7 @@ pub(crate) use reader::{MAX_READ_COUNT, limit_reads, run_lookups};
 use spares::SpareFiles;
 
 use crate::file_system::read_volume_usage;
+use crate::start_reserve::compute_start_reserve_bytes;
 use crate::{DiskBudget, TableIo};
 
 /// The table file of the checkpoint that is being written.
@@ -130,9 +131,11 @@ impl TableFiles {
         result
     }
 
-    /// Returns the space for new files: this store's share of the volume's, and that of its spare files.
+    /// Returns the space for new files: this store's share of the volume's, and that of its spare files. It
+    /// excludes what a start on a full disk has freed for the log.
     pub fn read_free_bytes(&self) -> io::Result<u64> {
-        Ok(read_volume_usage(&self.directory, self.pacing.get_budget())?.free_bytes + self.spares.sum_bytes())
+        let usage = read_volume_usage(&self.directory, self.pacing.get_budget())?;
+        Ok((usage.free_bytes + self.spares.sum_bytes()).saturating_sub(compute_start_reserve_bytes(usage.total_bytes)))
     }
 
     /// Sets the size for which the next checkpoint's spare file is chosen.
