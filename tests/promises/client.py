@@ -2,7 +2,7 @@
 
 Run `create` once, `load` on each client machine until SIGTERM or --duration, and `final` once, after every `load`
 has exited and every fault has ended. `probe` records nothing, and fails unless every endpoint serves all its calls
-for --duration.
+for --duration. `expiry` records nothing either, and checks time to live with items that live for --duration.
 """
 
 import argparse
@@ -16,8 +16,18 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from expiry import EXPIRY_ATTRIBUTE, build_expiry_times, find_expiry_error
 from progress import probe_endpoint
-from record import LARGE_HASH_KEY, REQUEST_LIFETIME_SECONDS, Call, Json, encode_call, get_table_name
+from record import (
+    LARGE_HASH_KEY,
+    REQUEST_LIFETIME_SECONDS,
+    Call,
+    Json,
+    encode_call,
+    get_item_key,
+    get_returned_items,
+    get_table_name,
+)
 from sdk import Endpoints, Sdk, Signer, VectorClock
 from workload import SharedState, Worker, encode_key
 
@@ -118,6 +128,29 @@ def probe_progress(signer: Signer, arguments: argparse.Namespace) -> None:
         sys.exit("\n".join(errors))
 
 
+def check_expiry(sdk: Sdk, table: str, lifetime_seconds: int) -> None:
+    """Scans expiring items every second until none is left. This machine's wall clock must be correct."""
+    create_table(sdk, table, {})
+    specification = {"Enabled": True, "AttributeName": EXPIRY_ATTRIBUTE}
+    require_success(sdk, "UpdateTimeToLive", {"TableName": table, "TimeToLiveSpecification": specification})
+    expiry_times = build_expiry_times(int(time.time()), lifetime_seconds)
+    for key, expiry_time in expiry_times.items():
+        item = {**encode_key(key), EXPIRY_ATTRIBUTE: {"N": str(expiry_time)}}
+        require_success(sdk, "PutItem", {"TableName": table, "Item": item})
+    keys, scan_count = set(expiry_times), 0
+    while keys:
+        time.sleep(1)
+        start_time = time.time()
+        call = sdk.execute_call(Call("Scan"), {"TableName": table})
+        if call.get_outcome() == "acknowledged":
+            keys = set(map(get_item_key, get_returned_items(call)))
+            scan_count += 1
+            if error := find_expiry_error(expiry_times, keys, start_time, time.time()):
+                sys.exit(error)
+    delay_seconds = time.time() - max(expiry_times.values())
+    print(f"expiry: scan_count={scan_count}, delay_seconds={delay_seconds:.1f} until the last deletion")
+
+
 def parse_address(text: str) -> tuple[str, int]:
     host, _, port = text.rpartition(":")
     return host, int(port)
@@ -125,7 +158,7 @@ def parse_address(text: str) -> tuple[str, int]:
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("command", choices=["create", "load", "probe", "final"])
+    parser.add_argument("command", choices=["create", "load", "probe", "expiry", "final"])
     parser.add_argument("--endpoints", required=True, help="comma-separated http:// URLs")
     parser.add_argument("--credentials-file", required=True, type=Path)
     parser.add_argument("--output-directory", required=True, type=Path, help="receives NAME.jsonl.gz")
@@ -153,10 +186,14 @@ def run_client() -> None:
     if arguments.command == "probe":
         probe_progress(signer, arguments)
         return
+    urls = arguments.endpoints.split(",")
+    if arguments.command == "expiry":
+        sdk = Sdk(Endpoints(urls), signer, VectorClock(arguments.name), arguments.name, lambda _: None)
+        check_expiry(sdk, f"{arguments.table}-expiry", arguments.duration)
+        return
     # Each thread keeps a connection to each endpoint.
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
-    urls = arguments.endpoints.split(",")
     endpoints = Endpoints(urls)
     if arguments.provoke_timeouts:
         endpoints = Endpoints(urls, max_in_flight=sys.maxsize, timeout_seconds=REQUEST_LIFETIME_SECONDS)

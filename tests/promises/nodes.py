@@ -18,6 +18,8 @@ from sdk import Endpoints, Sdk, Signer, VectorClock
 NODE_COUNT = 5
 PEER_PORT_OFFSET, PROXY_PORT_OFFSET = 10, 20
 RECOVERY_TIMEOUT_SECONDS = 120
+ONE_SHARD_FLAGS = {"--threads": 1, "--memory": "128MB"}
+TWO_SHARD_FLAGS = {"--threads": 4, "--memory": "256MB"}
 COUNTER_NAMES = {
     f"coppice_{name}_total"
     for name in (
@@ -79,8 +81,7 @@ class Cluster(node_process.LocalCluster[Node]):
                 "--runtime-dir": runtime_directory / str(index),
                 **node_process.build_address_flags(ports, index, PEER_PORT_OFFSET, PROXY_PORT_OFFSET),
                 "--machine": f"machine-{index}",
-                "--threads": 1,
-                "--memory": "128MB",
+                **(ONE_SHARD_FLAGS if index % 2 else TWO_SHARD_FLAGS),
                 "--split-size": "256KB",
                 "--split-write-rate": 40,
                 "--split-read-rate": 120,
