@@ -39,7 +39,7 @@ pub struct FlowConfig {
     pub target_delay: Duration,
     /// The sum of all gateways' windows for a group before its first reply.
     pub initial_credit_count: u32,
-    /// The least sum of all gateways' windows for a group.
+    /// The least sum of all gateways' windows for a group. Pauses make up for windows that cannot shrink that far.
     pub min_credit_count: u32,
 }
 

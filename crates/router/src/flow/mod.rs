@@ -23,10 +23,12 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 use std::collections::VecDeque;
 use std::time::Duration;
-use window::{MIN_BURST_SIZE, Sample, Window, WindowSettings};
+use window::{Sample, Window, WindowSettings};
 
 /// The charge for a request beside its encoded size: its state here and in the API.
 const REQUEST_OVERHEAD_BYTES: u64 = 2 << 10;
+/// No window has fewer credits, however many gateways share the group.
+const MIN_WINDOW_SIZE: f64 = 4.0;
 /// A request is refused after this wait for credits. One that starts just before still has time until its deadline.
 const MAX_WAIT: Duration = Duration::from_secs(2);
 /// The gateway's window is adjusted at this interval, and waiting requests are checked for timeouts and new routes.
@@ -347,15 +349,15 @@ impl FlowControl {
 
 /// Returns the settings of a gateway's own window, which only memory limits at first, and of its windows for groups.
 fn derive_settings(config: FlowConfig, gateway_count: usize) -> (WindowSettings, WindowSettings) {
-    let [initial_size, min_size] =
-        [config.initial_credit_count, config.min_credit_count].map(|count| f64::from(count) / gateway_count as f64);
-    let group_settings =
-        WindowSettings { initial_size: initial_size.max(MIN_BURST_SIZE), min_size, target_delay: config.target_delay };
+    let compute_share = |credit_count: u32| f64::from(credit_count) / gateway_count as f64;
+    let group_settings = WindowSettings {
+        initial_size: compute_share(config.initial_credit_count).max(MIN_WINDOW_SIZE),
+        min_size: compute_share(config.min_credit_count).max(MIN_WINDOW_SIZE),
+        target_delay: config.target_delay,
+        pause_factor: (MIN_WINDOW_SIZE / compute_share(config.min_credit_count) - 1.0).max(0.0),
+    };
     let max_call_count = (config.max_memory_bytes / REQUEST_OVERHEAD_BYTES) as f64;
-    (
-        WindowSettings { initial_size: max_call_count, min_size: min_size.max(MIN_BURST_SIZE), ..group_settings },
-        group_settings,
-    )
+    (WindowSettings { initial_size: max_call_count, ..group_settings }, group_settings)
 }
 
 /// Returns the memory that is charged for a request with `content`.

@@ -4,8 +4,8 @@ use super::MAX_WAIT;
 use coppicedb_protocol::MonotonicTime;
 use std::time::Duration;
 
-/// A frame costs more than the calls in it, so a smaller window sends this many together and then pauses.
-pub(super) const MIN_BURST_SIZE: f64 = 4.0;
+/// A queueing delay above this fraction of the target pauses the waiting requests.
+const MIN_PAUSE_LOAD: f64 = 1.0 / 3.0;
 
 /// The sizes of a window, in calls, and its target.
 #[derive(Clone, Copy)]
@@ -14,6 +14,9 @@ pub(super) struct WindowSettings {
     pub initial_size: f64,
     pub min_size: f64,
     pub target_delay: Duration,
+    /// Waiting requests pause for this multiple of the queueing delay after a reply, and then share one frame. A node
+    /// pays more for a frame than for the calls in it, and even the least windows of many gateways are too many frames.
+    pub pause_factor: f64,
 }
 
 /// One reading of a node's queueing delay, with the state of the window's calls.
@@ -29,7 +32,6 @@ pub(super) struct Sample {
 }
 
 pub(super) struct Window {
-    /// In calls. Below [`MIN_BURST_SIZE`], it is the mean over bursts and pauses.
     size: f64,
     /// Calls that were sent before this time do not yet show the effect of the last decrease.
     settled_at: MonotonicTime,
@@ -42,7 +44,7 @@ impl Window {
     }
 
     pub fn has_credit(&self, call_count: u32) -> bool {
-        f64::from(call_count) < self.get_burst_size().round()
+        f64::from(call_count) < self.size.round()
     }
 
     /// Returns the time before which no waiting request starts.
@@ -55,19 +57,16 @@ impl Window {
     pub fn apply_sample(&mut self, settings: WindowSettings, sample: Sample, now: MonotonicTime) -> bool {
         let (previous_size, load) = (self.size, sample.queueing_delay.div_duration_f64(settings.target_delay));
         if load <= 1.0 && (sample.has_waiting_requests || self.size < settings.initial_size) {
-            let window_share = (f64::from(sample.reply_count) / self.get_burst_size()).min(1.0);
-            self.size *= 1.0 + (1.0 - load) * window_share;
+            self.size += (1.0 - load) * f64::from(sample.reply_count).min(self.size);
         } else if load > 1.0 && sample.sent_at >= self.settled_at {
             let used_size = self.size.min(f64::from(sample.call_count));
             self.size = (used_size / load).max(settings.min_size);
             self.settled_at = now + sample.queueing_delay.min(MAX_WAIT);
         }
-        let pause = (now - sample.sent_at).mul_f64(self.get_burst_size() / self.size - 1.0);
-        self.paused_until = now + pause.min(MAX_WAIT / 2);
+        self.paused_until = now;
+        if load > MIN_PAUSE_LOAD {
+            self.paused_until = now + sample.queueing_delay.mul_f64(settings.pause_factor).min(MAX_WAIT / 2);
+        }
         self.size < previous_size
-    }
-
-    fn get_burst_size(&self) -> f64 {
-        self.size.max(MIN_BURST_SIZE)
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 const INITIAL_CREDIT_COUNT: usize = 171;
 /// The least size of any window on three nodes.
 const MIN_CREDIT_COUNT: usize = 21;
-const MIN_BURST_SIZE: usize = 4;
+const MIN_WINDOW_SIZE: usize = 4;
 
 fn create_fixture(node_count: u64) -> Fixture {
     let mut fixture = Fixture::new();
@@ -113,9 +113,9 @@ fn test_dead_group_takes_at_most_half_of_the_memory() {
 #[test]
 fn test_silent_group_gets_one_window_and_the_refusal_names_the_limit() {
     let mut fixture = create_fixture(1_000);
-    submit_writes(&mut fixture, 1, MIN_BURST_SIZE + 1);
+    submit_writes(&mut fixture, 1, MIN_WINDOW_SIZE + 1);
     fixture.advance_time(1_999);
-    assert_eq!((fixture.transport.requests.len(), fixture.take_response()), (MIN_BURST_SIZE, None));
+    assert_eq!((fixture.transport.requests.len(), fixture.take_response()), (MIN_WINDOW_SIZE, None));
     fixture.advance_time(2);
     assert_eq!(
         fixture.take_response().unwrap().unwrap_err().to_string(),
@@ -128,7 +128,7 @@ fn test_silent_group_gets_one_window_and_the_refusal_names_the_limit() {
 #[test]
 fn test_waiting_requests_follow_a_new_route() {
     let mut fixture = create_fixture(1_000);
-    submit_writes(&mut fixture, 1, MIN_BURST_SIZE + 1);
+    submit_writes(&mut fixture, 1, MIN_WINDOW_SIZE + 1);
     fixture.router.insert_route(create_route(1, 2, 5), &fixture.map);
     fixture.advance_time(1);
     fixture.answer_request(2, WRITTEN);
@@ -136,17 +136,16 @@ fn test_waiting_requests_follow_a_new_route() {
 }
 
 #[test]
-fn test_window_doubles_without_a_queue_and_pauses_below_one_burst() {
-    let mut fixture = create_fixture(1_000);
+fn test_window_doubles_without_a_queue_and_shrinks_and_pauses_with_one() {
+    let mut fixture = create_fixture(176);
     submit_writes(&mut fixture, 1, 1_000);
     assert_eq!([(); 3].map(|_| answer_all(&mut fixture, &WRITTEN)), [8, 16, 32]);
-    fixture.advance_time(100);
-    fixture.leader_delay = 32 * FlowConfig::default().target_delay;
+    fixture.leader_delay = 2 * FlowConfig::default().target_delay;
     assert_eq!(answer_all(&mut fixture, &WRITTEN), 0);
-    fixture.advance_time(298);
+    fixture.advance_time(598);
     fixture.assert_no_request();
     fixture.advance_time(2);
-    assert_eq!(fixture.transport.requests.len(), MIN_BURST_SIZE, "one call on average over four round trips");
+    assert_eq!(fixture.transport.requests.len(), 16, "half the window leaves after 60 ms for every 16 gateways beyond 16");
 }
 
 #[test]
@@ -192,26 +191,32 @@ fn test_backlog_shrinks_only_the_window_of_writes_and_a_full_item_queue_none() {
 fn test_retries_start_first_and_then_the_oldest_unless_the_queue_is_long() {
     for (wait_ms, expected_tokens) in [(900, [13, 12, 10, 11]), (1_100, [13, 12, 11, 10])] {
         let mut fixture = create_fixture(1_000);
-        fixture.leader_delay = FlowConfig::default().target_delay;
-        (0..MIN_BURST_SIZE).for_each(|_| submit_read(&mut fixture, 0, 1));
+        (0..MIN_WINDOW_SIZE).for_each(|_| submit_read(&mut fixture, 0, 1));
         for (token, try_number) in [(10, 1), (11, 1), (12, 2), (13, 4)] {
             submit_read(&mut fixture, token, try_number);
         }
         fixture.advance_time(wait_ms);
         assert_eq!([(); 2].map(|_| answer_all(&mut fixture, &Ok(GroupResponse::Done))), [4, 0]);
         let tokens: Vec<_> = fixture.router.get_output_mut().responses.iter().map(|response| response.0).collect();
-        assert_eq!(tokens[MIN_BURST_SIZE..], expected_tokens);
+        assert_eq!(tokens[MIN_WINDOW_SIZE..], expected_tokens);
     }
 }
 
 #[test]
 fn test_transaction_passes_several_full_windows_and_prepares_nothing_before() {
-    let mut fixture = create_fixture(1_000);
-    fixture.leader_delay = FlowConfig::default().target_delay;
-    [1, 2].into_iter().for_each(|group| submit_writes(&mut fixture, group, 3 * MIN_BURST_SIZE));
+    // At the target, the windows keep their four credits, and so short a pause ends before the next tick.
+    let flow = FlowConfig {
+        initial_credit_count: 4,
+        min_credit_count: 4,
+        target_delay: Duration::from_micros(1),
+        ..FlowConfig::default()
+    };
+    let mut fixture = Fixture::with_config(&RouterConfig { flow, ..Default::default() });
+    fixture.leader_delay = flow.target_delay;
+    [1, 2].into_iter().for_each(|group| submit_writes(&mut fixture, group, 3 * MIN_WINDOW_SIZE));
     fixture.submit_transaction(1);
     for _ in 0..10 {
-        [1, 2].into_iter().for_each(|group| submit_writes(&mut fixture, group, MIN_BURST_SIZE));
+        [1, 2].into_iter().for_each(|group| submit_writes(&mut fixture, group, MIN_WINDOW_SIZE));
         answer_all(&mut fixture, &WRITTEN);
         let requests = fixture.transport.requests.iter();
         match requests.filter(|sent| matches!(sent.request, GroupRequest::Prepare(_))).count() {
