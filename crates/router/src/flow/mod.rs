@@ -34,13 +34,6 @@ const MAX_WAIT: Duration = Duration::from_secs(2);
 /// The gateway's window is adjusted at this interval, and waiting requests are checked for timeouts and new routes.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The reads or the writes of one group. They have separate windows, so that a slow log does not delay reads.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct Destination {
-    group_id: GroupId,
-    is_write: bool,
-}
-
 /// One window, with the calls that hold its credits and the requests that wait for them.
 struct Flow {
     window: Window,
@@ -71,15 +64,8 @@ impl Flow {
 pub(crate) struct Charge {
     size_bytes: u64,
     is_client_call: bool,
-    is_write: bool,
     /// `None` while the call waits for its first try or for the map.
     group_id: Option<GroupId>,
-}
-
-impl Charge {
-    fn get_destination(self) -> Option<Destination> {
-        self.group_id.map(|group_id| Destination { group_id, is_write: self.is_write })
-    }
 }
 
 /// What becomes of a request.
@@ -95,9 +81,9 @@ pub(crate) struct FlowControl {
     group_settings: WindowSettings,
     /// All calls of this node.
     gateway: Flow,
-    groups: FxHashMap<Destination, Flow>,
-    /// The destinations whose queues are not empty, in the order in which they are served.
-    blocked_destinations: VecDeque<Destination>,
+    groups: FxHashMap<GroupId, Flow>,
+    /// The groups whose queues are not empty, in the order in which they are served.
+    blocked_group_ids: VecDeque<GroupId>,
     waiting_count: usize,
     waiting_bytes: u64,
     /// The items of unfinished scans and read transactions.
@@ -116,7 +102,7 @@ impl FlowControl {
             gateway: Flow::new(gateway_settings),
             decrease_count: 0,
             groups: FxHashMap::default(),
-            blocked_destinations: VecDeque::new(),
+            blocked_group_ids: VecDeque::new(),
             waiting_count: 0,
             waiting_bytes: 0,
             result_bytes: 0,
@@ -135,27 +121,25 @@ impl FlowControl {
             return Admission::Refused(pending, overload);
         }
         let free_bytes = self.config.max_memory_bytes.saturating_sub(self.get_used_bytes());
-        let is_write = matches!(pending.request, ClientRequest::Write(..) | ClientRequest::Transaction(_));
-        let mut blocked_destination = None;
+        let mut blocked_group_id = None;
         for &group_id in group_ids {
-            let destination = Destination { group_id, is_write };
-            let Some(flow) = self.groups.get(&destination) else { continue };
-            // A destination that does not answer thus takes at most half of the memory.
+            let Some(flow) = self.groups.get(&group_id) else { continue };
+            // A group that does not answer thus takes at most half of the memory.
             let flow_bytes = flow.call_bytes + flow.queue.get_size_bytes();
             if flow_bytes >= free_bytes && !has_waited {
                 let overload = Overload::new(Limit::GroupMemory, Some(group_id), flow_bytes, free_bytes);
                 return Admission::Refused(pending, overload);
             }
             if !(flow.has_credit() && flow.queue.is_empty() || pending.granted_group_ids.contains(&group_id)) {
-                blocked_destination = Some(destination);
+                blocked_group_id = Some(group_id);
             }
         }
         let queue = if !(self.gateway.has_credit() && (has_waited || self.gateway.queue.is_empty())) {
             &mut self.gateway.queue
-        } else if let Some(destination) = blocked_destination {
-            let queue = &mut self.groups.get_mut(&destination).expect("a blocked destination has a flow").queue;
+        } else if let Some(group_id) = blocked_group_id {
+            let queue = &mut self.groups.get_mut(&group_id).expect("a blocked group has a flow").queue;
             if queue.is_empty() {
-                self.blocked_destinations.push_back(destination);
+                self.blocked_group_ids.push_back(group_id);
             }
             queue
         } else {
@@ -186,15 +170,15 @@ impl FlowControl {
     }
 
     fn pop_group_request(&mut self, now: MonotonicTime) -> Option<PendingRequest> {
-        for _ in 0..self.blocked_destinations.len() {
-            let destination = *self.blocked_destinations.front()?;
-            let flow = self.groups.get_mut(&destination).expect("a blocked destination has a flow");
-            self.blocked_destinations.rotate_left(1);
+        for _ in 0..self.blocked_group_ids.len() {
+            let group_id = *self.blocked_group_ids.front()?;
+            let flow = self.groups.get_mut(&group_id).expect("a blocked group has a flow");
+            self.blocked_group_ids.rotate_left(1);
             if flow.has_credit() && now >= flow.window.get_pause_end() {
-                let mut pending = flow.queue.pop_request(now).expect("a blocked destination has a request");
-                pending.granted_group_ids.push(destination.group_id);
+                let mut pending = flow.queue.pop_request(now).expect("a blocked group has a request");
+                pending.granted_group_ids.push(group_id);
                 if flow.queue.is_empty() {
-                    self.blocked_destinations.pop_back();
+                    self.blocked_group_ids.pop_back();
                 }
                 return Some(pending);
             }
@@ -229,9 +213,9 @@ impl FlowControl {
             }
         };
         scan_queue(&mut self.gateway.queue, None);
-        self.blocked_destinations.retain(|destination| {
-            let queue = &mut self.groups.get_mut(destination).expect("a blocked destination has a flow").queue;
-            scan_queue(queue, Some(destination.group_id));
+        self.blocked_group_ids.retain(|group_id| {
+            let queue = &mut self.groups.get_mut(group_id).expect("a blocked group has a flow").queue;
+            scan_queue(queue, Some(*group_id));
             !queue.is_empty()
         });
         removed_requests
@@ -245,7 +229,7 @@ impl FlowControl {
         if !self.gateway.queue.is_empty() {
             return Some(MonotonicTime::default());
         }
-        let flows = self.blocked_destinations.iter().map(|destination| &self.groups[destination]);
+        let flows = self.blocked_group_ids.iter().map(|group_id| &self.groups[group_id]);
         let pause_ends = flows.filter(|flow| flow.has_credit()).map(|flow| flow.window.get_pause_end());
         pause_ends.chain([self.next_tick_at]).min()
     }
@@ -259,12 +243,12 @@ impl FlowControl {
         sent_at: MonotonicTime,
         now: MonotonicTime,
     ) {
-        let Some(flow) = charge.get_destination().and_then(|destination| self.groups.get_mut(&destination)) else {
+        let Some(flow) = charge.group_id.and_then(|group_id| self.groups.get_mut(&group_id)) else {
             return;
         };
-        // A backlog halves the window. The queue of one item says nothing about the others.
-        if matches!(result, Err(GroupError::Overloaded(overload)) if overload.limit != Limit::ItemQueue) {
-            queueing_delay = queueing_delay.max(4 * self.config.target_delay);
+        // The leader has executed this read in vain. A refused write costs it little, and must not slow the reads.
+        if matches!(result, Err(GroupError::Overloaded(overload)) if overload.limit == Limit::ReplyBacklog) {
+            queueing_delay = queueing_delay.max(2 * self.config.target_delay);
         }
         let sample = flow.create_sample(queueing_delay, sent_at, 1);
         self.decrease_count += u64::from(flow.window.apply_sample(self.group_settings, sample, now));
@@ -272,8 +256,7 @@ impl FlowControl {
 
     /// Returns the number of calls to `group_id` that a client waits for.
     pub fn count_client_calls(&self, group_id: GroupId) -> u32 {
-        let flows = [false, true].map(|is_write| self.groups.get(&Destination { group_id, is_write }));
-        flows.into_iter().flatten().map(|flow| flow.client_call_count).sum()
+        self.groups.get(&group_id).map_or(0, |flow| flow.client_call_count)
     }
 
     pub fn get_decrease_count(&self) -> u64 {
@@ -317,23 +300,18 @@ impl FlowControl {
         let size_bytes = if request.is_client_write() { measure_request(request) } else { REQUEST_OVERHEAD_BYTES };
         self.gateway.call_count += 1;
         self.gateway.call_bytes += size_bytes;
-        Charge {
-            size_bytes,
-            is_client_call: is_client_request(request),
-            is_write: !request.is_item_read(),
-            group_id: None,
-        }
+        Charge { size_bytes, is_client_call: is_client_request(request), group_id: None }
     }
 
     pub fn move_charge(&mut self, charge: &mut Charge, group_id: Option<GroupId>) {
-        if let Some(flow) = charge.get_destination().and_then(|destination| self.groups.get_mut(&destination)) {
+        if let Some(flow) = charge.group_id.and_then(|group_id| self.groups.get_mut(&group_id)) {
             flow.call_count -= 1;
             flow.client_call_count -= u32::from(charge.is_client_call);
             flow.call_bytes -= charge.size_bytes;
         }
         charge.group_id = group_id;
-        if let Some(destination) = charge.get_destination() {
-            let flow = self.groups.entry(destination).or_insert_with(|| Flow::new(self.group_settings));
+        if let Some(group_id) = charge.group_id {
+            let flow = self.groups.entry(group_id).or_insert_with(|| Flow::new(self.group_settings));
             flow.call_count += 1;
             flow.client_call_count += u32::from(charge.is_client_call);
             flow.call_bytes += charge.size_bytes;

@@ -145,7 +145,11 @@ fn test_window_doubles_without_a_queue_and_shrinks_and_pauses_with_one() {
     fixture.advance_time(598);
     fixture.assert_no_request();
     fixture.advance_time(2);
-    assert_eq!(fixture.transport.requests.len(), 16, "half the window leaves after 60 ms for every 16 gateways beyond 16");
+    assert_eq!(
+        fixture.transport.requests.len(),
+        16,
+        "half the window leaves after 60 ms for every 16 gateways beyond 16"
+    );
 }
 
 #[test]
@@ -176,12 +180,11 @@ fn test_commits_of_a_busy_gateway_take_its_credits_and_never_wait() {
 }
 
 #[test]
-fn test_backlog_shrinks_only_the_window_of_writes_and_a_full_item_queue_none() {
-    for (limit, expected_waiting_count) in [(Limit::StorageBacklog, 1), (Limit::ItemQueue, 0)] {
+fn test_withheld_reply_shrinks_the_window_and_a_refused_write_does_not() {
+    for (limit, expected_waiting_count) in [(Limit::ReplyBacklog, 1), (Limit::StorageBacklog, 0)] {
         let mut fixture = create_fixture(3);
         submit_writes(&mut fixture, 1, INITIAL_CREDIT_COUNT - 1);
         fixture.answer_request(1, Err(GroupError::Overloaded(Overload::from_backlog(limit, GroupId(1)))));
-        submit_writes(&mut fixture, 1, 1);
         submit_read(&mut fixture, 0, 1);
         assert_eq!(fixture.router.get_waiting_count(), expected_waiting_count, "limit={limit:?}");
     }
