@@ -245,3 +245,38 @@ fn test_items_of_an_unfinished_read_hold_memory_until_it_ends() {
     assert_eq!(fixture.router.get_counters().get_refusal_count(Limit::GatewayMemory), 1);
     assert!(!fixture.router.is_overloaded());
 }
+
+#[test]
+fn test_pause_of_the_gateway_does_not_prolong_a_limit() {
+    let mut fixture = create_fixture(3);
+    submit_writes(&mut fixture, 1, 10);
+    // The node's meter ignores one pause. This is what two in a row would report.
+    fixture.gateway_delay = Duration::from_secs(8);
+    fixture.leader_delay = fixture.gateway_delay;
+    fixture.now = fixture.now + fixture.gateway_delay;
+    answer_all(&mut fixture, &WRITTEN);
+    fixture.gateway_delay = Duration::ZERO;
+    fixture.leader_delay = Duration::ZERO;
+    fixture.advance_time(300);
+    submit_writes(&mut fixture, 1, 100);
+    assert_eq!([(); 3].map(|_| answer_all(&mut fixture, &WRITTEN)), [42, 37, 0]);
+    assert_eq!(fixture.router.get_counters().count_shed_requests(), 0);
+}
+
+#[test]
+fn test_standing_backlog_is_served_in_arrival_order_without_a_refusal() {
+    for backlog_count in [500, 900] {
+        let mut fixture = create_fixture(3);
+        for token in 0..5_000 {
+            submit_read(&mut fixture, token, 1);
+            if token >= backlog_count {
+                fixture.leader_delay = Duration::from_millis(fixture.transport.requests.len() as u64);
+                fixture.answer_request(1, Ok(GroupResponse::Done));
+            }
+            fixture.advance_time(1);
+        }
+        assert_eq!(fixture.router.get_counters().count_shed_requests(), 0, "backlog_count={backlog_count}");
+        let tokens = fixture.router.get_output_mut().responses.iter().map(|response| response.0);
+        assert!(tokens.eq(0..5_000 - backlog_count), "backlog_count={backlog_count}");
+    }
+}
