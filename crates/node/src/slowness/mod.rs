@@ -26,8 +26,10 @@ use std::time::Duration;
 const MIN_RECOVERY_WINDOWS: u32 = 30;
 const RECOVERY_BACKOFF_FACTOR: u32 = 4;
 const MAX_RECOVERY_WINDOWS: u32 = 1_920;
-/// A node finds no further peer slow while one in this many of its peers and itself is degraded.
+/// Of a node's peers and itself, one in this many may be degraded.
 const NODES_PER_DEGRADED_NODE: usize = 3;
+/// At that cap, a node replaces a degraded one only if it exceeds its limits by this much more.
+const DISPLACEMENT_FACTOR: f64 = 2.0;
 /// One verdict cannot tell which end of a link is slow.
 const MIN_VERDICT_COUNT: usize = 2;
 const MAX_SILENT_WINDOWS: u32 = 2;
@@ -165,19 +167,26 @@ impl SlownessMonitor {
         samples.push(local_sample);
         let baseline = Baseline::new(&samples);
 
-        let degraded_count =
-            self.peers.values().filter(|peer| peer.is_degraded).count() + usize::from(self.degradation.is_some());
-        let mut spare_count = samples.len().div_ceil(NODES_PER_DEGRADED_NODE).saturating_sub(degraded_count);
-        let mut peers: Vec<_> = self.peers.iter_mut().collect();
-        // Nodes that reach the cap must choose the same peers, or none would have a majority.
-        peers.sort_unstable_by_key(|(node_id, _)| **node_id);
-        for (_, peer) in peers {
-            peer.sent_verdict =
-                baseline.find_cause(&peer.sample, peer.is_degraded).filter(|_| peer.is_degraded || spare_count > 0);
-            if peer.sent_verdict.is_some() && !peer.is_degraded {
-                spare_count -= 1;
+        let peers = self.peers.iter().map(|(&node_id, peer)| (Some(node_id), peer.sample, peer.is_degraded));
+        let mut ranking = Vec::new();
+        for (peer_id, sample, is_degraded) in peers.chain([(None, local_sample, self.degradation.is_some())]) {
+            let outlier = baseline.check_sample(&sample, is_degraded);
+            let severity = outlier.map_or(1.0, |outlier| outlier.severity);
+            let score = if is_degraded { DISPLACEMENT_FACTOR * severity } else { severity };
+            ranking.push((score, peer_id, outlier.map(|outlier| outlier.cause)));
+        }
+        // All nodes must break ties alike, or no peer would have a majority.
+        ranking.sort_unstable_by(|left, right| right.0.total_cmp(&left.0).then(left.1.cmp(&right.1)));
+        let max_degraded_count = self.get_max_degraded_count();
+        for (rank, (_, peer_id, cause)) in ranking.into_iter().enumerate() {
+            if let Some(peer) = peer_id.and_then(|node_id| self.peers.get_mut(&node_id)) {
+                peer.sent_verdict = cause.filter(|_| rank < max_degraded_count);
             }
         }
+    }
+
+    fn get_max_degraded_count(&self) -> usize {
+        (self.peers.len() + 1).div_ceil(NODES_PER_DEGRADED_NODE)
     }
 
     fn count_verdicts(&mut self) {
@@ -186,7 +195,9 @@ impl SlownessMonitor {
             2 * causes.len() > self.peers.len() && (causes.len() >= MIN_VERDICT_COUNT || self.degradation.is_some());
         if !is_slow {
             self.healthy_windows = self.healthy_windows.saturating_add(1);
-            if self.healthy_windows >= self.recovery_windows && self.degradation.take().is_some() {
+            let is_displaced =
+                self.peers.values().filter(|peer| peer.is_degraded).count() >= self.get_max_degraded_count();
+            if (self.healthy_windows >= self.recovery_windows || is_displaced) && self.degradation.take().is_some() {
                 tracing::info!("this node is no longer degraded");
             }
             return;

@@ -35,6 +35,14 @@ impl NodeSample {
     }
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct Outlier {
+    /// The first cause whose delay exceeds its limit.
+    pub cause: Degradation,
+    /// The highest ratio of a delay to its limit.
+    pub severity: f64,
+}
+
 /// The medians of some nodes.
 pub(super) struct Baseline {
     /// In the order of `MARGINS`.
@@ -56,16 +64,18 @@ impl Baseline {
         Self { delays, capacity: find_lower_median(capacities).unwrap_or(0.0) }
     }
 
-    /// Returns the first cause for which `sample` is an outlier. The limits are lower if its node `is_degraded`, because
-    /// the handoff of its groups has lowered its delays.
-    pub fn find_cause(&self, sample: &NodeSample, is_degraded: bool) -> Option<Degradation> {
+    /// Returns `None` unless `sample` is an outlier. The limits are lower if its node `is_degraded`, because the handoff
+    /// of its groups has lowered its delays.
+    pub fn check_sample(&self, sample: &NodeSample, is_degraded: bool) -> Option<Outlier> {
         let Measurements { turn_duration, usage, .. } = sample.measurements;
         let is_fast = usage.capacity >= MIN_CAPACITY_FRACTION * self.capacity;
         let queueing_delay = if is_fast { turn_duration.tail * QUEUEING_TURN_COUNT } else { Duration::ZERO };
-        MARGINS.into_iter().zip(self.delays).find_map(|((cause, margin), median)| {
+        let delays = MARGINS.into_iter().zip(self.delays).map(|((cause, margin), median)| {
             let (reference, margin) = if is_degraded { (median.sustained, margin / 2) } else { (median.tail, margin) };
             let limit = reference * OUTLIER_FACTOR + margin.max(queueing_delay);
-            (sample.get_delay(cause).sustained > limit).then_some(cause)
-        })
+            Outlier { cause, severity: sample.get_delay(cause).sustained.div_duration_f64(limit) }
+        });
+        let outliers = delays.filter(|delay| delay.severity > 1.0);
+        outliers.reduce(|first, other| Outlier { severity: first.severity.max(other.severity), ..first })
     }
 }

@@ -97,10 +97,16 @@ fn test_rare_pauses_degrade_no_node() {
 fn test_at_most_a_third_of_the_nodes_are_degraded() {
     assert_eq!(Mesh::new(6).run_windows(20, &[PAUSING; 3]).len(), 2);
     assert_eq!(Mesh::new(2).run_windows(20, &[PAUSING]), []);
+}
+
+#[test]
+fn test_only_a_far_slower_node_displaces_a_degraded_one() {
     let mut mesh = Mesh::new(3);
-    mesh.run_windows(10, &[PAUSING]);
-    assert_eq!(mesh.run_windows(25, &[HEALTHY, PAUSING]), [(0, Degradation::Cpu)]);
-    assert_eq!(mesh.run_windows(20, &[HEALTHY, PAUSING]), [(1, Degradation::Cpu)]);
+    let late = Hardware { lateness_ms: 12, ..HEALTHY };
+    assert_eq!(mesh.run_windows(10, &[late]), [(0, Degradation::Cpu)]);
+    assert_eq!(mesh.run_windows(20, &[HEALTHY, late]), [(0, Degradation::Cpu)]);
+    let distant = Hardware { send_delay_ms: 40, ..HEALTHY };
+    assert_eq!(mesh.run_windows(8, &[late, HEALTHY, distant]), [(2, Degradation::Network)]);
 }
 
 #[test]
