@@ -73,7 +73,8 @@ fn test_flipped_bits_on_every_running_node_are_repaired_under_load() {
     cluster.assert_replicas_equal();
     assert!(cluster.sum_metric("coppice_damaged_ranges_total") >= 9.0);
     // The key range of a block also has the items of newer files. The three stores hold 120 MB.
-    assert!(cluster.sum_metric("coppice_repaired_bytes_total") < 20e6);
+    let repaired_bytes = cluster.sum_metric("coppice_repaired_bytes_total");
+    assert!((0.8e6..20e6).contains(&repaired_bytes), "repaired_bytes={repaired_bytes}");
     assert_eq!(count_quarantines(&cluster), 0);
 }
 
