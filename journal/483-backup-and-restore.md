@@ -21,3 +21,29 @@ And a restore writes the sorted log to the archive, since no node's memory or di
 
 The backup crate reaches the world through one trait, so the simulator runs it on every simulated shard, with an object store that is slow and fails before or after the effect.
 One seed in six backs up under faults. Each transaction there leaves a receipt, and a restore must have exactly the transactions whose commit timestamps are at or below its own.
+
+## On separate machines
+
+Commit 4fb92c2 ran on six four-core machines in three zones, with one machine for the load and one for SeaweedFS. The table had 524,000 items, 1.06 GB.
+
+```sh
+coppice bench purlane --size 1GB --phases create,fill --threads 6
+coppice bench purlane --phases run --duration 12 --warmup 3 --threads 6 --concurrency 1024    # alternately without and with a backup
+coppice bench purlane --phases run,verify --write-rate 5000 --duration 60 --threads 6 --write-ahead
+coppice restore --source s3://archive/f --time TIME    # after DeleteTable
+coppice bench purlane --phases verify --threads 6
+```
+
+In the third command's run, a machine was destroyed after 12 s, and 262 migrations finished. No call failed. `--write-ahead` keeps each generator's next writes in the table itself, so a
+restored copy can be checked for lost items too.
+
+| Restored second | Cluster | Duration | Verification |
+| --- | --- | --- | --- |
+| That of the loss | The five survivors | 12.0 s | Complete |
+| 2 s after it | The same | 11.8 s | Complete |
+| 25 s after it | The same | 27.4 s | **Had not ended when the command's timeout stopped it.** The logs were not kept. |
+| 6 s before it | A new one of three | 17.4 s | Complete |
+| 40 s after it | The same | 19.2 s | Complete |
+
+One archive restored in 14.1 s on three machines and in 14.6 s on six, so at this size a restore does not grow with the cluster. It was not profiled; it reads or writes about twice
+the table's size through the one S3 machine. An import, which reads compressed files once, took 11.8 and 7.7 s.
