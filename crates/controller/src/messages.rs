@@ -107,7 +107,7 @@ pub(crate) enum PeerMessage {
         answer: Answer,
     },
     /// A waiting node has noted the receiver among many others, and needs no further `Hello` for this long.
-    DelayGreeting(Duration),
+    DelayPing(Duration),
     /// Asks for the envelope of the node that the sender reaches at `address`. Answered by `ProbeReply`.
     Probe {
         nonce: u64,

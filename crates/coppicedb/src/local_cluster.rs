@@ -30,7 +30,7 @@ const CLUSTER_KEY_FILE_NAME: &str = "cluster.key";
 
 /// What must stay the same when a directory is reopened.
 #[derive(Deserialize, Serialize)]
-struct FoundedCluster {
+struct BootstrappedCluster {
     first_peer_port: u16,
 }
 
@@ -124,7 +124,7 @@ impl LocalCluster {
         })?;
         let founded_path = directory.join(FOUNDED_FILE_NAME);
         let first_peer_port = if founded_path.exists() {
-            let founded: Result<FoundedCluster> = (|| Ok(serde_json::from_slice(&fs::read(&founded_path)?)?))();
+            let founded: Result<BootstrappedCluster> = (|| Ok(serde_json::from_slice(&fs::read(&founded_path)?)?))();
             founded.with_context(|| format!("cannot read {}", founded_path.display()))?.first_peer_port
         } else {
             derive_peer_port(first_port)
@@ -196,7 +196,7 @@ impl LocalCluster {
             if !healths.iter().any(|health| health.is_in_cluster) {
                 client.fetch_json(&AdminRequest::Init)?;
             }
-            self.write_json_file(FOUNDED_FILE_NAME, &FoundedCluster { first_peer_port: self.first_peer_port })?;
+            self.write_json_file(FOUNDED_FILE_NAME, &BootstrappedCluster { first_peer_port: self.first_peer_port })?;
         }
         for (node, health) in self.nodes.iter().zip(&healths) {
             ensure!(health.is_ready, "{} has not joined; see {}", node.api_url, node.log_file);

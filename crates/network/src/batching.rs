@@ -2,7 +2,7 @@
 //!
 //! A frame costs far more than its messages. With many peers a turn rarely has two messages for one of them, so frames
 //! are held for a multiple of the time that they would spend in queues anyway (journal/161-batching-between-machines.md).
-//! A node that is far slower than its peers tells them, and they hold its frames longer, which bounds its frame rate
+//! A node that is far slower than its peers tells them, and they delay its frames longer, which bounds its frame rate
 //! whatever the request rate is (journal/250-congestion-collapse.md).
 //!
 //! Invariant: only latency depends on these choices. Without queueing, no frame is held.
@@ -12,11 +12,11 @@ use coppicedb_protocol::MonotonicTime;
 use std::time::Duration;
 
 /// Frames are held for this multiple of the median queueing delay.
-const HOLD_FACTOR: f64 = 2.0;
+const FLUSH_DELAY_FACTOR: f64 = 2.0;
 /// Each sample moves the median by this factor.
 const MEDIAN_STEP: f64 = 1.01;
 /// While the median is reported, a lower sample counts once for each such interval since the previous sample. Otherwise the
-/// median would sustain itself, because the peers hold the frames that are its samples.
+/// median would sustain itself, because the peers delay the frames that are its samples.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_MEDIAN_NS: f64 = 1e4;
 /// A peer's least transit time rises by one part in this many of the elapsed time, since the two clocks drift apart.
@@ -24,7 +24,7 @@ const DRIFT_DIVISOR: f64 = 5_000.0;
 /// It also approaches the observed transit times within this long, in case a clock drifts faster or stands still.
 const BASELINE_LIFETIME_NS: f64 = 10e9;
 /// Longer intervals between the frames for a saturated node would make the tries in them time out.
-const MAX_PEER_HOLD: Duration = Duration::from_millis(200);
+const MAX_PEER_FLUSH_DELAY: Duration = Duration::from_millis(200);
 /// A peer's frames are held longer only if its queueing delay exceeds this multiple of the local one.
 const OUTLIER_FACTOR: u32 = 3;
 /// Frames with more messages than this on average gain less from the grid than their forwarding costs.
@@ -63,7 +63,8 @@ impl Batching {
         let excess_ns = offset_ns.wrapping_sub(baseline.offset_ns) as f64 - elapsed_ns / DRIFT_DIVISOR;
         let delay_ns = excess_ns.max(0.0) * (1.0 - elapsed_ns / BASELINE_LIFETIME_NS).max(0.0);
         let interval_count = (now - std::mem::replace(&mut self.sampled_at, now)).div_duration_f64(SAMPLE_INTERVAL);
-        let weight = if self.get_queueing_delay() > self.config.max_hold { interval_count.max(1.0) } else { 1.0 };
+        let weight =
+            if self.get_queueing_delay() > self.config.max_flush_delay { interval_count.max(1.0) } else { 1.0 };
         let step =
             if delay_ns > self.median_delay_ns { MEDIAN_STEP } else { 1.0 / (1.0 + (MEDIAN_STEP - 1.0) * weight) };
         self.median_delay_ns = (self.median_delay_ns * step).max(MIN_MEDIAN_NS);
@@ -75,16 +76,21 @@ impl Batching {
         Duration::from_nanos(self.median_delay_ns as u64)
     }
 
-    /// Returns the queueing delay if the peers' usual hold is too short for it, so that they should know it.
+    /// Returns the queueing delay if the peers' usual flush delay is too short for it, so that they should know it.
     pub fn get_reported_delay(&self, node_count: usize) -> Option<Duration> {
-        Some(self.get_queueing_delay()).filter(|&delay| self.is_enabled(node_count) && delay > self.config.max_hold)
+        Some(self.get_queueing_delay())
+            .filter(|&delay| self.is_enabled(node_count) && delay > self.config.max_flush_delay)
     }
 
-    /// Returns how long to hold the frames for a peer that has reported `delay`. If this node is nearly as slow, all are,
+    /// Returns how long to delay the frames for a peer that has reported `delay`. If this node is nearly as slow, all are,
     /// and holding would only add to the latency by which gateways limit their calls.
-    pub fn choose_peer_hold(&self, delay: Duration) -> Duration {
+    pub fn choose_peer_flush_delay(&self, delay: Duration) -> Duration {
         let is_outlier = delay > self.get_queueing_delay() * OUTLIER_FACTOR;
-        if is_outlier { delay.min(MAX_PEER_HOLD).mul_f64(HOLD_FACTOR).min(MAX_PEER_HOLD) } else { Duration::ZERO }
+        if is_outlier {
+            delay.min(MAX_PEER_FLUSH_DELAY).mul_f64(FLUSH_DELAY_FACTOR).min(MAX_PEER_FLUSH_DELAY)
+        } else {
+            Duration::ZERO
+        }
     }
 
     pub fn is_enabled(&self, node_count: usize) -> bool {
@@ -104,7 +110,7 @@ impl Batching {
     pub fn get_batch_interval(&self, node_count: usize) -> Duration {
         let delay = self.get_queueing_delay();
         if self.is_enabled(node_count) && delay >= self.config.min_queueing_delay {
-            delay.mul_f64(HOLD_FACTOR).min(self.config.max_hold)
+            delay.mul_f64(FLUSH_DELAY_FACTOR).min(self.config.max_flush_delay)
         } else {
             Duration::ZERO
         }
@@ -131,7 +137,7 @@ mod tests {
     use super::*;
 
     /// Returns the time until the next batch, after 60 s of frames that queue for up to `max_delay_ns`.
-    fn measure_hold(max_delay_ns: u64, node_count: usize) -> Duration {
+    fn measure_flush_delay(max_delay_ns: u64, node_count: usize) -> Duration {
         let (mut batching, mut rng) = (Batching::new(BatchingConfig::default()), fastrand::Rng::with_seed(1));
         let (mut baseline, mut now) = (None, MonotonicTime::default());
         for local_ns in (0..60_000_000_000u64).step_by(20_000_000) {
@@ -148,16 +154,16 @@ mod tests {
     fn test_frames_are_held_longer_only_for_a_far_slower_peer() {
         let batching = Batching { median_delay_ns: 20e6, ..Batching::new(BatchingConfig::default()) };
         let delays = [Duration::from_millis(50), Duration::from_millis(80), Duration::MAX];
-        assert_eq!(delays.map(|delay| batching.choose_peer_hold(delay).as_millis()), [0, 160, 200]);
+        assert_eq!(delays.map(|delay| batching.choose_peer_flush_delay(delay).as_millis()), [0, 160, 200]);
         assert_eq!(batching.get_reported_delay(100), None);
     }
 
     #[test]
     fn test_frames_are_held_only_with_queueing_and_many_nodes() {
-        assert_eq!(measure_hold(500_000, 100), Duration::ZERO);
-        assert_eq!(measure_hold(10_000_000, 3), Duration::ZERO);
-        let hold = measure_hold(10_000_000, 100);
-        assert!((7..=12).contains(&hold.as_millis()), "hold={hold:?}");
+        assert_eq!(measure_flush_delay(500_000, 100), Duration::ZERO);
+        assert_eq!(measure_flush_delay(10_000_000, 3), Duration::ZERO);
+        let flush_delay = measure_flush_delay(10_000_000, 100);
+        assert!((7..=12).contains(&flush_delay.as_millis()), "flush_delay={flush_delay:?}");
     }
 
     #[test]
@@ -166,7 +172,7 @@ mod tests {
         let (mut now, mut baseline) = (MonotonicTime::default(), None);
         assert!(batching.get_reported_delay(100).is_some());
         while now - MonotonicTime::default() < Duration::from_secs(4) {
-            now = now + MAX_PEER_HOLD;
+            now = now + MAX_PEER_FLUSH_DELAY;
             baseline = Some(batching.observe_frame(baseline, now, now));
         }
         assert_eq!(batching.get_reported_delay(100), None);

@@ -54,7 +54,7 @@ pub struct BatchingConfig {
     /// Frames are held only while their median queueing delay is at least this.
     pub min_queueing_delay: Duration,
     /// The longest time between two batches.
-    pub max_hold: Duration,
+    pub max_flush_delay: Duration,
     /// A batch uses the grid if it has this many frames for each column.
     pub grid_frames_per_column: f64,
     /// In a larger cluster, a frame goes through the grid unless a direct connection is already open.
@@ -66,7 +66,7 @@ impl Default for BatchingConfig {
         Self {
             min_node_count: 9,
             min_queueing_delay: Duration::from_millis(1),
-            max_hold: Duration::from_millis(30),
+            max_flush_delay: Duration::from_millis(30),
             grid_frames_per_column: 1.25,
             max_mesh_node_count: 200,
         }
@@ -87,7 +87,7 @@ pub struct PeerCounters {
     /// Times that the frames for an unreachable peer moved to a relay.
     pub detour_count: u64,
     /// Turns that left frames for a later batch.
-    pub holding_turn_count: u64,
+    pub delayed_flush_count: u64,
     /// Frames that this node sent through the grid.
     pub grid_frame_count: u64,
     /// Frames that reported this node as saturated, so that their receiver sends it fewer.

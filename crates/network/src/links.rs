@@ -35,9 +35,9 @@ const ROUND_TRIP_FACTOR: u32 = 4;
 const ROUND_TRIP_DECAY: f64 = 0.995;
 
 /// A saturated peer reports its queueing delay in each of its own frames, but can take seconds for one turn.
-const HOLD_LIFETIME: Duration = Duration::from_secs(10);
-/// A hold ends this long after a frame without such a report.
-const SHORT_HOLD_LIFETIME: Duration = Duration::from_millis(250);
+const FLUSH_DELAY_LIFETIME: Duration = Duration::from_secs(10);
+/// A flush delay ends this long after a frame without such a report.
+const SHORT_FLUSH_DELAY_LIFETIME: Duration = Duration::from_millis(250);
 
 /// What the node must do for a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,7 +83,7 @@ pub(crate) struct Links {
     /// For each process with a detour to one of its shards, that relay. Its other shards are probed through it at once.
     process_relays: FxHashMap<NodeId, NodeId>,
     /// For each saturated peer, how long its frames are held, and until when that applies.
-    holds: FxHashMap<NodeId, (Duration, MonotonicTime)>,
+    flush_delays: FxHashMap<NodeId, (Duration, MonotonicTime)>,
     reply_timeout: Duration,
     average_round_trip: Duration,
     /// Bounds each sample in proportion to the node count, because a probe that a partition held looks like an overload.
@@ -100,7 +100,7 @@ impl Links {
             node_id,
             links: FxHashMap::default(),
             process_relays: FxHashMap::default(),
-            holds: FxHashMap::default(),
+            flush_delays: FxHashMap::default(),
             reply_timeout: BASE_REPLY_TIMEOUT,
             average_round_trip: Duration::ZERO,
             max_round_trip: Duration::ZERO,
@@ -122,26 +122,29 @@ impl Links {
     }
 
     /// Returns how long a frame for `node_id` waits for more messages, because that node is saturated.
-    pub fn get_hold(&self, node_id: NodeId, now: MonotonicTime) -> Duration {
-        self.holds.get(&node_id).filter(|(_, end)| now < *end).map_or(Duration::ZERO, |(hold, _)| *hold)
+    pub fn get_flush_delay(&self, node_id: NodeId, now: MonotonicTime) -> Duration {
+        self.flush_delays
+            .get(&node_id)
+            .filter(|(_, end)| now < *end)
+            .map_or(Duration::ZERO, |(flush_delay, _)| *flush_delay)
     }
 
-    /// Precedes the messages of each direct frame, of which the last may renew the hold.
-    pub fn shorten_hold(&mut self, node_id: NodeId, now: MonotonicTime) {
-        if let Some((_, end)) = self.holds.get_mut(&node_id) {
-            *end = (*end).min(now + SHORT_HOLD_LIFETIME);
+    /// Precedes the messages of each direct frame, of which the last may renew the flush delay.
+    pub fn shorten_flush_delay(&mut self, node_id: NodeId, now: MonotonicTime) {
+        if let Some((_, end)) = self.flush_delays.get_mut(&node_id) {
+            *end = (*end).min(now + SHORT_FLUSH_DELAY_LIFETIME);
         }
     }
 
-    pub fn set_hold(&mut self, node_id: NodeId, hold: Duration, now: MonotonicTime) {
-        self.holds.insert(node_id, (hold, now + HOLD_LIFETIME));
+    pub fn set_flush_delay(&mut self, node_id: NodeId, flush_delay: Duration, now: MonotonicTime) {
+        self.flush_delays.insert(node_id, (flush_delay, now + FLUSH_DELAY_LIFETIME));
     }
 
     pub fn count_detours(&self) -> usize {
         self.links.values().filter(|link| link.detour.is_some()).count()
     }
 
-    /// Records a frame for `node_id`, and returns its detour. `reply_delay` is the time for which the receiver may hold
+    /// Records a frame for `node_id`, and returns its detour. `reply_delay` is the time for which the receiver may delay
     /// the reply by design, if one is expected.
     pub fn observe_send(
         &mut self,
@@ -149,7 +152,7 @@ impl Links {
         reply_delay: Option<Duration>,
         now: MonotonicTime,
     ) -> Option<NodeId> {
-        let timeout = self.reply_timeout + self.get_hold(node_id, now) * ROUND_TRIP_FACTOR;
+        let timeout = self.reply_timeout + self.get_flush_delay(node_id, now) * ROUND_TRIP_FACTOR;
         let link = self.links.entry(node_id).or_default();
         link.has_traffic = true;
         let reply_delay = reply_delay.or(link.is_unwatched.then_some(Duration::ZERO));
@@ -191,7 +194,7 @@ impl Links {
         let failure = self.links.entry(node_id).or_default().failed_grid_relay;
         let failed_relay = failure.filter(|&(_, failed_at)| now - failed_at < GRID_AVOIDANCE).map(|(relay, _)| relay);
         let mut relays: SmallVec<[NodeId; 2]> = relays.collect();
-        relays.sort_by_key(|&relay| self.get_hold(relay, now));
+        relays.sort_by_key(|&relay| self.get_flush_delay(relay, now));
         let relay = relays.into_iter().find(|&relay| {
             let link = self.links.entry(relay).or_default();
             // A relay that is passed over must still be probed, or it would never be used again.

@@ -39,24 +39,24 @@ impl Node {
                 let response = self.poll_task(task_id, payload);
                 self.peers.send_message(node_id, self.peers.create_reply(try_id, Ok(response)));
             }
-            (Sender::Member(node_id), Message::Request { try_id, group_id, deadline, witness, request }) => {
+            (Sender::Member(node_id), Message::Request { try_id, group_id, deadline, term_confirmation, request }) => {
                 let deadline = match deadline {
                     Deadline::At { incarnation, time } if incarnation == self.peers.network.get_incarnation() => time,
                     Deadline::AfterMicros(timeout_us) => self.now + Duration::from_micros(timeout_us),
                     Deadline::At { .. } | Deadline::Expired => MonotonicTime::default(),
                 };
                 let requester = Requester { node_id, try_id, group_id, is_cleanup: request.is_cleanup() };
-                let incoming = IncomingRequest { requester, request, deadline, witness };
+                let incoming = IncomingRequest { requester, request, deadline, term_confirmation };
                 self.run_groups(|groups, context| groups.handle_request(context, group_id, incoming));
             }
             (Sender::Member(gateway_id), Message::ReadThroughFollower { leader_id, read }) => {
-                let witness = self.host.get_witness(read.group_id);
-                self.peers.send_message(leader_id, Message::ReadFromFollower { gateway_id, witness, read });
+                let term_confirmation = self.host.get_term_confirmation(read.group_id);
+                self.peers.send_message(leader_id, Message::ReadFromFollower { gateway_id, term_confirmation, read });
             }
-            (Sender::Member(_), Message::ReadFromFollower { gateway_id, witness, read }) => {
+            (Sender::Member(_), Message::ReadFromFollower { gateway_id, term_confirmation, read }) => {
                 let ForwardedRead { try_id, group_id, timeout, request } = read;
                 let requester = Requester { node_id: gateway_id, try_id, group_id, is_cleanup: false };
-                let incoming = IncomingRequest { requester, request, deadline: self.now + timeout, witness };
+                let incoming = IncomingRequest { requester, request, deadline: self.now + timeout, term_confirmation };
                 self.run_groups(|groups, context| groups.handle_request(context, group_id, incoming));
             }
             (Sender::Member(_), Message::Reply { try_id, result, queueing_delay_us }) => {

@@ -1,4 +1,4 @@
-//! Runs the logic of the groups that this node leads, and releases its outputs when their barriers pass.
+//! Runs the state machine of the groups that this node leads, and releases its outputs when their barriers pass.
 //!
 //! Invariant: every request gets exactly one reply. When a leadership ends, a request that was never executed gets
 //! `NotLeader`, and any other whose barrier has not passed gets `Unknown`.
@@ -9,7 +9,7 @@ use crate::peers::Peers;
 use coppicedb_controller::Controller;
 use coppicedb_partition::{ITEM_COLUMN, PartitionConfig, PartitionLeader, RecordIndexSize};
 use coppicedb_protocol::*;
-use coppicedb_replica::{ReplicaEvent, ReplicaHost, Witness};
+use coppicedb_replica::{ReplicaEvent, ReplicaHost, TermConfirmation};
 use coppicedb_router::{RouteCache, RouterMessage, TryId};
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 /// How long requests wait for a leader that is elected and not ready, or that is handing off.
-const HOLD_TIMEOUT: Duration = Duration::from_millis(500);
+const QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A shorter wait for an item is too small a part of the timeouts that follow the round trip to be worth a message.
 const MIN_REPORTED_WAIT: Duration = Duration::from_millis(20);
 /// The most cached routes that are added to a redirect, beside those of the request's own keys.
@@ -40,7 +40,7 @@ pub(crate) struct IncomingRequest {
     pub requester: Requester,
     pub request: GroupRequest,
     pub deadline: MonotonicTime,
-    pub witness: Option<Witness>,
+    pub term_confirmation: Option<TermConfirmation>,
 }
 
 /// One Raft term in which this node leads one group.
@@ -82,12 +82,12 @@ impl GroupContext<'_> {
     }
 }
 
-enum Logic {
+enum LeaderStateMachine {
     Controller(Box<Controller>),
     Partition(Box<PartitionLeader>),
 }
 
-impl Logic {
+impl LeaderStateMachine {
     fn get_leader(&mut self) -> &mut dyn GroupLeader {
         match self {
             Self::Controller(controller) => controller.as_mut(),
@@ -96,38 +96,38 @@ impl Logic {
     }
 }
 
-struct OpenTicket {
+struct OpenRequest {
     requester: Requester,
     started_at: MonotonicTime,
     is_read: bool,
-    /// A witness has confirmed the leadership for this read.
+    /// A term confirmation has confirmed the leadership for this read.
     is_confirmed: bool,
 }
 
 /// What a leadership has outstanding.
-struct Pending {
+struct PendingReplies {
     id: LeadershipId,
     /// The requests whose reply has not left.
-    tickets: Slab<OpenTicket>,
+    request_ids: Slab<OpenRequest>,
     barriers: BarrierQueues<LeaderOutput>,
 }
 
-impl Pending {
+impl PendingReplies {
     fn execute_output(&mut self, context: &mut GroupContext<'_>, tasks: &mut Tasks, output: LeaderOutput) {
         match output {
-            LeaderOutput::Reply { ticket, result } => self.answer_ticket(context, ticket, result),
+            LeaderOutput::Reply { request_id, result } => self.answer_open_request(context, request_id, result),
             output => tasks.push_back((self.id, output)),
         }
     }
 
-    fn answer_ticket(&mut self, context: &mut GroupContext<'_>, ticket: Ticket, result: GroupResult) {
-        context.send_reply(self.tickets.remove(ticket.0 as usize).requester, result);
+    fn answer_open_request(&mut self, context: &mut GroupContext<'_>, request_id: RequestId, result: GroupResult) {
+        context.send_reply(self.request_ids.remove(request_id.0 as usize).requester, result);
     }
 }
 
 struct Leadership {
-    logic: Logic,
-    pending: Pending,
+    state_machine: LeaderStateMachine,
+    pending: PendingReplies,
     next_tick: MonotonicTime,
 }
 
@@ -135,19 +135,19 @@ struct Leadership {
 type Tasks = VecDeque<(LeadershipId, LeaderOutput)>;
 
 /// The state that the leaders share.
-struct Shared {
+struct LeaderExecutor {
     rng: fastrand::Rng,
     counters: PartitionCounters,
     outputs: Vec<(Barrier, LeaderOutput)>,
     tasks: Tasks,
 }
 
-impl Shared {
+impl LeaderExecutor {
     /// Runs `action` on the group's store, and registers its outputs. Returns `None` if the leadership has ended.
-    fn run_logic<T>(
+    fn run_state_machine<T>(
         &mut self,
         context: &mut GroupContext<'_>,
-        pending: &mut Pending,
+        pending: &mut PendingReplies,
         action: impl FnOnce(&mut LeaderContext<'_>) -> T,
     ) -> Option<T> {
         let LeadershipId { group_id, term } = pending.id;
@@ -172,8 +172,9 @@ impl Shared {
         let commit_index = store.get_commit_index();
         for (mut barrier, output) in self.outputs.drain(..) {
             let mut kind = WaitKind::Commit;
-            if let LeaderOutput::Reply { ticket, .. } = &output {
-                let OpenTicket { requester, started_at, is_read, is_confirmed } = pending.tickets[ticket.0 as usize];
+            if let LeaderOutput::Reply { request_id, .. } = &output {
+                let OpenRequest { requester, started_at, is_read, is_confirmed } =
+                    pending.request_ids[request_id.0 as usize];
                 if is_read {
                     barrier.needs_confirmation &= !is_confirmed;
                     kind = WaitKind::ReadDependency;
@@ -202,21 +203,22 @@ pub(crate) struct LedGroups {
     config: PartitionConfig,
     leaderships: FxHashMap<GroupId, Leadership>,
     /// Requests that wait for a group, with the end of their wait.
-    held_requests: BTreeMap<GroupId, (MonotonicTime, Vec<IncomingRequest>)>,
+    queued_requests: BTreeMap<GroupId, (MonotonicTime, Vec<IncomingRequest>)>,
     /// No later than the next tick of any leadership.
     next_tick: MonotonicTime,
     /// The memory of the indexes of retry records and tokens, over all leaderships.
     max_index_bytes: u64,
-    shared: Shared,
+    shared: LeaderExecutor,
 }
 
 impl LedGroups {
     pub fn new(config: PartitionConfig, max_index_bytes: u64, rng: fastrand::Rng) -> Self {
-        let shared = Shared { rng, counters: PartitionCounters::default(), outputs: Vec::new(), tasks: Tasks::new() };
+        let shared =
+            LeaderExecutor { rng, counters: PartitionCounters::default(), outputs: Vec::new(), tasks: Tasks::new() };
         Self {
             config,
             leaderships: FxHashMap::default(),
-            held_requests: BTreeMap::new(),
+            queued_requests: BTreeMap::new(),
             next_tick: NEVER,
             max_index_bytes,
             shared,
@@ -232,16 +234,18 @@ impl LedGroups {
     }
 
     pub fn iterate_loads(&self, now: MonotonicTime) -> impl Iterator<Item = (GroupId, GroupLoad)> {
-        self.leaderships.iter().map(move |(&group_id, leadership)| match &leadership.logic {
-            Logic::Controller(_) => (group_id, GroupLoad::default()),
-            Logic::Partition(partition) => (group_id, partition.get_load(now)),
+        self.leaderships.iter().map(move |(&group_id, leadership)| match &leadership.state_machine {
+            LeaderStateMachine::Controller(_) => (group_id, GroupLoad::default()),
+            LeaderStateMachine::Partition(partition) => (group_id, partition.get_load(now)),
         })
     }
 
     pub fn iterate_partition_leaders(&self) -> impl Iterator<Item = (GroupId, Term, &PartitionLeader)> {
-        self.leaderships.iter().filter_map(|(&group_id, leadership)| match &leadership.logic {
-            Logic::Controller(_) => None,
-            Logic::Partition(partition) => Some((group_id, leadership.pending.id.term, partition.as_ref())),
+        self.leaderships.iter().filter_map(|(&group_id, leadership)| match &leadership.state_machine {
+            LeaderStateMachine::Controller(_) => None,
+            LeaderStateMachine::Partition(partition) => {
+                Some((group_id, leadership.pending.id.term, partition.as_ref()))
+            }
         })
     }
 
@@ -253,7 +257,7 @@ impl LedGroups {
     pub fn account_for_records(&mut self, host: &mut ReplicaHost) {
         let record_count: usize = self.iterate_index_sizes().map(|size| size.record_count).sum();
         for leadership in self.leaderships.values_mut() {
-            if let Logic::Partition(partition) = &mut leadership.logic {
+            if let LeaderStateMachine::Partition(partition) = &mut leadership.state_machine {
                 partition.limit_record_indexes(self.max_index_bytes as f64 / record_count.max(1) as f64);
             }
         }
@@ -266,17 +270,17 @@ impl LedGroups {
     }
 
     pub fn get_next_deadline(&self) -> MonotonicTime {
-        self.held_requests.values().map(|(expires_at, _)| *expires_at).fold(self.next_tick, MonotonicTime::min)
+        self.queued_requests.values().map(|(expires_at, _)| *expires_at).fold(self.next_tick, MonotonicTime::min)
     }
 
     pub fn handle_request(&mut self, context: &mut GroupContext<'_>, group_id: GroupId, incoming: IncomingRequest) {
         self.handle_events(context);
-        if let Some((_, requests)) = self.held_requests.get_mut(&group_id) {
+        if let Some((_, requests)) = self.queued_requests.get_mut(&group_id) {
             requests.push(incoming);
         } else if self.is_ready(context, group_id) {
             self.execute_request(context, group_id, incoming);
         } else if context.host.get_leader_node(group_id) == Some(context.peers.node_id) {
-            self.held_requests.insert(group_id, (context.now + HOLD_TIMEOUT, vec![incoming]));
+            self.queued_requests.insert(group_id, (context.now + QUEUE_TIMEOUT, vec![incoming]));
         } else {
             context.send_reply(incoming.requester, Err(context.create_not_leader_error(group_id)));
         }
@@ -296,16 +300,18 @@ impl LedGroups {
         }
     }
 
-    pub fn release_markers(&mut self, group_id: GroupId, attempt: Stamp) {
-        if let Some(Leadership { logic: Logic::Partition(partition), .. }) = self.leaderships.get_mut(&group_id) {
+    pub fn release_markers(&mut self, group_id: GroupId, attempt: AttemptId) {
+        if let Some(Leadership { state_machine: LeaderStateMachine::Partition(partition), .. }) =
+            self.leaderships.get_mut(&group_id)
+        {
             partition.release_markers(attempt);
             self.shared.counters.marker_release_count += 1;
         }
     }
 
     pub fn handle_prefetches(&mut self, context: &mut GroupContext<'_>) {
-        while let Some((group_id, ticket)) = context.host.pop_finished_prefetch() {
-            self.run_leader(context, group_id, |leader, context| leader.handle_prefetch(context, ticket));
+        while let Some((group_id, request_id)) = context.host.pop_finished_prefetch() {
+            self.run_leader(context, group_id, |leader, context| leader.handle_prefetch(context, request_id));
         }
     }
 
@@ -332,13 +338,13 @@ impl LedGroups {
     }
 
     /// Executes or refuses the held requests of groups whose leader has become ready or has changed.
-    pub fn resume_held_requests(&mut self, context: &mut GroupContext<'_>) {
-        while let Some((&group_id, _)) = self.held_requests.iter().find(|&(&group_id, &(expires_at, _))| {
+    pub fn resume_queued_requests(&mut self, context: &mut GroupContext<'_>) {
+        while let Some((&group_id, _)) = self.queued_requests.iter().find(|&(&group_id, &(expires_at, _))| {
             context.now >= expires_at
                 || self.is_ready(context, group_id)
                 || context.host.get_leader_node(group_id) != Some(context.peers.node_id)
         }) {
-            for incoming in self.held_requests.remove(&group_id).into_iter().flat_map(|(_, requests)| requests) {
+            for incoming in self.queued_requests.remove(&group_id).into_iter().flat_map(|(_, requests)| requests) {
                 if self.is_ready(context, group_id) {
                     self.execute_request(context, group_id, incoming);
                 } else {
@@ -353,7 +359,7 @@ impl LedGroups {
     }
 
     fn execute_request(&mut self, context: &mut GroupContext<'_>, group_id: GroupId, incoming: IncomingRequest) {
-        let IncomingRequest { requester, request, deadline, witness } = incoming;
+        let IncomingRequest { requester, request, deadline, term_confirmation } = incoming;
         if let Some(error) = find_refusal(context, group_id, &request, deadline) {
             return context.send_reply(requester, Err(error));
         }
@@ -362,24 +368,29 @@ impl LedGroups {
             // would wait longer for them (journal/212-one-clients-transaction.md).
             context.host.prefer_follower(group_id, requester.node_id);
         }
-        let is_confirmed = witness.is_some_and(|witness| context.host.is_confirmed_by(group_id, witness));
+        let is_confirmed = term_confirmation
+            .is_some_and(|term_confirmation| context.host.is_confirmed_by(group_id, term_confirmation));
         let is_read = request.is_item_read();
-        let open_ticket = OpenTicket { requester, started_at: context.now, is_read, is_confirmed };
-        let tickets = &mut self.leaderships.get_mut(&group_id).expect("the group is ready").pending.tickets;
-        let ticket = Ticket(tickets.insert(open_ticket) as u64);
-        self.run_leader(context, group_id, |leader, context| leader.handle_request(context, ticket, request, deadline));
+        let open_request = OpenRequest { requester, started_at: context.now, is_read, is_confirmed };
+        let request_ids = &mut self.leaderships.get_mut(&group_id).expect("the group is ready").pending.request_ids;
+        let request_id = RequestId(request_ids.insert(open_request) as u64);
+        self.run_leader(context, group_id, |leader, context| {
+            leader.handle_request(context, request_id, request, deadline)
+        });
     }
 
-    /// Does nothing if the leadership has ended. Its event is then pending, and answers the open tickets.
+    /// Does nothing if the leadership has ended. Its event is then pending, and answers the open request ids.
     fn run_leader(
         &mut self,
         context: &mut GroupContext<'_>,
         group_id: GroupId,
         action: impl FnOnce(&mut dyn GroupLeader, &mut LeaderContext<'_>),
     ) {
-        let Some(Leadership { logic, pending, next_tick }) = self.leaderships.get_mut(&group_id) else { return };
-        let leader = logic.get_leader();
-        self.shared.run_logic(context, pending, |context| action(leader, context));
+        let Some(Leadership { state_machine, pending, next_tick }) = self.leaderships.get_mut(&group_id) else {
+            return;
+        };
+        let leader = state_machine.get_leader();
+        self.shared.run_state_machine(context, pending, |context| action(leader, context));
         *next_tick = leader.get_next_tick();
         self.next_tick = self.next_tick.min(*next_tick);
     }
@@ -387,31 +398,33 @@ impl LedGroups {
     fn begin_leadership(&mut self, context: &mut GroupContext<'_>, group_id: GroupId) {
         let Some(term) = context.host.get_leader_store(group_id).map(|store| store.get_term()) else { return };
         let id = LeadershipId { group_id, term };
-        let mut pending = Pending { id, tickets: Slab::new(), barriers: BarrierQueues::new() };
-        let logic = self.shared.run_logic(context, &mut pending, |context| match group_id {
-            GroupId::CONTROLLER => Logic::Controller(Box::new(Controller::load(context))),
-            _ => Logic::Partition(Box::new(PartitionLeader::load(context, group_id, self.config.clone()))),
+        let mut pending = PendingReplies { id, request_ids: Slab::new(), barriers: BarrierQueues::new() };
+        let state_machine = self.shared.run_state_machine(context, &mut pending, |context| match group_id {
+            GroupId::CONTROLLER => LeaderStateMachine::Controller(Box::new(Controller::load(context))),
+            _ => LeaderStateMachine::Partition(Box::new(PartitionLeader::load(context, group_id, self.config.clone()))),
         });
-        if let Some(mut logic) = logic {
-            let next_tick = logic.get_leader().get_next_tick();
+        if let Some(mut state_machine) = state_machine {
+            let next_tick = state_machine.get_leader().get_next_tick();
             self.next_tick = self.next_tick.min(next_tick);
-            self.leaderships.insert(group_id, Leadership { logic, pending, next_tick });
+            self.leaderships.insert(group_id, Leadership { state_machine, pending, next_tick });
             self.account_for_records(context.host);
         }
     }
 
     fn end_leadership(&mut self, context: &mut GroupContext<'_>, group_id: GroupId) {
-        let Some(Leadership { mut logic, mut pending, .. }) = self.leaderships.remove(&group_id) else { return };
+        let Some(Leadership { mut state_machine, mut pending, .. }) = self.leaderships.remove(&group_id) else {
+            return;
+        };
         for (token, output) in std::mem::replace(&mut pending.barriers, BarrierQueues::new()).into_outputs() {
             if context.host.is_barrier_passed(group_id, token) {
                 pending.execute_output(context, &mut self.shared.tasks, output);
             }
         }
-        for ticket in logic.get_leader().take_queued_tickets() {
-            pending.answer_ticket(context, ticket, Err(context.create_not_leader_error(group_id)));
+        for request_id in state_machine.get_leader().take_queued_request_ids() {
+            pending.answer_open_request(context, request_id, Err(context.create_not_leader_error(group_id)));
         }
-        for ticket in pending.tickets.drain() {
-            context.send_reply(ticket.requester, Err(GroupError::Unknown));
+        for request_id in pending.request_ids.drain() {
+            context.send_reply(request_id.requester, Err(GroupError::Unknown));
         }
     }
 

@@ -4,7 +4,7 @@ use crate::slowness::SlownessReport;
 use bytes::Bytes;
 use coppicedb_network::{Deadline, Payload, TrafficClass};
 use coppicedb_protocol::{GroupId, GroupRequest, GroupResult, NodeId};
-use coppicedb_replica::{ReplicaMessage, Witness};
+use coppicedb_replica::{ReplicaMessage, TermConfirmation};
 use coppicedb_router::{RouterMessage, TryId};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -12,7 +12,7 @@ use std::time::Duration;
 /// A quarter of the age at which a marker is recovered.
 const MAX_RELEASE_DELAY: Duration = Duration::from_millis(250);
 
-/// A read that takes a follower's [`Witness`] to the leader.
+/// A read that takes a follower's [`TermConfirmation`] to the leader.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct ForwardedRead<R> {
     pub try_id: TryId,
@@ -28,7 +28,7 @@ pub(crate) enum Message<R = GroupRequest> {
         try_id: TryId,
         group_id: GroupId,
         deadline: Deadline,
-        witness: Option<Witness>,
+        term_confirmation: Option<TermConfirmation>,
         request: R,
     },
     Reply {
@@ -45,7 +45,7 @@ pub(crate) enum Message<R = GroupRequest> {
     /// Its second hop. The leader replies to the gateway.
     ReadFromFollower {
         gateway_id: NodeId,
-        witness: Option<Witness>,
+        term_confirmation: Option<TermConfirmation>,
         read: ForwardedRead<R>,
     },
     Replica(ReplicaMessage),
@@ -81,7 +81,7 @@ impl<R: Serialize> Payload for Message<R> {
 
     fn get_reply_delay(&self) -> Option<Duration> {
         match self {
-            Self::Request { group_id: GroupId::CONTROLLER, .. } => Some(coppicedb_controller::HOLD_TIMEOUT),
+            Self::Request { group_id: GroupId::CONTROLLER, .. } => Some(coppicedb_controller::LONG_POLL_TIMEOUT),
             Self::Request { .. } | Self::Replica(_) => Some(Duration::ZERO),
             Self::Reply { .. } | Self::Router(_) | Self::Slowness(_) | Self::Agent(_) => None,
             Self::ReadThroughFollower { .. } | Self::ReadFromFollower { .. } => None,

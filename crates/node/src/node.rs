@@ -8,7 +8,7 @@ use crate::control::AGENT_RECORD_KEY;
 use crate::groups::{GroupContext, LeadershipId, LedGroups, preload_items};
 use crate::message::Message;
 use crate::peers::{Peers, RouterTransport};
-use crate::retries::{PendingWrite, Retries};
+use crate::retries::{PendingWrite, RecreatedTableDeduplicator};
 use crate::slowness::SlownessMonitor;
 use crate::stalls::StallMonitor;
 use crate::tasks::TaskQueue;
@@ -66,7 +66,7 @@ pub struct Node {
     pub(crate) stalls: StallMonitor,
     pub(crate) task_queue: TaskQueue,
     pub(crate) call_origins: Slab<CallOrigin>,
-    pub(crate) retries: Retries,
+    pub(crate) retries: RecreatedTableDeduplicator,
     pub(crate) unsynced_agent_record: Option<LogSequence>,
     pub(crate) admin_responses: Vec<(u64, AdminResult)>,
     pub(crate) clock: HybridClock,
@@ -125,7 +125,7 @@ impl Node {
             stalls: StallMonitor::default(),
             task_queue: TaskQueue::default(),
             call_origins: Slab::new(),
-            retries: Retries::default(),
+            retries: RecreatedTableDeduplicator::default(),
             unsynced_agent_record: None,
             admin_responses: Vec::new(),
             clock: HybridClock::new(unix_time, now),
@@ -207,7 +207,7 @@ impl Node {
             groups.handle_tick(context);
         });
         self.tick_agent();
-        self.resume_held_writes();
+        self.resume_queued_writes();
         self.run_router(|router, context| router.handle_tick(context));
         self.process_local_work();
 
@@ -388,7 +388,7 @@ impl Node {
         loop {
             self.run_groups(|groups, context| {
                 groups.handle_events(context);
-                groups.resume_held_requests(context);
+                groups.resume_queued_requests(context);
             });
             let mut has_worked = false;
             preload_items(&self.host, self.peers.loopback.iter());

@@ -71,11 +71,12 @@ impl Transport for RouterTransport<'_> {
     ) -> Delivery {
         if node_id == self.peers.node_id {
             let deadline = Deadline::At { incarnation: self.peers.network.get_incarnation(), time: deadline };
-            let message = Message::Request { try_id, group_id, deadline, witness: None, request: request.clone() };
+            let message =
+                Message::Request { try_id, group_id, deadline, term_confirmation: None, request: request.clone() };
             self.peers.loopback.push_back(message);
             return Delivery::Executable;
         }
-        let witness = if request.is_item_read() { self.host.get_witness(group_id) } else { None };
+        let term_confirmation = if request.is_item_read() { self.host.get_term_confirmation(group_id) } else { None };
         let max_delay = match request {
             GroupRequest::Commit { keys, .. } if TableId::from_key(&keys[0]) == TableId::LEDGER => MAX_CLEANUP_DELAY,
             GroupRequest::Commit { .. } => MAX_COMMIT_DELAY,
@@ -86,7 +87,7 @@ impl Transport for RouterTransport<'_> {
             true => self.peers.network.convert_deadline(node_id, deadline),
             false => Deadline::AfterMicros((deadline - self.now).as_micros() as u64),
         };
-        let message = Message::Request { try_id, group_id, deadline, witness, request };
+        let message = Message::Request { try_id, group_id, deadline, term_confirmation, request };
         if !self.peers.network.send_message(node_id, &message, max_delay) {
             return Delivery::Unaddressable;
         }

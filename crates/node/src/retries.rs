@@ -15,16 +15,16 @@ use std::{mem, time::Duration};
 
 /// A lookup is refused while this many calls of the node are in flight.
 const MAX_CALL_COUNT: usize = 4_096;
-const MAX_HELD_WRITE_COUNT: usize = 65_536;
+const MAX_QUEUED_WRITE_COUNT: usize = 65_536;
 /// A held write is refused this long after its deadline, so that one pass over the held writes refuses many.
 const EXPIRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub(crate) struct Retries {
+pub(crate) struct RecreatedTableDeduplicator {
     recreated_tables: FxHashMap<TableId, RecreatedTable>,
     lookups: Slab<Lookup>,
     /// Writes that wait for a cluster map with their table, or for its listing.
-    held_writes: Vec<PendingWrite>,
+    queued_writes: Vec<PendingWrite>,
     /// The time at which the held writes are examined again.
     resume_at: Option<MonotonicTime>,
 }
@@ -59,7 +59,7 @@ struct Lookup {
     recorded_result: Option<WriteResult>,
 }
 
-impl Retries {
+impl RecreatedTableDeduplicator {
     pub fn apply_map(&mut self, map: &ClusterMap, now: MonotonicTime) {
         let mut predecessors: FxHashMap<&str, Vec<TableId>> = FxHashMap::default();
         for (&table_id, name) in &map.deleted_tables {
@@ -80,7 +80,7 @@ impl Retries {
     }
 
     fn schedule_resumption(&mut self, time: MonotonicTime) {
-        if !self.held_writes.is_empty() {
+        if !self.queued_writes.is_empty() {
             self.resume_at = Some(self.resume_at.map_or(time, |resume_at| resume_at.min(time)));
         }
     }
@@ -90,7 +90,7 @@ impl Node {
     pub(crate) fn start_write(&mut self, pending: PendingWrite) {
         let table_id = TableId::from_key(&pending.write.key);
         if table_id >= self.map.next_table_id {
-            return self.hold_write(pending, "the node's cluster map does not have the table yet");
+            return self.enqueue_write(pending, "the node's cluster map does not have the table yet");
         }
         let Some(table) = self.retries.recreated_tables.get(&table_id) else { return self.route_write(pending) };
         if pending.call.is_possible_retry()
@@ -101,13 +101,13 @@ impl Node {
             self.route_write(pending);
         } else {
             self.request_listings(table_id);
-            self.hold_write(pending, "a replica group that may hold another try is unavailable");
+            self.enqueue_write(pending, "a replica group that may hold another try is unavailable");
         }
     }
 
-    pub(crate) fn resume_held_writes(&mut self) {
+    pub(crate) fn resume_queued_writes(&mut self) {
         if self.retries.resume_at.take_if(|time| *time <= self.now).is_some() {
-            mem::take(&mut self.retries.held_writes).into_iter().for_each(|pending| self.start_write(pending));
+            mem::take(&mut self.retries.queued_writes).into_iter().for_each(|pending| self.start_write(pending));
         }
     }
 
@@ -119,12 +119,12 @@ impl Node {
         self.router.refuse_request(token, &ClientRequest::Write(write, call), reason);
     }
 
-    fn hold_write(&mut self, pending: PendingWrite, reason: &'static str) {
-        if pending.deadline <= self.now || self.retries.held_writes.len() >= MAX_HELD_WRITE_COUNT {
+    fn enqueue_write(&mut self, pending: PendingWrite, reason: &'static str) {
+        if pending.deadline <= self.now || self.retries.queued_writes.len() >= MAX_QUEUED_WRITE_COUNT {
             return self.refuse_write(pending, reason);
         }
         let resume_at = pending.deadline + EXPIRY_DELAY;
-        self.retries.held_writes.push(pending);
+        self.retries.queued_writes.push(pending);
         self.retries.schedule_resumption(resume_at);
     }
 

@@ -36,14 +36,14 @@ pub struct PartitionConfig {
     /// The age at which an intent is recovered. One that blocks a request or has migrated is recovered at a quarter of it.
     pub recovery_delay: Duration,
     /// How long a read transaction's hold can delay writers.
-    pub read_hold_timeout: Duration,
+    pub read_lock_timeout: Duration,
     /// The period over which traffic is measured before a leaf splits by heat.
     pub traffic_window: Duration,
     /// How long leaves must stay cold before they merge.
     pub merge_delay: Duration,
     /// The most requests that wait for one item.
     pub max_queue_length: usize,
-    /// The bytes that one step of a size survey or a page reads. A migration at the default rate reads a quarter of it.
+    /// The bytes that one step of a size split key scan or a page reads. A migration at the default rate reads a quarter of it.
     pub chunk_size_bytes: usize,
     /// A migration is sealed only while the leaf records and intents of its range, which the seal logs, fit this size.
     pub max_handoff_bytes: usize,
@@ -58,7 +58,7 @@ impl Default for PartitionConfig {
             retry_record_lifetime: Duration::from_secs(300),
             ledger_lifetime: Duration::from_secs(600),
             recovery_delay: Duration::from_secs(1),
-            read_hold_timeout: Duration::from_millis(50),
+            read_lock_timeout: Duration::from_millis(50),
             traffic_window: Duration::from_millis(500),
             merge_delay: Duration::from_secs(60),
             max_queue_length: 4_096,

@@ -60,7 +60,7 @@ impl PartitionLeader {
     }
 
     /// Returns the age in milliseconds of each attempt that is in doubt.
-    fn find_in_doubt_attempts(&self, now: MonotonicTime) -> BTreeMap<Stamp, u64> {
+    fn find_in_doubt_attempts(&self, now: MonotonicTime) -> BTreeMap<AttemptId, u64> {
         let overdue = self.intents.iterate_ages(now).filter(|(_, age)| *age > IN_DOUBT_AGE);
         overdue.map(|(attempt, age)| (attempt, age.as_millis() as u64)).collect()
     }

@@ -11,7 +11,9 @@ use crate::layout::{ITEMS, STAGED_ITEMS};
 use crate::tree::Usage;
 use bytes::Bytes;
 use coppicedb_model::{Direction, Escrow, Item, Key, KeyRange, WriteAction, WriteKind};
-use coppicedb_protocol::{Effect, GroupStore, Keys, LeaderContext, MonotonicTime, Stamp, Timestamp, get_encoded_bytes};
+use coppicedb_protocol::{
+    AttemptId, Effect, GroupStore, Keys, LeaderContext, MonotonicTime, Timestamp, get_encoded_bytes,
+};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -50,8 +52,8 @@ impl IntentState {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct IntentRecord {
     pub(crate) key: Key,
-    pub(crate) attempt: Stamp,
-    pub(crate) priority: Stamp,
+    pub(crate) attempt: AttemptId,
+    pub(crate) priority: AttemptId,
     pub(crate) ledger_key: Key,
     pub(crate) vote: Timestamp,
     pub(crate) state: IntentState,
@@ -93,14 +95,14 @@ impl Intent {
 
 /// The intents and markers of each attempt.
 #[derive(Default)]
-struct IntentTable(FxHashMap<Stamp, Vec<Intent>>);
+struct IntentTable(FxHashMap<AttemptId, Vec<Intent>>);
 
 impl IntentTable {
-    fn find_intent(&mut self, attempt: Stamp, key: &Key) -> Option<&mut Intent> {
+    fn find_intent(&mut self, attempt: AttemptId, key: &Key) -> Option<&mut Intent> {
         self.0.get_mut(&attempt)?.iter_mut().find(|intent| intent.record.key == *key)
     }
 
-    fn take_intent(&mut self, attempt: Stamp, key: &Key) -> Option<Intent> {
+    fn take_intent(&mut self, attempt: AttemptId, key: &Key) -> Option<Intent> {
         let Entry::Occupied(mut entry) = self.0.entry(attempt) else { return None };
         let index = entry.get().iter().position(|intent| intent.record.key == *key)?;
         let intent = entry.get_mut().swap_remove(index);
@@ -112,10 +114,10 @@ impl IntentTable {
 }
 
 pub(crate) struct Holder {
-    pub(crate) attempt: Stamp,
+    pub(crate) attempt: AttemptId,
     /// The earliest time at which its coordinator is told again that it blocks an older transaction.
     pub(crate) next_wound_at: MonotonicTime,
-    priority: Stamp,
+    priority: AttemptId,
     /// The order of creation on this leader.
     ordinal: u64,
     /// The item of a put, unless an earlier leader prepared it. Only in that case can it be read from the store.
@@ -318,7 +320,7 @@ impl Intents {
 
     /// Lets puts follow those of `attempt`, if it has prepared `keys` here. All its other data keys must be prepared.
     /// Returns whether it has.
-    pub(crate) fn mark_fully_prepared(&mut self, attempt: Stamp, keys: &Keys) -> bool {
+    pub(crate) fn mark_fully_prepared(&mut self, attempt: AttemptId, keys: &Keys) -> bool {
         let is_prepared = keys.iter().all(|key| self.table.find_intent(attempt, key).is_some());
         for key in keys.iter().filter(|_| is_prepared) {
             let holders = self.locks.get_mut(key).into_iter().flat_map(|lock| &mut lock.holders);
@@ -350,12 +352,18 @@ impl Intents {
         assert!(escrow.try_admit(self.next_ordinal, action, current), "key={key:?} no longer admits the action");
     }
 
-    pub(crate) fn get_intent(&mut self, attempt: Stamp, key: &Key) -> Option<&IntentRecord> {
+    pub(crate) fn get_intent(&mut self, attempt: AttemptId, key: &Key) -> Option<&IntentRecord> {
         self.table.find_intent(attempt, key).map(|intent| &intent.record)
     }
 
     /// Logs the decision to commit in the attempt's ledger intent.
-    pub(crate) fn set_verdict(&mut self, store: &mut dyn GroupStore, attempt: Stamp, key: &Key, timestamp: Timestamp) {
+    pub(crate) fn set_verdict(
+        &mut self,
+        store: &mut dyn GroupStore,
+        attempt: AttemptId,
+        key: &Key,
+        timestamp: Timestamp,
+    ) {
         if let Some(intent) = self.table.find_intent(attempt, key)
             && let IntentState::Ledger { verdict, .. } = &mut intent.record.state
         {
@@ -368,7 +376,7 @@ impl Intents {
     pub(crate) fn commit_intent(
         &mut self,
         context: &mut LeaderContext<'_>,
-        attempt: Stamp,
+        attempt: AttemptId,
         key: &Key,
     ) -> Option<(IntentState, StagedItem)> {
         let intent = self.table.find_intent(attempt, key).filter(|intent| !intent.is_marker())?;
@@ -380,7 +388,7 @@ impl Intents {
         Some((state, StagedItem { slot, item }))
     }
 
-    fn unlock_item(&mut self, attempt: Stamp, key: &Key) -> Option<Holder> {
+    fn unlock_item(&mut self, attempt: AttemptId, key: &Key) -> Option<Holder> {
         let lock = self.locks.get_mut(key)?;
         let index = lock.holders.iter().position(|holder| holder.attempt == attempt)?;
         let holder = lock.holders.remove(index);
@@ -393,7 +401,7 @@ impl Intents {
     }
 
     /// Deletes a resolved intent or a marker. Returns whether that has unlocked `key`.
-    pub(crate) fn finish_intent(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, key: &Key) -> bool {
+    pub(crate) fn finish_intent(&mut self, context: &mut LeaderContext<'_>, attempt: AttemptId, key: &Key) -> bool {
         let Some(intent) = self.remove_intent(context.store, attempt, key).filter(|intent| !intent.is_marker()) else {
             return false;
         };
@@ -402,7 +410,7 @@ impl Intents {
     }
 
     /// Deletes an intent or a marker, with its staged item.
-    fn remove_intent(&mut self, store: &mut dyn GroupStore, attempt: Stamp, key: &Key) -> Option<Intent> {
+    fn remove_intent(&mut self, store: &mut dyn GroupStore, attempt: AttemptId, key: &Key) -> Option<Intent> {
         let intent = self.table.take_intent(attempt, key)?;
         self.log.append_event(store, Event::Removed(intent.slot));
         self.log.release_pin(intent.pin);
@@ -416,7 +424,7 @@ impl Intents {
     }
 
     /// Drops every marker of an attempt whose ledger key is committed. It writes nothing.
-    pub(crate) fn release_markers(&mut self, attempt: Stamp) {
+    pub(crate) fn release_markers(&mut self, attempt: AttemptId) {
         let Entry::Occupied(mut entry) = self.table.0.entry(attempt) else { return };
         for marker in entry.get_mut().extract_if(.., |intent| intent.is_marker()) {
             self.log.release_pin(marker.pin);
@@ -482,13 +490,17 @@ impl Intents {
         self.locks.contains_key(key)
     }
 
-    pub(crate) fn iter_younger_holders(&mut self, key: &[u8], priority: Stamp) -> impl Iterator<Item = &mut Holder> {
+    pub(crate) fn iter_younger_holders(
+        &mut self,
+        key: &[u8],
+        priority: AttemptId,
+    ) -> impl Iterator<Item = &mut Holder> {
         let holders = self.locks.get_mut(key).into_iter().flat_map(|lock| &mut lock.holders);
         holders.filter(move |holder| holder.priority > priority)
     }
 
     /// Records that a request waits for `key`, and passes the holders for which that is new to `notify`.
-    pub(crate) fn await_holders(&mut self, key: &Key, mut notify: impl FnMut(Stamp)) {
+    pub(crate) fn await_holders(&mut self, key: &Key, mut notify: impl FnMut(AttemptId)) {
         let holders = self.locks.get_mut(key).into_iter().flat_map(|lock| lock.holders.iter_mut().rev());
         for holder in holders.take_while(|holder| !holder.is_awaited) {
             holder.is_awaited = true;
@@ -523,7 +535,7 @@ impl Intents {
     }
 
     /// Returns the attempt and the age of each intent that is not a marker.
-    pub(crate) fn iterate_ages(&self, now: MonotonicTime) -> impl Iterator<Item = (Stamp, Duration)> {
+    pub(crate) fn iterate_ages(&self, now: MonotonicTime) -> impl Iterator<Item = (AttemptId, Duration)> {
         let unresolved = self.iter().filter(|intent| !intent.is_marker());
         unresolved.map(move |intent| (intent.record.attempt, self.clock.measure_age(intent.prepared_at, now)))
     }

@@ -9,7 +9,7 @@ use crate::operations::Operation;
 use crate::queue::Queues;
 use crate::retention::RetentionLog;
 use crate::retried_writes::RetriedWrites;
-use crate::shape::Shaper;
+use crate::shape::SplitMergeScheduler;
 use crate::state::GroupState;
 use crate::tables::DropProgress;
 use crate::tree::Tree;
@@ -22,7 +22,7 @@ use std::time::Duration;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// The intent clock is logged while an intent is older than this. A ledger intent reaches two cleanup delays by design.
 const CLOCK_SAVE_AGE: Duration = MAX_CLEANUP_DELAY.saturating_mul(3);
-/// The pause between two steps of a survey or of a migration's copy, in which requests are served.
+/// The pause between two steps of a split key scan or of a migration's copy, in which requests are served.
 pub(crate) const BACKGROUND_STEP_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Returns the first multiple of `interval` after `now`, so that the timers of a node's groups fire together.
@@ -42,15 +42,15 @@ pub struct PartitionLeader {
     pub(crate) intents: Intents,
     pub(crate) queues: Queues,
     /// Waiters of which one continues in each turn, so that large pages do not delay other requests.
-    pub(crate) paused_scans: VecDeque<Ticket>,
-    /// Waiters that found the open batch full. A ticket can be stale or repeated.
-    pub(crate) deferred_writes: VecDeque<Ticket>,
+    pub(crate) paused_scans: VecDeque<RequestId>,
+    /// Waiters that found the open batch full. A request id can be stale or repeated.
+    pub(crate) deferred_writes: VecDeque<RequestId>,
     pub(crate) changes: ChangeTracker,
     pub(crate) retry_records: RetentionLog,
     pub(crate) ledger_records: RetentionLog,
     pub(crate) next_index_step_at: MonotonicTime,
     pub(crate) retried_writes: RetriedWrites,
-    pub(crate) shaper: Shaper,
+    pub(crate) split_merge_scheduler: SplitMergeScheduler,
     pub(crate) migrations: Migrations,
     pub(crate) drop_progress: DropProgress,
     pub(crate) change_log: ChangeLog,
@@ -79,7 +79,7 @@ impl PartitionLeader {
             ledger_records: RetentionLog::load(context.store, LEDGER_RECORDS, config.ledger_lifetime),
             next_index_step_at: context.now,
             retried_writes: RetriedWrites::new(config.retry_record_lifetime),
-            shaper: Shaper::default(),
+            split_merge_scheduler: SplitMergeScheduler::default(),
             migrations: Migrations::load(context.store, context.now),
             drop_progress: DropProgress::default(),
             change_log: ChangeLog::load(context.store, config.max_change_log_bytes),
@@ -91,7 +91,7 @@ impl PartitionLeader {
     }
 
     /// Drops the outcome markers of an attempt whose ledger key is committed.
-    pub fn release_markers(&mut self, attempt: Stamp) {
+    pub fn release_markers(&mut self, attempt: AttemptId) {
         self.intents.release_markers(attempt);
     }
 
@@ -115,7 +115,7 @@ impl PartitionLeader {
         match command {
             GroupCommand::Split { partition_id } => {
                 find_range(partition_id)?;
-                self.shaper.request_split(partition_id);
+                self.split_merge_scheduler.request_split(partition_id);
                 Ok(format!("splitting partition_id={partition_id}"))
             }
             GroupCommand::Migrate { partition_id, destination } => {
@@ -135,33 +135,33 @@ impl GroupLeader for PartitionLeader {
     fn handle_request(
         &mut self,
         context: &mut LeaderContext<'_>,
-        ticket: Ticket,
+        request_id: RequestId,
         request: GroupRequest,
         deadline: MonotonicTime,
     ) {
         match request {
             GroupRequest::Command(command) => {
                 let result = self.execute_command(context, command);
-                context.reply_now(ticket, Ok(GroupResponse::Command(result)));
+                context.reply_now(request_id, Ok(GroupResponse::Command(result)));
             }
-            GroupRequest::Ping => context.reply_durably(ticket, Ok(GroupResponse::Done)),
+            GroupRequest::Ping => context.reply_durably(request_id, Ok(GroupResponse::Done)),
             GroupRequest::Inspect(request) => {
                 let response = self.inspect_group(context, &request);
-                context.reply_durably(ticket, Ok(response));
+                context.reply_durably(request_id, Ok(response));
             }
             GroupRequest::FindWrite { call, table_id, returned_paths } => {
                 let result = self.answer_from_earlier_table(context, call, table_id, returned_paths.as_ref());
-                context.reply_durably(ticket, Ok(result.map_or(GroupResponse::Done, GroupResponse::Write)));
+                context.reply_durably(request_id, Ok(result.map_or(GroupResponse::Done, GroupResponse::Write)));
             }
             GroupRequest::ListRetriedWrites { table_ids, cursor } => {
                 let elapsed_ms = self.state.get_elapsed_ms(context.now);
                 let page = self.retried_writes.list_calls(context.store, elapsed_ms, &table_ids, cursor);
-                context.reply_durably(ticket, Ok(page));
+                context.reply_durably(request_id, Ok(page));
             }
-            GroupRequest::Internal(payload) => self.handle_migration_request(context, ticket, &payload),
+            GroupRequest::Internal(payload) => self.handle_migration_request(context, request_id, &payload),
             request => {
                 let operation = Operation::new(request, deadline, self.intents.get_next_ordinal());
-                self.start_operation(context, ticket, operation);
+                self.start_operation(context, request_id, operation);
             }
         }
         self.serve_changed_items(context);
@@ -172,16 +172,16 @@ impl GroupLeader for PartitionLeader {
         self.serve_changed_items(context);
     }
 
-    fn handle_prefetch(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket) {
-        self.resume_chunk(context, ticket);
-        self.resume_prefetched_waiter(context, ticket);
+    fn handle_prefetch(&mut self, context: &mut LeaderContext<'_>, request_id: RequestId) {
+        self.resume_chunk(context, request_id);
+        self.resume_prefetched_waiter(context, request_id);
         self.serve_changed_items(context);
     }
 
     fn handle_tick(&mut self, context: &mut LeaderContext<'_>) {
         self.handle_timeouts(context);
-        if let Some(ticket) = self.paused_scans.pop_front() {
-            self.retry_waiter(context, ticket);
+        if let Some(request_id) = self.paused_scans.pop_front() {
+            self.retry_waiter(context, request_id);
         }
         // A call starts with a full batch only while the group changes its members or its leader.
         if context.store.is_batch_full() {
@@ -206,11 +206,11 @@ impl GroupLeader for PartitionLeader {
         }
         let optional_ticks =
             [self.queues.get_next_timeout(), self.migrations.get_next_step(), self.get_next_index_step()];
-        let periodic_tick = self.next_maintenance_at.min(self.shaper.get_next_step());
+        let periodic_tick = self.next_maintenance_at.min(self.split_merge_scheduler.get_next_step());
         optional_ticks.into_iter().flatten().fold(periodic_tick, Ord::min).max(self.suspended_until)
     }
 
-    fn take_queued_tickets(&mut self) -> Vec<Ticket> {
-        self.queues.take_tickets()
+    fn take_queued_request_ids(&mut self) -> Vec<RequestId> {
+        self.queues.take_request_ids()
     }
 }

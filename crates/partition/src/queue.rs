@@ -7,23 +7,24 @@
 //!
 //! Invariant: there is no lasting cycle of waits. A cycle needs an older request that waits on an item with a younger
 //! holder. Such a request wounds the holder, which then commits or, if it waits itself, releases the item and retries.
-//! Should the holder stay, the older request gives way.
+//! Should the holder stay, the older request yields.
 
 use crate::operations::Operation;
 use coppicedb_model::{Key, KeyRange};
-use coppicedb_protocol::{GroupRequest, Keys, MonotonicTime, ReadMode, Stamp, Ticket};
+use coppicedb_protocol::{AttemptId, GroupRequest, Keys, MonotonicTime, ReadMode, RequestId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use std::collections::{BTreeSet, VecDeque};
 
 /// The rank of a request that needs one item for an instant.
-const FIRST_RANK: Stamp = Stamp { time: coppicedb_protocol::Timestamp(0), node_id: coppicedb_protocol::NodeId(0) };
+const FIRST_RANK: AttemptId =
+    AttemptId { time: coppicedb_protocol::Timestamp(0), node_id: coppicedb_protocol::NodeId(0) };
 
 /// How a request waits.
 #[derive(Clone, Copy)]
 pub(crate) struct WaitPolicy {
     /// Its position in a queue, where it blocks later prepares.
-    rank: Stamp,
+    rank: AttemptId,
     /// It is tried at every change of the item, whatever its position.
     is_eager: bool,
 }
@@ -32,7 +33,7 @@ impl WaitPolicy {
     pub(crate) fn from_request(request: &GroupRequest) -> Self {
         let (rank, is_eager) = match request {
             GroupRequest::Prepare(prepare) => (prepare.priority, false),
-            GroupRequest::Read { mode: ReadMode::Holding, priority, .. } => (*priority, false),
+            GroupRequest::Read { mode: ReadMode::Locking, priority, .. } => (*priority, false),
             GroupRequest::Read { keys, priority, .. } if keys.len() > 1 => (*priority, true),
             GroupRequest::Scan(_) => (FIRST_RANK, true),
             _ => (FIRST_RANK, false),
@@ -41,7 +42,7 @@ impl WaitPolicy {
     }
 
     /// Returns the priority of a request that can be part of a cycle of waits.
-    pub(crate) fn get_priority(self) -> Option<Stamp> {
+    pub(crate) fn get_priority(self) -> Option<AttemptId> {
         (self.rank != FIRST_RANK).then_some(self.rank)
     }
 }
@@ -52,52 +53,54 @@ pub(crate) struct Waiter {
     pub(crate) policy: WaitPolicy,
     pub(crate) deadline: MonotonicTime,
     /// The attempt of a prepare.
-    attempt: Option<Stamp>,
+    attempt: Option<AttemptId>,
     /// The items in whose queues it is. It is empty while the request waits for a migration, a prefetch or a turn.
     pub(crate) keys: Keys,
-    /// The deadline, or the earlier time at which it may have to give way.
+    /// The deadline, or the earlier time at which it may have to yield.
     timeout_at: MonotonicTime,
 }
 
 #[derive(Default)]
 struct ItemQueue {
-    ranked: BTreeSet<(Stamp, Ticket)>,
-    eager: Vec<Ticket>,
+    ranked: BTreeSet<(AttemptId, RequestId)>,
+    eager: Vec<RequestId>,
     /// The priorities and expiry times of read transactions that keep writers out between their two rounds.
-    holds: SmallVec<[(Stamp, MonotonicTime); 1]>,
+    read_locks: SmallVec<[(AttemptId, MonotonicTime); 1]>,
 }
 
 #[derive(Default)]
 pub(crate) struct Queues {
-    waiters: FxHashMap<Ticket, Waiter>,
+    waiters: FxHashMap<RequestId, Waiter>,
     items: FxHashMap<Key, ItemQueue>,
-    timeouts: BTreeSet<(MonotonicTime, Ticket)>,
-    prepares: BTreeSet<(Stamp, Ticket)>,
-    hold_expiries: VecDeque<(MonotonicTime, Key)>,
+    timeouts: BTreeSet<(MonotonicTime, RequestId)>,
+    prepares: BTreeSet<(AttemptId, RequestId)>,
+    read_lock_expiries: VecDeque<(MonotonicTime, Key)>,
     /// Items whose waiters must be tried again.
     changed_keys: Vec<Key>,
 }
 
 impl Queues {
     /// Registers a request that waits, in no queue yet.
-    pub(crate) fn add_waiter(&mut self, ticket: Ticket, operation: Operation) {
+    pub(crate) fn add_waiter(&mut self, request_id: RequestId, operation: Operation) {
         let attempt =
             if let GroupRequest::Prepare(prepare) = &operation.request { Some(prepare.attempt) } else { None };
-        self.prepares.extend(attempt.map(|attempt| (attempt, ticket)));
+        self.prepares.extend(attempt.map(|attempt| (attempt, request_id)));
         let (policy, deadline) = (WaitPolicy::from_request(&operation.request), operation.deadline);
-        self.timeouts.insert((deadline, ticket));
+        self.timeouts.insert((deadline, request_id));
         let operation = Some(operation);
-        self.waiters
-            .insert(ticket, Waiter { operation, policy, deadline, attempt, keys: Keys::new(), timeout_at: deadline });
+        self.waiters.insert(
+            request_id,
+            Waiter { operation, policy, deadline, attempt, keys: Keys::new(), timeout_at: deadline },
+        );
     }
 
-    pub(crate) fn get_waiter(&mut self, ticket: Ticket) -> Option<&mut Waiter> {
-        self.waiters.get_mut(&ticket)
+    pub(crate) fn get_waiter(&mut self, request_id: RequestId) -> Option<&mut Waiter> {
+        self.waiters.get_mut(&request_id)
     }
 
     /// Adds the waiter to the queue of `key`, and returns whether it was not there yet.
-    pub(crate) fn join_queue(&mut self, ticket: Ticket, key: Key) -> bool {
-        let Some(waiter) = self.waiters.get_mut(&ticket).filter(|waiter| !waiter.keys.contains(&key)) else {
+    pub(crate) fn join_queue(&mut self, request_id: RequestId, key: Key) -> bool {
+        let Some(waiter) = self.waiters.get_mut(&request_id).filter(|waiter| !waiter.keys.contains(&key)) else {
             return false;
         };
         let policy = waiter.policy;
@@ -105,46 +108,46 @@ impl Queues {
         let previous_key = if policy.get_priority().is_none() { waiter.keys.pop() } else { None };
         waiter.keys.push(key.clone());
         if let Some(previous_key) = previous_key {
-            self.leave_queue(&previous_key, policy, ticket);
+            self.leave_queue(&previous_key, policy, request_id);
         }
         let queue = self.items.entry(key).or_default();
-        queue.ranked.insert((policy.rank, ticket));
+        queue.ranked.insert((policy.rank, request_id));
         if policy.is_eager {
-            queue.eager.push(ticket);
+            queue.eager.push(request_id);
         }
         true
     }
 
-    pub(crate) fn leave_queues(&mut self, ticket: Ticket) {
-        let Some(waiter) = self.waiters.get_mut(&ticket) else { return };
+    pub(crate) fn leave_queues(&mut self, request_id: RequestId) {
+        let Some(waiter) = self.waiters.get_mut(&request_id) else { return };
         let policy = waiter.policy;
         for key in std::mem::take(&mut waiter.keys) {
-            self.leave_queue(&key, policy, ticket);
+            self.leave_queue(&key, policy, request_id);
         }
     }
 
-    fn leave_queue(&mut self, key: &Key, policy: WaitPolicy, ticket: Ticket) {
+    fn leave_queue(&mut self, key: &Key, policy: WaitPolicy, request_id: RequestId) {
         self.update_queue(key, |queue| {
-            queue.ranked.remove(&(policy.rank, ticket));
+            queue.ranked.remove(&(policy.rank, request_id));
             if policy.is_eager {
-                queue.eager.retain(|other| *other != ticket);
+                queue.eager.retain(|other| *other != request_id);
             }
         });
     }
 
-    pub(crate) fn remove_waiter(&mut self, ticket: Ticket) {
-        self.leave_queues(ticket);
-        let Some(waiter) = self.waiters.remove(&ticket) else { return };
-        self.timeouts.remove(&(waiter.timeout_at, ticket));
+    pub(crate) fn remove_waiter(&mut self, request_id: RequestId) {
+        self.leave_queues(request_id);
+        let Some(waiter) = self.waiters.remove(&request_id) else { return };
+        self.timeouts.remove(&(waiter.timeout_at, request_id));
         if let Some(attempt) = waiter.attempt {
-            self.prepares.remove(&(attempt, ticket));
+            self.prepares.remove(&(attempt, request_id));
         }
     }
 
     fn update_queue(&mut self, key: &Key, update: impl FnOnce(&mut ItemQueue)) {
         let Some(queue) = self.items.get_mut(key) else { return };
         update(queue);
-        if queue.ranked.is_empty() && queue.holds.is_empty() {
+        if queue.ranked.is_empty() && queue.read_locks.is_empty() {
             self.items.remove(key);
         } else if self.changed_keys.last() != Some(key) {
             self.changed_keys.push(key.clone());
@@ -160,11 +163,11 @@ impl Queues {
         self.changed_keys.pop()
     }
 
-    pub(crate) fn get_first_waiter(&self, key: &[u8]) -> Option<Ticket> {
+    pub(crate) fn get_first_waiter(&self, key: &[u8]) -> Option<RequestId> {
         Some(self.items.get(key)?.ranked.first()?.1)
     }
 
-    pub(crate) fn list_eager_waiters(&self, key: &[u8]) -> Vec<Ticket> {
+    pub(crate) fn list_eager_waiters(&self, key: &[u8]) -> Vec<RequestId> {
         self.items.get(key).map(|queue| queue.eager.clone()).unwrap_or_default()
     }
 
@@ -172,75 +175,75 @@ impl Queues {
         self.items.get(key).map_or(0, |queue| queue.ranked.len())
     }
 
-    pub(crate) fn has_earlier_waiter(&self, key: &[u8], priority: Stamp, ticket: Ticket) -> bool {
-        self.items.get(key).and_then(|queue| queue.ranked.first()).is_some_and(|first| *first < (priority, ticket))
+    pub(crate) fn has_earlier_waiter(&self, key: &[u8], priority: AttemptId, request_id: RequestId) -> bool {
+        self.items.get(key).and_then(|queue| queue.ranked.first()).is_some_and(|first| *first < (priority, request_id))
     }
 
-    pub(crate) fn list_prepares(&self, attempt: Stamp) -> Vec<Ticket> {
-        self.prepares.range((attempt, Ticket(0))..=(attempt, Ticket(u64::MAX))).map(|entry| entry.1).collect()
+    pub(crate) fn list_prepares(&self, attempt: AttemptId) -> Vec<RequestId> {
+        self.prepares.range((attempt, RequestId(0))..=(attempt, RequestId(u64::MAX))).map(|entry| entry.1).collect()
     }
 
     /// Returns the waiters that a change in the ownership of `range` can affect, oldest first.
-    pub(crate) fn list_waiters(&self, range: &KeyRange) -> Vec<Ticket> {
+    pub(crate) fn list_waiters(&self, range: &KeyRange) -> Vec<RequestId> {
         let is_affected = |keys: &Keys| keys.is_empty() || keys.iter().any(|key| range.contains(key));
-        let mut tickets: Vec<_> =
+        let mut request_ids: Vec<_> =
             self.waiters.iter().filter(|(_, waiter)| is_affected(&waiter.keys)).map(|entry| *entry.0).collect();
-        tickets.sort_unstable();
-        tickets
+        request_ids.sort_unstable();
+        request_ids
     }
 
     /// Makes the waiter time out at `time` at the latest.
-    pub(crate) fn advance_timeout(&mut self, ticket: Ticket, time: MonotonicTime) {
-        let Some(waiter) = self.waiters.get_mut(&ticket) else { return };
-        self.timeouts.remove(&(waiter.timeout_at, ticket));
+    pub(crate) fn advance_timeout(&mut self, request_id: RequestId, time: MonotonicTime) {
+        let Some(waiter) = self.waiters.get_mut(&request_id) else { return };
+        self.timeouts.remove(&(waiter.timeout_at, request_id));
         waiter.timeout_at = waiter.timeout_at.min(time);
-        self.timeouts.insert((waiter.timeout_at, ticket));
+        self.timeouts.insert((waiter.timeout_at, request_id));
     }
 
     /// Returns a waiter whose timeout is due, and resets that timeout to its deadline. The caller removes the waiter
     /// if the deadline has passed too.
-    pub(crate) fn pop_due_waiter(&mut self, now: MonotonicTime) -> Option<Ticket> {
-        let (_, ticket) = *self.timeouts.first().filter(|(time, _)| *time <= now)?;
+    pub(crate) fn pop_due_waiter(&mut self, now: MonotonicTime) -> Option<RequestId> {
+        let (_, request_id) = *self.timeouts.first().filter(|(time, _)| *time <= now)?;
         self.timeouts.pop_first();
-        let waiter = self.waiters.get_mut(&ticket)?;
+        let waiter = self.waiters.get_mut(&request_id)?;
         waiter.timeout_at = waiter.deadline;
-        self.timeouts.insert((waiter.timeout_at, ticket));
-        Some(ticket)
+        self.timeouts.insert((waiter.timeout_at, request_id));
+        Some(request_id)
     }
 
     pub(crate) fn get_next_timeout(&self) -> Option<MonotonicTime> {
-        let hold_expiry = self.hold_expiries.front().map(|entry| entry.0);
-        self.timeouts.first().map(|entry| entry.0).into_iter().chain(hold_expiry).min()
+        let read_lock_expiry = self.read_lock_expiries.front().map(|entry| entry.0);
+        self.timeouts.first().map(|entry| entry.0).into_iter().chain(read_lock_expiry).min()
     }
 
-    pub(crate) fn add_hold(&mut self, key: &Key, priority: Stamp, expires_at: MonotonicTime) {
-        self.items.entry(key.clone()).or_default().holds.push((priority, expires_at));
-        self.hold_expiries.push_back((expires_at, key.clone()));
+    pub(crate) fn add_read_lock(&mut self, key: &Key, priority: AttemptId, expires_at: MonotonicTime) {
+        self.items.entry(key.clone()).or_default().read_locks.push((priority, expires_at));
+        self.read_lock_expiries.push_back((expires_at, key.clone()));
     }
 
-    pub(crate) fn remove_hold(&mut self, key: &Key, priority: Stamp) {
-        self.update_queue(key, |queue| queue.holds.retain(|hold| hold.0 != priority));
+    pub(crate) fn remove_read_lock(&mut self, key: &Key, priority: AttemptId) {
+        self.update_queue(key, |queue| queue.read_locks.retain(|lock| lock.0 != priority));
     }
 
-    pub(crate) fn expire_holds(&mut self, now: MonotonicTime) {
-        while let Some((_, key)) = self.hold_expiries.pop_front_if(|entry| entry.0 <= now) {
-            self.update_queue(&key, |queue| queue.holds.retain(|hold| hold.1 > now));
+    pub(crate) fn expire_read_locks(&mut self, now: MonotonicTime) {
+        while let Some((_, key)) = self.read_lock_expiries.pop_front_if(|entry| entry.0 <= now) {
+            self.update_queue(&key, |queue| queue.read_locks.retain(|lock| lock.1 > now));
         }
     }
 
-    /// Drops the holds that are younger than `priority`. Their validation fails if the item is then written.
-    pub(crate) fn remove_younger_holds(&mut self, key: &Key, priority: Stamp) {
-        if self.items.get(key).is_some_and(|queue| queue.holds.iter().any(|hold| hold.0 > priority)) {
-            self.update_queue(key, |queue| queue.holds.retain(|hold| hold.0 <= priority));
+    /// Drops the read locks that are younger than `priority`. Their validation fails if the item is then written.
+    pub(crate) fn remove_younger_read_locks(&mut self, key: &Key, priority: AttemptId) {
+        if self.items.get(key).is_some_and(|queue| queue.read_locks.iter().any(|lock| lock.0 > priority)) {
+            self.update_queue(key, |queue| queue.read_locks.retain(|lock| lock.0 <= priority));
         }
     }
 
     /// Returns whether a read transaction holds `key`.
-    pub(crate) fn is_held(&self, key: &[u8]) -> bool {
-        self.items.get(key).is_some_and(|queue| !queue.holds.is_empty())
+    pub(crate) fn is_read_locked(&self, key: &[u8]) -> bool {
+        self.items.get(key).is_some_and(|queue| !queue.read_locks.is_empty())
     }
 
-    pub(crate) fn take_tickets(&mut self) -> Vec<Ticket> {
+    pub(crate) fn take_request_ids(&mut self) -> Vec<RequestId> {
         std::mem::take(self).timeouts.into_iter().map(|entry| entry.1).collect()
     }
 }

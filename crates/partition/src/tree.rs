@@ -54,7 +54,7 @@ pub(crate) struct LeafShape {
     /// The leaf holds one hash key, or part of one.
     pub(crate) is_range_leaf: bool,
     pub(crate) usage: Usage,
-    /// `usage` is a guess, which a survey must replace.
+    /// `usage` is a guess, which a split key scan must replace.
     pub(crate) is_usage_estimated: bool,
     /// The leaf was cut off as the hot end of ascending or descending sort keys.
     pub(crate) is_sequential_end: bool,

@@ -49,7 +49,7 @@ pub enum ReadMode {
     /// The first of two rounds. Its items may be uncommitted, and are valid only after [`GroupRequest::Validate`].
     Tentative,
     /// Like `Tentative`, and writers of the keys wait until the validation or a short timeout. Used by retries.
-    Holding,
+    Locking,
 }
 
 /// The ledger entry of a transaction, which is one more "put if absent" among its writes.
@@ -58,7 +58,7 @@ pub struct LedgerWrite {
     /// See [`WriteTransaction::digest`].
     #[serde(with = "postcard::fixint::le")]
     pub digest: u128,
-    /// A yes vote for a try above 1 also bars the earlier tries of the call.
+    /// A yes vote for a try above 1 also fences the earlier tries of the call.
     pub call: CallIdentity,
     /// The ledger key is derived from `call.id`, so it can belong to another call. See [`Vote::OtherCallId`].
     pub is_key_ambiguous: bool,
@@ -70,9 +70,9 @@ pub struct LedgerWrite {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Prepare {
     /// Fresh for each attempt.
-    pub attempt: Stamp,
-    /// The stamp of the first attempt.
-    pub priority: Stamp,
+    pub attempt: AttemptId,
+    /// The id of the first attempt.
+    pub priority: AttemptId,
     /// The key whose owner decides the outcome.
     pub ledger_key: Key,
     /// Present in the one request that is addressed to `ledger_key`.
@@ -87,9 +87,9 @@ pub enum Vote {
     /// Every intent is durable. The commit timestamp is the highest vote.
     Yes(Timestamp),
     /// An action failed. There is one entry for each write of the request. If the request had the ledger write, the
-    /// token is unused and earlier tries are barred, as after `Yes`.
+    /// token is unused and earlier tries are fenced, as after `Yes`.
     No(Vec<Option<WriteRejection>>),
-    /// The attempt gave way to another transaction, or it is fenced. The coordinator starts a new attempt.
+    /// The attempt yielded to another transaction, or it is fenced. The coordinator starts a new attempt.
     Conflict,
     /// The token belongs to a committed transaction with the same digest.
     AlreadyCommitted(Timestamp),
@@ -138,9 +138,9 @@ pub enum AttemptStatus {
 #[allow(missing_docs)]
 pub enum GroupRequest {
     /// Reads the keys once none has an intent. Answered by `Items`, or by [`GroupError::Contended`].
-    Read { keys: Keys, mode: ReadMode, priority: Stamp },
+    Read { keys: Keys, mode: ReadMode, priority: AttemptId },
     /// The second round of a read transaction. It drops the holds of `priority`. Answered by `Validated`.
-    Validate { keys: Keys, version: ReadVersion, priority: Stamp },
+    Validate { keys: Keys, version: ReadVersion, priority: AttemptId },
     /// Scans the part of the range that this group owns contiguously from the range's first key in scan order.
     /// Answered by `Page`.
     Scan(ScanRequest),
@@ -150,15 +150,15 @@ pub enum GroupRequest {
     Prepare(Prepare),
     /// Applies the attempt's intents and keeps outcome markers. The ledger key is committed alone, after every data
     /// key has answered. Idempotent. Answered by `Done`, behind a lazy barrier.
-    Commit { attempt: Stamp, keys: Keys, timestamp: Timestamp },
+    Commit { attempt: AttemptId, keys: Keys, timestamp: Timestamp },
     /// Drops the attempt's intents, queued prepares and outcome markers. Sent only when the attempt can never commit,
     /// or after its ledger key is committed. Idempotent. Answered by `Done` at once: recovery repeats a lost release.
-    Release { attempt: Stamp, keys: Keys },
+    Release { attempt: AttemptId, keys: Keys },
     /// Asks whether every key is prepared or committed, and fences the attempt if not. Answered by `Probed`.
-    Probe { attempt: Stamp, keys: Keys },
+    Probe { attempt: AttemptId, keys: Keys },
     /// Asks the ledger key's owner for the attempt's status, after logging `proposal` if there is no verdict yet. An
     /// attempt without a trace is fenced. Idempotent. Answered by `Status`.
-    Decide { attempt: Stamp, ledger_key: Key, proposal: Option<Verdict> },
+    Decide { attempt: AttemptId, ledger_key: Key, proposal: Option<Verdict> },
     /// An instruction from an operator or the controller. Answered by `Command`.
     Command(GroupCommand),
     /// Answered by `Done` once a quorum has confirmed the leadership.
@@ -175,7 +175,7 @@ pub enum GroupRequest {
     Internal(Bytes),
     /// Makes the attempt's prepares that wait in a queue vote [`Vote::Conflict`]. It never touches an intent, so it is
     /// safe at any time. Answered by `Done`.
-    Withdraw { attempt: Stamp, keys: Keys },
+    Withdraw { attempt: AttemptId, keys: Keys },
     /// Asks for the result of a plain write to `table_id` whose call was executed on an earlier table. Answered by
     /// `Write`, or by `Done` if it was not.
     FindWrite { call: CallIdentity, table_id: TableId, returned_paths: Option<Projection> },
@@ -185,7 +185,7 @@ pub enum GroupRequest {
     /// States that every data key of the attempt but `keys` is prepared, and that `timestamp` is their highest vote.
     /// Once `keys` are prepared too, later puts need not wait for the attempt's puts. It goes to one group and is never
     /// split. Answered by `Done`.
-    OtherVotes { attempt: Stamp, keys: Keys, timestamp: Timestamp },
+    OtherVotes { attempt: AttemptId, keys: Keys, timestamp: Timestamp },
 }
 
 impl GroupRequest {
@@ -212,7 +212,7 @@ impl GroupRequest {
         keys.iter().chain(writes.iter().map(|write| &write.key))
     }
 
-    /// Returns whether the request only reads items, so that a witness can confirm the leadership for it.
+    /// Returns whether the request only reads items, so that a term confirmation can confirm the leadership for it.
     pub fn is_item_read(&self) -> bool {
         matches!(self, Self::Read { .. } | Self::Validate { .. } | Self::Scan(_))
     }
@@ -308,7 +308,7 @@ pub enum GroupError {
     NotReady,
     /// The leader's disk is full.
     DiskFull,
-    /// The request gave way to a transaction.
+    /// The request yielded to a transaction.
     Contended,
     /// A key belongs to a deleted table.
     TableDropped,

@@ -45,10 +45,10 @@ pub type Term = u64;
 /// The `HOST:PORT` on which a node accepts peer connections.
 pub type PeerAddress = Arc<str>;
 
-/// A cluster-wide unique timestamp. It identifies one attempt of a transaction, and the first attempt's stamp is the
+/// A cluster-wide unique timestamp. It identifies one attempt of a transaction, and the first attempt's id is the
 /// transaction's priority: lower is older.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Stamp {
+pub struct AttemptId {
     /// A reading of the coordinator's hybrid clock.
     pub time: Timestamp,
     /// The coordinator.

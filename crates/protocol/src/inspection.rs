@@ -1,6 +1,6 @@
 //! What operators and the controller ask of a data group, and what it reports about itself.
 
-use crate::{GroupId, PartitionId, Stamp};
+use crate::{AttemptId, GroupId, PartitionId};
 use coppicedb_model::{Key, KeyRange, TableId};
 use serde::{Deserialize, Serialize};
 
@@ -81,8 +81,8 @@ pub struct PartitionCounters {
     pub move_split_count: u64,
     /// Requests that waited in an item's queue.
     pub queued_request_count: u64,
-    /// Prepares and reads that gave way to a younger transaction.
-    pub give_way_count: u64,
+    /// Prepares and reads that yielded to a younger transaction.
+    pub wound_timeout_count: u64,
     /// Old intents that were logged again, so that the intent log could shrink.
     pub relogged_intent_count: u64,
     /// Puts that were prepared while earlier puts held their item.
@@ -171,7 +171,7 @@ pub struct Inspection {
     /// The busiest hash keys and items.
     pub hot_keys: Vec<HotKey>,
     /// Attempts that have held an intent for over a second, with that time in milliseconds.
-    pub in_doubt_attempts: Vec<(Stamp, u64)>,
+    pub in_doubt_attempts: Vec<(AttemptId, u64)>,
     /// Intents and outcome markers of any age.
     pub intent_count: u64,
 }

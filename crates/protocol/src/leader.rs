@@ -8,26 +8,26 @@ use coppicedb_model::Key;
 
 /// Identifies a request that awaits its reply. The node assigns it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Ticket(pub u64);
+pub struct RequestId(pub u64);
 
 /// Something that a leader asks its node to do.
 #[derive(Debug)]
 #[allow(missing_docs)]
 pub enum LeaderOutput {
     /// Answers a request. If leadership ends before the barrier is passed, the node answers [`GroupError::Unknown`].
-    Reply { ticket: Ticket, result: GroupResult },
+    Reply { request_id: RequestId, result: GroupResult },
     /// Sends an idempotent request to the leader of `group_id`. The node retries it for a few seconds, and passes the
     /// result to [`GroupLeader::handle_call_result`] exactly once if this leadership still lasts.
     Call { call_id: u64, group_id: GroupId, request: GroupRequest },
     /// Resolves an attempt that has held intents or outcome markers on `keys` for too long, unless its coordinator is
     /// still collecting votes. Repeated while they remain.
-    Recover { attempt: Stamp, ledger_key: Key, keys: Keys },
+    Recover { attempt: AttemptId, ledger_key: Key, keys: Keys },
     /// Tells the coordinator of an attempt that its intent blocks an older transaction.
-    Wound(Stamp),
+    Wound(AttemptId),
     /// Tells the coordinator of an attempt that a request waits for its intent, so that it does not delay the commit.
-    AwaitCommit(Stamp),
+    AwaitCommit(AttemptId),
     /// Asks the coordinator of an attempt, whose prepare of `keys` is queued, for [`GroupRequest::OtherVotes`].
-    AskVotes { attempt: Stamp, keys: Keys },
+    AskVotes { attempt: AttemptId, keys: Keys },
     /// Adds a route to the node's cache, from where it spreads.
     PublishRoute(Route),
 }
@@ -60,15 +60,15 @@ pub struct LeaderContext<'a> {
 }
 
 impl LeaderContext<'_> {
-    /// Answers `ticket` once every write so far is committed and leadership is confirmed.
-    pub fn reply_durably(&mut self, ticket: Ticket, result: GroupResult) {
+    /// Answers `request_id` once every write so far is committed and leadership is confirmed.
+    pub fn reply_durably(&mut self, request_id: RequestId, result: GroupResult) {
         let barrier = Barrier::confirm_after(self.store.get_write_index());
-        self.outputs.push((barrier, LeaderOutput::Reply { ticket, result }));
+        self.outputs.push((barrier, LeaderOutput::Reply { request_id, result }));
     }
 
-    /// Answers `ticket` at once, with a result that does not depend on uncommitted state or on leadership.
-    pub fn reply_now(&mut self, ticket: Ticket, result: GroupResult) {
-        self.outputs.push((Barrier::default(), LeaderOutput::Reply { ticket, result }));
+    /// Answers `request_id` at once, with a result that does not depend on uncommitted state or on leadership.
+    pub fn reply_now(&mut self, request_id: RequestId, result: GroupResult) {
+        self.outputs.push((Barrier::default(), LeaderOutput::Reply { request_id, result }));
     }
 
     /// Executes `output` once every write so far is committed.
@@ -83,7 +83,7 @@ pub trait GroupLeader {
     fn handle_request(
         &mut self,
         context: &mut LeaderContext<'_>,
-        ticket: Ticket,
+        request_id: RequestId,
         request: GroupRequest,
         deadline: MonotonicTime,
     );
@@ -91,8 +91,8 @@ pub trait GroupLeader {
     /// Receives the result of a [`LeaderOutput::Call`].
     fn handle_call_result(&mut self, context: &mut LeaderContext<'_>, call_id: u64, result: GroupResult);
 
-    /// Notes that the prefetch for `ticket` has finished. The ticket may have been answered and reused since.
-    fn handle_prefetch(&mut self, _context: &mut LeaderContext<'_>, _ticket: Ticket) {}
+    /// Notes that the prefetch for `request_id` has finished. The request id may have been answered and reused since.
+    fn handle_prefetch(&mut self, _context: &mut LeaderContext<'_>, _request_id: RequestId) {}
 
     /// Runs timers and background work.
     fn handle_tick(&mut self, context: &mut LeaderContext<'_>);
@@ -101,5 +101,5 @@ pub trait GroupLeader {
     fn get_next_tick(&self) -> MonotonicTime;
 
     /// Ends the leadership, and returns the requests that were queued and never executed.
-    fn take_queued_tickets(&mut self) -> Vec<Ticket>;
+    fn take_queued_request_ids(&mut self) -> Vec<RequestId>;
 }

@@ -3,7 +3,7 @@
 //! All replicated state is key-value pairs. Only the leader runs logic: it reads its committed state overlaid with its
 //! own uncommitted writes, and logs effects, which followers apply without interpreting them.
 
-use crate::{LogIndex, MonotonicTime, ScanRequest, Term, Ticket};
+use crate::{LogIndex, MonotonicTime, RequestId, ScanRequest, Term};
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
 use serde::{Deserialize, Serialize};
@@ -78,13 +78,18 @@ pub trait GroupStore {
     }
 
     /// Starts to fetch those of `keys` whose read would wait for the disk. Returns whether
-    /// [`crate::GroupLeader::handle_prefetch`] will receive `ticket`. A prefetch changes only how long a read takes.
-    fn prefetch_values(&mut self, _column: Column, _keys: &mut dyn Iterator<Item = &Key>, _ticket: Ticket) -> bool {
+    /// [`crate::GroupLeader::handle_prefetch`] will receive `request_id`. A prefetch changes only how long a read takes.
+    fn prefetch_values(
+        &mut self,
+        _column: Column,
+        _keys: &mut dyn Iterator<Item = &Key>,
+        _request_id: RequestId,
+    ) -> bool {
         false
     }
 
     /// Like [`Self::prefetch_values`], for the entries of a scan.
-    fn prefetch_range(&mut self, _column: Column, _request: &ScanRequest, _ticket: Ticket) -> bool {
+    fn prefetch_range(&mut self, _column: Column, _request: &ScanRequest, _request_id: RequestId) -> bool {
         false
     }
 

@@ -18,7 +18,7 @@ use crate::{ReplicaConfig, ReplicaEvent, ReplicaStatistics};
 pub(crate) const NO_RECORD: LogSequence = LogSequence(0);
 
 /// Further messages that wait for a stalled log are dropped, as the network may drop them.
-const MAX_HELD_MESSAGES: usize = 1 << 16;
+const MAX_QUEUED_MESSAGES: usize = 1 << 16;
 /// The replicated bytes that a node with backlogged storage accepts per tick.
 const BACKLOG_BYTES_PER_TICK: i64 = 512 << 10;
 /// The leader transfers per tick that only restore the preferred placement.
@@ -76,7 +76,7 @@ pub(crate) struct Context {
     pub entry_interval: Duration,
 
     pub outbox: Vec<(NodeId, ReplicaMessage)>,
-    pub held_messages: VecDeque<(LogSequence, NodeId, ReplicaMessage)>,
+    pub queued_messages: VecDeque<(LogSequence, NodeId, ReplicaMessage)>,
     pub pending_syncs: VecDeque<PendingSync>,
     pub events: VecDeque<ReplicaEvent>,
     pub statistics: ReplicaStatistics,
@@ -120,7 +120,7 @@ impl Context {
             is_shutting_down: false,
             entry_interval: Duration::ZERO,
             outbox: Vec::new(),
-            held_messages: VecDeque::new(),
+            queued_messages: VecDeque::new(),
             pending_syncs: VecDeque::new(),
             events: VecDeque::new(),
             statistics: ReplicaStatistics::default(),
@@ -180,8 +180,8 @@ impl Context {
         };
         if required <= self.storage.get_synced_sequence() {
             self.outbox.push((node_id, message));
-        } else if self.held_messages.len() < MAX_HELD_MESSAGES {
-            self.held_messages.push_back((required, node_id, message));
+        } else if self.queued_messages.len() < MAX_QUEUED_MESSAGES {
+            self.queued_messages.push_back((required, node_id, message));
         }
     }
 
@@ -192,7 +192,7 @@ impl Context {
 
     pub fn release_messages(&mut self) {
         let synced = self.storage.get_synced_sequence();
-        while let Some((_, node_id, message)) = self.held_messages.pop_front_if(|held| held.0 <= synced) {
+        while let Some((_, node_id, message)) = self.queued_messages.pop_front_if(|held| held.0 <= synced) {
             self.outbox.push((node_id, message));
         }
     }

@@ -12,11 +12,11 @@ const CONFIGURATIONS: [u8; 3] = [0b0111, 0b1111, 0b1101];
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rule {
     /// A follower states its term after the read has started.
-    FreshWitness,
+    FreshConfirmation,
     /// The stated term is the leader's.
-    WitnessTerm,
-    /// The leader and the witness are a majority of the leader's configuration.
-    WitnessQuorum,
+    ConfirmationTerm,
+    /// The leader and the term confirmation are a majority of the leader's configuration.
+    ConfirmationQuorum,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -73,7 +73,7 @@ struct State {
     /// The read starts with the acknowledgment, because no earlier read can be stale.
     is_acknowledged: bool,
     /// A follower and the term that it stated.
-    witness: Option<(usize, u8)>,
+    term_confirmation: Option<(usize, u8)>,
 }
 
 #[derive(Clone, Copy)]
@@ -106,11 +106,11 @@ impl Model {
 
     /// Returns whether a leader that lacks the acknowledged write would answer the read.
     fn has_stale_read(&self, state: &State) -> bool {
-        let Some((follower, term)) = state.witness.filter(|_| state.is_acknowledged) else { return false };
+        let Some((follower, term)) = state.term_confirmation.filter(|_| state.is_acknowledged) else { return false };
         state.replicas.iter().enumerate().any(|(index, leader)| {
             leader.is_serving()
-                && self.passes(Rule::WitnessTerm, term == leader.term)
-                && self.passes(Rule::WitnessQuorum, leader.is_quorum(1 << index | 1 << follower))
+                && self.passes(Rule::ConfirmationTerm, term == leader.term)
+                && self.passes(Rule::ConfirmationQuorum, leader.is_quorum(1 << index | 1 << follower))
                 && leader.find_write().is_none()
         })
     }
@@ -134,8 +134,8 @@ impl Model {
                 });
             }
         }
-        if state.witness.is_none() && self.passes(Rule::FreshWitness, state.is_acknowledged) {
-            add_step(&|next| next.witness = Some((index, replica.term)));
+        if state.term_confirmation.is_none() && self.passes(Rule::FreshConfirmation, state.is_acknowledged) {
+            add_step(&|next| next.term_confirmation = Some((index, replica.term)));
         }
         if replica.is_leader {
             self.list_leader_steps(state, index, add_step);
@@ -215,7 +215,7 @@ fn test_read_sees_acknowledged_write_in_every_reachable_state() {
 
 #[test]
 fn test_each_rule_prevents_a_stale_read() {
-    for rule in [Rule::FreshWitness, Rule::WitnessTerm, Rule::WitnessQuorum] {
+    for rule in [Rule::FreshConfirmation, Rule::ConfirmationTerm, Rule::ConfirmationQuorum] {
         assert!(find_violation(Some(rule)).is_some(), "rule={rule:?}");
     }
 }

@@ -439,7 +439,7 @@ impl Calls {
                 self.retry_call(context, index, error, false);
             }
             GroupError::Contended => match request {
-                GroupRequest::Read { mode: ReadMode::Tentative | ReadMode::Holding, .. } | GroupRequest::Prepare(_) => {
+                GroupRequest::Read { mode: ReadMode::Tentative | ReadMode::Locking, .. } | GroupRequest::Prepare(_) => {
                     self.complete_call(index, Err(error));
                 }
                 _ => self.retry_call(context, index, error, true),

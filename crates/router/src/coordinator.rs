@@ -33,16 +33,16 @@ enum KeyState {
 pub(crate) struct Coordinator {
     transaction: WriteTransaction,
     deadline: MonotonicTime,
-    priority: Stamp,
+    priority: AttemptId,
     retry_count: u32,
     refusal_count: u32,
-    are_earlier_tries_barred: bool,
+    are_earlier_tries_fenced: bool,
     /// See [`LedgerWrite::is_key_ambiguous`].
     is_key_ambiguous: bool,
     /// The reasons of a cancellation that is reported once all tries of the call are fenced.
     deferred_rejections: Option<Vec<Option<WriteRejection>>>,
 
-    attempt: Stamp,
+    attempt: AttemptId,
     /// One entry for each write, and a last one for the ledger key.
     key_states: SmallVec<[KeyState; 16]>,
     pending_key_count: usize,
@@ -59,9 +59,9 @@ pub(crate) struct Coordinator {
 
 impl Coordinator {
     pub fn start(step: &mut Step<'_>, transaction: WriteTransaction, deadline: MonotonicTime) -> Self {
-        let priority = step.issue_stamp();
+        let priority = step.issue_attempt_id();
         let mut coordinator = Self {
-            are_earlier_tries_barred: !transaction.call.is_possible_retry(),
+            are_earlier_tries_fenced: !transaction.call.is_possible_retry(),
             is_key_ambiguous: transaction.ledger_key == transaction.call.build_ledger_key(),
             deferred_rejections: None,
             transaction,
@@ -101,7 +101,7 @@ impl Coordinator {
         }
     }
 
-    pub fn get_attempt(&self) -> Stamp {
+    pub fn get_attempt(&self) -> AttemptId {
         self.attempt
     }
 
@@ -131,7 +131,7 @@ impl Coordinator {
     /// Reports the cancellation with the reasons that have arrived.
     pub fn cancel_transaction(&mut self, step: &mut Step<'_>) -> Transition {
         let rejections = std::mem::take(&mut self.rejections);
-        if self.are_earlier_tries_barred {
+        if self.are_earlier_tries_fenced {
             return self.finish_with_result(step, TransactionResult::Canceled(rejections));
         }
         self.deferred_rejections = Some(rejections);
@@ -146,12 +146,12 @@ impl Coordinator {
         self.release_keys(step, |state| state != KeyState::Released);
         change(&mut self.transaction);
         self.is_key_ambiguous = false;
-        let attempt = step.issue_stamp();
+        let attempt = step.issue_attempt_id();
         self.start_attempt(step, attempt, None);
         Transition::Continue
     }
 
-    fn start_attempt(&mut self, step: &mut Step<'_>, attempt: Stamp, backoff_exponent: Option<u32>) {
+    fn start_attempt(&mut self, step: &mut Step<'_>, attempt: AttemptId, backoff_exponent: Option<u32>) {
         let WriteTransaction { ledger_key, digest, call, writes } = &self.transaction;
         self.attempt = attempt;
         self.pending_key_count = writes.len() + 1;
@@ -216,7 +216,7 @@ impl Coordinator {
             }
         }
         self.has_ledger_voted |= prepare.ledger_write.is_some();
-        self.are_earlier_tries_barred |=
+        self.are_earlier_tries_fenced |=
             self.has_ledger_voted && self.transaction.call.try_number != UNKNOWN_TRY_NUMBER;
         if !self.rejections.is_empty() {
             self.release_keys(step, |state| state == KeyState::Prepared);
@@ -269,11 +269,11 @@ impl Coordinator {
         self.refusal_count +=
             u32::from(matches!(error, GroupError::Overloaded(_) | GroupError::NotReady | GroupError::DiskFull));
         if step.now >= self.deadline || self.refusal_count >= MAX_REFUSAL_COUNT || error == GroupError::TableDropped {
-            return self.finish_with_error(step, convert_error(&error, !self.are_earlier_tries_barred));
+            return self.finish_with_error(step, convert_error(&error, !self.are_earlier_tries_fenced));
         }
         self.retry_count += 1;
         *step.retry_count += 1;
-        let attempt = step.issue_stamp();
+        let attempt = step.issue_attempt_id();
         if self.is_wounded && error == GroupError::Contended {
             // The new attempt queues before the old one is released, so only older transactions get its items.
             let (old_attempt, keys) = (self.attempt, self.select_keys(|state| state != KeyState::Released));

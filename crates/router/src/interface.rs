@@ -85,19 +85,19 @@ pub enum RouterMessage {
     /// Precedes the reply to a try that waited this long for an item, which is no part of its round trip.
     Waited(TryId, Duration),
     /// Asks an attempt's coordinator whether it is still collecting votes. Answered only if it is.
-    CheckAttempt(Stamp),
+    CheckAttempt(AttemptId),
     /// The answer to `CheckAttempt`.
-    AttemptRunning(Stamp),
+    AttemptRunning(AttemptId),
     /// Tells an attempt's coordinator that one of its intents blocks an older transaction.
-    Wound(Stamp),
+    Wound(AttemptId),
     /// Tells a group's leader that the attempt's ledger key is committed. It has no reply, and can wait for other
     /// traffic: recovery releases the markers that stay.
-    ReleaseMarkers(GroupId, Stamp),
+    ReleaseMarkers(GroupId, AttemptId),
     /// Asks an attempt's coordinator to send [`GroupRequest::OtherVotes`] for `keys` to the group.
-    AskVotes { group_id: GroupId, attempt: Stamp, keys: Keys },
+    AskVotes { group_id: GroupId, attempt: AttemptId, keys: Keys },
     /// Tells an attempt's coordinator that a request at the sender waits for the commit, which otherwise waits for
     /// other traffic.
-    AwaitCommit(Stamp),
+    AwaitCommit(AttemptId),
 }
 
 /// What became of a request that was passed to [`Transport::send_request`].

@@ -23,7 +23,7 @@ pub(crate) enum Operation {
 
 impl Operation {
     /// Returns the attempt for which a coordinator collects votes.
-    pub fn get_running_attempt(&self) -> Option<Stamp> {
+    pub fn get_running_attempt(&self) -> Option<AttemptId> {
         if let Self::Transaction(coordinator) = self { Some(coordinator.get_attempt()) } else { None }
     }
 }
@@ -57,8 +57,8 @@ pub(crate) struct Step<'a> {
 }
 
 impl Step<'_> {
-    pub fn issue_stamp(&mut self) -> Stamp {
-        Stamp { time: self.clock.issue_timestamp(), node_id: self.node_id }
+    pub fn issue_attempt_id(&mut self) -> AttemptId {
+        AttemptId { time: self.clock.issue_timestamp(), node_id: self.node_id }
     }
 
     /// Abandons the calls that were started so far.
@@ -78,7 +78,7 @@ impl Step<'_> {
     }
 
     /// Releases `keys` in the background.
-    pub fn release_keys(&mut self, attempt: Stamp, keys: Keys) {
+    pub fn release_keys(&mut self, attempt: AttemptId, keys: Keys) {
         self.send_detached(None, GroupRequest::Release { attempt, keys });
     }
 

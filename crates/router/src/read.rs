@@ -12,8 +12,8 @@ const MAX_KEYS_PER_REQUEST: usize = 32;
 
 pub(crate) struct ReadTransaction {
     keys: Keys,
-    /// The stamp of the first attempt, which every retry keeps.
-    priority: Stamp,
+    /// The id of the first attempt, which every retry keeps.
+    priority: AttemptId,
     deadline: MonotonicTime,
     retry_count: u32,
     items: ReadItems,
@@ -30,7 +30,7 @@ impl ReadTransaction {
         let mut transaction = Self {
             items: std::iter::repeat_n(None, keys.len()).collect(),
             keys,
-            priority: step.issue_stamp(),
+            priority: step.issue_attempt_id(),
             deadline,
             retry_count: 0,
             pending_key_count: 0,
@@ -81,7 +81,7 @@ impl ReadTransaction {
     }
 
     fn finish_round(&mut self, step: &mut Step<'_>) -> Transition {
-        // A failed retry is validated too, because that drops its holds.
+        // A failed retry is validated too, because that drops its read locks.
         let needs_validation = self.error.is_none() || self.retry_count > 0;
         for (keys, version) in self.tentative_reads.drain(..).filter(|_| needs_validation) {
             self.pending_key_count += keys.len();
@@ -96,7 +96,7 @@ impl ReadTransaction {
             Some(GroupError::Contended) if step.now < self.deadline => {
                 self.retry_count += 1;
                 *step.retry_count += 1;
-                self.start_attempt(step, ReadMode::Holding);
+                self.start_attempt(step, ReadMode::Locking);
                 Transition::Continue
             }
             Some(error) => Transition::Respond(Err(convert_error(&error, false))),

@@ -10,7 +10,7 @@ use coppicedb_protocol::*;
 use smallvec::smallvec;
 
 pub(crate) struct Resolution {
-    pub attempt: Stamp,
+    pub attempt: AttemptId,
     ledger_key: Key,
     /// The data keys that are known. After `Undecided` or `Committing`, these are all of them.
     keys: Keys,
@@ -23,7 +23,7 @@ pub(crate) struct Resolution {
 
 impl Resolution {
     /// Creates the resolution of an attempt whose data keys include `keys`.
-    pub fn new(attempt: Stamp, ledger_key: Key, keys: Keys) -> Self {
+    pub fn new(attempt: AttemptId, ledger_key: Key, keys: Keys) -> Self {
         let highest_vote = Timestamp::default();
         let mut resolution =
             Self { attempt, ledger_key, keys, has_all_keys: false, pending_key_count: 0, highest_vote };

@@ -58,12 +58,12 @@ pub struct Router {
     slots: Slab<Slot>,
     last_phase: u64,
     /// The slots of running recoveries, by attempt.
-    recoveries: FxHashMap<Stamp, usize>,
+    recoveries: FxHashMap<AttemptId, usize>,
     /// The slots of coordinators, by their current attempt.
-    coordinators: FxHashMap<Stamp, usize>,
-    attempt_checks: FxHashMap<Stamp, AttemptCheck>,
+    coordinators: FxHashMap<AttemptId, usize>,
+    attempt_checks: FxHashMap<AttemptId, AttemptCheck>,
     /// The due time of each of `attempt_checks`.
-    check_timeouts: BTreeSet<(MonotonicTime, Stamp)>,
+    check_timeouts: BTreeSet<(MonotonicTime, AttemptId)>,
     /// The expiry, slot and phase of each wait for votes, in expiry order.
     vote_timeouts: VecDeque<(MonotonicTime, usize, u64)>,
     /// The nodes that await a commit which [`Self::run_calls`] is about to send.
@@ -153,7 +153,7 @@ impl Router {
                 self.respond(token, Ok(ClientResponse::Items(ReadItems::new())), 0);
             }
             ClientRequest::Read(keys, _) if keys.len() == 1 => {
-                let priority = Stamp { time: context.clock.issue_timestamp(), node_id: self.node_id };
+                let priority = AttemptId { time: context.clock.issue_timestamp(), node_id: self.node_id };
                 let request = GroupRequest::Read { keys, mode: ReadMode::Complete, priority };
                 self.calls.start_call(Owner::Client { token }, None, request, None, deadline);
             }
@@ -215,7 +215,7 @@ impl Router {
 
     /// Recovers an overdue attempt unless its coordinator is still collecting votes. Recovery would abort an attempt
     /// that merely waits in a long queue.
-    pub fn check_attempt(&mut self, context: &mut RouterContext<'_>, attempt: Stamp, ledger_key: Key, keys: Keys) {
+    pub fn check_attempt(&mut self, context: &mut RouterContext<'_>, attempt: AttemptId, ledger_key: Key, keys: Keys) {
         // A leader repeats its request every second. Asking again each time would sustain an overload.
         if self.recoveries.contains_key(&attempt) {
             return self.recover_attempt(context, attempt, ledger_key, keys);
@@ -237,7 +237,13 @@ impl Router {
     }
 
     /// Resolves an attempt that holds intents or outcome markers on `keys`, unless that is already in progress.
-    pub fn recover_attempt(&mut self, context: &mut RouterContext<'_>, attempt: Stamp, ledger_key: Key, keys: Keys) {
+    pub fn recover_attempt(
+        &mut self,
+        context: &mut RouterContext<'_>,
+        attempt: AttemptId,
+        ledger_key: Key,
+        keys: Keys,
+    ) {
         if let Some(&index) = self.recoveries.get(&attempt) {
             if let Operation::Resolution(resolution) = &mut self.slots[index].operation {
                 resolution.add_keys(keys);
@@ -415,7 +421,7 @@ impl Router {
     fn run_coordinator(
         &mut self,
         context: &mut RouterContext<'_>,
-        attempt: Stamp,
+        attempt: AttemptId,
         handler: impl FnOnce(&mut Coordinator, &mut Step<'_>),
     ) {
         let Some(&index) = self.coordinators.get(&attempt) else { return };

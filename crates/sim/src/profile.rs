@@ -125,7 +125,7 @@ impl Profile {
             batching: BatchingConfig {
                 min_node_count: rng.usize(..2 * MAX_MACHINE_COUNT),
                 min_queueing_delay: choose_duration(rng, 0.01..1.0),
-                max_hold: choose_duration(rng, 0.5..5.0),
+                max_flush_delay: choose_duration(rng, 0.5..5.0),
                 grid_frames_per_column: rng.f64() / 2.0,
                 max_mesh_node_count: rng.usize(..MAX_MACHINE_COUNT),
             },
@@ -168,7 +168,7 @@ fn generate_partition_config(rng: &mut Rng, has_frozen_clocks: bool, has_small_q
         retry_record_lifetime: lifetime,
         ledger_lifetime: 2 * lifetime,
         recovery_delay: if rng.u8(..10) == 0 { Duration::from_secs(7) } else { choose_duration(rng, 20.0..1.5e3) },
-        read_hold_timeout: choose_duration(rng, 5.0..100.0),
+        read_lock_timeout: choose_duration(rng, 5.0..100.0),
         traffic_window: choose_duration(rng, 100.0..600.0),
         merge_delay: choose_duration(rng, 200.0..4e3),
         max_queue_length: if has_small_queues && rng.bool() { 4 } else { defaults.max_queue_length },

@@ -26,7 +26,7 @@ pub(crate) async fn run_scenario(simulation: Simulation) -> Result<()> {
 }
 
 async fn run_phases(simulation: &Simulation) -> Result<()> {
-    let workloads = simulation.run_phase("founding", PHASE_TIMEOUT, simulation.found_cluster()).await?;
+    let workloads = simulation.run_phase("founding", PHASE_TIMEOUT, simulation.bootstrap_cluster()).await?;
     let backup = simulation
         .profile
         .has_backup
@@ -88,7 +88,7 @@ impl Simulation {
         bail!("no progress: phase={name} exceeded {timeout:?}: migration_count={migration_count}, groups={groups:?}")
     }
 
-    async fn found_cluster(&self) -> Result<Workloads> {
+    async fn bootstrap_cluster(&self) -> Result<Workloads> {
         (0..self.profile.machine_count + self.profile.gateway_only_count).for_each(|_| self.get_world().add_machine());
         self.get_world().fault_phase_end = self.profile.founding_fault_duration;
         let is_founded = || {

@@ -39,7 +39,7 @@ pub(crate) struct Collector {
     buckets: Vec<KeyRangeBucket>,
     /// Write and read rates, by whether the key is a hash key. The leaves of a hash key can be in many groups.
     key_rates: BTreeMap<(bool, Key), (f64, f64)>,
-    in_doubt_attempts: BTreeMap<Stamp, (u64, Vec<GroupId>)>,
+    in_doubt_attempts: BTreeMap<AttemptId, (u64, Vec<GroupId>)>,
     intent_count: u64,
     /// Reads and writes per second.
     table_rates: BTreeMap<TableId, f64>,
@@ -259,9 +259,9 @@ impl Collector {
 
     fn build_activity(self, unavailable_groups: Vec<GroupId>) -> Activity {
         let mut in_doubt_transactions: Vec<_> = (self.in_doubt_attempts.into_iter())
-            .map(|(stamp, (age_ms, group_ids))| InDoubtTransaction {
-                attempt: stamp.time.0.to_string(),
-                coordinator: self.map.get_process_id(stamp.node_id),
+            .map(|(attempt_id, (age_ms, group_ids))| InDoubtTransaction {
+                attempt: attempt_id.time.0.to_string(),
+                coordinator: self.map.get_process_id(attempt_id.node_id),
                 age_ms,
                 group_ids,
             })

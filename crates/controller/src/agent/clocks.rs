@@ -21,7 +21,7 @@ impl Agent {
         Answer::Clock { machine: self.config.node.machine.clone(), unix_seconds: (self.config.read_unix_seconds)() }
     }
 
-    /// Prefers this node's successors, to which its greetings keep connections open.
+    /// Prefers this node's successors, to which its pings keep connections open.
     pub(super) fn choose_clocks(&self) -> Vec<Target> {
         let (own, nodes) = (&self.config.node, &self.get_map().nodes);
         let mut machines = BTreeSet::from([&own.machine]);

@@ -4,7 +4,7 @@
 //! stores a first map, creates the controller group alone, and then invites the reserved nodes.
 
 use super::Agent;
-use super::gossip::GREETING_INTERVAL;
+use super::gossip::PING_INTERVAL;
 use super::tasks::{Reply, Target};
 use crate::messages::{Answer, PeerMessage, Query};
 use crate::versioned_map::{FOUNDING_VERSION, VersionedMap, list_record_keys};
@@ -13,16 +13,16 @@ use coppicedb_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// A node greets its join addresses at this interval for `STARTUP_TIME` after it starts, and less often later.
-const STARTUP_GREETING_INTERVAL: Duration = Duration::from_millis(100);
+/// A node pings its join addresses at this interval for `STARTUP_TIME` after it starts, and less often later.
+const STARTUP_PING_INTERVAL: Duration = Duration::from_millis(100);
 const STARTUP_TIME: Duration = Duration::from_secs(5);
-/// How long a reservation, or the contact of a cluster's member, bars a founding.
+/// How long a reservation, or the contact of a cluster's member, blocks a founding.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONTACT_COUNT: usize = 10_000;
-/// A join address that more waiting nodes greet asks each to pause, so that it gets 100 greetings a second in all.
+/// A join address that more waiting nodes ping asks each to pause, so that it gets 100 pings a second in all.
 const MAX_UNDELAYED_CONTACT_COUNT: usize = 32;
-const GREETING_DELAY_PER_CONTACT: Duration = Duration::from_millis(10);
-const MAX_GREETING_DELAY: Duration = Duration::from_secs(10);
+const PING_DELAY_PER_CONTACT: Duration = Duration::from_millis(10);
+const MAX_PING_DELAY: Duration = Duration::from_secs(10);
 /// Each node that is invited pulls the whole map from its inviter, so invitations form a tree of this degree.
 const INVITATION_COUNT: usize = 16;
 
@@ -68,18 +68,18 @@ impl Founding {
         }
     }
 
-    pub fn get_greeting_delay(&self) -> Option<Duration> {
+    pub fn get_ping_delay(&self) -> Option<Duration> {
         let contact_count = self.contacts.len();
-        (contact_count > MAX_UNDELAYED_CONTACT_COUNT).then(|| GREETING_DELAY_PER_CONTACT * contact_count as u32)
+        (contact_count > MAX_UNDELAYED_CONTACT_COUNT).then(|| PING_DELAY_PER_CONTACT * contact_count as u32)
     }
 
-    pub fn get_greeting_interval(&self, now: MonotonicTime) -> Duration {
-        if now - self.started_at < STARTUP_TIME { STARTUP_GREETING_INTERVAL } else { 2 * GREETING_INTERVAL }
+    pub fn get_ping_interval(&self, now: MonotonicTime) -> Duration {
+        if now - self.started_at < STARTUP_TIME { STARTUP_PING_INTERVAL } else { 2 * PING_INTERVAL }
     }
 
-    /// Returns the time by which members of an existing cluster, and nodes that have just started, have greeted.
+    /// Returns the time by which members of an existing cluster, and nodes that have just started, have pinged.
     pub fn get_discovery_time(&self, now: MonotonicTime) -> MonotonicTime {
-        (now + 3 * STARTUP_GREETING_INTERVAL).max(self.started_at + 2 * GREETING_INTERVAL + STARTUP_GREETING_INTERVAL)
+        (now + 3 * STARTUP_PING_INTERVAL).max(self.started_at + 2 * PING_INTERVAL + STARTUP_PING_INTERVAL)
     }
 
     pub fn observe_contact(&mut self, now: MonotonicTime, address: &PeerAddress, cluster_id: u64) {
@@ -109,9 +109,9 @@ impl Discovery {
 }
 
 impl Agent {
-    pub(super) fn delay_greeting(&mut self, now: MonotonicTime, delay: Duration) {
+    pub(super) fn delay_ping(&mut self, now: MonotonicTime, delay: Duration) {
         if !self.is_in_cluster() {
-            self.gossip.next_greeting_at = now + delay.min(MAX_GREETING_DELAY);
+            self.gossip.next_ping_at = now + delay.min(MAX_PING_DELAY);
         }
     }
 
@@ -147,12 +147,12 @@ impl Agent {
         let addresses: Vec<_> = discovery.known_addresses.difference(&discovery.asked_addresses).cloned().collect();
         discovery.asked_addresses.extend(addresses.iter().cloned());
         if addresses.is_empty() {
-            self.found_cluster(now, std::mem::take(&mut discovery.nodes));
+            self.bootstrap_cluster(now, std::mem::take(&mut discovery.nodes));
         }
         Ok(addresses.into_iter().map(|address| Target::Node(address, Query::Reserve)).collect())
     }
 
-    fn found_cluster(&mut self, now: MonotonicTime, mut nodes: BTreeMap<NodeId, NodeRecord>) {
+    fn bootstrap_cluster(&mut self, now: MonotonicTime, mut nodes: BTreeMap<NodeId, NodeRecord>) {
         let own = &self.config.node;
         self.founding.is_founder = true;
         nodes.insert(own.id, own.clone());
@@ -174,7 +174,7 @@ impl Agent {
             self.outputs.push(AgentOutput::CreateGroup(GroupId::CONTROLLER));
         } else if self.copy.get_shared_version() > 0 && std::mem::take(&mut self.founding.must_invite) {
             self.founding.contacts.clear();
-            // The ranks shift while nodes register. A node that is left out is greeted by its predecessors.
+            // The ranks shift while nodes register. A node that is left out is pinged by its predecessors.
             let nodes = &self.get_map().nodes;
             let position = if self.founding.is_founder { 0 } else { 1 + nodes.range(..self.config.node.id).count() };
             let children = nodes.values().skip(position * INVITATION_COUNT).take(INVITATION_COUNT);

@@ -1,7 +1,7 @@
 //! Spreads the map from peer to peer.
 //!
 //! A node pulls from any peer that shows a higher version, one pull at a time, so each node fetches each change about
-//! once. Each member also greets its successors in the order of node ids. That connects nodes that share no group, and
+//! once. Each member also pings its successors in the order of node ids. That connects nodes that share no group, and
 //! reaches an emptied node that has no usable join address.
 
 use super::Agent;
@@ -10,7 +10,7 @@ use crate::topology::{get_report_interval, list_named_nodes};
 use coppicedb_protocol::*;
 use std::{collections::BTreeSet, time::Duration};
 
-pub(super) const GREETING_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const PING_INTERVAL: Duration = Duration::from_millis(500);
 const SUCCESSOR_COUNT: usize = 2;
 /// It doubles with each pull that gets no answer, since repeating a large one overloads its source further.
 const PULL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -18,11 +18,11 @@ const MAX_PULL_TIMEOUT_EXPONENT: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Gossip {
-    pub next_greeting_at: MonotonicTime,
+    pub next_ping_at: MonotonicTime,
     pull_expires_at: MonotonicTime,
     unanswered_pull_count: u32,
     pull_address: Option<PeerAddress>,
-    next_join_greeting_at: MonotonicTime,
+    next_join_ping_at: MonotonicTime,
 }
 
 impl Gossip {
@@ -68,11 +68,11 @@ impl Agent {
         }
     }
 
-    pub(super) fn send_greetings(&mut self, now: MonotonicTime) {
+    pub(super) fn send_discovery_pings(&mut self, now: MonotonicTime) {
         let (map, own) = (self.copy.versioned.get_map(), &self.config.node);
         let is_registered = map.nodes.get(&own.id).is_some_and(|node| node.peer_address == own.peer_address);
-        let interval = if self.is_in_cluster() { GREETING_INTERVAL } else { self.founding.get_greeting_interval(now) };
-        self.gossip.next_greeting_at = now + interval;
+        let interval = if self.is_in_cluster() { PING_INTERVAL } else { self.founding.get_ping_interval(now) };
+        self.gossip.next_ping_at = now + interval;
 
         let first_shard_address = parse_shard_address(&own.peer_address).0.into();
         let nodes = &self.copy.published.nodes;
@@ -80,18 +80,18 @@ impl Agent {
         let members = members.filter(|node| node.id != own.id && node.state != NodeState::Removed);
         let mut addresses: BTreeSet<&PeerAddress> =
             members.clone().take(SUCCESSOR_COUNT).map(|node| &node.peer_address).collect();
-        let is_join_greeting_due = now >= self.gossip.next_join_greeting_at || !self.is_in_cluster();
-        if is_join_greeting_due {
-            self.gossip.next_join_greeting_at = now + get_report_interval(map);
+        let is_join_ping_due = now >= self.gossip.next_join_ping_at || !self.is_in_cluster();
+        if is_join_ping_due {
+            self.gossip.next_join_ping_at = now + get_report_interval(map);
         }
-        if is_join_greeting_due && !is_registered {
+        if is_join_ping_due && !is_registered {
             // The peers need this node's new address even if the controller has no quorum without it.
             let groups = map.groups.values();
             let groups = groups.filter(|group| group.id == GroupId::CONTROLLER || group.members.contains(&own.id));
             addresses.extend(groups.flat_map(list_named_nodes).filter_map(|id| Some(&nodes.get(&id)?.peer_address)));
             addresses.extend(&self.config.join_addresses);
             addresses.insert(&first_shard_address);
-        } else if is_join_greeting_due {
+        } else if is_join_ping_due {
             // A node that was removed and emptied may be waiting at a join address.
             let is_unused = |address: &&PeerAddress| members.clone().all(|node| node.peer_address != **address);
             addresses.extend(self.config.join_addresses.iter().filter(is_unused));

@@ -76,7 +76,7 @@ impl Agent {
         }
         if !self.is_in_cluster() {
             tracing::info!(cluster_id = format_args!("{:x}", delta.header.cluster_id), "entering a cluster");
-            self.gossip.next_greeting_at = self.gossip.next_greeting_at.min(now + super::gossip::GREETING_INTERVAL);
+            self.gossip.next_ping_at = self.gossip.next_ping_at.min(now + super::gossip::PING_INTERVAL);
         }
         self.copy.versioned.apply_delta(delta);
         self.copy.has_unwritten_changes = true;

@@ -7,11 +7,11 @@ mod clocks;
 mod founding;
 mod gossip;
 mod health;
-mod isolation;
 mod map_copy;
 mod operations;
 mod reporting;
 mod split_brain;
+mod stale_restore_guard;
 mod tasks;
 
 use crate::messages::*;
@@ -29,7 +29,7 @@ pub struct Agent {
     copy: map_copy::MapCopy,
     founding: founding::Founding,
     gossip: gossip::Gossip,
-    isolation: isolation::Isolation,
+    stale_restore_guard: stale_restore_guard::StaleRestoreGuard,
     reporting: reporting::Reporting,
     quorum_monitor: health::QuorumMonitor,
     conflicting_clusters: split_brain::ConflictingClusters,
@@ -49,7 +49,11 @@ impl Agent {
         let mut agent = Self {
             // An answer to the previous process must not match a call of this one.
             last_call_id: rng.u64(..1 << 40),
-            isolation: isolation::Isolation::new(seed, stored.is_some(), &config.join_addresses),
+            stale_restore_guard: stale_restore_guard::StaleRestoreGuard::new(
+                seed,
+                stored.is_some(),
+                &config.join_addresses,
+            ),
             config,
             rng,
             copy: stored.map(map_copy::MapCopy::from_stored).transpose()?.unwrap_or_default(),
@@ -114,8 +118,8 @@ impl Agent {
         for envelope in std::mem::take(&mut self.loopback) {
             self.handle_envelope(now, node, envelope);
         }
-        if now >= self.gossip.next_greeting_at {
-            self.send_greetings(now);
+        if now >= self.gossip.next_ping_at {
+            self.send_discovery_pings(now);
             self.send_probes();
         }
         if self.is_in_cluster() && now >= self.reporting.next_poll_at {
@@ -132,7 +136,7 @@ impl Agent {
             return MonotonicTime::default();
         }
         let next_poll = self.is_in_cluster().then_some(self.reporting.next_poll_at);
-        next_poll.into_iter().chain(self.tasks.get_next_timer()).fold(self.gossip.next_greeting_at, MonotonicTime::min)
+        next_poll.into_iter().chain(self.tasks.get_next_timer()).fold(self.gossip.next_ping_at, MonotonicTime::min)
     }
 
     fn is_in_cluster(&self) -> bool {
@@ -177,11 +181,11 @@ impl Agent {
                     self.refuse_waiting_node(address.clone());
                 } else if needs_reply && self.is_in_cluster() {
                     self.send_message(address.clone(), PeerMessage::Hello { needs_reply: false });
-                } else if needs_reply && let Some(delay) = self.founding.get_greeting_delay() {
-                    self.send_message(address.clone(), PeerMessage::DelayGreeting(delay));
+                } else if needs_reply && let Some(delay) = self.founding.get_ping_delay() {
+                    self.send_message(address.clone(), PeerMessage::DelayPing(delay));
                 }
             }
-            PeerMessage::DelayGreeting(delay) => self.delay_greeting(now, delay),
+            PeerMessage::DelayPing(delay) => self.delay_ping(now, delay),
             PeerMessage::Probe { nonce, address: probed_address } => {
                 self.send_message(address.clone(), PeerMessage::ProbeReply { nonce, address: probed_address });
             }

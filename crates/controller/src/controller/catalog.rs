@@ -5,7 +5,7 @@
 //! its response, a refusal included, so a delayed try cannot act on a later table with the same name.
 
 use super::call_records::CatalogRecords;
-use super::{Controller, HOLD_TIMEOUT, reply_confirmed};
+use super::{Controller, LONG_POLL_TIMEOUT, reply_confirmed};
 use crate::messages::ControllerResponse;
 use crate::topology::list_named_nodes;
 use crate::versioned_map::{Record, RecordKey};
@@ -25,9 +25,9 @@ const MAX_CATALOG_BYTES: usize = 24 << 20;
 const DELETED_NAME_LIFETIME: Duration = Duration::from_secs(310);
 
 /// An executed `Delete` whose reply waits briefly for the name to become free.
-pub(super) struct HeldDeletion {
+pub(super) struct PendingDeletion {
     pub expires_at: MonotonicTime,
-    ticket: Ticket,
+    request_id: RequestId,
     table: Arc<TableRecord>,
 }
 
@@ -90,11 +90,11 @@ impl Controller {
     pub(super) fn execute_catalog_request(
         &mut self,
         context: &mut LeaderContext<'_>,
-        ticket: Ticket,
+        request_id: RequestId,
         request: CatalogRequest,
     ) {
         let new_call = match request.get_call().map(|call| CatalogRecords(context.store).answer_try(call)) {
-            Some(Ok(response)) => return self.reply_catalog(context, ticket, response),
+            Some(Ok(response)) => return self.reply_catalog(context, request_id, response),
             Some(Err(new_call)) => Some(new_call),
             None => None,
         };
@@ -103,7 +103,7 @@ impl Controller {
             CatalogRequest::Create { name, key_schema, settings, created_unix_ms, .. } => {
                 self.create_ledger();
                 let Some(root_group_id) = self.choose_root_group() else {
-                    return context.reply_now(ticket, Err(GroupError::NotReady));
+                    return context.reply_now(request_id, Err(GroupError::NotReady));
                 };
                 let id = self.state.get_map().next_table_id;
                 let table =
@@ -141,9 +141,9 @@ impl Controller {
         }
         match response {
             CatalogResponse::Table(table) if is_deletion => {
-                self.deletions.push(HeldDeletion { expires_at: context.now + HOLD_TIMEOUT, ticket, table });
+                self.deletions.push(PendingDeletion { expires_at: context.now + LONG_POLL_TIMEOUT, request_id, table });
             }
-            response => self.reply_catalog(context, ticket, response),
+            response => self.reply_catalog(context, request_id, response),
         }
     }
 
@@ -209,9 +209,9 @@ impl Controller {
         }
     }
 
-    fn reply_catalog(&self, context: &mut LeaderContext<'_>, ticket: Ticket, response: CatalogResponse) {
+    fn reply_catalog(&self, context: &mut LeaderContext<'_>, request_id: RequestId, response: CatalogResponse) {
         let map_version = self.state.get_map().version;
-        reply_confirmed(context, ticket, &ControllerResponse::Catalog { response, map_version });
+        reply_confirmed(context, request_id, &ControllerResponse::Catalog { response, map_version });
     }
 
     pub(super) fn finish_deletions(&mut self, now: MonotonicTime) {
@@ -242,7 +242,7 @@ impl Controller {
     pub(super) fn answer_deletions(&mut self, context: &mut LeaderContext<'_>) {
         for deletion in std::mem::take(&mut self.deletions) {
             if context.now >= deletion.expires_at || !self.state.get_map().tables.contains_key(&deletion.table.id) {
-                self.reply_catalog(context, deletion.ticket, CatalogResponse::Table(deletion.table));
+                self.reply_catalog(context, deletion.request_id, CatalogResponse::Table(deletion.table));
             } else {
                 self.deletions.push(deletion);
             }

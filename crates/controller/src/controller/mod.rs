@@ -20,7 +20,7 @@ use state::MapState;
 use std::{collections::VecDeque, time::Duration};
 
 /// The longest time for which a watch or a deletion is held.
-pub const HOLD_TIMEOUT: Duration = Duration::from_millis(500);
+pub const LONG_POLL_TIMEOUT: Duration = Duration::from_millis(500);
 /// The interval of rounds when no report has changed a group or a node.
 const IDLE_ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// The interval of placement planning when no report has changed a group or a node.
@@ -37,8 +37,8 @@ pub struct Controller {
     balancer: LoadBalancer,
     /// The nodes that were last told to report often.
     awaited_nodes: FxHashSet<NodeId>,
-    watches: VecDeque<(MonotonicTime, Ticket, Watch)>,
-    deletions: Vec<catalog::HeldDeletion>,
+    watches: VecDeque<(MonotonicTime, RequestId, Watch)>,
+    deletions: Vec<catalog::PendingDeletion>,
     /// When this leader first saw each of the map's deleted tables, oldest first.
     deletion_times: VecDeque<(MonotonicTime, TableId)>,
     is_fully_replicated: bool,
@@ -127,7 +127,13 @@ impl Controller {
             || self.unsent_creations.contains_key(&watch.node_id)
     }
 
-    fn send_update(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket, node_id: NodeId, map_version: u64) {
+    fn send_update(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        request_id: RequestId,
+        node_id: NodeId,
+        map_version: u64,
+    ) {
         let map = self.state.get_map();
         let mut report_interval = get_report_interval(map);
         if self.balancer.is_awaiting_report(node_id) {
@@ -144,34 +150,34 @@ impl Controller {
             report_interval,
         };
         let result = Ok(GroupResponse::Internal(encode(&ControllerResponse::Update(update))));
-        context.emit_durably(LeaderOutput::Reply { ticket, result });
+        context.emit_durably(LeaderOutput::Reply { request_id, result });
     }
 
     fn answer_watches(&mut self, context: &mut LeaderContext<'_>) {
-        for (expires_at, ticket, watch) in std::mem::take(&mut self.watches) {
+        for (expires_at, request_id, watch) in std::mem::take(&mut self.watches) {
             if context.now >= expires_at || self.has_update(&watch) {
-                self.send_update(context, ticket, watch.node_id, watch.map_version);
+                self.send_update(context, request_id, watch.node_id, watch.map_version);
             } else {
-                self.watches.push_back((expires_at, ticket, watch));
+                self.watches.push_back((expires_at, request_id, watch));
             }
         }
     }
 }
 
-fn reply_confirmed(context: &mut LeaderContext<'_>, ticket: Ticket, response: &ControllerResponse) {
-    context.reply_durably(ticket, Ok(GroupResponse::Internal(encode(response))));
+fn reply_confirmed(context: &mut LeaderContext<'_>, request_id: RequestId, response: &ControllerResponse) {
+    context.reply_durably(request_id, Ok(GroupResponse::Internal(encode(response))));
 }
 
 impl GroupLeader for Controller {
     fn handle_request(
         &mut self,
         context: &mut LeaderContext<'_>,
-        ticket: Ticket,
+        request_id: RequestId,
         request: GroupRequest,
         deadline: MonotonicTime,
     ) {
         if context.now > deadline {
-            return context.reply_now(ticket, Err(GroupError::Expired));
+            return context.reply_now(request_id, Err(GroupError::Expired));
         }
         let request = match request {
             GroupRequest::Internal(bytes) => decode(&bytes).ok(),
@@ -181,27 +187,27 @@ impl GroupLeader for Controller {
             Some(ControllerRequest::Report(report)) => {
                 let (node_id, map_version) = (report.node.id, report.map_version);
                 self.apply_report(context.now, report);
-                self.send_update(context, ticket, node_id, map_version);
+                self.send_update(context, request_id, node_id, map_version);
             }
             Some(ControllerRequest::Watch(watch)) if self.has_update(&watch) => {
-                self.send_update(context, ticket, watch.node_id, watch.map_version);
+                self.send_update(context, request_id, watch.node_id, watch.map_version);
             }
             Some(ControllerRequest::Watch(watch)) => {
-                self.watches.push_back((context.now + HOLD_TIMEOUT, ticket, watch))
+                self.watches.push_back((context.now + LONG_POLL_TIMEOUT, request_id, watch))
             }
             Some(ControllerRequest::Catalog(request)) => {
-                self.execute_catalog_request(context, ticket, request);
+                self.execute_catalog_request(context, request_id, request);
                 self.answer_watches(context);
             }
             Some(ControllerRequest::Drain { node_id, is_draining }) => {
                 let result = self.set_draining(node_id, is_draining);
                 self.state.write_version(context.store);
-                reply_confirmed(context, ticket, &ControllerResponse::Drain(result));
+                reply_confirmed(context, request_id, &ControllerResponse::Drain(result));
                 self.answer_watches(context);
             }
             None => {
                 let message = format!("group_id={} is the controller and hosts no partitions", GroupId::CONTROLLER);
-                context.reply_now(ticket, Ok(GroupResponse::Command(Err(message))));
+                context.reply_now(request_id, Ok(GroupResponse::Command(Err(message))));
             }
         }
     }
@@ -225,7 +231,7 @@ impl GroupLeader for Controller {
         expiry_times.fold(self.get_next_round(), MonotonicTime::min)
     }
 
-    fn take_queued_tickets(&mut self) -> Vec<Ticket> {
-        self.watches.drain(..).map(|(_, ticket, _)| ticket).collect()
+    fn take_queued_request_ids(&mut self) -> Vec<RequestId> {
+        self.watches.drain(..).map(|(_, request_id, _)| request_id).collect()
     }
 }

@@ -44,7 +44,7 @@ fn create_inspected_cluster() -> Cluster {
         cluster.groups.get_mut(&GroupId(index)).unwrap().inspection = Inspection {
             partitions: vec![leaf],
             hot_keys: hot_keys[..index as usize].to_vec(),
-            in_doubt_attempts: vec![(Stamp { time: Timestamp(77), node_id: NodeId(5) }, 1_000 * u64::from(index))],
+            in_doubt_attempts: vec![(AttemptId { time: Timestamp(77), node_id: NodeId(5) }, 1_000 * u64::from(index))],
             intent_count: 2,
         };
     }

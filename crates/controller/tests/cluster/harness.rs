@@ -158,7 +158,7 @@ pub struct Cluster {
     controller_outputs: Vec<(Barrier, LeaderOutput)>,
     messages: VecDeque<(PeerAddress, Bytes)>,
     calls: VecDeque<Call>,
-    held_calls: BTreeMap<Ticket, Call>,
+    long_polls: BTreeMap<RequestId, Call>,
     admin_results: BTreeMap<u64, AdminResult>,
     catalog_result: Option<Option<CatalogResponse>>,
     last_id: u64,
@@ -217,7 +217,7 @@ impl Cluster {
         self.live_nodes.remove(&self.get_id(index));
         self.addresses.retain(|_, other| *other != index);
         self.calls.retain(|call| call.caller != index);
-        self.held_calls.retain(|_, call| call.caller != index);
+        self.long_polls.retain(|_, call| call.caller != index);
         self.advance_groups();
     }
 
@@ -354,7 +354,7 @@ impl Cluster {
             }
             self.controller = None;
             self.controller_outputs.clear();
-            self.calls.extend(std::mem::take(&mut self.held_calls).into_values());
+            self.calls.extend(std::mem::take(&mut self.long_polls).into_values());
         }
         self.store.commit_index = self.store.get_write_index();
         self.store.undo_log.clear();
@@ -365,9 +365,9 @@ impl Cluster {
 
     fn execute_controller_output(&mut self, output: LeaderOutput) {
         match output {
-            LeaderOutput::Reply { ticket, result } => {
+            LeaderOutput::Reply { request_id, result } => {
                 let result = if self.is_fault_due() { Err(GroupError::Unknown) } else { result };
-                if let Some(call) = self.held_calls.remove(&ticket) {
+                if let Some(call) = self.long_polls.remove(&request_id) {
                     self.finish_call(call, result);
                 }
             }
@@ -420,10 +420,10 @@ impl Cluster {
             }
             request => {
                 self.last_id += 1;
-                let (ticket, deadline) = (Ticket(self.last_id), call.expires_at);
-                self.held_calls.insert(ticket, call);
+                let (request_id, deadline) = (RequestId(self.last_id), call.expires_at);
+                self.long_polls.insert(request_id, call);
                 self.run_controller(|controller, context| {
-                    controller.handle_request(context, ticket, request, deadline)
+                    controller.handle_request(context, request_id, request, deadline)
                 });
             }
         }

@@ -97,7 +97,7 @@ pub fn run_admin_command(command: AdminCommand, options: &ClientOptions) -> Resu
     print_confirmation(options, &request)
 }
 
-pub fn found_cluster(options: &ClientOptions) -> Result<()> {
+pub fn bootstrap_cluster(options: &ClientOptions) -> Result<()> {
     let client = AdminClient::from_options(options)?;
     let deadline = Instant::now() + NODE_START_TIMEOUT;
     while client.fetch_health().is_err() && Instant::now() < deadline {

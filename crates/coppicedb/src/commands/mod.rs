@@ -120,7 +120,7 @@ pub fn run_command(command: Command) -> Result<()> {
         Command::Demo(options) => demo::run_demo(&options),
         Command::Cluster(options) => cluster::run_cluster(&options),
         Command::Node(options) => run_node_process(&options),
-        Command::Init(client) => admin::found_cluster(&client),
+        Command::Init(client) => admin::bootstrap_cluster(&client),
         Command::Keygen(options) => keygen::write_key_files(&options),
         Command::Status(options) => status::print_status(&options),
         Command::Tree { table, limit, client } => {

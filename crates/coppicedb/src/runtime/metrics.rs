@@ -229,7 +229,7 @@ fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
         ("migrations_total", partition.migration_count, "Outgoing migrations that finished."),
         ("aborted_migrations_total", partition.aborted_migration_count, "Outgoing migrations that were aborted."),
         ("queued_requests_total", partition.queued_request_count, "Requests that waited in an item's queue."),
-        ("give_ways_total", partition.give_way_count, "Prepares and reads that gave way to another transaction."),
+        ("give_ways_total", partition.wound_timeout_count, "Prepares and reads that yielded to another transaction."),
         ("wounds_total", partition.wound_count, "Intents that blocked an older transaction."),
         ("shared_writes_total", partition.shared_write_count, "Commuting writes that shared an item."),
         ("retry_index_page_reads_total", partition.record_page_read_count, "Reads of stored pages of retry indexes."),

@@ -44,8 +44,8 @@ impl Network {
     ) {
         let Some((Header { receiver, .. }, _)) = Header::read_from(&frame) else { return };
         let Some(origin_address) = self.peers.get(&origin).map(|peer| peer.address.clone()) else { return };
-        let is_held = !self.links.get_hold(receiver, self.now).is_zero();
-        let is_immediate = is_held && purpose == RelayPurpose::Detour && contains_immediate_message::<M>(&frame);
+        let is_delayed = !self.links.get_flush_delay(receiver, self.now).is_zero();
+        let is_immediate = is_delayed && purpose == RelayPurpose::Detour && contains_immediate_message::<M>(&frame);
         let message = LinkMessage::Forwarded { origin: origin_address, purpose, frame };
         let is_sent = receiver != self.node_id
             && !self.is_backlogged(receiver)
@@ -88,7 +88,7 @@ impl Network {
         });
         self.write_frames(header, frames);
         self.close_frames(|_, _, frame| (is_batch_due || frame.class == TrafficClass::Immediate).then_some(frame.path));
-        self.counters.holding_turn_count += u64::from(!self.pending_node_ids.is_empty());
+        self.counters.delayed_flush_count += u64::from(!self.pending_node_ids.is_empty());
         self.write_frames(header, frames);
     }
 
@@ -202,11 +202,11 @@ impl Network {
                 return true;
             }
         };
-        // As on a direct connection, Raft messages are exempt from the hold for a saturated node.
-        let is_held = !self.links.get_hold(node_id, self.now).is_zero();
-        let ends_hold = is_held && purpose == RelayPurpose::Detour && is_immediate;
+        // As on a direct connection, Raft messages are exempt from the flush delay for a saturated node.
+        let is_delayed = !self.links.get_flush_delay(node_id, self.now).is_zero();
+        let ends_flush_delay = is_delayed && purpose == RelayPurpose::Detour && is_immediate;
         let has_address = self.append_link_message(node_id, path, message);
-        if ends_hold {
+        if ends_flush_delay {
             self.expedite_frame(node_id);
         }
         has_address
@@ -244,7 +244,7 @@ mod tests {
         let mut network = Network::new(relay, 1, BatchingConfig::default());
         network.apply_map(ClusterMap { nodes, ..ClusterMap::default() }.into());
         network.peers.insert(origin, Peer::new("origin".into()));
-        network.links.set_hold(receiver, Duration::from_millis(200), network.now);
+        network.links.set_flush_delay(receiver, Duration::from_millis(200), network.now);
         let mut frame = vec![0; HEADER_BYTES];
         encode_into(&Envelope::Payload(message), &mut frame);
         Header { sender: origin, receiver, ..Header::default() }.write_to(&mut frame);

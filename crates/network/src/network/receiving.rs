@@ -77,7 +77,7 @@ impl Network {
         peer.baseline.take_if(|_| previous_incarnation != Some(header.incarnation));
         match relay {
             None => {
-                self.links.shorten_hold(node_id, self.now);
+                self.links.shorten_flush_delay(node_id, self.now);
                 peer.baseline = Some(self.batching.observe_frame(peer.baseline, header.sent_at, self.now));
             }
             Some(Relay { node_id: relay_id, purpose: RelayPurpose::Detour }) if header.receiver == self.node_id => {
@@ -113,7 +113,7 @@ impl Network {
                 }
             }
             LinkMessage::Saturated(delay) => {
-                self.links.set_hold(node_id, self.batching.choose_peer_hold(delay), self.now);
+                self.links.set_flush_delay(node_id, self.batching.choose_peer_flush_delay(delay), self.now);
             }
             LinkMessage::DetourEnded if relay.is_none() => {
                 self.links.restore_direct_path(node_id, self.now);

@@ -57,7 +57,7 @@ fn send_deletion(cluster: &mut Cluster, try_number: TryNumber) -> ClientResult {
 
 #[test]
 fn test_equal_try_number_is_a_new_call_unless_the_nonce_or_a_token_is_equal() {
-    let mut cluster = Cluster::found_cluster(3, 430, |_, _| {});
+    let mut cluster = Cluster::bootstrap_cluster(3, 430, |_, _| {});
     let table = Table::create_table(&mut cluster);
     for kind in CALL_KINDS {
         let try_numbers = [1, 1, 2, 2, 3, 1];
@@ -74,7 +74,7 @@ fn test_equal_try_number_is_a_new_call_unless_the_nonce_or_a_token_is_equal() {
 fn test_each_retry_renews_its_record() {
     const LIFETIME: Duration = Duration::from_secs(10);
     for is_numbered in [true, false] {
-        let mut cluster = Cluster::found_cluster(1, 431, |_, config| {
+        let mut cluster = Cluster::bootstrap_cluster(1, 431, |_, config| {
             config.partition.retry_record_lifetime = LIFETIME;
             config.partition.ledger_lifetime = LIFETIME;
         });
@@ -91,7 +91,7 @@ fn test_each_retry_renews_its_record() {
 
 #[test]
 fn test_unnumbered_try_reports_a_cancellation_only_after_fencing_the_other_tries() {
-    let mut cluster = Cluster::found_cluster(3, 432, |_, _| {});
+    let mut cluster = Cluster::bootstrap_cluster(3, 432, |_, _| {});
     let table = Table::create_table(&mut cluster);
     for kind in [CallKind::TransactionWithoutToken, CallKind::TransactionWithToken] {
         let mut write = create_increment(&table, kind);
@@ -108,7 +108,7 @@ fn test_unnumbered_try_reports_a_cancellation_only_after_fencing_the_other_tries
 
 #[test]
 fn test_possible_retry_is_not_refused_without_a_quorum() {
-    let mut cluster = Cluster::found_cluster(3, 433, |_, _| {});
+    let mut cluster = Cluster::bootstrap_cluster(3, 433, |_, _| {});
     let table = Table::create_table(&mut cluster);
     (1..3).for_each(|index| cluster.crash_node(index));
     cluster.advance_time(Duration::from_secs(10));
@@ -123,7 +123,7 @@ fn test_possible_retry_is_not_refused_without_a_quorum() {
 
 #[test]
 fn test_deletion_with_a_reused_id_deletes_the_new_table_and_a_retry_does_not() {
-    let mut cluster = Cluster::found_cluster(3, 434, |_, _| {});
+    let mut cluster = Cluster::bootstrap_cluster(3, 434, |_, _| {});
     let delete_table = |cluster: &mut Cluster, try_number| match send_deletion(cluster, try_number) {
         Ok(ClientResponse::Catalog(CatalogResponse::Table(table))) => table.id,
         result => panic!("result={result:?}"),

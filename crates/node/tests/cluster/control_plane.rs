@@ -29,7 +29,8 @@ fn move_table(cluster: &mut Cluster, table: &str, group_id: GroupId) {
 
 #[test]
 fn test_requests_splits_and_failover_continue_without_controller() {
-    let mut cluster = Cluster::found_cluster(NODE_COUNT, 30, |_, config| config.settings.split_limits.write_rate = 50);
+    let mut cluster =
+        Cluster::bootstrap_cluster(NODE_COUNT, 30, |_, config| config.settings.split_limits.write_rate = 50);
     let table = Table::create_table(&mut cluster);
     let controller_indices = list_member_indices(&cluster, GroupId::CONTROLLER);
     let map = cluster.get_node(0).get_map().clone();
@@ -72,7 +73,7 @@ fn test_requests_splits_and_failover_continue_without_controller() {
 
 #[test]
 fn test_delayed_table_deletion_is_not_applied_after_timeout() {
-    let mut cluster = Cluster::found_cluster(3, 31, |_, _| {});
+    let mut cluster = Cluster::bootstrap_cluster(3, 31, |_, _| {});
     let table = Table::create_table(&mut cluster);
     table.put_items(&mut cluster, 0, 0..8, 0);
     let gateway = (cluster.find_leader(GroupId::CONTROLLER) + 1) % 3;
@@ -87,7 +88,7 @@ fn test_delayed_table_deletion_is_not_applied_after_timeout() {
 
 /// Founds a cluster of one node, whose join addresses name the first `address_count` nodes, and writes 0 to eight items.
 fn found_one_node_cluster(seed: u64, address_count: usize) -> (Cluster, Table) {
-    let mut cluster = Cluster::found_cluster(1, seed, |_, config| {
+    let mut cluster = Cluster::bootstrap_cluster(1, seed, |_, config| {
         config.join_addresses = (0..address_count).map(create_address).collect();
     });
     let table = Table::create_table(&mut cluster);
@@ -161,7 +162,7 @@ fn test_rebooted_one_node_cluster_grows_once_its_join_addresses_answer() {
 #[test]
 fn test_check_replicas_succeeds_while_replicas_and_leaders_move() {
     for seed in 60..70 {
-        let mut cluster = Cluster::found_cluster(4, seed, |_, _| {});
+        let mut cluster = Cluster::bootstrap_cluster(4, seed, |_, _| {});
         let table = Table::create_table(&mut cluster);
         table.put_items(&mut cluster, 0, 0..8, 0);
         let node_id = cluster.get_node(3).get_node_id();
@@ -181,7 +182,7 @@ fn test_check_replicas_succeeds_while_replicas_and_leaders_move() {
 
 #[test]
 fn test_check_replicas_succeeds_after_a_node_misses_a_query() {
-    let mut cluster = Cluster::found_cluster(3, 70, |_, _| {});
+    let mut cluster = Cluster::bootstrap_cluster(3, 70, |_, _| {});
     cluster.isolate_node(2);
     let token = cluster.submit_admin_request(0, AdminRequest::CheckReplicas);
     cluster.advance_time(Duration::from_millis(1_500));
@@ -193,7 +194,7 @@ fn test_check_replicas_succeeds_after_a_node_misses_a_query() {
 #[test]
 fn test_query_takes_a_detour_although_the_unreachable_peer_sends_frames() {
     const HEADER_BYTES: usize = 57;
-    let mut cluster = Cluster::found_cluster(NODE_COUNT, 71, |_, _| {});
+    let mut cluster = Cluster::bootstrap_cluster(NODE_COUNT, 71, |_, _| {});
     // Neither node sends requests to the other, whose lost replies would reveal the failure.
     let mut nodes = cluster.iterate_nodes().map(|(index, node)| (index, node.get_replica_host().list_groups()));
     let (sender, sender_groups) = nodes.find(|(_, groups)| !groups.contains(&GroupId::CONTROLLER)).unwrap();
@@ -204,8 +205,8 @@ fn test_query_takes_a_detour_although_the_unreachable_peer_sends_frames() {
     // The header of the peer's answer serves as a frame without messages.
     cluster.blocked_links.insert((peer, sender));
     let token = cluster.submit_admin_request(sender, AdminRequest::Status);
-    cluster.wait_until(|cluster| !cluster.held_frames.is_empty());
-    let empty_frame = cluster.held_frames[0].2[..HEADER_BYTES].to_vec();
+    cluster.wait_until(|cluster| !cluster.queued_frames.is_empty());
+    let empty_frame = cluster.queued_frames[0].2[..HEADER_BYTES].to_vec();
     cluster.heal_network();
     cluster.wait_for_admin_response(token).unwrap();
 
@@ -221,7 +222,7 @@ fn test_query_takes_a_detour_although_the_unreachable_peer_sends_frames() {
 
 #[test]
 fn test_retry_does_not_apply_again_to_a_table_that_was_created_again() {
-    let mut cluster = Cluster::found_cluster(3, 80, |_, _| {});
+    let mut cluster = Cluster::bootstrap_cluster(3, 80, |_, _| {});
     let send_try = |cluster: &mut Cluster, table: &Table, id: u32, try_number| {
         let call = CallIdentity::new(id.into(), try_number);
         cluster.execute_request(1, ClientRequest::Write(table.create_write(id, 7), call)).unwrap()
@@ -249,7 +250,7 @@ fn test_retry_does_not_apply_again_to_a_table_that_was_created_again() {
 fn test_first_try_that_follows_its_retry_does_not_apply_to_a_table_that_was_created_again() {
     // More than two pages of one group's listing.
     const CALL_COUNT: u32 = 9_000;
-    let mut cluster = Cluster::found_cluster(3, 81, |_, config| config.settings.split_limits.write_rate = u32::MAX);
+    let mut cluster = Cluster::bootstrap_cluster(3, 81, |_, config| config.settings.split_limits.write_rate = u32::MAX);
     let send_tries = |cluster: &mut Cluster, table: &Table, try_number| {
         let mut responses = Vec::new();
         for first_id in (0..CALL_COUNT).step_by(100) {
@@ -316,14 +317,14 @@ fn test_restart_on_a_current_disk_forgets_dropped_join_addresses() {
 #[test]
 fn test_emptied_node_joins_soon_after_its_connections_stop_failing() {
     for failure_count in [100, 125, 150, 175] {
-        let mut cluster = Cluster::found_cluster(3, 90, |_, _| {});
+        let mut cluster = Cluster::bootstrap_cluster(3, 90, |_, _| {});
         cluster.crash_node(2);
         cluster.disks[2].restore_image(&Default::default());
         cluster.blocked_links.extend([(2, 0), (2, 1)]);
         cluster.start_node(2);
         for _ in 0..failure_count {
             cluster.advance_time(Duration::from_millis(40));
-            for (_, receiver, _) in std::mem::take(&mut cluster.held_frames) {
+            for (_, receiver, _) in std::mem::take(&mut cluster.queued_frames) {
                 cluster.get_node(2).handle_disconnect(&create_address(receiver));
             }
         }

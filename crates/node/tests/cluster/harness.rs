@@ -32,9 +32,9 @@ struct Process {
 pub struct Cluster {
     pub now: MonotonicTime,
     pub disks: Vec<MemoryDisk>,
-    /// Frames on these links, from sender to receiver, collect in `held_frames`.
+    /// Frames on these links, from sender to receiver, collect in `queued_frames`.
     pub blocked_links: BTreeSet<(usize, usize)>,
-    pub held_frames: Vec<(usize, usize, Vec<u8>)>,
+    pub queued_frames: Vec<(usize, usize, Vec<u8>)>,
     /// The most bytes that one turn has sent.
     pub max_turn_bytes: usize,
     /// The node whose disk jobs take the given time.
@@ -54,7 +54,7 @@ pub fn create_address(index: usize) -> PeerAddress {
 
 impl Cluster {
     /// Founds a cluster and waits until it is fully replicated and its leaders are placed.
-    pub fn found_cluster(node_count: usize, seed: u64, configure: impl Fn(usize, &mut NodeConfig)) -> Self {
+    pub fn bootstrap_cluster(node_count: usize, seed: u64, configure: impl Fn(usize, &mut NodeConfig)) -> Self {
         let create_config = |index| {
             let mut config = NodeConfig::new(create_address(index));
             config.join_addresses = (0..node_count.min(3)).map(create_address).collect();
@@ -65,7 +65,7 @@ impl Cluster {
             now: MonotonicTime(0),
             disks: (0..node_count as u64).map(|index| MemoryDisk::new(seed << 16 | index)).collect(),
             blocked_links: BTreeSet::new(),
-            held_frames: Vec::new(),
+            queued_frames: Vec::new(),
             max_turn_bytes: 0,
             slow_disk: None,
             failures: Vec::new(),
@@ -115,7 +115,7 @@ impl Cluster {
 
     pub fn heal_network(&mut self) {
         self.blocked_links.clear();
-        for (sender, receiver, frame) in std::mem::take(&mut self.held_frames) {
+        for (sender, receiver, frame) in std::mem::take(&mut self.queued_frames) {
             self.schedule_event(NETWORK_DELAY, receiver, Event::Frame { sender, frame });
         }
     }
@@ -260,7 +260,7 @@ impl Cluster {
         for (address, frame) in output.frames {
             let receiver = address.parse().unwrap();
             if self.blocked_links.contains(&(index, receiver)) {
-                self.held_frames.push((index, receiver, frame));
+                self.queued_frames.push((index, receiver, frame));
             } else if receiver < self.processes.len() {
                 self.schedule_event(NETWORK_DELAY, receiver, Event::Frame { sender: index, frame });
             }

@@ -14,7 +14,7 @@ fn is_ready(cluster: &mut Cluster, index: usize) -> bool {
 
 #[test]
 fn test_isolated_node_is_not_ready_until_the_network_heals() {
-    let mut cluster = Cluster::found_cluster(3, 1, |_, _| {});
+    let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, _| {});
     cluster.isolate_node(1);
     cluster.advance_time(Duration::from_secs(10));
     assert_eq!([0, 1, 2].map(|index| is_ready(&mut cluster, index)), [true, false, true]);
@@ -26,7 +26,7 @@ fn test_isolated_node_is_not_ready_until_the_network_heals() {
 #[test]
 fn test_group_without_quorum_ejects_no_gateway() {
     const NODE_COUNT: usize = 7;
-    let mut cluster = Cluster::found_cluster(NODE_COUNT, 2, |_, _| {});
+    let mut cluster = Cluster::bootstrap_cluster(NODE_COUNT, 2, |_, _| {});
     let map = cluster.get_node(0).get_map().clone();
     let lost_ids: Vec<NodeId> = map.iterate_active_data_groups().next().unwrap().members[..2].to_vec();
     let has_quorum = |group: &GroupRecord| lost_ids.iter().any(|node_id| !group.members.contains(node_id));

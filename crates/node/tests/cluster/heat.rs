@@ -11,7 +11,7 @@ const STEP: Duration = Duration::from_millis(5);
 /// One viral hash key a minute for an hour, with time compressed fifteenfold and rate limits tenfold.
 #[test]
 fn test_hour_of_viral_ranges_leaves_bounded_leaves_and_routes() {
-    let mut cluster = Cluster::found_cluster(NODE_COUNT, 20, |_, config| {
+    let mut cluster = Cluster::bootstrap_cluster(NODE_COUNT, 20, |_, config| {
         config.settings.split_limits.write_rate = 50;
         config.partition.merge_delay = Duration::from_secs(2);
         config.partition.retry_record_lifetime = Duration::from_secs(20);
@@ -51,7 +51,7 @@ fn test_hour_of_viral_ranges_leaves_bounded_leaves_and_routes() {
 
 #[test]
 fn test_queued_transactions_commit_without_giving_way_or_recovery() {
-    let mut cluster = Cluster::found_cluster(3, 21, |_, _| {});
+    let mut cluster = Cluster::bootstrap_cluster(3, 21, |_, _| {});
     let (table, mut rng) = (Table::create_table(&mut cluster), fastrand::Rng::with_seed(2));
     table.put_items(&mut cluster, 0, 0..20, 0);
     table.split_and_migrate(&mut cluster, 0);
@@ -65,6 +65,6 @@ fn test_queued_transactions_commit_without_giving_way_or_recovery() {
     let metrics: Vec<_> = cluster.iterate_nodes().map(|(_, node)| node.get_metrics()).collect();
     assert!(metrics.iter().any(|node| node.partition.wound_count > 0));
     let counts: Vec<_> =
-        metrics.iter().map(|node| (node.partition.give_way_count, node.router.recovery_count)).collect();
+        metrics.iter().map(|node| (node.partition.wound_timeout_count, node.router.recovery_count)).collect();
     assert_eq!(counts, [(0, 0); 3]);
 }

@@ -19,7 +19,7 @@ const ITEM_COUNT: u32 = 40;
 
 /// Returns three nodes and a table with items of value 0 in two groups.
 fn create_cluster(seed: u64) -> (Cluster, Table) {
-    let mut cluster = Cluster::found_cluster(3, seed, |_, _| {});
+    let mut cluster = Cluster::bootstrap_cluster(3, seed, |_, _| {});
     let table = Table::create_table(&mut cluster);
     table.put_items(&mut cluster, 1, 0..ITEM_COUNT, 0);
     table.split_and_migrate(&mut cluster, 0);
@@ -235,7 +235,7 @@ fn test_malformed_and_foreign_frames_have_no_effect() {
         twin_table.submit_put(&mut twin, gateway, id, 1);
     }
     twin.advance_time(Duration::from_millis(1));
-    let (_, _, mut frame) = twin.held_frames.into_iter().max_by_key(|(_, _, frame)| frame.len()).unwrap();
+    let (_, _, mut frame) = twin.queued_frames.into_iter().max_by_key(|(_, _, frame)| frame.len()).unwrap();
     frame[1] ^= 1;
 
     let mut rng = fastrand::Rng::with_seed(1);
@@ -261,7 +261,7 @@ fn test_mutated_frames_of_every_kind_are_decoded_or_dropped() {
         cluster.submit_request(gateway, table.create_transaction(id.into(), vec![table.create_write(id + 3, 1)]));
     }
     cluster.advance_time(Duration::from_secs(3));
-    let (frames, mut rng) = (std::mem::take(&mut cluster.held_frames), fastrand::Rng::with_seed(1));
+    let (frames, mut rng) = (std::mem::take(&mut cluster.queued_frames), fastrand::Rng::with_seed(1));
     for _ in 0..100 {
         let node = cluster.get_node(1);
         for _ in 0..500 {
@@ -290,7 +290,7 @@ fn test_mutated_frames_of_every_kind_are_decoded_or_dropped() {
 fn test_stale_cache_needs_one_redirect_after_ten_migrations() {
     const STALE_GATEWAY: usize = 5;
     let mut cluster =
-        Cluster::found_cluster(6, 21, |index, config| config.router.is_gossip_frozen = index == STALE_GATEWAY);
+        Cluster::bootstrap_cluster(6, 21, |index, config| config.router.is_gossip_frozen = index == STALE_GATEWAY);
     let table = Table::create_table(&mut cluster);
     table.put_items(&mut cluster, 0, 0..4_096, 0);
     (0..10).for_each(|_| table.split_and_migrate(&mut cluster, 0));
@@ -305,7 +305,7 @@ fn test_stale_cache_needs_one_redirect_after_ten_migrations() {
 
 #[test]
 fn test_large_reads_do_not_fill_the_connection_to_a_peer() {
-    let mut cluster = Cluster::found_cluster(3, 23, |_, _| {});
+    let mut cluster = Cluster::bootstrap_cluster(3, 23, |_, _| {});
     let table = Table::create_table(&mut cluster);
     let item = Item::from_json(&format!(r#"{{"id":{{"N":"0"}},"text":{{"S":"{}"}}}}"#, "x".repeat(400_000))).unwrap();
     let mut write = table.create_write(0, 0);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 #[test]
 fn test_items_in_replies_to_writes_do_not_fill_the_connection_to_a_peer() {
-    let mut cluster = Cluster::found_cluster(3, 90, |_, _| {});
+    let mut cluster = Cluster::bootstrap_cluster(3, 90, |_, _| {});
     let table = Table::create_table(&mut cluster);
     let item = Item::from_json(&format!(r#"{{"id":{{"N":"0"}},"text":{{"S":"{}"}}}}"#, "x".repeat(400_000))).unwrap();
     let mut write = table.create_write(0, 0);
@@ -40,7 +40,7 @@ fn test_retry_records_stay_within_their_memory_and_refuse_no_write() {
     const MEMORY_BYTES: u64 = 1 << 20;
     /// Two bytes of the quarter of `MEMORY_BYTES` remain for each record.
     const WRITE_COUNT: u32 = 1 << 17;
-    let mut cluster = Cluster::found_cluster(1, 91, |_, config| config.memory_bytes = MEMORY_BYTES);
+    let mut cluster = Cluster::bootstrap_cluster(1, 91, |_, config| config.memory_bytes = MEMORY_BYTES);
     let table = Table::create_table(&mut cluster);
     let submit_try = |cluster: &mut Cluster, value: u32, try_number| {
         let call = CallIdentity::new(u128::from(value) << 64, try_number);

@@ -38,7 +38,7 @@ fn assert_items(salvage: &mut Salvage, table: &Table, expected_items: &[Item]) {
 
 #[test]
 fn test_salvage_takes_each_range_from_its_latest_owner() {
-    let mut cluster = Cluster::found_cluster(9, 95, |_, _| {});
+    let mut cluster = Cluster::bootstrap_cluster(9, 95, |_, _| {});
     let table = Table::create_table(&mut cluster);
     table.put_items(&mut cluster, 0, 0..20, 0);
     cluster.advance_time(Duration::from_secs(1));
@@ -77,7 +77,7 @@ const TRADE_COUNT: u32 = 20;
 /// Runs trades that each set two items from 0 to 1, and calls `check` at many moments with all three disks and the
 /// number of trades that were acknowledged. A leaf migrates meanwhile.
 fn run_trades(mut check: impl FnMut(&Table, [&DiskImage; 3], u32)) {
-    let mut cluster = Cluster::found_cluster(3, 96, |_, _| {});
+    let mut cluster = Cluster::bootstrap_cluster(3, 96, |_, _| {});
     let table = Table::create_table(&mut cluster);
     table.put_items(&mut cluster, 0, 0..2 * TRADE_COUNT, 0);
     table.split_and_migrate(&mut cluster, 0);
@@ -148,7 +148,7 @@ fn test_salvage_of_one_node_lists_every_partial_trade_and_no_finished_one() {
 
 #[test]
 fn test_salvage_takes_damaged_keys_from_another_replica_and_brings_that_up_to_date() {
-    let mut cluster = Cluster::found_cluster(3, 97, |_, _| {});
+    let mut cluster = Cluster::bootstrap_cluster(3, 97, |_, _| {});
     let table = Table::create_table(&mut cluster);
     let has_checkpoint = |(_, node): (usize, &Node)| node.get_metrics().storage.checkpoint_count > 0;
     while !cluster.iterate_nodes().all(has_checkpoint) {

@@ -4,7 +4,7 @@ use super::messages::{Chunk, MigrationId, Step};
 use crate::intent_clock::IntentClock;
 use crate::leader::PartitionLeader;
 use crate::retention::RetentionLog;
-use coppicedb_protocol::{GroupResponse, LeaderContext, Ticket, encode};
+use coppicedb_protocol::{GroupResponse, LeaderContext, RequestId, encode};
 
 pub(super) struct ReceivedChunk {
     id: MigrationId,
@@ -24,7 +24,7 @@ impl PartitionLeader {
     pub(super) fn prefetch_or_stage_chunk(
         &mut self,
         context: &mut LeaderContext<'_>,
-        ticket: Ticket,
+        request_id: RequestId,
         mut received: ReceivedChunk,
     ) {
         let Chunk { retry_records, ledger_records, .. } = &received.chunk;
@@ -33,18 +33,18 @@ impl PartitionLeader {
         while let Some(prefetch) = prefetches.get(received.prefetch_count / imports.len()) {
             let (log, records) = imports[received.prefetch_count % imports.len()];
             received.prefetch_count += 1;
-            if prefetch(log, context.store, records, ticket) {
-                self.migrations.prefetching_chunks.insert(ticket, received);
+            if prefetch(log, context.store, records, request_id) {
+                self.migrations.prefetching_chunks.insert(request_id, received);
                 return;
             }
         }
         let reply = self.execute_step(context, received.id, Step::Stage(received.chunk), received.source_clock);
-        context.reply_durably(ticket, Ok(GroupResponse::Internal(encode(&reply))));
+        context.reply_durably(request_id, Ok(GroupResponse::Internal(encode(&reply))));
     }
 
-    pub(crate) fn resume_chunk(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket) {
-        if let Some(received) = self.migrations.prefetching_chunks.remove(&ticket) {
-            self.prefetch_or_stage_chunk(context, ticket, received);
+    pub(crate) fn resume_chunk(&mut self, context: &mut LeaderContext<'_>, request_id: RequestId) {
+        if let Some(received) = self.migrations.prefetching_chunks.remove(&request_id) {
+            self.prefetch_or_stage_chunk(context, request_id, received);
         }
     }
 }

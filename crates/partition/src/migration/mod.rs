@@ -36,7 +36,7 @@ pub(crate) struct Migrations {
     incoming: BTreeMap<MigrationId, Incoming>,
     /// Each migration has at most one call in flight.
     calls: BTreeMap<u64, MigrationId>,
-    prefetching_chunks: BTreeMap<Ticket, ReceivedChunk>,
+    prefetching_chunks: BTreeMap<RequestId, ReceivedChunk>,
     next_ordinal: u64,
     pacer: Pacer,
 }
@@ -161,7 +161,12 @@ impl PartitionLeader {
         }
     }
 
-    pub(crate) fn handle_migration_request(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket, payload: &[u8]) {
+    pub(crate) fn handle_migration_request(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        request_id: RequestId,
+        payload: &[u8],
+    ) {
         let reply = match decode::<(MigrationId, Step, IntentTime)>(payload) {
             Ok((id, step, sent_at)) => {
                 let source_clock = IntentClock::from_reading(sent_at, context.now);
@@ -169,13 +174,17 @@ impl PartitionLeader {
                     incoming.observe_source_clock(source_clock);
                 }
                 if let Step::Stage(chunk) = step {
-                    return self.prefetch_or_stage_chunk(context, ticket, ReceivedChunk::new(id, chunk, source_clock));
+                    return self.prefetch_or_stage_chunk(
+                        context,
+                        request_id,
+                        ReceivedChunk::new(id, chunk, source_clock),
+                    );
                 }
                 self.execute_step(context, id, step, source_clock)
             }
             Err(_) => Reply::Busy,
         };
-        context.reply_durably(ticket, Ok(GroupResponse::Internal(encode(&reply))));
+        context.reply_durably(request_id, Ok(GroupResponse::Internal(encode(&reply))));
     }
 
     pub(crate) fn handle_migration_reply(

@@ -1,6 +1,6 @@
 //! A group's side of backups, restores and imports.
 
-use super::{Obstacle, Purpose, TryResult, get_durable_barrier, read_item};
+use super::{BlockReason, Purpose, TryResult, get_durable_barrier, read_item};
 use crate::change_log::{ArchiveSettings, build_range_after};
 use crate::intents::IntentState;
 use crate::layout::{CHANGE_LOG, ITEMS};
@@ -9,11 +9,11 @@ use bytes::Bytes;
 use coppicedb_model::{Change, Direction, Item, Key, KeyRange, TableId, WriteKind};
 use coppicedb_protocol::{
     ArchiveRequest, ArchiveResponse, BACKUP_TABLE_NAME, BasePage, GroupError, GroupId, GroupResponse, GroupStore,
-    JOB_TABLE_NAME, LeaderContext, LogMark, LogPosition, ScanRequest, Ticket, Timestamp,
+    JOB_TABLE_NAME, LeaderContext, LogMark, LogPosition, RequestId, ScanRequest, Timestamp,
 };
 
 /// The caller repeats the request after a backoff.
-const RETRY_LATER: Obstacle = Obstacle::Refusal(GroupError::Contended);
+const RETRY_LATER: BlockReason = BlockReason::Refusal(GroupError::Contended);
 
 fn build_scan(range: KeyRange, size_bytes: usize) -> ScanRequest {
     ScanRequest { range, direction: Direction::Forward, max_item_count: u32::MAX, max_size_bytes: size_bytes as u32 }
@@ -25,14 +25,14 @@ impl PartitionLeader {
         &self,
         store: &mut dyn GroupStore,
         request: &ArchiveRequest,
-        ticket: Ticket,
+        request_id: RequestId,
     ) -> bool {
         let (column, range) = match request {
             ArchiveRequest::ReadLog { after, .. } => (CHANGE_LOG, build_range_after(*after)),
             ArchiveRequest::ReadPage { range, .. } => (ITEMS, range.clone()),
             _ => return false,
         };
-        store.prefetch_range(column, &build_scan(range, self.config.chunk_size_bytes), ticket)
+        store.prefetch_range(column, &build_scan(range, self.config.chunk_size_bytes), request_id)
     }
 
     /// Starts to log changes if the map shows a new backup. It precedes the first write under each map.
@@ -126,7 +126,7 @@ impl PartitionLeader {
         context: &mut LeaderContext<'_>,
         epoch: TableId,
         range: &KeyRange,
-    ) -> Result<Option<BasePage>, Obstacle> {
+    ) -> Result<Option<BasePage>, BlockReason> {
         if !self.join_epoch(context, epoch) {
             return Ok(None);
         }
@@ -154,7 +154,7 @@ impl PartitionLeader {
         &mut self,
         context: &mut LeaderContext<'_>,
         items: &[(Key, Item)],
-    ) -> Result<Option<ArchiveResponse>, Obstacle> {
+    ) -> Result<Option<ArchiveResponse>, BlockReason> {
         let loaded_table_ids = &self.change_log.get_settings().loaded_table_ids;
         if items.first().is_none_or(|(key, _)| loaded_table_ids.contains(&TableId::from_key(key))) {
             return Ok(None);
@@ -178,7 +178,7 @@ impl PartitionLeader {
         context: &mut LeaderContext<'_>,
         range: &KeyRange,
         destination: GroupId,
-    ) -> Result<ArchiveResponse, Obstacle> {
+    ) -> Result<ArchiveResponse, BlockReason> {
         if destination == self.group_id {
             return Ok(ArchiveResponse::Placed);
         }

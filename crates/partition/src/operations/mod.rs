@@ -51,7 +51,7 @@ impl Operation {
 }
 
 /// Why a try did not produce a response.
-enum Obstacle {
+enum BlockReason {
     /// These items are locked, held, or awaited by an older request.
     Items(Keys),
     /// A key's migration is sealed, and its destination is about to take over.
@@ -66,7 +66,7 @@ enum Obstacle {
     Refusal(GroupError),
 }
 
-type TryResult = Result<(GroupResponse, Barrier), Obstacle>;
+type TryResult = Result<(GroupResponse, Barrier), BlockReason>;
 
 /// Returns the barrier of a response that depends on every write so far.
 fn get_durable_barrier(context: &LeaderContext<'_>) -> Barrier {
@@ -89,23 +89,23 @@ impl PartitionLeader {
     fn try_operation(
         &mut self,
         context: &mut LeaderContext<'_>,
-        ticket: Ticket,
+        request_id: RequestId,
         operation: &mut Operation,
     ) -> TryResult {
         if context.now >= operation.deadline {
-            return Err(Obstacle::Refusal(GroupError::Expired));
+            return Err(BlockReason::Refusal(GroupError::Expired));
         }
         if context.map.drop_version < self.state.get_drop_version() {
-            return Err(Obstacle::Refusal(GroupError::NotReady));
+            return Err(BlockReason::Refusal(GroupError::NotReady));
         }
         if context.store.is_batch_full() && !operation.request.is_item_read() {
-            return Err(Obstacle::FullBatch);
+            return Err(BlockReason::FullBatch);
         }
         self.follow_backup_table(context);
         // Discards the dependencies of earlier requests.
         context.store.take_read_dependency();
         match &mut operation.request {
-            GroupRequest::Read { keys, mode, priority } => self.try_read(context, ticket, keys, *mode, *priority),
+            GroupRequest::Read { keys, mode, priority } => self.try_read(context, request_id, keys, *mode, *priority),
             GroupRequest::Validate { keys, version, priority } => self.try_validate(context, keys, *version, *priority),
             GroupRequest::Scan(request) => {
                 let Operation { arrival_ordinal, scanned_items, read_dependency, .. } = operation;
@@ -113,10 +113,10 @@ impl PartitionLeader {
             }
             GroupRequest::Write { write, call } => self.try_write(context, write, *call),
             GroupRequest::Prepare(prepare) => {
-                let result = self.try_prepare(context, ticket, prepare);
+                let result = self.try_prepare(context, request_id, prepare);
                 match (&result, &operation.last_keys) {
                     (Ok(_), Some(keys)) => drop(self.intents.mark_fully_prepared(prepare.attempt, keys)),
-                    (Err(Obstacle::Items(keys)), _) => self.ask_other_votes(context, operation, keys),
+                    (Err(BlockReason::Items(keys)), _) => self.ask_other_votes(context, operation, keys),
                     _ => {}
                 }
                 result
@@ -151,19 +151,19 @@ impl PartitionLeader {
         context: &mut LeaderContext<'_>,
         keys: impl IntoIterator<Item = &'k Key>,
         purpose: Purpose,
-    ) -> Result<(), Obstacle> {
+    ) -> Result<(), BlockReason> {
         let mut routes: Option<Vec<Route>> = None;
         for key in keys {
             let table_id = TableId::from_key(key);
             let is_served = purpose == Purpose::Resolution && context.map.tables.contains_key(&table_id);
             if !is_served && context.map.is_table_dropped(table_id) {
-                return Err(Obstacle::Refusal(GroupError::TableDropped));
+                return Err(BlockReason::Refusal(GroupError::TableDropped));
             }
             if self.tree.leaves.get(key).is_some() || self.create_root(context, table_id) {
                 continue;
             }
             if self.migrations.is_sealed(key) {
-                return Err(Obstacle::Migration);
+                return Err(BlockReason::Migration);
             }
             let routes = routes.get_or_insert_default();
             if !routes.iter().any(|route| route.range.contains(key)) {
@@ -173,7 +173,7 @@ impl PartitionLeader {
             }
             routes.extend(context.routes.find_route(key));
         }
-        routes.map_or(Ok(()), |routes| Err(Obstacle::Refusal(GroupError::Redirect(routes))))
+        routes.map_or(Ok(()), |routes| Err(BlockReason::Refusal(GroupError::Redirect(routes))))
     }
 
     /// Logs `change` of the owned item `key`, whose previous value is `current`.
@@ -189,7 +189,7 @@ impl PartitionLeader {
         self.write_item(context, key, |store| store.write(effect), old, new);
     }
 
-    /// The only writer of owned items: leaf sizes, surveys and migrations follow the changes from here.
+    /// The only writer of owned items: leaf sizes, split key scans and migrations follow the changes from here.
     fn write_item(
         &mut self,
         context: &mut LeaderContext<'_>,
@@ -210,7 +210,7 @@ impl PartitionLeader {
         if (leaf.record.shape.usage - leaf.saved_usage).size_bytes.unsigned_abs() > max_unsaved_bytes {
             leaf.save(context.store);
         }
-        self.shaper.record_change(leaf.record.id, key, usage_change);
+        self.split_merge_scheduler.record_change(leaf.record.id, key, usage_change);
     }
 
     fn record_access(&mut self, context: &mut LeaderContext<'_>, key: &Key, access: crate::shape::Access) {

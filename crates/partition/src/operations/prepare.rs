@@ -4,7 +4,7 @@
 //! Any vote but yes is final although it is not logged, because a prepare that was executed is never sent again.
 
 use super::write::evaluate_write;
-use super::{Obstacle, Operation, Purpose, TryResult, get_durable_barrier, read_item};
+use super::{BlockReason, Operation, Purpose, TryResult, get_durable_barrier, read_item};
 use crate::intents::{IntentRecord, IntentState};
 use crate::leader::PartitionLeader;
 use crate::retention::RecordId;
@@ -39,7 +39,7 @@ impl PartitionLeader {
     pub(super) fn try_prepare(
         &mut self,
         context: &mut LeaderContext<'_>,
-        ticket: Ticket,
+        request_id: RequestId,
         prepare: &mut Prepare,
     ) -> TryResult {
         let ledger_key = prepare.ledger_write.as_ref().map(|_| &prepare.ledger_key);
@@ -55,9 +55,9 @@ impl PartitionLeader {
         if !rule.raises_timestamps && keys().any(|key| prepare.attempt.time <= self.changes.get_write_timestamp(key)) {
             return Ok(CONFLICT);
         }
-        let blocking_keys = self.find_blocking_keys(context.store, ticket, prepare);
+        let blocking_keys = self.find_blocking_keys(context.store, request_id, prepare);
         if !blocking_keys.is_empty() {
-            return if rule.queues_prepares { Err(Obstacle::Items(blocking_keys)) } else { Ok(CONFLICT) };
+            return if rule.queues_prepares { Err(BlockReason::Items(blocking_keys)) } else { Ok(CONFLICT) };
         }
 
         for key in keys() {
@@ -82,17 +82,17 @@ impl PartitionLeader {
         Ok((GroupResponse::Vote(vote), get_durable_barrier(context)))
     }
 
-    pub(super) fn is_fenced(&self, store: &mut dyn GroupStore, attempt: Stamp) -> bool {
+    pub(super) fn is_fenced(&self, store: &mut dyn GroupStore, attempt: AttemptId) -> bool {
         attempt.time <= self.retry_records.get_latest_attempt_time()
             && self.retry_records.find_record(store, RecordId::from_attempt(attempt)).is_some()
     }
 
-    fn find_blocking_keys(&mut self, store: &mut dyn GroupStore, ticket: Ticket, prepare: &Prepare) -> Keys {
+    fn find_blocking_keys(&mut self, store: &mut dyn GroupStore, request_id: RequestId, prepare: &Prepare) -> Keys {
         let data_keys = prepare.writes.iter().map(|write| (&write.key, Some(write)));
         let ledger_key = prepare.ledger_write.as_ref().map(|_| (&prepare.ledger_key, None));
         let is_blocked = |(key, write): &(&Key, Option<&ItemWrite>)| {
-            self.queues.has_earlier_waiter(key, prepare.priority, ticket)
-                || self.queues.is_held(key)
+            self.queues.has_earlier_waiter(key, prepare.priority, request_id)
+                || self.queues.is_read_locked(key)
                 || (self.intents.is_locked(key) && !write.is_some_and(|write| self.can_join_holders(store, write)))
         };
         data_keys.chain(ledger_key).filter(is_blocked).map(|(key, _)| key.clone()).collect()
@@ -130,7 +130,7 @@ impl PartitionLeader {
     pub(super) fn handle_other_votes(
         &mut self,
         context: &mut LeaderContext<'_>,
-        attempt: Stamp,
+        attempt: AttemptId,
         keys: &Keys,
         timestamp: Timestamp,
     ) {
@@ -138,8 +138,8 @@ impl PartitionLeader {
         if self.intents.mark_fully_prepared(attempt, keys) {
             return keys.iter().for_each(|key| self.queues.mark_changed(key));
         }
-        for ticket in self.queues.list_prepares(attempt) {
-            if let Some(operation) = self.queues.get_waiter(ticket).and_then(|waiter| waiter.operation.as_mut()) {
+        for request_id in self.queues.list_prepares(attempt) {
+            if let Some(operation) = self.queues.get_waiter(request_id).and_then(|waiter| waiter.operation.as_mut()) {
                 operation.last_keys = Some(keys.clone());
             }
         }

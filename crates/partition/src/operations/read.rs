@@ -3,7 +3,7 @@
 //! Invariant: no read passes an intent that was logged before the read arrived, because its transaction may already
 //! be acknowledged.
 
-use super::{Obstacle, Purpose, TryResult, read_item};
+use super::{BlockReason, Purpose, TryResult, read_item};
 use crate::layout::ITEMS;
 use crate::leader::PartitionLeader;
 use crate::shape::Access;
@@ -27,25 +27,25 @@ impl PartitionLeader {
     pub(super) fn try_read(
         &mut self,
         context: &mut LeaderContext<'_>,
-        ticket: Ticket,
+        request_id: RequestId,
         keys: &Keys,
         mode: ReadMode,
-        priority: Stamp,
+        priority: AttemptId,
     ) -> TryResult {
         self.check_ownership(context, keys, Purpose::Access)?;
-        let is_holding = mode == ReadMode::Holding;
+        let is_locking = mode == ReadMode::Locking;
         let is_blocked = |key: &&Key| {
-            self.intents.is_locked(key) || (is_holding && self.queues.has_earlier_waiter(key, priority, ticket))
+            self.intents.is_locked(key) || (is_locking && self.queues.has_earlier_waiter(key, priority, request_id))
         };
         let blocking_keys: Keys = keys.iter().filter(is_blocked).cloned().collect();
         if !blocking_keys.is_empty() {
-            return Err(Obstacle::Items(blocking_keys));
+            return Err(BlockReason::Items(blocking_keys));
         }
         let items = keys.iter().map(|key| read_item(context.store, key)).collect();
         for key in keys {
             self.record_access(context, key, Access::Read);
-            if is_holding {
-                self.queues.add_hold(key, priority, context.now + self.config.read_hold_timeout);
+            if is_locking {
+                self.queues.add_read_lock(key, priority, context.now + self.config.read_lock_timeout);
             }
         }
         let version = ReadVersion {
@@ -57,7 +57,7 @@ impl PartitionLeader {
         // The validation of a tentative read confirms the same term and commits what it has read.
         let barrier = match mode {
             ReadMode::Complete => Barrier::confirm_after(version.dependency_index),
-            ReadMode::Tentative | ReadMode::Holding => Barrier::default(),
+            ReadMode::Tentative | ReadMode::Locking => Barrier::default(),
         };
         Ok((GroupResponse::Items { items, version }, barrier))
     }
@@ -67,10 +67,10 @@ impl PartitionLeader {
         context: &mut LeaderContext<'_>,
         keys: &Keys,
         version: ReadVersion,
-        priority: Stamp,
+        priority: AttemptId,
     ) -> TryResult {
         for key in keys {
-            self.queues.remove_hold(key, priority);
+            self.queues.remove_read_lock(key, priority);
         }
         let is_valid = (version.group_id, version.term) == (self.group_id, context.store.get_term())
             && self.check_ownership(context, keys, Purpose::Access).is_ok()
@@ -85,7 +85,7 @@ impl PartitionLeader {
         &mut self,
         context: &mut LeaderContext<'_>,
         request: &ScanRequest,
-    ) -> Result<KeyRange, Obstacle> {
+    ) -> Result<KeyRange, BlockReason> {
         let range = &request.range;
         let first_key = match request.direction {
             Direction::Forward => range.start.clone(),
@@ -157,13 +157,13 @@ impl PartitionLeader {
                 Direction::Backward => request.range.end = readable.start,
             }
             if paused_key.is_some() {
-                return Err(Obstacle::StepLimit);
+                return Err(BlockReason::StepLimit);
             }
             if work_limit_key.is_some() {
-                return Err(Obstacle::WorkLimit);
+                return Err(BlockReason::WorkLimit);
             }
             if let Some(key) = locked_key.filter(|_| !is_limit_reached) {
-                return Err(Obstacle::Items([key].into()));
+                return Err(BlockReason::Items([key].into()));
             }
         }
         let remainder = (!is_limit_reached && !request.range.is_empty()).then(|| request.range.clone());

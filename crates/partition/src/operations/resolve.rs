@@ -3,7 +3,7 @@
 //! Invariants: the first verdict that the ledger key's owner logs is final. "No such intent" is answered only by the
 //! key's confirmed owner, after it has logged a fence or found the attempt at or below its floor.
 
-use super::{Obstacle, Purpose, TryResult, get_durable_barrier, read_item};
+use super::{BlockReason, Purpose, TryResult, get_durable_barrier, read_item};
 use crate::intents::{IntentRecord, IntentState};
 use crate::leader::PartitionLeader;
 use crate::retention::{RecordId, Retained};
@@ -19,7 +19,7 @@ impl PartitionLeader {
     pub(super) fn try_commit(
         &mut self,
         context: &mut LeaderContext<'_>,
-        attempt: Stamp,
+        attempt: AttemptId,
         keys: &Keys,
         timestamp: Timestamp,
     ) -> TryResult {
@@ -28,7 +28,7 @@ impl PartitionLeader {
         for key in keys {
             // An update logs its whole item, so a transaction can need several entries. The other keys stay locked.
             if context.store.is_batch_full() && self.intents.is_locked(key) {
-                return Err(Obstacle::FullBatch);
+                return Err(BlockReason::FullBatch);
             }
             self.commit_intent(context, attempt, key, timestamp);
         }
@@ -36,7 +36,7 @@ impl PartitionLeader {
         Ok((GroupResponse::Done, Barrier { is_lazy: true, ..get_durable_barrier(context) }))
     }
 
-    fn commit_intent(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, key: &Key, timestamp: Timestamp) {
+    fn commit_intent(&mut self, context: &mut LeaderContext<'_>, attempt: AttemptId, key: &Key, timestamp: Timestamp) {
         let Some(&IntentRecord { ref state, vote, .. }) = self.intents.get_intent(attempt, key) else { return };
         if let IntentState::Ledger { digest, .. } = *state {
             self.intents.finish_intent(context, attempt, key);
@@ -77,19 +77,29 @@ impl PartitionLeader {
         self.queues.mark_changed(key);
     }
 
-    fn refuse_prepares(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp) {
-        for ticket in self.queues.list_prepares(attempt) {
-            self.refuse_waiter(context, ticket, GroupError::Contended);
+    fn refuse_prepares(&mut self, context: &mut LeaderContext<'_>, attempt: AttemptId) {
+        for request_id in self.queues.list_prepares(attempt) {
+            self.refuse_waiter(context, request_id, GroupError::Contended);
         }
     }
 
-    pub(super) fn try_withdraw(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, keys: &Keys) -> TryResult {
+    pub(super) fn try_withdraw(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        attempt: AttemptId,
+        keys: &Keys,
+    ) -> TryResult {
         self.refuse_prepares(context, attempt);
         self.check_ownership(context, keys, Purpose::Resolution)?;
         Ok((GroupResponse::Done, Barrier::default()))
     }
 
-    pub(super) fn try_release(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, keys: &Keys) -> TryResult {
+    pub(super) fn try_release(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        attempt: AttemptId,
+        keys: &Keys,
+    ) -> TryResult {
         self.try_withdraw(context, attempt, keys)?;
         // The prepare can be on a slower path than its release, and its intents would then wait for recovery.
         if let Some(key) = keys.iter().find(|key| self.intents.get_intent(attempt, key).is_none())
@@ -104,14 +114,14 @@ impl PartitionLeader {
         Ok((GroupResponse::Done, Barrier::default()))
     }
 
-    fn release_intent(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, key: &Key) {
+    fn release_intent(&mut self, context: &mut LeaderContext<'_>, attempt: AttemptId, key: &Key) {
         if self.intents.finish_intent(context, attempt, key) {
             self.queues.mark_changed(key);
         }
     }
 
     /// Makes sure that the attempt never prepares `key`, here or in any group that the key migrates to.
-    fn fence_attempt(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, key: &Key) {
+    fn fence_attempt(&mut self, context: &mut LeaderContext<'_>, attempt: AttemptId, key: &Key) {
         context.counters.fence_count += 1;
         context.clock.observe_timestamp(attempt.time);
         let (elapsed_ms, id) = (self.state.get_elapsed_ms(context.now), RecordId::from_attempt(attempt));
@@ -119,7 +129,7 @@ impl PartitionLeader {
         self.refuse_prepares(context, attempt);
     }
 
-    pub(super) fn try_probe(&mut self, context: &mut LeaderContext<'_>, attempt: Stamp, keys: &Keys) -> TryResult {
+    pub(super) fn try_probe(&mut self, context: &mut LeaderContext<'_>, attempt: AttemptId, keys: &Keys) -> TryResult {
         self.check_ownership(context, keys, Purpose::Resolution)?;
         let mut highest_vote = Some(Timestamp::default());
         for key in keys {
@@ -136,7 +146,7 @@ impl PartitionLeader {
     pub(super) fn try_decide(
         &mut self,
         context: &mut LeaderContext<'_>,
-        attempt: Stamp,
+        attempt: AttemptId,
         ledger_key: &Key,
         proposal: Option<Verdict>,
     ) -> TryResult {
@@ -148,7 +158,7 @@ impl PartitionLeader {
     fn decide_attempt(
         &mut self,
         context: &mut LeaderContext<'_>,
-        attempt: Stamp,
+        attempt: AttemptId,
         ledger_key: &Key,
         proposal: Option<Verdict>,
     ) -> AttemptStatus {
@@ -180,7 +190,7 @@ impl PartitionLeader {
 
     /// Asks the node to resolve the attempts whose intents or markers have stayed too long.
     pub(crate) fn request_recoveries(&mut self, context: &mut LeaderContext<'_>) {
-        let mut overdue: BTreeMap<Stamp, (Key, Keys)> = BTreeMap::new();
+        let mut overdue: BTreeMap<AttemptId, (Key, Keys)> = BTreeMap::new();
         let delay = self.config.recovery_delay;
         for intent in self.intents.iter_mut() {
             let age = context.now - intent.checked_at;

@@ -1,76 +1,88 @@
 //! Decides when a request is tried, and when it stops waiting. See [`crate::queue`] for the order.
 
-use super::{Obstacle, Operation, TryResult};
+use super::{BlockReason, Operation, TryResult};
 use crate::layout::ITEMS;
 use crate::leader::PartitionLeader;
 use coppicedb_model::KeyRange;
 use coppicedb_protocol::*;
 use std::time::Duration;
 
-/// A request gives way if an item still has a younger holder this long after the wound, which may have been lost.
-const GIVE_WAY_DELAY: Duration = Duration::from_millis(100);
+/// A request yields if an item still has a younger holder this long after the wound, which may have been lost.
+const WOUND_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl PartitionLeader {
     pub(crate) fn start_operation(
         &mut self,
         context: &mut LeaderContext<'_>,
-        ticket: Ticket,
+        request_id: RequestId,
         mut operation: Operation,
     ) {
         let is_prefetching = match &operation.request {
-            GroupRequest::Archive(request) => self.prefetch_archive_read(context.store, request, ticket),
-            request => prefetch_items(context.store, request, ticket),
+            GroupRequest::Archive(request) => self.prefetch_archive_read(context.store, request, request_id),
+            request => prefetch_items(context.store, request, request_id),
         };
-        if is_prefetching || self.prefetch_records_once(context.store, &mut operation, ticket) {
-            return self.queues.add_waiter(ticket, operation);
+        if is_prefetching || self.prefetch_records_once(context.store, &mut operation, request_id) {
+            return self.queues.add_waiter(request_id, operation);
         }
-        let result = self.try_operation(context, ticket, &mut operation);
-        if let Some(obstacle) = send_reply(context, ticket, result) {
+        let result = self.try_operation(context, request_id, &mut operation);
+        if let Some(block_reason) = send_reply(context, request_id, result) {
             context.counters.queued_request_count += 1;
-            self.queues.add_waiter(ticket, operation);
-            self.wait_for_obstacle(context, ticket, obstacle);
+            self.queues.add_waiter(request_id, operation);
+            self.enqueue_blocked_request(context, request_id, block_reason);
         }
     }
 
-    fn prefetch_records_once(&self, store: &mut dyn GroupStore, operation: &mut Operation, ticket: Ticket) -> bool {
+    fn prefetch_records_once(
+        &self,
+        store: &mut dyn GroupStore,
+        operation: &mut Operation,
+        request_id: RequestId,
+    ) -> bool {
         !std::mem::replace(&mut operation.has_prefetched_records, true)
-            && self.prefetch_record_pages(store, &operation.request, ticket)
+            && self.prefetch_record_pages(store, &operation.request, request_id)
     }
 
-    pub(crate) fn resume_prefetched_waiter(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket) {
-        let Some(mut operation) = self.queues.get_waiter(ticket).and_then(|waiter| waiter.operation.take()) else {
+    pub(crate) fn resume_prefetched_waiter(&mut self, context: &mut LeaderContext<'_>, request_id: RequestId) {
+        let Some(mut operation) = self.queues.get_waiter(request_id).and_then(|waiter| waiter.operation.take()) else {
             return;
         };
-        let is_prefetching = self.prefetch_records_once(context.store, &mut operation, ticket);
-        self.queues.get_waiter(ticket).expect("a prefetch removes no waiter").operation = Some(operation);
+        let is_prefetching = self.prefetch_records_once(context.store, &mut operation, request_id);
+        self.queues.get_waiter(request_id).expect("a prefetch removes no waiter").operation = Some(operation);
         if !is_prefetching {
-            self.retry_waiter(context, ticket);
+            self.retry_waiter(context, request_id);
         }
     }
 
-    pub(crate) fn retry_waiter(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket) {
-        let Some(mut operation) = self.queues.get_waiter(ticket).and_then(|waiter| waiter.operation.take()) else {
+    pub(crate) fn retry_waiter(&mut self, context: &mut LeaderContext<'_>, request_id: RequestId) {
+        let Some(mut operation) = self.queues.get_waiter(request_id).and_then(|waiter| waiter.operation.take()) else {
             return;
         };
-        let result = self.try_operation(context, ticket, &mut operation);
-        let Some(obstacle) = send_reply(context, ticket, result) else { return self.queues.remove_waiter(ticket) };
-        self.queues.get_waiter(ticket).expect("a try does not remove its own waiter").operation = Some(operation);
-        self.wait_for_obstacle(context, ticket, obstacle);
+        let result = self.try_operation(context, request_id, &mut operation);
+        let Some(block_reason) = send_reply(context, request_id, result) else {
+            return self.queues.remove_waiter(request_id);
+        };
+        self.queues.get_waiter(request_id).expect("a try does not remove its own waiter").operation = Some(operation);
+        self.enqueue_blocked_request(context, request_id, block_reason);
     }
 
-    fn wait_for_obstacle(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket, obstacle: Obstacle) {
-        if matches!(obstacle, Obstacle::FullBatch) {
+    fn enqueue_blocked_request(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        request_id: RequestId,
+        block_reason: BlockReason,
+    ) {
+        if matches!(block_reason, BlockReason::FullBatch) {
             // It keeps its position in the queues of its items.
             context.counters.deferred_write_count += 1;
-            return self.deferred_writes.push_back(ticket);
+            return self.deferred_writes.push_back(request_id);
         }
-        let is_prefetching = matches!(obstacle, Obstacle::WorkLimit)
-            && (self.queues.get_waiter(ticket).and_then(|waiter| waiter.operation.as_ref()))
-                .is_some_and(|operation| prefetch_items(context.store, &operation.request, ticket));
-        if matches!(obstacle, Obstacle::StepLimit | Obstacle::WorkLimit) && !is_prefetching {
-            self.paused_scans.push_back(ticket);
+        let is_prefetching = matches!(block_reason, BlockReason::WorkLimit)
+            && (self.queues.get_waiter(request_id).and_then(|waiter| waiter.operation.as_ref()))
+                .is_some_and(|operation| prefetch_items(context.store, &operation.request, request_id));
+        if matches!(block_reason, BlockReason::StepLimit | BlockReason::WorkLimit) && !is_prefetching {
+            self.paused_scans.push_back(request_id);
         }
-        let Obstacle::Items(keys) = obstacle else { return self.queues.leave_queues(ticket) };
+        let BlockReason::Items(keys) = block_reason else { return self.queues.leave_queues(request_id) };
         let mut has_joined = false;
         for key in keys {
             self.intents.await_holders(&key, |attempt| {
@@ -78,31 +90,31 @@ impl PartitionLeader {
                 context.outputs.push((Barrier::default(), LeaderOutput::AwaitCommit(attempt)));
             });
             let (length, max_length) = (self.queues.get_queue_length(&key) as u64, self.config.max_queue_length as u64);
-            if self.queues.join_queue(ticket, key) {
+            if self.queues.join_queue(request_id, key) {
                 has_joined = true;
                 if length >= max_length {
                     let overload = Overload::new(Limit::ItemQueue, Some(self.group_id), length, max_length);
-                    return self.refuse_waiter(context, ticket, GroupError::Overloaded(overload));
+                    return self.refuse_waiter(context, request_id, GroupError::Overloaded(overload));
                 }
             }
         }
         // No younger request becomes a holder of an item in whose queue this one is, so one check is enough.
-        if has_joined && self.wound_younger_holders(context, ticket) {
-            self.queues.advance_timeout(ticket, context.now + GIVE_WAY_DELAY);
+        if has_joined && self.wound_younger_holders(context, request_id) {
+            self.queues.advance_timeout(request_id, context.now + WOUND_TIMEOUT);
         }
     }
 
     /// Makes younger transactions leave the waiter's items, and returns whether any of them has an intent there.
-    fn wound_younger_holders(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket) -> bool {
-        let Some(waiter) = self.queues.get_waiter(ticket) else { return false };
+    fn wound_younger_holders(&mut self, context: &mut LeaderContext<'_>, request_id: RequestId) -> bool {
+        let Some(waiter) = self.queues.get_waiter(request_id) else { return false };
         let Some(priority) = waiter.policy.get_priority() else { return false };
         let mut has_younger_holder = false;
         for key in waiter.keys.clone() {
-            self.queues.remove_younger_holds(&key, priority);
+            self.queues.remove_younger_read_locks(&key, priority);
             for holder in self.intents.iter_younger_holders(&key, priority) {
                 has_younger_holder = true;
                 if context.now >= holder.next_wound_at {
-                    holder.next_wound_at = context.now + GIVE_WAY_DELAY / 4;
+                    holder.next_wound_at = context.now + WOUND_TIMEOUT / 4;
                     context.counters.wound_count += 1;
                     context.outputs.push((Barrier::default(), LeaderOutput::Wound(holder.attempt)));
                 }
@@ -111,24 +123,26 @@ impl PartitionLeader {
         has_younger_holder
     }
 
-    pub(super) fn refuse_waiter(&mut self, context: &mut LeaderContext<'_>, ticket: Ticket, error: GroupError) {
-        let Some(operation) = self.queues.get_waiter(ticket).and_then(|waiter| waiter.operation.take()) else { return };
+    pub(super) fn refuse_waiter(&mut self, context: &mut LeaderContext<'_>, request_id: RequestId, error: GroupError) {
+        let Some(operation) = self.queues.get_waiter(request_id).and_then(|waiter| waiter.operation.take()) else {
+            return;
+        };
         let result = match (operation.request, error) {
             (GroupRequest::Prepare(_), GroupError::Contended) => Ok(GroupResponse::Vote(Vote::Conflict)),
             (_, error) => Err(error),
         };
-        context.reply_now(ticket, result);
-        self.queues.remove_waiter(ticket);
+        context.reply_now(request_id, result);
+        self.queues.remove_waiter(request_id);
     }
 
     pub(crate) fn handle_timeouts(&mut self, context: &mut LeaderContext<'_>) {
-        self.queues.expire_holds(context.now);
-        while let Some(ticket) = self.queues.pop_due_waiter(context.now) {
-            if self.queues.get_waiter(ticket).is_some_and(|waiter| context.now >= waiter.deadline) {
-                self.refuse_waiter(context, ticket, GroupError::Expired);
-            } else if self.wound_younger_holders(context, ticket) {
-                context.counters.give_way_count += 1;
-                self.refuse_waiter(context, ticket, GroupError::Contended);
+        self.queues.expire_read_locks(context.now);
+        while let Some(request_id) = self.queues.pop_due_waiter(context.now) {
+            if self.queues.get_waiter(request_id).is_some_and(|waiter| context.now >= waiter.deadline) {
+                self.refuse_waiter(context, request_id, GroupError::Expired);
+            } else if self.wound_younger_holders(context, request_id) {
+                context.counters.wound_timeout_count += 1;
+                self.refuse_waiter(context, request_id, GroupError::Contended);
             }
         }
     }
@@ -136,49 +150,49 @@ impl PartitionLeader {
     /// Tries the requests that found the open batch full, until it is full again.
     pub(crate) fn retry_deferred_writes(&mut self, context: &mut LeaderContext<'_>) {
         while !context.store.is_batch_full()
-            && let Some(ticket) = self.deferred_writes.pop_front()
+            && let Some(request_id) = self.deferred_writes.pop_front()
         {
-            self.retry_waiter(context, ticket);
+            self.retry_waiter(context, request_id);
         }
     }
 
     /// Tries the waiters of every item that has changed, until nothing changes any more.
     pub(crate) fn serve_changed_items(&mut self, context: &mut LeaderContext<'_>) {
         while let Some(key) = self.queues.pop_changed_key() {
-            for ticket in self.queues.list_eager_waiters(&key) {
-                self.retry_waiter(context, ticket);
+            for request_id in self.queues.list_eager_waiters(&key) {
+                self.retry_waiter(context, request_id);
             }
             // A waiter that leaves the queue marks the item as changed, so the next one is tried in a later iteration.
-            if let Some(ticket) = self.queues.get_first_waiter(&key) {
-                self.retry_waiter(context, ticket);
+            if let Some(request_id) = self.queues.get_first_waiter(&key) {
+                self.retry_waiter(context, request_id);
             }
         }
     }
 
     /// Tries the waiters again after the ownership of `range` has changed.
     pub(crate) fn retry_waiters_in(&mut self, context: &mut LeaderContext<'_>, range: &KeyRange) {
-        for ticket in self.queues.list_waiters(range) {
-            self.retry_waiter(context, ticket);
+        for request_id in self.queues.list_waiters(range) {
+            self.retry_waiter(context, request_id);
         }
     }
 }
 
 /// Returns whether the request waits for its items to be read from the disk.
-fn prefetch_items(store: &mut dyn GroupStore, request: &GroupRequest, ticket: Ticket) -> bool {
+fn prefetch_items(store: &mut dyn GroupStore, request: &GroupRequest, request_id: RequestId) -> bool {
     match request {
-        GroupRequest::Scan(request) => store.prefetch_range(ITEMS, request, ticket),
-        _ => store.prefetch_values(ITEMS, &mut request.iterate_item_keys(), ticket),
+        GroupRequest::Scan(request) => store.prefetch_range(ITEMS, request, request_id),
+        _ => store.prefetch_values(ITEMS, &mut request.iterate_item_keys(), request_id),
     }
 }
 
 /// Replies if the try has ended the request, and otherwise returns what it waits for.
-fn send_reply(context: &mut LeaderContext<'_>, ticket: Ticket, result: TryResult) -> Option<Obstacle> {
+fn send_reply(context: &mut LeaderContext<'_>, request_id: RequestId, result: TryResult) -> Option<BlockReason> {
     match result {
         Ok((response, barrier)) => {
-            context.outputs.push((barrier, LeaderOutput::Reply { ticket, result: Ok(response) }))
+            context.outputs.push((barrier, LeaderOutput::Reply { request_id, result: Ok(response) }))
         }
-        Err(Obstacle::Refusal(error)) => context.reply_now(ticket, Err(error)),
-        Err(obstacle) => return Some(obstacle),
+        Err(BlockReason::Refusal(error)) => context.reply_now(request_id, Err(error)),
+        Err(block_reason) => return Some(block_reason),
     }
     None
 }

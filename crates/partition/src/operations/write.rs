@@ -1,6 +1,6 @@
 //! Plain writes. The result is logged with the change, so every try of one call gets the same answer.
 
-use super::{Obstacle, Purpose, TryResult, get_durable_barrier, read_item};
+use super::{BlockReason, Purpose, TryResult, get_durable_barrier, read_item};
 use crate::call_records::WriteRecords;
 use crate::leader::PartitionLeader;
 use crate::retention::RecordId;
@@ -66,8 +66,10 @@ impl PartitionLeader {
         };
         let is_locked = self.intents.is_locked(key);
         let returns_item = returned_items.old || returned_items.new;
-        if self.queues.is_held(key) || (is_locked && (returns_item || !self.can_share_item(context.store, write))) {
-            return Err(Obstacle::Items([key.clone()].into()));
+        if self.queues.is_read_locked(key)
+            || (is_locked && (returns_item || !self.can_share_item(context.store, write)))
+        {
+            return Err(BlockReason::Items([key.clone()].into()));
         }
         context.counters.shared_write_count += u64::from(is_locked);
         self.record_access(context, key, Access::Write);

@@ -5,17 +5,21 @@ use super::record::{Record, RecordId, encode_sequence};
 use crate::layout::RETENTION_INDEX;
 use crate::leader::PartitionLeader;
 use coppicedb_model::{Direction, Key, KeyRange};
-use coppicedb_protocol::{GroupRequest, GroupStore, Prepare, ScanRequest, Ticket};
+use coppicedb_protocol::{GroupRequest, GroupStore, Prepare, RequestId, ScanRequest};
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 /// Bounds the prefetch for one import. It covers a chunk whose range has a hundredth of the log's records.
 const MAX_PREFETCH_BYTES: u32 = 8 << 20;
 
-/// Returns whether `ticket` will be resumed. `list_keys` runs only if the store prefetches at present.
-fn prefetch_pages(store: &mut dyn GroupStore, list_keys: impl FnOnce() -> BTreeSet<Key>, ticket: Ticket) -> bool {
+/// Returns whether `request_id` will be resumed. `list_keys` runs only if the store prefetches at present.
+fn prefetch_pages(
+    store: &mut dyn GroupStore,
+    list_keys: impl FnOnce() -> BTreeSet<Key>,
+    request_id: RequestId,
+) -> bool {
     let keys = LazyCell::new(list_keys);
-    store.prefetch_values(RETENTION_INDEX, &mut std::iter::once(&keys).flat_map(|keys| keys.iter()), ticket)
+    store.prefetch_values(RETENTION_INDEX, &mut std::iter::once(&keys).flat_map(|keys| keys.iter()), request_id)
 }
 
 impl RetentionLog {
@@ -23,12 +27,17 @@ impl RetentionLog {
         self.index.iterate_page_keys(id.compute_hash())
     }
 
-    /// The first prefetch for [`Self::import_records`]. Returns whether `ticket` will be resumed.
-    pub(crate) fn prefetch_import_pages(&self, store: &mut dyn GroupStore, records: &[Record], ticket: Ticket) -> bool {
+    /// The first prefetch for [`Self::import_records`]. Returns whether `request_id` will be resumed.
+    pub(crate) fn prefetch_import_pages(
+        &self,
+        store: &mut dyn GroupStore,
+        records: &[Record],
+        request_id: RequestId,
+    ) -> bool {
         prefetch_pages(
             store,
             || records.iter().flat_map(|(header, _)| self.iterate_page_keys(header.id)).collect(),
-            ticket,
+            request_id,
         )
     }
 
@@ -37,7 +46,7 @@ impl RetentionLog {
         &self,
         store: &mut dyn GroupStore,
         records: &[Record],
-        ticket: Ticket,
+        request_id: RequestId,
     ) -> bool {
         let mut find_sequence =
             |record: Option<&Record>| self.index.find_sequence(store, record?.0.id.compute_hash(), u64::MAX);
@@ -51,7 +60,7 @@ impl RetentionLog {
             max_item_count: u32::MAX,
             max_size_bytes: MAX_PREFETCH_BYTES,
         };
-        store.prefetch_range(self.column, &request, ticket)
+        store.prefetch_range(self.column, &request, request_id)
     }
 }
 
@@ -61,12 +70,12 @@ impl PartitionLeader {
         &self,
         store: &mut dyn GroupStore,
         request: &GroupRequest,
-        ticket: Ticket,
+        request_id: RequestId,
     ) -> bool {
         match request {
             GroupRequest::Write { call, .. } => {
                 let list_keys = || self.retry_records.iterate_page_keys(RecordId::from_write_call(call.id)).collect();
-                prefetch_pages(store, list_keys, ticket)
+                prefetch_pages(store, list_keys, request_id)
             }
             GroupRequest::Prepare(Prepare { ledger_key, ledger_write: Some(write), .. }) => {
                 let list_keys = || {
@@ -76,7 +85,7 @@ impl PartitionLeader {
                         .chain(self.ledger_records.iterate_page_keys(RecordId::from_ledger_key(ledger_key)))
                         .collect()
                 };
-                prefetch_pages(store, list_keys, ticket)
+                prefetch_pages(store, list_keys, request_id)
             }
             _ => false,
         }

@@ -1,7 +1,7 @@
 //! The stored form of retained records and of their bundles.
 
 use coppicedb_model::{Key, KeyPosition, KeyRange};
-use coppicedb_protocol::{CallRecord, Stamp, Timestamp, WriteResult, encode, iterate_stored};
+use coppicedb_protocol::{AttemptId, CallRecord, Timestamp, WriteResult, encode, iterate_stored};
 use serde::{Deserialize, Serialize};
 
 /// Identifies a record. The constructors keep the kinds apart.
@@ -17,7 +17,7 @@ impl RecordId {
         Self(!call_id)
     }
 
-    pub(crate) fn from_attempt(attempt: Stamp) -> Self {
+    pub(crate) fn from_attempt(attempt: AttemptId) -> Self {
         Self(u128::from(attempt.time.0) << 64 | u128::from(attempt.node_id.0))
     }
 
@@ -35,14 +35,14 @@ pub(crate) enum Retained {
     /// The result of a plain write, with whole items, as version 3 of the format stored it.
     Version3Write(WriteResult),
     /// The attempt can no longer prepare.
-    Fence { attempt: Stamp },
+    Fence { attempt: AttemptId },
     /// Lower tries of a transaction's call can no longer prepare.
     LatestTry { try_number: u32 },
     /// A committed token.
     Token {
         #[serde(with = "postcard::fixint::le")]
         digest: u128,
-        attempt: Stamp,
+        attempt: AttemptId,
         timestamp: Timestamp,
     },
     /// The result of a plain write.

@@ -11,7 +11,7 @@ use crate::intents::IntentState;
 use crate::layout::{ITEMS, LEDGER_RECORDS};
 use crate::retention::{RecordId, Retained, RetentionLog};
 use coppicedb_model::{Change, Item, Key};
-use coppicedb_protocol::{GroupId, GroupStore, Stamp, Timestamp};
+use coppicedb_protocol::{AttemptId, GroupId, GroupStore, Timestamp};
 use history::{StoredIntent, list_stored_intents};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -98,7 +98,7 @@ pub fn resolve_intents(
     mut groups: BTreeMap<GroupId, SalvagedGroup<'_>>,
     find_source: &dyn Fn(&[u8]) -> Option<GroupId>,
 ) -> ResolvedIntents {
-    let mut attempts = BTreeMap::<Stamp, AttemptTraces>::new();
+    let mut attempts = BTreeMap::<AttemptId, AttemptTraces>::new();
     for (&group_id, group) in &mut groups {
         for intent in list_stored_intents(group.store) {
             group.latest_vote = group.latest_vote.max(intent.record.vote);
@@ -127,7 +127,7 @@ impl<'a> Resolver<'a, '_> {
         self.find_group(key).is_some_and(|group| group.is_current)
     }
 
-    fn find_token_timestamp(&mut self, attempt: Stamp, ledger_key: &Key) -> Option<Timestamp> {
+    fn find_token_timestamp(&mut self, attempt: AttemptId, ledger_key: &Key) -> Option<Timestamp> {
         let group = self.find_group(ledger_key)?;
         match group.tokens.find_record(group.store, RecordId::from_ledger_key(ledger_key))? {
             Retained::Token { attempt: committed, timestamp, .. } if committed == attempt => Some(timestamp),
@@ -135,7 +135,7 @@ impl<'a> Resolver<'a, '_> {
         }
     }
 
-    fn decide_attempt(&mut self, attempt: Stamp, traces: AttemptTraces) {
+    fn decide_attempt(&mut self, attempt: AttemptId, traces: AttemptTraces) {
         let AttemptTraces { ledger_key, keys, is_ledger_prepared, verdict, committed_keys, prepared } = traces;
         let timestamp = verdict.or_else(|| self.find_token_timestamp(attempt, &ledger_key));
         let has_commit = timestamp.is_some() || !committed_keys.is_empty();

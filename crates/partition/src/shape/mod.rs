@@ -5,7 +5,7 @@
 
 mod heat;
 mod merge;
-mod survey;
+mod split_key_scan;
 mod traffic;
 
 pub(crate) use traffic::{Access, Traffic, find_hot_keys};
@@ -14,8 +14,8 @@ use crate::leader::{BACKGROUND_STEP_INTERVAL, PartitionLeader, align_after};
 use crate::tree::{Leaf, LeafShape, Usage};
 use coppicedb_model::{Key, KeyPosition, KeyRange, get_next_key};
 use coppicedb_protocol::{LeaderContext, MonotonicTime, PartitionId};
+use split_key_scan::SplitKeyScan;
 use std::time::Duration;
-use survey::Survey;
 
 /// The period at which sizes that changed only slightly are stored, and cold leaves are merged.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -67,29 +67,31 @@ impl ChildPlan {
 }
 
 #[derive(Default)]
-pub(crate) struct Shaper {
+pub(crate) struct SplitMergeScheduler {
     next_window_at: MonotonicTime,
     next_save_at: MonotonicTime,
     /// One leaf is scanned at a time.
-    survey: Option<Survey>,
-    /// Present while a survey runs or a leaf may need one.
-    next_survey_step_at: Option<MonotonicTime>,
+    split_key_scan: Option<SplitKeyScan>,
+    /// Present while a split key scan runs or a leaf may need one.
+    next_split_key_scan_step_at: Option<MonotonicTime>,
     requested_splits: Vec<PartitionId>,
 }
 
-impl Shaper {
+impl SplitMergeScheduler {
     pub(crate) fn get_next_step(&self) -> MonotonicTime {
-        self.next_survey_step_at.map_or(self.next_window_at, |time| time.min(self.next_window_at))
+        self.next_split_key_scan_step_at.map_or(self.next_window_at, |time| time.min(self.next_window_at))
     }
 
     pub(crate) fn request_split(&mut self, leaf_id: PartitionId) {
         self.requested_splits.push(leaf_id);
-        self.next_survey_step_at.get_or_insert_default();
+        self.next_split_key_scan_step_at.get_or_insert_default();
     }
 
     pub(crate) fn record_change(&mut self, leaf_id: PartitionId, key: &[u8], usage_change: Usage) {
-        if let Some(survey) = self.survey.as_mut().filter(|survey| survey.leaf_id == leaf_id) {
-            survey.record_change(key, usage_change);
+        if let Some(split_key_scan) =
+            self.split_key_scan.as_mut().filter(|split_key_scan| split_key_scan.leaf_id == leaf_id)
+        {
+            split_key_scan.record_change(key, usage_change);
         }
     }
 }
@@ -102,13 +104,14 @@ fn is_oversized(context: &LeaderContext<'_>, leaf: &Leaf) -> bool {
 
 impl PartitionLeader {
     pub(crate) fn reshape_tree(&mut self, context: &mut LeaderContext<'_>) {
-        if context.now >= self.shaper.next_window_at {
-            self.shaper.next_window_at = align_after(context.now, self.config.traffic_window);
-            self.shaper.next_survey_step_at.get_or_insert(context.now);
+        if context.now >= self.split_merge_scheduler.next_window_at {
+            self.split_merge_scheduler.next_window_at = align_after(context.now, self.config.traffic_window);
+            self.split_merge_scheduler.next_split_key_scan_step_at.get_or_insert(context.now);
             self.split_hot_leaves(context);
         }
-        if context.now >= self.shaper.next_save_at {
-            self.shaper.next_save_at = align_after(context.now, SAVE_INTERVAL.min(self.config.merge_delay));
+        if context.now >= self.split_merge_scheduler.next_save_at {
+            self.split_merge_scheduler.next_save_at =
+                align_after(context.now, SAVE_INTERVAL.min(self.config.merge_delay));
             for (_, leaf) in self.tree.leaves.iter_mut().filter(|(_, leaf)| leaf.saved_usage != leaf.record.shape.usage)
             {
                 if context.store.is_batch_full() {
@@ -119,9 +122,10 @@ impl PartitionLeader {
             self.merge_cold_leaves(context);
             self.merge_departures(context);
         }
-        if self.shaper.next_survey_step_at.is_some_and(|time| context.now >= time) {
-            let has_work = self.advance_survey(context);
-            self.shaper.next_survey_step_at = has_work.then(|| context.now + BACKGROUND_STEP_INTERVAL);
+        if self.split_merge_scheduler.next_split_key_scan_step_at.is_some_and(|time| context.now >= time) {
+            let has_work = self.advance_split_key_scan(context);
+            self.split_merge_scheduler.next_split_key_scan_step_at =
+                has_work.then(|| context.now + BACKGROUND_STEP_INTERVAL);
         }
     }
 
@@ -186,39 +190,43 @@ impl PartitionLeader {
         }
     }
 
-    fn start_survey(&mut self, context: &LeaderContext<'_>) -> Option<Survey> {
-        let requested =
-            std::iter::from_fn(|| self.shaper.requested_splits.pop()).find_map(|id| self.tree.find_leaf(id));
+    fn start_split_key_scan(&mut self, context: &LeaderContext<'_>) -> Option<SplitKeyScan> {
+        let requested = std::iter::from_fn(|| self.split_merge_scheduler.requested_splits.pop())
+            .find_map(|id| self.tree.find_leaf(id));
         let leaf = requested.or_else(|| {
             let leaves = self.tree.leaves.iter().map(|entry| entry.1);
             let candidates = leaves.filter(|leaf| leaf.record.shape.is_usage_estimated || is_oversized(context, leaf));
             candidates.max_by_key(|leaf| leaf.get_size_bytes())
         })?;
-        Some(Survey::new(leaf, context.map.get_split_limits(leaf.get_table_id()).size_bytes, requested.is_some()))
+        Some(SplitKeyScan::new(leaf, context.map.get_split_limits(leaf.get_table_id()).size_bytes, requested.is_some()))
     }
 
     /// Runs one step, and returns whether more work may follow.
-    fn advance_survey(&mut self, context: &mut LeaderContext<'_>) -> bool {
-        let Some(mut survey) = self.shaper.survey.take().or_else(|| self.start_survey(context)) else { return false };
-        let leaf = self.tree.leaves.get_mut(&survey.range.start).map(|entry| entry.1);
+    fn advance_split_key_scan(&mut self, context: &mut LeaderContext<'_>) -> bool {
+        let Some(mut split_key_scan) =
+            self.split_merge_scheduler.split_key_scan.take().or_else(|| self.start_split_key_scan(context))
+        else {
+            return false;
+        };
+        let leaf = self.tree.leaves.get_mut(&split_key_scan.range.start).map(|entry| entry.1);
         // The leaf may have split by heat, merged or migrated since the last step.
-        let Some(leaf) = leaf.filter(|leaf| leaf.record.id == survey.leaf_id) else { return true };
-        if !survey.scan_step(context.store, self.config.chunk_size_bytes) {
-            self.shaper.survey = Some(survey);
+        let Some(leaf) = leaf.filter(|leaf| leaf.record.id == split_key_scan.leaf_id) else { return true };
+        if !split_key_scan.scan_step(context.store, self.config.chunk_size_bytes) {
+            self.split_merge_scheduler.split_key_scan = Some(split_key_scan);
             return true;
         }
-        leaf.record.shape.usage = survey.get_usage();
+        leaf.record.shape.usage = split_key_scan.get_usage();
         leaf.record.shape.is_usage_estimated = false;
         leaf.save(context.store);
-        if !survey.is_forced && !is_oversized(context, leaf) {
+        if !split_key_scan.is_forced && !is_oversized(context, leaf) {
             return true;
         }
-        let children = survey.plan_split(&leaf.record.shape);
+        let children = split_key_scan.plan_split(&leaf.record.shape);
         let is_split = children.len() > 1;
         if is_split {
-            self.split_leaf(context, &survey.range, children);
+            self.split_leaf(context, &split_key_scan.range, children);
         }
         // A leaf that could not be cut waits for the next window, so that it is not scanned without pause.
-        is_split || survey.is_forced
+        is_split || split_key_scan.is_forced
     }
 }

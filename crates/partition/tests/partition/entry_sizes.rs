@@ -45,11 +45,11 @@ fn test_seal_waits_for_large_intents_and_is_aborted_if_they_remain() {
 fn test_writes_that_waited_for_one_item_are_spread_over_entries() {
     let (mut cluster, key) = (Cluster::new(), create_key("player", 0));
     let holder = cluster.prepare_write(create_put(&key, 0));
-    let tickets = [(); 20].map(|()| cluster.submit_write(create_large_put(&key)));
+    let request_ids = [(); 20].map(|()| cluster.submit_write(create_large_put(&key)));
     cluster.commit_key(holder, &key);
     cluster.advance_time(Duration::from_millis(1));
-    for ticket in tickets {
-        assert!(matches!(cluster.take_reply(ticket), Some(Ok(GroupResponse::Write(Ok(_))))));
+    for request_id in request_ids {
+        assert!(matches!(cluster.take_reply(request_id), Some(Ok(GroupResponse::Write(Ok(_))))));
     }
     assert_entries_are_bounded(&cluster);
 }
@@ -58,11 +58,11 @@ fn test_writes_that_waited_for_one_item_are_spread_over_entries() {
 fn test_commit_of_small_updates_to_large_items_is_spread_over_entries() {
     let (mut cluster, keys) = (Cluster::new(), create_keys(20));
     keys.iter().for_each(|key| cluster.write_item(create_large_put(key)));
-    let (attempt, ledger_key) = (cluster.issue_stamp(), create_ledger_key("token"));
+    let (attempt, ledger_key) = (cluster.issue_attempt_id(), create_ledger_key("token"));
     let writes = keys.iter().map(|key| create_add(key, 1)).collect();
     let prepare = Prepare { attempt, priority: attempt, ledger_key, ledger_write: None, writes };
-    let ticket = cluster.submit_request(ROOT, GroupRequest::Prepare(prepare));
-    let Some(Vote::Yes(timestamp)) = cluster.take_vote(ticket) else { panic!("the prepare has failed") };
+    let request_id = cluster.submit_request(ROOT, GroupRequest::Prepare(prepare));
+    let Some(Vote::Yes(timestamp)) = cluster.take_vote(request_id) else { panic!("the prepare has failed") };
     let commit = cluster.submit_request(ROOT, GroupRequest::Commit { attempt, keys: keys[..].into(), timestamp });
     let read = cluster.submit_read(&keys[19]);
     cluster.advance_time(Duration::from_millis(1));
@@ -93,7 +93,7 @@ fn test_old_intents_are_logged_again_over_several_entries() {
 fn test_vote_reports_returned_items_beyond_its_limit_as_errors() {
     let (mut cluster, keys) = (Cluster::new(), create_keys(100));
     keys.iter().for_each(|key| cluster.write_item(create_large_put(key)));
-    let (attempt, ledger_key) = (cluster.issue_stamp(), create_ledger_key("token"));
+    let (attempt, ledger_key) = (cluster.issue_attempt_id(), create_ledger_key("token"));
     let mut writes: Vec<_> = keys.iter().map(|key| create_add(key, -1)).collect();
     writes.iter_mut().for_each(|write| write.returned_items.old_on_failure = true);
     let prepare = Prepare { attempt, priority: attempt, ledger_key, ledger_write: None, writes };

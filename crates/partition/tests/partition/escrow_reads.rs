@@ -2,15 +2,15 @@
 
 use crate::harness::{Cluster, ROOT, TABLE, create_add, create_item, create_key, create_put};
 use coppicedb_model::{Direction, Item, Key};
-use coppicedb_protocol::{GroupRequest, GroupResponse, ItemWrite, ScanRequest, Stamp, Ticket, Vote};
+use coppicedb_protocol::{AttemptId, GroupRequest, GroupResponse, ItemWrite, RequestId, ScanRequest, Vote};
 
-fn submit_scan(cluster: &mut Cluster, direction: Direction) -> Ticket {
+fn submit_scan(cluster: &mut Cluster, direction: Direction) -> RequestId {
     let request = ScanRequest { range: TABLE.get_range(), direction, max_item_count: 10, max_size_bytes: 1 << 20 };
     cluster.submit_request(ROOT, GroupRequest::Scan(request))
 }
 
-fn take_items(cluster: &mut Cluster, ticket: Ticket) -> Vec<Item> {
-    match cluster.take_reply(ticket) {
+fn take_items(cluster: &mut Cluster, request_id: RequestId) -> Vec<Item> {
+    match cluster.take_reply(request_id) {
         Some(Ok(GroupResponse::Page { items, .. })) => items,
         Some(Ok(GroupResponse::Items { items, .. })) => items.into_iter().flatten().collect(),
         Some(Ok(GroupResponse::Write(Ok(receipt)))) => receipt.old_item.into_iter().chain(receipt.new_item).collect(),
@@ -32,7 +32,7 @@ fn create_accounts(direction: Direction) -> (Cluster, [Key; 2]) {
 }
 
 /// Prepares a deposit of 100, and then applies an unconditional withdrawal of 100. Returns the deposit's attempt.
-fn overtake_deposit(cluster: &mut Cluster, key: &Key) -> Stamp {
+fn overtake_deposit(cluster: &mut Cluster, key: &Key) -> AttemptId {
     let deposit = cluster.prepare_write(create_add(key, 100));
     let mut withdrawal = create_add(key, -100);
     withdrawal.action.condition = None;
@@ -58,7 +58,7 @@ fn test_waiting_scan_stops_commuting_prepares_of_one_item_at_a_time() {
     let (mut cluster, [first, second]) = create_accounts(Direction::Forward);
     let holders = [&first, &second].map(|key| cluster.prepare_write(create_add(key, 1)));
     let scan = submit_scan(&mut cluster, Direction::Forward);
-    let attempt = cluster.issue_stamp();
+    let attempt = cluster.issue_attempt_id();
     let prepare = cluster.submit_prepare(attempt, create_add(&first, 1));
     assert_eq!(cluster.take_vote(prepare), None);
     cluster.commit_key(holders[0], &first);
@@ -78,8 +78,8 @@ fn test_reads_returned_items_and_failed_conditions_wait_for_overtaken_intent() {
         write
     };
     let overdraft = create_write(-1, |write| write.returned_items.old_on_failure = true);
-    let attempt = cluster.issue_stamp();
-    let tickets = [
+    let attempt = cluster.issue_attempt_id();
+    let request_ids = [
         cluster.submit_read(&key),
         cluster.submit_write(create_write(0, |write| write.returned_items.old = true)),
         cluster.submit_write(create_write(0, |write| write.returned_items.new = true)),
@@ -87,7 +87,7 @@ fn test_reads_returned_items_and_failed_conditions_wait_for_overtaken_intent() {
         cluster.submit_prepare(attempt, overdraft),
     ];
     cluster.commit_key(deposit, &key);
-    for ticket in tickets {
-        assert_eq!(take_items(&mut cluster, ticket), [create_item(0)]);
+    for request_id in request_ids {
+        assert_eq!(take_items(&mut cluster, request_id), [create_item(0)]);
     }
 }

@@ -29,15 +29,15 @@ pub struct Cluster {
     pub counters: PartitionCounters,
     /// The most bytes that one call of a leader has written.
     pub largest_entry_bytes: usize,
-    pub recoveries: Vec<Stamp>,
-    pub wounds: Vec<Stamp>,
-    pub vote_queries: Vec<Stamp>,
-    pub awaited_commits: Vec<Stamp>,
+    pub recoveries: Vec<AttemptId>,
+    pub wounds: Vec<AttemptId>,
+    pub vote_queries: Vec<AttemptId>,
+    pub awaited_commits: Vec<AttemptId>,
     /// Calls that are not delivered yet: source, call id, destination and request.
     pub calls: VecDeque<(GroupId, u64, GroupId, GroupRequest)>,
     config: PartitionConfig,
     groups: BTreeMap<GroupId, (MemoryGroupStore, Option<PartitionLeader>)>,
-    replies: BTreeMap<Ticket, GroupResult>,
+    replies: BTreeMap<RequestId, GroupResult>,
     routes: Routes,
     clock: HybridClock,
     rng: fastrand::Rng,
@@ -149,7 +149,9 @@ impl Cluster {
         self.largest_entry_bytes = self.largest_entry_bytes.max(store.finish_batch(self.now));
         for (_, output) in outputs {
             match output {
-                LeaderOutput::Reply { ticket, result } => assert!(self.replies.insert(ticket, result).is_none()),
+                LeaderOutput::Reply { request_id, result } => {
+                    assert!(self.replies.insert(request_id, result).is_none())
+                }
                 LeaderOutput::Call { call_id, group_id: target, request } => {
                     self.calls.push_back((group_id, call_id, target, request))
                 }
@@ -246,31 +248,31 @@ impl Cluster {
         calls
     }
 
-    pub fn submit_request(&mut self, group_id: GroupId, request: GroupRequest) -> Ticket {
+    pub fn submit_request(&mut self, group_id: GroupId, request: GroupRequest) -> RequestId {
         self.next_id += 1;
-        let (ticket, deadline) = (Ticket(self.next_id), self.now + Duration::from_secs(5));
-        self.call_leader(group_id, |leader, context| leader.handle_request(context, ticket, request, deadline));
-        ticket
+        let (request_id, deadline) = (RequestId(self.next_id), self.now + Duration::from_secs(5));
+        self.call_leader(group_id, |leader, context| leader.handle_request(context, request_id, request, deadline));
+        request_id
     }
 
-    pub fn take_reply(&mut self, ticket: Ticket) -> Option<GroupResult> {
-        self.replies.remove(&ticket)
+    pub fn take_reply(&mut self, request_id: RequestId) -> Option<GroupResult> {
+        self.replies.remove(&request_id)
     }
 
     pub fn execute_request(&mut self, group_id: GroupId, request: GroupRequest) -> GroupResult {
-        let ticket = self.submit_request(group_id, request);
-        self.take_reply(ticket).expect("the request is queued")
+        let request_id = self.submit_request(group_id, request);
+        self.take_reply(request_id).expect("the request is queued")
     }
 
     pub fn find_owner(&self, key: &[u8]) -> GroupId {
         self.routes.find_group(key).unwrap_or(ROOT)
     }
 
-    pub fn issue_stamp(&mut self) -> Stamp {
-        Stamp { time: self.clock.issue_timestamp(), node_id: NodeId(1) }
+    pub fn issue_attempt_id(&mut self) -> AttemptId {
+        AttemptId { time: self.clock.issue_timestamp(), node_id: NodeId(1) }
     }
 
-    pub fn submit_write(&mut self, write: ItemWrite) -> Ticket {
+    pub fn submit_write(&mut self, write: ItemWrite) -> RequestId {
         let call_id = self.rng.u128(..);
         self.submit_request(
             self.find_owner(&write.key),
@@ -279,63 +281,66 @@ impl Cluster {
     }
 
     pub fn write_item(&mut self, write: ItemWrite) {
-        let ticket = self.submit_write(write);
-        let reply = self.take_reply(ticket);
+        let request_id = self.submit_write(write);
+        let reply = self.take_reply(request_id);
         assert!(matches!(reply, Some(Ok(GroupResponse::Write(Ok(_))))), "reply={reply:?}");
     }
 
-    pub fn submit_read(&mut self, key: &Key) -> Ticket {
-        let request =
-            GroupRequest::Read { keys: [key.clone()].into(), mode: ReadMode::Complete, priority: self.issue_stamp() };
+    pub fn submit_read(&mut self, key: &Key) -> RequestId {
+        let request = GroupRequest::Read {
+            keys: [key.clone()].into(),
+            mode: ReadMode::Complete,
+            priority: self.issue_attempt_id(),
+        };
         self.submit_request(self.find_owner(key), request)
     }
 
-    pub fn take_item(&mut self, ticket: Ticket) -> Option<Item> {
-        match self.take_reply(ticket) {
+    pub fn take_item(&mut self, request_id: RequestId) -> Option<Item> {
+        match self.take_reply(request_id) {
             Some(Ok(GroupResponse::Items { mut items, .. })) => items.remove(0),
             reply => panic!("reply={reply:?}"),
         }
     }
 
     pub fn read_item(&mut self, key: &Key) -> Option<Item> {
-        let ticket = self.submit_read(key);
-        self.take_item(ticket)
+        let request_id = self.submit_read(key);
+        self.take_item(request_id)
     }
 
-    pub fn submit_prepare(&mut self, attempt: Stamp, write: ItemWrite) -> Ticket {
+    pub fn submit_prepare(&mut self, attempt: AttemptId, write: ItemWrite) -> RequestId {
         let owner = self.find_owner(&write.key);
         let ledger_key = create_ledger_key("token");
         let prepare = Prepare { attempt, priority: attempt, ledger_key, ledger_write: None, writes: vec![write] };
         self.submit_request(owner, GroupRequest::Prepare(prepare))
     }
 
-    pub fn take_vote(&mut self, ticket: Ticket) -> Option<Vote> {
-        self.take_reply(ticket).map(|reply| match reply {
+    pub fn take_vote(&mut self, request_id: RequestId) -> Option<Vote> {
+        self.take_reply(request_id).map(|reply| match reply {
             Ok(GroupResponse::Vote(vote)) => vote,
             reply => panic!("reply={reply:?}"),
         })
     }
 
     /// Prepares `write` under a new attempt, which must get a yes vote at once.
-    pub fn prepare_write(&mut self, write: ItemWrite) -> Stamp {
-        let attempt = self.issue_stamp();
-        let ticket = self.submit_prepare(attempt, write);
-        let vote = self.take_vote(ticket);
+    pub fn prepare_write(&mut self, write: ItemWrite) -> AttemptId {
+        let attempt = self.issue_attempt_id();
+        let request_id = self.submit_prepare(attempt, write);
+        let vote = self.take_vote(request_id);
         assert!(matches!(vote, Some(Vote::Yes(_))), "vote={vote:?}");
         attempt
     }
 
-    pub fn commit_key(&mut self, attempt: Stamp, key: &Key) {
+    pub fn commit_key(&mut self, attempt: AttemptId, key: &Key) {
         let request = GroupRequest::Commit { attempt, keys: [key.clone()].into(), timestamp: self.clock.get_latest() };
         assert_eq!(self.execute_request(self.find_owner(key), request), Ok(GroupResponse::Done));
     }
 
-    pub fn release_key(&mut self, attempt: Stamp, key: &Key) {
+    pub fn release_key(&mut self, attempt: AttemptId, key: &Key) {
         let request = GroupRequest::Release { attempt, keys: [key.clone()].into() };
         assert_eq!(self.execute_request(self.find_owner(key), request), Ok(GroupResponse::Done));
     }
 
-    pub fn probe_key(&mut self, attempt: Stamp, key: &Key) -> bool {
+    pub fn probe_key(&mut self, attempt: AttemptId, key: &Key) -> bool {
         match self.execute_request(self.find_owner(key), GroupRequest::Probe { attempt, keys: [key.clone()].into() }) {
             Ok(GroupResponse::Probed(vote)) => vote.is_some(),
             reply => panic!("reply={reply:?}"),

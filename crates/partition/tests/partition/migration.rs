@@ -22,13 +22,14 @@ fn test_migration_converges_when_writes_outrun_rate_limit() {
         if cluster.counters.migration_count == 1 {
             break;
         }
-        let mut tickets = Vec::new();
+        let mut request_ids = Vec::new();
         for _ in 0..40 {
             let (key, gold) = (create_key("player", rng.u32(..200)), rng.bool().then_some(step));
-            tickets.push(cluster.submit_write(gold.map_or_else(|| create_delete(&key), |gold| create_put(&key, gold))));
+            request_ids
+                .push(cluster.submit_write(gold.map_or_else(|| create_delete(&key), |gold| create_put(&key, gold))));
             expected.insert(key, gold.map(create_item));
         }
-        assert!(tickets.into_iter().all(|ticket| matches!(cluster.take_reply(ticket), Some(Ok(_)))));
+        assert!(request_ids.into_iter().all(|request_id| matches!(cluster.take_reply(request_id), Some(Ok(_)))));
         cluster.run_for(Duration::from_millis(10));
     }
     assert!(cluster.counters.split_count > 0, "the range did not split while it migrated");

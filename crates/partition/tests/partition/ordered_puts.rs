@@ -5,13 +5,13 @@ use std::time::Duration;
 
 const LATE_VOTE: Timestamp = Timestamp(1 << 60);
 
-fn send_other_votes(cluster: &mut Cluster, attempt: Stamp, keys: &[Key]) {
+fn send_other_votes(cluster: &mut Cluster, attempt: AttemptId, keys: &[Key]) {
     let request = GroupRequest::OtherVotes { attempt, keys: keys.into(), timestamp: LATE_VOTE };
     assert_eq!(cluster.execute_request(ROOT, request), Ok(GroupResponse::Done));
 }
 
 /// Returns two attempts that hold `key` together. The first puts 1, and the second 2.
-fn prepare_two_puts(cluster: &mut Cluster, key: &Key) -> [Stamp; 2] {
+fn prepare_two_puts(cluster: &mut Cluster, key: &Key) -> [AttemptId; 2] {
     let first = cluster.prepare_write(create_put(key, 1));
     send_other_votes(cluster, first, std::slice::from_ref(key));
     [first, cluster.prepare_write(create_put(key, 2))]
@@ -21,7 +21,7 @@ fn prepare_two_puts(cluster: &mut Cluster, key: &Key) -> [Stamp; 2] {
 fn test_put_follows_only_a_fully_prepared_put_and_votes_above_it() {
     let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
     let holder = cluster.prepare_write(create_put(&key, 0));
-    let attempts = [(); 2].map(|()| cluster.issue_stamp());
+    let attempts = [(); 2].map(|()| cluster.issue_attempt_id());
     let [first, second] = attempts.map(|attempt| cluster.submit_prepare(attempt, create_put(&key, 1)));
     assert_eq!(cluster.vote_queries, attempts);
     send_other_votes(&mut cluster, holder, &[key.clone(), create_key("bank", 2)]);
@@ -39,9 +39,9 @@ fn test_put_waits_unless_its_condition_holds_for_every_outcome() {
         cluster.write_item(create_put(&key, current_gold));
         let holder = cluster.prepare_write(create_put(&key, pending_gold));
         send_other_votes(&mut cluster, holder, std::slice::from_ref(&key));
-        let attempt = cluster.issue_stamp();
-        let ticket = cluster.submit_prepare(attempt, create_conditional_put(&key, 9, 5));
-        assert_eq!(cluster.take_vote(ticket).is_some(), is_admitted, "current_gold={current_gold}");
+        let attempt = cluster.issue_attempt_id();
+        let request_id = cluster.submit_prepare(attempt, create_conditional_put(&key, 9, 5));
+        assert_eq!(cluster.take_vote(request_id).is_some(), is_admitted, "current_gold={current_gold}");
     }
 }
 

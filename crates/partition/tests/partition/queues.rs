@@ -7,56 +7,56 @@ use std::time::Duration;
 fn test_prepares_are_admitted_in_priority_order() {
     let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
     let mut holder = cluster.prepare_write(create_put(&key, 0));
-    let attempts = [(); 3].map(|()| cluster.issue_stamp());
+    let attempts = [(); 3].map(|()| cluster.issue_attempt_id());
     let [third, first, second] = [2, 0, 1].map(|index| cluster.submit_prepare(attempts[index], create_put(&key, 1)));
     cluster.advance_time(Duration::from_millis(200));
-    for (attempt, ticket) in attempts.into_iter().zip([first, second, third]) {
-        assert_eq!(cluster.take_vote(ticket), None);
+    for (attempt, request_id) in attempts.into_iter().zip([first, second, third]) {
+        assert_eq!(cluster.take_vote(request_id), None);
         cluster.commit_key(holder, &key);
-        assert!(matches!(cluster.take_vote(ticket), Some(Vote::Yes(_))));
+        assert!(matches!(cluster.take_vote(request_id), Some(Vote::Yes(_))));
         holder = attempt;
     }
 }
 
 #[test]
-fn test_older_prepare_behind_read_gives_way_to_commuting_holder() {
+fn test_older_prepare_behind_read_yields_to_commuting_holder() {
     let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
     cluster.write_item(create_put(&key, 0));
-    let older = cluster.issue_stamp();
+    let older = cluster.issue_attempt_id();
     cluster.prepare_write(create_add(&key, 1));
     cluster.submit_read(&key);
-    let ticket = cluster.submit_prepare(older, create_add(&key, 1));
-    assert_eq!(cluster.take_vote(ticket), None);
+    let request_id = cluster.submit_prepare(older, create_add(&key, 1));
+    assert_eq!(cluster.take_vote(request_id), None);
     cluster.advance_time(Duration::from_millis(110));
-    assert_eq!(cluster.take_vote(ticket), Some(Vote::Conflict));
+    assert_eq!(cluster.take_vote(request_id), Some(Vote::Conflict));
 }
 
 #[test]
 fn test_older_prepare_wounds_younger_holder_and_keeps_its_position() {
     let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
-    let older = cluster.issue_stamp();
+    let older = cluster.issue_attempt_id();
     let holder = cluster.prepare_write(create_put(&key, 1));
-    let younger = cluster.issue_stamp();
-    let younger_ticket = cluster.submit_prepare(younger, create_put(&key, 2));
+    let younger = cluster.issue_attempt_id();
+    let younger_request_id = cluster.submit_prepare(younger, create_put(&key, 2));
     assert_eq!(cluster.wounds, []);
-    let older_ticket = cluster.submit_prepare(older, create_put(&key, 3));
+    let older_request_id = cluster.submit_prepare(older, create_put(&key, 3));
     assert_eq!(cluster.wounds, [holder]);
     cluster.release_key(holder, &key);
-    assert!(matches!(cluster.take_vote(older_ticket), Some(Vote::Yes(_))));
-    assert_eq!(cluster.take_vote(younger_ticket), None);
+    assert!(matches!(cluster.take_vote(older_request_id), Some(Vote::Yes(_))));
+    assert_eq!(cluster.take_vote(younger_request_id), None);
 }
 
 #[test]
 fn test_withdrawal_refuses_queued_prepare_and_keeps_intent() {
     let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
     let holder = cluster.prepare_write(create_put(&key, 1));
-    let waiter = cluster.issue_stamp();
-    let ticket = cluster.submit_prepare(waiter, create_put(&key, 2));
+    let waiter = cluster.issue_attempt_id();
+    let request_id = cluster.submit_prepare(waiter, create_put(&key, 2));
     for attempt in [holder, waiter] {
         let request = GroupRequest::Withdraw { attempt, keys: [key.clone()].into() };
         assert_eq!(cluster.execute_request(ROOT, request), Ok(GroupResponse::Done));
     }
-    assert_eq!(cluster.take_vote(ticket), Some(Vote::Conflict));
+    assert_eq!(cluster.take_vote(request_id), Some(Vote::Conflict));
     assert!(cluster.probe_key(holder, &key));
 }
 
@@ -66,13 +66,13 @@ fn test_escrow_never_oversells() {
     cluster.write_item(create_put(&key, 10));
     let holders = [-4, -4, 100].map(|amount| cluster.prepare_write(create_add(&key, amount)));
     cluster.write_item(create_add(&key, -2));
-    let attempt = cluster.issue_stamp();
-    let ticket = cluster.submit_prepare(attempt, create_add(&key, -1));
+    let attempt = cluster.issue_attempt_id();
+    let request_id = cluster.submit_prepare(attempt, create_add(&key, -1));
     cluster.commit_key(holders[0], &key);
     cluster.commit_key(holders[1], &key);
-    assert_eq!(cluster.take_vote(ticket), None);
+    assert_eq!(cluster.take_vote(request_id), None);
     cluster.release_key(holders[2], &key);
-    assert!(matches!(cluster.take_vote(ticket), Some(Vote::No(_))));
+    assert!(matches!(cluster.take_vote(request_id), Some(Vote::No(_))));
     assert_eq!(cluster.read_item(&key), Some(create_item(0)));
 }
 
@@ -82,7 +82,7 @@ fn test_contended_item_is_served_in_phases() {
     cluster.write_item(create_put(&key, 0));
     let holder = cluster.prepare_write(create_add(&key, 1));
     let waiters = [(); 4].map(|()| {
-        let (read, attempt) = (cluster.submit_read(&key), cluster.issue_stamp());
+        let (read, attempt) = (cluster.submit_read(&key), cluster.issue_attempt_id());
         (read, cluster.submit_prepare(attempt, create_add(&key, 1)))
     });
     assert!(waiters.iter().all(|(_, prepare)| cluster.take_vote(*prepare).is_none()));
@@ -123,14 +123,14 @@ fn test_fail_fast_rule_refuses_locked_and_older_prepares() {
         Cluster::with_config(PartitionConfig { conflict_rule: ConflictRule::FAIL_FAST, ..PartitionConfig::default() });
     let key = create_key("bank", 1);
     cluster.write_item(create_put(&key, 0));
-    let older = cluster.issue_stamp();
+    let older = cluster.issue_attempt_id();
     let holder = cluster.prepare_write(create_add(&key, 1));
-    let younger = cluster.issue_stamp();
-    let ticket = cluster.submit_prepare(younger, create_add(&key, 1));
-    assert_eq!(cluster.take_vote(ticket), Some(Vote::Conflict));
+    let younger = cluster.issue_attempt_id();
+    let request_id = cluster.submit_prepare(younger, create_add(&key, 1));
+    assert_eq!(cluster.take_vote(request_id), Some(Vote::Conflict));
     cluster.commit_key(holder, &key);
-    let ticket = cluster.submit_prepare(older, create_add(&key, 1));
-    assert_eq!(cluster.take_vote(ticket), Some(Vote::Conflict));
+    let request_id = cluster.submit_prepare(older, create_add(&key, 1));
+    assert_eq!(cluster.take_vote(request_id), Some(Vote::Conflict));
 }
 
 #[test]
@@ -138,7 +138,7 @@ fn test_each_holder_that_blocks_a_request_is_awaited_once() {
     let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
     let holder = cluster.prepare_write(create_put(&key, 0));
     assert_eq!(cluster.awaited_commits, []);
-    let attempts = [(); 2].map(|()| cluster.issue_stamp());
+    let attempts = [(); 2].map(|()| cluster.issue_attempt_id());
     for attempt in attempts {
         cluster.submit_prepare(attempt, create_put(&key, 1));
     }

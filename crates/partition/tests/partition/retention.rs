@@ -59,11 +59,11 @@ fn test_renewed_records_survive_migrations_without_multiplying() {
 fn test_first_try_is_a_new_call_while_a_ledger_intent_outlives_the_record_of_its_tries() {
     let mut cluster = Cluster::new();
     let send_first_try = |cluster: &mut Cluster, call: CallIdentity| {
-        let (attempt, ledger_key) = (cluster.issue_stamp(), call.build_ledger_key());
+        let (attempt, ledger_key) = (cluster.issue_attempt_id(), call.build_ledger_key());
         let ledger_write = Some(LedgerWrite { digest: 0, call, is_key_ambiguous: true, keys: Vec::new() });
         let prepare = Prepare { attempt, priority: attempt, ledger_key, ledger_write, writes: Vec::new() };
-        let ticket = cluster.submit_request(ROOT, GroupRequest::Prepare(prepare));
-        cluster.take_vote(ticket)
+        let request_id = cluster.submit_request(ROOT, GroupRequest::Prepare(prepare));
+        cluster.take_vote(request_id)
     };
     let [first_call, second_call] = [1, 2].map(|nonce| CallIdentity { id: 7, try_number: 1, nonce });
     assert!(matches!(send_first_try(&mut cluster, first_call), Some(Vote::Yes(_))));

@@ -4,17 +4,17 @@ use coppicedb_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
 
-fn prepare_token(cluster: &mut Cluster, attempt: Stamp, digest: u128, try_number: u32) -> Option<Vote> {
+fn prepare_token(cluster: &mut Cluster, attempt: AttemptId, digest: u128, try_number: u32) -> Option<Vote> {
     let ledger_write =
         Some(LedgerWrite { digest, call: CallIdentity::new(7, try_number), is_key_ambiguous: false, keys: vec![] });
     let ledger_key = create_ledger_key("token");
     let owner = cluster.find_owner(&ledger_key);
     let prepare = Prepare { attempt, priority: attempt, ledger_key, ledger_write, writes: vec![] };
-    let ticket = cluster.submit_request(owner, GroupRequest::Prepare(prepare));
-    cluster.take_vote(ticket)
+    let request_id = cluster.submit_request(owner, GroupRequest::Prepare(prepare));
+    cluster.take_vote(request_id)
 }
 
-fn decide_attempt(cluster: &mut Cluster, attempt: Stamp, proposal: Option<Verdict>) -> AttemptStatus {
+fn decide_attempt(cluster: &mut Cluster, attempt: AttemptId, proposal: Option<Verdict>) -> AttemptStatus {
     let ledger_key = create_ledger_key("token");
     match cluster
         .execute_request(cluster.find_owner(&ledger_key), GroupRequest::Decide { attempt, ledger_key, proposal })
@@ -24,14 +24,14 @@ fn decide_attempt(cluster: &mut Cluster, attempt: Stamp, proposal: Option<Verdic
     }
 }
 
-fn read_version(cluster: &mut Cluster, key: &Key, mode: ReadMode, priority: Stamp) -> ReadVersion {
+fn read_version(cluster: &mut Cluster, key: &Key, mode: ReadMode, priority: AttemptId) -> ReadVersion {
     match cluster.execute_request(ROOT, GroupRequest::Read { keys: [key.clone()].into(), mode, priority }) {
         Ok(GroupResponse::Items { version, .. }) => version,
         reply => panic!("reply={reply:?}"),
     }
 }
 
-fn validate_version(cluster: &mut Cluster, key: &Key, version: ReadVersion, priority: Stamp) -> bool {
+fn validate_version(cluster: &mut Cluster, key: &Key, version: ReadVersion, priority: AttemptId) -> bool {
     let request = GroupRequest::Validate { keys: [key.clone()].into(), version, priority };
     cluster.execute_request(ROOT, request) == Ok(GroupResponse::Validated(true))
 }
@@ -47,7 +47,7 @@ fn test_read_and_scan_wait_for_pending_insert_across_failover() {
         let request = ScanRequest { range: TABLE.get_range(), direction, max_item_count: 10, max_size_bytes: 1 << 20 };
         cluster.submit_request(ROOT, GroupRequest::Scan(request))
     });
-    assert!([read, scans[0], scans[1]].iter().all(|ticket| cluster.take_reply(*ticket).is_none()));
+    assert!([read, scans[0], scans[1]].iter().all(|request_id| cluster.take_reply(*request_id).is_none()));
     cluster.commit_key(attempt, &key);
     assert_eq!(cluster.take_item(read), Some(create_item(2)));
     for (scan, golds) in scans.into_iter().zip([[1, 2], [2, 1]]) {
@@ -94,11 +94,11 @@ fn test_scan_step_that_ends_at_the_last_owned_key_returns_its_page() {
 #[test]
 fn test_probe_fences_missing_prepare_and_finds_marker() {
     let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
-    let late_attempt = cluster.issue_stamp();
+    let late_attempt = cluster.issue_attempt_id();
     assert!(!cluster.probe_key(late_attempt, &key));
     cluster.fail_over(ROOT);
-    let ticket = cluster.submit_prepare(late_attempt, create_put(&key, 1));
-    assert_eq!(cluster.take_vote(ticket), Some(Vote::Conflict));
+    let request_id = cluster.submit_prepare(late_attempt, create_put(&key, 1));
+    assert_eq!(cluster.take_vote(request_id), Some(Vote::Conflict));
 
     let attempt = cluster.prepare_write(create_put(&key, 2));
     cluster.commit_key(attempt, &key);
@@ -109,14 +109,14 @@ fn test_probe_fences_missing_prepare_and_finds_marker() {
 #[test]
 fn test_attempt_floor_outlasts_expired_fence() {
     let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
-    let late_attempt = cluster.issue_stamp();
+    let late_attempt = cluster.issue_attempt_id();
     assert!(!cluster.probe_key(late_attempt, &key));
     cluster.advance_time(Duration::from_secs(400));
     cluster.start_migration(&key);
     cluster.run_for(Duration::from_secs(1));
     assert_eq!(cluster.find_owner(&key), OTHER);
-    let ticket = cluster.submit_prepare(late_attempt, create_put(&key, 1));
-    assert_eq!(cluster.take_vote(ticket), Some(Vote::Conflict));
+    let request_id = cluster.submit_prepare(late_attempt, create_put(&key, 1));
+    assert_eq!(cluster.take_vote(request_id), Some(Vote::Conflict));
 }
 
 #[test]
@@ -128,7 +128,7 @@ fn test_clock_passes_attempt_floor_after_clock_reset() {
             cluster.fail_over(ROOT);
             cluster.run_for(Duration::from_secs(1));
         };
-        let skewed_attempt = Stamp { time: Timestamp(1 << 60), node_id: NodeId(2) };
+        let skewed_attempt = AttemptId { time: Timestamp(1 << 60), node_id: NodeId(2) };
         assert!(!cluster.probe_key(skewed_attempt, &key));
         restart_cluster(&mut cluster);
         cluster.advance_time(Duration::from_secs(400));
@@ -136,19 +136,19 @@ fn test_clock_passes_attempt_floor_after_clock_reset() {
         if is_restarted_after_expiry {
             restart_cluster(&mut cluster);
         }
-        let new_attempt = cluster.issue_stamp();
-        let ticket = cluster.submit_prepare(new_attempt, create_put(&key, 1));
-        let vote = cluster.take_vote(ticket);
+        let new_attempt = cluster.issue_attempt_id();
+        let request_id = cluster.submit_prepare(new_attempt, create_put(&key, 1));
+        let vote = cluster.take_vote(request_id);
         assert!(matches!(vote, Some(Vote::Yes(_))), "{vote:?}, is_restarted_after_expiry={is_restarted_after_expiry}");
-        let ticket = cluster.submit_prepare(skewed_attempt, create_put(&key, 2));
-        assert_eq!(cluster.take_vote(ticket), Some(Vote::Conflict));
+        let request_id = cluster.submit_prepare(skewed_attempt, create_put(&key, 2));
+        assert_eq!(cluster.take_vote(request_id), Some(Vote::Conflict));
     }
 }
 
 #[test]
 fn test_first_verdict_wins() {
     let mut cluster = Cluster::new();
-    let [aborted, committed, unknown] = [(); 3].map(|()| cluster.issue_stamp());
+    let [aborted, committed, unknown] = [(); 3].map(|()| cluster.issue_attempt_id());
     assert!(matches!(prepare_token(&mut cluster, aborted, 1, 1), Some(Vote::Yes(_))));
     assert_eq!(decide_attempt(&mut cluster, aborted, None), AttemptStatus::Undecided { keys: vec![] });
     assert_eq!(decide_attempt(&mut cluster, aborted, Some(Verdict::Abort)), AttemptStatus::Aborted);
@@ -167,7 +167,7 @@ fn test_first_verdict_wins() {
 #[test]
 fn test_token_lasts_ten_minutes_across_migration_and_then_reports_expiry() {
     let (mut cluster, ledger_key) = (Cluster::new(), create_ledger_key("token"));
-    let attempt = cluster.issue_stamp();
+    let attempt = cluster.issue_attempt_id();
     prepare_token(&mut cluster, attempt, 1, 1);
     cluster.commit_key(attempt, &ledger_key);
     cluster.advance_time(Duration::from_secs(300));
@@ -175,21 +175,21 @@ fn test_token_lasts_ten_minutes_across_migration_and_then_reports_expiry() {
     cluster.run_for(Duration::from_secs(1));
     cluster.fail_over(OTHER);
     cluster.advance_time(Duration::from_secs(298));
-    let repeat = cluster.issue_stamp();
+    let repeat = cluster.issue_attempt_id();
     assert!(matches!(prepare_token(&mut cluster, repeat, 1, 1), Some(Vote::AlreadyCommitted(_))));
     assert_eq!(prepare_token(&mut cluster, repeat, 2, 1), Some(Vote::TokenMismatch));
     assert!(matches!(decide_attempt(&mut cluster, attempt, Some(Verdict::Abort)), AttemptStatus::Committed(_)));
 
     cluster.advance_time(Duration::from_secs(70));
     assert_eq!(decide_attempt(&mut cluster, attempt, Some(Verdict::Abort)), AttemptStatus::Expired);
-    let reuse = cluster.issue_stamp();
+    let reuse = cluster.issue_attempt_id();
     assert!(matches!(prepare_token(&mut cluster, reuse, 2, 1), Some(Vote::Yes(_))));
 }
 
 #[test]
-fn test_retry_bars_earlier_try() {
+fn test_retry_fences_earlier_try() {
     let mut cluster = Cluster::new();
-    let [first, second] = [(); 2].map(|()| cluster.issue_stamp());
+    let [first, second] = [(); 2].map(|()| cluster.issue_attempt_id());
     assert!(matches!(prepare_token(&mut cluster, second, 1, 2), Some(Vote::Yes(_))));
     cluster.release_key(second, &create_ledger_key("token"));
     assert_eq!(prepare_token(&mut cluster, first, 1, 1), Some(Vote::Superseded));
@@ -216,7 +216,7 @@ fn test_repeated_write_applies_once_and_keeps_failure() {
 #[test]
 fn test_validation_fails_after_any_change() {
     let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
-    let priority = cluster.issue_stamp();
+    let priority = cluster.issue_attempt_id();
     let changes: [fn(&mut Cluster, &Key); 4] = [
         |cluster, key| {
             cluster.write_item(create_put(key, 1));
@@ -243,11 +243,11 @@ fn test_validation_fails_after_any_change() {
 }
 
 #[test]
-fn test_read_hold_delays_writer_until_validation_or_timeout() {
+fn test_read_lock_delays_writer_until_validation_or_timeout() {
     let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
-    let priority = cluster.issue_stamp();
+    let priority = cluster.issue_attempt_id();
     for is_validated in [true, false] {
-        let version = read_version(&mut cluster, &key, ReadMode::Holding, priority);
+        let version = read_version(&mut cluster, &key, ReadMode::Locking, priority);
         let write = cluster.submit_write(create_put(&key, 1));
         assert_eq!(cluster.take_reply(write), None);
         if !is_validated {
@@ -301,8 +301,8 @@ fn test_write_after_restart_is_stamped_above_commit_from_faster_clock() {
     assert_eq!(cluster.execute_request(ROOT, request), Ok(GroupResponse::Done));
     cluster.reset_clock();
     cluster.fail_over(ROOT);
-    let ticket = cluster.submit_write(create_put(&key, 2));
-    let reply = cluster.take_reply(ticket);
+    let request_id = cluster.submit_write(create_put(&key, 2));
+    let reply = cluster.take_reply(request_id);
     let is_ordered = matches!(&reply, Some(Ok(GroupResponse::Write(Ok(receipt)))) if receipt.timestamp > timestamp);
     assert!(is_ordered, "reply={reply:?}");
 }
@@ -347,9 +347,9 @@ fn test_released_marker_reappears_only_on_an_owned_key() {
 #[test]
 fn test_prepare_that_its_release_has_overtaken_leaves_no_intent() {
     let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
-    let late_attempt = cluster.issue_stamp();
+    let late_attempt = cluster.issue_attempt_id();
     cluster.release_key(late_attempt, &key);
-    let ticket = cluster.submit_prepare(late_attempt, create_put(&key, 1));
-    assert_eq!(cluster.take_vote(ticket), Some(Vote::Conflict));
+    let request_id = cluster.submit_prepare(late_attempt, create_put(&key, 1));
+    assert_eq!(cluster.take_vote(request_id), Some(Vote::Conflict));
     assert!(!cluster.probe_key(late_attempt, &key));
 }

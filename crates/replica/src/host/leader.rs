@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use coppicedb_model::Key;
-use coppicedb_protocol::{Barrier, Column, GroupId, LogIndex, NodeId, Ticket};
+use coppicedb_protocol::{Barrier, Column, GroupId, LogIndex, NodeId, RequestId};
 
 use super::ReplicaHost;
 use crate::leadership::Leadership;
 use crate::log::Payload;
-use crate::{BarrierToken, LeaderStore, Witness};
+use crate::{BarrierToken, LeaderStore, TermConfirmation};
 
 impl ReplicaHost {
     /// Makes the replica on `node_id`, if the group has one there, the first to get the open batch of an otherwise idle
@@ -53,9 +53,12 @@ impl ReplicaHost {
         self.context.storage.preload_values(keys.filter_map(|(group_id, key)| Some((find_space(group_id)?, &key[..]))));
     }
 
-    /// Returns the group and the ticket of a prefetch that a [`LeaderStore`] has started, once it has finished.
-    pub fn pop_finished_prefetch(&mut self) -> Option<(GroupId, Ticket)> {
-        self.context.storage.pop_finished_prefetch().map(|(group_id, ticket)| (GroupId(group_id as _), Ticket(ticket)))
+    /// Returns the group and the request id of a prefetch that a [`LeaderStore`] has started, once it has finished.
+    pub fn pop_finished_prefetch(&mut self) -> Option<(GroupId, RequestId)> {
+        self.context
+            .storage
+            .pop_finished_prefetch()
+            .map(|(group_id, request_id)| (GroupId(group_id as _), RequestId(request_id)))
     }
 
     /// Starts the work that `barrier` waits for. The token never passes if this node does not lead the group.
@@ -74,20 +77,26 @@ impl ReplicaHost {
     }
 
     /// Returns the local voter's statement of its term. A gateway takes it after the client's request has arrived.
-    pub fn get_witness(&self, group_id: GroupId) -> Option<Witness> {
+    pub fn get_term_confirmation(&self, group_id: GroupId) -> Option<TermConfirmation> {
         let replica = self.replicas.get_replica(group_id)?;
-        let witness =
-            Witness { replica_id: replica.core.id, term: replica.core.raft.term, generation: self.context.generation };
-        (!replica.is_rejoining() && replica.core.raft.promotable()).then_some(witness)
+        let term_confirmation = TermConfirmation {
+            replica_id: replica.core.id,
+            term: replica.core.raft.term,
+            generation: self.context.generation,
+        };
+        (!replica.is_rejoining() && replica.core.raft.promotable()).then_some(term_confirmation)
     }
 
-    /// Returns whether this leader and `witness` are a quorum in the current term. If so, the barriers of the request
-    /// that carried `witness` need no confirmation.
-    pub fn is_confirmed_by(&self, group_id: GroupId, witness: Witness) -> bool {
-        let is_current = witness.generation >= self.context.get_peer_generation(witness.replica_id.get_node_id());
+    /// Returns whether this leader and `term_confirmation` are a quorum in the current term. If so, the barriers of the request
+    /// that carried `term_confirmation` need no confirmation.
+    pub fn is_confirmed_by(&self, group_id: GroupId, term_confirmation: TermConfirmation) -> bool {
+        let is_current = term_confirmation.generation
+            >= self.context.get_peer_generation(term_confirmation.replica_id.get_node_id());
         is_current
             && self.replicas.get_replica(group_id).is_some_and(|replica| {
-                replica.get_serving_leadership().is_some_and(|state| state.is_confirmed_by(&replica.core, witness))
+                replica
+                    .get_serving_leadership()
+                    .is_some_and(|state| state.is_confirmed_by(&replica.core, term_confirmation))
             })
     }
 

@@ -136,7 +136,7 @@ impl ReplicaHost {
         context.append_record(&Record::BeginRejoin);
         context.has_begun_rejoin = true;
         context.incarnation = context.rng.u32(1..);
-        context.held_messages.clear();
+        context.queued_messages.clear();
         self.replicas.touch_all(|replica| replica.begin_rejoin(context));
         self.advance_generation();
     }

@@ -28,7 +28,7 @@ impl BarrierToken {
 
 /// A replica's statement of its term at some time after a client's request arrived.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Witness {
+pub struct TermConfirmation {
     /// The replica.
     pub replica_id: ReplicaId,
     /// Its term.
@@ -73,8 +73,9 @@ impl Leadership {
         BarrierToken { term: self.term, index: barrier.index, round, confirming_index }
     }
 
-    pub fn is_confirmed_by(&self, core: &Core, witness: Witness) -> bool {
-        witness.term == self.term && core.get_configuration().has_quorum(|id| id == core.id || id == witness.replica_id)
+    pub fn is_confirmed_by(&self, core: &Core, term_confirmation: TermConfirmation) -> bool {
+        term_confirmation.term == self.term
+            && core.get_configuration().has_quorum(|id| id == core.id || id == term_confirmation.replica_id)
     }
 
     /// Returns the last round that a quorum of the current voters has answered.

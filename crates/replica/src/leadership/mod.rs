@@ -16,7 +16,7 @@ use coppicedb_protocol::{LogIndex, MonotonicTime, NodeId, Term};
 use raft::ProgressState;
 
 pub(crate) use self::barrier::BarrierProgress;
-pub use self::barrier::{BarrierToken, Witness};
+pub use self::barrier::{BarrierToken, TermConfirmation};
 pub use self::overlay::LeaderStore;
 use self::{fanout::QuorumTimer, overlay::Overlay, snapshot::SnapshotSender, transfer::Transfer};
 use crate::ReplicaEvent;

@@ -9,7 +9,7 @@ use std::ops::Bound::{Excluded, Included};
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
-use coppicedb_protocol::{Column, Effect, GroupId, GroupStore, LogIndex, MonotonicTime, ScanRequest, Term, Ticket};
+use coppicedb_protocol::{Column, Effect, GroupId, GroupStore, LogIndex, MonotonicTime, RequestId, ScanRequest, Term};
 use coppicedb_storage::{ScanExtent, SpaceId, Storage, Visitor};
 use raft::eraftpb::Entry;
 
@@ -255,18 +255,22 @@ impl GroupStore for LeaderStore<'_> {
         pause_key.filter(|_| should_continue)
     }
 
-    fn prefetch_values(&mut self, column: Column, keys: &mut dyn Iterator<Item = &Key>, ticket: Ticket) -> bool {
-        self.storage.prefetch_values(self.store_id.get_space(column), keys, (self.group_id.0.into(), ticket.0))
+    fn prefetch_values(&mut self, column: Column, keys: &mut dyn Iterator<Item = &Key>, request_id: RequestId) -> bool {
+        self.storage.prefetch_values(self.store_id.get_space(column), keys, (self.group_id.0.into(), request_id.0))
     }
 
-    fn prefetch_range(&mut self, column: Column, request: &ScanRequest, ticket: Ticket) -> bool {
+    fn prefetch_range(&mut self, column: Column, request: &ScanRequest, request_id: RequestId) -> bool {
         let build_extent = || ScanExtent {
             range: request.range.clone(),
             direction: request.direction,
             max_entry_count: request.max_item_count as usize,
             max_size_bytes: request.max_size_bytes as usize,
         };
-        self.storage.prefetch_range(self.store_id.get_space(column), build_extent, (self.group_id.0.into(), ticket.0))
+        self.storage.prefetch_range(
+            self.store_id.get_space(column),
+            build_extent,
+            (self.group_id.0.into(), request_id.0),
+        )
     }
 
     fn prepare_scan_step(&mut self, column: Column, range: &KeyRange, step_bytes: usize) -> bool {

@@ -58,7 +58,7 @@ impl Run {
         let operation = match cluster.rng.u8(..16) {
             0..4 => Some(Operation::Write),
             4 => Some(Operation::LazyWrite),
-            5..12 => Some(Operation::Read(gateway.and_then(|host| host.get_witness(group_id)))),
+            5..12 => Some(Operation::Read(gateway.and_then(|host| host.get_term_confirmation(group_id)))),
             _ => None,
         };
         for index in 0..MACHINE_COUNT {

@@ -53,7 +53,7 @@ fn test_old_disk_waits_for_every_member_across_restarts() {
     assert_stays_leaderless(&mut cluster);
     let status = cluster.get_status(1, GROUP).unwrap();
     assert_eq!((status.role, status.awaited_nodes), (Role::Rejoining, vec![cluster.machines[0].node_id]));
-    assert_eq!(cluster.get_host(1).get_witness(GROUP), None);
+    assert_eq!(cluster.get_host(1).get_term_confirmation(GROUP), None);
 
     cluster.network.cut_links.clear();
     cluster.start_machine(0);
@@ -84,21 +84,21 @@ fn test_old_disk_does_not_vote_twice_in_a_term() {
     let mut cluster = create_cluster();
     let backup = cluster.machines[1].disk.create_image();
     cluster.network.cut_links.extend([(0, 2), (2, 0)]);
-    cluster.network.hold_filter = Some(|sender, receiver, text| {
+    cluster.network.queue_filter = Some(|sender, receiver, text| {
         (sender == 0 && text.contains("kind: Election")) || (receiver == 2 && text.contains("is_pre_vote: false"))
     });
     cluster.get_host(1).begin_shutdown();
     cluster.kill_process(0);
     cluster.start_machine(0);
-    cluster.wait_until(|cluster| cluster.network.held_messages.len() == 2);
+    cluster.wait_until(|cluster| cluster.network.queued_messages.len() == 2);
     let term = cluster.get_status(0, GROUP).unwrap().term;
     assert_eq!(cluster.get_status(2, GROUP).unwrap().term, term);
 
     cluster.restore_disk(1, &backup);
     cluster.wait_until(|cluster| cluster.get_status(1, GROUP).unwrap().role != Role::Rejoining);
     // Machine 2 ignores the first vote, whose generation is superseded. A second one would elect machine 0.
-    cluster.network.hold_filter = Some(|sender, _, text| sender == 1 && text.contains("kind: "));
-    for (sender, to, message) in std::mem::take(&mut cluster.network.held_messages) {
+    cluster.network.queue_filter = Some(|sender, _, text| sender == 1 && text.contains("kind: "));
+    for (sender, to, message) in std::mem::take(&mut cluster.network.queued_messages) {
         cluster.send_message(sender, to, &message);
     }
     cluster.run_for(SECOND / 10);
@@ -199,11 +199,11 @@ fn test_disk_from_before_the_replica_gets_new_identity_and_stays_awaited() {
     let backup = cluster.machines[1].disk.create_image();
     cluster.create_group(GROUP, vec![0, 1, 2]);
     cluster.verify_groups();
-    let old_id = cluster.get_host(1).get_witness(GROUP).unwrap().replica_id;
+    let old_id = cluster.get_host(1).get_term_confirmation(GROUP).unwrap().replica_id;
     cluster.restore_disk(1, &backup);
-    cluster.wait_until(|cluster| cluster.get_host(1).get_witness(GROUP).is_some());
+    cluster.wait_until(|cluster| cluster.get_host(1).get_term_confirmation(GROUP).is_some());
     cluster.verify_groups();
-    assert_ne!(cluster.get_host(1).get_witness(GROUP).unwrap().replica_id, old_id);
+    assert_ne!(cluster.get_host(1).get_term_confirmation(GROUP).unwrap().replica_id, old_id);
 
     cluster.cut_power(0);
     cluster.restore_disk(1, &backup);
@@ -307,17 +307,17 @@ fn test_marker_is_void_after_a_copy_of_the_disk_has_run() {
 }
 
 #[test]
-fn test_superseded_disk_is_no_witness() {
+fn test_superseded_disk_confirms_no_term() {
     let mut cluster = create_cluster();
     let original = start_copy(&mut cluster, 1);
-    let witness = cluster.get_host(1).get_witness(GROUP).unwrap();
-    assert!(cluster.get_host(0).is_confirmed_by(GROUP, witness));
+    let term_confirmation = cluster.get_host(1).get_term_confirmation(GROUP).unwrap();
+    assert!(cluster.get_host(0).is_confirmed_by(GROUP, term_confirmation));
     cluster.isolate_machine(1);
     start_original(&mut cluster, 1, original);
     cluster.run_step();
-    let old_witness = cluster.get_host(1).get_witness(GROUP).unwrap();
-    assert_eq!(old_witness.term, witness.term);
-    assert!(!cluster.get_host(0).is_confirmed_by(GROUP, old_witness));
+    let old_confirmation = cluster.get_host(1).get_term_confirmation(GROUP).unwrap();
+    assert_eq!(old_confirmation.term, term_confirmation.term);
+    assert!(!cluster.get_host(0).is_confirmed_by(GROUP, old_confirmation));
 }
 
 #[test]
@@ -327,12 +327,12 @@ fn test_floor_that_its_reporter_has_lost_blocks_no_election() {
     cluster.isolate_machine(0);
     cluster.submit_operation(0, GROUP, Operation::Write).unwrap();
     cluster.run_for(SECOND / 10);
-    cluster.network.hold_filter = Some(|_, _, text| text.contains("kind: "));
+    cluster.network.queue_filter = Some(|_, _, text| text.contains("kind: "));
     cluster.cycle_power();
     cluster.wait_until(|cluster| (0..3).all(|index| !cluster.get_host(index).is_rejoining()));
     assert_eq!(cluster.get_status(1, GROUP).unwrap().awaited_nodes, [cluster.machines[0].node_id]);
     cluster.restore_disk(0, &backup);
-    cluster.network.hold_filter = None;
+    cluster.network.queue_filter = None;
     cluster.verify_groups();
 }
 
@@ -345,13 +345,13 @@ fn test_disk_whose_other_members_were_all_replaced_learns_of_their_successors() 
     let backup = cluster.machines[0].disk.create_image();
     for (index, image) in &empty_images {
         cluster.restore_disk(*index, image);
-        cluster.wait_until(|cluster| cluster.get_host(*index).get_witness(GROUP).is_some());
+        cluster.wait_until(|cluster| cluster.get_host(*index).get_term_confirmation(GROUP).is_some());
         cluster.verify_groups();
     }
     // No message of an election or of a leader names the successors.
-    cluster.network.hold_filter = Some(|_, _, text| text.contains("body: Raft"));
+    cluster.network.queue_filter = Some(|_, _, text| text.contains("body: Raft"));
     cluster.restore_disk(0, &backup);
     cluster.wait_until(|cluster| !cluster.get_host(0).is_rejoining());
-    cluster.network.hold_filter = None;
+    cluster.network.queue_filter = None;
     cluster.verify_groups();
 }

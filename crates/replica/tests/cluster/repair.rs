@@ -66,7 +66,7 @@ fn test_two_lost_stores_keep_the_writes_that_only_their_logs_hold() {
 #[test]
 fn test_loss_outlasts_restarts_and_follows_moved_values() {
     let mut cluster = create_cluster();
-    cluster.network.hold_filter = Some(|_, _, text| text.contains("RepairRequest"));
+    cluster.network.queue_filter = Some(|_, _, text| text.contains("RepairRequest"));
     damage_keys(&mut cluster, 1, 0);
     cluster.run_for(SECOND);
     for _ in 0..3 {

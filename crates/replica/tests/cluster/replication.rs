@@ -111,18 +111,18 @@ fn test_reads_share_one_round_and_need_no_disk() {
 }
 
 #[test]
-fn test_witness_confirms_only_as_other_voter_in_same_term() {
+fn test_confirmation_counts_only_as_other_voter_in_same_term() {
     let mut cluster = create_cluster();
-    let own_witness = cluster.get_host(0).get_witness(GROUP).unwrap();
-    let follower_witness = cluster.get_host(1).get_witness(GROUP).unwrap();
-    assert!(!cluster.get_host(0).is_confirmed_by(GROUP, own_witness));
-    assert!(cluster.get_host(0).is_confirmed_by(GROUP, follower_witness));
+    let own_confirmation = cluster.get_host(0).get_term_confirmation(GROUP).unwrap();
+    let follower_confirmation = cluster.get_host(1).get_term_confirmation(GROUP).unwrap();
+    assert!(!cluster.get_host(0).is_confirmed_by(GROUP, own_confirmation));
+    assert!(cluster.get_host(0).is_confirmed_by(GROUP, follower_confirmation));
 
     cluster.machines[0].paused_until = cluster.now + 60 * SECOND;
     cluster.write_durably(GROUP);
-    let later_witness = cluster.get_host(1).get_witness(GROUP).unwrap();
+    let later_confirmation = cluster.get_host(1).get_term_confirmation(GROUP).unwrap();
     assert!(cluster.get_host(0).is_leader(GROUP));
-    assert!(!cluster.get_host(0).is_confirmed_by(GROUP, later_witness));
+    assert!(!cluster.get_host(0).is_confirmed_by(GROUP, later_confirmation));
 }
 
 #[test]
@@ -159,7 +159,7 @@ fn test_lagging_follower_needs_snapshot_only_beyond_log_memory() {
     for (log_memory_bytes, expected_snapshot_count) in [(1 << 20, 0), (4 << 10, 1)] {
         let config = ReplicaConfig { log_memory_bytes, snapshot_chunk_bytes: 256, ..Default::default() };
         let mut cluster = Cluster::with_group(3, config);
-        let replica_id = cluster.get_host(2).get_witness(GROUP).unwrap().replica_id;
+        let replica_id = cluster.get_host(2).get_term_confirmation(GROUP).unwrap().replica_id;
         cluster.kill_process(2);
         write_many(&mut cluster, 200);
         cluster.run_for(SECOND);
@@ -167,7 +167,7 @@ fn test_lagging_follower_needs_snapshot_only_beyond_log_memory() {
         cluster.start_machine(2);
         cluster.wait_for_convergence();
         assert_eq!(cluster.get_host(2).get_statistics().installed_snapshot_count, expected_snapshot_count);
-        assert_eq!(cluster.get_host(2).get_witness(GROUP).unwrap().replica_id, replica_id);
+        assert_eq!(cluster.get_host(2).get_term_confirmation(GROUP).unwrap().replica_id, replica_id);
         cluster.verify_groups();
     }
 }

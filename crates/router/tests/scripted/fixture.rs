@@ -277,7 +277,7 @@ impl Fixture {
 
     /// Checks the commit sequence for the keys `create_key(1, 0)` and `create_key(2, 0)`.
     #[track_caller]
-    pub fn assert_commit_sequence(&mut self, attempt: Stamp, timestamp: Timestamp) {
+    pub fn assert_commit_sequence(&mut self, attempt: AttemptId, timestamp: Timestamp) {
         let create_commit = |key: Key| GroupRequest::Commit { attempt, keys: vec![key].into(), timestamp };
         assert_eq!(self.answer_request(1, Ok(GroupResponse::Done)), create_commit(create_key(1, 0)));
         assert_eq!(self.answer_request(2, Err(GroupError::Unknown)), create_commit(create_key(2, 0)));

@@ -231,7 +231,7 @@ fn test_transaction_passes_several_full_windows_and_prepares_nothing_before() {
 }
 
 #[test]
-fn test_items_of_an_unfinished_read_hold_memory_until_it_ends() {
+fn test_items_of_an_unfinished_read_lock_memory_until_it_ends() {
     let flow = FlowConfig { max_memory_bytes: 100_000, ..FlowConfig::default() };
     let mut fixture = Fixture::with_config(&RouterConfig { flow, ..Default::default() });
     let item = coppicedb_model::Item::from_json(&format!(r#"{{"id":{{"S":"{}"}}}}"#, "x".repeat(100_000))).unwrap();

@@ -24,7 +24,7 @@ fn test_read_of_one_group_takes_one_round() {
 }
 
 #[test]
-fn test_read_of_two_groups_is_validated_and_retried_with_holds() {
+fn test_read_of_two_groups_is_validated_and_retried_with_read_locks() {
     let mut fixture = Fixture::new();
     fixture.submit_request(ClientRequest::Read(vec![create_key(1, 0), create_key(2, 0), create_key(1, 1)].into(), 1));
     let request = fixture.answer_request(1, create_items_reply(1, &[1, 3]));
@@ -36,7 +36,7 @@ fn test_read_of_two_groups_is_validated_and_retried_with_holds() {
 
     let request = fixture.answer_request(1, create_items_reply(1, &[1, 3]));
     assert!(
-        matches!(request, GroupRequest::Read { mode: ReadMode::Holding, priority, .. } if priority == first_priority)
+        matches!(request, GroupRequest::Read { mode: ReadMode::Locking, priority, .. } if priority == first_priority)
     );
     fixture.answer_request(3, Err(GroupError::Contended));
     let request = fixture.answer_request(1, Ok(GroupResponse::Validated(true)));

@@ -5,7 +5,7 @@ use coppicedb_model::{Key, TableId, build_key};
 use coppicedb_protocol::*;
 use coppicedb_router::RouterMessage;
 
-const ATTEMPT: Stamp = Stamp { time: Timestamp(5), node_id: NodeId(2) };
+const ATTEMPT: AttemptId = AttemptId { time: Timestamp(5), node_id: NodeId(2) };
 
 fn list_data_keys() -> Vec<Key> {
     vec![create_key(1, 0), create_key(2, 0)]
@@ -112,7 +112,7 @@ fn test_recoveries_take_turns_while_the_leader_does_not_answer() {
     const RECOVERY_COUNT: usize = 100;
     let mut fixture = Fixture::new();
     for index in 0..RECOVERY_COUNT as u64 {
-        let attempt = Stamp { time: Timestamp(index), ..ATTEMPT };
+        let attempt = AttemptId { time: Timestamp(index), ..ATTEMPT };
         let keys = list_data_keys().into();
         fixture.run_router(|router, context| router.recover_attempt(context, attempt, create_ledger_key(), keys));
     }

@@ -6,7 +6,7 @@ use coppicedb_router::RouterMessage;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-const ATTEMPT: Stamp = Stamp { time: Timestamp(5), node_id: NodeId(2) };
+const ATTEMPT: AttemptId = AttemptId { time: Timestamp(5), node_id: NodeId(2) };
 const ANSWER: GroupResult = Ok(GroupResponse::Done);
 
 fn create_large_fixture() -> Fixture {

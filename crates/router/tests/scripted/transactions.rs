@@ -23,7 +23,7 @@ fn list_all_keys() -> [Key; 3] {
 }
 
 /// Returns a transaction that has proposed an abort after losing the vote of group 2, and its attempt.
-fn lose_vote() -> (Fixture, Stamp) {
+fn lose_vote() -> (Fixture, AttemptId) {
     let mut fixture = start_transaction(1);
     fixture.answer_prepare(1, YES);
     fixture.answer_prepare(LEDGER_GROUP, YES);

@@ -164,7 +164,7 @@ impl Scenario {
     async fn run_phases(&self) -> Result<()> {
         let simulation = &self.simulation;
         simulation.get_world().fault_phase_end = Duration::ZERO;
-        self.run_phase("founding", self.found_cluster()).await?;
+        self.run_phase("founding", self.bootstrap_cluster()).await?;
         self.observe_cluster("idle", Duration::from_secs(10)).await;
         let traffic = Traffic::create_tables(simulation.clone(), Rc::clone(&self.monitor), &self.options).await?;
         let requests = simulation.spawn_task(Rc::clone(&traffic).send_requests());
@@ -249,7 +249,7 @@ impl Scenario {
     }
 
     /// Sends `init` when half of the machines have started, so the others join a running cluster.
-    async fn found_cluster(&self) -> Result<()> {
+    async fn bootstrap_cluster(&self) -> Result<()> {
         let (simulation, mut rng) = (&self.simulation, self.simulation.fork_rng());
         let machine_count = simulation.profile.machine_count;
         let interval = Duration::from_secs(self.options.start_seconds.into()) / machine_count as u32;

@@ -29,8 +29,8 @@ pub struct Network {
     /// Pairs of sender and receiver indexes.
     pub cut_links: BTreeSet<(usize, usize)>,
     /// Selects messages by sender index, receiver index and debug text, and keeps them until they are released.
-    pub hold_filter: Option<fn(usize, usize, &str) -> bool>,
-    pub held_messages: Vec<(usize, NodeId, ReplicaMessage)>,
+    pub queue_filter: Option<fn(usize, usize, &str) -> bool>,
+    pub queued_messages: Vec<(usize, NodeId, ReplicaMessage)>,
     /// Sender, receiver and message. `None` closes the connection.
     packets: BTreeMap<(MonotonicTime, u64), (NodeId, NodeId, Option<Bytes>)>,
     pub message_count: u64,
@@ -167,10 +167,10 @@ impl Cluster {
         {
             return;
         }
-        if let Some((filter, receiver)) = network.hold_filter.zip(receiver)
+        if let Some((filter, receiver)) = network.queue_filter.zip(receiver)
             && filter(sender, receiver, &format!("{message:?}"))
         {
-            return network.held_messages.push((sender, to, message.clone()));
+            return network.queued_messages.push((sender, to, message.clone()));
         }
         for _ in 0..1 + usize::from(self.rng.f64() < network.duplicate_probability) {
             let max_delay = if self.rng.f64() < network.straggler_probability { 3 * SECOND } else { network.jitter };
@@ -181,8 +181,8 @@ impl Cluster {
     }
 
     pub fn release_messages(&mut self) {
-        self.network.hold_filter = None;
-        for (sender, to, message) in std::mem::take(&mut self.network.held_messages) {
+        self.network.queue_filter = None;
+        for (sender, to, message) in std::mem::take(&mut self.network.queued_messages) {
             self.send_message(sender, to, &message);
         }
     }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
 use coppicedb_protocol::{Barrier, Column, Effect, GroupId, GroupStore, NodeId, Term, decode, encode};
-use coppicedb_replica::{BarrierToken, ReplicaHost, Witness};
+use coppicedb_replica::{BarrierToken, ReplicaHost, TermConfirmation};
 
 const VERSION_COLUMN: Column = Column(7);
 const VERSION_KEY: Key = Key::from_short_slice(b"version");
@@ -22,8 +22,8 @@ type Contents = BTreeMap<(Column, Key), Bytes>;
 pub enum Operation {
     Write,
     LazyWrite,
-    /// The witness was taken at the start of the operation.
-    Read(Option<Witness>),
+    /// The term confirmation was taken at the start of the operation.
+    Read(Option<TermConfirmation>),
 }
 
 pub struct PendingOperation {
@@ -129,8 +129,7 @@ impl Oracle {
         group_id: GroupId,
         operation: Operation,
     ) -> Option<PendingOperation> {
-        let is_confirmed =
-            matches!(operation, Operation::Read(Some(witness)) if host.is_confirmed_by(group_id, witness));
+        let is_confirmed = matches!(operation, Operation::Read(Some(term_confirmation)) if host.is_confirmed_by(group_id, term_confirmation));
         let mut store = host.get_leader_store(group_id)?;
         store.take_read_dependency();
         let (version, state_id): (u64, u64) =

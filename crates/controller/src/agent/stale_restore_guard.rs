@@ -4,15 +4,15 @@
 //! stores them, and keeps those of earlier starts until it starts on a disk that is known to be current.
 //!
 //! Invariant: a cluster of one node admits another only after one of that node's join addresses has answered as another
-//! node. A restarted node that is the whole placement of a group trusts its disk only after each witness has answered
-//! without a newer map. The witnesses are the other nodes of its map or, if there are none, its join addresses.
+//! node. A restarted node that is the whole placement of a group trusts its disk only after each required peer has answered
+//! without a newer map. The required peers are the other nodes of its map or, if there are none, its join addresses.
 
 use super::Agent;
 use crate::messages::PeerMessage;
 use coppicedb_protocol::*;
 use std::collections::BTreeSet;
 
-pub(super) struct Isolation {
+pub(super) struct StaleRestoreGuard {
     /// Identifies the probes of this process.
     nonce: u64,
     /// The stored map may predate a growth of the cluster.
@@ -24,7 +24,7 @@ pub(super) struct Isolation {
     has_logged_refusal: bool,
 }
 
-impl Isolation {
+impl StaleRestoreGuard {
     pub fn new(nonce: u64, has_stored_map: bool, join_addresses: &[PeerAddress]) -> Self {
         Self {
             nonce,
@@ -41,14 +41,16 @@ impl Agent {
     /// Receives the result of this call in the previous process, unless the disk is known to be current. The caller
     /// stores the result.
     pub fn merge_join_addresses(&mut self, earlier_addresses: Vec<PeerAddress>) -> Vec<PeerAddress> {
-        self.isolation.join_addresses.extend(earlier_addresses);
-        self.isolation.join_addresses.retain(|address| !is_same_process(address, &self.config.node.peer_address));
-        self.isolation.join_addresses.iter().cloned().collect()
+        self.stale_restore_guard.join_addresses.extend(earlier_addresses);
+        self.stale_restore_guard
+            .join_addresses
+            .retain(|address| !is_same_process(address, &self.config.node.peer_address));
+        self.stale_restore_guard.join_addresses.iter().cloned().collect()
     }
 
     /// Returns whether a replica that is a quorum alone may end its rejoin.
     pub fn can_lead_alone(&self) -> bool {
-        !self.isolation.is_map_unconfirmed
+        !self.stale_restore_guard.is_map_unconfirmed
     }
 
     /// Returns whether `node` is this shard or another of its process.
@@ -62,7 +64,9 @@ impl Agent {
 
     /// Returns whether the node is a cluster of its own that admits no other node.
     fn is_standalone(&self) -> bool {
-        !self.isolation.has_other_join_node && self.is_in_cluster() && self.iterate_other_nodes().next().is_none()
+        !self.stale_restore_guard.has_other_join_node
+            && self.is_in_cluster()
+            && self.iterate_other_nodes().next().is_none()
     }
 
     /// Returns whether the node at `address` may receive the map.
@@ -70,16 +74,16 @@ impl Agent {
         is_same_process(address, &self.config.node.peer_address) || !self.is_standalone()
     }
 
-    fn list_unanswered_witnesses(&self) -> Vec<PeerAddress> {
-        // A node can join through a gateway-only one, which is then the only witness of that growth.
+    fn list_unanswered_required_peers(&self) -> Vec<PeerAddress> {
+        // A node can join through a gateway-only one, which is then the only peer that knows of that growth.
         let has_other_data_node = self.iterate_other_nodes().any(|node| !node.is_gateway_only);
-        let witnesses = self.iterate_other_nodes().filter(|node| !node.is_gateway_only || !has_other_data_node);
-        let mut addresses: Vec<_> = witnesses.map(|node| node.peer_address.clone()).collect();
+        let required_peers = self.iterate_other_nodes().filter(|node| !node.is_gateway_only || !has_other_data_node);
+        let mut addresses: Vec<_> = required_peers.map(|node| node.peer_address.clone()).collect();
         if addresses.is_empty() {
-            addresses.extend(self.isolation.join_addresses.iter().cloned());
+            addresses.extend(self.stale_restore_guard.join_addresses.iter().cloned());
         }
         addresses.retain(|address| {
-            *address != self.config.node.peer_address && !self.isolation.answered_addresses.contains(address)
+            *address != self.config.node.peer_address && !self.stale_restore_guard.answered_addresses.contains(address)
         });
         addresses
     }
@@ -93,8 +97,8 @@ impl Agent {
             members.peek().is_some()
                 && members.all(|id| map.nodes.get(id).is_some_and(|node| self.is_in_own_process(node)))
         };
-        if self.isolation.is_map_unconfirmed && map.groups.values().any(is_placed_here_alone) {
-            self.list_unanswered_witnesses()
+        if self.stale_restore_guard.is_map_unconfirmed && map.groups.values().any(is_placed_here_alone) {
+            self.list_unanswered_required_peers()
         } else {
             Vec::new()
         }
@@ -102,12 +106,12 @@ impl Agent {
 
     pub(super) fn send_probes(&mut self) {
         let mut addresses = self.list_awaited_addresses();
-        self.isolation.is_map_unconfirmed = !addresses.is_empty();
+        self.stale_restore_guard.is_map_unconfirmed = !addresses.is_empty();
         if self.is_standalone() {
-            addresses = self.list_unanswered_witnesses();
+            addresses = self.list_unanswered_required_peers();
         }
         for address in addresses {
-            self.send_message(address.clone(), PeerMessage::Probe { nonce: self.isolation.nonce, address });
+            self.send_message(address.clone(), PeerMessage::Probe { nonce: self.stale_restore_guard.nonce, address });
         }
     }
 
@@ -118,22 +122,23 @@ impl Agent {
         nonce: u64,
         address: PeerAddress,
     ) {
-        if nonce == self.isolation.nonce && map_version <= self.get_map().version {
+        if nonce == self.stale_restore_guard.nonce && map_version <= self.get_map().version {
             let is_other_node = !is_same_process(sender_address, &self.config.node.peer_address);
-            self.isolation.has_other_join_node |= is_other_node && self.config.join_addresses.contains(&address);
-            self.isolation.answered_addresses.insert(address);
+            self.stale_restore_guard.has_other_join_node |=
+                is_other_node && self.config.join_addresses.contains(&address);
+            self.stale_restore_guard.answered_addresses.insert(address);
         }
     }
 
     /// Tells the waiting node at `address` why it cannot join, unless a join address may yet answer.
     pub(super) fn refuse_waiting_node(&mut self, address: PeerAddress) {
-        if self.list_unanswered_witnesses().is_empty() {
+        if self.list_unanswered_required_peers().is_empty() {
             self.send_message(address, PeerMessage::Standalone);
         }
     }
 
     pub(super) fn log_refusal(&mut self, address: &str) {
-        if !std::mem::replace(&mut self.isolation.has_logged_refusal, true) {
+        if !std::mem::replace(&mut self.stale_restore_guard.has_logged_refusal, true) {
             tracing::error!(
                 "the node at {address} is a cluster of its own, and admits no other node until it is restarted with \
                  `--join {}`",

@@ -19,7 +19,7 @@ struct Segment {
     is_dominant: bool,
 }
 
-pub(super) struct Survey {
+pub(super) struct SplitKeyScan {
     pub(super) leaf_id: PartitionId,
     /// An operator asked for a split, whatever the size.
     pub(super) is_forced: bool,
@@ -35,7 +35,7 @@ pub(super) struct Survey {
     hash_key_usage: Usage,
 }
 
-impl Survey {
+impl SplitKeyScan {
     pub(super) fn new(leaf: &Leaf, limit_bytes: u64, is_forced: bool) -> Self {
         let LeafShape { range, is_range_leaf, .. } = leaf.record.shape.clone();
         let whole_bytes = if is_forced { limit_bytes.min(leaf.get_size_bytes()) } else { limit_bytes };
@@ -63,7 +63,7 @@ impl Survey {
     }
 
     fn get_last_segment(&mut self) -> &mut Segment {
-        self.segments.last_mut().expect("a survey starts with one segment")
+        self.segments.last_mut().expect("a split key scan starts with one segment")
     }
 
     fn start_segment(&mut self, start: Key) {
