@@ -6,7 +6,10 @@ use coppicedb_api::{
     TableStatistics,
 };
 use coppicedb_model::{Item, KeyAttribute, KeySchema, KeyType, TableId};
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    CatalogResponse, ClientRequest, ClientResponse, ClientResult, ClusterMap, GroupId, Page, TableRecord,
+    TableSettings, Timestamp, TransactionResult, WriteReceipt,
+};
 use serde_json::{Value, json};
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -150,7 +153,8 @@ fn run_server(listener: TcpListener, config: ServerConfig) {
         listener.set_nonblocking(true).unwrap();
         let listener = tokio::net::TcpListener::from_std(listener).unwrap();
         loop {
-            let (server, (stream, _)) = (server.clone(), listener.accept().await.unwrap());
+            let server = server.clone();
+            let (stream, _) = listener.accept().await.unwrap();
             stream.set_nodelay(true).unwrap();
             tokio::task::spawn_local(async move { server.serve_connection(stream, || Duration::ZERO).await });
         }
@@ -163,7 +167,9 @@ fn encode_request(signer: &mut Signer, host: &str, operation: &str, body: &str) 
     let headers = [("content-type", "application/x-amz-json-1.0"), ("host", host), ("x-amz-target", &target)];
     let signature = signer.sign_request("POST", "/", &headers, body.as_bytes(), SystemTime::now());
     let signed_lines: String = headers.iter().map(|(name, value)| format!("{name}: {value}\r\n")).collect();
-    let (timestamp, authorization, length) = (signature.timestamp, signature.authorization, body.len());
+    let timestamp = signature.timestamp;
+    let authorization = signature.authorization;
+    let length = body.len();
     format!(
         "POST / HTTP/1.1\r\n{signed_lines}Accept-Encoding: identity\r\nUser-Agent: {}\r\nX-Amz-Date: {timestamp}\r\n\
          Authorization: {authorization}\r\namz-sdk-invocation-id: 0f8fad5b-d9cb-469f-a165-70867728950e\r\n\
@@ -187,7 +193,8 @@ fn read_response<'a>(stream: &mut TcpStream, buffer: &'a mut [u8]) -> &'a [u8] {
 }
 
 fn read_server_cpu_nanoseconds(address: &str) -> u64 {
-    let (mut stream, mut buffer) = (TcpStream::connect(address).unwrap(), [0; 1_024]);
+    let mut stream = TcpStream::connect(address).unwrap();
+    let mut buffer = [0; 1_024];
     stream.write_all(b"GET /cpu HTTP/1.1\r\nhost: localhost\r\n\r\n").unwrap();
     str::from_utf8(read_response(&mut stream, &mut buffer)).unwrap().split(' ').next().unwrap().parse().unwrap()
 }
@@ -196,7 +203,9 @@ fn read_server_cpu_nanoseconds(address: &str) -> u64 {
 fn run_client(address: &str, request: &[u8]) -> usize {
     let mut streams: Vec<_> = (0..CONNECTIONS_PER_THREAD).map(|_| TcpStream::connect(address).unwrap()).collect();
     streams.iter_mut().for_each(|stream| stream.write_all(request).unwrap());
-    let (started_at, mut buffer, mut response_count) = (Instant::now(), vec![0; 1 << 20], 0);
+    let started_at = Instant::now();
+    let mut buffer = vec![0; 1 << 20];
+    let mut response_count = 0;
     while started_at.elapsed() < RUN_DURATION {
         for stream in &mut streams {
             read_response(stream, &mut buffer);
@@ -225,8 +234,8 @@ fn main() {
             clients.into_iter().map(|client| client.join().unwrap()).sum()
         });
         let cpu_microseconds = (read_server_cpu_nanoseconds(&address) - initial_nanoseconds) as f64 / 1e3;
-        let (cost, rate) =
-            (cpu_microseconds / response_count as f64, response_count as f64 / RUN_DURATION.as_secs_f64());
+        let cost = cpu_microseconds / response_count as f64;
+        let rate = response_count as f64 / RUN_DURATION.as_secs_f64();
         println!("{operation:<20} {:>5} request bytes {cost:>7.2} us of CPU {rate:>8.0} requests/s", request.len());
     }
 }

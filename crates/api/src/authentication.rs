@@ -90,7 +90,9 @@ impl<'a> Authorization<'a> {
     /// Requires the headers that select the server and the operation. Strict order excludes repeated names, which
     /// would make the canonical request much larger than the request.
     fn is_coverage_valid(&self, has_target: bool) -> bool {
-        let (mut previous_name, mut covers_host, mut covers_target) = (&b""[..], false, !has_target);
+        let mut previous_name = &b""[..];
+        let mut covers_host = false;
+        let mut covers_target = !has_target;
         for name in self.signed_headers.as_bytes().split(|&byte| byte == b';') {
             if std::mem::replace(&mut previous_name, name) >= name {
                 return false;
@@ -182,7 +184,8 @@ fn check_timestamp(timestamp: &[u8], now: SystemTime) -> ApiResult {
         ApiError::new(ErrorKind::IncompleteSignature, format!("{} must be yyyymmddThhmmssZ", describe_header()))
     })?;
     if unix_seconds.abs_diff(sigv4::get_unix_seconds(now) as i64) > MAX_CLOCK_SKEW_SECONDS {
-        let (header, server_time) = (describe_header(), sigv4::format_timestamp(now));
+        let header = describe_header();
+        let server_time = sigv4::format_timestamp(now);
         let message = format!("Signature expired: {header} is more than 15 minutes from server time={server_time}");
         return Err(ApiError::new(ErrorKind::InvalidSignature, message));
     }

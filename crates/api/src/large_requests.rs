@@ -72,7 +72,8 @@ impl<B: Backend> Server<B> {
         if size_bytes < LARGE_BODY_BYTES {
             return process(request.body);
         }
-        let (input, range) = (Arc::clone(request.input), request.size_bytes - request.body.len()..request.size_bytes);
+        let input = Arc::clone(request.input);
+        let range = request.size_bytes - request.body.len()..request.size_bytes;
         Box::pin(async {
             let _guard = self.large_body.lock().await;
             let task = tokio::task::spawn_blocking(move || process(&input[range]));
@@ -136,8 +137,8 @@ impl<B: Backend> Server<B> {
 
     /// Counts an item of `size_bytes` while the rest of its batch is read, unless that exceeds the memory limit.
     pub(crate) fn reserve_item(&self, size_bytes: usize) -> ApiResult<Reservation<'_>> {
-        let (mut reservation, limit_bytes) =
-            (Reservation::new(&self.config.buffered_bytes), self.config.max_buffered_bytes);
+        let mut reservation = Reservation::new(&self.config.buffered_bytes);
+        let limit_bytes = self.config.max_buffered_bytes;
         if reservation.grow_to(size_bytes, limit_bytes) {
             Ok(reservation)
         } else {

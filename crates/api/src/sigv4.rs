@@ -124,7 +124,8 @@ impl SigningKey {
 /// Formats a time as `yyyymmddThhmmssZ`.
 pub(crate) fn format_timestamp(time: SystemTime) -> String {
     let time = UtcDateTime::from(time);
-    let ((year, month, day), (hour, minute, second)) = (time.to_calendar_date(), time.as_hms());
+    let (year, month, day) = time.to_calendar_date();
+    let (hour, minute, second) = time.as_hms();
     format!("{year:04}{:02}{day:02}T{hour:02}{minute:02}{second:02}Z", u8::from(month))
 }
 
@@ -134,7 +135,8 @@ pub(crate) fn parse_timestamp(text: &[u8]) -> Option<i64> {
         return None;
     }
     let parse_pair = |index: usize| {
-        let (tens, units) = (text[index].wrapping_sub(b'0'), text[index + 1].wrapping_sub(b'0'));
+        let tens = text[index].wrapping_sub(b'0');
+        let units = text[index + 1].wrapping_sub(b'0');
         (tens < 10 && units < 10).then(|| tens * 10 + units)
     };
     let year = i32::from(parse_pair(0)?) * 100 + i32::from(parse_pair(2)?);

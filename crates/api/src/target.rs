@@ -85,13 +85,25 @@ impl Operation {
     }
 
     pub(crate) fn get_required_role(self) -> Role {
-        use Operation::*;
         match self {
-            GetItem | TransactGetItems | Query | Scan | BatchGetItem | DescribeTable | ListTables => Role::ReadOnly,
-            ListTagsOfResource | DescribeTimeToLive | DescribeContinuousBackups => Role::ReadOnly,
-            DescribeEndpoints | DescribeLimits => Role::ReadOnly,
-            PutItem | UpdateItem | DeleteItem | TransactWriteItems | BatchWriteItem => Role::ReadWrite,
-            CreateTable | UpdateTable | DeleteTable | TagResource | UntagResource | UpdateTimeToLive => Role::Admin,
+            Self::GetItem
+            | Self::TransactGetItems
+            | Self::Query
+            | Self::Scan
+            | Self::BatchGetItem
+            | Self::DescribeTable
+            | Self::ListTables => Role::ReadOnly,
+            Self::ListTagsOfResource | Self::DescribeTimeToLive | Self::DescribeContinuousBackups => Role::ReadOnly,
+            Self::DescribeEndpoints | Self::DescribeLimits => Role::ReadOnly,
+            Self::PutItem | Self::UpdateItem | Self::DeleteItem | Self::TransactWriteItems | Self::BatchWriteItem => {
+                Role::ReadWrite
+            }
+            Self::CreateTable
+            | Self::UpdateTable
+            | Self::DeleteTable
+            | Self::TagResource
+            | Self::UntagResource
+            | Self::UpdateTimeToLive => Role::Admin,
         }
     }
 }

@@ -36,7 +36,9 @@ impl ScanTask {
         let Self { names, epoch, mut range } = self;
         names.check_marker(archive).await?;
         let bytes_per_second = host.get_map().settings.migration_rate as f64;
-        let (mut result, mut content, mut file_start) = (ScanResult::default(), Vec::new(), range.start.clone());
+        let mut result = ScanResult::default();
+        let mut content = Vec::new();
+        let mut file_start = range.start.clone();
         while !range.is_empty() {
             let request = ArchiveRequest::ReadPage { epoch, range: range.clone() };
             let page: BasePage = match call_archive(host, None, request).await? {
@@ -65,7 +67,9 @@ async fn list_range_starts(host: &impl Host, group_id: GroupId) -> Result<Vec<(K
     let request = InspectionRequest { table_id: None, includes_forwarders: false, includes_hot_keys: false };
     let response = call_group(host, Some(group_id), GroupRequest::Inspect(request)).await?;
     let Some(GroupResponse::Inspection(inspection)) = response else { return Err(create_response_error()) };
-    let (mut starts, mut previous_end, mut size_bytes) = (Vec::new(), None, 0);
+    let mut starts = Vec::new();
+    let mut previous_end = None;
+    let mut size_bytes = 0;
     for leaf in inspection.partitions {
         let is_adjacent = previous_end.replace(leaf.range.end).is_some_and(|end| end == leaf.range.start);
         if !is_adjacent || size_bytes >= host.get_config().get_task_bytes() {
@@ -116,7 +120,8 @@ pub(crate) async fn scan_base(
         Ok(results)
     };
     let results = try_join_all(plan_ranges(host, &map, &table_ids).await?.into_iter().map(scan_group)).await?;
-    let (mut files, mut last_sequence) = (Vec::new(), Timestamp::default());
+    let mut files = Vec::new();
+    let mut last_sequence = Timestamp::default();
     for result in results.into_iter().flatten() {
         files.extend(result.files);
         last_sequence = last_sequence.max(result.last_sequence);

@@ -32,7 +32,8 @@ pub(crate) fn create_damage_error(object_name: &str) -> BackupError {
 
 impl Block {
     pub fn new(object_name: &str, offset: usize, content: &[u8]) -> Self {
-        let (offset, size_bytes) = (offset as u64, content.len() as u64);
+        let offset = offset as u64;
+        let size_bytes = content.len() as u64;
         Self { object_name: object_name.into(), offset, size_bytes, checksum: xxh3_64(content) }
     }
 
@@ -75,7 +76,9 @@ pub(crate) fn divide_into_batches<T>(
     batch_bytes: u64,
     get_size: impl Fn(&T) -> u64,
 ) -> Vec<Vec<T>> {
-    let (mut batches, mut batch, mut size_bytes) = (Vec::new(), Vec::new(), 0);
+    let mut batches = Vec::new();
+    let mut batch = Vec::new();
+    let mut size_bytes = 0;
     for element in elements {
         size_bytes += get_size(&element);
         batch.push(element);

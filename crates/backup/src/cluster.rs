@@ -109,7 +109,8 @@ pub(crate) async fn create_table(
 ) -> Result<Arc<TableRecord>> {
     let created_unix_ms = host.read_wall_clock().as_millis() as u64;
     let create_request = |call| {
-        let (key_schema, settings) = (key_schema.clone(), settings.clone());
+        let key_schema = key_schema.clone();
+        let settings = settings.clone();
         CatalogRequest::Create { name: name.into(), key_schema, settings, created_unix_ms, call }
     };
     call_catalog(host, create_request).await?;

@@ -151,7 +151,8 @@ async fn describe_backup(host: &impl Host) -> Result<Response> {
 
 /// Starting a running backup again changes its retention and its credentials.
 async fn start_backup(host: &impl Host, destination: Location, retention_seconds: u64) -> Result<()> {
-    let (archive, map) = (host.open_archive(&destination)?, host.get_map());
+    let archive = host.open_archive(&destination)?;
+    let map = host.get_map();
     let cluster_name = format!("{:016x}", map.cluster_id);
     if archive.list_objects(MARKER_DIRECTORY).await?.iter().any(|marker| !marker.name.contains(&cluster_name)) {
         let message = format!("{} holds the backup of another cluster; choose another destination", destination.url);

@@ -148,7 +148,8 @@ pub(crate) async fn list_data_files(archive: &impl Archive) -> Result<Vec<(Objec
         let problem = format!("a {} in {} is not supported, only a {EXPORT_TYPE} in {OUTPUT_FORMAT}", kind.1, kind.0);
         return Err(create_file_error(SUMMARY_NAME, problem));
     }
-    let (objects, mut files) = (index_objects(&objects), Vec::new());
+    let objects = index_objects(&objects);
+    let mut files = Vec::new();
     for line in iterate_lines(&archive.get_object(&format!("{prefix}{FILE_LIST_NAME}"), None).await?) {
         let file: DataFile = parse_json(line).map_err(|error| create_file_error(FILE_LIST_NAME, error))?;
         files.push((file.find_object(&objects, prefix)?, file));
@@ -217,7 +218,9 @@ pub(crate) struct ImportFileTask {
 impl ImportFileTask {
     pub async fn import_file(self, host: &impl Host, archive: &impl Archive) -> Result<()> {
         let Self { object: ObjectInfo { name, size_bytes }, file, table_id, key_schema } = self;
-        let (gzip, digest, input) = (MultiGzDecoder::new(Vec::new()), Md5::new(), Bytes::new());
+        let gzip = MultiGzDecoder::new(Vec::new());
+        let digest = Md5::new();
+        let input = Bytes::new();
         let mut decoder =
             FileDecoder { table_id, key_schema, gzip, digest, input, is_last_input: false, item_count: 0 };
         let step_bytes = host.get_config().object_bytes;

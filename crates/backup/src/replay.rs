@@ -28,7 +28,8 @@ pub(crate) struct SortTask {
 fn sort_records(segments: &[Bytes], name: &str, block_bytes: usize) -> (Vec<u8>, Vec<RangeBlock>) {
     let mut records: Vec<ChangeRecord> = segments.iter().flat_map(|segment| iterate_stored(segment)).collect();
     records.sort_unstable_by(|left, right| left.key.cmp(&right.key));
-    let (mut content, mut blocks) = (Vec::new(), Vec::new());
+    let mut content = Vec::new();
+    let mut blocks = Vec::new();
     for batch in divide_into_batches(records, block_bytes as u64, |record| get_encoded_bytes(record) as u64) {
         let offset = content.len();
         batch.iter().for_each(|record| encode_into(record, &mut content));
@@ -43,7 +44,8 @@ impl SortTask {
     pub async fn sort_segments(self, host: &impl Host, archive: &impl Archive) -> Result<Vec<RangeBlock>> {
         let segments = read_blocks(archive, &self.segments).await?;
         let name = format!("{}/{:016x}", self.output_directory, host.generate_id());
-        let (object_name, block_bytes) = (name.clone(), host.get_config().get_chunk_bytes());
+        let object_name = name.clone();
+        let block_bytes = host.get_config().get_chunk_bytes();
         let (content, blocks) = host.run_blocking(move || sort_records(&segments, &object_name, block_bytes)).await;
         archive.put_object(&name, content.into()).await?;
         Ok(blocks)
@@ -91,7 +93,8 @@ fn replay_changes(mut item: Option<Item>, records: Vec<ChangeRecord>, timestamp:
 }
 
 fn merge_items(range: &KeyRange, timestamp: Timestamp, files: &[Bytes], log: &[Bytes]) -> Result<Vec<(Key, Item)>> {
-    let (mut items, mut page_sequences) = (BTreeMap::new(), BTreeMap::new());
+    let mut items = BTreeMap::new();
+    let mut page_sequences = BTreeMap::new();
     for page in files.iter().flat_map(|file| iterate_stored::<BasePage>(file)) {
         page_sequences.insert(page.range.start, page.sequence);
         items.extend(page.items.into_iter().filter(|(key, _)| range.contains(key)));
@@ -120,7 +123,8 @@ impl MergeTask {
     /// Returns the file, if the sink is an export.
     pub async fn merge_range(self, host: &impl Host, archive: &impl Archive) -> Result<Option<DataFile>> {
         let Self { range, timestamp, base_files, log_blocks, sink } = self;
-        let (files, log) = (read_blocks(archive, &base_files).await?, read_blocks(archive, &log_blocks).await?);
+        let files = read_blocks(archive, &base_files).await?;
+        let log = read_blocks(archive, &log_blocks).await?;
         let items = host.run_blocking(move || merge_items(&range, timestamp, &files, &log)).await?;
         match sink {
             Sink::Table(table_id) => {

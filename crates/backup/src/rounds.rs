@@ -194,7 +194,9 @@ impl<H: Host> Archiver<'_, H> {
         let group_ids = list_data_groups(&self.host.get_map());
         let results = join_all(group_ids.iter().map(|&group_id| self.upload_log(backup, &manifest, group_id))).await;
 
-        let (mut failure, mut map_version, mut loaded_table_ids) = (None, 0, BTreeSet::new());
+        let mut failure = None;
+        let mut map_version = 0;
+        let mut loaded_table_ids = BTreeSet::new();
         for (&group_id, result) in group_ids.iter().zip(results) {
             let Ok((mark, segments)) = result.map_err(|error| failure = Some(error)) else { continue };
             if manifest.positions.insert(group_id, mark.end).unwrap_or_default().gap_count != mark.end.gap_count {

@@ -19,7 +19,8 @@ impl UploadTask {
     pub async fn upload_segments(self, host: &impl Host, archive: &impl Archive) -> Result<Vec<Block>> {
         let Self { names, group_id, mut after, through } = self;
         names.check_marker(archive).await?;
-        let (mut segments, mut content) = (Vec::new(), Vec::new());
+        let mut segments = Vec::new();
+        let mut content = Vec::new();
         while after < through.sequence {
             let response = call_archive(host, Some(group_id), ArchiveRequest::ReadLog { after, through }).await?;
             let Some(ArchiveResponse::Log { records, last_sequence }) = response else {

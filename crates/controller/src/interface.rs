@@ -2,7 +2,9 @@
 
 use crate::AdminResult;
 use bytes::Bytes;
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    ClusterMap, ClusterSettings, GroupId, GroupLoad, GroupRequest, LogIndex, NodeId, NodeRecord, PeerAddress, Term,
+};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 

@@ -3,7 +3,10 @@
 use crate::agent::ClusterSummary;
 use crate::versioned_map::MapDelta;
 use crate::{DiskSpace, HostedReplica, LedGroup, ThreadUsage};
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    CatalogRequest, CatalogResponse, Degradation, GroupId, GroupRequest, GroupResponse, NodeId, NodeRecord,
+    PeerAddress, decode, encode,
+};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 

@@ -4,7 +4,10 @@
 //! leaves a tombstone, and a copy that is older than the oldest dropped tombstone gets the whole map.
 
 use coppicedb_model::TableId;
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    ClusterMap, ClusterSettings, GroupId, GroupRecord, GroupStore, NodeId, NodeRecord, NodeState, PeerAddress,
+    TableRecord,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -224,8 +227,11 @@ impl VersionedMap {
             }
         }
         let MapHeader { cluster_id, version, drop_version, next_table_id, settings, tombstone_floor } = delta.header;
-        (map.cluster_id, map.version, map.drop_version) = (cluster_id, version, drop_version);
-        (map.next_table_id, map.settings) = (next_table_id, settings);
+        map.cluster_id = cluster_id;
+        map.version = version;
+        map.drop_version = drop_version;
+        map.next_table_id = next_table_id;
+        map.settings = settings;
         self.tombstone_floor = self.tombstone_floor.max(tombstone_floor);
 
         let mut dropped_keys = Vec::new();
@@ -244,6 +250,7 @@ impl VersionedMap {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use coppicedb_protocol::{decode, encode};
 
     #[test]
     fn test_version_3_node_is_its_own_process_and_is_rewritten_in_the_current_format() {

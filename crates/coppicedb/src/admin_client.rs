@@ -89,7 +89,8 @@ impl AdminClient {
     pub fn fetch_json(&self, request: &impl Serialize) -> Result<String> {
         let mut fields: serde_json::Map<_, _> = serde_json::from_value(serde_json::to_value(request)?)?;
         let operation: String = serde_json::from_value(fields.remove("operation").unwrap_or_default())?;
-        let (path, body) = (format!("/admin/{operation}"), serde_json::to_vec(&fields)?);
+        let path = format!("/admin/{operation}");
+        let body = serde_json::to_vec(&fields)?;
         match self.send_post(&path, &[("connection", "close"), ("content-type", "application/json")], &body)? {
             (200, body) => Ok(body),
             (403, body) if self.access_key.is_none() => {

@@ -189,7 +189,8 @@ mod tests {
                 (seed % 3 != 2).then(enable_thread_cache);
                 let mut rng = fastrand::Rng::with_seed(seed);
                 for _ in 0..5_000 {
-                    let (index, size_bytes) = (rng.usize(..blocks.len()), rng.usize(..1 << 20) >> rng.usize(..20));
+                    let index = rng.usize(..blocks.len());
+                    let size_bytes = rng.usize(..1 << 20) >> rng.usize(..20);
                     let (bytes, lines) = &mut blocks[index];
                     assert!(bytes.iter().all(|&byte| byte == index as u8), "seed={seed}");
                     assert!(lines.as_ptr().is_aligned() && lines.iter().all(|line| line.0 == index as u8));

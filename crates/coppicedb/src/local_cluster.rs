@@ -146,7 +146,8 @@ impl LocalCluster {
         let shared_arguments = [&options.build_arguments(node_count)?, extra_arguments].concat();
         for index in 0..node_count {
             let data_dir = format_absolute_path(&cluster.directory.join(format!("node-{index}")))?;
-            let (listen, peer_listen) = (format_address(first_port, index), format_address(first_peer_port, index));
+            let listen = format_address(first_port, index);
+            let peer_listen = format_address(first_peer_port, index);
             let arguments = ["node", "--data-dir", &data_dir, "--listen", &listen, "--peer-listen", &peer_listen];
             let command = [program.as_str()].into_iter().chain(arguments).chain(["--join", &join_addresses]);
             let api_url = format!("http://{listen}");
@@ -222,7 +223,8 @@ impl LocalCluster {
     }
 
     fn write_json_file(&self, name: &str, value: &impl Serialize) -> Result<PathBuf> {
-        let (path, temporary_path) = (self.directory.join(name), self.directory.join(format!("{name}.tmp")));
+        let path = self.directory.join(name);
+        let temporary_path = self.directory.join(format!("{name}.tmp"));
         let write = || {
             let mut file = fs::File::create(&temporary_path)?;
             file.write_all((serde_json::to_string_pretty(value)? + "\n").as_bytes())?;

@@ -177,9 +177,15 @@ impl SharedOptions {
                 arguments.extend([flag.into(), format_absolute_path(path)?]);
             }
         }
-        arguments.extend(self.direct_io.then(|| "--direct-io".into()));
-        arguments.extend(self.fail_fast_conflicts.then(|| "--fail-fast-conflicts".into()));
-        arguments.extend(self.freeze_routes.then(|| "--freeze-routes".into()));
+        if self.direct_io {
+            arguments.push("--direct-io".into());
+        }
+        if self.fail_fast_conflicts {
+            arguments.push("--fail-fast-conflicts".into());
+        }
+        if self.freeze_routes {
+            arguments.push("--freeze-routes".into());
+        }
         Ok(arguments)
     }
 }

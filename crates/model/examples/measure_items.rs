@@ -40,7 +40,9 @@ fn generate_item(rng: &mut Rng) -> String {
     let stats = stat_names.map(|name| format!(r#""{name}":{}"#, generate_number(rng))).join(",");
     let history: Vec<String> = (0..rng.usize(7..10))
         .map(|_| {
-            let (event, time, price) = (generate_string(rng, 20..60), generate_number(rng), rng.u32(..100_000));
+            let event = generate_string(rng, 20..60);
+            let time = generate_number(rng);
+            let price = rng.u32(..100_000);
             let price = format!(r#"{{"N":"{}.{:02}"}}"#, price / 100, price % 100);
             format!(r#"{{"M":{{"event":{event},"time":{time},"price":{price}}}}}"#)
         })
@@ -70,7 +72,8 @@ fn measure_operation<T>(name: &str, mut operation: impl FnMut(usize) -> T) {
         return;
     }
     let mut times_ns = [(); ROUND_COUNT].map(|()| {
-        let (start, mut operation_count) = (Instant::now(), 0);
+        let start = Instant::now();
+        let mut operation_count = 0;
         while start.elapsed() < ROUND_DURATION {
             (0..ITEM_COUNT).for_each(|index| drop(black_box(operation(black_box(index)))));
             operation_count += ITEM_COUNT as u128;
@@ -134,7 +137,8 @@ fn measure_escrow(item: &Item, holder_count: u64) {
             }
         })
         .collect();
-    let (mut escrow, mut id) = (Escrow::default(), holder_count);
+    let mut escrow = Escrow::default();
+    let mut id = holder_count;
     measure_operation(&format!("escrow admit and release, {holder_count} holders"), |index| {
         id += 1;
         assert!(escrow.try_admit(id, &actions[index], Some(item)));

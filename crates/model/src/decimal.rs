@@ -32,7 +32,8 @@ impl Decimal {
             return Self::default();
         }
         while let (quotient, 0) = divide_by_ten(coefficient) {
-            (coefficient, exponent) = (quotient, exponent + 1);
+            coefficient = quotient;
+            exponent += 1;
         }
         Self { is_negative, coefficient, exponent }
     }
@@ -46,10 +47,12 @@ impl Decimal {
 
     pub(crate) fn encode(self, output: &mut Vec<u8>) {
         let mut digits = [0; MAX_DIGITS];
-        let (mut start, mut rest) = (MAX_DIGITS, self.coefficient);
+        let mut start = MAX_DIGITS;
+        let mut rest = self.coefficient;
         while rest > 0 {
             let (quotient, digit) = divide_by_ten(rest);
-            (start, rest) = (start - 1, quotient);
+            start -= 1;
+            rest = quotient;
             digits[start] = b'0' + digit;
         }
         let exponent = i64::from(self.exponent) + (MAX_DIGITS - start) as i64 - 1;
@@ -123,7 +126,8 @@ impl FromStr for Decimal {
 
 impl fmt::Display for Decimal {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (mut encoded, mut text) = (Vec::new(), Vec::new());
+        let mut encoded = Vec::new();
+        let mut text = Vec::new();
         self.encode(&mut encoded);
         number::write_number_text(&encoded, &mut text);
         formatter.write_str(&String::from_utf8_lossy(&text))

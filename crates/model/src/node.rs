@@ -128,7 +128,8 @@ pub(crate) fn read_chunk<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     let mut length = usize::from(first_byte);
     if first_byte == LONG_LENGTH_MARKER {
         let (long_length, after_length) = rest.split_first_chunk()?;
-        (length, rest) = (u32::from_le_bytes(*long_length) as usize, after_length);
+        length = u32::from_le_bytes(*long_length) as usize;
+        rest = after_length;
     }
     let (chunk, rest) = rest.split_at_checked(length)?;
     *input = rest;

@@ -53,9 +53,11 @@ pub struct KeyAttribute {
 impl KeyAttribute {
     /// Returns the payload of `value` if it is valid for this attribute.
     fn validate_value<'a>(&self, value: Node<'a>, limit_bytes: usize) -> Result<&'a [u8]> {
-        let (name, size_bytes) = (&self.name, value.payload.len());
+        let name = &self.name;
+        let size_bytes = value.payload.len();
         let reason = if value.tag != self.key_type.get_tag() {
-            let (expected, actual) = (self.key_type.get_type_name(), value.get_type_name());
+            let expected = self.key_type.get_type_name();
+            let actual = value.get_type_name();
             format!("Type mismatch for key {name} expected: {expected} actual: {actual}")
         } else if size_bytes == 0 {
             format!("The AttributeValue for a key attribute cannot contain an empty value. Key: {name}")
@@ -150,14 +152,16 @@ impl KeySchema {
 
     /// Validates `key_condition` and returns the keys that satisfy it. They all have one hash key.
     pub fn build_key_range(&self, table_id: TableId, key_condition: &Condition) -> Result<KeyRange> {
-        let (mut hash_term, mut sort_term) = (None, None);
+        let mut hash_term = None;
+        let mut sort_term = None;
         for node in key_condition.collect_conjuncts() {
             let term = KeyTerm::from_node(node)?;
             let slot = match self.iterate_attributes().position(|key| key.name.as_bytes() == term.name) {
                 Some(0) => &mut hash_term,
                 Some(_) => &mut sort_term,
                 None => {
-                    let (hash_name, name) = (&self.hash_key.name, format_excerpt(term.name));
+                    let hash_name = &self.hash_key.name;
+                    let name = format_excerpt(term.name);
                     let missed_name =
                         self.sort_key.as_ref().filter(|_| hash_term.is_some()).map_or(hash_name, |key| &key.name);
                     return Err(ValidationError::new(format!(

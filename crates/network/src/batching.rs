@@ -138,8 +138,10 @@ mod tests {
 
     /// Returns the time until the next batch, after 60 s of frames that queue for up to `max_delay_ns`.
     fn measure_flush_delay(max_delay_ns: u64, node_count: usize) -> Duration {
-        let (mut batching, mut rng) = (Batching::new(BatchingConfig::default()), fastrand::Rng::with_seed(1));
-        let (mut baseline, mut now) = (None, MonotonicTime::default());
+        let mut batching = Batching::new(BatchingConfig::default());
+        let mut rng = fastrand::Rng::with_seed(1);
+        let mut baseline = None;
+        let mut now = MonotonicTime::default();
         for local_ns in (0..60_000_000_000u64).step_by(20_000_000) {
             // The sender's clock is far ahead, and 100 ppm slower.
             let sent_at = MonotonicTime((1 << 50) + local_ns - local_ns / 10_000);
@@ -169,7 +171,8 @@ mod tests {
     #[test]
     fn test_report_of_saturation_ends_although_peers_hold_their_frames() {
         let mut batching = Batching { median_delay_ns: 500e6, ..Batching::new(BatchingConfig::default()) };
-        let (mut now, mut baseline) = (MonotonicTime::default(), None);
+        let mut now = MonotonicTime::default();
+        let mut baseline = None;
         assert!(batching.get_reported_delay(100).is_some());
         while now - MonotonicTime::default() < Duration::from_secs(4) {
             now = now + MAX_PEER_FLUSH_DELAY;

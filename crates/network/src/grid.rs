@@ -30,7 +30,8 @@ impl Grid {
         if map.version == self.map_version || now < self.next_refresh_at {
             return;
         }
-        (self.map_version, self.next_refresh_at) = (map.version, now + REFRESH_INTERVAL);
+        self.map_version = map.version;
+        self.next_refresh_at = now + REFRESH_INTERVAL;
         let mut nodes: Vec<_> = map.nodes.values().filter(|node| node.can_relay()).collect();
         nodes.sort_unstable_by_key(|node| (&node.zone, &node.machine, node.id));
         let width = nodes.len().saturating_sub(1).isqrt() + 1;

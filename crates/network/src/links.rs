@@ -261,11 +261,15 @@ impl Links {
     /// Records that the direct connection works in both directions. Returns whether that ended a detour.
     pub fn restore_direct_path(&mut self, node_id: NodeId, now: MonotonicTime) -> bool {
         let link = self.links.entry(node_id).or_default();
-        let (detour, was_suspect) = (link.detour.take(), link.probe_round_count.take().is_some());
-        (link.reply_due_at, link.keeps_direct_until) = (None, now + self.reply_timeout);
+        let detour = link.detour.take();
+        let was_suspect = link.probe_round_count.take().is_some();
+        link.reply_due_at = None;
+        link.keeps_direct_until = now + self.reply_timeout;
         if detour.is_some() {
             tracing::info!(peer = %node_id, "the direct connection to a peer works again");
-            self.events.extend(was_suspect.then_some(LinkEvent::FramesLost(node_id)));
+            if was_suspect {
+                self.events.push(LinkEvent::FramesLost(node_id));
+            }
         }
         detour.is_some()
     }
@@ -289,7 +293,8 @@ impl Links {
             link.mark_suspect(now);
             self.events.extend(link.origins.drain().map(|origin| LinkEvent::ReportLoss { origin, node_id }));
         }
-        (link.grid_relay, link.failed_grid_relay) = (None, Some((relay, now)));
+        link.grid_relay = None;
+        link.failed_grid_relay = Some((relay, now));
         true
     }
 
@@ -317,7 +322,9 @@ impl Links {
                 Some(count) => link.has_traffic || (link.reply_due_at.is_some() && count < MIN_PROBE_ROUND_COUNT),
                 None => link.has_traffic && link.detour.is_some(),
             };
-            due_node_ids.extend((needs_probe && link.next_probe_at <= now).then_some(node_id));
+            if needs_probe && link.next_probe_at <= now {
+                due_node_ids.push(node_id);
+            }
         }
         for node_id in due_node_ids {
             self.send_probes(map, sparse_grid, node_id, now);
@@ -329,7 +336,8 @@ impl Links {
         let link = self.links.entry(node_id).or_default();
         let max_interval = self.reply_timeout * MAX_PROBE_INTERVAL_FACTOR;
         let is_after_idle_time = now - link.next_probe_at > max_interval;
-        (link.has_traffic, link.next_probe_at) = (false, now + max_interval);
+        link.has_traffic = false;
+        link.next_probe_at = now + max_interval;
         self.events.push(LinkEvent::SendProbe { node_id, relay: None });
         let Some(round) = link.probe_round_count.map(|count| if is_after_idle_time { 0 } else { count }) else {
             return;
@@ -378,7 +386,9 @@ impl Links {
     fn start_detour(&mut self, node_id: NodeId, relay: NodeId, now: MonotonicTime) {
         tracing::info!(peer = %node_id, %relay, "relaying the frames for an unreachable peer");
         let link = self.links.entry(node_id).or_default();
-        (link.detour, link.probe_round_count, link.reply_due_at) = (Some(relay), None, None);
+        link.detour = Some(relay);
+        link.probe_round_count = None;
+        link.reply_due_at = None;
         link.next_probe_at = now + self.reply_timeout;
         self.detour_count += 1;
         self.events.push(LinkEvent::FramesLost(node_id));
@@ -424,7 +434,8 @@ impl Link {
 
     fn mark_suspect(&mut self, now: MonotonicTime) {
         if self.probe_round_count.is_none() {
-            (self.probe_round_count, self.next_probe_at) = (Some(0), now);
+            self.probe_round_count = Some(0);
+            self.next_probe_at = now;
         }
     }
 }
@@ -435,7 +446,8 @@ mod tests {
 
     #[test]
     fn test_frame_through_the_grid_does_not_hide_a_silent_link() {
-        let (mut links, peer) = (Links::new(NodeId(1), 0), NodeId(2));
+        let mut links = Links::new(NodeId(1), 0);
+        let peer = NodeId(2);
         let now = MonotonicTime::default() + Duration::from_secs(10);
         links.observe_send(peer, Some(Duration::ZERO), now);
         links.observe_frame(peer, Some(RelayPurpose::Grid { needs_reply: false }));
@@ -461,7 +473,8 @@ mod tests {
 
     #[test]
     fn test_few_relays_of_a_sparse_cluster_have_to_dial_the_probed_node() {
-        let (local, peer) = (NodeId(0), NodeId(1));
+        let local = NodeId(0);
+        let peer = NodeId(1);
         let (map, grid) = build_sparse_cluster(local);
         let mut links = Links::new(local, 0);
         for &node_id in map.nodes.keys().filter(|&&node_id| grid.are_neighbours(local, node_id)) {
@@ -474,7 +487,9 @@ mod tests {
 
     #[test]
     fn test_idle_detour_is_checked_when_it_prevents_relaying() {
-        let (mut links, map, peer) = (Links::new(NodeId(1), 0), ClusterMap::default(), NodeId(2));
+        let mut links = Links::new(NodeId(1), 0);
+        let map = ClusterMap::default();
+        let peer = NodeId(2);
         let now = MonotonicTime::default() + Duration::from_secs(10);
         links.adopt_detour(peer, NodeId(3), now);
         links.events.clear();
@@ -487,7 +502,9 @@ mod tests {
 
     #[test]
     fn test_probes_that_a_partition_held_do_not_delay_the_next_search() {
-        let (mut links, map, peer) = (Links::new(NodeId(1), 0), ClusterMap::default(), NodeId(2));
+        let mut links = Links::new(NodeId(1), 0);
+        let map = ClusterMap::default();
+        let peer = NodeId(2);
         let now = MonotonicTime::default() + Duration::from_secs(10);
         (0..10).for_each(|_| _ = links.observe_probe_reply(peer, None, Duration::from_secs(6), now));
         links.handle_tick(&map, None, now);

@@ -226,7 +226,8 @@ mod tests {
 
     #[test]
     fn test_frames_for_one_remote_shard_share_a_connection_and_keep_their_source() {
-        let (mut local, mut remote) = (Process::new("a:1", 2), Process::new("b:1", 4));
+        let mut local = Process::new("a:1", 2);
+        let mut remote = Process::new("b:1", 4);
         local.shards[1].send_frame("b:1/3".into(), vec![7]);
         local.shards[0].send_frame("b:1/3".into(), vec![8]);
         local.shards[0].send_frame("a:1/1".into(), vec![9]);

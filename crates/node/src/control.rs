@@ -4,8 +4,11 @@ use crate::groups::{LedGroups, apply_placement};
 use crate::message::Message;
 use crate::node::{CallOrigin, Node};
 use crate::stalls::StallMonitor;
-use coppicedb_controller::*;
-use coppicedb_protocol::*;
+use coppicedb_controller::{Agent, AgentOutput, DiskSpace, HostedReplica, LedGroup, LocalNode, encode_catalog_request};
+use coppicedb_protocol::{
+    CallIdentity, CatalogRequest, ClientError, ClientRequest, ClientResponse, ClientResult, ClusterMap, DecodeError,
+    GroupError, GroupId, GroupLeader, GroupResult, Limit, MonotonicTime, NodeState, Overload, decode, encode,
+};
 use coppicedb_replica::ReplicaHost;
 use std::sync::Arc;
 
@@ -122,7 +125,8 @@ impl Node {
 
     pub(crate) fn start_catalog_request(&mut self, token: u64, request: CatalogRequest, deadline: MonotonicTime) {
         if self.call_origins.len() >= MAX_CATALOG_REQUEST_COUNT {
-            let (count, max_count) = (self.call_origins.len() as u64, MAX_CATALOG_REQUEST_COUNT as u64);
+            let count = self.call_origins.len() as u64;
+            let max_count = MAX_CATALOG_REQUEST_COUNT as u64;
             let overload = Overload::new(Limit::TableOperations, None, count, max_count);
             return self.router.refuse_request(token, &ClientRequest::Catalog(request), overload);
         }

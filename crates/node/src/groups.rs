@@ -8,7 +8,11 @@ use crate::message::Message;
 use crate::peers::Peers;
 use coppicedb_controller::Controller;
 use coppicedb_partition::{ITEM_COLUMN, PartitionConfig, PartitionLeader, RecordIndexSize};
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    AttemptId, Barrier, ClusterMap, GroupError, GroupId, GroupLeader, GroupLoad, GroupRequest, GroupResponse,
+    GroupResult, GroupStore, HybridClock, LeaderContext, LeaderOutput, Limit, MAX_CLEANUP_DELAY, MonotonicTime, NodeId,
+    Overload, PartitionCounters, RequestId, Term,
+};
 use coppicedb_replica::{ReplicaEvent, ReplicaHost, TermConfirmation};
 use coppicedb_router::{RouteCache, RouterMessage, TryId};
 use rustc_hash::FxHashMap;

@@ -3,7 +3,9 @@
 use coppicedb_controller::AdminResult;
 use coppicedb_network::{BatchingConfig, PeerCounters};
 use coppicedb_partition::PartitionConfig;
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    ClientResult, ClusterSettings, DecodeError, Degradation, NodeId, PartitionCounters, PeerAddress,
+};
 use coppicedb_replica::{ReplicaConfig, ReplicaStatistics};
 use coppicedb_router::{RouterConfig, RouterCounters};
 use coppicedb_storage::{CheckpointJob, LogJob, PrefetchJob, StorageError, StorageStatistics};

@@ -17,7 +17,10 @@ use coppicedb_controller::{AdminRequest, AdminResult, Agent, AgentConfig};
 use coppicedb_model::TableId;
 use coppicedb_network::{Received, Sender};
 use coppicedb_partition::PartitionLeader;
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    CallIdentity, ClientRequest, ClusterMap, GroupId, GroupLeader, GroupRequest, GroupResult, HybridClock, JobResponse,
+    LeaderOutput, MonotonicTime, NodeId, NodeRecord, NodeState, PeerAddress, Term,
+};
 use coppicedb_replica::{ReplicaHost, ReplicaMessage};
 use coppicedb_router::{Router, RouterContext, RouterMessage};
 use coppicedb_storage::{LogSequence, Recovery, Storage, StorageEvent};
@@ -318,7 +321,8 @@ impl Node {
         request: GroupRequest,
         deadline: Option<MonotonicTime>,
     ) {
-        let (token, deadline) = (self.call_origins.insert(origin) as u64, deadline.unwrap_or(self.now + CALL_TIMEOUT));
+        let token = self.call_origins.insert(origin) as u64;
+        let deadline = deadline.unwrap_or(self.now + CALL_TIMEOUT);
         self.run_router(|router, context| router.submit_call(context, token, group_id, request, deadline));
     }
 
@@ -327,7 +331,9 @@ impl Node {
     }
 
     pub(crate) fn run_router(&mut self, action: impl FnOnce(&mut Router, &mut RouterContext<'_>)) {
-        let (now, map, queueing_delay) = (self.now, &*self.map, self.peers.queueing_delay.get_delay());
+        let now = self.now;
+        let map = &*self.map;
+        let queueing_delay = self.peers.queueing_delay.get_delay();
         let transport = &mut RouterTransport { peers: &mut self.peers, host: &self.host, now };
         action(&mut self.router, &mut RouterContext { now, queueing_delay, map, clock: &mut self.clock, transport });
     }

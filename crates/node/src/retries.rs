@@ -8,7 +8,10 @@
 
 use crate::node::{CallOrigin, Node};
 use coppicedb_model::{Key, TableId};
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    CallFingerprint, CallIdentity, ClientRequest, ClientResponse, ClusterMap, GroupId, GroupRequest, GroupResponse,
+    GroupResult, GroupStore, ItemWrite, MonotonicTime, WriteResult,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 use slab::Slab;
 use std::{mem, time::Duration};
@@ -137,7 +140,8 @@ impl Node {
         let mut requests = Vec::new();
         for listing in listings.iter_mut().filter(|listing| !listing.is_in_flight) {
             listing.is_in_flight = true;
-            let (table_ids, cursor) = (table.predecessor_ids.clone(), listing.cursor.clone());
+            let table_ids = table.predecessor_ids.clone();
+            let cursor = listing.cursor.clone();
             requests.push((listing.group_id, GroupRequest::ListRetriedWrites { table_ids, cursor }));
         }
         for (group_id, request) in requests {

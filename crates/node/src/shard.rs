@@ -114,7 +114,8 @@ impl Shard {
 
     /// Returns whether the shard is retired and no group needs it any more, so that it can stop and be deleted.
     pub fn is_evacuated(&self) -> bool {
-        let (node, node_id) = (&self.node, self.node.get_node_id());
+        let node = &self.node;
+        let node_id = self.node.get_node_id();
         self.config.is_retired()
             && node.map.nodes.get(&node_id).is_some_and(|record| record.is_gateway_only)
             && node.host.list_groups().is_empty()

@@ -27,7 +27,8 @@ pub(crate) struct TaskQueue {
 impl Node {
     /// Returns the answer to a [`coppicedb_protocol::GroupRequest::PollTask`].
     pub(crate) fn poll_task(&mut self, task_id: u64, payload: Bytes) -> GroupResponse {
-        let (now, TaskQueue { tasks, unstarted_tasks, .. }) = (self.now, &mut self.task_queue);
+        let now = self.now;
+        let TaskQueue { tasks, unstarted_tasks, .. } = &mut self.task_queue;
         let task = tasks.entry(task_id).or_insert_with(|| {
             unstarted_tasks.push_back((task_id, payload));
             Task { polled_at: now, result: None }

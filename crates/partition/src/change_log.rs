@@ -211,7 +211,8 @@ impl ChangeLog {
         if !self.is_logging_epoch(through.epoch) || after < archived.sequence || through.gap_count != end.gap_count {
             return None;
         }
-        let (mut records, mut last_sequence) = (Vec::new(), through.sequence);
+        let mut records = Vec::new();
+        let mut last_sequence = through.sequence;
         store.scan(CHANGE_LOG, &build_range_after(after), Direction::Forward, &mut |key, mut bundle| {
             let bundle_end = Timestamp(u64::from_be_bytes(key.try_into().expect("a bundle's key is a sequence")));
             if take_stored::<Timestamp>(&mut &*bundle) > after && bundle_end <= through.sequence {

@@ -4,7 +4,10 @@ use crate::layout::RecordKind;
 use crate::leader::PartitionLeader;
 use crate::tree::LeafRecord;
 use coppicedb_model::{KeyRange, TableId};
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    AttemptId, GroupLoad, GroupResponse, Inspection, InspectionRequest, LeaderContext, MonotonicTime, PartitionKind,
+    PartitionView, get_encoded_bytes,
+};
 use std::collections::BTreeMap;
 use std::time::Duration;
 

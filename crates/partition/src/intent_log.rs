@@ -65,7 +65,8 @@ pub(crate) struct IntentLog {
 impl IntentLog {
     /// Returns the log and the intents that remain after its events.
     pub(crate) fn load(store: &mut dyn GroupStore) -> (Self, BTreeMap<Slot, (IntentRecord, IntentTime, Pin)>) {
-        let (mut log, mut intents) = (Self::default(), BTreeMap::new());
+        let mut log = Self::default();
+        let mut intents = BTreeMap::new();
         store.scan(INTENT_LOG, &KeyRange::ALL, Direction::Forward, &mut |key, value| {
             log.bundles.push_back(Bundle { last_event: Slot::from_key(key), pin_count: 0 });
             for event in iterate_stored::<Event<IntentRecord>>(value) {

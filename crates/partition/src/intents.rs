@@ -138,7 +138,8 @@ pub(crate) struct StagedItem {
 impl StagedItem {
     /// Makes it the value of `key`, without logging it again.
     pub(crate) fn move_to_key(self, store: &mut dyn GroupStore, key: &Key) {
-        let (source_key, key) = (self.slot.to_key(), key.clone());
+        let source_key = self.slot.to_key();
+        let key = key.clone();
         match self.item {
             Some(item) => store.move_staged_value((STAGED_ITEMS, source_key), ITEMS, key, item.into_bytes()),
             None => store.write(Effect::Move { source_column: STAGED_ITEMS, source_key, column: ITEMS, key }),
@@ -209,7 +210,8 @@ impl Intents {
         let intent = Intent { record, slot, pin, prepared_at, created_at: now, checked_at: now, is_imported: false };
         let IntentRecord { attempt, priority, ref key, .. } = intent.record;
         if !intent.is_marker() {
-            let (lock, ordinal) = (self.locks.entry(key.clone()).or_default(), self.next_ordinal);
+            let lock = self.locks.entry(key.clone()).or_default();
+            let ordinal = self.next_ordinal;
             lock.holders.push(Holder {
                 attempt,
                 next_wound_at: now,
@@ -252,7 +254,8 @@ impl Intents {
         staged_item: Option<Bytes>,
         age: Duration,
     ) {
-        let (slot, prepared_at) = (Slot(store.get_term(), self.next_ordinal), self.clock.read_time(now) - age);
+        let slot = Slot(store.get_term(), self.next_ordinal);
+        let prepared_at = self.clock.read_time(now) - age;
         let pin = self.log.save_intent(store, slot, &record, prepared_at);
         if let Some(value) = staged_item.clone() {
             store.stage_value(STAGED_ITEMS, slot.to_key(), value);
@@ -269,7 +272,8 @@ impl Intents {
         staged_item: Option<Bytes>,
         age: Duration,
     ) {
-        let (attempt, key) = (record.attempt, record.key.clone());
+        let attempt = record.attempt;
+        let key = record.key.clone();
         self.log_intent(store, now, record, staged_item, age);
         self.table.find_intent(attempt, &key).expect("the intent was just added").is_imported = true;
     }
@@ -380,7 +384,8 @@ impl Intents {
         key: &Key,
     ) -> Option<(IntentState, StagedItem)> {
         let intent = self.table.find_intent(attempt, key).filter(|intent| !intent.is_marker())?;
-        let (state, slot) = (std::mem::replace(&mut intent.record.state, IntentState::Committed), intent.slot);
+        let state = std::mem::replace(&mut intent.record.state, IntentState::Committed);
+        let slot = intent.slot;
         intent.checked_at = context.now;
         context.counters.intent_lifetimes.record_duration(self.clock.measure_age(intent.prepared_at, context.now));
         self.log.append_event(context.store, Event::Committed(slot));

@@ -14,7 +14,10 @@ use crate::state::GroupState;
 use crate::tables::DropProgress;
 use crate::tree::Tree;
 use crate::versions::ChangeTracker;
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    AttemptId, GroupCommand, GroupId, GroupLeader, GroupRequest, GroupResponse, GroupResult, GroupStore, LeaderContext,
+    LogIndex, MAX_CLEANUP_DELAY, MonotonicTime, RequestId,
+};
 use std::collections::VecDeque;
 use std::time::Duration;
 

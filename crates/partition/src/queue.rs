@@ -85,7 +85,8 @@ impl Queues {
         let attempt =
             if let GroupRequest::Prepare(prepare) = &operation.request { Some(prepare.attempt) } else { None };
         self.prepares.extend(attempt.map(|attempt| (attempt, request_id)));
-        let (policy, deadline) = (WaitPolicy::from_request(&operation.request), operation.deadline);
+        let policy = WaitPolicy::from_request(&operation.request);
+        let deadline = operation.deadline;
         self.timeouts.insert((deadline, request_id));
         let operation = Some(operation);
         self.waiters.insert(

@@ -7,7 +7,7 @@
 
 use crate::layout::{METADATA, RecordKind};
 use coppicedb_model::{Direction, Key, KeyRange, TableId};
-use coppicedb_protocol::*;
+use coppicedb_protocol::{CallFingerprint, Effect, GroupResponse, GroupStore, decode_stored, encode};
 use std::time::Duration;
 
 /// The keys that one page reads.
@@ -53,10 +53,14 @@ impl RetriedWrites {
     ) -> GroupResponse {
         let start = cursor.max(build_period_key(self.compute_first_live_period(elapsed_ms)));
         let range = KeyRange { start, end: build_period_key(u64::MAX) };
-        let (mut fingerprints, mut cursor, mut key_count) = (Vec::new(), None, 0);
+        let mut fingerprints = Vec::new();
+        let mut cursor = None;
+        let mut key_count = 0;
         store.scan(METADATA, &range, Direction::Forward, &mut |key, value| {
             let (table_id, fingerprint): (TableId, CallFingerprint) = decode_stored(value);
-            fingerprints.extend(table_ids.contains(&table_id).then_some(fingerprint));
+            if table_ids.contains(&table_id) {
+                fingerprints.push(fingerprint);
+            }
             key_count += 1;
             cursor = (key_count == PAGE_KEY_COUNT).then(|| coppicedb_model::get_next_key(key));
             cursor.is_none()

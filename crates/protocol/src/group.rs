@@ -3,7 +3,10 @@
 //! A request addresses keys, never partitions. A leader executes it only if it owns every key; otherwise it executes
 //! nothing and redirects. The transport never duplicates a request.
 
-use crate::*;
+use crate::{
+    ArchiveRequest, ArchiveResponse, AttemptId, CallIdentity, GroupCommand, GroupId, Inspection, InspectionRequest,
+    ItemWrite, LogIndex, NodeId, Overload, ReadItems, ScanRequest, Term, Timestamp, WriteRejection, WriteResult,
+};
 use bytes::Bytes;
 use coppicedb_model::{Item, Key, KeyRange, Projection, TableId};
 use serde::{Deserialize, Deserializer, Serialize};

@@ -3,7 +3,10 @@
 //! The logic is created from the store when a leader has applied every earlier term's entries, and is dropped when
 //! leadership ends. It performs no I/O and reads no clock.
 
-use crate::*;
+use crate::{
+    AttemptId, Barrier, ClusterMap, GroupId, GroupRequest, GroupResult, GroupStore, HybridClock, Keys, MonotonicTime,
+    PartitionCounters, Route,
+};
 use coppicedb_model::Key;
 
 /// Identifies a request that awaits its reply. The node assigns it.

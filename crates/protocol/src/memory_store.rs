@@ -65,7 +65,8 @@ impl GroupStore for MemoryGroupStore {
         direction: Direction,
         visitor: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Option<Key> {
-        let (mut entry_count, mut pause_key) = (0, None);
+        let mut entry_count = 0;
+        let mut pause_key = None;
         self.scan(column, range, direction, &mut |key, value| {
             entry_count += 1;
             if entry_count <= STEP_ENTRY_COUNT {

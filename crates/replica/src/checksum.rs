@@ -46,7 +46,8 @@ impl Checksums {
         if self.0.len() == MAX_CHECKSUMS {
             self.0.pop_front();
         }
-        let (cursor, hasher) = (SnapshotCursor::default(), Xxh3Default::new());
+        let cursor = SnapshotCursor::default();
+        let hasher = Xxh3Default::new();
         self.0.push_back(Checksum { index, snapshot: Some(snapshot), cursor, hasher, key_count: 0 });
     }
 

@@ -139,7 +139,8 @@ impl NodeState {
 /// Returns what must outlast the `records` after a damaged frame; see [`Storage::open_with_truncation`].
 pub fn summarize_truncated_records(records: &[Bytes]) -> Vec<Bytes> {
     tracing::error!(later_record_count = records.len(), "a frame of the log is damaged; truncating it and rejoining");
-    let (mut summary, mut positions) = (Vec::new(), BTreeMap::new());
+    let mut summary = Vec::new();
+    let mut positions = BTreeMap::new();
     for record in records {
         match decode_stored(record) {
             Record::Append { group_id, first_index, entries, .. } => {
@@ -205,7 +206,9 @@ fn replay_record(
         Record::BeginRejoin => replicas.values_mut().for_each(|replica| replica.is_rejoining = true),
         Record::FinishRejoin { group_id, hard_state, vote_floors } => {
             let replica = replicas.get_mut(&group_id).expect(MISSING_REPLICA);
-            (replica.hard_state, replica.vote_floors, replica.is_rejoining) = (hard_state, vote_floors, false);
+            replica.hard_state = hard_state;
+            replica.vote_floors = vote_floors;
+            replica.is_rejoining = false;
         }
         Record::TruncateLog(positions) => {
             for (group_id, replica) in replicas {

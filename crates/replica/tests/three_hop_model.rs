@@ -149,7 +149,8 @@ impl Model {
                 add_step(&|next| next.replicas[follower] = Replica { is_leader: false, ..leader.clone() });
                 // An append can also end with the write of an earlier term.
                 if let (Some(write_index), None) = (leader.find_write(), state.replicas[follower].find_write()) {
-                    let (log, committed_count) = (&leader.log[..=write_index], leader.committed_count.min(write_index));
+                    let log = &leader.log[..=write_index];
+                    let committed_count = leader.committed_count.min(write_index);
                     add_step(&|next| {
                         next.replicas[follower] =
                             Replica { term: leader.term, log: log.to_vec(), committed_count, ..Replica::default() }

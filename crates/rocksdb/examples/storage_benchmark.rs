@@ -104,7 +104,8 @@ impl Node {
     /// Logs and stores one item. Every fourth write also stores a small record that expires by range deletion.
     fn write_item(&mut self, key_index: usize) {
         self.versions[key_index] = self.rng.u32(..self.random_bytes.len() as u32 - 4096);
-        let ((space, key), value) = (locate_key(key_index), self.get_expected_value(key_index));
+        let (space, key) = locate_key(key_index);
+        let value = self.get_expected_value(key_index);
         self.storage.append_record(|output| [&key[..], &value].iter().for_each(|part| output.extend_from_slice(part)));
         self.write_count += 1;
         let encode_count = |count: u64| Key::copy_from_slice(&count.to_be_bytes());
@@ -226,12 +227,15 @@ fn main() {
         let [total, core] = [ClockId::ProcessCPUTime, ClockId::ThreadCPUTime].map(|clock| get_cpu_seconds(clock) * 1e6);
         [total, core, read_process_counter("io", "write_bytes:"), read_process_counter("io", "read_bytes:")]
     };
-    let (start, totals_before) = (Instant::now(), read_totals());
-    let (mut turn_times, mut max_turn_cpu_seconds) = (Vec::new(), 0f64);
+    let start = Instant::now();
+    let totals_before = read_totals();
+    let mut turn_times = Vec::new();
+    let mut max_turn_cpu_seconds = 0f64;
     for write_index in (0..arguments.write_count).step_by(WRITES_PER_TURN as usize) {
         let due_time = Duration::from_secs_f64(write_index as f64 / arguments.writes_per_second as f64);
         thread::sleep(due_time.saturating_sub(start.elapsed()));
-        let (turn_start, turn_start_cpu_seconds) = (Instant::now(), get_cpu_seconds(ClockId::ThreadCPUTime));
+        let turn_start = Instant::now();
+        let turn_start_cpu_seconds = get_cpu_seconds(ClockId::ThreadCPUTime);
         node.read_items(arguments.skew, arguments.reads_per_write * WRITES_PER_TURN);
         for _ in 0..WRITES_PER_TURN {
             let key_index = node.choose_key(arguments.skew);

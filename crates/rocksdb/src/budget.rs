@@ -86,8 +86,11 @@ mod tests {
 
     /// Returns the share of 10 s for which each worker uses the disk, and whether the budget ends exhausted.
     fn simulate_workers<const N: usize>(step_ms: u64, max_pauses_ms: [u64; N], has_clients: bool) -> ([u64; N], bool) {
-        let (budget, start, step) = (DiskBudget::default(), Instant::now(), Duration::from_millis(step_ms));
-        let (mut ready_times, mut busy_ms) = ([start; N], [0; N]);
+        let budget = DiskBudget::default();
+        let start = Instant::now();
+        let step = Duration::from_millis(step_ms);
+        let mut ready_times = [start; N];
+        let mut busy_ms = [0; N];
         loop {
             let index = (0..N).min_by_key(|&index| ready_times[index]).unwrap();
             let now = ready_times[index] + step;

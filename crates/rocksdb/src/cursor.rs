@@ -126,8 +126,8 @@ impl<'a> Cursor<'a> {
     pub fn get_entry(&self) -> Option<(&[u8], &[u8])> {
         // SAFETY: the slices of a valid iterator last until it moves, and their pointers are never null.
         self.is_valid().then(|| unsafe {
-            let (key, value) =
-                (ffi::rocksdb_iter_key_slice(self.iterator), ffi::rocksdb_iter_value_slice(self.iterator));
+            let key = ffi::rocksdb_iter_key_slice(self.iterator);
+            let value = ffi::rocksdb_iter_value_slice(self.iterator);
             (slice::from_raw_parts(key.data.cast(), key.size), slice::from_raw_parts(value.data.cast(), value.size))
         })
     }
@@ -135,7 +135,8 @@ impl<'a> Cursor<'a> {
     /// The cursor must have an entry.
     pub fn advance_entry(&mut self) {
         assert!(self.is_valid(), "a stopped cursor cannot advance");
-        let (iterator, direction) = (self.iterator, self.scope.direction);
+        let iterator = self.iterator;
+        let direction = self.scope.direction;
         // SAFETY: the iterator is valid.
         self.measure_move(|| match direction {
             Direction::Forward => unsafe { ffi::rocksdb_iter_next(iterator) },

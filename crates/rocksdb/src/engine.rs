@@ -301,7 +301,8 @@ impl Engine for RocksEngine {
 
     fn get_status(&self) -> Result<EngineStatus, StorageError> {
         let used_bytes = self.database.property_int_value(properties::TOTAL_SST_FILES_SIZE);
-        let (pacing, compaction) = (&self.table_files.pacing, self.compactor.get_status());
+        let pacing = &self.table_files.pacing;
+        let compaction = self.compactor.get_status();
         Ok(EngineStatus {
             scrubbed_bytes: self.damage_reports.get_scrubbed_bytes()?,
             is_cold: self.read_monitor.is_cold(),

@@ -61,8 +61,8 @@ pub fn open_disk(
     let describe_error =
         |error| OpenError::Io(format!("cannot use data_directory={}: {error}", data_directory.display()));
     let data_directory = std::path::absolute(data_directory).map_err(describe_error)?;
-    let (log_directory, store_directory) =
-        (data_directory.join(LOG_DIRECTORY_NAME), data_directory.join(STORE_DIRECTORY_NAME));
+    let log_directory = data_directory.join(LOG_DIRECTORY_NAME);
+    let store_directory = data_directory.join(STORE_DIRECTORY_NAME);
     create_durable_directory(&log_directory).map_err(describe_error)?;
     create_durable_directory(&store_directory).map_err(describe_error)?;
     let lock = Arc::new(lock_directory(&data_directory).map_err(describe_error)?);

@@ -50,7 +50,8 @@ impl Scanner<'_> {
         visit: &mut Visitor<'_>,
     ) -> Result<ScanStep, String> {
         assert!(max_work > 0, "a step needs max_work of at least 1");
-        let (start, end) = (&encode_key(space, &range.start), &encode_key(space, &range.end));
+        let start = &encode_key(space, &range.start);
+        let end = &encode_key(space, &range.end);
         let scope = CursorScope { database: self.database, snapshot: self.snapshot, start, end, direction };
         // The seek reads one block of each sorted run.
         let mut cursor = self.read_monitor.run_lookups(&[()], |()| Cursor::seek_first_entry(scope, max_work)).remove(0);
@@ -81,7 +82,9 @@ impl Scanner<'_> {
 
     /// See [`coppicedb_storage::EngineReader::find_space`].
     pub fn find_space(&self, start: SpaceId) -> Result<Option<SpaceId>, String> {
-        let (start, end, direction) = (&start.0.to_be_bytes(), &METADATA_KEY, Direction::Forward);
+        let start = &start.0.to_be_bytes();
+        let end = &METADATA_KEY;
+        let direction = Direction::Forward;
         let scope = CursorScope { database: self.database, snapshot: self.snapshot, start, end, direction };
         let decode_space = |key: &[u8]| key.first_chunk().map(|prefix| SpaceId(u64::from_be_bytes(*prefix)));
         let mut max_work = 4 * SEEK_WORK;

@@ -25,7 +25,8 @@ pub(crate) fn compute_start_reserve_bytes(total_bytes: u64) -> u64 {
 /// Halves the file if the volume has less free space than that frees, and restores it if there is ample space.
 pub(crate) fn adjust_start_reserve(data_directory: &Path, budget: &DiskBudget) -> io::Result<()> {
     let file = OpenOptions::new().write(true).create(true).truncate(false).open(data_directory.join(FILE_NAME))?;
-    let (usage, size_bytes) = (read_volume_usage(&file, budget)?, file.metadata()?.len());
+    let usage = read_volume_usage(&file, budget)?;
+    let size_bytes = file.metadata()?.len();
     let full_size_bytes = compute_start_reserve_bytes(usage.total_bytes);
     if usage.free_bytes < size_bytes / 2 {
         file.set_len(size_bytes / 2)?;

@@ -135,14 +135,16 @@ fn test_overwrites_keep_contents_space_and_written_bytes_in_bounds_across_restar
 
 #[test]
 fn test_store_of_leveled_compaction_opens_and_is_compacted() {
-    let (directory, mut options) = (TempDir::new().unwrap(), rocksdb::Options::default());
+    let directory = TempDir::new().unwrap();
+    let mut options = rocksdb::Options::default();
     options.create_if_missing(true);
     options.set_compression_type(rocksdb::DBCompressionType::None);
     options.set_write_buffer_size(1 << 20);
     options.set_target_file_size_base(1 << 20);
     options.set_max_bytes_for_level_base(4 << 20);
     let database = rocksdb::DB::open(&options, directory.path().join("store")).unwrap();
-    let (mut rng, mut versions) = (fastrand::Rng::with_seed(1), BTreeMap::new());
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut versions = BTreeMap::new();
     for version in 0..KEY_COUNT / 4 * 5 {
         let number = if version < KEY_COUNT { version } else { rng.u32(..KEY_COUNT) };
         database.put([&SPACE.0.to_be_bytes()[..], &number.to_be_bytes()].concat(), build_value(version)).unwrap();
@@ -168,7 +170,8 @@ fn test_deleted_keys_free_their_space_without_further_writes() {
 fn test_deleted_range_stays_in_a_snapshot_and_is_freed_after_a_restart() {
     let directory = TempDir::new().unwrap();
     let mut store = Store::fill(&directory);
-    let (snapshot, old_versions) = (Arc::clone(&store.engine).create_snapshot(), store.versions.clone());
+    let snapshot = Arc::clone(&store.engine).create_snapshot();
+    let old_versions = store.versions.clone();
     store.delete_keys_from(KEY_COUNT / 8);
     store.write_checkpoint(&[KEY_COUNT / 2], &[]);
     assert!(read_versions(&*snapshot) == old_versions);

@@ -28,7 +28,8 @@ fn create_key(number: u16) -> Key {
 }
 
 fn flip_bit(path: &Path, offset: u64) {
-    let (file, mut byte) = (fs::File::options().read(true).write(true).open(path).unwrap(), [0]);
+    let file = fs::File::options().read(true).write(true).open(path).unwrap();
+    let mut byte = [0];
     file.read_exact_at(&mut byte, offset).unwrap();
     file.write_all_at(&[byte[0] ^ 1 << (offset % 8)], offset).unwrap();
 }
@@ -176,7 +177,8 @@ fn test_flipped_bit_costs_the_keys_of_its_block_or_fails_the_open_and_never_chan
 fn test_scrubber_finds_each_damaged_block_without_a_read() {
     let fixture = Fixture::new();
     [100, 10_000, 50_000].into_iter().for_each(|offset| flip_bit(&fixture.get_newest_table(), offset));
-    let (mut opened, mut ranges) = (fixture.open_storage().unwrap(), Vec::new());
+    let mut opened = fixture.open_storage().unwrap();
+    let mut ranges = Vec::new();
     wait_until(&mut opened, |opened| {
         ranges.extend(opened.storage.take_damaged_ranges());
         ranges.len() == 3
@@ -187,7 +189,8 @@ fn test_scrubber_finds_each_damaged_block_without_a_read() {
 #[test]
 fn test_compaction_that_meets_damage_finishes_after_the_repair() {
     let mut fixture = Fixture::new();
-    let (mut opened, table_path) = (fixture.open_storage().unwrap(), fixture.get_newest_table());
+    let mut opened = fixture.open_storage().unwrap();
+    let table_path = fixture.get_newest_table();
     flip_bit(&table_path, 30_000);
     for number in 0..15 {
         fixture.put_value(&mut opened, SPACES[0], number, vec![9]);
@@ -205,7 +208,8 @@ fn test_compaction_that_meets_damage_finishes_after_the_repair() {
 #[test]
 fn test_footer_that_is_damaged_while_open_is_rewritten() {
     let fixture = Fixture::new();
-    let (mut opened, table_path) = (fixture.open_storage().unwrap(), fixture.get_newest_table());
+    let mut opened = fixture.open_storage().unwrap();
+    let table_path = fixture.get_newest_table();
     flip_bit(&table_path, table_path.metadata().unwrap().len() - 1);
     wait_until(&mut opened, |_| !table_path.exists());
     assert_eq!(opened.storage.take_damaged_ranges(), []);
@@ -232,7 +236,8 @@ fn test_block_of_a_file_that_a_backup_links_to_is_not_overwritten() {
     let backup_path = fixture.directory.path().join("backup");
     fs::hard_link(fixture.get_newest_table(), &backup_path).unwrap();
     flip_bit(&backup_path, 100);
-    let (expected, mut opened) = (fs::read(&backup_path).unwrap(), fixture.open_storage().unwrap());
+    let expected = fs::read(&backup_path).unwrap();
+    let mut opened = fixture.open_storage().unwrap();
     wait_until(&mut opened, |opened| fixture.repair_ranges(&mut opened.storage).is_some());
     wait_until(&mut opened, |opened| matches!(opened.storage.get_failure(), Some(StorageError::Damaged(_))));
     assert!(fs::read(backup_path).unwrap() == expected);

@@ -89,13 +89,15 @@ fn test_deleted_head_of_a_range_is_skipped_and_a_large_deletion_is_reclaimed() {
 #[test]
 fn test_store_matches_the_model_across_checkpoints_and_restarts() {
     let directories = Directories::new();
-    let (mut rng, mut model) = (fastrand::Rng::with_seed(1), StoreModel::default());
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut model = StoreModel::default();
     for table_io in [TableIo::Buffered, TableIo::Direct].repeat(3) {
         let mut opened = open_storage(directories.0.path(), directories.1.path(), table_io).unwrap();
         model.check_contents(&opened.storage);
         for _ in 0..40 {
             let spaces = generate_spaces(&mut rng);
-            let (snapshot, snapshot_model) = (opened.storage.create_snapshot(spaces.clone()), model.clone());
+            let snapshot = opened.storage.create_snapshot(spaces.clone());
+            let snapshot_model = model.clone();
             for _ in 0..rng.usize(..100) {
                 model.apply_random_write(&mut opened.storage, &mut rng);
                 (0..4).for_each(|_| model.check_random_reads(&mut opened.storage, &mut rng));
@@ -155,7 +157,8 @@ fn test_killed_process_restarts_current_with_an_atomic_checkpoint() {
 
 #[test]
 fn test_copy_at_another_path_outdates_the_original() {
-    let (directories, copy_directory) = (Directories::new(), TempDir::new().unwrap());
+    let directories = Directories::new();
+    let copy_directory = TempDir::new().unwrap();
     let mut opened = directories.open_storage().unwrap();
     opened.storage.enable_marker();
     opened.run_jobs();

@@ -53,11 +53,14 @@ fn test_step_passes_few_deleted_keys_and_few_bytes_of_their_values() {
 #[test]
 fn test_store_matches_the_model_with_any_limit_of_work() {
     for (seed, max_scan_step_work) in [1, 2, 3, 5, 8, 13, 21, 140].into_iter().enumerate() {
-        let (directory, table_io) = (TempDir::new().unwrap(), [TableIo::Buffered, TableIo::Direct][seed % 2]);
-        let (mut rng, mut model) = (fastrand::Rng::with_seed(seed as u64), StoreModel::default());
+        let directory = TempDir::new().unwrap();
+        let table_io = [TableIo::Buffered, TableIo::Direct][seed % 2];
+        let mut rng = fastrand::Rng::with_seed(seed as u64);
+        let mut model = StoreModel::default();
         let mut opened = open_storage(&directory, table_io, max_scan_step_work);
         for _ in 0..30 {
-            let (snapshot, snapshot_model) = (opened.storage.create_snapshot(SpaceId::ALL), model.clone());
+            let snapshot = opened.storage.create_snapshot(SpaceId::ALL);
+            let snapshot_model = model.clone();
             opened.storage.begin_checkpoint(Bytes::new()).unwrap();
             for _ in 0..rng.usize(..150) {
                 model.apply_random_write(&mut opened.storage, &mut rng);

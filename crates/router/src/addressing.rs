@@ -4,7 +4,10 @@
 
 use crate::RouteCache;
 use coppicedb_model::{Direction, Key, TableId};
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    ClientRequest, ClusterMap, GroupId, GroupRequest, GroupStore, ItemWrite, Keys, Prepare, ReadMode, RouteSource,
+    ScanRequest,
+};
 use smallvec::SmallVec;
 
 /// Where a key is sent.

@@ -13,7 +13,10 @@ use crate::outages::Outages;
 use crate::round_trips::RoundTrips;
 use crate::{Delivery, RouteCache, RouterConfig, RouterContext, TryId};
 use coppicedb_model::TableId;
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    GroupError, GroupId, GroupRequest, GroupResponse, GroupResult, GroupStore, MAX_CLEANUP_DELAY, MonotonicTime,
+    NodeId, ReadMode, Route,
+};
 use slab::Slab;
 use smallvec::SmallVec;
 use std::cmp::Reverse;
@@ -219,7 +222,8 @@ impl Calls {
         queueing_delay: Duration,
     ) {
         let Some(current_try) = self.find_try(try_id) else { return self.handle_late_reply(try_id, result) };
-        let (index, Try { group_id, node_id, sent_at, .. }) = (try_id.call_index, current_try);
+        let index = try_id.call_index;
+        let Try { group_id, node_id, sent_at, .. } = current_try;
         let call = &mut self.calls[index];
         call.current_try = None;
         self.flow.observe_reply(call.charge, &result, queueing_delay, sent_at, context.now);
@@ -357,7 +361,8 @@ impl Calls {
     }
 
     fn check_try(&mut self, context: &mut RouterContext<'_>, try_id: TryId, current_try: Try) {
-        let (index, Try { group_id, node_id, sent_at, .. }) = (try_id.call_index, current_try);
+        let index = try_id.call_index;
+        let Try { group_id, node_id, sent_at, .. } = current_try;
         if context.now - sent_at >= self.try_timeout {
             self.leaders.reject_node(context, group_id, node_id);
             self.outages.observe_missing_leader(context, group_id);

@@ -12,7 +12,11 @@
 use crate::addressing::find_key_indices;
 use crate::operation::{Step, Transition, convert_error};
 use crate::resolution::Resolution;
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    AttemptId, AttemptStatus, CallRecords, ClientError, ClientResponse, FENCING_TRY_NUMBER, GroupError, GroupId,
+    GroupRequest, GroupResponse, GroupResult, Keys, LedgerWrite, MonotonicTime, Prepare, Timestamp, TransactionResult,
+    UNKNOWN_TRY_NUMBER, Verdict, Vote, WriteRejection, WriteTransaction,
+};
 use smallvec::SmallVec;
 use std::time::Duration;
 
@@ -233,7 +237,8 @@ impl Coordinator {
         let is_executed = error == GroupError::Unknown;
         self.record_result(prepare, if is_executed { KeyState::Pending } else { KeyState::Released });
         if self.rejections.is_empty() && is_executed {
-            let (attempt, ledger_key) = (self.attempt, self.transaction.ledger_key.clone());
+            let attempt = self.attempt;
+            let ledger_key = self.transaction.ledger_key.clone();
             let request = GroupRequest::Decide { attempt, ledger_key, proposal: Some(Verdict::Abort) };
             step.start_phase();
             step.call_owners(request, None, self.deadline.max(step.now + MIN_DECISION_TIMEOUT));
@@ -276,7 +281,8 @@ impl Coordinator {
         let attempt = step.issue_attempt_id();
         if self.is_wounded && error == GroupError::Contended {
             // The new attempt queues before the old one is released, so only older transactions get its items.
-            let (old_attempt, keys) = (self.attempt, self.select_keys(|state| state != KeyState::Released));
+            let old_attempt = self.attempt;
+            let keys = self.select_keys(|state| state != KeyState::Released);
             self.start_attempt(step, attempt, None);
             step.release_keys(old_attempt, keys);
             return Transition::Continue;

@@ -79,7 +79,8 @@ impl Gossip {
     pub fn advance_cursor(&mut self, node_id: NodeId, cursor: RouteCursor, has_more: bool, now: MonotonicTime) {
         let source = self.sources.iter_mut().find(|source| source.node_id == node_id && source.cursor != cursor);
         if let Some(source) = source {
-            (source.cursor, source.interval) = (cursor, self.interval);
+            source.cursor = cursor;
+            source.interval = self.interval;
             source.due = if has_more { now } else { now + self.interval };
         }
     }

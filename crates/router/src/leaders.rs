@@ -95,7 +95,9 @@ impl Leaders {
     /// Records that `node_id` answered as the group's leader.
     pub fn observe_reply(&mut self, group_id: GroupId, node_id: NodeId, now: MonotonicTime) {
         let hint = self.hints.entry(group_id).or_default();
-        (hint.candidate, hint.is_leader, hint.replied_at) = (Some(node_id), true, now);
+        hint.candidate = Some(node_id);
+        hint.is_leader = true;
+        hint.replied_at = now;
     }
 
     /// Records that a member named `leader`. Returns whether that node will be tried.
@@ -103,7 +105,8 @@ impl Leaders {
         let is_usable = !self.is_excluded(leader, NAMED_EXCLUSION, now);
         if is_usable {
             let hint = self.hints.entry(group_id).or_default();
-            (hint.candidate, hint.is_leader) = (Some(leader), true);
+            hint.candidate = Some(leader);
+            hint.is_leader = true;
         }
         is_usable
     }
@@ -138,7 +141,8 @@ impl Leaders {
         round_trip: Duration,
         outage_duration: Duration,
     ) -> bool {
-        let (hint, mut has_probed) = (self.hints.entry(group_id).or_default(), false);
+        let hint = self.hints.entry(group_id).or_default();
+        let mut has_probed = false;
         let timeout = if group_id == GroupId::CONTROLLER { CONTROLLER_SILENCE_TIMEOUT } else { SILENCE_TIMEOUT };
         let allowance = round_trip * ROUND_TRIP_FACTOR;
         if context.now - hint.replied_at.max(sent_at) >= timeout + allowance && context.now >= hint.next_probe_at {
@@ -167,7 +171,8 @@ impl Leaders {
         let connected_member = members.iter().find(|&&id| !self.is_excluded(id, ROTATION_EXCLUSION, context.now));
         let candidate = connected_member.or(members.first()).copied();
         let hint = self.hints.entry(group_id).or_default();
-        (hint.candidate, hint.is_leader) = (candidate, false);
+        hint.candidate = candidate;
+        hint.is_leader = false;
         candidate
     }
 

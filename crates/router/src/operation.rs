@@ -8,7 +8,10 @@ use crate::coordinator::Coordinator;
 use crate::read::ReadTransaction;
 use crate::resolution::Resolution;
 use crate::scan::Scan;
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    AttemptId, ClientError, ClientResult, FailureCause, GroupError, GroupId, GroupRequest, HybridClock, Keys,
+    MonotonicTime, NodeId, Timestamp,
+};
 use std::time::Duration;
 
 /// How long a step that no client waits for is retried. Recovery repeats whatever is left undone.

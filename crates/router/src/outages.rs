@@ -76,7 +76,8 @@ impl Outages {
 
     /// Records that a try found no leader, or that the leader is silent and the other members are being asked.
     pub fn observe_missing_leader(&mut self, context: &RouterContext<'_>, group_id: GroupId) {
-        let (outage, now) = (self.by_group.entry(group_id).or_default(), context.now);
+        let outage = self.by_group.entry(group_id).or_default();
+        let now = context.now;
         if now >= outage.expires_at {
             outage.started_at = now;
             outage.leaderless_since = now;

@@ -5,7 +5,10 @@
 
 use crate::addressing::find_key_indices;
 use crate::operation::{Step, Transition, convert_error};
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    AttemptId, ClientResponse, GroupError, GroupRequest, GroupResponse, GroupResult, Keys, MonotonicTime, ReadItems,
+    ReadMode, ReadVersion,
+};
 
 /// Bounds a reply to about 26 MB, since an encoded item can have twice the bytes that count towards its limit.
 const MAX_KEYS_PER_REQUEST: usize = 32;

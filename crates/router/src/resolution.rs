@@ -6,7 +6,9 @@
 
 use crate::operation::{BACKGROUND_TIMEOUT, Step, Transition};
 use coppicedb_model::Key;
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    AttemptId, AttemptStatus, GroupError, GroupRequest, GroupResponse, GroupResult, Keys, Timestamp, Verdict,
+};
 use smallvec::smallvec;
 
 pub(crate) struct Resolution {
@@ -84,7 +86,8 @@ impl Resolution {
     fn handle_status(&mut self, step: &mut Step<'_>, status: AttemptStatus) -> Transition {
         match status {
             AttemptStatus::Undecided { keys } => {
-                (self.keys, self.has_all_keys) = (keys.into(), true);
+                self.keys = keys.into();
+                self.has_all_keys = true;
                 self.start_phase(step, GroupRequest::Probe { attempt: self.attempt, keys: self.keys.clone() });
             }
             AttemptStatus::Committing { timestamp, keys } => {

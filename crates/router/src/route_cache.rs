@@ -144,10 +144,13 @@ mod tests {
         let map = ClusterMap::default();
         for seed in 0..200 {
             let mut rng = fastrand::Rng::with_seed(seed);
-            let (mut cache, mut copy, mut cursor) = (RouteCache::default(), RouteCache::default(), 0);
+            let mut cache = RouteCache::default();
+            let mut copy = RouteCache::default();
+            let mut cursor = 0;
             let mut model = [None; KEY_COUNT as usize];
             for _ in 0..30 {
-                let (start, generation) = (rng.u8(..KEY_COUNT), rng.u32(..12));
+                let start = rng.u8(..KEY_COUNT);
+                let generation = rng.u32(..12);
                 let end = rng.u8(start..=KEY_COUNT);
                 let range = KeyRange { start: create_key(start), end: create_key(end) };
                 cache.insert_route(Route { range, group_id: GroupId(generation), generation: generation.into() }, &map);

@@ -12,9 +12,13 @@ use crate::operation::{Operation, Step, Transition, convert_error};
 use crate::read::ReadTransaction;
 use crate::resolution::Resolution;
 use crate::scan::Scan;
-use crate::*;
+use crate::{RouteCache, RouterConfig, RouterContext, RouterCounters, RouterMessage, RouterOutput, Transport, TryId};
 use coppicedb_model::Key;
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    AttemptId, ClientError, ClientRequest, ClientResponse, ClientResult, ClusterMap, FailureCause, GroupError, GroupId,
+    GroupLeader, GroupRequest, GroupResponse, GroupResult, GroupStore, Keys, MonotonicTime, NodeId, Page, ReadItems,
+    ReadMode, Route, TransactionResult,
+};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use smallvec::SmallVec;
@@ -483,7 +487,8 @@ impl Router {
             last_phase: &mut self.last_phase,
             retry_count: &mut self.counters.transaction_retry_count,
         };
-        let (token, redirect_count) = (slot.token, slot.redirect_count);
+        let token = slot.token;
+        let redirect_count = slot.redirect_count;
         let old_attempt = slot.operation.get_running_attempt();
         let transition = handler(&mut slot.operation, &mut step);
         let is_running = matches!(transition, Transition::Continue | Transition::AwaitVotes);

@@ -2,7 +2,9 @@
 
 use crate::operation::{Step, Transition, convert_error};
 use coppicedb_model::Item;
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    ClientResponse, GroupError, GroupRequest, GroupResponse, GroupResult, MonotonicTime, Page, ScanRequest,
+};
 
 pub(crate) struct Scan {
     items: Vec<Item>,

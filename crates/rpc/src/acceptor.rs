@@ -41,7 +41,8 @@ impl PeerAcceptor {
         if self.tls.is_none() && !local_address.ip().to_canonical().is_loopback() {
             return Err(io::Error::other(format!("listening on {local_address} requires a cluster key")));
         }
-        let (acceptor, permits) = (Arc::new(self), Arc::new(Semaphore::new(MAX_INCOMING_HANDSHAKE_COUNT)));
+        let acceptor = Arc::new(self);
+        let permits = Arc::new(Semaphore::new(MAX_INCOMING_HANDSHAKE_COUNT));
         Ok(async move {
             while let Ok(permit) = Arc::clone(&permits).acquire_owned().await {
                 let (socket, remote_address) = match listener.accept().await {

@@ -164,7 +164,8 @@ impl Transport {
         let index = self.get_or_insert_peer(address);
         let index = self.peers[index].canonical_index.unwrap_or(index);
         let Some(output) = self.open_output(index) else { return };
-        let (queue_size_bytes, size_bytes) = (output.len(), payload.len());
+        let queue_size_bytes = output.len();
+        let size_bytes = payload.len();
         if size_bytes > MAX_FRAME_SIZE_BYTES || queue_size_bytes + size_bytes > MAX_QUEUE_SIZE_BYTES {
             tracing::warn!(peer = %address, size_bytes, queue_size_bytes, "the send queue is full");
             return self.end_session(index);
@@ -271,7 +272,9 @@ impl Transport {
             }
             count => (MIN_REDIAL_DELAY * (1 << (count - 1).min(16))).min(MAX_REDIAL_DELAY),
         };
-        let (hello, tls, sender) = (self.create_hello(index), self.tls.clone(), self.handshake_sender.clone());
+        let hello = self.create_hello(index);
+        let tls = self.tls.clone();
+        let sender = self.handshake_sender.clone();
         let task = tokio::spawn(async move {
             if !delay.is_zero() {
                 sleep_until(now + delay).await;

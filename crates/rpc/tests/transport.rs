@@ -133,7 +133,8 @@ async fn test_alias_and_own_address_are_reachable() {
 
 #[tokio::test]
 async fn test_mismatched_keys_exchange_no_frames() {
-    let (key, other_key) = (ClusterKey::generate_key(), ClusterKey::generate_key());
+    let key = ClusterKey::generate_key();
+    let other_key = ClusterKey::generate_key();
     for other_key in [None, Some(&other_key)] {
         let mut endpoints = create_pair([Some(&key), other_key]).await;
         send_frame(&mut endpoints, 0, 1, b"secret");

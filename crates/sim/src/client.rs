@@ -62,7 +62,8 @@ pub(crate) struct AcknowledgedTry {
 fn convert_result(result: Option<ClientResult>, try_number: u32) -> Result<WriteOutcome> {
     Ok(match result {
         Some(Ok(ClientResponse::Write(Ok(receipt)))) => {
-            let (old_item, new_item) = (receipt.old_item, receipt.new_item);
+            let old_item = receipt.old_item;
+            let new_item = receipt.new_item;
             WriteOutcome::Applied { timestamp: receipt.timestamp, old_item, new_item }
         }
         Some(Ok(ClientResponse::Write(Err(rejection)))) => WriteOutcome::Rejected(vec![Some(rejection)]),
@@ -155,7 +156,8 @@ impl Simulation {
         let table_id = TableId::from_key(&range.start);
         let mut items = Vec::new();
         loop {
-            let (max_item_count, max_size_bytes) = (1 << rng.u32(..8), 200 << rng.u32(..8));
+            let max_item_count = 1 << rng.u32(..8);
+            let max_size_bytes = 200 << rng.u32(..8);
             let request = ScanRequest { range: range.clone(), direction, max_item_count, max_size_bytes };
             let result = self.send_request(ClientRequest::Scan(request, 1), self.choose_deadline()).await;
             let Some(Ok(ClientResponse::Page(Page { items: page, is_limit_reached }))) = result else {
@@ -275,7 +277,8 @@ impl Simulation {
                 &mut request,
                 if headers == CallHeaders::Unnumbered { UNKNOWN_TRY_NUMBER } else { try_number },
             );
-            let (simulation, request) = (self.clone(), request.clone());
+            let simulation = self.clone();
+            let request = request.clone();
             let result = self.spawn_task(async move { simulation.send_request(request, deadline).await }).shared();
             tries.push((result.clone(), deadline));
             let is_retry_injected = self.is_fault_phase() && rng.u8(..100) < self.profile.retry_percent;

@@ -102,19 +102,18 @@ impl Fault {
     }
 
     fn is_data_lost(self) -> bool {
-        use Fault::*;
         matches!(
             self,
-            EraseDisk
-                | EraseHost
-                | RestoreOldDisk
-                | RunDiskCopy
-                | CorruptLog
-                | LoseStore
-                | CorruptStores
-                | DestroyMachine
-                | DrainMachine
-                | RestartRemovedNode
+            Self::EraseDisk
+                | Self::EraseHost
+                | Self::RestoreOldDisk
+                | Self::RunDiskCopy
+                | Self::CorruptLog
+                | Self::LoseStore
+                | Self::CorruptStores
+                | Self::DestroyMachine
+                | Self::DrainMachine
+                | Self::RestartRemovedNode
         )
     }
 }
@@ -176,7 +175,8 @@ struct Injection {
 impl Injection {
     async fn inject_fault(mut self, fault: Fault) -> Result<()> {
         tracing::info!(?fault, machine = self.machine, duration = ?self.duration, "injecting a fault");
-        let (simulation, machine) = (self.simulation.clone(), self.machine);
+        let simulation = self.simulation.clone();
+        let machine = self.machine;
         let end = simulation.get_time() + self.duration;
         let machines = simulation.get_world().list_machines();
         let can_retire = simulation.profile.is_gateway_only(machine)
@@ -239,7 +239,9 @@ impl Injection {
     fn inject_link_fault(&mut self, fault: Fault, machines: &[MachineIndex], end: Duration) {
         let side_size = if self.rng.bool() { 1 } else { self.rng.usize(1..machines.len()) };
         let side = self.rng.choose_multiple(machines.iter().copied(), side_size);
-        let (direction, is_partial, factor) = (self.rng.u8(..4), self.rng.u8(..3) == 0, self.rng.u32(5..100));
+        let direction = self.rng.u8(..4);
+        let is_partial = self.rng.u8(..3) == 0;
+        let factor = self.rng.u32(5..100);
         let mut world = self.simulation.get_world();
         for (&inner, &outer) in side.iter().flat_map(|inner| machines.iter().map(move |outer| (inner, outer))) {
             if side.contains(&outer) || (is_partial && self.rng.bool()) {
@@ -327,7 +329,8 @@ impl Injection {
     /// Cuts another machine than the fault's off from all others, and returns the end of that time.
     fn isolate_other_machine(&mut self, duration: Duration) -> Duration {
         let mut world = self.simulation.get_world();
-        let (machines, end) = (world.list_machines(), world.now + duration);
+        let machines = world.list_machines();
+        let end = world.now + duration;
         let others: Vec<_> = machines.iter().copied().filter(|&index| index != self.machine).collect();
         let isolated = others[self.rng.usize(..others.len())];
         tracing::info!(machine = isolated, ?duration, "machine isolated");
@@ -339,19 +342,22 @@ impl Injection {
     }
 
     fn list_controller_quorum(&self) -> Vec<MachineIndex> {
-        let (map, world) = (self.simulation.get_map(), self.simulation.get_world());
+        let map = self.simulation.get_map();
+        let world = self.simulation.get_world();
         let members = map.as_ref().and_then(|map| map.groups.get(&GroupId::CONTROLLER)).map(|group| &group.members);
         members.into_iter().flatten().filter_map(|&node_id| world.find_machine(node_id)).take(2).collect()
     }
 
     async fn damage_disk(&mut self, fault: Fault) {
-        let (simulation, index) = (self.simulation.clone(), self.machine);
+        let simulation = self.simulation.clone();
+        let index = self.machine;
         let termination = if self.rng.bool() { Termination::Crash } else { Termination::PowerLoss };
         let original_disk = if fault == Fault::RunDiskCopy { Some(self.run_disk_copy().await) } else { None };
         let mut isolation_end = Duration::ZERO;
         if self.rng.bool() {
             // The worst case: one replica lags, and the only other one that has the lost entries becomes unreachable.
-            let (lag, outage) = (choose_duration(&mut self.rng, 50.0..2e3), choose_duration(&mut self.rng, 1e3..4e3));
+            let lag = choose_duration(&mut self.rng, 50.0..2e3);
+            let outage = choose_duration(&mut self.rng, 1e3..4e3);
             simulation.sleep_until(self.isolate_other_machine(lag)).await;
             isolation_end = self.isolate_other_machine(self.duration + outage);
         }
@@ -418,7 +424,8 @@ impl Injection {
 
     /// Starts a node again with its data after the operator has declared it lost, and then empties its disk.
     async fn restart_removed_node(&mut self) {
-        let (simulation, index) = (&self.simulation, self.machine);
+        let simulation = &self.simulation;
+        let index = self.machine;
         let Some(node_id) = simulation.get_world().machines[index].node_id else { return };
         simulation.get_world().stop_process(index, Termination::Crash);
         simulation.remove_node(node_id).await;

@@ -19,7 +19,8 @@ pub(crate) async fn corrupt_stores(simulation: &Simulation, rng: &mut Rng, durat
     rng.shuffle(&mut machines);
     machines.truncate(rng.usize(2..=machines.len()));
     // Either the machines divide the items among them, or the columns.
-    let (divides_items, block_count) = (rng.bool(), rng.u32(2..40));
+    let divides_items = rng.bool();
+    let block_count = rng.u32(2..40);
     let find_owner = |space: SpaceId, key: &[u8]| {
         let class = match Column(space.0 as u8) {
             ITEM_COLUMN if divides_items => key.iter().map(|&byte| usize::from(byte)).sum(),

@@ -73,7 +73,9 @@ impl Simulation {
     /// Retries until the table exists, which includes waiting for the deletion of its predecessor.
     pub async fn create_table(&self, name: &str) -> Result<TableId> {
         loop {
-            let (name, key_schema, settings) = (name.to_owned(), build_schema(), TableSettings::default());
+            let name = name.to_owned();
+            let key_schema = build_schema();
+            let settings = TableSettings::default();
             let call = self.create_call();
             let request = CatalogRequest::Create { name, key_schema, settings, created_unix_ms: 0, call };
             match self.execute_catalog_call(request).await? {
@@ -145,7 +147,8 @@ impl Simulation {
     /// Waits until every group has three healthy replicas. It removes a node only if the status shows that a rejoin or
     /// a repair waits, and the node's data is gone: its directory was erased, or `restored_machine`'s old disk lacks a replica.
     pub async fn wait_until_replicated(&self, restored_machine: Option<MachineIndex>) {
-        let (mut stable_count, mut awaited_count) = (0, 0);
+        let mut stable_count = 0;
+        let mut awaited_count = 0;
         while stable_count < STABLE_POLL_COUNT {
             self.sleep_for(POLL_INTERVAL).await;
             let Some(status) = self.get_status().await else {

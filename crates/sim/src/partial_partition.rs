@@ -20,7 +20,8 @@ impl Simulation {
     /// Replaces the partial partition by a random one. A link fails in one direction or in both, and with or without
     /// an error for its sender.
     pub fn cut_links(&self) {
-        let (mut rng, mut world) = (self.fork_rng(), self.get_world());
+        let mut rng = self.fork_rng();
+        let mut world = self.get_world();
         let machines = world.list_machines();
         let mut pairs: Vec<_> = machines.iter().flat_map(|&a| machines.iter().map(move |&b| [a, b])).collect();
         pairs.retain(|[a, b]| a != b);

@@ -32,7 +32,8 @@ async fn run_phases(simulation: &Simulation) -> Result<()> {
         .has_backup
         .then(|| simulation.run_phase("backup table", PHASE_TIMEOUT, BackupCheck::create_table(simulation)));
     let backup = OptionFuture::from(backup).await.transpose()?;
-    let (duration, is_partitioned) = (simulation.profile.fault_phase_duration, simulation.fork_rng().u8(..3) == 0);
+    let duration = simulation.profile.fault_phase_duration;
+    let is_partitioned = simulation.fork_rng().u8(..3) == 0;
     let injection_end = simulation.get_time() + duration;
     simulation.get_world().fault_phase_end = if is_partitioned { Duration::MAX } else { injection_end };
     let recovery = async {
@@ -83,7 +84,8 @@ impl Simulation {
         }
         let status = self.await_until(self.get_time() + PHASE_TIMEOUT, self.get_status()).await.flatten();
         let status = status.context(format!("no progress: phase={name} did not end, and no node gives a status"))?;
-        let (migration_count, mut groups) = (status.migration_count, status.groups);
+        let migration_count = status.migration_count;
+        let mut groups = status.groups;
         groups.retain(|group| group.health != GroupHealth::Healthy || !group.waiting_for.is_empty());
         bail!("no progress: phase={name} exceeded {timeout:?}: migration_count={migration_count}, groups={groups:?}")
     }
@@ -134,7 +136,8 @@ impl Simulation {
     async fn check_trees(&self) -> Result<()> {
         self.wait_until_resolved().await?;
         loop {
-            let (map, ownership) = (self.get_map().context("a node is down")?, self.get_world().check_ownership()?);
+            let map = self.get_map().context("a node is down")?;
+            let ownership = self.get_world().check_ownership()?;
             tracing::debug!(?ownership);
             // Groups free a table after it has left the map, so its leaves only have to be deleted within the timeout.
             let has_deleted_table = ownership.iterate_table_ids().any(|table_id| !map.tables.contains_key(&table_id));

@@ -152,7 +152,8 @@ impl Simulation {
         while self.is_fault_phase() {
             let burst_size = if rng.u8(..4) == 0 { rng.usize(1..=10) } else { 1 };
             for _ in 0..burst_size.min(MAX_TASK_COUNT + 1 - Rc::strong_count(&permit)) {
-                let (task, permit) = (create_task(), Rc::clone(&permit));
+                let task = create_task();
+                let permit = Rc::clone(&permit);
                 self.spawn_check(async move {
                     let _permit = permit;
                     task.await

@@ -50,7 +50,8 @@ mod tests {
 
     #[test]
     fn test_arena_keeps_values_and_bounds_unused_memory() {
-        let (mut rng, mut arena) = (fastrand::Rng::with_seed(1), ValueArena::default());
+        let mut rng = fastrand::Rng::with_seed(1);
+        let mut arena = ValueArena::default();
         let expected: Vec<_> = (0..2_000).map(|index| vec![index as u8; rng.usize(..1 << (index % 18))]).collect();
         let actual: Vec<_> = expected.iter().map(|value| arena.copy_value(value)).collect();
         assert!(actual == expected);

@@ -340,11 +340,13 @@ impl ItemCache {
 
     /// `slot_key` must have no slot.
     fn add_slot(&mut self, slot_key @ SlotKey(kind, space, key): SlotKey<'_>, value: Bytes) {
-        let (hash, has_room) = (self.compute_hash(slot_key), self.has_room(value.len()));
+        let hash = self.compute_hash(slot_key);
+        let has_room = self.has_room(value.len());
         let slot = Slot { hash, kind, space, key: Key::copy_from_slice(key), value, epoch: self.epoch, use_count: 1 };
         let size_bytes = slot.get_size_bytes();
         self.size_bytes += size_bytes;
-        let (slot_index, table_index) = (self.slots.insert(slot), self.select_table(hash));
+        let slot_index = self.slots.insert(slot);
+        let table_index = self.select_table(hash);
         let entry = TableEntry { hash, slot_index };
         self.tables[table_index].insert_unique(widen_hash(hash), entry, |entry| widen_hash(entry.hash));
         if !has_room {

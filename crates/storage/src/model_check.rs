@@ -35,7 +35,8 @@ pub fn generate_spaces(rng: &mut fastrand::Rng) -> Range<SpaceId> {
 impl StoreModel {
     /// Applies one random write to both the model and `storage`.
     pub fn apply_random_write(&mut self, storage: &mut Storage, rng: &mut fastrand::Rng) {
-        let (space, key) = (SpaceId(rng.u64(..SPACE_COUNT)), generate_key(rng));
+        let space = SpaceId(rng.u64(..SPACE_COUNT));
+        let key = generate_key(rng);
         match rng.u8(..100) {
             0 => {
                 let spaces = generate_spaces(rng);
@@ -53,7 +54,8 @@ impl StoreModel {
                 storage.delete(space, &key);
             }
             30..40 => {
-                let (source_space, source_key) = (SpaceId(rng.u64(..SPACE_COUNT)), generate_key(rng));
+                let source_space = SpaceId(rng.u64(..SPACE_COUNT));
+                let source_key = generate_key(rng);
                 storage.move_value(source_space, &source_key, space, &key);
                 if let Some(value) = self.0.remove(&(source_space, source_key)) {
                     self.0.insert((space, key), value);
@@ -72,7 +74,9 @@ impl StoreModel {
 
     /// Panics unless a random point read and a random scan of `storage` agree with the model.
     pub fn check_random_reads(&self, storage: &mut Storage, rng: &mut fastrand::Rng) {
-        let (space, key, range) = (SpaceId(rng.u64(..SPACE_COUNT)), generate_key(rng), generate_range(rng));
+        let space = SpaceId(rng.u64(..SPACE_COUNT));
+        let key = generate_key(rng);
+        let range = generate_range(rng);
         assert_eq!(storage.get(space, &key).as_ref(), self.0.get(&(space, key.clone())), "{space:?}, key={key:?}");
 
         let direction = if rng.bool() { Direction::Forward } else { Direction::Backward };
@@ -119,7 +123,8 @@ pub fn collect_keys_in_steps(
     range: &KeyRange,
     direction: Direction,
 ) -> (Vec<Key>, usize) {
-    let (mut keys, mut step_count) = (Vec::new(), 0);
+    let mut keys = Vec::new();
+    let mut step_count = 0;
     range.scan_in_steps(direction, |unread| {
         step_count += 1;
         storage.scan_step(space, unread, direction, &mut |key, _| {

@@ -14,7 +14,8 @@ pub(crate) struct SlotPool<T> {
 impl<T> SlotPool<T> {
     /// Reserves address space for `slot_count` values, so that growth up to that number copies nothing.
     pub fn with_capacity(slot_count: usize) -> Self {
-        let (slots, indexes) = (Vec::with_capacity(slot_count), Vec::with_capacity(slot_count));
+        let slots = Vec::with_capacity(slot_count);
+        let indexes = Vec::with_capacity(slot_count);
         Self { slots, indexes, occupied_count: 0, clock_position: 0 }
     }
 
@@ -72,8 +73,9 @@ mod tests {
 
     #[test]
     fn test_one_revolution_of_the_clock_visits_exactly_the_occupied_slots() {
-        let (mut rng, mut pool, mut expected) =
-            (fastrand::Rng::with_seed(1), SlotPool::with_capacity(0), BTreeMap::new());
+        let mut rng = fastrand::Rng::with_seed(1);
+        let mut pool = SlotPool::with_capacity(0);
+        let mut expected = BTreeMap::new();
         for occupied_count in [1_000, 3, 400, 0, 1, 2_000, 10] {
             while expected.len() < occupied_count {
                 let value = rng.u64(..);

@@ -105,9 +105,11 @@ impl SpaceBuffer {
         for (key, _) in self.entries.extract_if(keys, |_, _| true) {
             self.index_bytes -= get_entry_bytes(&key);
         }
-        let (mut start, mut end) = (range.start.clone(), range.end.clone());
+        let mut start = range.start.clone();
+        let mut end = range.end.clone();
         while let Some((other_start, other_end)) = self.find_deleted_range(&end).filter(|other| *other.1 >= start) {
-            let (other_start, other_end) = (other_start.clone(), other_end.clone());
+            let other_start = other_start.clone();
+            let other_end = other_end.clone();
             self.deleted_ranges.remove(&other_start);
             self.index_bytes -= get_entry_bytes(&other_start) + other_end.len();
             start = start.min(other_start);
@@ -124,7 +126,8 @@ impl SpaceBuffer {
 
     /// Returns the first part of `range`, in `direction`, that no range deletion covers.
     fn find_undeleted_part(&self, range: &KeyRange, direction: Direction) -> Option<KeyRange> {
-        let (mut start, mut end) = (&range.start, &range.end);
+        let mut start = &range.start;
+        let mut end = &range.end;
         match direction {
             Direction::Forward => {
                 start = self.find_deleted_range(start).map_or(start, |(_, deleted_end)| start.max(deleted_end));

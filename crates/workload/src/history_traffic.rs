@@ -78,7 +78,8 @@ impl HistoryTraffic {
         for mut query in queries {
             let (name, request) = self.build_request(&query);
             self.store_read_results(&mut query, &self.client.call_with_json(name, &request).await?)?;
-            (query.outcome, query.completed_at_ns) = (Outcome::Acknowledged, self.get_time_ns());
+            query.outcome = Outcome::Acknowledged;
+            query.completed_at_ns = self.get_time_ns();
             self.operations.borrow_mut().push(query);
         }
         Ok(())

@@ -37,7 +37,8 @@ struct AgreedTime {
 
 /// Returns the condition that is true for an item that has expired by the Unix time `now`.
 fn build_expiry_condition(attribute: &str, now: u64) -> ApiResult<Condition> {
-    let (oldest, latest) = (now.saturating_sub(MAX_AGE_SECONDS), now.saturating_sub(1));
+    let oldest = now.saturating_sub(MAX_AGE_SECONDS);
+    let latest = now.saturating_sub(1);
     let values = parse_json(format!(r#"{{":oldest":{{"N":"{oldest}"}},":latest":{{"N":"{latest}"}}}}"#).as_bytes())?;
     let names = ExpressionNames::from_entries([("#expiry", attribute)]);
     Ok(ExpressionBinder::new(Some(&names), Some(&values)).bind_condition("#expiry BETWEEN :oldest AND :latest")?)
@@ -66,7 +67,8 @@ impl<B: Backend> Server<B> {
         let mut map_version = None;
         let mut agreed_time = None;
         loop {
-            let (now, map) = (Instant::now(), self.backend.get_cluster_map());
+            let now = Instant::now();
+            let map = self.backend.get_cluster_map();
             if map_version.replace(map.version) != Some(map.version) {
                 let tables = map.tables.values().filter(|table| get_expiry_attribute(table).is_some());
                 schedule.set_tables(now, tables.map(|table| table.id).collect());
@@ -100,7 +102,8 @@ impl<B: Backend> Server<B> {
         range: KeyRange,
         agreed_time: &mut Option<AgreedTime>,
     ) -> ApiResult<PageResult> {
-        let (direction, max_item_count) = (Direction::Forward, PAGE_ITEM_COUNT);
+        let direction = Direction::Forward;
+        let max_item_count = PAGE_ITEM_COUNT;
         let request = ScanRequest { range, direction, max_item_count, max_size_bytes: MAX_PAGE_BYTES };
         let page = read_page(&self.backend, request, 1).await?;
         let mut deletions = Vec::new();

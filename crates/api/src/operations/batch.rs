@@ -144,7 +144,8 @@ impl<B: Backend> Call<'_, B> {
         }
         require_distinct_keys(keys.iter(), DUPLICATE_KEY_MESSAGE)?;
 
-        let (first_key, key_count) = (keys[0].clone(), keys.len());
+        let first_key = keys[0].clone();
+        let key_count = keys.len();
         let read_key = async |key| {
             let items = self.read_keys(smallvec![key]).await?;
             let reservation = self.server.reserve_item(get_item_size(items[0].as_ref()))?;
@@ -155,7 +156,8 @@ impl<B: Backend> Call<'_, B> {
         let item_sizes = results.iter().flatten().map(|(items, _)| get_item_size(items[0].as_ref()));
         self.server.wait_for_large_step(item_sizes.sum()).await;
         check_results(&results, |kind| kind != ErrorKind::TableDropped)?;
-        let (mut results, mut total_bytes) = (results.into_iter(), 0);
+        let mut results = results.into_iter();
+        let mut total_bytes = 0;
         begin_member(output, "Responses").push(b'{');
         for (batch, projection, is_consistent) in &mut batches {
             begin_member(output, &batch.reference).push(b'[');
@@ -204,7 +206,8 @@ impl<B: Backend> Call<'_, B> {
         let tables = input.request_items.0.into_elements("RequestItems", 1)?;
         require_distinct_tables(&tables)?;
         self.writes_several_tables = tables.len() > 1;
-        let (mut batches, mut writes) = (Vec::new(), Vec::new());
+        let mut batches = Vec::new();
+        let mut writes = Vec::new();
         for (reference, requests) in tables {
             let elements = requests.into_elements("the write requests of a table", 1)?;
             require_range("number of writes in RequestItems", writes.len() + elements.len(), 1..=MAX_WRITE_COUNT)?;

@@ -75,7 +75,8 @@ impl PageInput<'_> {
             }
             _ => {}
         }
-        let (names, values) = (self.expression_attribute_names.as_ref(), self.expression_attribute_values.as_ref());
+        let names = self.expression_attribute_names.as_ref();
+        let values = self.expression_attribute_values.as_ref();
         let mut binder = ExpressionBinder::new(names, values);
         let expressions = Expressions {
             key_condition: self
@@ -166,7 +167,8 @@ impl<B: Backend> Call<'_, B> {
             ("KeyConditionExpression", input.key_condition_expression.is_some()),
             ("ScanIndexForward", input.scan_index_forward.is_some()),
         ])?;
-        let (expressions, hashes) = (input.bind_expressions()?, input.get_segment_hashes()?);
+        let expressions = input.bind_expressions()?;
+        let hashes = input.get_segment_hashes()?;
         let table = self.resolve_table(&input.table_name).await?;
         let range = input.skip_to_start_key(&table, build_hash_range(table.id, &hashes), Direction::Forward)?;
         self.write_page(&input, &expressions, &table, range, Direction::Forward, output).await
@@ -182,7 +184,8 @@ impl<B: Backend> Call<'_, B> {
         output: &mut Vec<u8>,
     ) -> ApiResult {
         let max_item_count = input.limit.unwrap_or(MAX_LIMIT) as u32;
-        let (server, try_number) = (self.server, self.request.get_try_number());
+        let server = self.server;
+        let try_number = self.request.get_try_number();
         let read_up_to = |max_size_bytes| {
             let request = ScanRequest { range: range.clone(), direction, max_item_count, max_size_bytes };
             read_page(&server.backend, request, try_number)

@@ -102,7 +102,8 @@ impl<B: Backend> Call<'_, B> {
             bind_projection(input.projection_expression.as_deref(), input.expression_attribute_names.as_ref())?;
         let table = self.resolve_table(&input.table_name).await?;
         let items = self.read_keys(smallvec![table.build_lookup_key(&input.key)?]).await?;
-        let (item, is_consistent) = (items[0].as_ref(), input.consistent_read == Some(true));
+        let item = items[0].as_ref();
+        let is_consistent = input.consistent_read == Some(true);
         self.server.admit_response(get_item_size(item)).await?;
         write_item_member(output, item, projection.as_ref());
         self.record_usage(table.id, Usage::Read { size_bytes: get_item_size(item), is_consistent });
@@ -124,7 +125,8 @@ impl<B: Backend> Call<'_, B> {
         }
         require_distinct_keys(keys.iter(), DUPLICATE_ITEM_MESSAGE)?;
 
-        let (first_key, key_count) = (Key::clone(&keys[0]), keys.len());
+        let first_key = Key::clone(&keys[0]);
+        let key_count = keys.len();
         let items = self.run_multi_key_read(first_key, key_count, || self.read_keys(keys)).await?;
         let size_bytes = items.iter().flatten().map(Item::get_size_bytes).sum();
         require_range("total size_bytes of the items", size_bytes, 0..=MAX_TRANSACTION_BYTES)?;

@@ -122,7 +122,8 @@ impl WriteInput<'_> {
             ("UpdateExpression", self.update_expression.is_some() && action_type != ActionType::Update),
         ])?;
         let returned_items = self.select_returned_items(action_type)?;
-        let (names, values) = (self.expression_attribute_names.as_ref(), self.expression_attribute_values.as_ref());
+        let names = self.expression_attribute_names.as_ref();
+        let values = self.expression_attribute_values.as_ref();
         let mut binder = ExpressionBinder::new(names, values);
         let condition = self.condition_expression.as_ref().map(|text| binder.bind_condition(text)).transpose()?;
         let key_attributes = self.key.take();

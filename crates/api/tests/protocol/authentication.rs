@@ -39,7 +39,9 @@ fn encode_signed_body(
 ) -> String {
     let signature = signer.sign_request(method, path, headers, body.as_bytes(), time);
     let lines: String = headers.iter().map(|(name, value)| format!("{}: {value}\r\n", name.to_uppercase())).collect();
-    let (timestamp, authorization, length) = (signature.timestamp, signature.authorization, body.len());
+    let timestamp = signature.timestamp;
+    let authorization = signature.authorization;
+    let length = body.len();
     format!(
         "{method} {path} HTTP/1.1\r\n{lines}X-Amz-Date: {timestamp}\r\nAuthorization: {authorization}\r\n\
          Content-Length: {length}\r\n\r\n{body}"
@@ -72,7 +74,8 @@ fn test_large_body_is_refused_on_its_head_unless_key_and_date_are_valid() {
 fn test_signature_covers_the_last_bytes_of_a_large_body() {
     run_test(async {
         let (fixture, _file, _) = start_server();
-        let (signer, body) = (create_signer("KEY", "secret"), format!("{{{}}}", " ".repeat(1_000_000)));
+        let signer = create_signer("KEY", "secret");
+        let body = format!("{{{}}}", " ".repeat(1_000_000));
         let request = encode_signed_body(signer, "POST", "/", &[TARGET, HOST], &body, SystemTime::now());
         assert_eq!(fixture.send_request(&request).await.status, 200);
         fixture.send_request(request.replace(" }", "} ")).await.assert_error("InvalidSignatureException", "not match");
@@ -100,7 +103,8 @@ fn test_signature_matches_botocore() {
 #[test]
 fn test_invalid_signatures_are_refused_before_execution() {
     run_test(async {
-        let ((fixture, ..), now) = (start_server(), SystemTime::now());
+        let (fixture, ..) = start_server();
+        let now = SystemTime::now();
         let request = encode_list_tables("KEY", "secret", now);
         // The first request also fills the cache of signing keys.
         assert_eq!(fixture.send_request(&request).await.body, json!({ "TableNames": [] }));
@@ -133,7 +137,8 @@ fn test_invalid_signatures_are_refused_before_execution() {
 #[test]
 fn test_reload_revokes_a_cached_key() {
     run_test(async {
-        let ((fixture, file, store), now) = (start_server(), SystemTime::now());
+        let (fixture, file, store) = start_server();
+        let now = SystemTime::now();
         assert_eq!(fixture.send_request(encode_list_tables("KEY", "secret", now)).await.status, 200);
         std::fs::write(&file, "[default]\naws_access_key_id=NEW").unwrap();
         assert!(store.reload_file().is_err());

@@ -72,7 +72,8 @@ impl MemoryBackend {
         if request.direction == Direction::Backward {
             items.reverse();
         }
-        let (mut page, mut size_bytes) = (Page::default(), 0);
+        let mut page = Page::default();
+        let mut size_bytes = 0;
         for item in items {
             size_bytes += item.get_size_bytes() as u32;
             page.items.push(item.clone());
@@ -109,7 +110,8 @@ impl MemoryBackend {
         let table = match request {
             CatalogRequest::Create { name, .. } if find_table(&name).is_some() => return CatalogResponse::InUse,
             CatalogRequest::Create { name, key_schema, settings, created_unix_ms, .. } => {
-                let (id, root_group_id) = (TableId(catalog.version as u32 + 1), GroupId(1));
+                let id = TableId(catalog.version as u32 + 1);
+                let root_group_id = GroupId(1);
                 Some(TableRecord { id, name, key_schema, root_group_id, created_unix_ms, is_deleting: false, settings })
             }
             CatalogRequest::Describe { name } => {
@@ -189,7 +191,8 @@ impl Backend for MemoryBackend {
     }
 
     async fn get_table_statistics(&self, table_id: TableId) -> TableStatistics {
-        let (items, range) = (self.items.borrow(), table_id.get_range());
+        let items = self.items.borrow();
+        let range = table_id.get_range();
         let sizes = items.range(range.start..range.end).map(|(_, item)| item.get_size_bytes() as u64);
         TableStatistics { item_count: sizes.clone().count() as u64, size_bytes: sizes.sum() }
     }

@@ -24,8 +24,8 @@ fn test_refused_writes_are_unprocessed() {
         let fixture = Fixture::start_with_table().await;
         let mut requests = build_puts(2);
         requests.push(json!({ "DeleteRequest": { "Key": build_key("b", 0) } }));
-        let (input, refusal) =
-            (json!({ "RequestItems": { TABLE: requests } }), Some(ClientError::Refused("overload".into())));
+        let input = json!({ "RequestItems": { TABLE: requests } });
+        let refusal = Some(ClientError::Refused("overload".into()));
         inject_errors(&fixture, vec![refusal.clone(); 3]);
         fixture.call_operation("BatchWriteItem", input.clone()).await.assert_error("ThrottlingException", "overload");
 

@@ -124,7 +124,8 @@ impl Fixture {
     }
 
     pub fn open_connection(&self) -> Connection {
-        let (server, (client_stream, server_stream)) = (self.0.clone(), tokio::io::duplex(1 << 16));
+        let server = self.0.clone();
+        let (client_stream, server_stream) = tokio::io::duplex(1 << 16);
         tokio::task::spawn_local(async move {
             server.serve_connection(server_stream, || std::time::Duration::ZERO).await;
         });

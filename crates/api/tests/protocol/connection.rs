@@ -84,7 +84,8 @@ fn test_slow_and_idle_connections_time_out() {
         assert!(fixture.open_connection().read_response().await.is_none());
         assert_eq!(started_at.elapsed(), config.transfer_timeout);
 
-        let (mut idle_connection, mut slow_connection) = (fixture.open_connection(), fixture.open_connection());
+        let mut idle_connection = fixture.open_connection();
+        let mut slow_connection = fixture.open_connection();
         for _ in 0..3 {
             for connection in [&mut idle_connection, &mut slow_connection] {
                 connection.send_bytes(encode_padded_request(2)).await;
@@ -109,9 +110,11 @@ fn test_buffered_bodies_share_a_memory_limit() {
     run_test(async {
         let mut config = ServerConfig::new(None);
         config.max_buffered_bytes = 1_000_000;
-        let (fixture, other_thread) = (Fixture::new(config.clone()), Fixture::new(config));
+        let fixture = Fixture::new(config.clone());
+        let other_thread = Fixture::new(config);
         let request = encode_padded_request(600_000);
-        let (mut declaring_connection, mut slow_connection) = (fixture.open_connection(), fixture.open_connection());
+        let mut declaring_connection = fixture.open_connection();
+        let mut slow_connection = fixture.open_connection();
         declaring_connection.send_bytes(&request[..1_000]).await;
         slow_connection.send_bytes(&request[..request.len() - 1]).await;
 
@@ -240,7 +243,8 @@ fn test_shutdown_answers_the_request_in_flight() {
     run_test(async {
         let fixture = Fixture::start_with_table().await;
         fixture.latency.set(Duration::from_secs(2));
-        let (mut idle_connection, mut busy_connection) = (fixture.open_connection(), fixture.open_connection());
+        let mut idle_connection = fixture.open_connection();
+        let mut busy_connection = fixture.open_connection();
         busy_connection.send_bytes(encode_put(1)).await;
         sleep(Duration::from_secs(1)).await;
         let started_at = Instant::now();
@@ -281,7 +285,8 @@ fn test_simultaneous_reads_of_a_large_item_stay_within_the_memory_limit() {
         let fixture = create_large_item_fixture().await;
         let request =
             encode_request("GetItem", "", json!({ "TableName": TABLE, "Key": build_key("a", 1) }).to_string());
-        let (mut connections, mut served_count) = ([(); 20].map(|()| fixture.open_connection()), 0);
+        let mut connections = [(); 20].map(|()| fixture.open_connection());
+        let mut served_count = 0;
         for connection in &mut connections {
             connection.send_bytes(&request).await;
         }

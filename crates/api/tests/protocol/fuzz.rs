@@ -82,10 +82,12 @@ fn mutate_bytes(rng: &mut Rng, bytes: &mut Vec<u8>) {
 
 #[test]
 fn test_mutated_bodies_get_a_client_error_or_succeed() {
-    let (corpus, mut outcomes) = (build_corpus(), BTreeSet::new());
+    let corpus = build_corpus();
+    let mut outcomes = BTreeSet::new();
     for seed in 0..SEED_COUNT {
         run_test(async {
-            let (fixture, mut rng) = (Fixture::start_with_table().await, Rng::with_seed(seed));
+            let fixture = Fixture::start_with_table().await;
+            let mut rng = Rng::with_seed(seed);
             let mut connection = fixture.open_connection();
             for _ in 0..REQUESTS_PER_SEED {
                 let (operation, mut input) = rng.choice(&corpus).unwrap().clone();
@@ -107,13 +109,15 @@ fn test_mutated_bodies_get_a_client_error_or_succeed() {
 
 #[test]
 fn test_mutated_http_gets_a_response() {
-    let (corpus, mut statuses) = (build_corpus(), BTreeSet::new());
+    let corpus = build_corpus();
+    let mut statuses = BTreeSet::new();
     for seed in 0..SEED_COUNT {
         let attempt = 1 + seed % 2;
         let headers =
             format!("amz-sdk-request: attempt={attempt}\r\nOrigin: http://localhost\r\nConnection: keep-alive\r\n");
         run_test(async {
-            let (fixture, mut rng) = (Fixture::start_with_table().await, Rng::with_seed(seed));
+            let fixture = Fixture::start_with_table().await;
+            let mut rng = Rng::with_seed(seed);
             for (operation, input) in &corpus {
                 let mut request = encode_request(operation, &headers, input.to_string());
                 (0..rng.u8(1..4)).for_each(|_| mutate_bytes(&mut rng, &mut request));

@@ -8,7 +8,8 @@ use serde_json::{Value, json};
 #[test]
 fn test_writes_return_the_selected_values() {
     run_test(async {
-        let (fixture, key) = (Fixture::start_with_table().await, build_key("a", 1));
+        let fixture = Fixture::start_with_table().await;
+        let key = build_key("a", 1);
         let build_item =
             |gold: &str| merge_objects(key.clone(), json!({ "gold": { "N": gold }, "name": { "S": "\"é\"" } }));
         for (return_values, expected_attributes) in [
@@ -53,7 +54,8 @@ fn test_failed_condition_can_return_the_item() {
 #[test]
 fn test_consumed_capacity_follows_the_item_size() {
     run_test(async {
-        let (fixture, key) = (Fixture::start_with_table().await, build_key("a", 1));
+        let fixture = Fixture::start_with_table().await;
+        let key = build_key("a", 1);
         let item = merge_objects(key.clone(), json!({ "text": { "S": "x".repeat(5_000) } }));
         for (operation, input, expected_units) in [
             ("GetItem", json!({ "Key": key }), 0.5),
@@ -72,7 +74,8 @@ fn test_consumed_capacity_follows_the_item_size() {
 #[test]
 fn test_invalid_and_unsupported_parameters_apply_nothing() {
     run_test(async {
-        let (fixture, key) = (Fixture::start_with_table().await, build_key("a", 1));
+        let fixture = Fixture::start_with_table().await;
+        let key = build_key("a", 1);
         let oversized_item = merge_objects(key.clone(), json!({ "text": { "S": "x".repeat(409_600) } }));
         for (operation, input, expected_text) in [
             ("PutItem", json!({}), "Item is required"),
@@ -153,7 +156,8 @@ fn test_refusal_is_reported_only_if_no_try_was_applied() {
                 fixture.send_request(encode_request(operation, &format_sdk_headers("id", attempt), body)).await;
             (response.status, response.get_error_name().to_owned())
         };
-        let (refused, unknown) = ((400, "ThrottlingException".to_owned()), (500, "InternalServerError".to_owned()));
+        let refused = (400, "ThrottlingException".to_owned());
+        let unknown = (500, "InternalServerError".to_owned());
         fixture.set_interceptor(|_, _| Some(ClientError::Unknown("deadline".into())));
         assert_eq!(call_operation("DeleteItem", TABLE, 1).await, unknown);
         fixture.set_interceptor(|_, _| Some(ClientError::Refused("no quorum".into())));

@@ -23,7 +23,8 @@ fn test_description_shows_every_change() {
         });
         assert_eq!(merge_objects(table.clone(), expected_members), table);
 
-        let (arn, tags) = (&table["TableArn"], json!([{ "Key": "a", "Value": "" }, { "Key": "b", "Value": "2" }]));
+        let arn = &table["TableArn"];
+        let tags = json!([{ "Key": "a", "Value": "" }, { "Key": "b", "Value": "2" }]);
         fixture.call_successfully("TagResource", json!({ "ResourceArn": arn, "Tags": tags })).await;
         fixture.call_successfully("UntagResource", json!({ "ResourceArn": arn, "TagKeys": ["a"] })).await;
         let body = fixture.call_successfully("ListTagsOfResource", json!({ "ResourceArn": arn })).await;
@@ -85,7 +86,8 @@ fn test_stale_map_follows_deletion_and_recreation() {
             let response = fixture.call_table("GetItem", json!({ "Key": build_key("old", 1) })).await;
             response.assert_error("ResourceNotFoundException", TABLE);
 
-            let (mut definition, mut key) = (build_table_definition(TABLE), build_key("new", 1));
+            let mut definition = build_table_definition(TABLE);
+            let mut key = build_key("new", 1);
             if is_schema_changed {
                 definition["AttributeDefinitions"][1]["AttributeType"] = json!("S");
                 key["sk"] = json!({ "S": "1" });

@@ -155,7 +155,8 @@ fn test_read_transaction_is_one_read_in_request_order() {
 #[test]
 fn test_action_without_expression_ignores_placeholders() {
     run_test(async {
-        let (fixture, key) = (Fixture::start_with_table().await, build_key("a", 1));
+        let fixture = Fixture::start_with_table().await;
+        let key = build_key("a", 1);
         let arn = format!("arn:aws:dynamodb:us-east-1:000000000000:table/{TABLE}");
         let common = json!({ "TableName": arn, "ExpressionAttributeNames": { "#a": "a" } });
         let put = json!({ "Item": key, "ExpressionAttributeValues": { ":a": { "N": "1" } } });

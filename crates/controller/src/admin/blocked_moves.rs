@@ -83,7 +83,8 @@ pub(super) fn list_blocked_moves(
         }
     }
     let build_move = |((kind, level), (node_ids, group_ids))| {
-        let (node_ids, group_ids) = (Vec::from_iter(node_ids), Vec::from_iter(group_ids));
+        let node_ids = Vec::from_iter(node_ids);
+        let group_ids = Vec::from_iter(group_ids);
         BlockedMove { message: format_message(kind, level, &node_ids), kind, level, node_ids, group_ids }
     };
     blocked.into_iter().map(build_move).collect()

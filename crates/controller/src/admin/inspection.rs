@@ -3,9 +3,18 @@
 //! Each inspection is reduced when it arrives, so only a tree or its outline takes memory in proportion to the leaf
 //! count.
 
-use super::{outline, types::*};
+use super::{
+    outline,
+    types::{
+        Activity, AdminError, AdminResponse, HotKeys, InDoubtTransaction, KeyRangeBucket, KeyRate, Migration,
+        TableSize, Tree, TreeOutline, TreePartition, TreeSummary,
+    },
+};
 use coppicedb_model::{Key, KeyPosition, KeyRange, KeySchema, TableId};
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    AttemptId, ClusterMap, GroupCommand, GroupId, GroupStore, Inspection, InspectionRequest, PartitionId,
+    PartitionKind, PartitionView, TableRecord, compute_load,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{cmp::Reverse, sync::Arc};
 
@@ -56,14 +65,16 @@ struct LeafTotals {
 
 /// Returns the bounds of a range as fractions of its table's hash space.
 pub(super) fn compute_fractions(range: &KeyRange) -> (f64, f64) {
-    let (start, end) = (KeyPosition::from_key(&range.start), KeyPosition::from_key(&range.end));
+    let start = KeyPosition::from_key(&range.start);
+    let end = KeyPosition::from_key(&range.end);
     let get_fraction = |hash: u64| hash as f64 / u64::MAX as f64;
     (get_fraction(start.hash), if end.table_id == start.table_id { get_fraction(end.hash) } else { 1.0 })
 }
 
 fn add_to_buckets(buckets: &mut [KeyRangeBucket], leaf: &PartitionView) {
     let (start, end) = compute_fractions(&leaf.range);
-    let (start, end) = (start * buckets.len() as f64, end * buckets.len() as f64);
+    let start = start * buckets.len() as f64;
+    let end = end * buckets.len() as f64;
     let first = (start as usize).min(buckets.len() - 1);
     let last = (end as usize).clamp(first, buckets.len() - 1);
     buckets[first].leaf_count += 1;
@@ -151,7 +162,9 @@ impl Collector {
                 }
                 InspectionPurpose::HotKeys { .. } | InspectionPurpose::Size => false,
             };
-            self.partitions.extend(is_needed.then_some((group_id, view)));
+            if is_needed {
+                self.partitions.push((group_id, view));
+            }
         }
         match self.purpose {
             InspectionPurpose::Summary { .. } => {
@@ -234,7 +247,8 @@ impl Collector {
                 unavailable_groups,
             }),
             InspectionPurpose::HotKeys { limit } => {
-                let (hash_keys, items) = (self.list_key_rates(true, limit), self.list_key_rates(false, limit));
+                let hash_keys = self.list_key_rates(true, limit);
+                let items = self.list_key_rates(false, limit);
                 AdminResponse::HotKeys(HotKeys { table, hash_keys, items, unavailable_groups })
             }
             InspectionPurpose::Activity => AdminResponse::Activity(self.build_activity(unavailable_groups)),
@@ -247,7 +261,8 @@ impl Collector {
         let mut rates: Vec<KeyRate> = entries
             .filter_map(|((_, key), &(write_rate, read_rate))| {
                 let schema = &self.table.as_ref()?.key_schema;
-                let (hash_key, sort_key) = (schema.format_hash_key(key)?, schema.format_sort_key(key));
+                let hash_key = schema.format_hash_key(key)?;
+                let sort_key = schema.format_sort_key(key);
                 Some(KeyRate { hash_key, sort_key, write_rate, read_rate })
             })
             .collect();
@@ -270,7 +285,8 @@ impl Collector {
         in_doubt_transactions.truncate(MAX_LIST_LENGTH);
         let migrations = self.partitions.into_iter().filter_map(|(source, leaf)| {
             let table = self.map.tables.get(&TableId::from_key(&leaf.range.start))?.name.clone();
-            let (partition_id, size_bytes) = (leaf.id, leaf.size_bytes);
+            let partition_id = leaf.id;
+            let size_bytes = leaf.size_bytes;
             Some(Migration { table, partition_id, source, destination: leaf.migrating_to?, size_bytes })
         });
         let migrations = migrations.collect();

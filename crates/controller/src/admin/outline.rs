@@ -109,7 +109,8 @@ pub(super) fn build_rows(
     leaves: &[Leaf],
     expanded_ids: &BTreeSet<String>,
 ) -> (Vec<OutlineRow>, bool) {
-    let (mut rows, mut is_truncated) = (Vec::new(), false);
+    let mut rows = Vec::new();
+    let mut is_truncated = false;
     let mut stack: Vec<_> = list_children(leaves, true).into_iter().rev().map(|child| (child, 0)).collect();
     while let Some((subtree, level)) = stack.pop() {
         let mut row = build_row(schema, &subtree, level);
@@ -182,7 +183,8 @@ mod tests {
 
     #[test]
     fn test_row_count_is_bounded_when_everything_is_expanded() {
-        let (leaves, mut expanded_ids) = (create_leaves(15_000, 5_000), BTreeSet::new());
+        let leaves = create_leaves(15_000, 5_000);
+        let mut expanded_ids = BTreeSet::new();
         for expected_truncation in [false, false, true] {
             let (rows, is_truncated) = build_rows(None, &leaves, &expanded_ids);
             assert!(rows.len() <= MAX_ROW_COUNT, "row_count={}", rows.len());

@@ -2,11 +2,11 @@
 
 use super::blocked_moves::list_blocked_moves;
 use super::find_leaders;
-use super::types::*;
+use super::types::{ClusterStatus, GroupHealth, GroupStatus, NodeStatus};
 use crate::failure_domains::{FailureDomains, get_full_replica_count};
 use crate::messages::NodeDescription;
 use crate::topology::has_same_nodes;
-use coppicedb_protocol::*;
+use coppicedb_protocol::{ClusterMap, GroupId, GroupLoad, GroupStore, NodeId, NodeRecord, NodeState};
 use std::collections::{BTreeMap, BTreeSet};
 
 fn build_node_status(node: &NodeRecord, description: Option<&NodeDescription>) -> NodeStatus {

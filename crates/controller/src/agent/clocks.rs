@@ -23,7 +23,8 @@ impl Agent {
 
     /// Prefers this node's successors, to which its pings keep connections open.
     pub(super) fn choose_clocks(&self) -> Vec<Target> {
-        let (own, nodes) = (&self.config.node, &self.get_map().nodes);
+        let own = &self.config.node;
+        let nodes = &self.get_map().nodes;
         let mut machines = BTreeSet::from([&own.machine]);
         let successors = nodes.range(own.id..).chain(nodes.range(..own.id)).map(|(_, node)| node);
         let others = successors.filter(|node| node.can_receive_replicas() && machines.insert(&node.machine));

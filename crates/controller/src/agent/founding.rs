@@ -9,7 +9,7 @@ use super::tasks::{Reply, Target};
 use crate::messages::{Answer, PeerMessage, Query};
 use crate::versioned_map::{FOUNDING_VERSION, VersionedMap, list_record_keys};
 use crate::{AdminError, AgentOutput};
-use coppicedb_protocol::*;
+use coppicedb_protocol::{ClusterMap, GroupId, GroupRecord, MonotonicTime, NodeId, NodeRecord, PeerAddress};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -156,7 +156,8 @@ impl Agent {
         let own = &self.config.node;
         self.founding.is_founder = true;
         nodes.insert(own.id, own.clone());
-        let (id, members) = (GroupId::CONTROLLER, vec![own.id]);
+        let id = GroupId::CONTROLLER;
+        let members = vec![own.id];
         let map = ClusterMap {
             cluster_id: self.rng.u64(1..),
             version: FOUNDING_VERSION,

@@ -7,7 +7,7 @@
 use super::Agent;
 use crate::messages::PeerMessage;
 use crate::topology::{get_report_interval, list_named_nodes};
-use coppicedb_protocol::*;
+use coppicedb_protocol::{GroupId, GroupStore, MonotonicTime, NodeId, NodeState, PeerAddress, parse_shard_address};
 use std::{collections::BTreeSet, time::Duration};
 
 pub(super) const PING_INTERVAL: Duration = Duration::from_millis(500);
@@ -27,7 +27,8 @@ pub(super) struct Gossip {
 
 impl Gossip {
     pub fn finish_pull(&mut self, now: MonotonicTime) {
-        (self.pull_expires_at, self.unanswered_pull_count) = (now, 0);
+        self.pull_expires_at = now;
+        self.unanswered_pull_count = 0;
     }
 }
 
@@ -69,7 +70,8 @@ impl Agent {
     }
 
     pub(super) fn send_discovery_pings(&mut self, now: MonotonicTime) {
-        let (map, own) = (self.copy.versioned.get_map(), &self.config.node);
+        let map = self.copy.versioned.get_map();
+        let own = &self.config.node;
         let is_registered = map.nodes.get(&own.id).is_some_and(|node| node.peer_address == own.peer_address);
         let interval = if self.is_in_cluster() { PING_INTERVAL } else { self.founding.get_ping_interval(now) };
         self.gossip.next_ping_at = now + interval;

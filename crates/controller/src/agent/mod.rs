@@ -14,9 +14,11 @@ mod split_brain;
 mod stale_restore_guard;
 mod tasks;
 
-use crate::messages::*;
+use crate::messages::{Answer, ControllerResponse, Envelope, NodeDescription, PeerMessage, Query};
 use crate::{AgentConfig, AgentOutput, LocalNode};
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    CatalogResponse, ClusterMap, DecodeError, GroupResponse, GroupResult, MonotonicTime, PeerAddress, decode, encode,
+};
 pub(crate) use split_brain::ClusterSummary;
 use std::sync::Arc;
 

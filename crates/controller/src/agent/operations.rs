@@ -8,10 +8,13 @@ use crate::admin::inspection::{Collector, InspectionPurpose};
 use crate::admin::processes::{combine_shards, iterate_shards};
 use crate::admin::replica_check::ChecksumRun;
 use crate::admin::status::build_status;
-use crate::messages::*;
+use crate::messages::{Answer, ControllerRequest, ControllerResponse, NodeDescription, Query, encode_catalog_request};
 use crate::topology::get_down_timeout;
-use crate::*;
-use coppicedb_protocol::*;
+use crate::{AdminError, AdminRequest, AdminResponse, Confirmation};
+use coppicedb_protocol::{
+    CallIdentity, CatalogRequest, CatalogResponse, GroupId, GroupRecord, GroupRequest, GroupResponse, GroupStore,
+    MonotonicTime, NodeId, NodeRecord, NodeState, PeerAddress, SplitLimits, TableChange, TableRecord,
+};
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
 

@@ -9,7 +9,7 @@ use super::tasks::GROUP_TIMEOUT;
 use crate::messages::{ControllerRequest, ControllerResponse, Report, Watch};
 use crate::topology::{MIN_REPORT_INTERVAL, get_batch_interval, get_down_timeout, get_extra_report_interval};
 use crate::{AgentOutput, LedGroup, LocalNode, ThreadUsage};
-use coppicedb_protocol::*;
+use coppicedb_protocol::{Degradation, GroupId, GroupResult, MonotonicTime, NodeId, Term};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -124,7 +124,8 @@ impl Agent {
     }
 
     fn is_report_due(&self, now: MonotonicTime, groups: &[LedGroup]) -> bool {
-        let (reporting, map) = (&self.reporting, self.get_map());
+        let reporting = &self.reporting;
+        let map = self.get_map();
         let elapsed = now - reporting.reported_at;
         let Some(reported_groups) = &reporting.reported_groups else { return true };
         if reporting.report_call.is_some() && elapsed < REPORT_TIMEOUT.max(get_extra_report_interval(map.nodes.len())) {
@@ -140,7 +141,8 @@ impl Agent {
 
     pub(super) fn start_watch(&mut self, now: MonotonicTime) {
         if self.reporting.watch_call.is_none() {
-            let (node_id, map_version) = (self.config.node.id, self.get_map().version);
+            let node_id = self.config.node.id;
+            let map_version = self.get_map().version;
             let watch = Watch { node_id, map_version, is_fully_replicated: self.is_fully_replicated(now) };
             self.reporting.watch_call = Some(self.request_update(&ControllerRequest::Watch(watch)));
         }

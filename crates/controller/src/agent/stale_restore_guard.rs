@@ -9,7 +9,7 @@
 
 use super::Agent;
 use crate::messages::PeerMessage;
-use coppicedb_protocol::*;
+use coppicedb_protocol::{GroupRecord, GroupStore, NodeId, NodeRecord, NodeState, PeerAddress, is_same_process};
 use std::collections::BTreeSet;
 
 pub(super) struct StaleRestoreGuard {

@@ -7,7 +7,7 @@ use super::Agent;
 use super::operations::{Operation, Step};
 use crate::messages::{Answer, PeerMessage, Query};
 use crate::{AdminError, AdminRequest, AgentOutput};
-use coppicedb_protocol::*;
+use coppicedb_protocol::{GroupId, GroupRequest, GroupResponse, MonotonicTime, PeerAddress};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -114,7 +114,8 @@ impl Agent {
             }
             Err(error) => return self.outputs.push(AgentOutput::AdminResponse { request_id, result: Err(error) }),
         };
-        let (queued_targets, round_ends_at) = (targets.into(), now + ROUND_TIMEOUT);
+        let queued_targets = targets.into();
+        let round_ends_at = now + ROUND_TIMEOUT;
         let task = Task { operation, queued_targets, call_count: 0, round_ends_at, resumes_at };
         self.tasks.by_request_id.insert(request_id, task);
         if resumes_at.is_none() {

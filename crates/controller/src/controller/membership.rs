@@ -11,10 +11,12 @@ use crate::failure_domains::{
 };
 use crate::messages::Report;
 use crate::planner::{GroupObservation, NodeObservation};
-use crate::topology::*;
+use crate::topology::{find_superseded_nodes, get_down_timeout, has_same_nodes, list_named_nodes};
 use crate::versioned_map::Record;
 use coppicedb_model::TableId;
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    ClusterMap, GroupRecord, GroupStore, MonotonicTime, NodeId, NodeRecord, NodeState, format_shard_address,
+};
 use rustc_hash::FxHashSet;
 use std::time::Duration;
 
@@ -167,7 +169,9 @@ impl Controller {
             let (_, reported_at) = *self.group_reports.entry(group.id).or_insert((0, now));
             if now - reported_at > down_timeout {
                 self.has_changed |= self.observations.groups.remove(&group.id).is_some();
-                abandoned_groups.extend((!group.is_active).then_some(group.id));
+                if !group.is_active {
+                    abandoned_groups.push(group.id);
+                }
             }
         }
         for group_id in abandoned_groups {

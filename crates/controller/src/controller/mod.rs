@@ -14,7 +14,10 @@ use crate::messages::{ControllerRequest, ControllerResponse, Update, Watch};
 use crate::planner::{LoadBalancer, Observations, PlacementMove, plan_placement};
 use crate::topology::{MIN_REPORT_INTERVAL, get_batch_interval, get_extra_report_interval, get_report_interval};
 use coppicedb_model::TableId;
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    GroupError, GroupId, GroupLeader, GroupRecord, GroupRequest, GroupResponse, GroupResult, LeaderContext,
+    LeaderOutput, MonotonicTime, NodeId, RequestId, Term, decode, encode,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 use state::MapState;
 use std::{collections::VecDeque, time::Duration};
@@ -185,7 +188,8 @@ impl GroupLeader for Controller {
         };
         match request {
             Some(ControllerRequest::Report(report)) => {
-                let (node_id, map_version) = (report.node.id, report.map_version);
+                let node_id = report.node.id;
+                let map_version = report.map_version;
                 self.apply_report(context.now, report);
                 self.send_update(context, request_id, node_id, map_version);
             }

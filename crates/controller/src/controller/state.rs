@@ -5,7 +5,10 @@
 
 use crate::versioned_map::{FOUNDING_VERSION, MapDelta, Record, RecordKey, VersionedMap, list_record_keys};
 use coppicedb_model::{Direction, Key, KeyRange, TableId};
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    ClusterMap, Column, Effect, GroupId, GroupRecord, GroupStore, NodeId, NodeRecord, NodeState, TableRecord,
+    decode_stored, encode,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 

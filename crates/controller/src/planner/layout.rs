@@ -249,7 +249,9 @@ impl<'a> Layout<'a> {
 
     pub fn compute_cost(&self, node: NodeIndex, members: &[NodeIndex], size_bytes: u64) -> Cost {
         let slot = &self.nodes[node];
-        let (mut new_peer_count, mut peer_excess, mut exceeds_peer_limit) = (0, 0, false);
+        let mut new_peer_count = 0;
+        let mut peer_excess = 0;
+        let mut exceeds_peer_limit = false;
         for member in members.iter().filter(|&&member| slot.peers.iter().all(|&(peer, _)| peer != member)) {
             new_peer_count += 1;
             for peer_count in [slot.peers.len() + new_peer_count, self.nodes[*member].peers.len() + 1] {

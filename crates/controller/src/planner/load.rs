@@ -5,7 +5,10 @@
 
 use super::Observations;
 use super::capacity::CapacityWeights;
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    ClusterMap, GroupCommand, GroupId, GroupLoad, GroupRecord, GroupStore, MonotonicTime, NodeId, NodeRecord,
+    SplitLimits, compute_load,
+};
 use rustc_hash::FxHashMap;
 use std::{cmp::Reverse, time::Duration};
 
@@ -217,7 +220,8 @@ impl<'a> Round<'a> {
             let can_receive = observation.is_healthy
                 && record.members.iter().all(|id| map.nodes.get(id).is_some_and(NodeRecord::can_receive_replicas))
                 && record.members.iter().all(|&node_id| !observations.get_disk(node_id).is_nearly_full());
-            let (summary, load) = (&observation.load, observation.load.get_load());
+            let summary = &observation.load;
+            let load = observation.load.get_load();
             nodes[leader].load += load;
             nodes[leader].led_load += load;
             nodes[leader].is_migrating |= summary.migration_count > 0;
@@ -311,7 +315,8 @@ impl<'a> Round<'a> {
     /// that leads less than one leaf may have, and a leaf that stays above its limits cannot split.
     fn estimate_part_load(&self, group: usize) -> Option<f64> {
         let Group { members, summary, .. } = &self.groups[group];
-        let (write_limit, read_limit) = (f64::from(self.limits.write_rate), f64::from(self.limits.read_rate));
+        let write_limit = f64::from(self.limits.write_rate);
+        let read_limit = f64::from(self.limits.read_rate);
         let is_useful = self.nodes[members[0]].led_load > write_limit
             && (self.light_load..=compute_load(write_limit, read_limit)).contains(&summary.max_leaf_load);
         is_useful.then_some(PART_FRACTION * write_limit)
@@ -339,14 +344,16 @@ impl<'a> Round<'a> {
         let other_load = group.load - max_leaf_load;
         let mean_leaf_load = other_load / f64::from(group.summary.leaf_count.max(2) - 1);
         let part_load = self.estimate_part_load(source).filter(|&part_load| is_urgent && part_load <= 1.5 * best_load);
-        let (min_load, mut needs_split) = (self.min_excess / 4.0, false);
+        let min_load = self.min_excess / 4.0;
+        let mut needs_split = false;
         if other_load < load / 2.0 && max_leaf_load <= 1.5 * best_load {
             load = load.max(max_leaf_load).min(group.load);
         } else if mean_leaf_load <= 1.5 * best_load && other_load >= min_load {
             // Idle leaves lower the mean, so the source can still find that it must split.
             load = load.max(mean_leaf_load).max(part_load.unwrap_or(0.0)).min(other_load);
         } else {
-            (load, needs_split) = (load.max(part_load?).min(group.load), true);
+            load = load.max(part_load?).min(group.load);
+            needs_split = true;
         }
         (load >= min_load).then_some(Move { load, gain: load * (2.0 * slope - load * curvature), needs_split })
     }

@@ -128,7 +128,8 @@ fn test_set_limits_changes_only_the_given_limit() {
         (json!({}), defaults),
     ] {
         let mut request: Value = request;
-        (request["operation"], request["table"]) = (json!("set_limits"), json!("inventory"));
+        request["operation"] = json!("set_limits");
+        request["table"] = json!("inventory");
         run_json(&mut cluster, 1, request).unwrap();
         cluster.run_for(SECOND / 10);
         assert_eq!(cluster.get_agent(2).get_map().get_split_limits(table_id), expected);

@@ -213,7 +213,8 @@ impl Cluster {
     }
 
     pub fn stop_node(&mut self, index: usize) {
-        (self.nodes[index].agent, self.nodes[index].unsynced) = (None, None);
+        self.nodes[index].agent = None;
+        self.nodes[index].unsynced = None;
         self.live_nodes.remove(&self.get_id(index));
         self.addresses.retain(|_, other| *other != index);
         self.calls.retain(|call| call.caller != index);
@@ -330,7 +331,8 @@ impl Cluster {
             let candidates = group.target.first().into_iter().chain(&group.leader).chain(&live_voters);
             let leader = candidates.copied().find(|id| can_lead && live_voters.contains(id));
             if std::mem::replace(&mut group.leader, leader) != leader {
-                (group.term, group.target) = (group.term + 1, Vec::new());
+                group.term += 1;
+                group.target = Vec::new();
             }
             let Some(leader) = leader else { continue };
             if let Some(record) = get_map(&leader).unwrap().groups.get(&group_id) {
@@ -339,7 +341,8 @@ impl Cluster {
             self.led_groups.entry(leader).or_default().push(group_id);
             group.load.drop_version = group.load.drop_version.max(get_map(&leader).unwrap().drop_version);
             match group.target.iter().find(|id| !group.voters.contains(id)) {
-                Some(added) => group.voters.extend(is_live(added).then_some(added)),
+                Some(added) if is_live(added) => group.voters.push(*added),
+                Some(_) => {}
                 None => group.voters.retain(|id| group.target.is_empty() || group.target.contains(id) || *id == leader),
             }
         }
@@ -420,7 +423,8 @@ impl Cluster {
             }
             request => {
                 self.last_id += 1;
-                let (request_id, deadline) = (RequestId(self.last_id), call.expires_at);
+                let request_id = RequestId(self.last_id);
+                let deadline = call.expires_at;
                 self.long_polls.insert(request_id, call);
                 self.run_controller(|controller, context| {
                     controller.handle_request(context, request_id, request, deadline)

@@ -36,7 +36,8 @@ fn assert_spread(model: &Model, expected_zone_count: usize, case: &str) {
 fn assert_balance(model: &Model, case: &str) {
     let leaders = model.find_count_range(|group| &group.members[..1]);
     let replicas = model.find_count_range(|group| &group.members);
-    let (peer_count, copy_count) = (model.find_max_peer_count(), model.copied_replica_count);
+    let peer_count = model.find_max_peer_count();
+    let copy_count = model.copied_replica_count;
     println!("{case}: leaders={leaders:?}, replicas={replicas:?}, max_peer_count={peer_count}, copies={copy_count}");
     assert!(leaders.1 - leaders.0 <= 2, "{case}: leaders={leaders:?}");
     assert!(replicas.1 - replicas.0 <= 3, "{case}: replicas={replicas:?}");
@@ -190,7 +191,8 @@ fn test_new_table_spreads_and_then_stays() {
         model.leaves.insert(GroupId(1), vec![Leaf::new(write_rate, 0)]);
         let duration = run_until_balanced(model, 1.25, Duration::from_secs(30), case);
         model.run_for(Duration::from_secs(30));
-        let (leaf_count, move_count) = (model.leaves.values().flatten().count(), model.migrated_leaf_count);
+        let leaf_count = model.leaves.values().flatten().count();
+        let move_count = model.migrated_leaf_count;
         model.run_for(Duration::from_secs(60));
         let late_move_count = model.migrated_leaf_count - move_count;
         let imbalance = model.compute_imbalance();
@@ -252,7 +254,8 @@ fn measure_uneven_time(model: &mut Model, viral_rate: f64) -> Duration {
     let mut viral_leaf = Leaf::new(viral_rate / 120.0, 1 << 20);
     viral_leaf.is_viral = true;
     model.leaves.entry(group_ids[0]).or_default().extend([viral_leaf, Leaf::new(0.0, 1 << 20)]);
-    let (mut even_at, mut longest_time) = (model.now, Duration::ZERO);
+    let mut even_at = model.now;
+    let mut longest_time = Duration::ZERO;
     for step in 1..420 {
         let viral_leaves = model.leaves.values_mut().flatten().filter(|leaf| leaf.is_viral && step < 120);
         viral_leaves.for_each(|leaf| leaf.write_rate *= f64::from(step + 1) / f64::from(step));

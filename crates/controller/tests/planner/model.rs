@@ -32,7 +32,8 @@ impl Leaf {
     fn split_leaf(self, child_rate: f64, rng: &mut fastrand::Rng) -> Vec<Self> {
         let weights: Vec<f64> =
             (0..(self.write_rate / child_rate).max(2.0) as usize).map(|_| 0.5 + rng.f64()).collect();
-        let (total, size_bytes) = (weights.iter().sum::<f64>(), self.size_bytes / weights.len() as u64);
+        let total = weights.iter().sum::<f64>();
+        let size_bytes = self.size_bytes / weights.len() as u64;
         let build_child =
             |weight| Self { write_rate: self.write_rate * weight / total, size_bytes, migration: None, ..self };
         weights.iter().map(build_child).collect()

@@ -39,7 +39,8 @@ impl S3Options {
         let path =
             self.s3_credentials_file.as_ref().with_context(|| format!("{url} requires --s3-credentials-file"))?;
         let key = Credentials::load(path)?.get_default_key().clone();
-        let (endpoint, region) = (self.s3_endpoint.clone(), self.s3_region.clone());
+        let endpoint = self.s3_endpoint.clone();
+        let region = self.s3_region.clone();
         Ok(Location {
             url,
             s3_access: Some(S3Access { endpoint, region, access_key_id: key.id, secret_access_key: key.secret }),
@@ -135,7 +136,8 @@ fn parse_key_attribute(text: &str) -> Result<KeyAttribute, &'static str> {
 pub fn import_table(options: ImportOptions) -> Result<()> {
     let ImportOptions { table, source, hash_key, sort_key, client, s3 } = options;
     ensure!(sort_key.as_ref().is_none_or(|key| key.name != hash_key.name), "--sort-key must differ from --hash-key");
-    let (source, key_schema) = (s3.build_location(source)?, KeySchema { hash_key, sort_key });
+    let source = s3.build_location(source)?;
+    let key_schema = KeySchema { hash_key, sort_key };
     run_job(&client, &Request::Import { source, table: table.clone(), key_schema }, |_| format!("Imported {table}"))
 }
 
@@ -164,8 +166,8 @@ pub fn export_table(options: ExportOptions) -> Result<()> {
     let request =
         Request::Export { source, time, table: table.clone(), destination: s3.build_location(destination.clone())? };
     run_job(&client, &request, |job| {
-        let (destination, directory) =
-            (destination.trim_end_matches('/'), job.directory.as_deref().unwrap_or_default());
+        let destination = destination.trim_end_matches('/');
+        let directory = job.directory.as_deref().unwrap_or_default();
         format!("Exported {table} as of {} to {destination}/{directory}", format_job_time(job))
     })
 }
@@ -178,7 +180,9 @@ fn format_job_time(job: &JobStatus) -> String {
 fn run_job(options: &ClientOptions, request: &Request, describe_result: impl Fn(&JobStatus) -> String) -> Result<()> {
     let client = AdminClient::from_options(options)?;
     let mut job: JobStatus = client.fetch_response(request)?;
-    let (job_id, mut answered_at, mut printed_at) = (job.job_id, Instant::now(), Instant::now());
+    let job_id = job.job_id;
+    let mut answered_at = Instant::now();
+    let mut printed_at = Instant::now();
     while !job.is_finished {
         std::thread::sleep(POLL_INTERVAL);
         match client.fetch_response(&Request::JobStatus) {

@@ -223,7 +223,8 @@ impl Demo<'_> {
     }
 
     fn set_write_limit(&self, write_rate: u32) -> Result<()> {
-        let (table, write_rate) = (TABLE_NAME.into(), Some(write_rate));
+        let table = TABLE_NAME.into();
+        let write_rate = Some(write_rate);
         let request = AdminRequest::SetLimits { table, size_bytes: None, write_rate, read_rate: None };
         self.cluster.nodes[0].client.fetch_json(&request).map(drop)
     }

@@ -31,7 +31,8 @@ pub fn write_key_files(options: &KeygenOptions) -> Result<()> {
     }
     let mut random_bytes = [0; 28];
     getrandom::fill(&mut random_bytes)?;
-    let (key_id, secret) = (hex::encode_upper(&random_bytes[..8]), hex::encode(&random_bytes[8..]));
+    let key_id = hex::encode_upper(&random_bytes[..8]);
+    let secret = hex::encode(&random_bytes[8..]);
     let role_line = if *role == Role::Admin { String::new() } else { format!("role = {role}\n") };
     let credentials =
         format!("[default]\naws_access_key_id = COPP{key_id}\naws_secret_access_key = {secret}\n{role_line}");

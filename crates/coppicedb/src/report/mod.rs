@@ -167,7 +167,8 @@ pub fn format_replica_check(check: &ReplicaCheck) -> String {
     }
     let replicas = check.replicas.iter().filter(|replica| check.mismatched_groups.contains(&replica.group_id));
     let rows = replicas.map(|replica| {
-        let (group_id, node_id) = (replica.group_id.to_string(), replica.node_id.to_string());
+        let group_id = replica.group_id.to_string();
+        let node_id = replica.node_id.to_string();
         [group_id, node_id, replica.log_index.to_string(), replica.checksum.clone()]
     });
     let mut text = String::new();

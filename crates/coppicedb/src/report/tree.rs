@@ -128,7 +128,8 @@ fn build_rows(partitions: &[TreePartition], vertices: &[Vertex]) -> Vec<[String;
         for (position, &index) in drawn.iter().rev().enumerate() {
             let (branch, bar) =
                 if position == 0 && leaf_count == 0 { ("└─ ", "   ") } else { ("├─ ", "│  ") };
-            let (branch, indentation) = (format!("{indentation}{branch}"), format!("{indentation}{bar}"));
+            let branch = format!("{indentation}{branch}");
+            let indentation = format!("{indentation}{bar}");
             stack.push(PendingRow::Partition { index, branch, indentation });
         }
     }

@@ -74,7 +74,8 @@ impl ApiThread {
             while let Some(ClientConnection { stream, shard_index, permit, release_sender }) =
                 self.connections.recv().await
             {
-                let (server, tls_acceptor) = (Rc::clone(&server), self.tls_acceptor.clone());
+                let server = Rc::clone(&server);
+                let tls_acceptor = self.tls_acceptor.clone();
                 spawn_local(async move {
                     let result = serve_stream(&server, stream, tls_acceptor).await;
                     let thread = server.get_backend().get_thread_state();
@@ -198,7 +199,8 @@ impl Acceptor {
         while let Ok(permit) = Arc::clone(&self.permits).acquire_owned().await {
             match self.listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
                 Ok(socket) => {
-                    let (stream, release_sender) = (ClientStream::Accepted(socket), release_sender.clone());
+                    let stream = ClientStream::Accepted(socket);
+                    let release_sender = release_sender.clone();
                     let (shard_index, thread_index) = self.choose_thread();
                     self.send_connection(
                         thread_index,

@@ -133,7 +133,8 @@ mod tests {
 
     #[test]
     fn test_only_a_lasting_light_load_moves_to_the_core_thread() {
-        let (mut balancer, light_loads) = (Balancer::new(3), [(0.2, 8), (0.1, 8), (0.1, 1)]);
+        let mut balancer = Balancer::new(3);
+        let light_loads = [(0.2, 8), (0.1, 8), (0.1, 1)];
         for _ in 0..2 {
             for _ in 1..LIGHT_MEASUREMENT_COUNT {
                 assert_eq!(plan_releases(&mut balancer, &light_loads), [0, 0, 0]);

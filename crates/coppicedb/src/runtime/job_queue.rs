@@ -44,7 +44,8 @@ impl<Job> JobQueue<Job> {
 
     /// Passes each batch that this thread takes to `run_batch`, which must empty it.
     pub fn run_worker(&self, mut run_batch: impl FnMut(&mut Vec<Job>)) -> ! {
-        let (mut batch, mut state) = (Vec::new(), self.lock_state());
+        let mut batch = Vec::new();
+        let mut state = self.lock_state();
         loop {
             state = self
                 .has_batch
@@ -84,9 +85,11 @@ mod tests {
 
     #[test]
     fn test_jobs_wait_for_the_running_worker_until_they_fill_a_batch() {
-        let (queue, (batch_sender, batches)) = (Arc::new(JobQueue::with_batch_size(3)), mpsc::channel());
+        let queue = Arc::new(JobQueue::with_batch_size(3));
+        let (batch_sender, batches) = mpsc::channel();
         for _ in 0..2 {
-            let (queue, batch_sender) = (Arc::clone(&queue), batch_sender.clone());
+            let queue = Arc::clone(&queue);
+            let batch_sender = batch_sender.clone();
             std::thread::spawn(move || {
                 queue.run_worker(|batch| {
                     // The batch runs until the test drops `guard`.

@@ -73,7 +73,8 @@ mod tests {
                 sender.send_batch(&mut vec![index + 1, index + 2]);
             }
         });
-        let (mut received, mut batch) = (Vec::new(), Vec::new());
+        let mut received = Vec::new();
+        let mut batch = Vec::new();
         while received.len() < ITEM_COUNT {
             poll_fn(|context| {
                 mailbox.receive_batch(&mut batch, Some(context.waker()));

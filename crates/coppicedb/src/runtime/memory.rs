@@ -51,7 +51,8 @@ pub fn retain_and_prefault_memory(budget_bytes: u64, limit_bytes: u64) -> io::Re
     }
     let run_thread = move || {
         lower_thread_priority();
-        let (mut previous_count, mut populated_end) = (count_page_faults(), 0);
+        let mut previous_count = count_page_faults();
+        let mut populated_end = 0;
         loop {
             thread::sleep(CHECK_INTERVAL);
             if count_page_faults() == previous_count {

@@ -167,7 +167,8 @@ pub fn collect_metrics(shared: &SharedState, shard_index: usize, node: &Node, co
 }
 
 fn write_request_metrics(writer: &mut MetricsWriter, shard: &ShardState, node: &Node) {
-    let (mut total, mut move_count) = (RequestMetrics::default(), 0);
+    let mut total = RequestMetrics::default();
+    let mut move_count = 0;
     for thread in shard.get_api_threads() {
         total.merge_from(&thread.metrics.lock().expect("a panic ends the process"));
         move_count += thread.moved_connection_count.load(Ordering::Relaxed);

@@ -72,7 +72,8 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     let cluster_key = keys::load_cluster_key(&options.shared)?;
     let tls_files = options.tls_cert_file.as_deref().zip(options.tls_key_file.as_deref());
     let tls_acceptor = tls_files.map(|(certificate, key)| keys::load_tls_acceptor(certificate, key)).transpose()?;
-    let (thread_count, active_count) = (options.get_thread_count(), options.get_active_shard_count());
+    let thread_count = options.get_thread_count();
+    let active_count = options.get_active_shard_count();
     let stored_count = count_stored_shards(&options.data_dir)
         .with_context(|| format!("cannot list the shards in --data-dir {}", options.data_dir.display()))?;
     let shard_count = active_count.max(stored_count);
@@ -95,12 +96,15 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     let shared = Arc::new(SharedState::new(shard_count, active_count, thread_count));
     let (peer_acceptor, transports) = PeerAcceptor::new(&addresses.advertise, cluster_key.as_ref(), shard_count);
     let (failure_sender, mut failures) = mpsc::unbounded_channel();
-    let (mut threads, mut connection_senders) = (Vec::new(), Vec::new());
+    let mut threads = Vec::new();
+    let mut connection_senders = Vec::new();
     for (index, (opened, transport)) in (0..=u8::MAX).zip(storages.into_iter().zip(transports)) {
         let config = ShardConfig { index, active_count, process_id: None };
         let create_api_thread = |thread_index| {
             let (sender, connections) = mpsc::unbounded_channel();
-            let (shared, config, tls_acceptor) = (Arc::clone(&shared), server_config.clone(), tls_acceptor.clone());
+            let shared = Arc::clone(&shared);
+            let config = server_config.clone();
+            let tls_acceptor = tls_acceptor.clone();
             (sender, ApiThread { shared, shard_index: index.into(), thread_index, config, tls_acceptor, connections })
         };
         let api_thread_count = shared.get_shard(index.into()).get_api_threads().len();
@@ -192,7 +196,8 @@ async fn start_shards(mut threads: Vec<ShardThread>) -> Result<StartedShard> {
 
 /// Accepts connections until a signal, and then shuts down. After SIGTERM, it also hands off leadership.
 async fn serve_until_signal(acceptor: Acceptor, shared: &SharedState) -> Result<()> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
     let should_hand_off = tokio::select! {
         () = acceptor.accept_connections() => false,
         _ = terminate.recv() => true,

@@ -67,7 +67,8 @@ fn spawn_runtime_thread(name: String, run_task: impl AsyncFnOnce() + Send + 'sta
 
 impl ShardThread {
     pub fn spawn_thread(self) -> anyhow::Result<oneshot::Receiver<StartResult>> {
-        let (index, seed) = (self.config.index, getrandom::u64()?);
+        let index = self.config.index;
+        let seed = getrandom::u64()?;
         let (started_sender, started_receiver) = oneshot::channel();
         spawn_runtime_thread(format!("shard-{index}"), async move || {
             let _span = (index > 0).then(|| tracing::error_span!("shard", index).entered());
@@ -77,8 +78,10 @@ impl ShardThread {
     }
 
     async fn run_shard(mut self, seed: u64, started_sender: oneshot::Sender<StartResult>) {
-        let (index, shared) = (usize::from(self.config.index), self.shared);
-        let (now, unix_time) = (shared.read_clock(), UNIX_EPOCH.elapsed().unwrap_or_default());
+        let index = usize::from(self.config.index);
+        let shared = self.shared;
+        let now = shared.read_clock();
+        let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default();
         let is_gateway_only = self.node_config.is_gateway_only;
         let open_shard = || {
             let shard = Shard::open(self.config, self.node_config, self.storage, self.recovery, now, unix_time, seed)?;

@@ -76,7 +76,9 @@ impl StorageThreads {
         prepare_thread: fn(),
         mut run_jobs: impl FnMut(&mut Vec<Job>, &mut Vec<StorageEvent>) + Send + 'static,
     ) -> io::Result<()> {
-        let (shared, shard_index, jobs) = (Arc::clone(&self.shared), self.shard_index, Arc::clone(jobs));
+        let shared = Arc::clone(&self.shared);
+        let shard_index = self.shard_index;
+        let jobs = Arc::clone(jobs);
         thread::Builder::new().name(name.into()).spawn(move || {
             prepare_thread();
             let mut events = Vec::new();

@@ -12,7 +12,8 @@ fn format_endpoint(cluster: &Cluster, index: usize) -> String {
 
 /// Returns the destination.
 fn start_backup(cluster: &Cluster) -> PathBuf {
-    let (path, endpoint) = (cluster.sandbox.get_path("archive"), format_endpoint(cluster, 1));
+    let path = cluster.sandbox.get_path("archive");
+    let endpoint = format_endpoint(cluster, 1);
     cluster.sandbox.expect_success(&format!("backup start --destination file://{} {endpoint}", path.display()));
     path
 }
@@ -67,10 +68,12 @@ fn test_restore_names_a_damaged_or_missing_object_and_creates_no_table() {
     let directory = fs::read_dir(path.join("data")).unwrap().next().unwrap().unwrap().path();
     let mut names = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
     let name = names.find(|name| name.contains("-base-")).unwrap();
-    let (object, content) = (directory.join(&name), fs::read(directory.join(&name)).unwrap());
+    let object = directory.join(&name);
+    let content = fs::read(directory.join(&name)).unwrap();
 
     let other_cluster = Cluster::start_in(Sandbox::new(), "");
-    let (sandbox, endpoint) = (&other_cluster.sandbox, format_endpoint(&other_cluster, 0));
+    let sandbox = &other_cluster.sandbox;
+    let endpoint = format_endpoint(&other_cluster, 0);
     sandbox
         .expect_failure(&format!("backup start --destination file://{} {endpoint}", path.display()), "another cluster");
     let restore = format!("restore --source file://{} {endpoint}", path.display());

@@ -61,7 +61,8 @@ impl Bank {
             should_stop: AtomicBool::new(false),
         });
         let spawn_writer = |_| {
-            let (mut client, state) = (create_client(), Arc::clone(&state));
+            let mut client = create_client();
+            let state = Arc::clone(&state);
             thread::spawn(move || {
                 while !state.should_stop.load(SeqCst) {
                     send_random_write(&mut client, &state);

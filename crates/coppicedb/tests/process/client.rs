@@ -50,7 +50,8 @@ impl Client {
     /// Sends one try. Returns the status and the body, or `None` if the connection failed.
     pub fn send_try(&self, operation: &str, body: &Value, call_id: u128, try_number: u32) -> Option<(u16, Value)> {
         let url = &self.urls[self.url_index];
-        let (target, body) = (format!("DynamoDB_20120810.{operation}"), body.to_string());
+        let target = format!("DynamoDB_20120810.{operation}");
+        let body = body.to_string();
         let mut request = self
             .agent
             .post(url)

@@ -67,7 +67,8 @@ impl Connection {
 }
 
 fn format_request(operation: &str, parameters: &Value) -> String {
-    let (target, body) = (format!("DynamoDB_20120810.{operation}"), parameters.to_string());
+    let target = format!("DynamoDB_20120810.{operation}");
+    let body = parameters.to_string();
     format!(
         "POST / HTTP/1.1\r\nhost: localhost\r\nx-amz-target: {target}\r\ncontent-length: {}\r\n\r\n{body}",
         body.len()

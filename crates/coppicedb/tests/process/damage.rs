@@ -45,7 +45,8 @@ pub fn find_paths(directory: &Path, pattern: &str) -> Vec<PathBuf> {
 
 /// Flips a bit of the document `id` in each file whose name contains `pattern`.
 pub fn damage_document(data_directory: &Path, pattern: &str, id: usize) {
-    let (text, mut file_count) = (format!("<{id}><{id}>"), 0);
+    let text = format!("<{id}><{id}>");
+    let mut file_count = 0;
     for path in find_paths(data_directory, pattern) {
         let contents = fs::read(&path).unwrap();
         if let Some(offset) = contents.windows(text.len()).position(|bytes| bytes == text.as_bytes()) {

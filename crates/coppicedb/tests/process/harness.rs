@@ -207,7 +207,8 @@ impl Cluster {
     pub fn start_supervisor(&mut self, node_count: usize) {
         let manifest_path = self.sandbox.get_path("cluster.json");
         fs::remove_file(&manifest_path).ok();
-        let (port, arguments) = (self.sandbox.first_port, &self.arguments);
+        let port = self.sandbox.first_port;
+        let arguments = &self.arguments;
         let common = format!("--data-dir . --nodes {node_count} --port {port} --threads 4 --memory 256MB");
         let supervisor = self.supervisor.insert(self.sandbox.spawn_command(&format!("cluster {common} {arguments}")));
         wait_until("cluster.json exists", || {

@@ -49,8 +49,8 @@ impl Network {
         acceptor.write_all(&[&prefix[..], &address].concat()).await?;
         dialer.set_nodelay(true).and(acceptor.set_nodelay(true))?;
         let pair = [index.min(dialer_index), index.max(dialer_index)];
-        let ((dialer_input, dialer_output), (acceptor_input, acceptor_output)) =
-            (dialer.into_split(), acceptor.into_split());
+        let (dialer_input, dialer_output) = dialer.into_split();
+        let (acceptor_input, acceptor_output) = acceptor.into_split();
         tokio::select! {
             result = self.copy_bytes(pair, dialer_input, acceptor_output) => result,
             result = self.copy_bytes(pair, acceptor_input, dialer_output) => result,
@@ -71,13 +71,17 @@ impl Network {
 
 #[test]
 fn test_node_that_reaches_one_peer_serves_every_request() {
-    let (sandbox, runtime) = (Sandbox::new(), tokio::runtime::Builder::new_current_thread().enable_all().build());
-    let (runtime, first_peer_port) = (runtime.unwrap(), sandbox.first_port + PEER_PORT_OFFSET);
+    let sandbox = Sandbox::new();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let runtime = runtime.unwrap();
+    let first_peer_port = sandbox.first_port + PEER_PORT_OFFSET;
     let network = runtime.block_on(Network::start_proxies(first_peer_port));
     let (_stop_proxies, stopped) = tokio::sync::oneshot::channel::<()>();
     std::thread::spawn(move || runtime.block_on(stopped));
     let spawn_node = |index: usize| {
-        let (port, address, join) = (first_peer_port + index as u16, &network.addresses[index], &network.addresses[0]);
+        let port = first_peer_port + index as u16;
+        let address = &network.addresses[index];
+        let join = &network.addresses[0];
         let arguments = format!("--peer-listen 127.0.0.1:{port} --advertise {address} --join {join}");
         sandbox.spawn_node(index as u16, &format!("{arguments} --split-write-rate 50"))
     };

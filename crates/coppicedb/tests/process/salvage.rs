@@ -68,7 +68,8 @@ fn test_salvage_after_a_kill_under_load_reads_damaged_and_quarantined_data_and_k
     let acknowledged_ids = Mutex::new(Vec::new());
     thread::scope(|scope| {
         for trader_index in 0..TRADER_COUNT {
-            let (client, acknowledged_ids) = (cluster.create_client(), &acknowledged_ids);
+            let client = cluster.create_client();
+            let acknowledged_ids = &acknowledged_ids;
             scope.spawn(move || {
                 for id in (trader_index..).step_by(TRADER_COUNT) {
                     let puts =

@@ -144,7 +144,8 @@ fn test_roles_limit_what_a_key_may_do() {
         client
     });
     clients[0].create_table("items");
-    let (table, key) = (json!({ "TableName": "items" }), json!({ "id": { "N": "1" } }));
+    let table = json!({ "TableName": "items" });
+    let key = json!({ "id": { "N": "1" } });
     for (operation, input, permitted_count) in [
         ("Scan", table.clone(), 3),
         ("PutItem", json!({ "TableName": "items", "Item": key }), 2),

@@ -61,7 +61,8 @@ fn test_lost_shard_is_rebuilt_in_its_process() {
 fn test_all_shards_rejoin_if_one_fails_its_restart_check() {
     let mut cluster = Cluster::start_in(Sandbox::new(), "");
     let mut bank = Bank::start_load(|| cluster.create_client());
-    let (shard_path, backup_path) = (cluster.nodes[1].data_dir.join("shard-1"), cluster.sandbox.get_path("backup"));
+    let shard_path = cluster.nodes[1].data_dir.join("shard-1");
+    let backup_path = cluster.sandbox.get_path("backup");
     cluster.stop_node(1, Signal::KILL);
     assert!(std::process::Command::new("cp").arg("-a").args([&shard_path, &backup_path]).status().unwrap().success());
     cluster.restart_node(1);

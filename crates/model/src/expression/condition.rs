@@ -140,7 +140,8 @@ fn evaluate_node(node: Node<'_>, entries: &[u8]) -> bool {
 fn evaluate_predicate(node: Node<'_>, entries: &[u8]) -> bool {
     let mut operands = node.iterate_children().map(|child| Operand::evaluate(child, entries));
     let mut read_operand = || operands.next().unwrap_or(Operand::Missing);
-    let (first, second) = (read_operand(), read_operand());
+    let first = read_operand();
+    let second = read_operand();
     match (node.tag, first, second) {
         (tag::EQUAL, ..) => first.is_equal(second),
         (tag::NOT_EQUAL, ..) => !first.is_equal(second),

@@ -147,7 +147,8 @@ impl<'a> Parser<'a> {
         operator: u8,
         parse_term: impl Fn(&mut Self) -> Result<IsParenthesized>,
     ) -> Result<IsParenthesized> {
-        let (start, keyword) = (self.output.len(), get_operator_name(operator));
+        let start = self.output.len();
+        let keyword = get_operator_name(operator);
         let is_parenthesized = parse_term(self)?;
         if !self.token.is_keyword(keyword) {
             return Ok(is_parenthesized);

@@ -31,7 +31,9 @@ impl Projection {
 
 /// Appends the selected entries of a map or elements of a list.
 fn project_elements(parent: Node<'_>, targets: &mut [Target<'_>], output: &mut Vec<u8>) {
-    let (mut entries, mut elements, mut next_index) = (parent.payload, parent.iterate_children(), 0);
+    let mut entries = parent.payload;
+    let mut elements = parent.iterate_children();
+    let mut next_index = 0;
     for (segment, group) in descend_targets(targets) {
         let start = output.len();
         let child = match (parent.tag, segment.tag) {

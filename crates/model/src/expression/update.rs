@@ -182,7 +182,8 @@ impl<'a> Rewriter<'a> {
                     _ => Err(create_type_error()),
                 };
                 let [left, right] = operand.get_operands();
-                let (left, right) = (resolve_number(left)?, resolve_number(right)?);
+                let left = resolve_number(left)?;
+                let right = resolve_number(right)?;
                 self.write_sum(left, if operand.tag == tag::PLUS { right } else { -right })?;
             }
             tag::LIST_APPEND => {
@@ -218,8 +219,8 @@ impl<'a> Rewriter<'a> {
     fn merge_sets(&mut self, old_set: Node<'_>, operand: Node<'_>, is_union: bool) {
         let node_start = self.output.len();
         let start = begin_node(old_set.tag, &mut self.output);
-        let (mut old_members, mut operands) =
-            (old_set.iterate_members().peekable(), operand.iterate_members().peekable());
+        let mut old_members = old_set.iterate_members().peekable();
+        let mut operands = operand.iterate_members().peekable();
         loop {
             let ordering = match (old_members.peek(), operands.peek()) {
                 (Some(old_member), Some(operand)) => old_member.cmp(operand),

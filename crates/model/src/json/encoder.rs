@@ -151,7 +151,8 @@ impl Encoder {
         encode_value: impl Fn(&mut Self, &mut Reader<'_>) -> Result<()>,
     ) -> Result<usize> {
         reader.expect_byte(b'{')?;
-        let (first_span, mut is_first) = (self.spans.len(), true);
+        let first_span = self.spans.len();
+        let mut is_first = true;
         while reader.advance_element(&mut is_first, b'}')? {
             let start = self.output.len();
             let name_length = self.encode_scalar(tag::STRING, reader)?;
@@ -264,7 +265,8 @@ impl Encoder {
     /// Returns the element count.
     fn encode_list(&mut self, reader: &mut Reader<'_>, element_level: usize) -> Result<usize> {
         reader.expect_byte(b'[')?;
-        let (mut element_count, mut is_first) = (0, true);
+        let mut element_count = 0;
+        let mut is_first = true;
         while reader.advance_element(&mut is_first, b']')? {
             self.encode_value(reader, element_level)?;
             self.validate_size()?;
@@ -276,7 +278,8 @@ impl Encoder {
     fn encode_set(&mut self, set_tag: u8, reader: &mut Reader<'_>) -> Result<()> {
         let type_name = TYPE_NAMES[usize::from(set_tag)];
         reader.expect_byte(b'[')?;
-        let (first_span, mut is_first) = (self.spans.len(), true);
+        let first_span = self.spans.len();
+        let mut is_first = true;
         while reader.advance_element(&mut is_first, b']')? {
             let start = self.output.len();
             self.encode_scalar(set_tag - tag::STRING_SET, reader)?;
@@ -371,7 +374,8 @@ impl Encoder {
 
     /// Sorts the output of the spans from `first_span` on, and removes them. The error is a duplicate sort key.
     fn sort_spans(&mut self, first_span: usize) -> Result<(), Vec<u8>> {
-        let (spans, output) = (&mut self.spans[first_span..], &self.output);
+        let spans = &mut self.spans[first_span..];
+        let output = &self.output;
         let get_key = |span: &Span| get_sort_key(output, span.start as usize);
         let compare = |left: &Span, right: &Span| {
             left.sort_prefix.cmp(&right.sort_prefix).then_with(|| get_key(left).cmp(get_key(right)))

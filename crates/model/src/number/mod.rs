@@ -112,7 +112,9 @@ pub(crate) fn encode_number_text(text: &[u8], output: &mut Vec<u8>) -> Result<()
     };
 
     let mut digits = [b'0'; MAX_DIGITS];
-    let (mut leading_zero_count, mut digit_count, mut significant_count) = (0, 0, 0);
+    let mut leading_zero_count = 0;
+    let mut digit_count = 0;
+    let mut significant_count = 0;
     for &digit in integer.iter().chain(fraction) {
         if digit == b'0' && digit_count == 0 {
             leading_zero_count += 1;

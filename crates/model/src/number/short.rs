@@ -61,7 +61,8 @@ pub(crate) fn format_text(window: &[u8], length: usize) -> Option<([u8; WORD_BYT
     }
     let pairs = u64::from_le_bytes(*pairs.first_chunk()?) & BYTE_MASKS[length - 2] as u64;
     let digits = u128::from(unpack_pairs(pairs as u32)) | u128::from(unpack_pairs((pairs >> 32) as u32)) << 64;
-    let (text, integer_mask) = (digits | ASCII_ZEROS, BYTE_MASKS[integer_length]);
+    let text = digits | ASCII_ZEROS;
+    let integer_mask = BYTE_MASKS[integer_length];
     if digits & !integer_mask == 0 {
         return Some((text.to_le_bytes(), integer_length));
     }

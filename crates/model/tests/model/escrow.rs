@@ -120,7 +120,8 @@ fn test_admitted_actions_commute_and_succeed() {
             1..8 => None,
             _ => Some(create_item(generate_number(&mut rng), 0)),
         };
-        let (mut escrow, mut holders) = (Escrow::default(), BTreeMap::new());
+        let mut escrow = Escrow::default();
+        let mut holders = BTreeMap::new();
         for id in 0..40 {
             let action = generate_action(&mut rng);
             if escrow.try_admit(id, &action, current.as_ref()) {
@@ -148,7 +149,8 @@ fn test_bounded_additions_are_refused_only_when_unsafe() {
     for seed in 0..2000 {
         let mut rng = Rng::with_seed(seed);
         let current = Some(create_item(&rng.u8(..20).to_string(), 0));
-        let (mut escrow, mut holders) = (Escrow::default(), Vec::new());
+        let mut escrow = Escrow::default();
+        let mut holders = Vec::new();
         for id in 0..7 {
             let update = rng.choice(["ADD n :v", "SET n = n + :v", "SET n = n - :v", "SET n = n - :v", ""]).unwrap();
             let bounds = ["", "n >= :v", "n > :v", "n >= :v AND n < :b", "attribute_exists(pk) AND n <= :b"];
@@ -156,14 +158,17 @@ fn test_bounded_additions_are_refused_only_when_unsafe() {
             let action = create_action(update, rng.choice(bounds).unwrap(), [&numbers[0], &numbers[1]]);
             let is_safe = verify_all_orders(&Vec::from_iter(holders.iter().chain([&action])), &current).is_ok();
             assert_eq!(escrow.try_admit(id, &action, current.as_ref()), is_safe, "seed={seed}, id={id}");
-            holders.extend(is_safe.then_some(action));
+            if is_safe {
+                holders.push(action);
+            }
         }
     }
 }
 
 #[test]
 fn test_withdrawals_stop_at_the_balance() {
-    let (mut escrow, item) = (Escrow::default(), create_item("500", 0));
+    let mut escrow = Escrow::default();
+    let item = create_item("500", 0);
     let withdrawal = create_action("SET n = n - :v", "n >= :v", ["1", "0"]);
     assert_eq!((0..600).filter(|&id| escrow.try_admit(id, &withdrawal, Some(&item))).count(), 500);
     escrow.release(3);
@@ -191,7 +196,8 @@ fn test_sums_stay_within_precision_and_item_size() {
 
 #[test]
 fn test_unrelated_attributes_share() {
-    let (mut escrow, item) = (Escrow::default(), create_item("5", 0));
+    let mut escrow = Escrow::default();
+    let item = create_item("5", 0);
     for kind in [WriteKind::Put(item.clone()), WriteKind::Delete] {
         assert!(!escrow.try_admit(0, &WriteAction { kind, condition: None }, Some(&item)));
     }

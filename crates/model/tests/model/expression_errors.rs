@@ -116,7 +116,8 @@ fn test_placeholders_must_be_used() {
         let condition = text.map(|text| binder.bind_condition(text)).transpose()?;
         binder.finish().map(|()| condition)
     };
-    let (text, values) = (Some("#a = :n"), r#"{":n":{"N":"1"}}"#);
+    let text = Some("#a = :n");
+    let values = r#"{":n":{"N":"1"}}"#;
     // The second call finds the template in the cache, and must not reuse the first call's name.
     let item = Item::from_json(r#"{"a.b":{"N":"1"}}"#).unwrap();
     assert!(bind_condition(text, r##"{"#a":"a.b"}"##, values).unwrap().unwrap().evaluate(Some(&item)));

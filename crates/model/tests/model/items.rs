@@ -53,7 +53,8 @@ proptest! {
         let mut rng = fastrand::Rng::with_seed(seed);
         for _ in 0..20 {
             let mut text = attributes.to_string().into_bytes();
-            let (index, byte) = (rng.usize(..text.len()), *rng.choice(b"\"\\{}[],:u0S \n\xff").unwrap());
+            let index = rng.usize(..text.len());
+            let byte = *rng.choice(b"\"\\{}[],:u0S \n\xff").unwrap();
             match rng.u8(..4) {
                 0 => text[index] = byte,
                 1 => text.insert(index, byte),
@@ -76,7 +77,8 @@ proptest! {
 
     #[test]
     fn test_string_escaping_round_trip(characters: Vec<char>) {
-        let (text, mut output) = (String::from_iter(characters), Vec::new());
+        let text = String::from_iter(characters);
+        let mut output = Vec::new();
         write_json_string(&text, &mut output);
         prop_assert_eq!(serde_json::from_slice::<String>(&output).unwrap(), text);
     }

@@ -46,7 +46,8 @@ proptest! {
         hash_key in "aa?",
     ) {
         let to_value = |bytes: &[u8]| json!({"B": encode_base64(bytes)});
-        let (low, high) = (to_value((&first).min(&second)), to_value((&first).max(&second)));
+        let low = to_value((&first).min(&second));
+        let high = to_value((&first).max(&second));
         let values = json!({":p": {"S": "a"}, ":a": low, ":b": high}).to_string();
         let schema = create_schema(KeyType::Binary);
         let item = parse_item(&json!({"pk": {"S": hash_key}, "sk": to_value(&sort_key)}));
@@ -112,7 +113,8 @@ fn test_invalid_key_conditions_are_rejected() {
 
 #[test]
 fn test_keys_are_formatted() {
-    let (schema, key) = (create_schema(KeyType::Number), build_key(KeyType::Number, "-1.50"));
+    let schema = create_schema(KeyType::Number);
+    let key = build_key(KeyType::Number, "-1.50");
     assert_eq!(schema.format_hash_key(&key).as_deref(), Some("a"));
     assert_eq!(schema.format_sort_key(&key).as_deref(), Some("-1.5"));
     assert_eq!(schema.format_sort_key(get_hash_prefix(&key)), None);

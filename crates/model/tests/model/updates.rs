@@ -105,7 +105,8 @@ fn test_write_actions() {
         let action = WriteAction { kind, condition: condition.map(|text| Condition::parse(text, "").unwrap()) };
         postcard::from_bytes::<WriteAction>(&postcard::to_stdvec(&action).unwrap()).unwrap().evaluate(current)
     };
-    let (put, is_absent) = (WriteKind::Put(item.clone()), Some("attribute_not_exists(pk)"));
+    let put = WriteKind::Put(item.clone());
+    let is_absent = Some("attribute_not_exists(pk)");
     assert_eq!(evaluate_action(put.clone(), is_absent, None), Ok(Change::Put(item.clone())));
     assert_eq!(evaluate_action(put, is_absent, Some(&item)), Err(WriteFailure::ConditionFailed));
     assert_eq!(evaluate_action(WriteKind::Delete, None, Some(&item)), Ok(Change::Delete));
@@ -126,7 +127,9 @@ proptest! {
     ) {
         let mut before = json!({"pk": {"S": "a"}, "m": {"M": {"l": {"L": [{"M": {}}]}}}});
         let mut after = before.clone();
-        let (mut assignments, mut removals, mut values) = (vec!["y = pk".to_owned()], vec!["z".to_owned()], json!({}));
+        let mut assignments = vec!["y = pk".to_owned()];
+        let mut removals = vec!["z".to_owned()];
+        let mut values = json!({});
         after["y"] = json!({"S": "a"});
         for (index, (old_value, action)) in slots.into_iter().enumerate() {
             let (prefix, pointer) = [("", ""), ("m.", "/m/M"), ("m.l[0].", "/m/M/l/L/0/M")][index % 3];

@@ -125,7 +125,8 @@ impl Network {
 
     /// With `avoids_dials`, a frame for a node without a connection takes the grid at any load and size.
     fn close_grid_frames(&mut self, is_cheaper: bool, avoids_dials: bool) {
-        let (grid, now) = (std::mem::take(&mut self.grid), self.now);
+        let grid = std::mem::take(&mut self.grid);
+        let now = self.now;
         self.close_frames(|links, node_id, frame| {
             let prefers_grid = (is_cheaper && frame.is_small_and_relayable())
                 || (avoids_dials && frame.is_relayable() && !links.is_connected(node_id));
@@ -154,8 +155,8 @@ impl Network {
         let mut index = 0;
         while let Some((receiver, address, frame)) = self.closed_frames.get_mut(index) {
             index += 1;
-            let (receiver, Frame { mut bytes, path, reply_delay, flush_at, class, .. }) =
-                (*receiver, std::mem::take(frame));
+            let receiver = *receiver;
+            let Frame { mut bytes, path, reply_delay, flush_at, class, .. } = std::mem::take(frame);
             if let Some(flush_at) = flush_at {
                 self.flush_timers.remove(&(flush_at, receiver));
             }
@@ -239,7 +240,9 @@ mod tests {
 
     /// Returns the number of frames that a relay sends at once when it gets `message` for a saturated node.
     fn count_forwarded_frames(message: TestMessage) -> usize {
-        let (origin, relay, receiver) = (NodeId(1), NodeId(2), NodeId(3));
+        let origin = NodeId(1);
+        let relay = NodeId(2);
+        let receiver = NodeId(3);
         let nodes = [origin, relay, receiver].map(|id| (id, NodeRecord::from_id(id))).into();
         let mut network = Network::new(relay, 1, BatchingConfig::default());
         network.apply_map(ClusterMap { nodes, ..ClusterMap::default() }.into());

@@ -256,7 +256,8 @@ impl Network {
     /// Queues `message` for another node. It leaves with other traffic, or else after `max_delay`. Returns false, and
     /// drops it, if the node's address is unknown.
     pub fn send_message(&mut self, node_id: NodeId, message: &impl Payload, max_delay: Duration) -> bool {
-        let (class, reply_delay) = (message.get_class(), message.get_reply_delay());
+        let class = message.get_class();
+        let reply_delay = message.get_reply_delay();
         let options = SendOptions { path: Path::Current, class, max_delay, reply_delay };
         self.append_message(node_id, &Envelope::Payload(message), options)
     }
@@ -365,9 +366,12 @@ mod tests {
     fn test_converted_deadline_passes_first_on_slow_remote_clock() {
         let mut rng = fastrand::Rng::with_seed(1);
         for _ in 0..1_000 {
-            let (offset_ns, sent_at, transit_ns) = (rng.u64(..1 << 50), rng.u64(..1 << 50), rng.u64(..1 << 33));
+            let offset_ns = rng.u64(..1 << 50);
+            let sent_at = rng.u64(..1 << 50);
+            let transit_ns = rng.u64(..1 << 33);
             let read_remote_clock = |local_ns: u64| MonotonicTime(offset_ns + local_ns - local_ns / 200);
-            let (received_at, deadline) = (sent_at + transit_ns, sent_at + transit_ns + rng.u64(1 << 20..1 << 40));
+            let received_at = sent_at + transit_ns;
+            let deadline = sent_at + transit_ns + rng.u64(1 << 20..1 << 40);
             let reading = ClockReading {
                 incarnation: 1,
                 remote_time: read_remote_clock(sent_at),

@@ -53,7 +53,8 @@ impl Network {
             inputs.truncate(input_count);
             self.counters.malformed_frame_count += 1;
             if self.counters.malformed_frame_count.is_power_of_two() {
-                let (size_bytes, format_version) = (frame.len(), frame.first());
+                let size_bytes = frame.len();
+                let format_version = frame.first();
                 tracing::warn!(from = &**from, size_bytes, format_version, "dropping a malformed frame");
             }
         }

@@ -58,7 +58,8 @@ fn test_requests_splits_and_failover_continue_without_controller() {
         assert_committed(&cluster.execute_request(gateway, transaction));
         table.assert_values(&mut cluster, gateway, 0..8, value);
 
-        let (leaf_count, item_count) = (table.list_leaves(&mut cluster, gateway).len(), 10 + 90 * round);
+        let leaf_count = table.list_leaves(&mut cluster, gateway).len();
+        let item_count = 10 + 90 * round;
         for _ in 0..60 {
             table.put_items(&mut cluster, gateway, 0..item_count, round);
             cluster.advance_time(Duration::from_millis(50));

@@ -87,14 +87,16 @@ impl Cluster {
         let storage_config = StorageConfig { segment_bytes: 256 << 10, ..StorageConfig::from_memory_budget(32 << 20) };
         let Opened { storage, log_worker, checkpoint_worker, recovery } =
             Storage::open(self.disks[index].create_disk(), storage_config).unwrap();
-        let (config, unix_time) = (self.configs[index].clone(), Duration::from_secs(1_000 * index as u64));
+        let config = self.configs[index].clone();
+        let unix_time = Duration::from_secs(1_000 * index as u64);
         let node = Node::open(config, storage, recovery, MonotonicTime(0), unix_time, self.allocate_id()).unwrap();
         self.processes[index] = Some(Process { node, log_worker, checkpoint_worker, started_at: self.now });
     }
 
     /// Starts a node with an empty disk and the settings of node 0.
     pub fn add_node(&mut self) {
-        let (index, disk) = (self.processes.len(), MemoryDisk::new(self.allocate_id()));
+        let index = self.processes.len();
+        let disk = MemoryDisk::new(self.allocate_id());
         self.configs.push(NodeConfig { peer_address: create_address(index), ..self.configs[0].clone() });
         self.disks.push(disk);
         self.processes.push(None);

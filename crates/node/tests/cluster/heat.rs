@@ -16,7 +16,8 @@ fn test_hour_of_viral_ranges_leaves_bounded_leaves_and_routes() {
         config.partition.merge_delay = Duration::from_secs(2);
         config.partition.retry_record_lifetime = Duration::from_secs(20);
     });
-    let (table, mut rng) = (Table::create_table(&mut cluster), fastrand::Rng::with_seed(1));
+    let table = Table::create_table(&mut cluster);
+    let mut rng = fastrand::Rng::with_seed(1);
     let count_routes =
         |cluster: &Cluster| cluster.iterate_nodes().map(|(_, node)| node.get_metrics().route_count).max();
     let first_route_count = count_routes(&cluster).unwrap();
@@ -52,7 +53,8 @@ fn test_hour_of_viral_ranges_leaves_bounded_leaves_and_routes() {
 #[test]
 fn test_queued_transactions_commit_without_giving_way_or_recovery() {
     let mut cluster = Cluster::bootstrap_cluster(3, 21, |_, _| {});
-    let (table, mut rng) = (Table::create_table(&mut cluster), fastrand::Rng::with_seed(2));
+    let table = Table::create_table(&mut cluster);
+    let mut rng = fastrand::Rng::with_seed(2);
     table.put_items(&mut cluster, 0, 0..20, 0);
     table.split_and_migrate(&mut cluster, 0);
     let submit_transaction = |token: u32| {

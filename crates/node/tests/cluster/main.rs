@@ -227,7 +227,8 @@ fn test_failed_disk_stops_its_node() {
 #[test]
 fn test_malformed_and_foreign_frames_have_no_effect() {
     // The same seed gives both clusters the same node ids, so only the cluster id tells them apart.
-    let ((mut cluster, table), (mut twin, twin_table)) = (create_cluster(20), create_cluster(20));
+    let (mut cluster, table) = create_cluster(20);
+    let (mut twin, twin_table) = create_cluster(20);
     let leader = twin.find_leader(twin_table.0.root_group_id);
     let gateway = (leader + 1) % 3;
     twin.blocked_links.insert((gateway, leader));
@@ -239,7 +240,8 @@ fn test_malformed_and_foreign_frames_have_no_effect() {
     frame[1] ^= 1;
 
     let mut rng = fastrand::Rng::with_seed(1);
-    let (node, address) = (cluster.get_node(leader), create_address(gateway));
+    let node = cluster.get_node(leader);
+    let address = create_address(gateway);
     for length in 0..=frame.len() {
         node.handle_frame(&address, &frame[..length]);
         let mut damaged_frame = frame.clone();
@@ -261,7 +263,8 @@ fn test_mutated_frames_of_every_kind_are_decoded_or_dropped() {
         cluster.submit_request(gateway, table.create_transaction(id.into(), vec![table.create_write(id + 3, 1)]));
     }
     cluster.advance_time(Duration::from_secs(3));
-    let (frames, mut rng) = (std::mem::take(&mut cluster.queued_frames), fastrand::Rng::with_seed(1));
+    let frames = std::mem::take(&mut cluster.queued_frames);
+    let mut rng = fastrand::Rng::with_seed(1);
     for _ in 0..100 {
         let node = cluster.get_node(1);
         for _ in 0..500 {
@@ -269,7 +272,8 @@ fn test_mutated_frames_of_every_kind_are_decoded_or_dropped() {
             // Another cluster id, because a member is trusted once its frame is well-formed.
             frame[1] ^= 1;
             for _ in 0..rng.usize(1..4) {
-                let (index, other_frame) = (rng.usize(9..=frame.len()), &rng.choice(&frames).unwrap().2);
+                let index = rng.usize(9..=frame.len());
+                let other_frame = &rng.choice(&frames).unwrap().2;
                 let end = (index + rng.usize(..4)).min(frame.len());
                 let replacement = match rng.u8(..3) {
                     0 => vec![rng.u8(..); end - index],
@@ -313,7 +317,8 @@ fn test_large_reads_do_not_fill_the_connection_to_a_peer() {
     cluster.execute_request(0, ClientRequest::Write(write, CallIdentity::new(1, 1))).unwrap();
     table.put_items(&mut cluster, 0, 1..2, 0);
     let leader = cluster.find_leader(table.0.root_group_id);
-    let (gateway, request) = ((leader + 1) % 3, ClientRequest::Read([table.build_key(0)].into(), 1));
+    let gateway = (leader + 1) % 3;
+    let request = ClientRequest::Read([table.build_key(0)].into(), 1);
 
     for token in (0..200).map(|_| cluster.submit_request(gateway, request.clone())).collect::<Vec<_>>() {
         let expected_items = [Some(item.clone())].into();

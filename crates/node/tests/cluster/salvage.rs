@@ -42,7 +42,8 @@ fn test_salvage_takes_each_range_from_its_latest_owner() {
     let table = Table::create_table(&mut cluster);
     table.put_items(&mut cluster, 0, 0..20, 0);
     cluster.advance_time(Duration::from_secs(1));
-    let (source_id, map) = (table.0.root_group_id, cluster.get_node(0).get_map().clone());
+    let source_id = table.0.root_group_id;
+    let map = cluster.get_node(0).get_map().clone();
     let source_node = cluster.find_leader(source_id);
     let source_node_id = cluster.get_node(source_node).get_node_id();
     let mut groups = map.groups.values().skip(1);

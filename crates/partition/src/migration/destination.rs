@@ -6,7 +6,7 @@ use crate::layout::{ITEMS, RecordKind};
 use crate::leader::PartitionLeader;
 use crate::shape::Traffic;
 use coppicedb_model::{KeyRange, TableId};
-use coppicedb_protocol::*;
+use coppicedb_protocol::{Effect, GroupStore, LeaderContext, LeaderOutput, MonotonicTime, Route, encode};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 

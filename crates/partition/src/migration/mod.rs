@@ -24,7 +24,10 @@ use crate::tree::Tree;
 use bytes::Bytes;
 use chunk_prefetch::ReceivedChunk;
 use coppicedb_model::{Key, KeyRange};
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    GroupId, GroupRequest, GroupResponse, GroupResult, GroupStore, LeaderContext, LeaderOutput, MonotonicTime,
+    RequestId, Timestamp, decode, encode,
+};
 use destination::Incoming;
 use messages::{MigrationId, Reply, Step};
 use pacer::Pacer;

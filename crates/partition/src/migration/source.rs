@@ -15,7 +15,10 @@ use crate::leader::{BACKGROUND_STEP_INTERVAL, PartitionLeader};
 use crate::retention::ExportCursor;
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange, TableId, get_next_key};
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    Barrier, Effect, GroupId, GroupStore, LeaderContext, LeaderOutput, LogIndex, MonotonicTime, Route, Timestamp,
+    encode, get_encoded_bytes,
+};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -100,7 +103,8 @@ impl Outgoing {
         next_step_at: Option<MonotonicTime>,
     ) -> (MigrationId, Self) {
         let Route { range, group_id: destination, generation } = route;
-        let (phase, pending_step) = (Phase::Sealed { generation }, Some(Step::Activate(handoff)));
+        let phase = Phase::Sealed { generation };
+        let pending_step = Some(Step::Activate(handoff));
         (id, Self { range, destination, phase, pending_step, pending_since: None, next_step_at })
     }
 
@@ -364,8 +368,8 @@ impl PartitionLeader {
             }
             (&Phase::Sealed { generation }, Some(Reply::Resolving)) => {
                 // The recovery of those intents can need this range, so its requests must not be held any longer.
-                (outgoing.phase, outgoing.next_step_at) =
-                    (Phase::Activated { generation }, Some(context.now + RETRY_DELAY));
+                outgoing.phase = Phase::Activated { generation };
+                outgoing.next_step_at = Some(context.now + RETRY_DELAY);
                 let range = outgoing.range.clone();
                 self.retry_waiters_in(context, &range);
             }

@@ -136,7 +136,9 @@ impl PartitionLeader {
         }
         let max_bytes = self.config.chunk_size_bytes;
         let mut range = self.find_owned_range(context, &build_scan(range.clone(), max_bytes))?;
-        let (mut items, mut size_bytes, mut next_key) = (Vec::new(), 0, None);
+        let mut items = Vec::new();
+        let mut size_bytes = 0;
+        let mut next_key = None;
         let pause_key = context.store.scan_step(ITEMS, &range, Direction::Forward, &mut |key, value| {
             if size_bytes >= max_bytes {
                 next_key = Some(Key::copy_from_slice(key));

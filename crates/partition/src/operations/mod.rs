@@ -15,7 +15,10 @@ use crate::layout::ITEMS;
 use crate::leader::PartitionLeader;
 use crate::tree::Usage;
 use coppicedb_model::{Change, Item, Key, TableId};
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    Barrier, Effect, GroupError, GroupRequest, GroupResponse, GroupStore, Keys, LeaderContext, LogIndex, MonotonicTime,
+    RequestId, Route, RouteSource,
+};
 
 /// A leaf's record is stored again when its size has changed by this fraction of the limit.
 const UNSAVED_SIZE_DIVISOR: u64 = 64;
@@ -185,7 +188,8 @@ impl PartitionLeader {
             Change::Delete => (Effect::Delete { column: ITEMS, key: key.clone() }, None),
             Change::Keep => return,
         };
-        let (old, new) = (Usage::from_item(current), Usage::from_item(new_item));
+        let old = Usage::from_item(current);
+        let new = Usage::from_item(new_item);
         self.write_item(context, key, |store| store.write(effect), old, new);
     }
 

@@ -11,7 +11,10 @@ use crate::retention::RecordId;
 use crate::shape::Access;
 use crate::tree::Usage;
 use coppicedb_model::{Item, Key, WriteFailure, WriteKind};
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    AttemptId, Barrier, FENCING_TRY_NUMBER, GroupRequest, GroupResponse, GroupStore, ItemWrite, Keys, LeaderContext,
+    LeaderOutput, LedgerWrite, Prepare, RequestId, Timestamp, Vote, WriteRejection,
+};
 use smallvec::SmallVec;
 
 const CONFLICT: (GroupResponse, Barrier) =
@@ -163,7 +166,8 @@ impl PartitionLeader {
             let (state, staged_item) = match action.kind {
                 WriteKind::Put(item) => {
                     context.counters.ordered_put_count += u64::from(is_locked);
-                    let (old, new) = (Usage::from_item(current.as_ref()), Usage::from_item(Some(&item)));
+                    let old = Usage::from_item(current.as_ref());
+                    let new = Usage::from_item(Some(&item));
                     let state =
                         if is_locked { IntentState::OrderedPut { new } } else { IntentState::StagedPut { old, new } };
                     (state, Some(item.into_bytes()))

@@ -9,7 +9,10 @@ use crate::leader::PartitionLeader;
 use crate::shape::Access;
 use bytes::BytesMut;
 use coppicedb_model::{Direction, Item, Key, KeyRange, POSITION_BYTES, get_next_key};
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    AttemptId, Barrier, GroupResponse, GroupStore, Keys, LeaderContext, LogIndex, ReadMode, ReadVersion, RequestId,
+    ScanRequest,
+};
 
 /// The items of a page share allocations of this size.
 const PAGE_CHUNK_BYTES: usize = 32 << 10;
@@ -118,7 +121,9 @@ impl PartitionLeader {
             let mut readable = self.find_owned_range(context, request)?;
             let locked_key = self.intents.find_locked_key(&readable, request.direction, arrival_ordinal);
             stop_before_key(&mut readable, locked_key.as_ref(), request.direction);
-            let (mut first_key, mut paused_key, mut step_bytes) = (None, None, 0);
+            let mut first_key = None;
+            let mut paused_key = None;
+            let mut step_bytes = 0;
             let mut work_limit_key = None;
             if !readable.is_empty() {
                 let mut chunk = BytesMut::new();

@@ -9,7 +9,10 @@ use crate::leader::PartitionLeader;
 use crate::retention::{RecordId, Retained};
 use crate::tree::Usage;
 use coppicedb_model::{Change, Key, WriteKind};
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    AttemptId, AttemptStatus, Barrier, GroupError, GroupResponse, GroupStore, Keys, LeaderContext, LeaderOutput,
+    Timestamp, Verdict,
+};
 use std::collections::BTreeMap;
 
 /// An intent that blocks a request is recovered at this fraction of the usual delay.
@@ -40,7 +43,8 @@ impl PartitionLeader {
         let Some(&IntentRecord { ref state, vote, .. }) = self.intents.get_intent(attempt, key) else { return };
         if let IntentState::Ledger { digest, .. } = *state {
             self.intents.finish_intent(context, attempt, key);
-            let (id, token) = (RecordId::from_ledger_key(key), Retained::Token { digest, attempt, timestamp });
+            let id = RecordId::from_ledger_key(key);
+            let token = Retained::Token { digest, attempt, timestamp };
             self.ledger_records.insert_record(context.store, self.state.get_elapsed_ms(context.now), id, key, token);
             return self.queues.mark_changed(key);
         }
@@ -124,7 +128,8 @@ impl PartitionLeader {
     fn fence_attempt(&mut self, context: &mut LeaderContext<'_>, attempt: AttemptId, key: &Key) {
         context.counters.fence_count += 1;
         context.clock.observe_timestamp(attempt.time);
-        let (elapsed_ms, id) = (self.state.get_elapsed_ms(context.now), RecordId::from_attempt(attempt));
+        let elapsed_ms = self.state.get_elapsed_ms(context.now);
+        let id = RecordId::from_attempt(attempt);
         self.retry_records.insert_record(context.store, elapsed_ms, id, key, Retained::Fence { attempt });
         self.refuse_prepares(context, attempt);
     }
@@ -198,7 +203,8 @@ impl PartitionLeader {
             // Each migration restarts the delay, so a range that keeps moving must not have to outlast it.
             let is_imported_due = intent.is_imported && (intent.is_marker() || age >= delay / BLOCKING_DELAY_DIVISOR);
             if age >= delay || is_imported_due || (age >= delay / BLOCKING_DELAY_DIVISOR && is_blocking()) {
-                (intent.checked_at, intent.is_imported) = (context.now, false);
+                intent.checked_at = context.now;
+                intent.is_imported = false;
                 let IntentRecord { key, attempt, ledger_key, .. } = &intent.record;
                 overdue.entry(*attempt).or_insert_with(|| (ledger_key.clone(), Keys::new())).1.push(key.clone());
             }

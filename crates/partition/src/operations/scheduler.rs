@@ -4,7 +4,10 @@ use super::{BlockReason, Operation, TryResult};
 use crate::layout::ITEMS;
 use crate::leader::PartitionLeader;
 use coppicedb_model::KeyRange;
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    Barrier, GroupError, GroupRequest, GroupResponse, GroupStore, LeaderContext, LeaderOutput, Limit, Overload,
+    RequestId, Vote,
+};
 use std::time::Duration;
 
 /// A request yields if an item still has a younger holder this long after the wound, which may have been lost.
@@ -89,7 +92,8 @@ impl PartitionLeader {
                 context.counters.awaited_intent_count += 1;
                 context.outputs.push((Barrier::default(), LeaderOutput::AwaitCommit(attempt)));
             });
-            let (length, max_length) = (self.queues.get_queue_length(&key) as u64, self.config.max_queue_length as u64);
+            let length = self.queues.get_queue_length(&key) as u64;
+            let max_length = self.config.max_queue_length as u64;
             if self.queues.join_queue(request_id, key) {
                 has_joined = true;
                 if length >= max_length {

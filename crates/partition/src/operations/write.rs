@@ -6,7 +6,10 @@ use crate::leader::PartitionLeader;
 use crate::retention::RecordId;
 use crate::shape::Access;
 use coppicedb_model::{Change, Item, KeyPosition, Projection, TableId, WriteKind};
-use coppicedb_protocol::*;
+use coppicedb_protocol::{
+    CallIdentity, CallRecords, GroupResponse, GroupStore, ItemWrite, LeaderContext, WriteReceipt, WriteRejection,
+    WriteResult,
+};
 
 /// Evaluates `write` on the item's `current` value.
 pub(super) fn evaluate_write(write: &ItemWrite, current: Option<&Item>) -> Result<Change, WriteRejection> {

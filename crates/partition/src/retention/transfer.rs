@@ -46,7 +46,8 @@ impl RetentionLog {
         cursor: &mut ExportCursor,
         budget_bytes: &mut usize,
     ) -> Vec<Record> {
-        let (first, last) = (KeyPosition::from_key(&range.start), KeyPosition::from_key(&range.end));
+        let first = KeyPosition::from_key(&range.start);
+        let last = KeyPosition::from_key(&range.end);
         let is_last_included = last.to_boundary() < range.end;
         let mut records = Vec::new();
         let unread = build_range_from(cursor.next_sequence);
@@ -113,7 +114,8 @@ impl RetentionLog {
                     let matches = bundle.filter(|(sequence, _)| bundled.binary_search(sequence).is_ok());
                     records.extend(matches.map(|(_, record)| (record.0.id, record)));
                 }
-                (unread, sequences) = (later, later);
+                unread = later;
+                sequences = later;
                 later.first().is_some_and(|&sequence| sequence - last_sequence <= MAX_SCANNED_GAP)
             });
         }

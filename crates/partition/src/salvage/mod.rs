@@ -69,7 +69,8 @@ struct AttemptTraces {
 
 impl AttemptTraces {
     fn add_intent(&mut self, intent: StoredIntent, is_source: bool) {
-        let (record, is_pending) = (&intent.record, is_source && !intent.is_removed);
+        let record = &intent.record;
+        let is_pending = is_source && !intent.is_removed;
         self.ledger_key = record.ledger_key.clone();
         match &record.state {
             IntentState::Ledger { keys, verdict, .. } => {

@@ -168,7 +168,8 @@ impl PartitionLeader {
     /// Cuts `range` out of the owned leaf that holds its start, and returns the range of the resulting leaf.
     pub(crate) fn isolate_leaf(&mut self, context: &mut LeaderContext<'_>, range: &KeyRange) -> KeyRange {
         let (leaf_range, leaf) = self.tree.leaves.get(&range.start).expect("the caller has checked the ownership");
-        let (leaf_range, mut plan) = (leaf_range.clone(), ChildPlan::new(&leaf.record.shape));
+        let leaf_range = leaf_range.clone();
+        let mut plan = ChildPlan::new(&leaf.record.shape);
         plan.get_last_child().is_usage_estimated = true;
         plan.isolate_range(range.clone());
         if plan.children.len() > 1 {

@@ -150,7 +150,8 @@ impl SplitKeyScan {
             plan.children[index].usage += segment.usage;
         }
         if self.is_forced && plan.children.len() == 1 && !self.is_range_leaf && total_bytes == 0 {
-            let (first, last) = (KeyPosition::from_key(&self.range.start), KeyPosition::from_key(&self.range.end));
+            let first = KeyPosition::from_key(&self.range.start);
+            let last = KeyPosition::from_key(&self.range.end);
             let last_hash = if first.table_id == last.table_id { last.hash } else { u64::MAX };
             plan.start_child(KeyPosition { hash: first.hash.midpoint(last_hash), ..first }.to_boundary());
         }

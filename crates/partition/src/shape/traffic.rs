@@ -86,7 +86,8 @@ impl Traffic {
 
     /// Returns the traffic of a child leaf, as far as the sample shows it.
     pub(super) fn select_range(&self, now: MonotonicTime, range: &KeyRange) -> Self {
-        let (reads, writes) = (self.reads.select_range(range), self.writes.select_range(range));
+        let reads = self.reads.select_range(range);
+        let writes = self.writes.select_range(range);
         Self { reads, writes, arrived_at: self.arrived_at, ..Self::new(now) }
     }
 

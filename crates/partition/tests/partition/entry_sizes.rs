@@ -26,7 +26,8 @@ fn assert_entries_are_bounded(cluster: &Cluster) {
 
 #[test]
 fn test_seal_waits_for_large_intents_and_is_aborted_if_they_remain() {
-    let (mut cluster, keys) = (Cluster::new(), create_keys(30));
+    let mut cluster = Cluster::new();
+    let keys = create_keys(30);
     let attempts: Vec<_> = keys.iter().map(|key| cluster.prepare_write(create_large_put(key))).collect();
     cluster.start_migration(&keys[0]);
     cluster.run_for(Duration::from_secs(11));
@@ -43,7 +44,8 @@ fn test_seal_waits_for_large_intents_and_is_aborted_if_they_remain() {
 
 #[test]
 fn test_writes_that_waited_for_one_item_are_spread_over_entries() {
-    let (mut cluster, key) = (Cluster::new(), create_key("player", 0));
+    let mut cluster = Cluster::new();
+    let key = create_key("player", 0);
     let holder = cluster.prepare_write(create_put(&key, 0));
     let request_ids = [(); 20].map(|()| cluster.submit_write(create_large_put(&key)));
     cluster.commit_key(holder, &key);
@@ -56,9 +58,11 @@ fn test_writes_that_waited_for_one_item_are_spread_over_entries() {
 
 #[test]
 fn test_commit_of_small_updates_to_large_items_is_spread_over_entries() {
-    let (mut cluster, keys) = (Cluster::new(), create_keys(20));
+    let mut cluster = Cluster::new();
+    let keys = create_keys(20);
     keys.iter().for_each(|key| cluster.write_item(create_large_put(key)));
-    let (attempt, ledger_key) = (cluster.issue_attempt_id(), create_ledger_key("token"));
+    let attempt = cluster.issue_attempt_id();
+    let ledger_key = create_ledger_key("token");
     let writes = keys.iter().map(|key| create_add(key, 1)).collect();
     let prepare = Prepare { attempt, priority: attempt, ledger_key, ledger_write: None, writes };
     let request_id = cluster.submit_request(ROOT, GroupRequest::Prepare(prepare));
@@ -73,7 +77,8 @@ fn test_commit_of_small_updates_to_large_items_is_spread_over_entries() {
 
 #[test]
 fn test_old_intents_are_logged_again_over_several_entries() {
-    let (mut cluster, keys) = (Cluster::new(), create_keys(11));
+    let mut cluster = Cluster::new();
+    let keys = create_keys(11);
     let values = format!(r#"{{":padding":{{"S":"{}"}}}}"#, "x".repeat(PADDING_BYTES));
     for key in &keys[1..] {
         let mut write = create_put(key, 0);
@@ -91,9 +96,11 @@ fn test_old_intents_are_logged_again_over_several_entries() {
 
 #[test]
 fn test_vote_reports_returned_items_beyond_its_limit_as_errors() {
-    let (mut cluster, keys) = (Cluster::new(), create_keys(100));
+    let mut cluster = Cluster::new();
+    let keys = create_keys(100);
     keys.iter().for_each(|key| cluster.write_item(create_large_put(key)));
-    let (attempt, ledger_key) = (cluster.issue_attempt_id(), create_ledger_key("token"));
+    let attempt = cluster.issue_attempt_id();
+    let ledger_key = create_ledger_key("token");
     let mut writes: Vec<_> = keys.iter().map(|key| create_add(key, -1)).collect();
     writes.iter_mut().for_each(|write| write.returned_items.old_on_failure = true);
     let prepare = Prepare { attempt, priority: attempt, ledger_key, ledger_write: None, writes };
@@ -105,7 +112,8 @@ fn test_vote_reports_returned_items_beyond_its_limit_as_errors() {
 
 #[test]
 fn test_events_behind_an_old_intent_are_deleted_over_several_entries() {
-    let (mut cluster, keys) = (Cluster::new(), create_keys(2));
+    let mut cluster = Cluster::new();
+    let keys = create_keys(2);
     let old_attempt = cluster.prepare_write(create_put(&keys[0], 0));
     for _ in 0..50_000 {
         let attempt = cluster.prepare_write(create_put(&keys[1], 0));

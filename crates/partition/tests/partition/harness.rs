@@ -240,7 +240,8 @@ impl Cluster {
 
     /// Runs the timers and delivers every call. Returns the calls.
     pub fn run_for(&mut self, duration: Duration) -> Vec<(GroupId, GroupRequest)> {
-        let (end, mut calls) = (self.now + duration, Vec::new());
+        let end = self.now + duration;
+        let mut calls = Vec::new();
         while self.now < end {
             self.advance_time(Duration::from_millis(10));
             calls.extend(std::iter::from_fn(|| self.deliver_call()));
@@ -250,7 +251,8 @@ impl Cluster {
 
     pub fn submit_request(&mut self, group_id: GroupId, request: GroupRequest) -> RequestId {
         self.next_id += 1;
-        let (request_id, deadline) = (RequestId(self.next_id), self.now + Duration::from_secs(5));
+        let request_id = RequestId(self.next_id);
+        let deadline = self.now + Duration::from_secs(5);
         self.call_leader(group_id, |leader, context| leader.handle_request(context, request_id, request, deadline));
         request_id
     }

@@ -10,7 +10,8 @@ fn measure_age(cluster: &mut Cluster, group_id: GroupId) -> Duration {
 
 #[test]
 fn test_age_ignores_jumps_of_the_hybrid_clock_and_counts_time_without_a_leader() {
-    let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
+    let mut cluster = Cluster::new();
+    let key = create_key("player", 1);
     let attempt = cluster.prepare_write(create_put(&key, 1));
     cluster.call_leader(ROOT, |_, context| context.clock.observe_timestamp(Timestamp(300_000_000_000)));
     cluster.advance_time(Duration::from_secs(2));
@@ -27,8 +28,10 @@ fn test_age_ignores_jumps_of_the_hybrid_clock_and_counts_time_without_a_leader()
 #[test]
 fn test_lifetime_is_counted_once_and_includes_a_delayed_handoff() {
     for has_failover in [false, true] {
-        let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
-        let (attempt, prepared_at) = (cluster.prepare_write(create_put(&key, 1)), cluster.now);
+        let mut cluster = Cluster::new();
+        let key = create_key("player", 1);
+        let attempt = cluster.prepare_write(create_put(&key, 1));
+        let prepared_at = cluster.now;
         cluster.advance_time(Duration::from_secs(2));
         // The destination's clock starts again at zero.
         cluster.fail_over(OTHER);

@@ -16,7 +16,8 @@ fn test_migration_converges_when_writes_outrun_rate_limit() {
     cluster.map.settings.migration_rate = 20_000;
     let first_key = create_key("player", 0);
     cluster.start_migration(&first_key);
-    let (mut rng, mut expected) = (fastrand::Rng::with_seed(3), BTreeMap::new());
+    let mut rng = fastrand::Rng::with_seed(3);
+    let mut expected = BTreeMap::new();
     for step in 0.. {
         assert!(step < 1_000, "the migration has not finished");
         if cluster.counters.migration_count == 1 {
@@ -24,7 +25,8 @@ fn test_migration_converges_when_writes_outrun_rate_limit() {
         }
         let mut request_ids = Vec::new();
         for _ in 0..40 {
-            let (key, gold) = (create_key("player", rng.u32(..200)), rng.bool().then_some(step));
+            let key = create_key("player", rng.u32(..200));
+            let gold = rng.bool().then_some(step);
             request_ids
                 .push(cluster.submit_write(gold.map_or_else(|| create_delete(&key), |gold| create_put(&key, gold))));
             expected.insert(key, gold.map(create_item));
@@ -68,7 +70,8 @@ fn test_failover_at_any_step_keeps_one_owner_with_intents_and_retry_records() {
 
 #[test]
 fn test_sealed_range_holds_requests_and_then_redirects() {
-    let (mut cluster, key) = (create_filled_cluster(1), create_key("player", 0));
+    let mut cluster = create_filled_cluster(1);
+    let key = create_key("player", 0);
     cluster.start_migration(&key);
     cluster.advance_time(Duration::from_millis(1));
     cluster.deliver_call();
@@ -83,7 +86,8 @@ fn test_sealed_range_holds_requests_and_then_redirects() {
 
 #[test]
 fn test_delayed_steps_of_finished_migration_change_nothing() {
-    let (mut cluster, key) = (create_filled_cluster(50), create_key("player", 0));
+    let mut cluster = create_filled_cluster(50);
+    let key = create_key("player", 0);
     cluster.start_migration(&key);
     let old_steps = cluster.run_for(Duration::from_secs(1));
     cluster.start_migration(&key);
@@ -123,7 +127,8 @@ fn test_urgent_move_splits_leaf_that_is_too_large() {
         (sort_keys, 1, true, false),
     ];
     for (case_index, (choose_key, writes_per_step, is_urgent, is_move_expected)) in cases.into_iter().enumerate() {
-        let (mut cluster, mut rng) = (Cluster::new(), fastrand::Rng::with_seed(1));
+        let mut cluster = Cluster::new();
+        let mut rng = fastrand::Rng::with_seed(1);
         let mut write_for_two_seconds = |cluster: &mut Cluster| {
             for _ in 0..200 {
                 (0..writes_per_step).for_each(|_| cluster.write_item(create_put(&choose_key(rng.u32(..)), 0)));
@@ -194,7 +199,8 @@ fn test_move_copies_slowly_until_one_is_urgent() {
 
 #[test]
 fn test_records_do_not_multiply_when_range_moves_back_and_forth() {
-    let (mut cluster, key) = (create_filled_cluster(50), create_key("player", 0));
+    let mut cluster = create_filled_cluster(50);
+    let key = create_key("player", 0);
     let mut measure_migration = || {
         cluster.start_migration(&key);
         let steps = cluster.run_for(Duration::from_secs(1));
@@ -236,14 +242,16 @@ fn test_waiting_scan_does_not_pass_intent_that_migration_brings() {
 
 #[test]
 fn test_source_redirects_while_destination_resolves_intents_on_deleted_table() {
-    let (mut cluster, key) = (Cluster::new(), create_key("player", 0));
+    let mut cluster = Cluster::new();
+    let key = create_key("player", 0);
     let attempt = cluster.prepare_write(create_put(&key, 1));
     cluster.start_migration(&key);
     cluster.advance_time(Duration::from_millis(1));
     cluster.deliver_call();
     cluster.advance_time(Duration::from_millis(1));
     std::sync::Arc::make_mut(cluster.map.tables.get_mut(&TABLE).unwrap()).is_deleting = true;
-    (cluster.map.version, cluster.map.drop_version) = (2, 2);
+    cluster.map.version = 2;
+    cluster.map.drop_version = 2;
     cluster.run_for(Duration::from_millis(500));
 
     let reply = cluster.execute_request(ROOT, GroupRequest::Probe { attempt, keys: [key.clone()].into() });
@@ -259,7 +267,8 @@ fn test_source_redirects_while_destination_resolves_intents_on_deleted_table() {
 #[test]
 fn test_handoff_is_small_after_burst_of_writes() {
     for step_count in 1..30 {
-        let (mut cluster, key) = (create_filled_cluster(200), create_key("player", 0));
+        let mut cluster = create_filled_cluster(200);
+        let key = create_key("player", 0);
         cluster.start_migration(&key);
         for _ in 0..step_count {
             cluster.deliver_call();
@@ -277,7 +286,8 @@ fn test_handoff_is_small_after_burst_of_writes() {
 #[test]
 fn test_records_travel_in_small_chunks_unless_the_group_is_idle() {
     for is_idle in [false, true] {
-        let (mut cluster, key) = (Cluster::new(), create_key("player", 0));
+        let mut cluster = Cluster::new();
+        let key = create_key("player", 0);
         (0..40_000).for_each(|_| cluster.write_item(create_put(&key, 0)));
         cluster.start_migration(&key);
         let mut sizes_bytes = Vec::new();
@@ -296,7 +306,8 @@ fn test_records_travel_in_small_chunks_unless_the_group_is_idle() {
 #[test]
 fn test_records_of_other_ranges_cost_few_round_trips() {
     let mut cluster = create_filled_cluster(2);
-    let (key, other_key) = (create_key("player", 0), create_key("other", 0));
+    let key = create_key("player", 0);
+    let other_key = create_key("other", 0);
     cluster.write_item(create_put(&other_key, 0));
     let partition_id = cluster.list_leaves(ROOT, TABLE)[0].id;
     cluster.send_command(ROOT, GroupCommand::Split { partition_id });
@@ -313,7 +324,8 @@ fn test_records_of_other_ranges_cost_few_round_trips() {
 #[test]
 fn test_intent_and_marker_of_a_range_that_keeps_migrating_are_recovered() {
     for is_committed in [false, true] {
-        let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+        let mut cluster = Cluster::new();
+        let key = create_key("bank", 1);
         let attempt = cluster.prepare_write(create_put(&key, 7));
         if is_committed {
             cluster.commit_key(attempt, &key);

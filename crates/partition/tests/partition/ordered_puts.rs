@@ -19,7 +19,8 @@ fn prepare_two_puts(cluster: &mut Cluster, key: &Key) -> [AttemptId; 2] {
 
 #[test]
 fn test_put_follows_only_a_fully_prepared_put_and_votes_above_it() {
-    let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+    let mut cluster = Cluster::new();
+    let key = create_key("bank", 1);
     let holder = cluster.prepare_write(create_put(&key, 0));
     let attempts = [(); 2].map(|()| cluster.issue_attempt_id());
     let [first, second] = attempts.map(|attempt| cluster.submit_prepare(attempt, create_put(&key, 1)));
@@ -35,7 +36,8 @@ fn test_put_follows_only_a_fully_prepared_put_and_votes_above_it() {
 #[test]
 fn test_put_waits_unless_its_condition_holds_for_every_outcome() {
     for (current_gold, pending_gold, is_admitted) in [(5, 5, true), (0, 5, false), (5, 0, false)] {
-        let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+        let mut cluster = Cluster::new();
+        let key = create_key("bank", 1);
         cluster.write_item(create_put(&key, current_gold));
         let holder = cluster.prepare_write(create_put(&key, pending_gold));
         send_other_votes(&mut cluster, holder, std::slice::from_ref(&key));
@@ -48,7 +50,8 @@ fn test_put_waits_unless_its_condition_holds_for_every_outcome() {
 #[test]
 fn test_later_put_wins_in_any_commit_order_across_failover_and_migration() {
     for order in [[0, 1], [1, 0]] {
-        let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+        let mut cluster = Cluster::new();
+        let key = create_key("bank", 1);
         let attempts = prepare_two_puts(&mut cluster, &key);
         cluster.start_migration(&key);
         cluster.run_for(Duration::from_millis(200));
@@ -64,7 +67,8 @@ fn test_later_put_wins_in_any_commit_order_across_failover_and_migration() {
 #[test]
 fn test_ordered_puts_count_one_item_and_abort_independently() {
     for (committed, expected_gold) in [(vec![0], 1), (vec![1], 2), (vec![0, 1], 2), (vec![1, 0], 2)] {
-        let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+        let mut cluster = Cluster::new();
+        let key = create_key("bank", 1);
         let attempts = prepare_two_puts(&mut cluster, &key);
         committed.iter().for_each(|&index| cluster.commit_key(attempts[index], &key));
         attempts.into_iter().for_each(|attempt| cluster.release_key(attempt, &key));

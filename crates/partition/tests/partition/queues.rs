@@ -5,7 +5,8 @@ use std::time::Duration;
 
 #[test]
 fn test_prepares_are_admitted_in_priority_order() {
-    let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+    let mut cluster = Cluster::new();
+    let key = create_key("bank", 1);
     let mut holder = cluster.prepare_write(create_put(&key, 0));
     let attempts = [(); 3].map(|()| cluster.issue_attempt_id());
     let [third, first, second] = [2, 0, 1].map(|index| cluster.submit_prepare(attempts[index], create_put(&key, 1)));
@@ -20,7 +21,8 @@ fn test_prepares_are_admitted_in_priority_order() {
 
 #[test]
 fn test_older_prepare_behind_read_yields_to_commuting_holder() {
-    let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+    let mut cluster = Cluster::new();
+    let key = create_key("bank", 1);
     cluster.write_item(create_put(&key, 0));
     let older = cluster.issue_attempt_id();
     cluster.prepare_write(create_add(&key, 1));
@@ -33,7 +35,8 @@ fn test_older_prepare_behind_read_yields_to_commuting_holder() {
 
 #[test]
 fn test_older_prepare_wounds_younger_holder_and_keeps_its_position() {
-    let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+    let mut cluster = Cluster::new();
+    let key = create_key("bank", 1);
     let older = cluster.issue_attempt_id();
     let holder = cluster.prepare_write(create_put(&key, 1));
     let younger = cluster.issue_attempt_id();
@@ -48,7 +51,8 @@ fn test_older_prepare_wounds_younger_holder_and_keeps_its_position() {
 
 #[test]
 fn test_withdrawal_refuses_queued_prepare_and_keeps_intent() {
-    let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+    let mut cluster = Cluster::new();
+    let key = create_key("bank", 1);
     let holder = cluster.prepare_write(create_put(&key, 1));
     let waiter = cluster.issue_attempt_id();
     let request_id = cluster.submit_prepare(waiter, create_put(&key, 2));
@@ -62,7 +66,8 @@ fn test_withdrawal_refuses_queued_prepare_and_keeps_intent() {
 
 #[test]
 fn test_escrow_never_oversells() {
-    let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+    let mut cluster = Cluster::new();
+    let key = create_key("bank", 1);
     cluster.write_item(create_put(&key, 10));
     let holders = [-4, -4, 100].map(|amount| cluster.prepare_write(create_add(&key, amount)));
     cluster.write_item(create_add(&key, -2));
@@ -78,11 +83,13 @@ fn test_escrow_never_oversells() {
 
 #[test]
 fn test_contended_item_is_served_in_phases() {
-    let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+    let mut cluster = Cluster::new();
+    let key = create_key("bank", 1);
     cluster.write_item(create_put(&key, 0));
     let holder = cluster.prepare_write(create_add(&key, 1));
     let waiters = [(); 4].map(|()| {
-        let (read, attempt) = (cluster.submit_read(&key), cluster.issue_attempt_id());
+        let read = cluster.submit_read(&key);
+        let attempt = cluster.issue_attempt_id();
         (read, cluster.submit_prepare(attempt, create_add(&key, 1)))
     });
     assert!(waiters.iter().all(|(_, prepare)| cluster.take_vote(*prepare).is_none()));
@@ -95,7 +102,8 @@ fn test_contended_item_is_served_in_phases() {
 
 #[test]
 fn test_queued_write_has_no_effect_after_its_deadline() {
-    let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+    let mut cluster = Cluster::new();
+    let key = create_key("bank", 1);
     let holder = cluster.prepare_write(create_put(&key, 1));
     let write = cluster.submit_write(create_put(&key, 2));
     // The leader's timers do not run, as in a paused process.
@@ -135,7 +143,8 @@ fn test_fail_fast_rule_refuses_locked_and_older_prepares() {
 
 #[test]
 fn test_each_holder_that_blocks_a_request_is_awaited_once() {
-    let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+    let mut cluster = Cluster::new();
+    let key = create_key("bank", 1);
     let holder = cluster.prepare_write(create_put(&key, 0));
     assert_eq!(cluster.awaited_commits, []);
     let attempts = [(); 2].map(|()| cluster.issue_attempt_id());

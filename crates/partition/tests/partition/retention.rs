@@ -15,7 +15,8 @@ fn send_try(cluster: &mut Cluster, write: &ItemWrite, id: u128, try_number: TryN
 
 #[test]
 fn test_record_of_an_update_keeps_only_the_returned_paths() {
-    let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
+    let mut cluster = Cluster::new();
+    let key = create_key("player", 1);
     let mut put = create_put(&key, 0);
     let item = format!(r#"{{"gold":{{"N":"0"}},"padding":{{"S":"{}"}}}}"#, "x".repeat(40_000));
     put.action.kind = WriteKind::Put(Item::from_json(&item).unwrap());
@@ -38,7 +39,8 @@ fn test_record_of_an_update_keeps_only_the_returned_paths() {
 
 #[test]
 fn test_renewed_records_survive_migrations_without_multiplying() {
-    let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
+    let mut cluster = Cluster::new();
+    let key = create_key("player", 1);
     let write = create_put(&key, 1);
     let expected = send_try(&mut cluster, &write, 1, 1);
     let retry_after_migration = |cluster: &mut Cluster, try_number| {
@@ -59,7 +61,8 @@ fn test_renewed_records_survive_migrations_without_multiplying() {
 fn test_first_try_is_a_new_call_while_a_ledger_intent_outlives_the_record_of_its_tries() {
     let mut cluster = Cluster::new();
     let send_first_try = |cluster: &mut Cluster, call: CallIdentity| {
-        let (attempt, ledger_key) = (cluster.issue_attempt_id(), call.build_ledger_key());
+        let attempt = cluster.issue_attempt_id();
+        let ledger_key = call.build_ledger_key();
         let ledger_write = Some(LedgerWrite { digest: 0, call, is_key_ambiguous: true, keys: Vec::new() });
         let prepare = Prepare { attempt, priority: attempt, ledger_key, ledger_write, writes: Vec::new() };
         let request_id = cluster.submit_request(ROOT, GroupRequest::Prepare(prepare));

@@ -61,7 +61,8 @@ fn test_viral_hash_key_splits_within_three_seconds_and_merges_when_cold() {
 
 #[test]
 fn test_bulk_fill_promotes_no_hash_key() {
-    let (mut cluster, mut write_count) = (Cluster::new(), 0);
+    let mut cluster = Cluster::new();
+    let mut write_count = 0;
     cluster.map.settings.split_limits.write_rate = 100;
     run_writes(&mut cluster, 7_500, 3, || {
         write_count += 1;
@@ -75,7 +76,8 @@ fn test_bulk_fill_promotes_no_hash_key() {
 fn test_cold_viral_ranges_leave_no_records() {
     let second = Duration::from_secs(1);
     let config = PartitionConfig { merge_delay: second, retry_record_lifetime: second, ..PartitionConfig::default() };
-    let (mut cluster, mut rng) = (Cluster::with_config(config), fastrand::Rng::with_seed(3));
+    let mut cluster = Cluster::with_config(config);
+    let mut rng = fastrand::Rng::with_seed(3);
     let mut record_counts = Vec::new();
     for guild_index in 0..30 {
         let keys: Vec<Key> = (0..100).map(|index| create_key(&format!("guild-{guild_index}"), index)).collect();
@@ -92,7 +94,8 @@ fn test_cold_viral_ranges_leave_no_records() {
 
 #[test]
 fn test_hot_item_is_isolated_once() {
-    let (mut cluster, key) = (Cluster::new(), create_key("bank", 7));
+    let mut cluster = Cluster::new();
+    let key = create_key("bank", 7);
     run_writes(&mut cluster, 3_000, 5, || key.clone());
     let leaves = list_all_leaves(&mut cluster);
     assert!(leaves.iter().any(|leaf| leaf.range == KeyRange { start: key.clone(), end: get_next_key(&key) }));
@@ -102,7 +105,8 @@ fn test_hot_item_is_isolated_once() {
 #[test]
 fn test_sequential_keys_are_cut_once() {
     for step in [1, -1] {
-        let (mut cluster, mut sort_key) = (Cluster::new(), 1u32 << 20);
+        let mut cluster = Cluster::new();
+        let mut sort_key = 1u32 << 20;
         run_writes(&mut cluster, 3_000, 6, || {
             sort_key = sort_key.wrapping_add_signed(step);
             create_key("log", sort_key)

@@ -38,7 +38,8 @@ fn validate_version(cluster: &mut Cluster, key: &Key, version: ReadVersion, prio
 
 #[test]
 fn test_read_and_scan_wait_for_pending_insert_across_failover() {
-    let (mut cluster, key) = (Cluster::new(), create_key("player", 2));
+    let mut cluster = Cluster::new();
+    let key = create_key("player", 2);
     cluster.write_item(create_put(&create_key("player", 1), 1));
     let attempt = cluster.prepare_write(create_put(&key, 2));
     cluster.fail_over(ROOT);
@@ -93,7 +94,8 @@ fn test_scan_step_that_ends_at_the_last_owned_key_returns_its_page() {
 
 #[test]
 fn test_probe_fences_missing_prepare_and_finds_marker() {
-    let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
+    let mut cluster = Cluster::new();
+    let key = create_key("player", 1);
     let late_attempt = cluster.issue_attempt_id();
     assert!(!cluster.probe_key(late_attempt, &key));
     cluster.fail_over(ROOT);
@@ -108,7 +110,8 @@ fn test_probe_fences_missing_prepare_and_finds_marker() {
 
 #[test]
 fn test_attempt_floor_outlasts_expired_fence() {
-    let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
+    let mut cluster = Cluster::new();
+    let key = create_key("player", 1);
     let late_attempt = cluster.issue_attempt_id();
     assert!(!cluster.probe_key(late_attempt, &key));
     cluster.advance_time(Duration::from_secs(400));
@@ -122,7 +125,8 @@ fn test_attempt_floor_outlasts_expired_fence() {
 #[test]
 fn test_clock_passes_attempt_floor_after_clock_reset() {
     for is_restarted_after_expiry in [false, true] {
-        let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
+        let mut cluster = Cluster::new();
+        let key = create_key("player", 1);
         let restart_cluster = |cluster: &mut Cluster| {
             cluster.reset_clock();
             cluster.fail_over(ROOT);
@@ -166,7 +170,8 @@ fn test_first_verdict_wins() {
 
 #[test]
 fn test_token_lasts_ten_minutes_across_migration_and_then_reports_expiry() {
-    let (mut cluster, ledger_key) = (Cluster::new(), create_ledger_key("token"));
+    let mut cluster = Cluster::new();
+    let ledger_key = create_ledger_key("token");
     let attempt = cluster.issue_attempt_id();
     prepare_token(&mut cluster, attempt, 1, 1);
     cluster.commit_key(attempt, &ledger_key);
@@ -197,7 +202,8 @@ fn test_retry_fences_earlier_try() {
 
 #[test]
 fn test_repeated_write_applies_once_and_keeps_failure() {
-    let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
+    let mut cluster = Cluster::new();
+    let key = create_key("player", 1);
     cluster.write_item(create_put(&key, 5));
     let requests = [(1, -10), (2, 20)].map(|(call_id, amount)| GroupRequest::Write {
         write: create_add(&key, amount),
@@ -215,7 +221,8 @@ fn test_repeated_write_applies_once_and_keeps_failure() {
 
 #[test]
 fn test_validation_fails_after_any_change() {
-    let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
+    let mut cluster = Cluster::new();
+    let key = create_key("player", 1);
     let priority = cluster.issue_attempt_id();
     let changes: [fn(&mut Cluster, &Key); 4] = [
         |cluster, key| {
@@ -244,7 +251,8 @@ fn test_validation_fails_after_any_change() {
 
 #[test]
 fn test_read_lock_delays_writer_until_validation_or_timeout() {
-    let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
+    let mut cluster = Cluster::new();
+    let key = create_key("player", 1);
     let priority = cluster.issue_attempt_id();
     for is_validated in [true, false] {
         let version = read_version(&mut cluster, &key, ReadMode::Locking, priority);
@@ -260,7 +268,8 @@ fn test_read_lock_delays_writer_until_validation_or_timeout() {
 
 #[test]
 fn test_old_intent_is_recovered() {
-    let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
+    let mut cluster = Cluster::new();
+    let key = create_key("player", 1);
     let attempt = cluster.prepare_write(create_put(&key, 1));
     cluster.advance_time(Duration::from_millis(900));
     assert_eq!(cluster.recoveries, []);
@@ -270,10 +279,12 @@ fn test_old_intent_is_recovered() {
 
 #[test]
 fn test_deletion_waits_for_intents_and_then_frees_items() {
-    let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
+    let mut cluster = Cluster::new();
+    let key = create_key("player", 1);
     let attempt = cluster.prepare_write(create_put(&key, 1));
     Arc::make_mut(cluster.map.tables.get_mut(&TABLE).unwrap()).is_deleting = true;
-    (cluster.map.version, cluster.map.drop_version) = (2, 2);
+    cluster.map.version = 2;
+    cluster.map.drop_version = 2;
     let get_drop_version = |cluster: &mut Cluster| {
         cluster.advance_time(Duration::from_millis(300));
         cluster.call_leader(ROOT, |leader, context| leader.get_load(context.now).drop_version)
@@ -294,7 +305,8 @@ fn test_deletion_waits_for_intents_and_then_frees_items() {
 
 #[test]
 fn test_write_after_restart_is_stamped_above_commit_from_faster_clock() {
-    let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+    let mut cluster = Cluster::new();
+    let key = create_key("bank", 1);
     let attempt = cluster.prepare_write(create_put(&key, 1));
     let timestamp = Timestamp(attempt.time.0 + Duration::from_secs(3_600).as_nanos() as u64);
     let request = GroupRequest::Commit { attempt, keys: [key.clone()].into(), timestamp };
@@ -309,7 +321,9 @@ fn test_write_after_restart_is_stamped_above_commit_from_faster_clock() {
 
 #[test]
 fn test_intent_in_doubt_does_not_keep_later_events() {
-    let (mut cluster, key, other_key) = (Cluster::new(), create_key("bank", 1), create_key("bank", 2));
+    let mut cluster = Cluster::new();
+    let key = create_key("bank", 1);
+    let other_key = create_key("bank", 2);
     let attempt = cluster.prepare_write(create_put(&key, 7));
     for _ in 0..200 {
         let other_attempt = cluster.prepare_write(create_put(&other_key, 1));
@@ -327,7 +341,8 @@ fn test_intent_in_doubt_does_not_keep_later_events() {
 #[test]
 fn test_released_marker_reappears_only_on_an_owned_key() {
     for is_migrated in [false, true] {
-        let (mut cluster, key) = (Cluster::new(), create_key("bank", 1));
+        let mut cluster = Cluster::new();
+        let key = create_key("bank", 1);
         // The intent of a key that stays keeps the marker's events in the log.
         let holder = cluster.prepare_write(create_put(&create_ledger_key("other"), 0));
         let attempt = cluster.prepare_write(create_put(&key, 7));
@@ -346,7 +361,8 @@ fn test_released_marker_reappears_only_on_an_owned_key() {
 
 #[test]
 fn test_prepare_that_its_release_has_overtaken_leaves_no_intent() {
-    let (mut cluster, key) = (Cluster::new(), create_key("player", 1));
+    let mut cluster = Cluster::new();
+    let key = create_key("player", 1);
     let late_attempt = cluster.issue_attempt_id();
     cluster.release_key(late_attempt, &key);
     let request_id = cluster.submit_prepare(late_attempt, create_put(&key, 1));

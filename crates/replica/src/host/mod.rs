@@ -363,7 +363,8 @@ impl ReplicaHost {
         self.handle_damage();
         let context = &mut self.context;
         context.handle_tick();
-        let (mut log_bytes, mut large_snapshot_count) = (0, 0);
+        let mut log_bytes = 0;
+        let mut large_snapshot_count = 0;
         context.statistics.incomplete_replica_count = 0;
         self.replicas.touch_all(|replica| {
             replica.handle_tick(context);

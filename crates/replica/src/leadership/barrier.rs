@@ -99,6 +99,7 @@ impl Leadership {
             confirmed_round = confirmed_round.max(self.get_confirmed_round(core));
         }
         progress.has_changed |= (commit_index, confirmed_round) != (progress.commit_index, progress.confirmed_round);
-        (progress.commit_index, progress.confirmed_round) = (commit_index, confirmed_round);
+        progress.commit_index = commit_index;
+        progress.confirmed_round = confirmed_round;
     }
 }

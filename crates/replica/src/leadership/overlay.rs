@@ -105,7 +105,8 @@ impl Overlay {
     fn close_bundle(&mut self, column: Column, index: LogIndex) {
         let ColumnOverlay { versions, bundle_key, bundle_value, .. } = self.get_column(column);
         if !bundle_value.is_empty() {
-            let (key, value) = (Key::copy_from_slice(bundle_key), Bytes::copy_from_slice(bundle_value));
+            let key = Key::copy_from_slice(bundle_key);
+            let value = Bytes::copy_from_slice(bundle_value);
             bundle_value.clear();
             bundle_value.shrink_to(2 * MAX_BUNDLE_BYTES);
             versions.insert(key.clone(), Version { value: Some(value.clone()), index });
@@ -151,7 +152,8 @@ pub struct LeaderStore<'a> {
 
 impl<'a> LeaderStore<'a> {
     pub(crate) fn new(core: &Core, overlay: &'a mut Overlay, storage: &'a mut Storage, max_batch_bytes: usize) -> Self {
-        let (term, commit_index) = (core.raft.term, core.raft.raft_log.committed);
+        let term = core.raft.term;
+        let commit_index = core.raft.raft_log.committed;
         let open_index = core.raft.raft_log.last_index() + 1;
         let Core { group_id, store_id, last_entry_time, .. } = *core;
         let initial_damaged_read_count = storage.get_damaged_read_count();
@@ -362,7 +364,8 @@ struct Merge<'a, 'b> {
 impl<'a, 'b> Merge<'a, 'b> {
     fn new(overlay: &'a ColumnOverlay, range: &KeyRange, direction: Direction, visitor: &'a mut Visitor<'b>) -> Self {
         let versions = overlay.versions.range::<[u8], _>((Included(&range.start[..]), Excluded(&range.end[..])));
-        let (is_stopped, is_shadowed) = (false, false);
+        let is_stopped = false;
+        let is_shadowed = false;
         let mut merge =
             Self { versions, next_version: None, direction, visitor, is_stopped, is_shadowed, dependency: 0 };
         merge.advance_version();

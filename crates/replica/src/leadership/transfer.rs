@@ -108,7 +108,8 @@ impl Leadership {
         let Some(transfer) = &mut self.transfer else { return };
         transfer.elapsed_ticks += 1;
         transfer.is_requested = false;
-        let (target, is_expired) = (transfer.target, transfer.elapsed_ticks > context.election_ticks / 2);
+        let target = transfer.target;
+        let is_expired = transfer.elapsed_ticks > context.election_ticks / 2;
         if let Some(member) = self.find_member_mut(target) {
             if !is_expired && member.eligible_ticks.is_some() {
                 return;

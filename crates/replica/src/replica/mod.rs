@@ -266,7 +266,8 @@ impl Replica {
         if unstable.is_empty() && !has_vote_changed && !(must_log_commit && hard_state != self.logged_state) {
             return;
         }
-        let (first_index, entries) = (raft_log.unstable.offset, unstable.iter().map(LogEntry::from).collect());
+        let first_index = raft_log.unstable.offset;
+        let entries = unstable.iter().map(LogEntry::from).collect();
         let sequence = context.append_record(&Record::Append { group_id, hard_state, first_index, entries });
         if let Some(last) = unstable.last().map(|entry| LogPosition { term: entry.term, index: entry.index }) {
             for entry in &raft_log.unstable.entries {
@@ -364,7 +365,8 @@ impl Replica {
     }
 
     pub fn get_status(&self, context: &Context) -> GroupStatus {
-        let (raft, configuration) = (&self.core.raft, self.core.get_configuration());
+        let raft = &self.core.raft;
+        let configuration = self.core.get_configuration();
         let role = match raft.state {
             _ if self.is_rejoining() => Role::Rejoining,
             StateRole::Leader => Role::Leader,

@@ -68,7 +68,8 @@ impl Replica {
     }
 
     fn create_report(&self) -> Report {
-        let (log, raft) = (self.core.get_log(), &self.core.raft);
+        let log = self.core.get_log();
+        let raft = &self.core.raft;
         let position = log.get_position(raft.raft_log.committed);
         let mut configuration = log.configuration.clone();
         let mut additions = Vec::new();
@@ -251,7 +252,8 @@ impl Replica {
         let term = rejoin.reports.values().map(|report| report.term).fold(own_report.term, u64::max);
         self.core.raft.become_follower(term, INVALID_ID);
         self.core.raft.vote = self.core.id.0;
-        let (group_id, hard_state) = (self.core.group_id, self.core.get_hard_state());
+        let group_id = self.core.group_id;
+        let hard_state = self.core.get_hard_state();
         let record = Record::FinishRejoin { group_id, hard_state, vote_floors: self.vote_floors.clone() };
         self.core.term_sequence = context.append_record(&record);
         self.logged_state = hard_state;

@@ -172,7 +172,8 @@ fn read_range(
     (column, range): (Column, &KeyRange),
     remaining_bytes: &mut usize,
 ) -> Option<RangeContents> {
-    let (mut entries, mut next_key) = (Vec::new(), None);
+    let mut entries = Vec::new();
+    let mut next_key = None;
     let Context { storage, snapshot_budget_bytes, .. } = context;
     let damaged_read_count = storage.get_damaged_read_count();
     let pause_key = storage.scan_step(core.store_id.get_space(column), range, Direction::Forward, &mut |key, value| {

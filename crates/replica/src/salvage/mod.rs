@@ -88,7 +88,8 @@ impl SalvagedStore {
 
 impl GroupStore for SalvagedStore {
     fn get(&mut self, column: Column, key: &[u8]) -> Option<Bytes> {
-        let (range, mut result) = (KeyRange { start: Key::copy_from_slice(key), end: get_next_key(key) }, None);
+        let range = KeyRange { start: Key::copy_from_slice(key), end: get_next_key(key) };
+        let mut result = None;
         self.scan_forward(column, &range, &mut |_, value| {
             result = Some(Bytes::copy_from_slice(value));
             false

@@ -67,7 +67,8 @@ impl SalvagedReplica {
     /// Returns the unapplied entries that lead to the end of the log of `newest`. If the two logs have no entry in
     /// common, returns only the own committed entries, as an error.
     pub(super) fn list_entries_up_to(&self, newest: &Core) -> Result<Vec<Entry>, Vec<Entry>> {
-        let (log, applied_index) = (self.core.get_log(), self.core.raft.raft_log.applied);
+        let log = self.core.get_log();
+        let applied_index = self.core.raft.raft_log.applied;
         let list_own_entries =
             |last_index: LogIndex| log.iterate_after(applied_index).take_while(move |entry| entry.index <= last_index);
         let common_index = applied_index.max(newest.get_log().get_base_index());
@@ -94,7 +95,8 @@ impl SalvagedReplica {
     /// Visits the entries of `range` up to the first damage, whose keys become lost. Returns the first key that was not
     /// read, or `None` once `visit` returns false.
     pub(super) fn scan_range(&mut self, column: Column, range: &KeyRange, visit: &mut Visitor<'_>) -> Option<Key> {
-        let (shared, space) = (&mut *self.storage.borrow_mut(), self.core.store_id.get_space(column));
+        let shared = &mut *self.storage.borrow_mut();
+        let space = self.core.store_id.get_space(column);
         let damaged_read_count = shared.storage.get_damaged_read_count();
         let mut next_key = Some(range.start.clone());
         shared.storage.scan(space, range, Direction::Forward, &mut |key, value| {

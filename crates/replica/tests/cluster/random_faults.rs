@@ -71,7 +71,8 @@ impl Run {
     /// next fault is most dangerous then.
     fn run_load(&mut self) {
         let rng = &mut self.cluster.rng;
-        let (mut step_count, awaits_change) = ((2000.0 * rng.f64().powi(3)) as u32, rng.bool());
+        let mut step_count = (2000.0 * rng.f64().powi(3)) as u32;
+        let awaits_change = rng.bool();
         let group_id = GroupId(rng.u32(..GROUP_COUNT));
         let describe_group = |cluster: &Cluster| -> Vec<_> {
             let statuses = (0..MACHINE_COUNT).filter_map(|index| cluster.get_status(index, group_id));
@@ -163,7 +164,9 @@ impl Run {
         self.repair_machines();
         let cluster = &mut self.cluster;
         let network = &mut cluster.network;
-        (network.loss_probability, network.straggler_probability, network.jitter) = (0.0, 0.0, MILLISECOND);
+        network.loss_probability = 0.0;
+        network.straggler_probability = 0.0;
+        network.jitter = MILLISECOND;
         cluster.machines.iter_mut().for_each(|machine| machine.max_sync_latency = MILLISECOND);
         self.lost_nodes.drain(..).for_each(|node_id| cluster.remove_node(node_id));
         cluster.run_for(4 * SECOND);

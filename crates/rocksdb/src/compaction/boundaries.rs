@@ -78,7 +78,8 @@ impl Boundaries {
     fn add_boundaries(&mut self, parts: &[Part<'_>], slice_bytes: u64, last_older_file_number: u64) {
         let total_bytes = sum_part_bytes(parts);
         let slice_count = ((total_bytes + slice_bytes / 2) / slice_bytes).max(1);
-        let (mut size_bytes, mut slice_number) = (0, 1);
+        let mut size_bytes = 0;
+        let mut slice_number = 1;
         for part in parts {
             if size_bytes * slice_count >= total_bytes * slice_number {
                 self.0.push(Boundary { key: part.first_key.to_vec(), last_older_file_number });

@@ -30,7 +30,8 @@ impl DeadFileFinder {
         let is_reached = |file: &TableFile| {
             deleted_ranges.iter().any(|range| range.start <= file.last_key && file.first_key < range.end)
         };
-        let (previous_numbers, mut dead_numbers) = (mem::take(&mut self.live_file_numbers), HashSet::new());
+        let previous_numbers = mem::take(&mut self.live_file_numbers);
+        let mut dead_numbers = HashSet::new();
         for file in layout.get_files().iter().filter(|file| file.level == LAST_LEVEL) {
             if (previous_numbers.contains(&file.number) && !is_reached(file)) || !is_dead(database, file) {
                 self.live_file_numbers.insert(file.number);
@@ -78,7 +79,8 @@ fn is_dead(database: &DB, file: &TableFile) -> bool {
     if !matches!(database.get_pinned(&file.first_key), Ok(None)) {
         return false;
     }
-    let (start, end) = (&file.first_key, &[&file.last_key[..], &[0]].concat());
+    let start = &file.first_key;
+    let end = &[&file.last_key[..], &[0]].concat();
     let scope = CursorScope { database, snapshot: None, start, end, direction: Direction::Forward };
     let cursor = Cursor::seek_first_entry(scope, MAX_PROBE_WORK);
     cursor.get_entry().is_none() && matches!(cursor.get_stop(), Stop::End)

@@ -113,7 +113,8 @@ impl Layout {
             self.files.iter().filter(|file| file.level >= min_level && !is_staged_metadata(file)).peekable();
         let mut slices = Vec::new();
         while let Some(&first_file) = files.peek() {
-            let (first_key, mut last_key) = (&first_file.first_key[..], &first_file.last_key[..]);
+            let first_key = &first_file.first_key[..];
+            let mut last_key = &first_file.last_key[..];
             let mut levels: BTreeMap<i32, Vec<_>> = BTreeMap::new();
             while let Some(file) = files.next_if(|file| *file.first_key <= *last_key) {
                 last_key = last_key.max(&file.last_key);

@@ -126,7 +126,8 @@ impl Compactor {
 
     /// Makes the next checkpoint enter level 0. In another level, its file would join all slices.
     pub fn prepare_checkpoint(&self) -> Result<(), rocksdb::Error> {
-        let (database, layout) = (&self.scheduler.database, self.scheduler.get_layout());
+        let database = &self.scheduler.database;
+        let layout = self.scheduler.get_layout();
         if !layout.has_metadata_on_top()
             && let Ok(Some(metadata)) = database.get(METADATA_KEY)
         {
@@ -226,7 +227,8 @@ impl Scheduler {
     }
 
     fn run_job(&self, job: &Job, policy: &Policy<'_>, kind: WorkKind) -> Result<(), String> {
-        let (boundaries, file_bytes) = (self.fit_boundaries(policy), compute_file_bytes(self.checkpoint_bytes));
+        let boundaries = self.fit_boundaries(policy);
+        let file_bytes = compute_file_bytes(self.checkpoint_bytes);
         tracing::debug!(?job, "starting a compaction");
         let result = self.table_files.run_work(kind, || adapter::run_job(&self.database, job, boundaries, file_bytes));
         self.refresh_layout()?;

@@ -147,7 +147,8 @@ impl<'a> Policy<'a> {
     /// Returns the urgency of the slice's merge, and that merge.
     fn plan_merge(&self, slice: &Slice<'_>, boundaries: &Boundaries) -> Option<(f64, Job)> {
         let upper_runs = slice.get_upper_runs();
-        let (upper_bytes, base_bytes) = (sum_bytes(iterate_files(upper_runs)), sum_bytes(slice.iterate_base_files()));
+        let upper_bytes = sum_bytes(iterate_files(upper_runs));
+        let base_bytes = sum_bytes(slice.iterate_base_files());
         let total_bytes = upper_bytes + base_bytes;
         let deleted_bytes =
             estimate_deleted_bytes(iterate_files(upper_runs), iterate_files(&slice.runs)).min(total_bytes);

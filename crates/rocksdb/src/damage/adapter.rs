@@ -80,7 +80,9 @@ impl TableCursor {
     pub fn scan_entries(&mut self, start: &[u8], mut visit: impl FnMut(TableEntry<'_>) -> bool) -> Result<(), String> {
         let mut target = start.as_ptr();
         loop {
-            let (mut key, mut key_bytes, mut value_bytes) = (ptr::null(), 0, 0);
+            let mut key = ptr::null();
+            let mut key_bytes = 0;
+            let mut value_bytes = 0;
             // SAFETY: `target` is null only after a move to an entry, whose key is valid until the next move.
             let entry = unsafe {
                 take_status(coppicedb_move_table_cursor(

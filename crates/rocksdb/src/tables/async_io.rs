@@ -66,7 +66,8 @@ impl AsyncContext {
         let mut completions = vec![Completion::default(); submitted_count.max(0) as usize];
         let mut received_count = 0;
         while received_count < completions.len() {
-            let (rest, timeout) = (&mut completions[received_count..], ptr::null::<libc::timespec>());
+            let rest = &mut completions[received_count..];
+            let timeout = ptr::null::<libc::timespec>();
             // SAFETY: the kernel writes at most `rest.len()` completions.
             let count = unsafe {
                 libc::syscall(libc::SYS_io_getevents, self.0, rest.len(), rest.len(), rest.as_mut_ptr(), timeout)

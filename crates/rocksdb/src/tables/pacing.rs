@@ -177,8 +177,8 @@ impl Pacing {
     /// Sleeps after a write that began at `started_at`, until the next one is due and the budget permits it.
     pub(super) fn wait_after_write(&self, kind: WorkKind, size_bytes: u64, started_at: Instant) {
         let mut state = self.state.lock();
-        let (step_time, max_pause) =
-            (state.compute_step_time(kind, size_bytes), state.compute_max_pause(kind, size_bytes));
+        let step_time = state.compute_step_time(kind, size_bytes);
+        let max_pause = state.compute_max_pause(kind, size_bytes);
         // RocksDB fills a buffer of several steps at once, so the next step can make up for one late one.
         let due_at = (state.due_times[kind as usize] + step_time).max(Instant::now() - step_time);
         state.due_times[kind as usize] = due_at;
@@ -226,7 +226,9 @@ mod tests {
 
     #[test]
     fn test_rates_follow_the_log_and_grow_with_the_backlog() {
-        let (pacing, mut now, mut log_bytes) = (Pacing::new(Arc::default()), Instant::now(), 0);
+        let pacing = Pacing::new(Arc::default());
+        let mut now = Instant::now();
+        let mut log_bytes = 0;
         let mut measure_rates =
             |log_mib_per_second: u64, [checkpoint_backlog, merge_backlog, slice_backlog]: [f64; 3]| {
                 for _ in 0..20 {
@@ -247,7 +249,9 @@ mod tests {
 
     /// Returns how many of 1,000 writes of 1 MiB are admitted while compaction reads `compacted_mib` beside each.
     fn count_admitted_writes(compaction_backlog: f64, compacted_mib: u64) -> u64 {
-        let (pacing, now, mut log_mib) = (Pacing::new(Arc::default()), Instant::now(), 0);
+        let pacing = Pacing::new(Arc::default());
+        let now = Instant::now();
+        let mut log_mib = 0;
         pacing.update_rates(now, WriteLoad::default(), 0.0, 0.0);
         for _ in 0..1_000 {
             log_mib += u64::from(!pacing.is_backlogged());

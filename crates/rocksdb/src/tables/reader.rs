@@ -238,7 +238,8 @@ mod tests {
 
     #[test]
     fn test_lookups_return_the_content_beyond_the_limits_of_a_batch_and_at_the_end_of_the_file() {
-        let (directory, mut rng) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(1));
+        let directory = tempfile::tempdir().unwrap();
+        let mut rng = fastrand::Rng::with_seed(1);
         for is_direct in [false, true] {
             let (reader, content) = create_reader(&directory.path().join("1.sst"), is_direct, 1);
             for (count, max_block_count) in [(1, 1), (2 * MAX_READ_COUNT, 3), (8, 300), (0, 1)] {

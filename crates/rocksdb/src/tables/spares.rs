@@ -31,7 +31,8 @@ pub(super) struct SpareFiles {
 
 impl SpareFiles {
     pub fn open(directory: &Path) -> io::Result<Self> {
-        let (mut files, mut last_number) = (VecDeque::new(), 0);
+        let mut files = VecDeque::new();
+        let mut last_number = 0;
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
             if let Some(number) =
@@ -164,7 +165,8 @@ mod tests {
         for name in ["1.spare", "2.spare", "3.sst"] {
             fs::write(directory.path().join(name), [0; 100]).unwrap();
         }
-        let (spares, pacing) = (SpareFiles::open(directory.path()).unwrap(), Pacing::new(Default::default()));
+        let spares = SpareFiles::open(directory.path()).unwrap();
+        let pacing = Pacing::new(Default::default());
         for (limit_bytes, expected_count) in [(300, 3), (150, 2), (0, 1)] {
             while spares.remove_surplus_file(limit_bytes, &pacing).unwrap() {}
             assert_eq!(fs::read_dir(directory.path()).unwrap().count(), expected_count, "limit_bytes={limit_bytes}");

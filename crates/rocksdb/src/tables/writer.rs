@@ -87,7 +87,8 @@ impl TableWriter {
         self.file.write_all_at(&step[..self.buffered_bytes], self.offset)?;
         // Waits for the previous step, and starts this one.
         let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
-        let (start, size_bytes) = (self.offset.saturating_sub(STEP_BYTES as u64) as i64, 2 * STEP_BYTES as i64);
+        let start = self.offset.saturating_sub(STEP_BYTES as u64) as i64;
+        let size_bytes = 2 * STEP_BYTES as i64;
         // SAFETY: the call has no pointer argument. It consumes a writeback error, which must therefore be returned.
         if unsafe { libc::sync_file_range(self.file.as_raw_fd(), start, size_bytes, flags) } != 0 {
             let error = io::Error::last_os_error();

@@ -45,7 +45,8 @@ struct Flow {
 
 impl Flow {
     fn new(settings: WindowSettings) -> Self {
-        let (window, queue) = (Window::new(settings), RequestQueue::default());
+        let window = Window::new(settings);
+        let queue = RequestQueue::default();
         Self { window, queue, call_count: 0, client_call_count: 0, call_bytes: 0 }
     }
 
@@ -54,7 +55,8 @@ impl Flow {
     }
 
     fn create_sample(&self, queueing_delay: Duration, sent_at: MonotonicTime, reply_count: u32) -> Sample {
-        let (call_count, has_waiting_requests) = (self.call_count, !self.queue.is_empty());
+        let call_count = self.call_count;
+        let has_waiting_requests = !self.queue.is_empty();
         Sample { queueing_delay, sent_at, reply_count, call_count, has_waiting_requests }
     }
 }
@@ -292,7 +294,8 @@ impl FlowControl {
     }
 
     fn find_memory_overload(&self) -> Option<Overload> {
-        let (used_bytes, max_bytes) = (self.get_used_bytes(), self.config.max_memory_bytes);
+        let used_bytes = self.get_used_bytes();
+        let max_bytes = self.config.max_memory_bytes;
         (used_bytes >= max_bytes).then(|| Overload::new(Limit::GatewayMemory, None, used_bytes, max_bytes))
     }
 

@@ -55,7 +55,8 @@ impl Window {
     /// Below the target, one window of replies at most doubles the window. Above it, the window shrinks in proportion,
     /// once in a round trip. Returns whether it has shrunk.
     pub fn apply_sample(&mut self, settings: WindowSettings, sample: Sample, now: MonotonicTime) -> bool {
-        let (previous_size, load) = (self.size, sample.queueing_delay.div_duration_f64(settings.target_delay));
+        let previous_size = self.size;
+        let load = sample.queueing_delay.div_duration_f64(settings.target_delay);
         if load <= 1.0 && (sample.has_waiting_requests || self.size < settings.initial_size) {
             self.size += (1.0 - load) * f64::from(sample.reply_count).min(self.size);
         } else if load > 1.0 && sample.sent_at >= self.settled_at {

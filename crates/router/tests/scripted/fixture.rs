@@ -151,7 +151,8 @@ impl Fixture {
 
     pub fn without_routes(config: &RouterConfig, node_id: NodeId, map: ClusterMap) -> Self {
         let now = MonotonicTime(1_000_000_000);
-        let (router, clock) = (Router::new(config, node_id, node_id.0), HybridClock::new(Duration::ZERO, now));
+        let router = Router::new(config, node_id, node_id.0);
+        let clock = HybridClock::new(Duration::ZERO, now);
         Self {
             router,
             transport: RecordingTransport::default(),

@@ -155,7 +155,8 @@ fn test_window_doubles_without_a_queue_and_shrinks_and_pauses_with_one() {
 #[test]
 fn test_few_clients_of_a_small_cluster_never_wait() {
     let mut fixture = create_fixture(3);
-    (fixture.leader_delay, fixture.gateway_delay) = (Duration::from_secs(1), Duration::from_secs(1));
+    fixture.leader_delay = Duration::from_secs(1);
+    fixture.gateway_delay = Duration::from_secs(1);
     for _ in 0..5 {
         submit_writes(&mut fixture, 1, MIN_CREDIT_COUNT);
         fixture.advance_time(1_100);

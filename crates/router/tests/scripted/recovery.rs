@@ -79,7 +79,8 @@ fn test_concurrent_recoveries_share_one_query() {
 #[test]
 fn test_commit_skips_only_keys_of_dropped_table() {
     let mut fixture = Fixture::new();
-    let (live_key, dropped_key) = (create_key(1, 0), build_key(TableId(2), b"1", b""));
+    let live_key = create_key(1, 0);
+    let dropped_key = build_key(TableId(2), b"1", b"");
     let create_commit =
         |key| GroupRequest::Commit { attempt: ATTEMPT, keys: vec![key].into(), timestamp: Timestamp(1) };
     recover_key(&mut fixture, live_key.clone());

@@ -51,7 +51,8 @@ fn test_commit_uses_highest_data_vote_and_commits_ledger_last() {
 fn test_redirected_prepare_is_regrouped_within_its_attempt() {
     let mut fixture = Fixture::new();
     fixture.router.insert_route(create_route(1, LEDGER_GROUP, 2), &fixture.map);
-    let (writes, call) = (vec![create_write(create_key(1, 0))], CallIdentity::new(1, 1));
+    let writes = vec![create_write(create_key(1, 0))];
+    let call = CallIdentity::new(1, 1);
     let transaction = WriteTransaction { ledger_key: create_ledger_key(), digest: 1, call, writes };
     fixture.submit_request(ClientRequest::Transaction(transaction));
     let prepare = fixture.answer_prepare(LEDGER_GROUP, Err(GroupError::Redirect(vec![create_route(1, 3, 3)])));

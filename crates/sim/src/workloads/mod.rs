@@ -82,13 +82,15 @@ impl ItemAddress {
     }
 
     fn build_write(&self, kind: WriteKind, condition: Option<Condition>) -> ItemWrite {
-        let (action, returned_items) = (WriteAction { kind, condition }, ReturnedItems::default());
+        let action = WriteAction { kind, condition };
+        let returned_items = ReturnedItems::default();
         ItemWrite { key: self.build_key(), action, returned_items }
     }
 
     /// Puts an item with the number `revision` and `padding_bytes` of other data.
     pub(crate) fn build_put(&self, revision: i64, padding_bytes: usize, condition: Option<Condition>) -> ItemWrite {
-        let (revision, padding) = (format_numbers(&[("revision", revision)]), "x".repeat(padding_bytes));
+        let revision = format_numbers(&[("revision", revision)]);
+        let padding = "x".repeat(padding_bytes);
         let item = Item::from_json(&format!(r#"{{{},{revision},"pad":{{"S":"{padding}"}}}}"#, self.format_key()));
         self.build_write(WriteKind::Put(item.expect("a workload's item is valid")), condition)
     }
@@ -138,14 +140,16 @@ impl Workloads {
 
     /// Returns when the fault phase has ended and every call has an outcome.
     pub async fn run_traffic(&self) -> Result<()> {
-        let (registers, bank) = (self.registers.run_traffic(), self.bank.run_traffic());
+        let registers = self.registers.run_traffic();
+        let bank = self.bank.run_traffic();
         let queues = try_join(self.queues.run_traffic(), check_reused_ids(&self.simulation, self.table_ids[3]));
         try_join5(registers, bank, self.trades.run_traffic(), queues, self.overwrites.run_traffic()).await.map(drop)
     }
 
     /// Reads everything, checks it against the recorded calls, and requires that new writes succeed.
     pub async fn verify_results(&self) -> Result<()> {
-        let (registers, bank) = (self.registers.verify_history(), self.bank.verify_accounts());
+        let registers = self.registers.verify_history();
+        let bank = self.bank.verify_accounts();
         try_join4(registers, bank, self.trades.verify_owners(), self.queues.verify_entries()).await?;
         self.overwrites.verify_revisions().await?;
         contention::check_contention(&self.simulation, &self.table_ids).await

@@ -53,7 +53,8 @@ impl Overwrites {
     pub async fn run_traffic(self: &Rc<Self>) -> Result<()> {
         let mut rng = self.simulation.fork_rng();
         let load = self.simulation.generate_load(choose_magnitude(&mut rng, 30.0..200.0), || {
-            let (overwrites, is_read) = (Rc::clone(self), rng.u8(..5) == 0);
+            let overwrites = Rc::clone(self);
+            let is_read = rng.u8(..5) == 0;
             async move { if is_read { overwrites.check_items().await.map(drop) } else { overwrites.put_items().await } }
         });
         load.await;

@@ -44,7 +44,8 @@ impl Queues {
     pub async fn run_traffic(&self) -> Result<()> {
         let tasks = (0..self.simulation.fork_rng().u64(1..=3)).map(async |id| {
             let mut rng = self.simulation.fork_rng();
-            let (mut queue, max_length) = (Queue { id, ..Queue::default() }, rng.usize(3..60));
+            let mut queue = Queue { id, ..Queue::default() };
+            let max_length = rng.usize(3..60);
             while self.simulation.is_fault_phase() {
                 let head = queue.entries.iter().find(|entry| *entry.1 == Presence::Certain).map(|entry| *entry.0);
                 match rng.u8(..10) {

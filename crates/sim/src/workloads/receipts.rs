@@ -86,7 +86,8 @@ impl Receipts {
         }
         let mut balances = [0; ACCOUNT_COUNT as usize];
         // A put whose acknowledgment was lost has no known timestamp, so it can be the last one.
-        let (mut last_put, mut unordered_puts) = (None, Vec::new());
+        let mut last_put = None;
+        let mut unordered_puts = Vec::new();
         for (index, (action, outcome)) in self.writes.borrow().iter().enumerate() {
             let is_restored = values.remove(&build_receipt_address(table_id, index).build_key()).is_some();
             let is_expected = match *outcome {

@@ -65,8 +65,8 @@ impl Registers {
     pub async fn run_traffic(self: &Rc<Self>) -> Result<()> {
         let interval_ms = choose_magnitude(&mut self.simulation.fork_rng(), 8.0..50.0);
         let load = self.simulation.generate_load(interval_ms, || {
-            let (registers, operation) =
-                (Rc::clone(self), self.planner.borrow_mut().plan_operation(self.get_time_ns()));
+            let registers = Rc::clone(self);
+            let operation = self.planner.borrow_mut().plan_operation(self.get_time_ns());
             async move { registers.execute_operation(operation).await.map(drop) }
         });
         futures::future::join(load, self.recreate_scratch_table()).await.1
@@ -84,7 +84,8 @@ impl Registers {
             self.deleted_table_id.set(self.scratch_table_id.replace(Some(table_id)));
             self.simulation.sleep_randomly(300.0..10e3).await;
             acknowledged_try = self.simulation.send_one_try(build_put(table_id)).await;
-            let (name, call) = (SCRATCH_TABLE_NAME.to_owned(), self.simulation.create_call());
+            let name = SCRATCH_TABLE_NAME.to_owned();
+            let call = self.simulation.create_call();
             for request in [CatalogRequest::Describe { name: name.clone() }, CatalogRequest::Delete { name, call }] {
                 let expected = (table_id, request.get_call().is_some());
                 let response = self.simulation.execute_catalog_call(request).await?;
@@ -172,7 +173,8 @@ impl Registers {
         Ok(match outcome {
             WriteOutcome::Applied { old_item, .. } => {
                 if returns_old_item {
-                    let (register, write_ids) = (operation.accesses[0].get_register(), read_list(old_item.as_ref()));
+                    let register = operation.accesses[0].get_register();
+                    let write_ids = read_list(old_item.as_ref());
                     operation.accesses.insert(0, Access::Read { register, write_ids });
                 }
                 Outcome::Acknowledged

@@ -78,7 +78,8 @@ impl World {
     /// Adds a machine with an empty disk, and starts its process.
     pub fn add_machine(&mut self) {
         let index = self.machines.len();
-        let (max_shard_count, rng) = (self.profile.max_shard_count, &mut self.rng);
+        let max_shard_count = self.profile.max_shard_count;
+        let rng = &mut self.rng;
         self.machines.push(Machine {
             disk: Volume::new(rng, max_shard_count.into()),
             shard_count: if rng.bool() { max_shard_count } else { rng.u8(1..=max_shard_count) },
@@ -128,7 +129,8 @@ impl World {
     pub fn erase_disk(&mut self, index: MachineIndex) {
         let machine = &mut self.machines[index];
         tracing::info!(machine = index, node_id = ?machine.node_id, "disk erased");
-        (machine.backup, machine.may_be_damaged) = (None, false);
+        machine.backup = None;
+        machine.may_be_damaged = false;
         for shard_index in 0..self.profile.max_shard_count {
             self.erase_shard(Endpoint { machine: index, shard_index });
         }
@@ -223,12 +225,15 @@ impl World {
 
     /// After a failure, schedules another start and returns `None`.
     fn open_shards(&mut self, machine: MachineIndex, storages: Vec<Opened>) -> Option<Vec<ShardThread>> {
-        let (mut threads, mut shard_ids) = (Vec::new(), BTreeMap::new());
+        let mut threads = Vec::new();
+        let mut shard_ids = BTreeMap::new();
         for (index, Opened { storage, log_worker, checkpoint_worker, recovery }) in (0..).zip(storages) {
-            let (active_count, is_current) = (self.machines[machine].shard_count.into(), recovery.is_current);
+            let active_count = self.machines[machine].shard_count.into();
+            let is_current = recovery.is_current;
             let config = ShardConfig { index, active_count, process_id: shard_ids.get(&0).copied() };
-            let (node_config, unix_time, seed) =
-                (self.build_node_config(machine), self.choose_unix_time(), self.rng.u64(..));
+            let node_config = self.build_node_config(machine);
+            let unix_time = self.choose_unix_time();
+            let seed = self.rng.u64(..);
             let shard = Shard::open(config, node_config, storage, recovery, MonotonicTime(0), unix_time, seed)
                 .inspect_err(|error| self.handle_fatal_error(Endpoint { machine, shard_index: index }, error))
                 .ok()?;

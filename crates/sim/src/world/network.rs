@@ -92,7 +92,8 @@ impl Network {
 impl World {
     /// Stalls both directions between two machines that have no connection yet.
     fn delay_first_packet(&mut self, sender: MachineIndex, receiver: MachineIndex) {
-        let (percent, links) = (self.profile.hardware.slow_connection_percent, &mut self.network.links);
+        let percent = self.profile.hardware.slow_connection_percent;
+        let links = &mut self.network.links;
         let pairs = [(sender, receiver), (receiver, sender)];
         if percent > 0
             && pairs.iter().all(|&(a, b)| links[a][b].count_connections() == 0)
@@ -106,7 +107,8 @@ impl World {
     pub(super) fn send_frame(&mut self, sender: Endpoint, receiver: Endpoint, bytes: Vec<u8>) {
         self.digest.update(&self.now.as_nanos().to_le_bytes());
         self.digest.update(&bytes);
-        let (latency, id) = (self.choose_latency(self.profile.network_latency), self.allocate_id());
+        let latency = self.choose_latency(self.profile.network_latency);
+        let id = self.allocate_id();
         self.delay_first_packet(sender.machine, receiver.machine);
         let sent_at = self.machines[sender.machine].usage.busy_until.max(self.now);
         let receiver_process_id = self.find_process_id(receiver);
@@ -155,7 +157,8 @@ impl World {
     fn fail_session(&mut self, sender: Endpoint, receiver: Endpoint, is_reset: bool) {
         let process_id = self.find_process_id(sender);
         let session = self.network.get_session(sender, receiver);
-        let (connection, is_report_pending) = (session.connection, session.is_failed);
+        let connection = session.connection;
+        let is_report_pending = session.is_failed;
         *session = Session { is_failed: process_id.is_some(), ..Session::default() };
         if let Some(connection) = connection.filter(|_| self.rng.bool()) {
             self.network.discarded_connection_ids.insert(connection.id);

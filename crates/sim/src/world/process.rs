@@ -86,7 +86,8 @@ impl Process {
         now: Duration,
         clock_rate: f64,
     ) -> Self {
-        let (threads, clock) = (threads.into_iter().map(Some).collect(), Clock { origin: now, rate: clock_rate });
+        let threads = threads.into_iter().map(Some).collect();
+        let clock = Clock { origin: now, rate: clock_rate };
         Self { id, threads, active_shard_count, clock, paused_until: now }
     }
 
@@ -175,7 +176,9 @@ impl ShardThread {
 
     pub(super) fn list_counters(&self) -> Vec<(&'static str, u64)> {
         let metrics = self.shard.get_node().get_metrics();
-        let (partition, replica, router) = (&metrics.partition, &metrics.replica, &metrics.router);
+        let partition = &metrics.partition;
+        let replica = &metrics.replica;
+        let router = &metrics.router;
         vec![
             ("split", partition.split_count),
             ("promotion", partition.promotion_count),
@@ -286,7 +289,8 @@ impl World {
 
     pub(super) fn schedule_turn(&mut self, endpoint: Endpoint, time: Duration) {
         let Some(process) = &self.machines[endpoint.machine].process else { return };
-        let (time, process_id) = (time.max(process.paused_until), process.id);
+        let time = time.max(process.paused_until);
+        let process_id = process.id;
         if let Some(thread) = self.find_thread(endpoint).filter(|thread| time < thread.next_turn_at) {
             thread.next_turn_at = time;
             self.schedule_event(time, Event::RunTurn(endpoint, process_id));
@@ -294,7 +298,8 @@ impl World {
     }
 
     pub(super) fn run_turn(&mut self, endpoint: Endpoint, process_id: ProcessId) {
-        let (now, machine) = (self.now, &mut self.machines[endpoint.machine]);
+        let now = self.now;
+        let machine = &mut self.machines[endpoint.machine];
         let Some(process) = machine.process.as_mut().filter(|process| process.id == process_id) else { return };
         let thread = process.threads[usize::from(endpoint.shard_index)].as_mut();
         let Some(thread) = thread.filter(|thread| thread.next_turn_at == now) else { return };

@@ -14,7 +14,8 @@ const MAX_PAGE_BYTES: usize = 30_000;
 impl World {
     /// Fails if a running node has proposed an entry, or sent a message, that exceeds its bound.
     pub fn check_sizes(&self) -> Result<()> {
-        let (partition, replica) = (&self.profile.partition, &self.profile.replica);
+        let partition = &self.profile.partition;
+        let replica = &self.profile.replica;
         // A seal also logs a deletion and a forwarder for each leaf of its handoff.
         let max_seal_bytes = MAX_CHUNK_GROWTH * partition.chunk_size_bytes + 3 * partition.max_handoff_bytes;
         let max_entry_bytes = replica.max_batch_bytes + max_seal_bytes + MAX_CHANGE_BYTES;
@@ -24,8 +25,8 @@ impl World {
         let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
         for node in processes.flat_map(|process| process.iterate_nodes()) {
             let metrics = node.get_metrics();
-            let (entry_bytes, message_bytes) =
-                (metrics.replica.largest_entry_bytes, metrics.peers.largest_message_bytes);
+            let entry_bytes = metrics.replica.largest_entry_bytes;
+            let message_bytes = metrics.peers.largest_message_bytes;
             ensure!(entry_bytes <= max_entry_bytes, "entry_bytes={entry_bytes} exceeds {max_entry_bytes}");
             ensure!(message_bytes <= max_message_bytes, "message_bytes={message_bytes} exceeds {max_message_bytes}");
         }

@@ -60,7 +60,8 @@ impl FrameHeader {
         }
         let [frame_number, previous_checksum, nonce, checkpoint_id, body_checksum] =
             std::array::from_fn(|_| fields.get_u64_le());
-        let (payload_bytes, flags) = (fields.get_u32_le() as usize, fields.get_u32_le());
+        let payload_bytes = fields.get_u32_le() as usize;
+        let flags = fields.get_u32_le();
         Some(Self {
             frame_number,
             previous_checksum,

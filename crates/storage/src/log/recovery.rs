@@ -182,7 +182,8 @@ pub(crate) fn recover_log(
     }
     log.skip_successors(checkpoint, successors)?;
     if log.end.sequence < checkpoint.sequence {
-        let (end, expected) = (log.end.sequence.0, checkpoint.sequence.0);
+        let end = log.end.sequence.0;
+        let expected = checkpoint.sequence.0;
         return Err(OpenError::Damaged(format!("log ends at sequence={end}, before checkpoint_sequence={expected}")));
     }
     // The checkpoint's file number must stay taken even if that file is gone.
@@ -231,7 +232,9 @@ impl RecoveredLog {
     /// Unless `successors` is empty, records the damage, and moves the next frame number past them.
     fn skip_successors(&mut self, checkpoint: &CheckpointMetadata, successors: Successors) -> Result<(), OpenError> {
         let Some((&last_number, _)) = successors.last_key_value() else { return Ok(()) };
-        let (mut later_records, mut batch_parts, mut next_number) = (Vec::new(), Vec::new(), 0);
+        let mut later_records = Vec::new();
+        let mut batch_parts = Vec::new();
+        let mut next_number = 0;
         for (header, payload) in successors.into_values() {
             check_checkpoint_id(&header, checkpoint)?;
             let Some(payload) = payload else { continue };

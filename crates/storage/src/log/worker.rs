@@ -147,7 +147,8 @@ impl LogWorker {
         let is_prewritten = free_file_number.is_some();
         self.segments.push_back(Segment { file_number, first_frame_number: position.frame_number, is_prewritten });
         self.file = Some(file);
-        (position.file_number, position.offset) = (file_number, 0);
+        position.file_number = file_number;
+        position.offset = 0;
         Ok(())
     }
 }

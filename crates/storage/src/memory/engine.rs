@@ -141,7 +141,8 @@ impl Engine for MemoryDisk {
     }
 
     fn get(&self, space: SpaceId, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
-        let (key, EngineSnapshot(contents, reports)) = ((space, Key::copy_from_slice(key)), self.get_contents());
+        let key = (space, Key::copy_from_slice(key));
+        let EngineSnapshot(contents, reports) = self.get_contents();
         match contents.damaged_ranges.iter().find(|damage| damage.start <= key && key < damage.end) {
             Some(damage) => Err(reports.report_failed_read(damage.id)),
             None => Ok(contents.values.get(&key).cloned()),

@@ -16,7 +16,8 @@ fn build_key(index: u16) -> Key {
 
 /// Returns the number of entries of the hash key, and whether the cache answered.
 fn scan_hash_key(storage: &mut Storage) -> (usize, bool) {
-    let (mut entry_count, cached_count) = (0, storage.get_statistics().cached_scan_count);
+    let mut entry_count = 0;
+    let cached_count = storage.get_statistics().cached_scan_count;
     storage.scan(SPACE, &KeyRange::from_prefix(&PREFIX), Direction::Forward, &mut |_, _| {
         entry_count += 1;
         true
@@ -49,7 +50,8 @@ fn test_cached_range_follows_writes_until_it_grows_too_long() {
 #[test]
 fn test_cached_scans_match_the_model() {
     for cache_bytes in [3_000, 10_000, 1 << 20] {
-        let (mut rng, mut model) = (fastrand::Rng::with_seed(cache_bytes), StoreModel::default());
+        let mut rng = fastrand::Rng::with_seed(cache_bytes);
+        let mut model = StoreModel::default();
         let config = StorageConfig { cache_bytes, ..create_config() };
         let mut opened = Storage::open(MemoryDisk::new(1).create_disk(), config).unwrap();
         for index in 0..100_000 {

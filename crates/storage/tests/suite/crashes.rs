@@ -86,7 +86,8 @@ impl Machine {
     }
 
     fn run_step(&mut self, process: &mut Process) {
-        let (rng, storage) = (&mut self.rng, &mut process.opened.storage);
+        let rng = &mut self.rng;
+        let storage = &mut process.opened.storage;
         match rng.u8(..100) {
             0..25 => process.store.apply_random_write(storage, rng),
             25..45 => process.store.check_random_reads(storage, rng),
@@ -114,7 +115,8 @@ impl Machine {
                 let state = Bytes::from(rng.u64(..).to_string());
                 if let Some(id) = storage.begin_checkpoint(state.clone()) {
                     assert_eq!(id.0 as usize, self.checkpoints.len());
-                    let (store, record_count) = (process.store.clone(), self.records.len());
+                    let store = process.store.clone();
+                    let record_count = self.records.len();
                     self.checkpoints.push(Checkpoint { state: Some(state), store, record_count });
                 }
             }

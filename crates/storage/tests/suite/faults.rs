@@ -18,7 +18,8 @@ fn get_open_error(disk: &MemoryDisk) -> Option<OpenError> {
 
 #[test]
 fn test_flipped_bit_is_reported_or_costs_only_the_last_batch() {
-    let (mut damaged_count, mut truncated_count) = (0, 0);
+    let mut damaged_count = 0;
+    let mut truncated_count = 0;
     for seed in 0..1000 {
         let mut rng = fastrand::Rng::with_seed(seed);
         let disk = MemoryDisk::new(seed);
@@ -235,7 +236,8 @@ fn test_bulk_writes_wait_before_client_writes_are_shed() {
 
 #[test]
 fn test_log_with_random_damage_is_refused_or_yields_a_prefix() {
-    let (mut damaged_count, mut truncated_count) = (0, 0);
+    let mut damaged_count = 0;
+    let mut truncated_count = 0;
     for seed in 0..2_000 {
         let mut rng = fastrand::Rng::with_seed(seed);
         let disk = MemoryDisk::new(seed);

@@ -34,7 +34,8 @@ fn open_storage_with_deletions() -> (Storage, Vec<Key>) {
 #[test]
 fn test_scan_passes_buffered_deletions_in_steps_and_caches_the_whole_range() {
     for direction in [Direction::Forward, Direction::Backward] {
-        let ((mut storage, expected_keys), range) = (open_storage_with_deletions(), KeyRange::from_prefix(&PREFIX));
+        let (mut storage, expected_keys) = open_storage_with_deletions();
+        let range = KeyRange::from_prefix(&PREFIX);
         let (keys, step_count) = collect_keys_in_steps(&mut storage, SPACE, &range, direction);
         assert_eq!(keys, expected_keys);
         assert!(step_count >= MIN_STEP_COUNT, "direction={direction:?}, step_count={step_count}");
@@ -46,7 +47,9 @@ fn test_scan_passes_buffered_deletions_in_steps_and_caches_the_whole_range() {
 #[test]
 fn test_snapshot_passes_buffered_deletions_in_chunks() {
     let (storage, expected_keys) = open_storage_with_deletions();
-    let (snapshot, mut cursor, mut chunks) = (storage.create_snapshot(SpaceId::ALL), SnapshotCursor::default(), vec![]);
+    let snapshot = storage.create_snapshot(SpaceId::ALL);
+    let mut cursor = SnapshotCursor::default();
+    let mut chunks = vec![];
     while !cursor.is_finished() {
         chunks.push(snapshot.read_chunk(&mut cursor, usize::MAX).unwrap());
     }

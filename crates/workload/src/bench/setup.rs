@@ -36,7 +36,8 @@ fn check_population(arguments: &BenchArguments, population: &Population) -> Resu
         "the existing population has tables={tables:?} and players={player_count}, not tables={expected_tables:?} and \
          players={expected_count}; name a new table with --tables"
     );
-    let (slot_count, shard_count) = (population.get_slot_count(), arguments.get_shard_count());
+    let slot_count = population.get_slot_count();
+    let shard_count = arguments.get_shard_count();
     ensure!(
         arguments.workload == Workload::HotItem || slot_count >= MIN_SLOTS_PER_SHARD * u64::from(shard_count),
         "players={player_count} have slot_count={slot_count}, but each of the {shard_count} generator threads needs \
@@ -109,7 +110,8 @@ impl Bench<'_> {
             traffic.fill_slots(concurrency, |count| _ = item_count.fetch_add(count, Ordering::Relaxed)).await?;
             traffic.finish_traffic(writer).await.map(Some)
         };
-        let (start, mut reported_seconds) = (Instant::now(), 0);
+        let start = Instant::now();
+        let mut reported_seconds = 0;
         let poll_progress = || {
             if start.elapsed().as_secs() > reported_seconds {
                 reported_seconds = start.elapsed().as_secs();

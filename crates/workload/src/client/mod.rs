@@ -168,7 +168,8 @@ impl Client {
             exchange.release_response();
             let mut request = PooledBuffer::take_from_pool();
             request.extend_from_slice(b"POST / HTTP/1.1\r\n");
-            let (host, body) = (&self.context.endpoints[endpoint_index].authority, &exchange.body);
+            let host = &self.context.endpoints[endpoint_index].authority;
+            let body = &exchange.body;
             self.signer.borrow_mut().append_signed_headers(&mut request, host, operation, body);
             let [mut attempt_text, mut max_attempts_text, mut length_text] = [itoa::Buffer::new(); 3];
             for part in [
@@ -241,7 +242,8 @@ impl Client {
         request: PooledBuffer,
         exchange: &mut Exchange,
     ) -> Result<(), TryError> {
-        let (endpoint, pool) = (&self.context.endpoints[endpoint_index], &self.pools[endpoint_index]);
+        let endpoint = &self.context.endpoints[endpoint_index];
+        let pool = &self.pools[endpoint_index];
         let timeout = self.context.arguments.request_timeout;
         let mut was_sent = false;
         let transfer = tokio::time::timeout(timeout, async {

@@ -90,7 +90,8 @@ pub(super) async fn read_all_records(
 
 /// Replaces the state of every slot of `inventory` with the stored one. Reports damaged and duplicated items.
 pub(super) async fn read_inventory(client: &Client, inventory: Inventory) -> Result<Inventory> {
-    let (population, slot_count) = (inventory.population.clone(), inventory.get_slot_count());
+    let population = inventory.population.clone();
+    let slot_count = inventory.get_slot_count();
     let inventory = RefCell::new(inventory);
     let get_key = |slot_index| inventory.borrow().get_key(slot_index);
     read_all_records(client, &population, slot_count, get_key, |slot_index, key, record| {

@@ -156,7 +156,8 @@ impl Planner {
 
     /// Plans `action` and marks its slots as pending. Returns `None` if too few slots are available.
     pub fn plan_write(&mut self, action: Action) -> Option<WritePlan> {
-        let (slots, accounts) = (SmallVec::new(), SmallVec::new());
+        let slots = SmallVec::new();
+        let accounts = SmallVec::new();
         let mut plan = WritePlan { class: RequestClass::TransactWrite, is_fill: false, slots, accounts };
         if self.add_action(&mut plan, action).is_some() {
             return Some(plan);

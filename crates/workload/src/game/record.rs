@@ -87,7 +87,8 @@ pub(crate) fn append_item(body: &mut String, key: Key, state: SlotState) {
 }
 
 pub(crate) fn append_new_account(body: &mut String, holder: Holder) {
-    let (key, gold) = (Key::for_account(holder), get_initial_gold(holder));
+    let key = Key::for_account(holder);
+    let gold = get_initial_gold(holder);
     append!(body, r#"{{{key},"gold":{{"N":"{gold}"}},"update_count":{{"N":"0"}}}}"#);
 }
 
@@ -158,7 +159,8 @@ fn parse_number<T: std::str::FromStr>(number: Option<&Number>) -> Option<T> {
 
 impl Record<'_> {
     pub fn parse_key(&self) -> Result<Key> {
-        let (Text::S(hash_key), Text::S(sort_key)) = (&self.pk, &self.sk);
+        let Text::S(hash_key) = &self.pk;
+        let Text::S(sort_key) = &self.sk;
         Key::parse_key(hash_key, sort_key).with_context(|| format!("a read returned pk={hash_key:?}, sk={sort_key:?}"))
     }
 

@@ -28,7 +28,8 @@ impl Popularity {
     /// Returns the distribution for `write_rate` item writes per second over all players. It is uniform if even that
     /// exceeds the limit per player.
     pub fn new(player_count: u32, write_rate: f64) -> Self {
-        let (mut low_knee, mut high_knee) = (MIN_KNEE, f64::from(player_count) + LOWER_BOUND);
+        let mut low_knee = MIN_KNEE;
+        let mut high_knee = f64::from(player_count) + LOWER_BOUND;
         for _ in 0..50 {
             let candidate = Self::with_knee(player_count, (low_knee + high_knee) / 2.0);
             if candidate.head_density / candidate.total_mass * write_rate > MAX_PLAYER_WRITE_RATE {
@@ -41,7 +42,8 @@ impl Popularity {
     }
 
     fn with_knee(player_count: u32, knee: f64) -> Self {
-        let (head_density, knee_integral) = (knee.powf(-EXPONENT), integrate_density(knee));
+        let head_density = knee.powf(-EXPONENT);
+        let knee_integral = integrate_density(knee);
         let head_mass = (knee - LOWER_BOUND) * head_density;
         let total_mass = head_mass + integrate_density(f64::from(player_count) + LOWER_BOUND) - knee_integral;
         Self { player_count, knee, head_density, head_mass, total_mass, knee_integral }
@@ -64,7 +66,8 @@ mod tests {
 
     fn sample_write_rates(write_rate: f64) -> Vec<f64> {
         const SAMPLE_COUNT: u32 = 4_000_000;
-        let (popularity, mut rng) = (Popularity::new(10_000, write_rate), fastrand::Rng::with_seed(1));
+        let popularity = Popularity::new(10_000, write_rate);
+        let mut rng = fastrand::Rng::with_seed(1);
         let mut rates = vec![0.0; 10_000];
         for _ in 0..SAMPLE_COUNT {
             rates[popularity.sample_player(&mut rng) as usize] += write_rate / f64::from(SAMPLE_COUNT);

@@ -101,7 +101,9 @@ impl Recorder {
 
     pub fn record_completion(&mut self, arrival: Instant, completion: &Completion) {
         let now = Instant::now();
-        let (class, result, latency) = (completion.class, completion.result, now - arrival);
+        let class = completion.class;
+        let result = completion.result;
+        let latency = now - arrival;
         if let Some(step) = self.find_step(arrival) {
             step.request_count += 1;
             step.condition_failed_count += u64::from(result == RequestResult::ConditionFailed);

@@ -79,7 +79,8 @@ impl Verification {
     }
 
     pub(crate) fn merge_from(&mut self, other: &Self) -> Result<()> {
-        let (count, other_count) = (self.process_count, other.process_count);
+        let count = self.process_count;
+        let other_count = other.process_count;
         ensure!(count == other_count, "verifications with process_count={count} and {other_count} cannot be merged");
         for index in &other.process_indexes {
             ensure!(self.process_indexes.insert(*index), "the verification of process_index={index} is given twice");
@@ -113,7 +114,8 @@ impl fmt::Display for Verification {
         if self.is_complete() {
             writeln!(formatter, " and the currency in {} accounts", self.account_count)?;
         } else {
-            let (included_count, process_count) = (self.process_indexes.len(), self.process_count);
+            let included_count = self.process_indexes.len();
+            let process_count = self.process_count;
             writeln!(
                 formatter,
                 "; currency needs the merged summaries of all processes ({included_count} of {process_count})"

@@ -303,7 +303,8 @@ fn test_processes_share_one_population_and_their_summaries_merge() {
 fn test_progress_reports_each_phase_and_second() {
     let server = MockServer::start_server(Fault::None);
     let words = ["bench", "hot-item", "--endpoints", &server.url].into_iter().chain(SMALL_RUN.split_whitespace());
-    let (mut phase_count, mut seconds) = (0, Vec::new());
+    let mut phase_count = 0;
+    let mut seconds = Vec::new();
     let summary = run_bench_with_progress(BenchArguments::parse_from(words), &mut |progress| match progress {
         Progress::Phase(_) => phase_count += 1,
         Progress::Second(entry) => seconds.push(entry.second),

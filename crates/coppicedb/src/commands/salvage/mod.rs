@@ -69,7 +69,8 @@ pub fn run_salvage(options: &SalvageOptions) -> Result<()> {
 
 /// Repeats a request that the cluster refuses, or executes only in part.
 fn call_until_done(client: &AdminClient, operation: &str, body: &str) -> Result<()> {
-    let (deadline, invocation_id) = (Instant::now() + RETRY_TIMEOUT, getrandom::u64()?);
+    let deadline = Instant::now() + RETRY_TIMEOUT;
+    let invocation_id = getrandom::u64()?;
     for try_number in 1.. {
         let (status, text) = client.call_operation(operation, body, invocation_id, try_number)?;
         let response: Value = serde_json::from_str(&text).unwrap_or_default();

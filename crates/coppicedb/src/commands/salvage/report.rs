@@ -34,7 +34,8 @@ struct KeyReport {
 fn describe_keys(salvage: &Salvage, keys: &[Key]) -> Vec<KeyReport> {
     let describe_key = |key: &Key| {
         let table = salvage.iterate_tables().find(|table| table.id == TableId::from_key(key))?;
-        let (hash_key, sort_key) = (table.key_schema.format_hash_key(key), table.key_schema.format_sort_key(key));
+        let hash_key = table.key_schema.format_hash_key(key);
+        let sort_key = table.key_schema.format_sort_key(key);
         Some(KeyReport { table: table.name.clone(), hash_key, sort_key })
     };
     keys.iter().filter_map(describe_key).collect()

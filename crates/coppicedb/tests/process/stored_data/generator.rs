@@ -131,7 +131,8 @@ impl Generator {
     /// Deletes one item, puts one, and updates items all over the key space.
     fn write_transaction(&mut self, token: &str) {
         let items = &mut self.manifest.items;
-        let (deleted_item, new_item) = (items.remove(0), create_item(token, 0));
+        let deleted_item = items.remove(0);
+        let new_item = create_item(token, 0);
         let mut actions: Vec<_> = items.iter_mut().step_by(4).map(|item| json!({"Update": add_gold(item)})).collect();
         actions.push(json!({"Delete": {"TableName": TABLE_NAME, "Key": get_key(&deleted_item)}}));
         actions.push(json!({"Put": {"TableName": TABLE_NAME, "Item": new_item}}));

@@ -116,7 +116,8 @@ impl Cluster {
     /// Ends the process and closes its connections.
     pub fn kill_process(&mut self, index: usize) {
         self.machines[index].stop_process(&mut self.rng);
-        let (network, node_id) = (&mut self.network, self.machines[index].node_id);
+        let network = &mut self.network;
+        let node_id = self.machines[index].node_id;
         for machine in self.machines.iter().filter(|machine| machine.node_id != node_id) {
             network.message_count += 1;
             network
@@ -159,7 +160,8 @@ impl Cluster {
     }
 
     pub fn send_message(&mut self, sender: usize, to: NodeId, message: &ReplicaMessage) {
-        let (network, bytes) = (&mut self.network, encode(message));
+        let network = &mut self.network;
+        let bytes = encode(message);
         network.trace_hash = xxh3_64_with_seed(&bytes, network.trace_hash ^ self.now.0);
         let receiver = self.machines.iter().position(|machine| machine.node_id == to);
         if receiver.is_none_or(|receiver| network.cut_links.contains(&(sender, receiver)))

@@ -56,7 +56,8 @@ fn generate_column(rng: &mut fastrand::Rng) -> Column {
 
 /// Returns a random effect, and applies it to `contents`.
 fn generate_effect(rng: &mut fastrand::Rng, contents: &mut Contents) -> Effect {
-    let (column, key) = (generate_column(rng), generate_key(rng));
+    let column = generate_column(rng);
+    let key = generate_key(rng);
     match rng.u8(..20) {
         0 => {
             let range = KeyRange { start: key, end: generate_key(rng) };
@@ -68,7 +69,8 @@ fn generate_effect(rng: &mut fastrand::Rng, contents: &mut Contents) -> Effect {
             Effect::Delete { column, key }
         }
         4..7 => {
-            let (source_column, source_key) = (generate_column(rng), generate_key(rng));
+            let source_column = generate_column(rng);
+            let source_key = generate_key(rng);
             if let Some(value) = contents.remove(&(source_column, source_key.clone())) {
                 contents.insert((column, key.clone()), value);
             }
@@ -85,7 +87,8 @@ fn generate_effect(rng: &mut fastrand::Rng, contents: &mut Contents) -> Effect {
 }
 
 fn verify_reads(rng: &mut fastrand::Rng, store: &mut dyn GroupStore, contents: &Contents) {
-    let (column, key) = (generate_column(rng), generate_key(rng));
+    let column = generate_column(rng);
+    let key = generate_key(rng);
     assert_eq!(store.get(column, &key).as_ref(), contents.get(&(column, key.clone())));
 
     let range = if rng.bool() { KeyRange::ALL } else { KeyRange { start: key, end: generate_key(rng) } };
