@@ -51,7 +51,7 @@ def bootstrap_cluster(options: Options, database: Database, coordinator: Coordin
     wait_for_nodes(options)
     logging.info("the nodes have started")
     while not fetch_health(options.list_endpoints()[0]).get("is_in_cluster"):
-        # Two nodes that cannot reach each other would found two clusters.
+        # Two nodes that cannot reach each other would bootstrap two clusters.
         database.run_command("init", endpoint_count=1)
         time.sleep(1)
     wait_for_health(options, "is_fully_replicated", STARTUP_TIMEOUT_SECONDS)

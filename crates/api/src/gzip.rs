@@ -1,7 +1,7 @@
 //! Decompresses a body with `Content-Encoding: gzip`.
 //!
-//! Invariant: the output is counted against the memory limit before it is allocated, and never exceeds the size that the
-//! body's trailer declares.
+//! Invariant: the output is counted against the memory limit before it is allocated, and never exceeds the size that
+//! the body's trailer declares.
 
 use crate::connection::Reservation;
 use crate::error::{ApiError, ApiResult, ErrorKind};

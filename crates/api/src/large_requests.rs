@@ -27,8 +27,8 @@ pub(crate) const WRITE_CAPACITY_BYTES: usize = 2 << 20;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 const READ_RESERVATION_TIMEOUT: Duration = Duration::from_millis(500);
 const WRITE_RESERVATION_TIMEOUT: Duration = Duration::from_millis(100);
-/// The reservations of reads share this fraction of [`crate::ServerConfig::max_buffered_bytes`]. A result exists in several
-/// copies on its way from the leader.
+/// The reservations of reads share this fraction of [`crate::ServerConfig::max_buffered_bytes`]. A result exists in
+/// several copies on its way from the leader.
 const CAPACITY_DIVISOR: usize = 4;
 
 impl<B: Backend> Server<B> {

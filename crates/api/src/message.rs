@@ -15,7 +15,8 @@ pub(crate) const JSON_CONTENT_TYPE: &str = "application/x-amz-json-1.0";
 /// Space before a response body, into which the head is written once the length of the body is known.
 const RESERVED_HEAD_BYTES: usize = 256;
 /// The `User-Agent` prefixes of SDKs whose invocation ids are unique, and whose attempt numbers are unreliable. Some
-/// releases for Ruby count from 0. For PHP, libcurl repeats a request whose reused connection closes without a response.
+/// releases for Ruby count from 0. For PHP, libcurl repeats a request whose reused connection closes without a
+/// response.
 const UNNUMBERED_USER_AGENTS: [&[u8]; 2] = [b"aws-sdk-ruby", b"aws-sdk-php"];
 
 /// A request. An absent header is empty or `None`.

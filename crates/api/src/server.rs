@@ -25,8 +25,8 @@ const PAUSE_THRESHOLD: Duration = Duration::from_millis(250);
 pub struct ServerConfig {
     /// The accepted access keys. `None` accepts every request from the same machine, and is only for loopback.
     pub credentials: Option<Arc<CredentialStore>>,
-    /// Above this total size of large requests and responses in memory, large requests and multi-item reads are refused;
-    /// above twice this size, all requests. It must exceed one request, 16 MB.
+    /// Above this total size of large requests and responses in memory, large requests and multi-item reads are
+    /// refused; above twice this size, all requests. It must exceed one request, 16 MB.
     pub max_buffered_bytes: usize,
     /// The time that a client has to send one request, or to receive one response.
     pub transfer_timeout: Duration,

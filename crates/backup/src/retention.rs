@@ -17,7 +17,8 @@ impl Backup {
         self.bases.drain(..kept_index).len() > 0
     }
 
-    /// Deletes what precedes the first base, objects that no manifest names included. The next call repeats a failed one.
+    /// Deletes what precedes the first base, objects that no manifest names included. The next call repeats a failed
+    /// one.
     pub(crate) async fn delete_expired_objects(self, host: &impl Host) -> Result<()> {
         let first_number = self.bases.first().map_or(0, |base| base.first_manifest_number);
         let is_expired = |name: &str| parse_name_numbers(name).next().is_some_and(|number| number < first_number);

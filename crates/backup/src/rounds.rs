@@ -4,9 +4,9 @@
 //! names the new segments. The *cut* is the lowest resolved timestamp of the marks, and the points up to it become
 //! restorable.
 //!
-//! Invariant: the uploaded logs hold every write up to the cut. An intent that is pending when a round starts is counted
-//! by the group that holds it then: that group has either committed it before its mark, or still holds it, or reports
-//! its departure, which it forgets only after a manifest has passed it.
+//! Invariant: the uploaded logs hold every write up to the cut. An intent that is pending when a round starts is
+//! counted by the group that holds it then: that group has either committed it before its mark, or still holds it, or
+//! reports its departure, which it forgets only after a manifest has passed it.
 
 use crate::base::scan_base;
 use crate::block::Block;

@@ -1,7 +1,8 @@
 //! The rules that keep the replicas of a group in separate zones, machines and processes.
 //!
 //! Invariant: a change of a group's target members never lowers its number of domains of any level while the cluster
-//! has another domain of that level. A domain counts until all its nodes are removed, also while they are down or draining.
+//! has another domain of that level. A domain counts until all its nodes are removed, also while they are down or
+//! draining.
 
 use crate::topology::find_superseded_nodes;
 use coppicedb_protocol::{ClusterMap, NodeId, NodeRecord, NodeState};

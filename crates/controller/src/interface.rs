@@ -15,7 +15,7 @@ pub struct AgentConfig {
     pub node: NodeRecord,
     /// Peer addresses of other nodes. The list may be empty, and may contain this node's own address.
     pub join_addresses: Vec<PeerAddress>,
-    /// The settings of the cluster if this node founds it.
+    /// The settings of the cluster if this node bootstraps it.
     pub cluster_settings: ClusterSettings,
     /// Reads the wall clock, which only time to live depends on.
     pub read_unix_seconds: fn() -> u64,

@@ -132,7 +132,7 @@ pub(crate) enum PeerMessage {
 /// A part of an admin request, for one node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Query {
-    /// Asks a waiting node to take part in no other founding for a while.
+    /// Asks a waiting node to take part in no other bootstrap for a while.
     Reserve,
     /// Answered by `Description`.
     Describe,
@@ -151,7 +151,7 @@ pub(crate) enum Answer {
         node: NodeRecord,
         addresses: Vec<PeerAddress>,
     },
-    /// The node is reserved for the founder at this address.
+    /// The node is reserved for the initiator at this address.
     ReservedElsewhere(PeerAddress),
     InCluster,
     Description(NodeDescription),

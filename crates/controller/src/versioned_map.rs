@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// The version of the map that a founding node writes by itself. It never leaves that node.
-pub(crate) const FOUNDING_VERSION: u64 = 1;
+/// The version of the map that a bootstrapping node writes by itself. It never leaves that node.
+pub(crate) const BOOTSTRAP_VERSION: u64 = 1;
 
 const MAX_TOMBSTONE_COUNT: usize = 1024;
 
@@ -205,7 +205,7 @@ impl VersionedMap {
 
     /// Returns whether every change after `version` is still known.
     fn has_changes_since(&self, version: u64) -> bool {
-        version >= self.tombstone_floor && version > FOUNDING_VERSION
+        version >= self.tombstone_floor && version > BOOTSTRAP_VERSION
     }
 
     /// Applies a delta that [`Self::can_apply`] accepts, and returns the keys whose tombstones were dropped.

@@ -37,7 +37,8 @@ pub fn leave_reserved_cpu() {
     confine_thread(sched_getaffinity(Some(rustix::process::getpid())).ok().as_ref());
 }
 
-/// Lets the calling thread also use the reserved CPUs. Prefetch threads would otherwise starve compaction on the others.
+/// Lets the calling thread also use the reserved CPUs. Prefetch threads would otherwise starve compaction on the
+/// others.
 pub fn share_reserved_cpus() {
     confine_thread(PROCESS_CPUS.get());
 }
@@ -47,7 +48,8 @@ pub fn choose_node_cpus(index: usize, node_count: usize, thread_count: u32) -> O
     select_share(&list_allowed_cpus(), index, node_count, thread_count).map(build_cpu_set)
 }
 
-/// If `thread_count` request threads occupy every CPU, takes one for each of `shard_count` shards from the calling thread.
+/// If `thread_count` request threads occupy every CPU, takes one for each of `shard_count` shards from the calling
+/// thread.
 pub fn reserve_cpus(shard_count: usize, thread_count: usize, peer_address: &str) {
     let mut cpus = list_allowed_cpus();
     if !(2 * shard_count..=thread_count).contains(&cpus.len()) {

@@ -1,6 +1,6 @@
 //! A cluster of child processes on loopback, for `coppice cluster` and `coppice demo`.
 //!
-//! Invariant: a directory's cluster is founded at most once. After `founded.json` exists, emptied nodes wait to be
+//! Invariant: a directory's cluster is bootstrapped at most once. After `founded.json` exists, emptied nodes wait to be
 //! rebuilt from their peers and never serve a new, empty database.
 
 use crate::admin_client::AdminClient;
@@ -25,7 +25,7 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// Every node is told of this many nodes, so that it can join while some of them are down or emptied.
 const JOIN_ADDRESS_COUNT: usize = 5;
 const MANIFEST_FILE_NAME: &str = "cluster.json";
-const FOUNDED_FILE_NAME: &str = "founded.json";
+const BOOTSTRAP_FILE_NAME: &str = "founded.json";
 const CLUSTER_KEY_FILE_NAME: &str = "cluster.key";
 
 /// What must stay the same when a directory is reopened.
@@ -122,10 +122,10 @@ impl LocalCluster {
         lock.try_lock().with_context(|| {
             format!("another `coppice cluster` uses {}; stop it, or choose another --data-dir", directory.display())
         })?;
-        let founded_path = directory.join(FOUNDED_FILE_NAME);
-        let first_peer_port = if founded_path.exists() {
-            let founded: Result<BootstrappedCluster> = (|| Ok(serde_json::from_slice(&fs::read(&founded_path)?)?))();
-            founded.with_context(|| format!("cannot read {}", founded_path.display()))?.first_peer_port
+        let bootstrap_path = directory.join(BOOTSTRAP_FILE_NAME);
+        let first_peer_port = if bootstrap_path.exists() {
+            let cluster: Result<BootstrappedCluster> = (|| Ok(serde_json::from_slice(&fs::read(&bootstrap_path)?)?))();
+            cluster.with_context(|| format!("cannot read {}", bootstrap_path.display()))?.first_peer_port
         } else {
             derive_peer_port(first_port)
         };
@@ -167,8 +167,8 @@ impl LocalCluster {
         Ok(cluster)
     }
 
-    /// Founds the cluster if it is new, and waits until it serves requests with its full replication. Returns `false`
-    /// if `should_stop` was set first.
+    /// Bootstraps the cluster if it is new, and waits until it serves requests with its full replication. Returns
+    /// `false` if `should_stop` was set first.
     pub fn wait_until_ready(&mut self, should_stop: &AtomicBool) -> Result<bool> {
         let mut report_at = Instant::now() + WAIT_REPORT_INTERVAL;
         loop {
@@ -190,14 +190,14 @@ impl LocalCluster {
     fn advance_startup(&self) -> Result<()> {
         let healths = self.nodes.iter().map(|node| node.client.fetch_health()).collect::<Result<Vec<_>>>()?;
         let client = &self.nodes[0].client;
-        if !self.directory.join(FOUNDED_FILE_NAME).exists() {
+        if !self.directory.join(BOOTSTRAP_FILE_NAME).exists() {
             // A port conflict must not make this supervisor found a cluster from another directory's nodes.
             let has_started = |node: &LocalNode| Path::new(&node.data_dir).is_dir();
             ensure!(self.nodes.iter().all(has_started), "a node has not created its directory");
             if !healths.iter().any(|health| health.is_in_cluster) {
                 client.fetch_json(&AdminRequest::Init)?;
             }
-            self.write_json_file(FOUNDED_FILE_NAME, &BootstrappedCluster { first_peer_port: self.first_peer_port })?;
+            self.write_json_file(BOOTSTRAP_FILE_NAME, &BootstrappedCluster { first_peer_port: self.first_peer_port })?;
         }
         for (node, health) in self.nodes.iter().zip(&healths) {
             ensure!(health.is_ready, "{} has not joined; see {}", node.api_url, node.log_file);
@@ -254,7 +254,8 @@ impl Drop for LocalCluster {
     }
 }
 
-/// Returns `options` with the key of `directory`, which is created if absent, if they have credentials and no cluster key.
+/// Returns `options` with the key of `directory`, which is created if absent, if they have credentials and no cluster
+/// key.
 fn add_cluster_key(options: &SharedOptions, directory: &Path) -> Result<SharedOptions> {
     let mut options = options.clone();
     if options.credentials_file.is_some() && options.cluster_key_file.is_none() {

@@ -83,16 +83,16 @@ pub struct SharedOptions {
     /// for each thread, or 4GB]
     #[arg(long, env = "COPPICE_MEMORY", value_name = "SIZE", value_parser = parse_memory_size)]
     pub memory: Option<u64>,
-    /// Size at which a leaf splits; read when the cluster is founded [default: 64MB]
+    /// Size at which a leaf splits; read when the cluster is bootstrapped [default: 64MB]
     #[arg(long, env = "COPPICE_SPLIT_SIZE", value_name = "SIZE", value_parser = parse_size)]
     pub split_size: Option<u64>,
-    /// Writes per second at which a leaf splits; read when the cluster is founded [default: 500]
+    /// Writes per second at which a leaf splits; read when the cluster is bootstrapped [default: 500]
     #[arg(long, env = "COPPICE_SPLIT_WRITE_RATE", value_name = "N", value_parser = value_parser!(u32).range(1..))]
     pub split_write_rate: Option<u32>,
-    /// Reads per second at which a leaf splits; read when the cluster is founded [default: 1500]
+    /// Reads per second at which a leaf splits; read when the cluster is bootstrapped [default: 1500]
     #[arg(long, env = "COPPICE_SPLIT_READ_RATE", value_name = "N", value_parser = value_parser!(u32).range(1..))]
     pub split_read_rate: Option<u32>,
-    /// Bytes per second that each migration copies; read when the cluster is founded [default: 32MB]
+    /// Bytes per second that each migration copies; read when the cluster is bootstrapped [default: 32MB]
     #[arg(long, env = "COPPICE_MIGRATION_RATE", value_name = "SIZE", value_parser = parse_size)]
     pub migration_rate: Option<u64>,
     /// Directory on tmpfs for the restart marker [default: a private directory in /dev/shm]
@@ -101,13 +101,13 @@ pub struct SharedOptions {
     /// Access keys in AWS credentials file format; changes apply without a restart
     #[arg(long, env = "COPPICE_CREDENTIALS_FILE", value_name = "FILE")]
     pub credentials_file: Option<PathBuf>,
-    /// Secret that authenticates and encrypts the traffic between nodes; a node with --credentials-file requires it, and
-    /// `cluster` then writes its own
+    /// Secret that authenticates and encrypts the traffic between nodes; a node with --credentials-file requires it,
+    /// and `cluster` then writes its own
     #[arg(long, env = "COPPICE_CLUSTER_KEY_FILE", value_name = "FILE")]
     pub cluster_key_file: Option<PathBuf>,
     /// Bypass the page cache, so that --memory is all the memory that a node uses. It saves CPU, but free memory no
-    /// longer serves reads, so use it when the data far exceeds the machine's memory, and give most of that to --memory;
-    /// see journal/270-direct-io.md
+    /// longer serves reads, so use it when the data far exceeds the machine's memory, and give most of that to
+    /// --memory; see journal/270-direct-io.md
     #[arg(long, env = "COPPICE_DIRECT_IO", help_heading = "Switches", value_parser = BoolishValueParser::new())]
     pub direct_io: bool,
     /// Trust a rebooted node's disk after waiting this long for peers that are down. It restores service without an
@@ -118,12 +118,12 @@ pub struct SharedOptions {
     /// Has no effect, because a node never polls. Earlier releases did
     #[arg(long, env = "COPPICE_NO_POLLING", hide = true, value_parser = BoolishValueParser::new())]
     pub no_polling: bool,
-    /// Refuse and retry a transaction that meets another, as DynamoDB's paper does. It holds no item while it waits, but
-    /// makes a hot item far slower, so use it only for comparison; see journal/004-hot-items.md
+    /// Refuse and retry a transaction that meets another, as DynamoDB's paper does. It holds no item while it waits,
+    /// but makes a hot item far slower, so use it only for comparison; see journal/004-hot-items.md
     #[arg(long, env = "COPPICE_FAIL_FAST_CONFLICTS", help_heading = "Switches", value_parser = BoolishValueParser::new())]
     pub fail_fast_conflicts: bool,
-    /// Learn routes only from redirects. It lets a stale route cache be measured, but such a cache needs the groups that
-    /// a key has left to be available, so use it only for that; see journal/030-routing-and-deadlines.md
+    /// Learn routes only from redirects. It lets a stale route cache be measured, but such a cache needs the groups
+    /// that a key has left to be available, so use it only for that; see journal/030-routing-and-deadlines.md
     #[arg(long, env = "COPPICE_FREEZE_ROUTES", help_heading = "Switches", value_parser = BoolishValueParser::new())]
     pub freeze_routes: bool,
 }

@@ -1,22 +1,22 @@
 //! Decides when frames leave, so that an overloaded cluster sends fewer and fuller ones.
 //!
 //! A frame costs far more than its messages. With many peers a turn rarely has two messages for one of them, so frames
-//! are held for a multiple of the time that they would spend in queues anyway (journal/161-batching-between-machines.md).
-//! A node that is far slower than its peers tells them, and they delay its frames longer, which bounds its frame rate
-//! whatever the request rate is (journal/250-congestion-collapse.md).
+//! are delayed for a multiple of the time that they would spend in queues anyway
+//! (journal/161-batching-between-machines.md). A node that is far slower than its peers tells them, and they delay its
+//! frames longer, which bounds its frame rate whatever the request rate is (journal/250-congestion-collapse.md).
 //!
-//! Invariant: only latency depends on these choices. Without queueing, no frame is held.
+//! Invariant: only latency depends on these choices. Without queueing, no frame is delayed.
 
 use crate::BatchingConfig;
 use coppicedb_protocol::MonotonicTime;
 use std::time::Duration;
 
-/// Frames are held for this multiple of the median queueing delay.
+/// Frames are delayed for this multiple of the median queueing delay.
 const FLUSH_DELAY_FACTOR: f64 = 2.0;
 /// Each sample moves the median by this factor.
 const MEDIAN_STEP: f64 = 1.01;
-/// While the median is reported, a lower sample counts once for each such interval since the previous sample. Otherwise the
-/// median would sustain itself, because the peers delay the frames that are its samples.
+/// While the median is reported, a lower sample counts once for each such interval since the previous sample. Otherwise
+/// the median would sustain itself, because the peers delay the frames that are its samples.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_MEDIAN_NS: f64 = 1e4;
 /// A peer's least transit time rises by one part in this many of the elapsed time, since the two clocks drift apart.
@@ -25,7 +25,7 @@ const DRIFT_DIVISOR: f64 = 5_000.0;
 const BASELINE_LIFETIME_NS: f64 = 10e9;
 /// Longer intervals between the frames for a saturated node would make the tries in them time out.
 const MAX_PEER_FLUSH_DELAY: Duration = Duration::from_millis(200);
-/// A peer's frames are held longer only if its queueing delay exceeds this multiple of the local one.
+/// A peer's frames are delayed longer only if its queueing delay exceeds this multiple of the local one.
 const OUTLIER_FACTOR: u32 = 3;
 /// Frames with more messages than this on average gain less from the grid than their forwarding costs.
 const MAX_GRID_MESSAGES_PER_FRAME: f64 = 2.5;
@@ -82,8 +82,8 @@ impl Batching {
             .filter(|&delay| self.is_enabled(node_count) && delay > self.config.max_flush_delay)
     }
 
-    /// Returns how long to delay the frames for a peer that has reported `delay`. If this node is nearly as slow, all are,
-    /// and holding would only add to the latency by which gateways limit their calls.
+    /// Returns how long to delay the frames for a peer that has reported `delay`. If this node is nearly as slow, all
+    /// are, and holding would only add to the latency by which gateways limit their calls.
     pub fn choose_peer_flush_delay(&self, delay: Duration) -> Duration {
         let is_outlier = delay > self.get_queueing_delay() * OUTLIER_FACTOR;
         if is_outlier {
@@ -116,7 +116,7 @@ impl Batching {
         }
     }
 
-    /// Returns whether the held frames leave now.
+    /// Returns whether the delayed frames leave now.
     pub fn start_batch(&mut self, node_count: usize, now: MonotonicTime) -> bool {
         if now < self.next_batch_at {
             return false;
@@ -153,7 +153,7 @@ mod tests {
     }
 
     #[test]
-    fn test_frames_are_held_longer_only_for_a_far_slower_peer() {
+    fn test_frames_are_delayed_longer_only_for_a_far_slower_peer() {
         let batching = Batching { median_delay_ns: 20e6, ..Batching::new(BatchingConfig::default()) };
         let delays = [Duration::from_millis(50), Duration::from_millis(80), Duration::MAX];
         assert_eq!(delays.map(|delay| batching.choose_peer_flush_delay(delay).as_millis()), [0, 160, 200]);
@@ -161,7 +161,7 @@ mod tests {
     }
 
     #[test]
-    fn test_frames_are_held_only_with_queueing_and_many_nodes() {
+    fn test_frames_are_delayed_only_with_queueing_and_many_nodes() {
         assert_eq!(measure_flush_delay(500_000, 100), Duration::ZERO);
         assert_eq!(measure_flush_delay(10_000_000, 3), Duration::ZERO);
         let flush_delay = measure_flush_delay(10_000_000, 100);
@@ -169,7 +169,7 @@ mod tests {
     }
 
     #[test]
-    fn test_report_of_saturation_ends_although_peers_hold_their_frames() {
+    fn test_report_of_saturation_ends_although_peers_delay_their_frames() {
         let mut batching = Batching { median_delay_ns: 500e6, ..Batching::new(BatchingConfig::default()) };
         let mut now = MonotonicTime::default();
         let mut baseline = None;

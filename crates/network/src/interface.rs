@@ -51,7 +51,7 @@ pub enum NetworkEvent {
 pub struct BatchingConfig {
     /// In a smaller cluster, each turn already has many messages for each peer.
     pub min_node_count: usize,
-    /// Frames are held only while their median queueing delay is at least this.
+    /// Frames are delayed only while their median queueing delay is at least this.
     pub min_queueing_delay: Duration,
     /// The longest time between two batches.
     pub max_flush_delay: Duration,

@@ -1,7 +1,8 @@
 //! Packs a node's messages into frames, chooses their paths, and relays the frames of other nodes. Performs no I/O and
 //! reads no clock.
 //!
-//! The owner of a [`Network`] decodes frames as they arrive with [`Network::decode_frame`], and processes them in turns:
+//! The owner of a [`Network`] decodes frames as they arrive with [`Network::decode_frame`], and processes them in
+//! turns:
 //!
 //! 1. [`Network::begin_turn`] sets the time.
 //! 2. [`Network::handle_header`], [`Network::handle_link_message`] and [`Network::handle_disconnect`] take the inputs in

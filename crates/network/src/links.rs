@@ -4,7 +4,8 @@
 //! relays. The first relay that returns a probe becomes the detour, until a direct probe returns.
 //!
 //! Invariants: a frame takes one path and is never sent again, so it arrives at most once. A detour uses only direct
-//! connections and a hop of the grid at most a detour, so no frame takes more than four. A peer without traffic is not probed.
+//! connections and a hop of the grid at most a detour, so no frame takes more than four. A peer without traffic is not
+//! probed.
 
 use crate::frame::RelayPurpose;
 use crate::grid::Grid;
@@ -82,11 +83,12 @@ pub(crate) struct Links {
     links: FxHashMap<NodeId, Link>,
     /// For each process with a detour to one of its shards, that relay. Its other shards are probed through it at once.
     process_relays: FxHashMap<NodeId, NodeId>,
-    /// For each saturated peer, how long its frames are held, and until when that applies.
+    /// For each saturated peer, how long its frames are delayed, and until when that applies.
     flush_delays: FxHashMap<NodeId, (Duration, MonotonicTime)>,
     reply_timeout: Duration,
     average_round_trip: Duration,
-    /// Bounds each sample in proportion to the node count, because a probe that a partition held looks like an overload.
+    /// Bounds each sample in proportion to the node count, because a probe that a partition delayed looks like an
+    /// overload.
     max_round_trip: Duration,
     next_check_at: MonotonicTime,
     rng: fastrand::Rng,
@@ -144,8 +146,8 @@ impl Links {
         self.links.values().filter(|link| link.detour.is_some()).count()
     }
 
-    /// Records a frame for `node_id`, and returns its detour. `reply_delay` is the time for which the receiver may delay
-    /// the reply by design, if one is expected.
+    /// Records a frame for `node_id`, and returns its detour. `reply_delay` is the time for which the receiver may
+    /// delay the reply by design, if one is expected.
     pub fn observe_send(
         &mut self,
         node_id: NodeId,
@@ -172,7 +174,8 @@ impl Links {
         }
     }
 
-    /// Starts probes of `node_id`. Its unrelated frames may have hidden from [`Self::handle_tick`] that a reply is overdue.
+    /// Starts probes of `node_id`. Its unrelated frames may have hidden from [`Self::handle_tick`] that a reply is
+    /// overdue.
     pub fn observe_lost_reply(&mut self, node_id: NodeId, now: MonotonicTime) {
         let link = self.links.entry(node_id).or_default();
         link.reply_due_at = Some(now);
@@ -205,8 +208,8 @@ impl Links {
         Some(relay)
     }
 
-    /// Returns whether this node can be a relay to `node_id`. If a detour prevents that, the direct connection is probed,
-    /// because it may have healed while the node had no traffic for that peer.
+    /// Returns whether this node can be a relay to `node_id`. If a detour prevents that, the direct connection is
+    /// probed, because it may have healed while the node had no traffic for that peer.
     pub fn check_direct_path(&mut self, node_id: NodeId) -> bool {
         let Some(detoured_link) = self.links.get_mut(&node_id).filter(|link| link.detour.is_some()) else {
             return true;
@@ -501,7 +504,7 @@ mod tests {
     }
 
     #[test]
-    fn test_probes_that_a_partition_held_do_not_delay_the_next_search() {
+    fn test_probes_that_a_partition_delayed_do_not_delay_the_next_search() {
         let mut links = Links::new(NodeId(1), 0);
         let map = ClusterMap::default();
         let peer = NodeId(2);

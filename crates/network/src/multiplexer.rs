@@ -66,7 +66,8 @@ pub struct Multiplexer {
 }
 
 impl Multiplexer {
-    /// Creates the multiplexer of the shard at `address`. The first `owner_count` shards of its process own connections.
+    /// Creates the multiplexer of the shard at `address`. The first `owner_count` shards of its process own
+    /// connections.
     pub fn new(address: PeerAddress, owner_count: usize) -> Self {
         assert!(owner_count > 0, "a process needs a shard that owns connections");
         let (process_address, shard_index) = parse_shard_address(&address);

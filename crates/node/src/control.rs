@@ -111,7 +111,7 @@ impl Node {
 
     pub(crate) fn apply_map(&mut self, map: Arc<ClusterMap>) {
         self.router.apply_map(&map, self.now);
-        self.retries.apply_map(&map, self.now);
+        self.recreated_tables.apply_map(&map, self.now);
         self.peers.network.apply_map(map.clone());
         let removed_nodes = map.nodes.values().filter(|node| node.state == NodeState::Removed);
         self.host.set_removed_nodes(removed_nodes.map(|node| node.id));

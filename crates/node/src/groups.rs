@@ -26,7 +26,8 @@ const QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_REPORTED_WAIT: Duration = Duration::from_millis(20);
 /// The most cached routes that are added to a redirect, beside those of the request's own keys.
 const MAX_ADDED_ROUTE_COUNT: usize = 128;
-/// A reply with more item bytes is withheld while its requester is backlogged. Gateways limit only their requests' size.
+/// A reply with more item bytes is withheld while its requester is backlogged. Gateways limit only their requests'
+/// size.
 const LARGE_REPLY_BYTES: usize = 8 << 10;
 const NEVER: MonotonicTime = MonotonicTime(u64::MAX);
 

@@ -38,7 +38,7 @@ pub struct NodeConfig {
     /// The node's memory budget. The Raft logs and the requests in flight each get at most an eighth, whatever
     /// `replica` and `router` allow. The indexes of retry records take up to a quarter, from the item cache.
     pub memory_bytes: u64,
-    /// The settings of the cluster if this node founds it.
+    /// The settings of the cluster if this node bootstraps it.
     pub settings: ClusterSettings,
     /// Settings of data group leaders.
     pub partition: PartitionConfig,
@@ -46,7 +46,7 @@ pub struct NodeConfig {
     pub replica: ReplicaConfig,
     /// Timeouts and limits of routing.
     pub router: RouterConfig,
-    /// When frames are held or sent through the grid.
+    /// When frames are delayed or sent through the grid.
     pub batching: BatchingConfig,
     /// Reads the wall clock for time to live. By default it reads 0, so that nothing expires.
     pub read_unix_seconds: fn() -> u64,

@@ -16,7 +16,7 @@ mod message;
 mod node;
 mod peers;
 mod queueing_delay;
-mod retries;
+mod recreated_tables;
 mod salvage;
 mod shard;
 mod slowness;

@@ -8,7 +8,7 @@ use crate::control::AGENT_RECORD_KEY;
 use crate::groups::{GroupContext, LeadershipId, LedGroups, preload_items};
 use crate::message::Message;
 use crate::peers::{Peers, RouterTransport};
-use crate::retries::{PendingWrite, RecreatedTableDeduplicator};
+use crate::recreated_tables::{PendingWrite, RecreatedTableDeduplicator};
 use crate::slowness::SlownessMonitor;
 use crate::stalls::StallMonitor;
 use crate::tasks::TaskQueue;
@@ -69,7 +69,7 @@ pub struct Node {
     pub(crate) stalls: StallMonitor,
     pub(crate) task_queue: TaskQueue,
     pub(crate) call_origins: Slab<CallOrigin>,
-    pub(crate) retries: RecreatedTableDeduplicator,
+    pub(crate) recreated_tables: RecreatedTableDeduplicator,
     pub(crate) unsynced_agent_record: Option<LogSequence>,
     pub(crate) admin_responses: Vec<(u64, AdminResult)>,
     pub(crate) clock: HybridClock,
@@ -128,7 +128,7 @@ impl Node {
             stalls: StallMonitor::default(),
             task_queue: TaskQueue::default(),
             call_origins: Slab::new(),
-            retries: RecreatedTableDeduplicator::default(),
+            recreated_tables: RecreatedTableDeduplicator::default(),
             unsynced_agent_record: None,
             admin_responses: Vec::new(),
             clock: HybridClock::new(unix_time, now),
@@ -255,7 +255,7 @@ impl Node {
             .min(self.groups.get_next_deadline())
             .min(self.agent.get_next_tick())
             .min(self.peers.network.get_next_flush());
-        [self.router.get_next_deadline(), self.retries.get_next_deadline()]
+        [self.router.get_next_deadline(), self.recreated_tables.get_next_deadline()]
             .into_iter()
             .flatten()
             .fold(deadline, Ord::min)

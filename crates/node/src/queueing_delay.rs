@@ -1,7 +1,8 @@
 //! Measures how long the node's inputs wait for a turn, by how late its timers run.
 //!
 //! A timer waits for the thread exactly as a frame or a request does, and its due time is known. The value covers long
-//! turns, the runtime's work between them and other processes on the core. Distance, held frames and locks do not change it.
+//! turns, the runtime's work between them and other processes on the core. Distance, delayed frames and locks do not
+//! change it.
 
 use coppicedb_protocol::MonotonicTime;
 use std::time::Duration;

@@ -1,4 +1,5 @@
-//! Assembles the items of a cluster from the replicas of stopped nodes, after some groups have lost their quorum for good.
+//! Assembles the items of a cluster from the replicas of stopped nodes, after some groups have lost their quorum for
+//! good.
 //!
 //! Such replicas end at different times, so two groups can both hold a range that migrated, or neither can own it.
 //!

@@ -101,7 +101,8 @@ impl Shard {
         self.multiplexer.set_backlogged_peers(peers, |event| pass_event(&mut self.node, event));
     }
 
-    /// Like [`Node::finish_turn`]. `output.frames` must be empty, and receives the payloads for this shard's connections.
+    /// Like [`Node::finish_turn`]. `output.frames` must be empty, and receives the payloads for this shard's
+    /// connections.
     pub fn finish_turn(&mut self, now: MonotonicTime, output: &mut Output) -> Result<(), NodeError> {
         assert!(output.frames.is_empty(), "the payloads of the previous turn were not sent");
         self.node.finish_turn(now, output)?;

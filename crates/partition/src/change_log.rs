@@ -112,7 +112,7 @@ impl ChangeLog {
     }
 
     /// Frees the log if its backup has stopped, and drops its records if they exceed their limit or the disk is full.
-    pub fn free_unwanted_records(&mut self, store: &mut dyn GroupStore, map: &ClusterMap) {
+    pub fn free_stopped_or_oversized_log(&mut self, store: &mut dyn GroupStore, map: &ClusterMap) {
         let state = &mut self.state;
         let size_bytes = state.end.logged_bytes - state.freed_bytes;
         if !state.is_logging {
@@ -173,8 +173,8 @@ impl ChangeLog {
         self.save(store);
     }
 
-    /// Frees the log up to `archived`, and returns its end at `sequence` with the departures' resolved timestamp. Returns
-    /// `None` if a later position was archived.
+    /// Frees the log up to `archived`, and returns its end at `sequence` with the departures' resolved timestamp.
+    /// Returns `None` if a later position was archived.
     pub fn mark_end(
         &mut self,
         store: &mut dyn GroupStore,

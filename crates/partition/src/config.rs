@@ -33,7 +33,8 @@ pub struct PartitionConfig {
     pub retry_record_lifetime: Duration,
     /// The least lifetime of a committed transaction's token.
     pub ledger_lifetime: Duration,
-    /// The age at which an intent is recovered. One that blocks a request or has migrated is recovered at a quarter of it.
+    /// The age at which an intent is recovered. One that blocks a request or has migrated is recovered at a quarter of
+    /// it.
     pub recovery_delay: Duration,
     /// How long a read transaction's hold can delay writers.
     pub read_lock_timeout: Duration,
@@ -43,7 +44,8 @@ pub struct PartitionConfig {
     pub merge_delay: Duration,
     /// The most requests that wait for one item.
     pub max_queue_length: usize,
-    /// The bytes that one step of a size split key scan or a page reads. A migration at the default rate reads a quarter of it.
+    /// The bytes that one step of a size split key scan or a page reads. A migration at the default rate reads a
+    /// quarter of it.
     pub chunk_size_bytes: usize,
     /// A migration is sealed only while the leaf records and intents of its range, which the seal logs, fit this size.
     pub max_handoff_bytes: usize,

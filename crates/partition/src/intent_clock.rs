@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use std::ops::Sub;
 use std::time::Duration;
 
-/// A reading of one group's [`IntentClock`], in milliseconds. It is negative for an intent that is older than the clock.
+/// A reading of one group's [`IntentClock`], in milliseconds. It is negative for an intent that is older than the
+/// clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct IntentTime(i64);
 

@@ -164,7 +164,8 @@ struct ItemLock {
 }
 
 impl ItemLock {
-    /// Commuting writes apply in any order, so the stored value of a shared item need not be a state of the serial order.
+    /// Commuting writes apply in any order, so the stored value of a shared item need not be a state of the serial
+    /// order.
     fn is_shared(&self) -> bool {
         matches!(self.sharing, Sharing::Shared(_))
     }

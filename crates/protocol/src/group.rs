@@ -142,7 +142,7 @@ pub enum AttemptStatus {
 pub enum GroupRequest {
     /// Reads the keys once none has an intent. Answered by `Items`, or by [`GroupError::Contended`].
     Read { keys: Keys, mode: ReadMode, priority: AttemptId },
-    /// The second round of a read transaction. It drops the holds of `priority`. Answered by `Validated`.
+    /// The second round of a read transaction. It drops the read locks of `priority`. Answered by `Validated`.
     Validate { keys: Keys, version: ReadVersion, priority: AttemptId },
     /// Scans the part of the range that this group owns contiguously from the range's first key in scan order.
     /// Answered by `Page`.

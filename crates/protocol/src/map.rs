@@ -16,7 +16,7 @@ pub struct SplitLimits {
     pub read_rate: u32,
 }
 
-/// Settings of the whole cluster, taken from the node that founds it.
+/// Settings of the whole cluster, taken from the node that bootstraps it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterSettings {
     /// The limits of tables that have none of their own.
@@ -173,7 +173,7 @@ pub fn is_valid_table_name(name: &str) -> bool {
 /// The committed state of the controller at one version.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct ClusterMap {
-    /// Random, and chosen when the cluster is founded. It is 0 until the node has joined a cluster.
+    /// Random, and chosen when the cluster is bootstrapped. It is 0 until the node has joined a cluster.
     pub cluster_id: u64,
     /// Grows with every change. It is 0 until the node has joined a cluster.
     pub version: u64,

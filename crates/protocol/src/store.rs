@@ -52,9 +52,9 @@ pub trait GroupStore {
         visitor: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     );
 
-    /// Like [`Self::scan`], up to the work of one turn. Deleted keys count as work, so the limit can come before the first
-    /// entry. It then returns the bound between the passed keys and the others, for [`KeyRange::split_at`]. Neither part
-    /// is empty.
+    /// Like [`Self::scan`], up to the work of one turn. Deleted keys count as work, so the limit can come before the
+    /// first entry. It then returns the bound between the passed keys and the others, for [`KeyRange::split_at`].
+    /// Neither part is empty.
     #[must_use]
     fn scan_step(
         &mut self,
@@ -78,7 +78,8 @@ pub trait GroupStore {
     }
 
     /// Starts to fetch those of `keys` whose read would wait for the disk. Returns whether
-    /// [`crate::GroupLeader::handle_prefetch`] will receive `request_id`. A prefetch changes only how long a read takes.
+    /// [`crate::GroupLeader::handle_prefetch`] will receive `request_id`. A prefetch changes only how long a read
+    /// takes.
     fn prefetch_values(
         &mut self,
         _column: Column,

@@ -124,8 +124,8 @@ impl Configuration {
         }
     }
 
-    /// Returns the step from this configuration towards `next`, which differs in one member. An exchange must end first,
-    /// unless `next` lacks one of its voters.
+    /// Returns the step from this configuration towards `next`, which differs in one member. An exchange must end
+    /// first, unless `next` lacks one of its voters.
     pub fn step_towards(&self, next: Self) -> Self {
         match self.exchange {
             Some(exchange) if next.contains(exchange.outgoing) && next.contains(exchange.incoming) => {

@@ -1,7 +1,7 @@
 //! The share of the disk's time that the background work of a process takes while clients use the disk.
 //!
-//! Each read or write of a background thread is timed, and leaves the disk to clients for as long again. The budget thus
-//! needs no figure about the disk: a slow or contended one makes each step longer, and so the pauses too.
+//! Each read or write of a background thread is timed, and leaves the disk to clients for as long again. The budget
+//! thus needs no figure about the disk: a slow or contended one makes each step longer, and so the pauses too.
 //!
 //! Invariant: every pause has a limit that its caller sets, so the budget stops no work altogether.
 

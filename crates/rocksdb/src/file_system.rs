@@ -17,7 +17,8 @@ use crate::DiskBudget;
 pub(crate) struct DirectoryLock(pub fs::File);
 
 impl Drop for DirectoryLock {
-    /// Closing is not enough: a child process that is being spawned holds a copy of the descriptor, and with it the lock.
+    /// Closing is not enough: a child process that is being spawned holds a copy of the descriptor, and with it the
+    /// lock.
     fn drop(&mut self) {
         self.0.unlock().ok();
     }

@@ -66,7 +66,8 @@ pub fn open_disk(
     create_durable_directory(&log_directory).map_err(describe_error)?;
     create_durable_directory(&store_directory).map_err(describe_error)?;
     let lock = Arc::new(lock_directory(&data_directory).map_err(describe_error)?);
-    // An earlier process can have been killed between the creation of the two directories and the sync of their entries.
+    // An earlier process can have been killed between the creation of the two directories and the sync of their
+    // entries.
     fs::File::open(&data_directory).and_then(|directory| directory.sync_all()).map_err(describe_error)?;
     if let Err(error) = start_reserve::adjust_start_reserve(&data_directory, &budget) {
         tracing::warn!(

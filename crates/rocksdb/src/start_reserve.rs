@@ -1,7 +1,7 @@
 //! A file whose blocks let a node start after another program has filled the volume.
 //!
-//! RocksDB writes some files whenever it is opened, and an election needs the log. Each start on a full volume frees half
-//! of the file, so that several starts in a row succeed even if the other program takes what each one leaves.
+//! RocksDB writes some files whenever it is opened, and an election needs the log. Each start on a full volume frees
+//! half of the file, so that several starts in a row succeed even if the other program takes what each one leaves.
 
 use std::fs::OpenOptions;
 use std::io;

@@ -151,7 +151,8 @@ impl Fixture {
 #[test]
 fn test_flipped_bit_costs_the_keys_of_its_block_or_fails_the_open_and_never_changes_a_result() {
     let size_bytes = Fixture::new().get_newest_table().metadata().unwrap().len();
-    // The last 2,500 bytes hold the metadata, the filter, the index, the range deletions, the properties and the footer.
+    // The last 2,500 bytes hold the metadata, the filter, the index, the range deletions, the properties and the
+    // footer.
     let tail_offset = size_bytes - 2_500;
     for offset in (0..tail_offset - 1_000).step_by(7_919).chain((tail_offset..size_bytes).step_by(23)) {
         let fixture = Fixture::new();

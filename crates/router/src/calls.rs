@@ -242,8 +242,8 @@ impl Calls {
         }
     }
 
-    /// Accepts the answer to an abandoned try of a commit, a release or a recovery. Otherwise a leader that takes longer
-    /// than the timeout of a try would execute each of them, and none would finish.
+    /// Accepts the answer to an abandoned try of a commit, a release or a recovery. Otherwise a leader that takes
+    /// longer than the timeout of a try would execute each of them, and none would finish.
     fn handle_late_reply(&mut self, try_id: TryId, result: GroupResult) {
         if let Some(call) = self.calls.get(try_id.call_index)
             && let Some(current_try) = call.current_try

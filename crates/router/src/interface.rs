@@ -18,7 +18,8 @@ pub struct RouterConfig {
     /// The interval between route requests to a peer that has changes.
     pub gossip_interval: Duration,
     /// Stops this node from fetching routes, so that only redirects update its cache. It exists to measure stale
-    /// caches (journal/030-routing-and-deadlines.md), and is off because such a cache depends on ancestor groups being available.
+    /// caches (journal/030-routing-and-deadlines.md), and is off because such a cache depends on ancestor groups being
+    /// available.
     pub is_gossip_frozen: bool,
 }
 
@@ -127,8 +128,8 @@ pub trait Transport {
         deadline: MonotonicTime,
     ) -> Delivery;
 
-    /// Like [`Self::send_request`], for a read that passes `follower_id`, which confirms the leadership of `leader_id` for
-    /// it. Returns whether it was sent.
+    /// Like [`Self::send_request`], for a read that passes `follower_id`, which confirms the leadership of `leader_id`
+    /// for it. Returns whether it was sent.
     fn send_read_through_follower(
         &mut self,
         follower_id: NodeId,

@@ -59,8 +59,8 @@ impl Leaders {
         known_node.or(usable_candidate).or_else(|| self.rotate_candidate(context, group_id, candidate))
     }
 
-    /// Returns the follower through which a read should reach `leader_id`, unless the local replica can confirm it. Gateways
-    /// in other processes all choose the same one, so that their reads share its frames.
+    /// Returns the follower through which a read should reach `leader_id`, unless the local replica can confirm it.
+    /// Gateways in other processes all choose the same one, so that their reads share its frames.
     pub fn choose_follower(
         &self,
         context: &RouterContext<'_>,

@@ -1,7 +1,7 @@
 //! Reads several keys at one point in time.
 //!
-//! Keys that fit one request take one round. Otherwise every group is read and then validated. Invariant: no validation starts
-//! before every read has returned, so the items were all current at the instant between the rounds.
+//! Keys that fit one request take one round. Otherwise every group is read and then validated. Invariant: no validation
+//! starts before every read has returned, so the items were all current at the instant between the rounds.
 
 use crate::addressing::find_key_indices;
 use crate::operation::{Step, Transition, convert_error};

@@ -39,8 +39,8 @@ impl Simulation {
         result.ok()
     }
 
-    /// Repeats `request` until it gets a response. Some tries are abandoned while they are in flight, and some responses
-    /// are lost. A later try must get the same response, and must not be refused.
+    /// Repeats `request` until it gets a response. Some tries are abandoned while they are in flight, and some
+    /// responses are lost. A later try must get the same response, and must not be refused.
     pub async fn execute_catalog_call(&self, request: CatalogRequest) -> Result<CatalogResponse> {
         let mut rng = self.fork_rng();
         let is_change = request.get_call().is_some();
@@ -145,7 +145,8 @@ impl Simulation {
     }
 
     /// Waits until every group has three healthy replicas. It removes a node only if the status shows that a rejoin or
-    /// a repair waits, and the node's data is gone: its directory was erased, or `restored_machine`'s old disk lacks a replica.
+    /// a repair waits, and the node's data is gone: its directory was erased, or `restored_machine`'s old disk lacks a
+    /// replica.
     pub async fn wait_until_replicated(&self, restored_machine: Option<MachineIndex>) {
         let mut stable_count = 0;
         let mut awaited_count = 0;

@@ -55,7 +55,7 @@ pub(crate) struct Profile {
     pub hardware: Hardware,
     pub topology: Topology,
     /// Faults begin with the first start and last this long. They pause until the cluster is fully replicated.
-    pub founding_fault_duration: Duration,
+    pub bootstrap_fault_duration: Duration,
     pub fault_phase_duration: Duration,
     /// The kinds of fault that this run injects. A subset reaches states that the full set would cut short.
     pub faults: Vec<Fault>,
@@ -94,7 +94,7 @@ impl Profile {
             machine_count: [3, 3, 3, 4, 4, 5, 5, 6, MAX_MACHINE_COUNT][rng.usize(..9)],
             max_shard_count: [1, 1, 2, 3][rng.usize(..4)],
             topology: Topology::generate(rng),
-            founding_fault_duration: if rng.u8(..4) == 0 { choose_duration(rng, 1e3..5e3) } else { Duration::ZERO },
+            bootstrap_fault_duration: if rng.u8(..4) == 0 { choose_duration(rng, 1e3..5e3) } else { Duration::ZERO },
             fault_phase_duration: choose_duration(rng, 8e3..25e3),
             fault_interval_ms: choose_magnitude(rng, 150.0..2e3),
             network_latency: choose_duration(rng, 0.05..4.0),

@@ -1,5 +1,5 @@
-//! The phases of a run: founding, traffic under faults, recovery, and the checks of the idle cluster. In one run of three,
-//! the traffic outlasts the recovery, and its end and all checks run under a partial partition.
+//! The phases of a run: bootstrap, traffic under faults, recovery, and the checks of the idle cluster. In one run of
+//! three, the traffic outlasts the recovery, and its end and all checks run under a partial partition.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -26,7 +26,7 @@ pub(crate) async fn run_scenario(simulation: Simulation) -> Result<()> {
 }
 
 async fn run_phases(simulation: &Simulation) -> Result<()> {
-    let workloads = simulation.run_phase("founding", PHASE_TIMEOUT, simulation.bootstrap_cluster()).await?;
+    let workloads = simulation.run_phase("bootstrap", PHASE_TIMEOUT, simulation.bootstrap_cluster()).await?;
     let backup = simulation
         .profile
         .has_backup
@@ -92,20 +92,20 @@ impl Simulation {
 
     async fn bootstrap_cluster(&self) -> Result<Workloads> {
         (0..self.profile.machine_count + self.profile.gateway_only_count).for_each(|_| self.get_world().add_machine());
-        self.get_world().fault_phase_end = self.profile.founding_fault_duration;
-        let is_founded = || {
+        self.get_world().fault_phase_end = self.profile.bootstrap_fault_duration;
+        let is_bootstrapped = || {
             let world = self.get_world();
             world.machines[0].process.as_ref().is_some_and(|process| process.get_node().get_map().cluster_id != 0)
         };
-        // Every init goes to one node, because two that cannot reach each other would found two clusters.
+        // Every init goes to one node, because two that cannot reach each other would bootstrap two clusters.
         let initialization = async {
-            while self.is_fault_phase() || !is_founded() {
+            while self.is_fault_phase() || !is_bootstrapped() {
                 self.send_admin_request_to(0, AdminRequest::Init).await;
                 self.sleep_for(POLL_INTERVAL).await;
             }
             Ok(())
         };
-        try_join(initialization, inject_faults(self.clone(), self.profile.founding_fault_duration, false)).await?;
+        try_join(initialization, inject_faults(self.clone(), self.profile.bootstrap_fault_duration, false)).await?;
         self.wait_until_replicated(None).await;
         Workloads::create_tables(self).await
     }

@@ -63,8 +63,8 @@ enum SlotKind {
 #[derive(Clone, Copy)]
 struct SlotKey<'a>(SlotKind, SpaceId, &'a [u8]);
 
-/// Returns an empty table whose memory has been written. Its buckets are accessed at random, so the first reads of a new
-/// leader would otherwise fault in all of it within one turn.
+/// Returns an empty table whose memory has been written. Its buckets are accessed at random, so the first reads of a
+/// new leader would otherwise fault in all of it within one turn.
 fn create_resident_table(entry_count: usize) -> HashTable<TableEntry> {
     let mut table = HashTable::with_capacity(entry_count);
     // The low bits of a hash select the bucket, and there are 8 buckets for 7 entries of capacity.

@@ -168,8 +168,8 @@ impl WriteBuffer {
         self.is_dropped(space).then_some(None)
     }
 
-    /// Visits the entries of `range` as they appear on top of a base, until `visit` returns false. Returns the pause key
-    /// if the base pauses, or once its deleted keys and ranges have used up `remaining_work`.
+    /// Visits the entries of `range` as they appear on top of a base, until `visit` returns false. Returns the pause
+    /// key if the base pauses, or once its deleted keys and ranges have used up `remaining_work`.
     ///
     /// `scan_base` is called once for each part of `range` that no range deletion covers.
     pub(crate) fn scan_step(

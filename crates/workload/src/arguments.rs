@@ -130,9 +130,10 @@ pub struct BenchArguments {
     /// The Unix time, in seconds, at which the run phase starts. Required with several processes.
     #[arg(long, env = "COPPICE_BENCH_START_AT")]
     pub start_at: Option<u32>,
-    /// Records writes in the first table before sending them, so that the verification is complete if this process dies.
-    // It is off because it adds a write of about 70 KB for each 750 requests that write, and limits a thread to 7,500 of those
-    // per second. Turn it on when generators can be lost (journal/470-verifying-lost-generators.md).
+    /// Records writes in the first table before sending them, so that the verification is complete if this process
+    /// dies.
+    // It is off because it adds a write of about 70 KB for each 750 requests that write, and limits a thread to 7,500
+    // of those per second. Turn it on when generators can be lost (journal/470-verifying-lost-generators.md).
     #[arg(long, env = "COPPICE_BENCH_WRITE_AHEAD")]
     pub write_ahead: bool,
     /// Keeps the state of this process's items there, so that its next run need not read them first.

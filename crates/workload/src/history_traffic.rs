@@ -1,7 +1,7 @@
 //! Executes the history planner's operations over HTTP, and records them.
 //!
-//! A register is one item: `entries` is its list, and its group is the hash key. Invariant: one thread records the whole
-//! history with one clock, on keys that no other process or run uses.
+//! A register is one item: `entries` is its list, and its group is the hash key. Invariant: one thread records the
+//! whole history with one clock, on keys that no other process or run uses.
 
 use std::cell::RefCell;
 use std::io::Write;

@@ -1,7 +1,8 @@
 //! Compares the checksums of each group's replicas.
 //!
 //! Invariant: only checksums that were computed after the request began, and at the same log index, are compared. A
-//! change of leader or members can lose a checksum, so a group starts another until it has a result or the run times out.
+//! change of leader or members can lose a checksum, so a group starts another until it has a result or the run times
+//! out.
 
 use super::find_leaders;
 use super::types::{ReplicaCheck, ReplicaChecksum};

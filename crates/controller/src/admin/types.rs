@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 #[serde(tag = "operation", rename_all = "snake_case", deny_unknown_fields)]
 #[allow(missing_docs)]
 pub enum AdminRequest {
-    /// Founds a cluster, and waits until it is fully replicated. Answered by `Message`.
+    /// Bootstraps a cluster, and waits until it is fully replicated. Answered by `Message`.
     Init,
     /// Answered at once by `Health`, without any message to another node.
     Health,
@@ -143,7 +143,7 @@ pub struct ClusterStatus {
     /// The peer addresses that must answer this node before it leads a group alone after a reboot.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub awaited_addresses: Vec<String>,
-    /// The peer address of one node of each other cluster that was founded with this cluster's join addresses.
+    /// The peer address of one node of each other cluster that was bootstrapped with this cluster's join addresses.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub conflicting_clusters: Vec<String>,
 }

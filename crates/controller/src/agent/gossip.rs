@@ -46,7 +46,8 @@ impl Agent {
         }
     }
 
-    /// Notes that the connection to `address` closed. A pull that it has lost shows no overload, so it causes no backoff.
+    /// Notes that the connection to `address` closed. A pull that it has lost shows no overload, so it causes no
+    /// backoff.
     pub fn handle_disconnect(&mut self, now: MonotonicTime, address: &PeerAddress) {
         if self.gossip.pull_address.take_if(|pull_address| pull_address == address).is_some() {
             self.gossip.finish_pull(self.gossip.pull_expires_at.min(now + PULL_TIMEOUT));
@@ -73,7 +74,7 @@ impl Agent {
         let map = self.copy.versioned.get_map();
         let own = &self.config.node;
         let is_registered = map.nodes.get(&own.id).is_some_and(|node| node.peer_address == own.peer_address);
-        let interval = if self.is_in_cluster() { PING_INTERVAL } else { self.founding.get_ping_interval(now) };
+        let interval = if self.is_in_cluster() { PING_INTERVAL } else { self.bootstrap.get_ping_interval(now) };
         self.gossip.next_ping_at = now + interval;
 
         let first_shard_address = parse_shard_address(&own.peer_address).0.into();

@@ -6,7 +6,7 @@
 use super::Agent;
 use crate::AgentOutput;
 use crate::messages::{Answer, PeerMessage};
-use crate::versioned_map::{FOUNDING_VERSION, MapDelta, VersionedMap};
+use crate::versioned_map::{BOOTSTRAP_VERSION, MapDelta, VersionedMap};
 use coppicedb_protocol::{
     ClusterMap, DecodeError, GroupStore, MonotonicTime, NodeId, NodeState, PeerAddress, decode, encode,
 };
@@ -49,10 +49,10 @@ impl MapCopy {
         Ok(copy)
     }
 
-    /// Returns 0 until a version of the controller is durable here. So when a founder restarts with only its founding
-    /// map, no other node has joined, and it can safely create the controller group again.
+    /// Returns 0 until a version of the controller is durable here. So when an initiator restarts with only its
+    /// bootstrap map, no other node has joined, and it can safely create the controller group again.
     pub fn get_shared_version(&self) -> u64 {
-        if self.durable_version > FOUNDING_VERSION { self.published.version } else { 0 }
+        if self.durable_version > BOOTSTRAP_VERSION { self.published.version } else { 0 }
     }
 }
 
@@ -64,12 +64,12 @@ impl Agent {
         for (address, call_id) in answers {
             self.send_message(address, PeerMessage::Answer { call_id, answer: Answer::Removed });
         }
-        self.resume_founding();
+        self.resume_bootstrap();
         self.persist_if_due(now);
     }
 
-    pub(super) fn is_founding_map_durable(&self) -> bool {
-        self.copy.durable_version == FOUNDING_VERSION && self.get_map().version == FOUNDING_VERSION
+    pub(super) fn is_bootstrap_map_durable(&self) -> bool {
+        self.copy.durable_version == BOOTSTRAP_VERSION && self.get_map().version == BOOTSTRAP_VERSION
     }
 
     pub(super) fn adopt_delta(&mut self, now: MonotonicTime, delta: MapDelta) {
@@ -135,7 +135,7 @@ impl Agent {
     /// Writes the whole copy, at a rate that falls with its size unless the write is awaited.
     pub(super) fn persist_if_due(&mut self, now: MonotonicTime) {
         let copy = &mut self.copy;
-        let is_awaited = copy.durable_version <= FOUNDING_VERSION || !copy.unwritten_answers.is_empty();
+        let is_awaited = copy.durable_version <= BOOTSTRAP_VERSION || !copy.unwritten_answers.is_empty();
         if !copy.has_unwritten_changes || copy.write.is_some() || !(is_awaited || now >= copy.next_write_at) {
             return;
         }

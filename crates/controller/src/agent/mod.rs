@@ -1,10 +1,10 @@
 //! The part of the control plane that runs on every node.
 //!
-//! Invariant: a node founds a cluster only for an `init` request. Until then, or until a member of a cluster contacts
-//! it, it has no map and serves nothing, so an emptied node cannot serve an empty database.
+//! Invariant: a node bootstraps a cluster only for an `init` request. Until then, or until a member of a cluster
+//! contacts it, it has no map and serves nothing, so an emptied node cannot serve an empty database.
 
+mod bootstrap;
 mod clocks;
-mod founding;
 mod gossip;
 mod health;
 mod map_copy;
@@ -29,7 +29,7 @@ pub struct Agent {
     config: AgentConfig,
     rng: fastrand::Rng,
     copy: map_copy::MapCopy,
-    founding: founding::Founding,
+    bootstrap: bootstrap::Bootstrap,
     gossip: gossip::Gossip,
     stale_restore_guard: stale_restore_guard::StaleRestoreGuard,
     reporting: reporting::Reporting,
@@ -59,7 +59,7 @@ impl Agent {
             config,
             rng,
             copy: stored.map(map_copy::MapCopy::from_stored).transpose()?.unwrap_or_default(),
-            founding: founding::Founding::new(now, stored.is_none()),
+            bootstrap: bootstrap::Bootstrap::new(now, stored.is_none()),
             gossip: gossip::Gossip::default(),
             reporting: reporting::Reporting::default(),
             quorum_monitor: health::QuorumMonitor::default(),
@@ -71,7 +71,7 @@ impl Agent {
         };
         if stored.is_some() {
             agent.publish_map(now);
-            agent.resume_founding();
+            agent.resume_bootstrap();
         }
         Ok(agent)
     }
@@ -173,7 +173,7 @@ impl Agent {
         if is_same_cluster {
             self.observe_address(now, sender_id, &address);
         } else if own_cluster_id == 0 {
-            self.founding.observe_contact(now, &address, cluster_id);
+            self.bootstrap.observe_contact(now, &address, cluster_id);
         } else if cluster_id != 0 {
             return self.handle_foreign_message(now, address, body);
         }
@@ -183,7 +183,7 @@ impl Agent {
                     self.refuse_waiting_node(address.clone());
                 } else if needs_reply && self.is_in_cluster() {
                     self.send_message(address.clone(), PeerMessage::Hello { needs_reply: false });
-                } else if needs_reply && let Some(delay) = self.founding.get_ping_delay() {
+                } else if needs_reply && let Some(delay) = self.bootstrap.get_ping_delay() {
                     self.send_message(address.clone(), PeerMessage::DelayPing(delay));
                 }
             }

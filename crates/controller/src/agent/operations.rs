@@ -1,8 +1,8 @@
 //! The steps of each admin request.
 
 use super::Agent;
+use super::bootstrap::Discovery;
 use super::clocks::ClockReadings;
-use super::founding::Discovery;
 use super::tasks::{Reply, Target};
 use crate::admin::inspection::{Collector, InspectionPurpose};
 use crate::admin::processes::{combine_shards, iterate_shards};
@@ -196,7 +196,7 @@ impl Agent {
             }
             AdminRequest::Init => {
                 self.check_waiting(now)?;
-                Ok(Step::Wait(Operation::Discover(Discovery::default()), self.founding.get_discovery_time(now)))
+                Ok(Step::Wait(Operation::Discover(Discovery::default()), self.bootstrap.get_discovery_time(now)))
             }
             AdminRequest::Health => Ok(Step::Done(AdminResponse::Health(self.get_health(now)))),
             AdminRequest::Status => self.query_members(Operation::Status(Descriptions::new()), Query::Describe),

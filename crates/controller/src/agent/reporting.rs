@@ -18,7 +18,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const FAST_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The least time between reports of rising load, and between retries.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// A report without a reply delays the next one by at most this much on a small cluster, since its receiver may be silent.
+/// A report without a reply delays the next one by at most this much on a small cluster, since its receiver may be
+/// silent.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_WATCHING_NODE_COUNT: usize = 32;
 

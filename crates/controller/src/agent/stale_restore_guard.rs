@@ -4,8 +4,9 @@
 //! stores them, and keeps those of earlier starts until it starts on a disk that is known to be current.
 //!
 //! Invariant: a cluster of one node admits another only after one of that node's join addresses has answered as another
-//! node. A restarted node that is the whole placement of a group trusts its disk only after each required peer has answered
-//! without a newer map. The required peers are the other nodes of its map or, if there are none, its join addresses.
+//! node. A restarted node that is the whole placement of a group trusts its disk only after each required peer has
+//! answered without a newer map. The required peers are the other nodes of its map or, if there are none, its join
+//! addresses.
 
 use super::Agent;
 use crate::messages::PeerMessage;

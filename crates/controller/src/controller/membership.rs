@@ -71,7 +71,8 @@ impl Controller {
         }
     }
 
-    /// Gives all shards of the process of `node` its address and failure domains, so that they never count as two processes.
+    /// Gives all shards of the process of `node` its address and failure domains, so that they never count as two
+    /// processes.
     fn relocate_shards(&mut self, node: &NodeRecord) {
         let shards = self.state.get_map().nodes.values().filter(|shard| shard.process_id == node.process_id);
         for shard in shards.cloned().collect::<Vec<_>>() {

@@ -22,7 +22,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use state::MapState;
 use std::{collections::VecDeque, time::Duration};
 
-/// The longest time for which a watch or a deletion is held.
+/// The longest delay of the reply to a watch or a deletion.
 pub const LONG_POLL_TIMEOUT: Duration = Duration::from_millis(500);
 /// The interval of rounds when no report has changed a group or a node.
 const IDLE_ROUND_INTERVAL: Duration = Duration::from_millis(100);
@@ -52,7 +52,8 @@ pub struct Controller {
 }
 
 impl Controller {
-    /// Reads the controller's state. The first leader finds an empty store, and takes the map of its founding node.
+    /// Reads the controller's state. The first leader finds an empty store, and takes the map of its bootstrapping
+    /// node.
     pub fn load(context: &mut LeaderContext<'_>) -> Self {
         let state = MapState::load(context.store, context.map);
         Self {

@@ -3,7 +3,7 @@
 //! Invariant: a version is written to the store whole, before any reply shows it, and every reply waits for the commit
 //! of all earlier writes. So only committed versions leave the controller.
 
-use crate::versioned_map::{FOUNDING_VERSION, MapDelta, Record, RecordKey, VersionedMap, list_record_keys};
+use crate::versioned_map::{BOOTSTRAP_VERSION, MapDelta, Record, RecordKey, VersionedMap, list_record_keys};
 use coppicedb_model::{Direction, Key, KeyRange, TableId};
 use coppicedb_protocol::{
     ClusterMap, Column, Effect, GroupId, GroupRecord, GroupStore, NodeId, NodeRecord, NodeState, TableRecord,
@@ -29,11 +29,11 @@ pub(super) struct MapState {
 }
 
 impl MapState {
-    /// Reads the store. An empty store starts from `founding_map`.
-    pub fn load(store: &mut dyn GroupStore, founding_map: &ClusterMap) -> Self {
+    /// Reads the store. An empty store starts from `bootstrap_map`.
+    pub fn load(store: &mut dyn GroupStore, bootstrap_map: &ClusterMap) -> Self {
         let mut written = VersionedMap::default();
         let Some(header) = store.get(HEADER_COLUMN, &HEADER_KEY) else {
-            let map = ClusterMap { version: FOUNDING_VERSION, ..founding_map.clone() };
+            let map = ClusterMap { version: BOOTSTRAP_VERSION, ..bootstrap_map.clone() };
             let pending_keys = list_record_keys(&map).collect();
             let mut state = Self { map, written, pending_keys, next_group_id: GroupId(1), table_ids: BTreeMap::new() };
             state.write_version(store);

@@ -108,8 +108,8 @@ impl GroupPlan<'_> {
         }
         while self.target.len() < replica_count && self.replace_member(layout, None, |_, _| true) {}
 
-        // The present leader is preferred where the preferred one leaves, and always in the controller group. A node that
-        // is only down stays preferred: the leaves were balanced for it, and even counts would not restore that.
+        // The present leader is preferred where the preferred one leaves, and always in the controller group. A node
+        // that is only down stays preferred: the leaves were balanced for it, and even counts would not restore that.
         let first = self.target[0];
         let is_preferred_leader_kept = self.record.target_members.first() == Some(&layout.nodes[first].id);
         if self.record.id == GroupId::CONTROLLER || layout.nodes[first].is_leaving || !is_preferred_leader_kept {

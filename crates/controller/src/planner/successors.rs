@@ -42,8 +42,8 @@ pub(super) fn spread_successors(groups: Vec<Succession<'_>>, node_count: usize, 
     }
 }
 
-/// Gives each group to the least loaded of its first `follower_count` followers. Returns their positions in the targets,
-/// and the highest load of any of them.
+/// Gives each group to the least loaded of its first `follower_count` followers. Returns their positions in the
+/// targets, and the highest load of any of them.
 fn simulate_failover(groups: &[Succession<'_>], node_loads: &[f64], follower_count: usize) -> (Vec<usize>, f64) {
     let mut changed_loads = FxHashMap::default();
     let mut positions = Vec::new();

@@ -4,7 +4,7 @@ use crate::harness::Cluster;
 use crate::{SECOND, get_status, wait_until_replicated};
 use coppicedb_controller::{AdminRequest, DomainLevel, GroupHealth, MoveKind};
 
-/// Founds a cluster of six nodes, in which node `index` is on machine `index % machine_count`.
+/// Bootstraps a cluster of six nodes, in which node `index` is on machine `index % machine_count`.
 fn found_on_machines(machine_count: usize) -> Cluster {
     let mut cluster = Cluster::start(1, 6);
     (0..6).for_each(|index| move_node(&mut cluster, index, index % machine_count));

@@ -1,18 +1,18 @@
-//! Founding, joining, failure detection and repair.
+//! Bootstrapping, joining, failure detection and repair.
 
 use crate::harness::format_address;
 use crate::*;
 
 #[test]
 fn test_nodes_wait_until_init_at_any_node() {
-    for (node_count, founder) in [(1, 0), (2, 1), (3, 0), (5, 4), (40, 7)] {
+    for (node_count, initiator) in [(1, 0), (2, 1), (3, 0), (5, 4), (40, 7)] {
         let mut cluster = Cluster::start(1, node_count);
         cluster.run_for(10 * SECOND);
         assert!((0..node_count).all(|index| !cluster.get_agent(index).get_health(cluster.now).is_in_cluster));
         assert!(matches!(cluster.run_admin(0, AdminRequest::Status), Err(AdminError::Unavailable(_))));
 
-        cluster.run_admin(founder, AdminRequest::Init).unwrap();
-        let status = get_status(&mut cluster, founder);
+        cluster.run_admin(initiator, AdminRequest::Init).unwrap();
+        let status = get_status(&mut cluster, initiator);
         assert_eq!((status.nodes.len(), status.under_replicated_group_count), (node_count, 0));
         let leader_count = if node_count > 16 { 1 } else { 2 };
         assert!(status.nodes.iter().all(|node| node.up && node.leader_count == leader_count), "{:?}", status.nodes);

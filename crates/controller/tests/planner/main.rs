@@ -241,8 +241,8 @@ fn test_viral_range_spreads_within_ten_seconds() {
     });
 }
 
-/// Raises a hash key to `viral_rate` in 12 s beside twice that load, and holds it for 30 s. Returns the longest time for
-/// which a node leads over 1.5 times the mean.
+/// Raises a hash key to `viral_rate` in 12 s beside twice that load, and holds it for 30 s. Returns the longest time
+/// for which a node leads over 1.5 times the mean.
 fn measure_uneven_time(model: &mut Model, viral_rate: f64) -> Duration {
     let group_ids: Vec<_> = model.list_data_groups().map(|group| group.id).collect();
     let weights: Vec<f64> = (0..48).map(|_| model.rng.f64().powi(3)).collect();
@@ -292,8 +292,8 @@ fn test_viral_range_of_few_leaves_spreads_and_then_stays() {
     assert_eq!(slow_cases, [], "(node_count, rate_per_node, seed, uneven_time, late_move_count)");
 }
 
-/// Runs for `duration`, and asserts that no node then leads more than `max_imbalance` times the mean, and that less than
-/// one leaf a minute moves from 20 s later on.
+/// Runs for `duration`, and asserts that no node then leads more than `max_imbalance` times the mean, and that less
+/// than one leaf a minute moves from 20 s later on.
 fn assert_stable_spread(model: &mut Model, duration: Duration, max_imbalance: f64, case: &str) {
     model.run_for(duration);
     let imbalance = model.compute_led_imbalance();

@@ -54,7 +54,8 @@ fn test_successors_share_the_load_of_each_node_and_ignore_noise() {
     });
 }
 
-/// Runs for a minute in which `node_id` has `capacity`, and the others have 1. At 1, a load of 4,000 takes half of the time.
+/// Runs for a minute in which `node_id` has `capacity`, and the others have 1. At 1, a load of 4,000 takes half of the
+/// time.
 fn run_with_capacity(model: &mut Model, node_id: NodeId, capacity: f64) {
     for _ in 0..60 {
         for id in model.map.nodes.clone().into_keys() {

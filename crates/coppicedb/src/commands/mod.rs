@@ -105,7 +105,8 @@ pub enum Command {
     /// Write a table of the backup in DynamoDB's export format
     #[command(after_help = "Example:\n  coppice export inventory --destination file:///mnt/export")]
     Export(backup::ExportOptions),
-    /// After the permanent loss of a majority, copy the tables of stopped nodes to a new cluster; recent writes can be lost
+    /// After the permanent loss of a majority, copy the tables of stopped nodes to a new cluster; recent writes can be
+    /// lost
     #[command(after_help = "Example:\n  coppice salvage --data-dir /var/lib/coppice --endpoint http://new1:8000")]
     Salvage(salvage::SalvageOptions),
     /// Run a workload against any DynamoDB endpoint, and verify the answers

@@ -1,4 +1,5 @@
-//! Moves API connections between the threads of a shard: to its core thread under a light load, and away from busy threads.
+//! Moves API connections between the threads of a shard: to its core thread under a light load, and away from busy
+//! threads.
 //!
 //! A request on the core thread wakes no other thread. That thread's own work is a fifth of a read and most of a
 //! transaction, so no fixed share of the connections suits it. See `journal/131-thread-layout.md`.

@@ -73,8 +73,8 @@ pub fn open_storage(
     })
 }
 
-/// Moves the store into a new subdirectory, and passes the log to `transfer_log`. `data_directory` itself can be a mount
-/// point, so it stays.
+/// Moves the store into a new subdirectory, and passes the log to `transfer_log`. `data_directory` itself can be a
+/// mount point, so it stays.
 fn quarantine_data(data_directory: &Path, transfer_log: fn(&Path, &Path) -> io::Result<()>) -> io::Result<()> {
     let unix_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
     let destination = data_directory.join(format!("{QUARANTINE_PREFIX}{unix_ms}"));

@@ -1,10 +1,10 @@
 //! A queue from the core thread to worker threads that block at once when it is empty.
 //!
-//! The channels of `std` and `crossbeam` spin and call `sched_yield` first. The next job of the log arrives a whole turn
-//! later, so that only wastes CPU.
+//! The channels of `std` and `crossbeam` spin and call `sched_yield` first. The next job of the log arrives a whole
+//! turn later, so that only wastes CPU.
 //!
-//! Invariant: a queued job waits only while a worker is running a batch. An idle worker takes less than a full batch only
-//! if none is, so batches grow with the load, and a job of a light load starts at once.
+//! Invariant: a queued job waits only while a worker is running a batch. An idle worker takes less than a full batch
+//! only if none is, so batches grow with the load, and a job of a light load starts at once.
 
 use std::collections::VecDeque;
 use std::sync::{Condvar, Mutex, MutexGuard};

@@ -1,7 +1,7 @@
 //! A queue from any thread to one task, which takes everything at once.
 //!
-//! A sender wakes the receiver only if it has found the queue empty and is waiting, so a busy receiver costs its senders
-//! no system call. The queue has no bound of its own: each sender limits the items that it has outstanding.
+//! A sender wakes the receiver only if it has found the queue empty and is waiting, so a busy receiver costs its
+//! senders no system call. The queue has no bound of its own: each sender limits the items that it has outstanding.
 
 use std::sync::{Mutex, MutexGuard};
 use std::task::Waker;

@@ -258,7 +258,7 @@ mod tests {
     }
 
     #[test]
-    fn test_relay_does_not_hold_raft_messages_for_a_saturated_node() {
+    fn test_relay_does_not_delay_raft_messages_for_a_saturated_node() {
         assert_eq!(count_forwarded_frames(TestMessage { is_immediate: true }), 1);
         assert_eq!(count_forwarded_frames(TestMessage { is_immediate: false }), 0);
     }

@@ -41,7 +41,8 @@ pub enum Received<M> {
 }
 
 impl Network {
-    /// Appends the parts of a frame from the node that listens at `from` to `inputs`. A malformed frame is dropped whole.
+    /// Appends the parts of a frame from the node that listens at `from` to `inputs`. A malformed frame is dropped
+    /// whole.
     pub fn decode_frame<M: DeserializeOwned, I: From<Received<M>>>(
         &mut self,
         from: &PeerAddress,

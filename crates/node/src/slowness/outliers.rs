@@ -7,7 +7,8 @@ use std::time::Duration;
 
 /// A delay is an outlier above this multiple of the median, plus the margin of its cause.
 const OUTLIER_FACTOR: u32 = 2;
-/// A late thread lengthens the other delays too, so it comes first. Its margin is for a maximum, the others' for a mean.
+/// A late thread lengthens the other delays too, so it comes first. Its margin is for a maximum, the others' for a
+/// mean.
 const MARGINS: [(Degradation, Duration); 3] = [
     (Degradation::Cpu, Duration::from_millis(4)),
     (Degradation::Disk, Duration::from_millis(3)),
@@ -15,7 +16,8 @@ const MARGINS: [(Degradation, Duration); 3] = [
 ];
 /// The margin of a busy node is this many of its mean turns. Such delays would move along with its groups.
 const QUEUEING_TURN_COUNT: u32 = 20;
-/// A node with less than this fraction of the median capacity has long turns because it is slow, not because it is busy.
+/// A node with less than this fraction of the median capacity has long turns because it is slow, not because it is
+/// busy.
 const MIN_CAPACITY_FRACTION: f64 = 0.6;
 
 /// One node, as the local node sees it.
@@ -64,8 +66,8 @@ impl Baseline {
         Self { delays, capacity: find_lower_median(capacities).unwrap_or(0.0) }
     }
 
-    /// Returns `None` unless `sample` is an outlier. The limits are lower if its node `is_degraded`, because the handoff
-    /// of its groups has lowered its delays.
+    /// Returns `None` unless `sample` is an outlier. The limits are lower if its node `is_degraded`, because the
+    /// handoff of its groups has lowered its delays.
     pub fn check_sample(&self, sample: &NodeSample, is_degraded: bool) -> Option<Outlier> {
         let Measurements { turn_duration, usage, .. } = sample.measurements;
         let is_fast = usage.capacity >= MIN_CAPACITY_FRACTION * self.capacity;

@@ -87,7 +87,8 @@ fn test_delayed_table_deletion_is_not_applied_after_timeout() {
     table.assert_values(&mut cluster, gateway, 0..8, 0);
 }
 
-/// Founds a cluster of one node, whose join addresses name the first `address_count` nodes, and writes 0 to eight items.
+/// Bootstraps a cluster of one node, whose join addresses name the first `address_count` nodes, and writes 0 to eight
+/// items.
 fn found_one_node_cluster(seed: u64, address_count: usize) -> (Cluster, Table) {
     let mut cluster = Cluster::bootstrap_cluster(1, seed, |_, config| {
         config.join_addresses = (0..address_count).map(create_address).collect();

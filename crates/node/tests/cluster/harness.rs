@@ -53,7 +53,7 @@ pub fn create_address(index: usize) -> PeerAddress {
 }
 
 impl Cluster {
-    /// Founds a cluster and waits until it is fully replicated and its leaders are placed.
+    /// Bootstraps a cluster and waits until it is fully replicated and its leaders are placed.
     pub fn bootstrap_cluster(node_count: usize, seed: u64, configure: impl Fn(usize, &mut NodeConfig)) -> Self {
         let create_config = |index| {
             let mut config = NodeConfig::new(create_address(index));

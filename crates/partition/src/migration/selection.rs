@@ -61,8 +61,8 @@ impl PartitionLeader {
             && !context.map.is_table_dropped(leaf.get_table_id())
     }
 
-    /// Splits the busiest leaf that can split, while the leaves that fit `load` have less than half of it. The controller
-    /// knows only a group's busiest leaf, and would repeat its request for ever.
+    /// Splits the busiest leaf that can split, while the leaves that fit `load` have less than half of it. The
+    /// controller knows only a group's busiest leaf, and would repeat its request for ever.
     fn split_until_leaves_fit(&mut self, context: &mut LeaderContext<'_>, load: f64) {
         for _ in 0..MAX_SPLIT_COUNT {
             let leaves = self.tree.leaves.iter().filter(|(_, leaf)| self.can_migrate(context, leaf));

@@ -2,8 +2,8 @@
 //!
 //! The copy needs no snapshot. A cursor moves through the live items, and a key that is written behind the cursor is
 //! sent again. Those keys and the range's growth are exempt from the rate limit, so a range that is written faster
-//! than the limit still converges. A chunk grows with the writes of the previous round trip, so on an overloaded leader,
-//! whose round trips are long, the copy takes precedence over the writes that cause the overload.
+//! than the limit still converges. A chunk grows with the writes of the previous round trip, so on an overloaded
+//! leader, whose round trips are long, the copy takes precedence over the writes that cause the overload.
 //!
 //! Requests wait behind a chunk in the connection and the log, and for the handoff from the seal until the activation,
 //! so both are kept small. See `journal/150-migration-chunks.md`.

@@ -152,8 +152,8 @@ impl PartitionLeader {
         }
     }
 
-    /// Splits the leaf of `range` as if its rate limits were lower, so that a part of its load can migrate. Returns false
-    /// if it is within those too, or cannot split.
+    /// Splits the leaf of `range` as if its rate limits were lower, so that a part of its load can migrate. Returns
+    /// false if it is within those too, or cannot split.
     pub(crate) fn split_for_move(&mut self, context: &mut LeaderContext<'_>, range: &KeyRange) -> bool {
         let (_, leaf) = self.tree.leaves.get(&range.start).expect("the range is that of a leaf");
         let mut limits = context.map.get_split_limits(leaf.get_table_id());

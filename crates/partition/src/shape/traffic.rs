@@ -47,7 +47,8 @@ impl Meter {
         }
     }
 
-    /// Returns whether the rate is over `limit` both now and on average. One window that is only slightly over is noise.
+    /// Returns whether the rate is over `limit` both now and on average. One window that is only slightly over is
+    /// noise.
     pub(super) fn exceeds_limit(&self, limit: u32) -> bool {
         self.window_rate.min(self.smoothed_rate) > f64::from(limit)
     }

@@ -69,7 +69,7 @@ fn test_failover_at_any_step_keeps_one_owner_with_intents_and_retry_records() {
 }
 
 #[test]
-fn test_sealed_range_holds_requests_and_then_redirects() {
+fn test_sealed_range_queues_requests_and_then_redirects() {
     let mut cluster = create_filled_cluster(1);
     let key = create_key("player", 0);
     cluster.start_migration(&key);

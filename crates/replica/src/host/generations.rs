@@ -3,7 +3,8 @@
 //! That copy had no marker, so it rejoined. Each rejoin raises the directory's generation, which every message carries.
 //! A member stores it before it reports, and a later member receives it with each configuration.
 //!
-//! Invariant: a node ignores every message and term confirmation of a generation below the highest that it knows of the sender.
+//! Invariant: a node ignores every message and term confirmation of a generation below the highest that it knows of the
+//! sender.
 
 use coppicedb_protocol::{NodeId, decode_stored, encode};
 

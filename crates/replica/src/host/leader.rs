@@ -87,8 +87,8 @@ impl ReplicaHost {
         (!replica.is_rejoining() && replica.core.raft.promotable()).then_some(term_confirmation)
     }
 
-    /// Returns whether this leader and `term_confirmation` are a quorum in the current term. If so, the barriers of the request
-    /// that carried `term_confirmation` need no confirmation.
+    /// Returns whether this leader and `term_confirmation` are a quorum in the current term. If so, the barriers of the
+    /// request that carried `term_confirmation` need no confirmation.
     pub fn is_confirmed_by(&self, group_id: GroupId, term_confirmation: TermConfirmation) -> bool {
         let is_current = term_confirmation.generation
             >= self.context.get_peer_generation(term_confirmation.replica_id.get_node_id());

@@ -92,8 +92,8 @@ impl Leadership {
         self.entry_timer.is_late || self.transfer.is_some() || !core.get_configuration().learners.is_empty()
     }
 
-    /// Returns whether a response of `id` should not fetch the entries since the last broadcast, because a quorum without
-    /// it has been sent them. Otherwise each response would cause another append, sync and response.
+    /// Returns whether a response of `id` should not fetch the entries since the last broadcast, because a quorum
+    /// without it has been sent them. Otherwise each response would cause another append, sync and response.
     pub fn can_withhold_entries(&self, core: &Core, id: ReplicaId) -> bool {
         let was_sent = |id: ReplicaId, index| {
             let progress = core.raft.prs().get(id.0);

@@ -1,7 +1,7 @@
 //! Translates a [`Configuration`] into the state of the `raft` crate.
 //!
-//! An exchange is that crate's joint configuration, in which the outgoing voter is to become a learner. It therefore keeps
-//! its progress whichever way the exchange ends.
+//! An exchange is that crate's joint configuration, in which the outgoing voter is to become a learner. It therefore
+//! keeps its progress whichever way the exchange ends.
 
 use raft::Changer;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};

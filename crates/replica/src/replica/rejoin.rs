@@ -17,8 +17,8 @@ use crate::identity::{CommittedState, Configuration, LogPosition, ReplicaId};
 use crate::message::{Body, Report};
 use crate::records::Record;
 
-/// A replica that is a quorum alone waits this many election timeouts, in which the nodes that have answered it can bring
-/// a cluster map with a newer placement.
+/// A replica that is a quorum alone waits this many election timeouts, in which the nodes that have answered it can
+/// bring a cluster map with a newer placement.
 const SOLE_VOTER_TIMEOUT_COUNT: u32 = 2;
 
 pub(super) struct Rejoin {

@@ -1,7 +1,7 @@
 //! The keys at which every compaction ends a file, so that the slices between them compact separately.
 //!
-//! Boundaries change rarely, because the older files that cross a new one join two slices until their next merge. They are
-//! not stored: after a restart, the gaps between the files show them.
+//! Boundaries change rarely, because the older files that cross a new one join two slices until their next merge. They
+//! are not stored: after a restart, the gaps between the files show them.
 
 use super::layout::{Slice, iterate_files, sum_bytes};
 use crate::engine::METADATA_KEY;

@@ -45,8 +45,8 @@ impl DeadFileFinder {
 
 /// Deletes those of `file_numbers` that are still dead, and returns their size.
 ///
-/// No compaction may have run since `layout` was read. A checkpoint may, because its file has the metadata's key, which is
-/// never dead.
+/// No compaction may have run since `layout` was read. A checkpoint may, because its file has the metadata's key, which
+/// is never dead.
 pub(super) fn delete_dead_files(
     database: &DB,
     layout: &Layout,

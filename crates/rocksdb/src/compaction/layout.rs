@@ -99,8 +99,8 @@ impl Layout {
         self.files.iter().filter(|file| file.level == 0)
     }
 
-    /// Returns whether RocksDB will ingest the next checkpoint into level 0. It takes the deepest level that is above all
-    /// overlapping keys, and every checkpoint has the metadata's key.
+    /// Returns whether RocksDB will ingest the next checkpoint into level 0. It takes the deepest level that is above
+    /// all overlapping keys, and every checkpoint has the metadata's key.
     pub fn has_metadata_on_top(&self) -> bool {
         self.files.iter().any(|file| file.level <= STAGING_LEVEL && file.last_key == METADATA_KEY)
     }

@@ -1,11 +1,11 @@
 //! Compacts the store as *slices*: ranges of keys that each have a base run and a stack of newer runs above it.
 //!
-//! One thread merges the checkpoints of level 0 into one run, cut at the slices' boundaries, and moves each part onto its
-//! slice. Another merges one slice at a time. A value is thus written about three times, and a merge needs free space for
-//! one slice. RocksDB's own compaction is off. See `journal/422-tiered-slices.md`.
+//! One thread merges the checkpoints of level 0 into one run, cut at the slices' boundaries, and moves each part onto
+//! its slice. Another merges one slice at a time. A value is thus written about three times, and a merge needs free
+//! space for one slice. RocksDB's own compaction is off. See `journal/422-tiered-slices.md`.
 //!
-//! Invariant: RocksDB extends or refuses a job that would reorder the versions of a key, so a stale [`Layout`] or a poor
-//! choice costs only time.
+//! Invariant: RocksDB extends or refuses a job that would reorder the versions of a key, so a stale [`Layout`] or a
+//! poor choice costs only time.
 
 mod adapter;
 mod boundaries;

@@ -14,7 +14,8 @@ const MAX_UPPER_RUN_COUNT: usize = 10;
 const MAX_UPPER_SHARE: f64 = 0.5;
 /// So is one of which deletions would free this share.
 const MAX_DELETED_SHARE: f64 = 0.25;
-/// Checkpoints are merged early once their deletions would free this share of the store: without client writes, and with.
+/// Checkpoints are merged early once their deletions would free this share of the store: without client writes, and
+/// with.
 const EARLY_MERGE_SHARES: (f64, f64) = (1.0 / 32.0, 0.5);
 /// Smaller deletions cause no early merge.
 const MIN_EARLY_MERGE_BYTES: f64 = (512 << 10) as f64;
@@ -189,8 +190,8 @@ fn estimate_deleted_bytes<'a>(
     newer_files.map(|file| file.deletion_count).sum::<u64>().saturating_mul(compute_mean_value_bytes(files))
 }
 
-/// Returns the newest of `runs`, up to the last that is at most a third of them all. Each merge thus triples the size of
-/// the run that a value is in.
+/// Returns the newest of `runs`, up to the last that is at most a third of them all. Each merge thus triples the size
+/// of the run that a value is in.
 fn select_similar_runs<'a, 'b>(runs: &'a [Run<'b>]) -> &'a [Run<'b>] {
     let measure_runs = |runs: &[Run<'_>]| sum_bytes(iterate_files(runs));
     let is_small = |&index: &usize| 2 * measure_runs(&runs[index..=index]) <= measure_runs(&runs[..index]);

@@ -3,7 +3,8 @@
 //! Each runs in proportion to the rate of the log while it keeps up, and exponentially faster as it falls behind, so it
 //! settles at the rate that it needs. The [`DiskBudget`] adds pauses that shrink as that rate grows.
 //! If compaction falls behind at any rate,
-//! client writes are admitted in proportion to its progress, because one compaction can last too long to stop them for it.
+//! client writes are admitted in proportion to its progress, because one compaction can last too long to stop them for
+//! it.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -6,7 +6,8 @@
 //!
 //! Invariant: the result of a lookup with a deferred read is discarded, whatever RocksDB made of the error. A fetched
 //! block serves only the reader that deferred it. RocksDB has kept that reader open since, so the file is unchanged.
-//! A lookup opens no table, whose metadata a deferred read would leave incomplete, because RocksDB keeps all of them open.
+//! A lookup opens no table, whose metadata a deferred read would leave incomplete, because RocksDB keeps all of them
+//! open.
 
 use std::cell::{Cell, RefCell};
 use std::io::{self, IoSliceMut};

@@ -1,6 +1,7 @@
 //! Obsolete table files that wait to be overwritten.
 //!
-//! Overwriting allocates neither disk blocks nor page cache, and a deletion can stall the disk while it discards blocks.
+//! Overwriting allocates neither disk blocks nor page cache, and a deletion can stall the disk while it discards
+//! blocks.
 //!
 //! Invariant: a spare has one name, and RocksDB had made it obsolete in a synced manifest. A name that power loss
 //! restores is therefore deleted at the next start, whatever the file then holds.
@@ -25,7 +26,8 @@ pub(super) struct SpareFiles {
     /// The size and path of each spare, oldest first.
     files: Mutex<VecDeque<(u64, PathBuf)>>,
     last_number: AtomicU64,
-    /// The tables that RocksDB has deleted before [`Self::allow_deletions`]. They are needed if its manifest is truncated.
+    /// The tables that RocksDB has deleted before [`Self::allow_deletions`]. They are needed if its manifest is
+    /// truncated.
     deferred_paths: Mutex<Option<Vec<PathBuf>>>,
 }
 
@@ -97,8 +99,8 @@ impl SpareFiles {
         fs::File::options().write(true).create(true).truncate(false).open(path)
     }
 
-    /// Removes the oldest spare, whose size is the least in demand, if all of them exceed `limit_bytes`. Returns whether
-    /// they did.
+    /// Removes the oldest spare, whose size is the least in demand, if all of them exceed `limit_bytes`. Returns
+    /// whether they did.
     pub fn remove_surplus_file(&self, limit_bytes: u64, pacing: &Pacing) -> io::Result<bool> {
         let has_surplus = self.sum_bytes() >= limit_bytes;
         let Some((_, path)) = self.files.lock().pop_front_if(|_| has_surplus) else { return Ok(false) };

@@ -117,7 +117,8 @@ impl FlowControl {
         (self.gateway_settings, self.group_settings) = derive_settings(self.config, gateway_count.max(1));
     }
 
-    /// Decides about a request for `group_ids`. Only one that `has_waited` may overtake those that wait for the gateway.
+    /// Decides about a request for `group_ids`. Only one that `has_waited` may overtake those that wait for the
+    /// gateway.
     pub fn admit_request(&mut self, mut pending: PendingRequest, group_ids: &[GroupId], has_waited: bool) -> Admission {
         if let Some(overload) = self.find_memory_overload().filter(|_| !has_waited) {
             return Admission::Refused(pending, overload);
@@ -158,8 +159,8 @@ impl FlowControl {
         Admission::Queued
     }
 
-    /// Returns a request whose window has a credit. The caller passes it to [`Self::admit_request`] again, and sends its
-    /// calls before it asks for the next.
+    /// Returns a request whose window has a credit. The caller passes it to [`Self::admit_request`] again, and sends
+    /// its calls before it asks for the next.
     pub fn pop_ready_request(&mut self, now: MonotonicTime) -> Option<PendingRequest> {
         if self.waiting_count == 0 || !self.gateway.has_credit() {
             return None;

@@ -40,7 +40,7 @@ fn test_read_of_two_groups_is_validated_and_retried_with_read_locks() {
     );
     fixture.answer_request(3, Err(GroupError::Contended));
     let request = fixture.answer_request(1, Ok(GroupResponse::Validated(true)));
-    assert!(matches!(request, GroupRequest::Validate { .. }), "a failed attempt drops its holds");
+    assert!(matches!(request, GroupRequest::Validate { .. }), "a failed attempt drops its read locks");
 
     fixture.answer_request(3, create_items_reply(3, &[5]));
     fixture.answer_request(1, create_items_reply(1, &[4, 6]));

@@ -147,7 +147,8 @@ impl World {
         }
     }
 
-    /// Ends the connections from `sender` to `receiver`. Unless `is_reset` is set, the sender needs a timeout to notice.
+    /// Ends the connections from `sender` to `receiver`. Unless `is_reset` is set, the sender needs a timeout to
+    /// notice.
     pub fn fail_link(&mut self, sender: MachineIndex, receiver: MachineIndex, is_reset: bool) {
         for (sender, receiver) in self.network.list_sessions(sender, receiver) {
             self.fail_session(sender, receiver, is_reset);

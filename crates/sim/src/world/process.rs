@@ -241,8 +241,8 @@ impl ShardThread {
 }
 
 impl World {
-    /// Gives a client request to a random shard, a shutdown to all, and any other input to shard 0. Drops `input` if the
-    /// machine has no process.
+    /// Gives a client request to a random shard, a shutdown to all, and any other input to shard 0. Drops `input` if
+    /// the machine has no process.
     pub fn push_input(&mut self, machine: MachineIndex, input: Input) {
         let Some(process) = &self.machines[machine].process else { return };
         match input {

@@ -1,7 +1,7 @@
 //! A DynamoDB client for one thread that signs and retries as the AWS SDKs do.
 //!
-//! Invariant: all tries of a call carry the same body and `amz-sdk-invocation-id`, and a call is reported as not applied
-//! only if none of its tries can have applied.
+//! Invariant: all tries of a call carry the same body and `amz-sdk-invocation-id`, and a call is reported as not
+//! applied only if none of its tries can have applied.
 
 mod buffer;
 mod connection;

@@ -1,7 +1,7 @@
 //! What each shard stores about its own writes, so that any process can verify its slots.
 //!
-//! Invariant: a stored checkpoint covers every write that its shard may have sent. Either the write is in `digest`, or it
-//! is in `open_writes`, or `digest` is `None`.
+//! Invariant: a stored checkpoint covers every write that its shard may have sent. Either the write is in `digest`, or
+//! it is in `open_writes`, or `digest` is `None`.
 
 use anyhow::{Context as _, Result, ensure};
 use base64::Engine;

@@ -1,7 +1,7 @@
 //! Judges the slots of a shard that stopped without knowing which of its planned writes had applied.
 //!
-//! Invariant: a write is sent only after the earlier writes to its slots have applied. So the applied writes form a prefix
-//! of each slot's history, and each transaction is in the prefixes of all of its slots or of none.
+//! Invariant: a write is sent only after the earlier writes to its slots have applied. So the applied writes form a
+//! prefix of each slot's history, and each transaction is in the prefixes of all of its slots or of none.
 
 use anyhow::{Context as _, Result};
 use rustc_hash::FxHashMap;

@@ -1,7 +1,8 @@
 //! The players, their tables, and the division of their inventory slots among the generator threads.
 //!
-//! Invariant: each slot belongs to exactly one shard, and only that shard's thread writes it. Slots are dealt round-robin
-//! in order of popularity, so every shard sees the same skew and every popular player is served by many shards.
+//! Invariant: each slot belongs to exactly one shard, and only that shard's thread writes it. Slots are dealt
+//! round-robin in order of popularity, so every shard sees the same skew and every popular player is served by many
+//! shards.
 
 use std::ops::Range;
 

@@ -1,7 +1,7 @@
 //! `--write-ahead`: plans writes in batches, so that a checkpoint can list them before they are sent.
 //!
-//! Invariant: a plan is released only after a stored checkpoint lists it, and after the earlier plans for its slots have
-//! applied. Later plans assume that it applies, so a plan that fails is queued again.
+//! Invariant: a plan is released only after a stored checkpoint lists it, and after the earlier plans for its slots
+//! have applied. Later plans assume that it applies, so a plan that fails is queued again.
 
 use std::collections::VecDeque;
 

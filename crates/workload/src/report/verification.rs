@@ -42,7 +42,8 @@ pub struct Verification {
     pub item_count: u64,
     /// Generator threads that left no complete checkpoint. Their items are checked for damage and duplicates, not loss.
     pub unproven_shard_count: u64,
-    /// Generator threads that did not finish a run with `--write-ahead`, and are judged by the writes that they recorded.
+    /// Generator threads that did not finish a run with `--write-ahead`, and are judged by the writes that they
+    /// recorded.
     #[serde(default)]
     pub interrupted_shard_count: u64,
     /// Wallets and guild banks that were read back.

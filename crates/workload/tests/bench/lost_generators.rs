@@ -1,5 +1,5 @@
-//! The verification is complete, and finds wrong data, although one of two generators is destroyed, loses its gateway or
-//! is still running.
+//! The verification is complete, and finds wrong data, although one of two generators is destroyed, loses its gateway
+//! or is still running.
 
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::SystemTime;

@@ -1,13 +1,13 @@
-//! Founds a cluster from waiting nodes.
+//! Bootstraps a cluster from waiting nodes.
 //!
-//! Invariant: no cluster is founded while a reachable node is in one, or is reserved by another founder. The founder
-//! stores a first map, creates the controller group alone, and then invites the reserved nodes.
+//! Invariant: no cluster is bootstrapped while a reachable node is in one, or is reserved by another initiator. The
+//! initiator stores a first map, creates the controller group alone, and then invites the reserved nodes.
 
 use super::Agent;
 use super::gossip::PING_INTERVAL;
 use super::tasks::{Reply, Target};
 use crate::messages::{Answer, PeerMessage, Query};
-use crate::versioned_map::{FOUNDING_VERSION, VersionedMap, list_record_keys};
+use crate::versioned_map::{BOOTSTRAP_VERSION, VersionedMap, list_record_keys};
 use crate::{AdminError, AgentOutput};
 use coppicedb_protocol::{ClusterMap, GroupId, GroupRecord, MonotonicTime, NodeId, NodeRecord, PeerAddress};
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +16,7 @@ use std::time::Duration;
 /// A node pings its join addresses at this interval for `STARTUP_TIME` after it starts, and less often later.
 const STARTUP_PING_INTERVAL: Duration = Duration::from_millis(100);
 const STARTUP_TIME: Duration = Duration::from_secs(5);
-/// How long a reservation, or the contact of a cluster's member, blocks a founding.
+/// How long a reservation, or the contact of a cluster's member, blocks a bootstrap.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONTACT_COUNT: usize = 10_000;
 /// A join address that more waiting nodes ping asks each to pause, so that it gets 100 pings a second in all.
@@ -26,17 +26,17 @@ const MAX_PING_DELAY: Duration = Duration::from_secs(10);
 /// Each node that is invited pulls the whole map from its inviter, so invitations form a tree of this degree.
 const INVITATION_COUNT: usize = 16;
 
-pub(super) struct Founding {
+pub(super) struct Bootstrap {
     started_at: MonotonicTime,
     /// Waiting nodes that have contacted this one.
     contacts: BTreeSet<PeerAddress>,
     /// The latest member of a cluster that has contacted this node, with an expiry time.
     member: Option<(PeerAddress, MonotonicTime)>,
-    /// The founder that has reserved this node, with an expiry time.
-    founder: Option<(PeerAddress, MonotonicTime)>,
+    /// The initiator that has reserved this node, with an expiry time.
+    initiator: Option<(PeerAddress, MonotonicTime)>,
     /// The node has yet to invite its children in the tree of invitations.
     must_invite: bool,
-    is_founder: bool,
+    is_initiator: bool,
 }
 
 /// The search of an `init` request for waiting nodes.
@@ -56,15 +56,15 @@ fn get_unexpired(entry: &Option<(PeerAddress, MonotonicTime)>, now: MonotonicTim
     entry.as_ref().filter(|(_, expires_at)| now < *expires_at).map(|(address, _)| address)
 }
 
-impl Founding {
+impl Bootstrap {
     pub fn new(started_at: MonotonicTime, is_waiting: bool) -> Self {
         Self {
             started_at,
             contacts: BTreeSet::new(),
             member: None,
-            founder: None,
+            initiator: None,
             must_invite: is_waiting,
-            is_founder: false,
+            is_initiator: false,
         }
     }
 
@@ -99,8 +99,8 @@ impl Discovery {
                 self.nodes.insert(node.id, node);
                 self.known_addresses.extend(addresses);
             }
-            Answer::ReservedElsewhere(founder) => {
-                let message = format!("another init is in progress at {founder}; retry in {RESERVATION_TIMEOUT:?}");
+            Answer::ReservedElsewhere(initiator) => {
+                let message = format!("another init is in progress at {initiator}; retry in {RESERVATION_TIMEOUT:?}");
                 self.refusal.get_or_insert(AdminError::Unavailable(message));
             }
             _ => self.refusal = Some(create_membership_error(address)),
@@ -115,28 +115,28 @@ impl Agent {
         }
     }
 
-    pub(super) fn answer_reservation(&mut self, now: MonotonicTime, founder: &PeerAddress) -> Answer {
+    pub(super) fn answer_reservation(&mut self, now: MonotonicTime, initiator: &PeerAddress) -> Answer {
         if self.is_in_cluster() {
             return Answer::InCluster;
         }
-        if let Some(other) = get_unexpired(&self.founding.founder, now).filter(|&other| other != founder) {
+        if let Some(other) = get_unexpired(&self.bootstrap.initiator, now).filter(|&other| other != initiator) {
             return Answer::ReservedElsewhere(other.clone());
         }
-        self.founding.founder = Some((founder.clone(), now + RESERVATION_TIMEOUT));
-        let member = get_unexpired(&self.founding.member, now);
-        let addresses = self.founding.contacts.iter().chain(&self.config.join_addresses).chain(member);
+        self.bootstrap.initiator = Some((initiator.clone(), now + RESERVATION_TIMEOUT));
+        let member = get_unexpired(&self.bootstrap.member, now);
+        let addresses = self.bootstrap.contacts.iter().chain(&self.config.join_addresses).chain(member);
         Answer::Reserved { node: self.config.node.clone(), addresses: addresses.cloned().collect() }
     }
 
     pub(super) fn check_waiting(&self, now: MonotonicTime) -> Result<(), AdminError> {
         let own_address = self.is_in_cluster().then_some(&self.config.node.peer_address);
-        match own_address.or(get_unexpired(&self.founding.member, now)) {
+        match own_address.or(get_unexpired(&self.bootstrap.member, now)) {
             Some(address) => Err(create_membership_error(address)),
             None => Ok(()),
         }
     }
 
-    /// Returns the nodes to ask next. If there are none, it has founded the cluster.
+    /// Returns the nodes to ask next. If there are none, it has bootstrapped the cluster.
     pub(super) fn advance_discovery(
         &mut self,
         now: MonotonicTime,
@@ -154,13 +154,13 @@ impl Agent {
 
     fn bootstrap_cluster(&mut self, now: MonotonicTime, mut nodes: BTreeMap<NodeId, NodeRecord>) {
         let own = &self.config.node;
-        self.founding.is_founder = true;
+        self.bootstrap.is_initiator = true;
         nodes.insert(own.id, own.clone());
         let id = GroupId::CONTROLLER;
         let members = vec![own.id];
         let map = ClusterMap {
             cluster_id: self.rng.u64(1..),
-            version: FOUNDING_VERSION,
+            version: BOOTSTRAP_VERSION,
             settings: self.config.cluster_settings.clone(),
             nodes,
             groups: [(id, GroupRecord { id, target_members: members.clone(), members, is_active: true })].into(),
@@ -170,14 +170,14 @@ impl Agent {
     }
 
     /// Takes the next step after a map has become durable.
-    pub(super) fn resume_founding(&mut self) {
-        if self.is_founding_map_durable() {
+    pub(super) fn resume_bootstrap(&mut self) {
+        if self.is_bootstrap_map_durable() {
             self.outputs.push(AgentOutput::CreateGroup(GroupId::CONTROLLER));
-        } else if self.copy.get_shared_version() > 0 && std::mem::take(&mut self.founding.must_invite) {
-            self.founding.contacts.clear();
+        } else if self.copy.get_shared_version() > 0 && std::mem::take(&mut self.bootstrap.must_invite) {
+            self.bootstrap.contacts.clear();
             // The ranks shift while nodes register. A node that is left out is pinged by its predecessors.
             let nodes = &self.get_map().nodes;
-            let position = if self.founding.is_founder { 0 } else { 1 + nodes.range(..self.config.node.id).count() };
+            let position = if self.bootstrap.is_initiator { 0 } else { 1 + nodes.range(..self.config.node.id).count() };
             let children = nodes.values().skip(position * INVITATION_COUNT).take(INVITATION_COUNT);
             for address in children.map(|node| node.peer_address.clone()).collect::<Vec<_>>() {
                 self.send_message(address, PeerMessage::Hello { needs_reply: false });

@@ -19,16 +19,16 @@ use std::{mem, time::Duration};
 /// A lookup is refused while this many calls of the node are in flight.
 const MAX_CALL_COUNT: usize = 4_096;
 const MAX_QUEUED_WRITE_COUNT: usize = 65_536;
-/// A held write is refused this long after its deadline, so that one pass over the held writes refuses many.
+/// A queued write is refused this long after its deadline, so that one pass over the queued writes refuses many.
 const EXPIRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct RecreatedTableDeduplicator {
-    recreated_tables: FxHashMap<TableId, RecreatedTable>,
+    tables: FxHashMap<TableId, RecreatedTable>,
     lookups: Slab<Lookup>,
     /// Writes that wait for a cluster map with their table, or for its listing.
     queued_writes: Vec<PendingWrite>,
-    /// The time at which the held writes are examined again.
+    /// The time at which the queued writes are examined again.
     resume_at: Option<MonotonicTime>,
 }
 
@@ -68,11 +68,11 @@ impl RecreatedTableDeduplicator {
         for (&table_id, name) in &map.deleted_tables {
             predecessors.entry(name).or_default().push(table_id);
         }
-        let mut previous_tables = mem::take(&mut self.recreated_tables);
+        let mut previous_tables = mem::take(&mut self.tables);
         for table in map.tables.values() {
             if let Some(predecessor_ids) = predecessors.remove(&*table.name) {
                 let state = previous_tables.remove(&table.id).unwrap_or_default();
-                self.recreated_tables.insert(table.id, RecreatedTable { predecessor_ids, ..state });
+                self.tables.insert(table.id, RecreatedTable { predecessor_ids, ..state });
             }
         }
         self.schedule_resumption(now);
@@ -95,7 +95,7 @@ impl Node {
         if table_id >= self.map.next_table_id {
             return self.enqueue_write(pending, "the node's cluster map does not have the table yet");
         }
-        let Some(table) = self.retries.recreated_tables.get(&table_id) else { return self.route_write(pending) };
+        let Some(table) = self.recreated_tables.tables.get(&table_id) else { return self.route_write(pending) };
         if pending.call.is_possible_retry()
             || table.retried_calls.contains(&CallFingerprint::from_call_id(pending.call.id))
         {
@@ -109,8 +109,10 @@ impl Node {
     }
 
     pub(crate) fn resume_queued_writes(&mut self) {
-        if self.retries.resume_at.take_if(|time| *time <= self.now).is_some() {
-            mem::take(&mut self.retries.queued_writes).into_iter().for_each(|pending| self.start_write(pending));
+        if self.recreated_tables.resume_at.take_if(|time| *time <= self.now).is_some() {
+            mem::take(&mut self.recreated_tables.queued_writes)
+                .into_iter()
+                .for_each(|pending| self.start_write(pending));
         }
     }
 
@@ -123,16 +125,16 @@ impl Node {
     }
 
     fn enqueue_write(&mut self, pending: PendingWrite, reason: &'static str) {
-        if pending.deadline <= self.now || self.retries.queued_writes.len() >= MAX_QUEUED_WRITE_COUNT {
+        if pending.deadline <= self.now || self.recreated_tables.queued_writes.len() >= MAX_QUEUED_WRITE_COUNT {
             return self.refuse_write(pending, reason);
         }
         let resume_at = pending.deadline + EXPIRY_DELAY;
-        self.retries.queued_writes.push(pending);
-        self.retries.schedule_resumption(resume_at);
+        self.recreated_tables.queued_writes.push(pending);
+        self.recreated_tables.schedule_resumption(resume_at);
     }
 
     fn request_listings(&mut self, table_id: TableId) {
-        let Some(table) = self.retries.recreated_tables.get_mut(&table_id) else { return };
+        let Some(table) = self.recreated_tables.tables.get_mut(&table_id) else { return };
         let listings = table.unlisted_groups.get_or_insert_with(|| {
             let group_ids = self.map.iterate_active_data_groups().map(|group| group.id);
             group_ids.map(|group_id| GroupListing { group_id, cursor: Key::EMPTY, is_in_flight: false }).collect()
@@ -149,9 +151,9 @@ impl Node {
         }
     }
 
-    /// A held write asks for the next page, or repeats a failed request, when it is examined again.
+    /// A queued write asks for the next page, or repeats a failed request, when it is examined again.
     pub(crate) fn finish_listing_call(&mut self, table_id: TableId, group_id: GroupId, result: GroupResult) {
-        let Some(table) = self.retries.recreated_tables.get_mut(&table_id) else { return };
+        let Some(table) = self.recreated_tables.tables.get_mut(&table_id) else { return };
         let Some(listings) = &mut table.unlisted_groups else { return };
         let Some(index) = listings.iter().position(|listing| listing.group_id == group_id) else { return };
         listings[index].is_in_flight = false;
@@ -163,7 +165,7 @@ impl Node {
             }
         }
         if listings.iter().all(|listing| !listing.is_in_flight) {
-            self.retries.schedule_resumption(self.now);
+            self.recreated_tables.schedule_resumption(self.now);
         }
     }
 
@@ -176,14 +178,14 @@ impl Node {
         let table_id = TableId::from_key(&write.key);
         let request = GroupRequest::FindWrite { call, table_id, returned_paths: write.get_returned_paths() };
         let lookup = Lookup { pending, unanswered_count: group_ids.len(), has_failed: false, recorded_result: None };
-        let index = self.retries.lookups.insert(lookup);
+        let index = self.recreated_tables.lookups.insert(lookup);
         for group_id in group_ids {
             self.start_call(CallOrigin::RetryLookup { index }, group_id, request.clone(), Some(deadline));
         }
     }
 
     pub(crate) fn finish_lookup_call(&mut self, index: usize, result: GroupResult) {
-        let lookup = &mut self.retries.lookups[index];
+        let lookup = &mut self.recreated_tables.lookups[index];
         match result {
             Ok(GroupResponse::Write(result)) => lookup.recorded_result = Some(result),
             Ok(GroupResponse::Done) => {}
@@ -193,7 +195,7 @@ impl Node {
         if lookup.unanswered_count > 0 {
             return;
         }
-        let Lookup { pending, has_failed, recorded_result, .. } = self.retries.lookups.remove(index);
+        let Lookup { pending, has_failed, recorded_result, .. } = self.recreated_tables.lookups.remove(index);
         match recorded_result {
             Some(result) => self.respond(pending.token, Ok(ClientResponse::Write(result))),
             None if has_failed => {
