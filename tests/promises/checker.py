@@ -17,6 +17,7 @@ from pathlib import Path
 from history import History, Observation
 from record import Call, Write, get_item_key, get_key_kind, get_returned_items, load_calls
 from registers import check_registers
+from restores import RESTORE_MARGIN_SECONDS
 from versions import find_deleters, order_versions
 
 RESOLUTION_LIMIT_SECONDS = 30
@@ -32,11 +33,15 @@ PROMISES = {
     "P9": "A token applies at most once",
     "P10": "Pages are ordered and have no duplicates",
     "P11": "Replicas are equal",
+    "P12": "A restore is a serializable state of its time",
 }
 CONDITION_ERRORS = {"ConditionalCheckFailedException", "TransactionCanceledException"}
 MISMATCH_ERROR = "IdempotentParameterMismatchException"
 # A client, a reading of its clock, and a description of what had happened by then.
 Event = tuple[str, float, str]
+Graph = graphlib.TopologicalSorter[Hashable]
+# For each operation: the call that started it, and the call that completed it, if any.
+Intervals = dict[Hashable, tuple[Call, Call | None]]
 
 
 @dataclass
@@ -56,6 +61,19 @@ def is_condition_true(write: Write, observation: Observation) -> bool:
     if write.kind == "delete":
         return observation.item is not None
     return next(reversed(observation.get_write_ids()), None) == write.expected_head
+
+
+def add_read(graph: Graph, node: Hashable, key: str, number: int) -> None:
+    graph.add(node, ("written", key, number))
+    graph.add(("read", key, number), node)
+
+
+def find_cycle(graph: Graph) -> list[Hashable]:
+    try:
+        graph.prepare()
+    except graphlib.CycleError as error:
+        return [node for node in error.args[1] if node[0] != "time"][:40]
+    return []
 
 
 class Checker:
@@ -91,6 +109,8 @@ class Checker:
         for finding in check_registers(self.history, self.applied_ids):
             self.assert_promise(*finding)
         self.check_serializability()
+        self.check_restores()
+        self.check_repeated_ids()
         self.check_responses()
         self.check_resolution()
         self.check_final_reports()
@@ -102,7 +122,8 @@ class Checker:
         name = f"key={key}, {observation.call.format_name()}"
         is_known = all(write_id in writes and writes[write_id].kind != "check" for write_id in write_ids)
         is_ordered = observation.version is not None or observation.item is None or get_key_kind(key) == "register"
-        self.assert_promise("P3", "items that show a committed state", is_known and is_ordered, name)
+        promise = "P3" if observation.call.restore_time is None else "P12"
+        self.assert_promise(promise, "items that show a committed state", is_known and is_ordered, name)
         if is_known and len(write_ids) != len(set(write_ids)):
             for write_id in (write_id for write_id, count in Counter(write_ids).items() if count > 1):
                 promise = "P9" if len(self.mutations[write_id].calls) > 1 else "P8"
@@ -201,7 +222,7 @@ class Checker:
                     status = mutation.calls[-1].get_result().status
                     self.verdicts["P7"].evidence[f"keys read after {status}, {'' if number else 'not '}applied"] += 1
         for observation in observations:
-            if observation.version is not None:
+            if observation.version is not None and observation.call.restore_time is None:
                 call = observation.call
                 completions[observation.version].append((call.client, call.get_end(), call.format_name()))
                 self.verdicts["P2"].evidence["items from writes" if call.writes else f"{call.operation} items"] += 1
@@ -210,22 +231,15 @@ class Checker:
         for promise, events in (("P2", completions), ("P7", deadlines)):
             for observation, description in self.find_missed_events(key, events):
                 detail = f"key={key}: {observation.call.format_name()} missed {description}"
-                self.verdicts[promise].violations.append(detail)
+                self.verdicts[promise if observation.call.restore_time is None else "P12"].violations.append(detail)
 
-    def check_serializability(self) -> None:
-        """Requires that data dependencies and real-time order form no cycle.
+    def build_dependency_graph(self) -> tuple[Graph, Intervals]:
+        """Returns the data dependencies between the applied writes, and their intervals.
 
-        The nodes ("written", key, n) and ("read", key, n) enclose the reads of version n. Items of Query, Scan and
-        BatchGetItem are no part of the graph, and each failed condition is a read of its own.
+        The nodes ("written", key, n) and ("read", key, n) enclose the reads of version n.
         """
-        graph: graphlib.TopologicalSorter[Hashable] = graphlib.TopologicalSorter()
-        # For each operation: the call that started it, and the call that completed it, if any.
-        intervals: dict[Hashable, tuple[Call, Call | None]] = {}
-
-        def add_read(node: Hashable, key: str, number: int) -> None:
-            graph.add(node, ("written", key, number))
-            graph.add(("read", key, number), node)
-
+        graph = Graph()
+        intervals: Intervals = {}
         for key, versions in self.versions.items():
             for number, write_ids in enumerate(versions, 1):
                 graph.add(("read", key, number - 1), ("written", key, number - 1))
@@ -236,14 +250,22 @@ class Checker:
         for write_id in self.applied_ids & self.mutations.keys():
             for write in self.mutations[write_id].writes:
                 if write.kind == "check" and (version := self.get_expected_version(write)) is not None:
-                    add_read(write_id, write.key, version)
+                    add_read(graph, write_id, write.key, version)
+        return graph, intervals
+
+    def check_serializability(self) -> None:
+        """Requires that data dependencies and real-time order form no cycle.
+
+        Items of Query, Scan and BatchGetItem are no part of the graph, and each failed condition is a read of its own.
+        """
+        graph, intervals = self.build_dependency_graph()
         for observation in self.observations:
             call = observation.call
             is_failed_condition = observation.write is not None and call.get_outcome() == "refused"
             is_read = call.operation in ("GetItem", "TransactGetItems")
             if observation.version is not None and (is_read or is_failed_condition):
                 node = (call.format_name(), id(call), observation.key if is_failed_condition else "")
-                add_read(node, observation.key, observation.version)
+                add_read(graph, node, observation.key, observation.version)
                 intervals[node] = (call, call)
 
         end_times = defaultdict(list)
@@ -261,11 +283,34 @@ class Checker:
                     if client != first_call.client:
                         self.verdicts["P3"].evidence["real-time edges between clients"] += 1
         self.verdicts["P3"].evidence["operations in the dependency graph"] += len(intervals)
-        try:
-            graph.prepare()
-        except graphlib.CycleError as error:
-            cycle = [node for node in error.args[1] if node[0] != "time"]
-            self.verdicts["P3"].violations.append(f"dependency cycle: {cycle[:40]}")
+        if cycle := find_cycle(graph):
+            self.verdicts["P3"].violations.append(f"dependency cycle: {cycle}")
+
+    def check_restores(self) -> None:
+        """Each restored table is one read in the graph, without real-time order. check_recency finds missing writes."""
+        graph, _ = self.build_dependency_graph()
+        restore_times = set()
+        for observation in self.observations:
+            if (restore_time := observation.call.restore_time) is None:
+                continue
+            restore_times.add(restore_time)
+            key, write_ids = observation.key, set(observation.get_write_ids())
+            if observation.version is not None:
+                add_read(graph, ("restore", restore_time), key, observation.version)
+            for write_id in write_ids & self.history.writes_by_key[key].keys():
+                delay = self.mutations[write_id].calls[0].unix_time - restore_time
+                detail = f"key={key}, write={write_id} started {delay:.1f} s after restore_time={restore_time}"
+                self.assert_promise("P12", "restored writes", delay < RESTORE_MARGIN_SECONDS, detail)
+        self.verdicts["P12"].evidence["restores"] = len(restore_times)
+        if restore_times and (cycle := find_cycle(graph)):
+            self.verdicts["P12"].violations.append(f"dependency cycle: {cycle}")
+
+    def check_repeated_ids(self) -> None:
+        for call in self.history.calls:
+            if call.expected_count and call.get_outcome() == "acknowledged":
+                count = int(call.get_result().response["Attributes"]["increments"]["N"])
+                detail = f"count={count}, expected={call.expected_count}, {call.format_name()}"
+                self.assert_promise("P8", "calls that share an invocation id", count == call.expected_count, detail)
 
     def check_responses(self) -> None:
         for call in self.history.calls:

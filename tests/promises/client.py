@@ -1,8 +1,9 @@
 """Drives a cluster and records what is sent and received, for checker.py.
 
 Run `create` once, `load` on each client machine until SIGTERM or --duration, and `final` once, after every `load`
-has exited and every fault has ended. `probe` records nothing, and fails unless every endpoint serves all its calls
-for --duration. `expiry` records nothing either, and checks time to live with items that live for --duration.
+has exited and every fault has ended. Then run `restored` after each `coppice restore --time T --table-suffix -T`.
+`probe` records nothing, and fails unless every endpoint serves all its calls for --duration. `expiry` records nothing
+either, and checks time to live with items that live for --duration.
 """
 
 import argparse
@@ -90,6 +91,12 @@ def run_load(create_sdk: Callable[[str], Sdk], arguments: argparse.Namespace) ->
             future.result()
 
 
+def build_scan(table: str, key_prefix: str) -> Json:
+    """Returns a Scan of the table of `key_prefix`, without the padding items."""
+    account_filter = {"FilterExpression": "attribute_exists(gold)"} if key_prefix else {}
+    return {"TableName": get_table_name(table, key_prefix), **account_filter}
+
+
 def read_final_state(sdk: Sdk, table: str) -> None:
     def retry_until(
         operation: str, request: Json, is_complete: Callable[[Json], bool], key_prefix: str | None = None
@@ -103,10 +110,19 @@ def read_final_state(sdk: Sdk, table: str) -> None:
             time.sleep(0.5)
 
     retry_until("status", {}, lambda status: status["in_doubt_transaction_count"] == 0)
-    retry_until("Scan", {"TableName": table}, lambda _: True, "")
-    accounts = {"TableName": get_table_name(table, LARGE_HASH_KEY), "FilterExpression": "attribute_exists(gold)"}
-    retry_until("Scan", accounts, lambda _: True, f"{LARGE_HASH_KEY}/")
+    for key_prefix in ("", f"{LARGE_HASH_KEY}/"):
+        retry_until("Scan", build_scan(table, key_prefix), lambda _: True, key_prefix)
     retry_until("check_replicas", {}, lambda report: report["is_consistent"] or report["mismatched_groups"])
+
+
+def read_restored_state(sdk: Sdk, table: str, restore_time: int) -> None:
+    for key_prefix in ("", f"{LARGE_HASH_KEY}/"):
+        request = build_scan(table, key_prefix)
+        request["TableName"] += f"-{restore_time}"
+        call = Call("Scan", key_prefix=key_prefix, restore_time=restore_time)
+        result = sdk.execute_call(call, request, max_attempts=10).get_result()
+        if result.status != 200:
+            sys.exit(f"Scan of {request['TableName']} failed: status={result.status}, response={result.response}")
 
 
 def probe_progress(signer: Signer, arguments: argparse.Namespace) -> None:
@@ -158,7 +174,7 @@ def parse_address(text: str) -> tuple[str, int]:
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("command", choices=["create", "load", "probe", "expiry", "final"])
+    parser.add_argument("command", choices=["create", "load", "probe", "expiry", "final", "restored"])
     parser.add_argument("--endpoints", required=True, help="comma-separated http:// URLs")
     parser.add_argument("--credentials-file", required=True, type=Path)
     parser.add_argument("--output-directory", required=True, type=Path, help="receives NAME.jsonl.gz")
@@ -168,6 +184,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--threads", type=int, default=16)
     parser.add_argument("--rate", type=float, default=150, help="operations per second, at zero latency")
     parser.add_argument("--duration", type=int, default=0, help="seconds (default: until SIGTERM)")
+    parser.add_argument("--restore-time", type=int, help="for `restored`: the Unix time T")
     parser.add_argument(
         "--provoke-timeouts",
         action="store_true",
@@ -176,7 +193,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--clock-listen", type=parse_address, help="HOST:PORT that receives clock readings over UDP")
     parser.add_argument("--clock-peer", type=parse_address, action="append", default=[], help="another --clock-listen")
     arguments = parser.parse_args()
-    arguments.name = arguments.name or arguments.command
+    arguments.name = arguments.name or f"{arguments.command}{arguments.restore_time or ''}"
     return arguments
 
 
@@ -217,6 +234,8 @@ def run_client() -> None:
             create_tables(create_sdk("main"), arguments.table)
         elif arguments.command == "load":
             run_load(create_sdk, arguments)
+        elif arguments.command == "restored":
+            read_restored_state(create_sdk("main"), arguments.table, arguments.restore_time)
         else:
             read_final_state(create_sdk("main"), arguments.table)
 

@@ -1,4 +1,4 @@
-"""Runs three recording clients and `coppice bench purlane` on five nodes, injects each fault, and checks the record.
+"""Runs three recording clients and `coppice bench purlane` on six nodes, injects each fault, and checks the record.
 
 The seed chooses the order of the faults, their nodes and the clients' requests. Timing is not reproducible, so a
 failed run keeps its records, logs and disks.
@@ -21,8 +21,10 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from checker import print_verdicts
+from node_process import wait_until
 from nodes import Cluster, FaultTestError, Node
 from record import Call, Json, load_calls
+from roles import ROLES, find_role_errors
 from workload import encode_key
 
 CLOCK_PORT_OFFSET, PORT_COUNT = 29, 32
@@ -33,6 +35,9 @@ PARTITION_SECONDS = 6
 PAUSE_SECONDS = 12
 # The time that nodes get to find a relay, and the time for which they must then serve every call.
 RELAY_SEARCH_SECONDS, PROBE_SECONDS = 4, 5
+# A node is degraded after four slow seconds.
+THROTTLE_SECONDS = 7
+RESTORE_COUNT = 3
 # The second start finds no spare log segment.
 FULL_DISK_RESTART_COUNT = 2
 CLIENT_FLAGS = {
@@ -43,13 +48,15 @@ CLIENT_FLAGS = {
 
 
 class Faults:
-    """Each method injects one fault into a healthy cluster and ends it. `nodes` is in random order."""
+    """Each method injects one fault into a healthy cluster and ends it. `nodes` has the data nodes in random order."""
 
     def __init__(self, cluster: Cluster, directory: Path, client: list[str], rng: random.Random) -> None:
         self.cluster = cluster
         self.client = client
         self.directory = directory
         self.rng = rng
+        # The latest restorable time after each fault, once the backup runs.
+        self.restorable_times: set[int] = set()
 
     def block_links(self, senders: list[Node], receivers: list[Node], is_one_way: bool = False) -> None:
         links = [(sender.index, receiver.index) for sender, receiver in itertools.product(senders, receivers)]
@@ -86,16 +93,42 @@ class Faults:
         time.sleep(PAUSE_SECONDS)
         nodes[0].send_signal(signal.SIGCONT)
 
+    def throttle_node(self, nodes: list[Node]) -> None:
+        """The node runs for a fifth of the time, until its peers can have found it degraded."""
+        for _ in range(THROTTLE_SECONDS * 4):
+            nodes[0].send_signal(signal.SIGSTOP)
+            time.sleep(0.2)
+            nodes[0].send_signal(signal.SIGCONT)
+            time.sleep(0.05)
+
+    def kill_gateway(self, _: list[Node]) -> None:
+        """The gateway receives no vote for the prepares that it has sent, so the data nodes must recover them."""
+        self.block_links(self.cluster.data_nodes, [self.cluster.gateway], is_one_way=True)
+        time.sleep(0.5)
+        self.restart_nodes([self.cluster.gateway])
+        self.restore_links()
+
+    def change_shard_counts(self, nodes: list[Node]) -> None:
+        self.restart_nodes(nodes[:3], Node.toggle_shard_count)
+
+    def lose_two_stores(self, nodes: list[Node]) -> None:
+        self.restart_nodes(nodes[:2], Node.delete_manifests)
+
     def partition_nodes(self, nodes: list[Node]) -> None:
-        self.block_links(nodes[:2], nodes[2:])
+        self.block_links(nodes[:2], [*nodes[2:], self.cluster.gateway])
         time.sleep(PARTITION_SECONDS)
         self.restore_links()
 
     def partition_one_way(self, nodes: list[Node]) -> None:
-        """The node's requests and log entries are delivered, but nothing reaches it."""
-        self.block_links(nodes[1:], nodes[:1], is_one_way=True)
+        """The node's requests and log entries are delivered, but nothing reaches it. Only it must report a problem."""
+        others = [*nodes[1:], self.cluster.gateway]
+        self.block_links(others, nodes[:1], is_one_way=True)
         time.sleep(PARTITION_SECONDS)
+        self.cluster.wait_for_health(nodes[0], 503)
+        for node in others:
+            self.cluster.wait_for_health(node, 200)
         self.restore_links()
+        self.cluster.wait_for_health(nodes[0], 200)
 
     def partition_partially(self, nodes: list[Node]) -> None:
         """Only the last node reaches both halves. Every node must serve every key while that lasts."""
@@ -162,21 +195,46 @@ class Faults:
         if result.status != 200:
             raise FaultTestError(f"{operation} failed with status={result.status}, response={result.response}")
 
+    def start_backup(self, _: list[Node]) -> None:
+        self.cluster.query_json("backup", "start", f"--destination={self.cluster.backup_url}")
+
     def inject_all(self, has_small_disks: bool) -> None:
-        faults = [self.kill_two_nodes, self.kill_all_nodes, self.reboot_node, self.reboot_all_nodes]
+        faults: list[Callable[[list[Node]], None]] = []
+        faults += [self.kill_two_nodes, self.kill_all_nodes, self.reboot_node, self.reboot_all_nodes]
         faults += [self.terminate_node, self.pause_node, self.partition_nodes, self.partition_one_way]
         faults += [self.empty_disk, self.restore_old_disk, *([self.fill_disks] if has_small_disks else [])]
-        faults += [self.partition_partially]
+        faults += [self.partition_partially, self.throttle_node, self.kill_gateway]
+        faults += [self.change_shard_counts, self.lose_two_stores]
         self.rng.shuffle(faults)
+        # Puts of one item overlap only while no backup runs, so each mode gets half of the faults.
+        faults.insert(len(faults) // 2, self.start_backup)
         # Damage can be found late, so a fault after it could destroy a second copy of the same data.
         for fault in [*faults, self.damage_files]:
             time.sleep(1)
-            nodes = self.rng.sample(self.cluster.nodes, len(self.cluster.nodes))
+            nodes = self.rng.sample(self.cluster.data_nodes, len(self.cluster.data_nodes))
             order = [node.index for node in nodes]
             print(f"{time.strftime('%T', time.gmtime())} monotonic={time.monotonic():.1f} {fault.__name__} {order}")
             fault(nodes)
             time.sleep(0.5)
             self.cluster.wait_until_healthy()
+            if restorable_time := self.cluster.get_restorable_time():
+                self.restorable_times.add(restorable_time)
+
+
+def read_restores(cluster: Cluster, client: list[str], restorable_times: set[int]) -> None:
+    """Restores the last of `restorable_times`, and a time after every write."""
+    end_time = int(time.time()) + 2
+    wait_until(lambda: cluster.get_restorable_time() >= end_time, f"the backup of end_time={end_time}")
+    for restore_time in [*sorted(restorable_times)[-RESTORE_COUNT:], end_time]:
+        flags = [f"--source={cluster.backup_url}", f"--time={restore_time}", f"--table-suffix=-{restore_time}"]
+        cluster.query_json("restore", *flags)
+        subprocess.run([*client, "restored", f"--restore-time={restore_time}"], check=True)
+
+
+def check_roles(cluster: Cluster) -> None:
+    for role, node in itertools.product(ROLES, cluster.nodes):
+        if errors := find_role_errors(cluster.create_sdk([node], role), "promises", role):
+            raise FaultTestError("; ".join(errors))
 
 
 def run_faults(cluster: Cluster, directory: Path, arguments: argparse.Namespace) -> bool:
@@ -197,7 +255,8 @@ def run_faults(cluster: Cluster, directory: Path, arguments: argparse.Namespace)
             clock_flags += [f"--clock-listen={own_address}"]
             load_flags = [f"--name={name}", f"--seed={arguments.seed}", *CLIENT_FLAGS[name]]
             processes.append(subprocess.Popen([*client, "load", *load_flags, *clock_flags]))
-        Faults(cluster, directory, client, random.Random(arguments.seed)).inject_all(arguments.mount_disks)
+        faults = Faults(cluster, directory, client, random.Random(arguments.seed))
+        faults.inject_all(arguments.mount_disks)
         time.sleep(1)
     except BaseException:
         processes[0].kill()
@@ -210,6 +269,8 @@ def run_faults(cluster: Cluster, directory: Path, arguments: argparse.Namespace)
         raise FaultTestError(f"the clients exited with statuses={client_statuses}")
     cluster.wait_until_healthy()
     subprocess.run([*client, "final"], check=True)
+    read_restores(cluster, client, faults.restorable_times)
+    check_roles(cluster)
     summary_line = (directory / "purlane.log").read_text().splitlines()[-1]
     summary = json.loads(summary_line) if summary_line.startswith("{") else {"error": summary_line}
     print("purlane:", {name: summary.get(name) for name in ("verified", "violations", "failed_call_count", "error")})
@@ -247,7 +308,7 @@ def run_test() -> None:
             cluster.bootstrap_cluster()
             is_verified = run_faults(cluster, directory, arguments)
             is_passed = print_verdicts(load_calls(directory.glob("*.jsonl.gz")), outage_seconds=0) and is_verified
-        except FaultTestError as error:
+        except (FaultTestError, RuntimeError, TimeoutError) as error:
             print(f"error: {error}")
             print_verdicts(load_calls(directory.glob("*.jsonl.gz")), outage_seconds=0)
         finally:

@@ -4,6 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 from record import LARGE_HASH_KEY, Call, Json, Outcome, Write, get_item_key, get_key_kind, get_log, get_returned_items
+from restores import set_restore_starts
 
 
 @dataclass
@@ -52,6 +53,7 @@ class History:
 
     def __init__(self, calls: list[Call]) -> None:
         self.calls = sorted(calls, key=lambda call: (call.client, call.get_end()))
+        set_restore_starts(calls)
         self.mutations: dict[str, Mutation] = {}
         self.writes_by_key: dict[str, dict[str, Write]] = defaultdict(dict)
         self.observations: dict[str, list[Observation]] = defaultdict(list)
@@ -97,7 +99,8 @@ class History:
         for request in call.get_result().response.get("UnprocessedKeys", {}).values():
             keys -= set(map(get_item_key, request["Keys"]))
         for key in keys | items.keys():
-            self.observations[key].append(Observation(call, key, items.get(key)))
+            if get_key_kind(key) != "counter":
+                self.observations[key].append(Observation(call, key, items.get(key)))
 
     def add_write_observations(self, call: Call) -> None:
         result = call.get_result()

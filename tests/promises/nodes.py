@@ -1,7 +1,11 @@
-"""A cluster of `coppice node` processes on loopback, each behind a proxy and with a small tmpfs as its disk."""
+"""A cluster of `coppice node` processes on loopback, each behind a proxy and with a small tmpfs as its disk.
+
+The last node is gateway-only.
+"""
 
 import contextlib
 import errno
+import http.client
 import shutil
 import signal
 import subprocess
@@ -9,13 +13,15 @@ import time
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import node_process
 from proxy import Network
 from record import Call, Json
+from roles import ROLES
 from sdk import Endpoints, Sdk, Signer, VectorClock
 
-NODE_COUNT = 5
+DATA_NODE_COUNT, NODE_COUNT = 5, 6
 PEER_PORT_OFFSET, PROXY_PORT_OFFSET = 10, 20
 RECOVERY_TIMEOUT_SECONDS = 120
 ONE_SHARD_FLAGS = {"--threads": 1, "--memory": "128MB"}
@@ -24,7 +30,7 @@ COUNTER_NAMES = {
     f"coppice_{name}_total"
     for name in (
         *("splits", "promotions", "migrations", "transaction_recoveries", "shared_writes", "rejoins"),
-        *("checkpoints", "store_cached_scans", "peer_forwarded_frames"),
+        *("checkpoints", "store_cached_scans", "peer_forwarded_frames", "damaged_ranges", "repairs"),
     )
 }
 
@@ -61,6 +67,15 @@ class Node(node_process.Node):
     def delete_marker(self) -> None:
         shutil.rmtree(self.runtime_directory)
 
+    def delete_manifests(self) -> None:
+        for path in list(self.data_directory.glob("**/store/MANIFEST-*")):
+            path.unlink()
+
+    def toggle_shard_count(self) -> None:
+        flags = TWO_SHARD_FLAGS if "--threads=1" in self.command else ONE_SHARD_FLAGS
+        self.command = [argument for argument in self.command if argument.partition("=")[0] not in flags]
+        self.command += [f"{name}={value}" for name, value in flags.items()]
+
     def fill_disk(self) -> None:
         with (self.disk_directory / "filler").open("wb", buffering=0) as file:
             try:
@@ -87,12 +102,21 @@ class Cluster(node_process.LocalCluster[Node]):
                 "--split-read-rate": 120,
                 "--migration-rate": "512KB",
             }
-            self.add_node(flags).index = index
+            self.add_node(flags, [] if index < DATA_NODE_COUNT else ["--gateway-only"]).index = index
+        self.data_nodes, self.gateway = self.nodes[:DATA_NODE_COUNT], self.nodes[-1]
         self.network = Network(lambda: [node.process.pid if node.is_started else None for node in self.nodes])
         for index in range(NODE_COUNT):
             self.network.start_proxy(index, port + PROXY_PORT_OFFSET + index, port + PEER_PORT_OFFSET + index)
-        endpoints = Endpoints([node.endpoint for node in self.nodes])
-        self.sdk = Sdk(endpoints, Signer(self.credentials_file), VectorClock("faults"), "faults", lambda _: None)
+        with self.credentials_file.open("a") as file:
+            for index, role in enumerate(ROLES):
+                file.write(f"[{role}]\naws_access_key_id = ROLE{index}\nrole = {role}\n")
+                file.write(f"aws_secret_access_key = {node_process.SECRET_ACCESS_KEY}\n")
+        self.sdk = self.create_sdk(self.nodes, "admin")
+        self.backup_url = (directory / "archive").as_uri()
+
+    def create_sdk(self, nodes: list[Node], role: str) -> Sdk:
+        endpoints = Endpoints([node.endpoint for node in nodes])
+        return Sdk(endpoints, Signer(self.credentials_file, role), VectorClock("faults"), "faults", lambda _: None)
 
     def mount_disks(self) -> None:
         for node in self.nodes:
@@ -122,6 +146,20 @@ class Cluster(node_process.LocalCluster[Node]):
 
     def get_status(self) -> Json:
         return self.sdk.execute_call(Call("status"), {}).get_result().response
+
+    def get_restorable_time(self) -> int:
+        """Returns the latest restorable Unix time, or 0 if there is none."""
+        return int((self.get_status().get("backup") or {}).get("latest_restorable_time") or 0)
+
+    def wait_for_health(self, node: Node, expected_status: int) -> None:
+        def has_expected_status() -> bool:
+            with contextlib.closing(
+                http.client.HTTPConnection(urlsplit(node.endpoint).netloc, timeout=10)
+            ) as connection:
+                connection.request("GET", "/health")
+                return connection.getresponse().status == expected_status
+
+        node_process.wait_until(has_expected_status, f"status={expected_status} of /health on node={node.index}", 20)
 
     def wait_until_healthy(self) -> None:
         deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS

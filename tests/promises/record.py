@@ -72,7 +72,13 @@ class Call:
     resolves: str | None = None
     # The call started after every other client had exited.
     is_final: bool = False
+    # This Scan read a table that was restored to this Unix time.
+    restore_time: int | None = None
+    # This is the n-th acknowledged increment of a private counter, and all have one invocation id and one body.
+    expected_count: int | None = None
     client: str = ""
+    # The wall clock at the start. Only the check of restores uses it.
+    unix_time: float = 0
     start: dict[str, float] = field(default_factory=dict)
     attempts: list[Attempt] = field(default_factory=list)
 
@@ -141,7 +147,7 @@ def get_table_name(table: str, key: str) -> str:
 
 
 def get_key_kind(key: str) -> str:
-    """Returns "list", "object", "account", "slot" or "register", with which each sort key begins."""
+    """Returns "list", "object", "account", "slot", "register" or "counter", with which each sort key begins."""
     return key.partition("/")[2].partition("-")[0]
 
 

@@ -77,8 +77,9 @@ def check_registers(history: History, applied_ids: set[str]) -> Iterator[Finding
     for key in [key for key in history.writes_by_key if get_key_kind(key) == "register"]:
         yield from check_register(history, key, applied_ids)
         for observation in history.observations[key]:
-            if observation.call.is_final or observation.call.operation == "TransactGetItems":
-                snapshots[observation.call.format_name(), key.partition("/")[2]].append(observation.get_write_ids())
+            call = observation.call
+            if call.is_final or call.restore_time is not None or call.operation == "TransactGetItems":
+                snapshots[call.format_name(), key.partition("/")[2]].append(observation.get_write_ids())
     for name, values in snapshots.items():
         if len(values) > 1:
             yield "P3", "pairs of registers", values[0] == values[1], f"values={values}, {name}"

@@ -21,15 +21,26 @@ from record import Attempt, Call, Json
 CONNECT_TIMEOUT_SECONDS = 1.0
 RESPONSE_TIMEOUT_SECONDS = 11.0
 CLOCK_INTERVAL_SECONDS = 0.01
+HEADER_FORMAT_WEIGHTS = {"standard": 6, "java": 1, "android": 1, "unnumbered": 2}
+
+
+def build_attempt_headers(header_format: str, invocation_id: str, number: int) -> dict[str, str]:
+    """Returns the headers that identify an attempt. `number` counts from 1."""
+    return {
+        "standard": {"amz-sdk-invocation-id": invocation_id, "amz-sdk-request": f"attempt={number}; max=10"},
+        "java": {"amz-sdk-invocation-id": invocation_id, "amz-sdk-retry": f"{number - 1}/0/500"},
+        "android": {"aws-sdk-invocation-id": invocation_id, "aws-sdk-retry": f"{number - 1}/0"},
+        "unnumbered": {"amz-sdk-invocation-id": invocation_id},
+    }[header_format]
 
 
 class Signer:
-    """Signature Version 4 with the first profile of an AWS credentials file."""
+    """Signature Version 4 with a profile of an AWS credentials file, by default the first."""
 
-    def __init__(self, credentials_file: Path) -> None:
+    def __init__(self, credentials_file: Path, profile_name: str | None = None) -> None:
         parser = configparser.ConfigParser(interpolation=None)
         parser.read_string(credentials_file.read_text())
-        profile = parser[parser.sections()[0]]
+        profile = parser[profile_name or parser.sections()[0]]
         self.key_id = profile["aws_access_key_id"]
         self.secret = profile["aws_secret_access_key"]
 
@@ -116,6 +127,7 @@ class Sdk:
         self.clock = clock
         self.rng = random.Random(seed)
         self.save_call = save_call
+        self.repeated_invocation_id = str(uuid.uuid4())
         self.connections: dict[str, http.client.HTTPConnection] = {}
 
     def execute_call(self, call: Call, request: Json, max_attempts: int = 4, abandons_first: bool = False) -> Call:
@@ -124,6 +136,7 @@ class Sdk:
         With `abandons_first`, the first attempt's connection is closed before its response is read.
         """
         call.client, call.start = self.clock.client, self.clock.get_readings()
+        call.unix_time = time.time()
         while True:
             self.send_with_retries(call, request, max_attempts, abandons_first)
             last_key = call.attempts[-1].response.get("LastEvaluatedKey")
@@ -135,12 +148,14 @@ class Sdk:
 
     def send_with_retries(self, call: Call, request: Json, max_attempts: int, abandons_first: bool) -> None:
         invocation_id = str(uuid.uuid4())
+        header_format = self.rng.choices(list(HEADER_FORMAT_WEIGHTS), list(HEADER_FORMAT_WEIGHTS.values()))[0]
+        if call.expected_count:
+            invocation_id, header_format = self.repeated_invocation_id, "standard"
         host = None
         for number in range(1, max_attempts + 1):
             headers = {}
-            if max_attempts > 1 or self.rng.random() < 0.5:
-                headers["amz-sdk-invocation-id"] = invocation_id
-                headers["amz-sdk-request"] = f"attempt={number}; max={max_attempts}"
+            if max_attempts > 1 or call.expected_count or self.rng.random() < 0.5:
+                headers = build_attempt_headers(header_format, invocation_id, number)
             host = self.endpoints.acquire_host(self.rng, host)
             attempt = Attempt(host, 0, "unsent", request, headers=headers)
             self.send_attempt(call.operation, attempt, abandons_first and number == 1)

@@ -41,6 +41,7 @@ class CheckerTest(unittest.TestCase):
 
     def add_call(self, call: Call, status: Any = 200, response: Json | None = None) -> Call:
         call.client, call.start = "a", {"a": self.now + 1}
+        call.unix_time = self.now + 1
         self.now += 2
         call.attempts = [Attempt("node", self.now, status, {"ScanIndexForward": True}, response or {})]
         self.calls.append(call)
@@ -320,6 +321,34 @@ class CheckerTest(unittest.TestCase):
     def test_checksum_mismatch_violates_p11(self) -> None:
         self.add_call(Call("check_replicas", is_final=True), response={"is_consistent": False})
         self.assert_violated({"P11"})
+
+    def test_dropped_call_with_repeated_id_violates_p8(self) -> None:
+        for count in (1, 2):
+            self.add_call(Call("UpdateItem", expected_count=count), response={"Attributes": {"increments": {"N": "1"}}})
+        self.assert_violated({"P8"})
+
+    def assert_restore_violates(self, expected_promises: set[str], restore_time: int, log_a: str, log_b: str) -> None:
+        """The transactions 1 to 4 append to both lists, and start at the Unix times 1, 3, 5 and 7."""
+        for write_id in "1234":
+            self.add_appends(write_id, LIST_A, LIST_B)
+        response = {"Items": [build_list(LIST_A, log_a), build_list(LIST_B, log_b)]}
+        self.add_call(Call("Scan", key_prefix="", restore_time=restore_time), response=response).client = "restored"
+        self.assert_violated(expected_promises, build_list(LIST_A, "1234"), build_list(LIST_B, "1234"))
+
+    def test_restore_of_its_time_is_accepted(self) -> None:
+        self.assert_restore_violates(set(), 5, "12", "12")
+
+    def test_restore_with_partial_transaction_violates_p12(self) -> None:
+        self.assert_restore_violates({"P12"}, 5, "123", "12")
+
+    def test_restore_without_earlier_write_violates_p12(self) -> None:
+        self.assert_restore_violates({"P12"}, 7, "1", "1")
+
+    def test_restore_with_later_write_violates_p12(self) -> None:
+        self.assert_restore_violates({"P12"}, 5, "1234", "1234")
+
+    def test_restore_in_another_order_violates_p12(self) -> None:
+        self.assert_restore_violates({"P12"}, 5, "21", "21")
 
     def test_empty_record_proves_nothing(self) -> None:
         self.assertEqual({verdict.get_label() for verdict in Checker([]).check_all().values()}, {"NO EVIDENCE"})

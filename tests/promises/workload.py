@@ -7,6 +7,7 @@
 - A *slot* is deleted and created again and again, by one thread at a time. The slots of all clients share a few hash
   keys, the *inventories*, which last for a minute and are queried all the time.
 - A *register* is overwritten by concurrent transactions, which put two registers and create an object.
+- A *counter* is incremented by a few calls of one thread, which all have the same invocation id and body.
 
 The other keys change every few seconds, which bounds the size of the items.
 """
@@ -144,6 +145,7 @@ class Worker:
             self.read_registers: 4,
             self.deposit_and_withdraw: 4,
             self.query_padded_account: 6,
+            self.increment_with_repeated_id: 2,
         }
 
     def run_until_stopped(self, stop_event: threading.Event, mean_interval_seconds: float) -> None:
@@ -347,6 +349,21 @@ class Worker:
             elif draw < 0.4:
                 writes.append(Write(write_id, self.choose_list_keys(1)[0], "check", True))
             self.write_transaction([*writes, self.build_creation(write_id)])
+
+    def increment_with_repeated_id(self) -> None:
+        """Some SDKs repeat their ids after a fork. The sleep lets a migration or an election separate the calls."""
+        request = {
+            "TableName": self.table,
+            "Key": encode_key(f"{self.choose_hash_key()}/counter-{self.create_write_id()}"),
+            "UpdateExpression": "ADD increments :one",
+            "ExpressionAttributeValues": {":one": {"N": "1"}},
+            "ReturnValues": "UPDATED_NEW",
+        }
+        for count in range(1, BURST_SIZE + 1):
+            call = self.sdk.execute_call(Call("UpdateItem", expected_count=count), request, max_attempts=1)
+            if call.get_outcome() != "acknowledged":
+                return
+            time.sleep(self.rng.uniform(0, 0.1))
 
     def write_item(self, write: Write, return_values: str = "NONE", replaced_log: list[str] | None = None) -> Call:
         name, action = encode_action(self.table, write, replaced_log)
