@@ -1,13 +1,14 @@
 //! Connects the control plane's agent to the replicas and the router, and forwards catalog requests.
 
+use crate::calls::CallOrigin;
 use crate::groups::{LedGroups, apply_placement};
 use crate::message::Message;
-use crate::node::{CallOrigin, Node};
+use crate::node::Node;
 use crate::stalls::StallMonitor;
 use coppicedb_controller::{Agent, AgentOutput, DiskSpace, HostedReplica, LedGroup, LocalNode, encode_catalog_request};
 use coppicedb_protocol::{
     CallIdentity, CatalogRequest, ClientError, ClientRequest, ClientResponse, ClientResult, ClusterMap, DecodeError,
-    GroupError, GroupId, GroupLeader, GroupResult, Limit, MonotonicTime, NodeState, Overload, decode, encode,
+    GroupError, GroupId, GroupLeader, GroupResult, Limit, MonotonicTime, NodeState, decode, encode,
 };
 use coppicedb_replica::ReplicaHost;
 use std::sync::Arc;
@@ -15,7 +16,6 @@ use std::sync::Arc;
 /// The node record under which the agent's state is stored.
 pub(crate) const AGENT_RECORD_KEY: &str = "agent";
 const JOIN_RECORD_KEY: &str = "join";
-const MAX_CATALOG_REQUEST_COUNT: usize = 4_096;
 
 struct LocalView<'a> {
     host: &'a ReplicaHost,
@@ -124,10 +124,7 @@ impl Node {
     }
 
     pub(crate) fn start_catalog_request(&mut self, token: u64, request: CatalogRequest, deadline: MonotonicTime) {
-        if self.call_origins.len() >= MAX_CATALOG_REQUEST_COUNT {
-            let count = self.call_origins.len() as u64;
-            let max_count = MAX_CATALOG_REQUEST_COUNT as u64;
-            let overload = Overload::new(Limit::TableOperations, None, count, max_count);
+        if let Err(overload) = self.check_call_count(Limit::TableOperations) {
             return self.router.refuse_request(token, &ClientRequest::Catalog(request), overload);
         }
         let origin = CallOrigin::Catalog { token, call: request.get_call() };

@@ -7,7 +7,7 @@
 //! reports a disconnect. The node itself relays frames for peers that cannot reach each other, so the frames between
 //! two nodes can overtake each other.
 
-mod barriers;
+mod calls;
 mod control;
 mod dispatch;
 mod groups;

@@ -4,8 +4,9 @@
 //! pause of the process therefore cannot make an expired write look current. No output leaves a turn in which the
 //! storage has failed.
 
+use crate::calls::CallOrigin;
 use crate::control::AGENT_RECORD_KEY;
-use crate::groups::{GroupContext, LeadershipId, LedGroups, preload_items};
+use crate::groups::{GroupContext, LedGroups, preload_items};
 use crate::message::Message;
 use crate::peers::{Peers, RouterTransport};
 use crate::recreated_tables::{PendingWrite, RecreatedTableDeduplicator};
@@ -14,22 +15,19 @@ use crate::stalls::StallMonitor;
 use crate::tasks::TaskQueue;
 use crate::{NodeConfig, NodeError, NodeMetrics, Output};
 use coppicedb_controller::{AdminRequest, AdminResult, Agent, AgentConfig};
-use coppicedb_model::TableId;
 use coppicedb_network::{Received, Sender};
 use coppicedb_partition::PartitionLeader;
 use coppicedb_protocol::{
-    CallIdentity, ClientRequest, ClusterMap, GroupId, GroupLeader, GroupRequest, GroupResult, HybridClock, JobResponse,
-    LeaderOutput, MonotonicTime, NodeId, NodeRecord, NodeState, PeerAddress, Term,
+    ClientRequest, ClusterMap, GroupId, GroupLeader, HybridClock, MonotonicTime, NodeId, NodeRecord, NodeState,
+    PeerAddress, Term,
 };
 use coppicedb_replica::{ReplicaHost, ReplicaMessage};
-use coppicedb_router::{Router, RouterContext, RouterMessage};
+use coppicedb_router::{Router, RouterContext};
 use coppicedb_storage::{LogSequence, Recovery, Storage, StorageEvent};
 use slab::Slab;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// How long a call of a leader is retried.
-const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a shutdown waits for acknowledged transactions to finish. Recovery finishes the rest.
 const SHUTDOWN_COMMIT_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -44,16 +42,6 @@ impl From<Received<Message>> for Input {
     fn from(received: Received<Message>) -> Self {
         Self::Peer(received)
     }
-}
-
-/// Who receives the result of a call through the router.
-pub(crate) enum CallOrigin {
-    Leader { id: LeadershipId, call_id: u64 },
-    Agent { call_id: u64 },
-    Catalog { token: u64, call: Option<CallIdentity> },
-    Job { token: u64 },
-    RetryLookup { index: usize },
-    RetryListing { table_id: TableId, group_id: GroupId },
 }
 
 /// One node of a cluster.
@@ -314,18 +302,6 @@ impl Node {
         }
     }
 
-    pub(crate) fn start_call(
-        &mut self,
-        origin: CallOrigin,
-        group_id: impl Into<Option<GroupId>>,
-        request: GroupRequest,
-        deadline: Option<MonotonicTime>,
-    ) {
-        let token = self.call_origins.insert(origin) as u64;
-        let deadline = deadline.unwrap_or(self.now + CALL_TIMEOUT);
-        self.run_router(|router, context| router.submit_call(context, token, group_id, request, deadline));
-    }
-
     fn check_storage(&self) -> Result<(), NodeError> {
         self.host.get_storage().get_failure().map_or(Ok(()), |error| Err(error.clone().into()))
     }
@@ -402,8 +378,8 @@ impl Node {
                 self.handle_message(Sender::Member(self.get_node_id()), message);
                 has_worked = true;
             }
-            while let Some((id, task)) = self.groups.pop_task() {
-                self.start_leader_task(id, task);
+            while let Some((id, output)) = self.groups.pop_released_output() {
+                self.execute_leader_output(id, output);
                 has_worked = true;
             }
             for (token, result) in std::mem::take(&mut self.router.get_output_mut().call_results) {
@@ -413,47 +389,6 @@ impl Node {
             if !has_worked {
                 return;
             }
-        }
-    }
-
-    fn start_leader_task(&mut self, id: LeadershipId, task: LeaderOutput) {
-        match task {
-            LeaderOutput::Call { call_id, group_id, request } => {
-                self.start_call(CallOrigin::Leader { id, call_id }, group_id, request, None);
-            }
-            LeaderOutput::Recover { attempt, ledger_key, keys } => {
-                self.run_router(|router, context| router.check_attempt(context, attempt, ledger_key, keys));
-            }
-            LeaderOutput::Wound(attempt) => {
-                self.peers.send_message(attempt.node_id, Message::Router(RouterMessage::Wound(attempt)));
-            }
-            LeaderOutput::AwaitCommit(attempt) => {
-                if attempt.node_id != self.get_node_id() {
-                    let message = Message::Router(RouterMessage::AwaitCommit(attempt));
-                    self.peers.send_message(attempt.node_id, message);
-                }
-            }
-            LeaderOutput::AskVotes { attempt, keys } => {
-                let message = RouterMessage::AskVotes { group_id: id.group_id, attempt, keys };
-                self.peers.send_message(attempt.node_id, Message::Router(message));
-            }
-            LeaderOutput::PublishRoute(route) => self.router.insert_route(route, &self.map),
-            LeaderOutput::Reply { .. } => unreachable!("replies are sent when their barrier passes"),
-        }
-    }
-
-    fn finish_call(&mut self, token: u64, result: GroupResult) {
-        match self.call_origins.remove(token as usize) {
-            CallOrigin::Leader { id, call_id } => {
-                self.run_groups(|groups, context| groups.handle_call_result(context, id, call_id, result));
-            }
-            CallOrigin::Agent { call_id } => {
-                self.run_agent(|agent, now, _| agent.handle_call_result(now, call_id, result))
-            }
-            CallOrigin::Catalog { token, call } => self.finish_catalog_request(token, call, result),
-            CallOrigin::Job { token } => self.respond_to_job(token, JobResponse::Call(result)),
-            CallOrigin::RetryLookup { index } => self.finish_lookup_call(index, result),
-            CallOrigin::RetryListing { table_id, group_id } => self.finish_listing_call(table_id, group_id, result),
         }
     }
 

@@ -6,19 +6,18 @@
 //!
 //! Invariant: a write is routed only after every data group has shown that it has no record of the call.
 
-use crate::node::{CallOrigin, Node};
+use crate::calls::CallOrigin;
+use crate::node::Node;
 use coppicedb_model::{Key, TableId};
 use coppicedb_protocol::{
-    CallFingerprint, CallIdentity, ClientRequest, ClientResponse, ClusterMap, GroupId, GroupRequest, GroupResponse,
-    GroupResult, GroupStore, ItemWrite, MonotonicTime, WriteResult,
+    CallFingerprint, CallIdentity, ClientRequest, ClientResponse, ClusterMap, FailureCause, GroupId, GroupRequest,
+    GroupResponse, GroupResult, GroupStore, ItemWrite, Limit, MonotonicTime, Overload, WriteResult,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use slab::Slab;
 use std::{mem, time::Duration};
 
-/// A lookup is refused while this many calls of the node are in flight.
-const MAX_CALL_COUNT: usize = 4_096;
-const MAX_QUEUED_WRITE_COUNT: usize = 65_536;
+const MAX_QUEUED_WRITE_COUNT: u64 = 65_536;
 /// A queued write is refused this long after its deadline, so that one pass over the queued writes refuses many.
 const EXPIRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -120,13 +119,19 @@ impl Node {
         self.route_request(token, ClientRequest::Write(write, call), deadline);
     }
 
-    fn refuse_write(&mut self, PendingWrite { token, write, call, .. }: PendingWrite, reason: &'static str) {
-        self.router.refuse_request(token, &ClientRequest::Write(write, call), reason);
+    fn refuse_write(&mut self, PendingWrite { token, write, call, .. }: PendingWrite, cause: impl Into<FailureCause>) {
+        self.router.refuse_request(token, &ClientRequest::Write(write, call), cause);
     }
 
+    /// Queues `pending`, or refuses it with `reason` if its deadline has passed.
     fn enqueue_write(&mut self, pending: PendingWrite, reason: &'static str) {
-        if pending.deadline <= self.now || self.recreated_tables.queued_writes.len() >= MAX_QUEUED_WRITE_COUNT {
+        if pending.deadline <= self.now {
             return self.refuse_write(pending, reason);
+        }
+        let queued_count = self.recreated_tables.queued_writes.len() as u64;
+        if queued_count >= MAX_QUEUED_WRITE_COUNT {
+            let overload = Overload::new(Limit::NewTableWrites, None, queued_count, MAX_QUEUED_WRITE_COUNT);
+            return self.refuse_write(pending, overload);
         }
         let resume_at = pending.deadline + EXPIRY_DELAY;
         self.recreated_tables.queued_writes.push(pending);
@@ -170,8 +175,8 @@ impl Node {
     }
 
     fn start_lookup(&mut self, pending: PendingWrite) {
-        if self.call_origins.len() >= MAX_CALL_COUNT {
-            return self.refuse_write(pending, "too many retries on a new table are in flight");
+        if let Err(overload) = self.check_call_count(Limit::RetryLookups) {
+            return self.refuse_write(pending, overload);
         }
         let group_ids: Vec<_> = self.map.iterate_active_data_groups().map(|group| group.id).collect();
         let PendingWrite { ref write, call, deadline, .. } = pending;

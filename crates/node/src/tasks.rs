@@ -2,7 +2,8 @@
 //!
 //! Nothing here is durable. The coordinator repeats its poll with the whole task, so a forgotten one starts again.
 
-use crate::node::{CallOrigin, Node};
+use crate::calls::CallOrigin;
+use crate::node::Node;
 use bytes::Bytes;
 use coppicedb_protocol::{ClientResponse, GroupResponse, JobRequest, JobResponse, MonotonicTime};
 use std::collections::{BTreeMap, VecDeque};

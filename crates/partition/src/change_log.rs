@@ -6,7 +6,7 @@
 use crate::layout::{CHANGE_LOG, RecordKind};
 use coppicedb_model::{Direction, Item, Key, KeyRange, TableId, WriteKind};
 use coppicedb_protocol::{
-    ChangeRecord, ClusterMap, Effect, GroupStore, LogPosition, Timestamp, encode_into, take_stored,
+    BACKUP_TABLE_NAME, ChangeRecord, ClusterMap, Effect, GroupStore, LogPosition, Timestamp, encode_into, take_stored,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -49,6 +49,8 @@ pub(crate) struct ChangeLog {
     /// `end.logged_bytes` as it is stored, or `None` if no record was appended since the last mark.
     saved_bytes: Option<u64>,
     max_size_bytes: u64,
+    /// The version of the last map that was passed to `find_backup_epoch`.
+    checked_map_version: u64,
 }
 
 /// Returns the keys of the bundles that can hold records with a sequence above `after`.
@@ -64,7 +66,7 @@ fn delete_bundles(store: &mut dyn GroupStore, through: Timestamp) {
 impl ChangeLog {
     pub fn load(store: &mut dyn GroupStore, max_size_bytes: u64) -> Self {
         let state = RecordKind::ChangeLog.load_records(store).pop().unwrap_or_default();
-        Self { state, saved_bytes: None, max_size_bytes }
+        Self { state, saved_bytes: None, max_size_bytes, checked_map_version: 0 }
     }
 
     fn save(&self, store: &mut dyn GroupStore) {
@@ -86,6 +88,15 @@ impl ChangeLog {
     /// Returns a version of the map that has every group to which a range has migrated.
     pub fn get_map_version(&self, map: &ClusterMap) -> u64 {
         self.state.departure_map_version.max(map.version)
+    }
+
+    /// Returns the epoch of the backup that runs according to `map`, once for each version of the map.
+    pub fn find_backup_epoch(&mut self, map: &ClusterMap) -> Option<TableId> {
+        if self.checked_map_version == map.version {
+            return None;
+        }
+        self.checked_map_version = map.version;
+        map.tables.values().find(|table| table.name == BACKUP_TABLE_NAME && !table.is_deleting).map(|table| table.id)
     }
 
     /// Returns whether `settings` had anything new.
@@ -133,7 +144,8 @@ impl ChangeLog {
     pub fn append_change(
         &mut self,
         store: &mut dyn GroupStore,
-        [sequence, timestamp]: [Timestamp; 2],
+        sequence: Timestamp,
+        timestamp: Timestamp,
         key: &Key,
         kind: &WriteKind,
         result: Option<&Item>,
@@ -161,7 +173,8 @@ impl ChangeLog {
         &mut self,
         store: &mut dyn GroupStore,
         map: &ClusterMap,
-        [sequence, resolved]: [Timestamp; 2],
+        sequence: Timestamp,
+        resolved: Timestamp,
     ) {
         let departures = &mut self.state.departures;
         departures.push(Departure { sequence, resolved });

@@ -36,7 +36,7 @@ pub struct PartitionConfig {
     /// The age at which an intent is recovered. One that blocks a request or has migrated is recovered at a quarter of
     /// it.
     pub recovery_delay: Duration,
-    /// How long a read transaction's hold can delay writers.
+    /// How long the read lock of a read transaction can delay writers.
     pub read_lock_timeout: Duration,
     /// The period over which traffic is measured before a leaf splits by heat.
     pub traffic_window: Duration,
@@ -44,7 +44,7 @@ pub struct PartitionConfig {
     pub merge_delay: Duration,
     /// The most requests that wait for one item.
     pub max_queue_length: usize,
-    /// The bytes that one step of a size split key scan or a page reads. A migration at the default rate reads a
+    /// The bytes that one step of a split key scan or a page reads. A migration at the default rate reads a
     /// quarter of it.
     pub chunk_size_bytes: usize,
     /// A migration is sealed only while the leaf records and intents of its range, which the seal logs, fit this size.

@@ -73,7 +73,7 @@ impl PartitionLeader {
         context: &mut LeaderContext<'_>,
         request: &InspectionRequest,
     ) -> GroupResponse {
-        self.create_roots(context);
+        self.tree.create_roots(context);
         let map = context.map;
         let is_selected = |record: &LeafRecord| {
             let table_id = TableId::from_key(&record.shape.range.start);

@@ -18,7 +18,7 @@ pub(crate) const RETRY_RECORDS: Column = Column(4);
 pub(crate) const LEDGER_RECORDS: Column = Column(5);
 /// The index blocks of the two columns above.
 pub(crate) const RETENTION_INDEX: Column = Column(6);
-/// The changes of intents and outcome markers; see [`crate::intent_log`].
+/// The changes of intents and outcome markers; see [`crate::intents::log`].
 pub const INTENT_LOG: Column = Column(7);
 /// Bundles of change records, by the sequence of their last record.
 pub(crate) const CHANGE_LOG: Column = Column(9);

@@ -3,13 +3,12 @@
 use crate::change_log::ChangeLog;
 use crate::config::PartitionConfig;
 use crate::intents::Intents;
-use crate::layout::{LEDGER_RECORDS, RETRY_RECORDS};
 use crate::migration::Migrations;
 use crate::operations::Operation;
 use crate::queue::Queues;
-use crate::retention::RetentionLog;
+use crate::retention::{RecordIndexSize, RetainedRecords};
 use crate::retried_writes::RetriedWrites;
-use crate::shape::SplitMergeScheduler;
+use crate::shape::SizeSplitter;
 use crate::state::GroupState;
 use crate::tables::DropProgress;
 use crate::tree::Tree;
@@ -18,7 +17,6 @@ use coppicedb_protocol::{
     AttemptId, GroupCommand, GroupId, GroupLeader, GroupRequest, GroupResponse, GroupResult, GroupStore, LeaderContext,
     LogIndex, MAX_CLEANUP_DELAY, MonotonicTime, RequestId,
 };
-use std::collections::VecDeque;
 use std::time::Duration;
 
 /// The period of recovery checks, expiry and other maintenance.
@@ -28,10 +26,22 @@ const CLOCK_SAVE_AGE: Duration = MAX_CLEANUP_DELAY.saturating_mul(3);
 /// The pause between two steps of a split key scan or of a migration's copy, in which requests are served.
 pub(crate) const BACKGROUND_STEP_INTERVAL: Duration = Duration::from_millis(1);
 
-/// Returns the first multiple of `interval` after `now`, so that the timers of a node's groups fire together.
-pub(crate) fn align_after(now: MonotonicTime, interval: Duration) -> MonotonicTime {
-    let interval_ns = interval.as_nanos() as u64;
-    MonotonicTime((now.0 / interval_ns + 1) * interval_ns)
+/// Fires at the multiples of its interval, so that the timers of a node's groups fire together. A new one is due.
+#[derive(Default)]
+pub(crate) struct PeriodicTimer {
+    due_at: MonotonicTime,
+}
+
+impl PeriodicTimer {
+    /// Returns whether the timer is due. If so, it is next due at the first multiple of `interval` after `now`.
+    pub(crate) fn restart_if_due(&mut self, now: MonotonicTime, interval: Duration) -> bool {
+        if now < self.due_at {
+            return false;
+        }
+        let interval_ns = interval.as_nanos() as u64;
+        self.due_at = MonotonicTime((now.0 / interval_ns + 1) * interval_ns);
+        true
+    }
 }
 
 /// Hosts the partitions of one replica group while this node leads it.
@@ -44,22 +54,16 @@ pub struct PartitionLeader {
     pub(crate) ownership_index: LogIndex,
     pub(crate) intents: Intents,
     pub(crate) queues: Queues,
-    /// Waiters of which one continues in each turn, so that large pages do not delay other requests.
-    pub(crate) paused_scans: VecDeque<RequestId>,
-    /// Waiters that found the open batch full. A request id can be stale or repeated.
-    pub(crate) deferred_writes: VecDeque<RequestId>,
     pub(crate) changes: ChangeTracker,
-    pub(crate) retry_records: RetentionLog,
-    pub(crate) ledger_records: RetentionLog,
-    pub(crate) next_index_step_at: MonotonicTime,
+    pub(crate) records: RetainedRecords,
     pub(crate) retried_writes: RetriedWrites,
-    pub(crate) split_merge_scheduler: SplitMergeScheduler,
+    pub(crate) size_splitter: SizeSplitter,
     pub(crate) migrations: Migrations,
     pub(crate) drop_progress: DropProgress,
     pub(crate) change_log: ChangeLog,
-    /// The version of the last map in which the backup's table was looked up.
-    pub(crate) backup_map_version: u64,
-    next_maintenance_at: MonotonicTime,
+    pub(crate) heat_timer: PeriodicTimer,
+    pub(crate) merge_timer: PeriodicTimer,
+    maintenance_timer: PeriodicTimer,
     /// No tick is due before this time, because a full batch could not be proposed.
     suspended_until: MonotonicTime,
 }
@@ -75,19 +79,16 @@ impl PartitionLeader {
             intents: Intents::load(context.store, context.now, |key| tree.leaves.get(key).is_some()),
             tree,
             queues: Queues::default(),
-            paused_scans: VecDeque::new(),
-            deferred_writes: VecDeque::new(),
             changes: ChangeTracker::new(),
-            retry_records: RetentionLog::load(context.store, RETRY_RECORDS, config.retry_record_lifetime),
-            ledger_records: RetentionLog::load(context.store, LEDGER_RECORDS, config.ledger_lifetime),
-            next_index_step_at: context.now,
+            records: RetainedRecords::load(context.store, &config, context.now),
             retried_writes: RetriedWrites::new(config.retry_record_lifetime),
-            split_merge_scheduler: SplitMergeScheduler::default(),
+            size_splitter: SizeSplitter::default(),
             migrations: Migrations::load(context.store, context.now),
             drop_progress: DropProgress::default(),
             change_log: ChangeLog::load(context.store, config.max_change_log_bytes),
-            backup_map_version: 0,
-            next_maintenance_at: context.now,
+            heat_timer: PeriodicTimer::default(),
+            merge_timer: PeriodicTimer::default(),
+            maintenance_timer: PeriodicTimer::default(),
             suspended_until: context.now,
             config,
         }
@@ -96,6 +97,16 @@ impl PartitionLeader {
     /// Drops the outcome markers of an attempt whose ledger key is committed.
     pub fn release_markers(&mut self, attempt: AttemptId) {
         self.intents.release_markers(attempt);
+    }
+
+    /// Returns the sizes of the indexes of retry records and of tokens.
+    pub fn measure_record_indexes(&self) -> [RecordIndexSize; 2] {
+        self.records.measure_indexes()
+    }
+
+    /// Limits the memory of those indexes. With `max_bytes_per_record` below about 7, more lookups read the store.
+    pub fn limit_record_indexes(&mut self, max_bytes_per_record: f64) {
+        self.records.limit_indexes(max_bytes_per_record);
     }
 
     fn run_maintenance(&mut self, context: &mut LeaderContext<'_>) {
@@ -107,7 +118,7 @@ impl PartitionLeader {
             self.intents.trim_log(context.store, context.now, self.config.recovery_delay);
         self.drop_deleted_tables(context);
         self.change_log.free_stopped_or_oversized_log(context.store, context.map);
-        self.expire_records(context);
+        self.records.expire_records(context, &mut self.state);
     }
 
     fn execute_command(&mut self, context: &mut LeaderContext<'_>, command: GroupCommand) -> Result<String, String> {
@@ -118,7 +129,7 @@ impl PartitionLeader {
         match command {
             GroupCommand::Split { partition_id } => {
                 find_range(partition_id)?;
-                self.split_merge_scheduler.request_split(partition_id);
+                self.size_splitter.request_split(partition_id);
                 Ok(format!("splitting partition_id={partition_id}"))
             }
             GroupCommand::Migrate { partition_id, destination } => {
@@ -153,7 +164,9 @@ impl GroupLeader for PartitionLeader {
                 context.reply_durably(request_id, Ok(response));
             }
             GroupRequest::FindWrite { call, table_id, returned_paths } => {
-                let result = self.answer_from_earlier_table(context, call, table_id, returned_paths.as_ref());
+                let elapsed_ms = self.state.get_elapsed_ms(context.now);
+                let paths = returned_paths.as_ref();
+                let result = self.records.answer_from_earlier_table(context.store, elapsed_ms, call, table_id, paths);
                 context.reply_durably(request_id, Ok(result.map_or(GroupResponse::Done, GroupResponse::Write)));
             }
             GroupRequest::ListRetriedWrites { table_ids, cursor } => {
@@ -163,7 +176,7 @@ impl GroupLeader for PartitionLeader {
             }
             GroupRequest::Internal(payload) => self.handle_migration_request(context, request_id, &payload),
             request => {
-                let operation = Operation::new(request, deadline, self.intents.get_next_ordinal());
+                let operation = Operation::new(request, deadline, self.intents.locks.get_next_ordinal());
                 self.start_operation(context, request_id, operation);
             }
         }
@@ -183,19 +196,19 @@ impl GroupLeader for PartitionLeader {
 
     fn handle_tick(&mut self, context: &mut LeaderContext<'_>) {
         self.handle_timeouts(context);
-        if let Some(request_id) = self.paused_scans.pop_front() {
+        if let Some(request_id) = self.queues.paused_scans.pop_front() {
             self.retry_waiter(context, request_id);
         }
         // A call starts with a full batch only while the group changes its members or its leader.
         if context.store.is_batch_full() {
             self.suspended_until = context.now + BACKGROUND_STEP_INTERVAL;
-        } else if context.now >= self.next_maintenance_at {
-            self.next_maintenance_at = align_after(context.now, MAINTENANCE_INTERVAL);
+        } else if self.maintenance_timer.restart_if_due(context.now, MAINTENANCE_INTERVAL) {
             self.run_maintenance(context);
         }
-        for run_step in
-            [Self::advance_record_indexes, Self::reshape_tree, Self::advance_migrations, Self::retry_deferred_writes]
-        {
+        if !context.store.is_batch_full() {
+            self.records.advance_indexes(context);
+        }
+        for run_step in [Self::reshape_tree, Self::advance_migrations, Self::retry_deferred_writes] {
             if !context.store.is_batch_full() {
                 run_step(self, context);
             }
@@ -204,12 +217,16 @@ impl GroupLeader for PartitionLeader {
     }
 
     fn get_next_tick(&self) -> MonotonicTime {
-        if !self.paused_scans.is_empty() || !self.deferred_writes.is_empty() {
+        if !self.queues.paused_scans.is_empty() || !self.queues.deferred_writes.is_empty() {
             return self.suspended_until;
         }
-        let optional_ticks =
-            [self.queues.get_next_timeout(), self.migrations.get_next_step(), self.get_next_index_step()];
-        let periodic_tick = self.next_maintenance_at.min(self.split_merge_scheduler.get_next_step());
+        let optional_ticks = [
+            self.queues.get_next_timeout(),
+            self.migrations.get_next_step(),
+            self.records.get_next_index_step(),
+            self.size_splitter.get_next_step(),
+        ];
+        let periodic_tick = self.maintenance_timer.due_at.min(self.heat_timer.due_at);
         optional_ticks.into_iter().flatten().fold(periodic_tick, Ord::min).max(self.suspended_until)
     }
 

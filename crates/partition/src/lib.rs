@@ -3,12 +3,9 @@
 //! It performs no I/O and reads no clock. Its memory is derived from the group's store when leadership begins, and runs
 //! ahead of the commit index: every answer waits behind a barrier until the state that it came from is committed.
 
-mod call_records;
 mod change_log;
 mod config;
 mod inspection;
-mod intent_clock;
-mod intent_log;
 mod intents;
 mod layout;
 mod leader;

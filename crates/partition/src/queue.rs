@@ -11,14 +11,13 @@
 
 use crate::operations::Operation;
 use coppicedb_model::{Key, KeyRange};
-use coppicedb_protocol::{AttemptId, GroupRequest, Keys, MonotonicTime, ReadMode, RequestId};
+use coppicedb_protocol::{AttemptId, GroupRequest, Keys, MonotonicTime, NodeId, ReadMode, RequestId, Timestamp};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use std::collections::{BTreeSet, VecDeque};
 
 /// The rank of a request that needs one item for an instant.
-const FIRST_RANK: AttemptId =
-    AttemptId { time: coppicedb_protocol::Timestamp(0), node_id: coppicedb_protocol::NodeId(0) };
+const FIRST_RANK: AttemptId = AttemptId { time: Timestamp(0), node_id: NodeId(0) };
 
 /// How a request waits.
 #[derive(Clone, Copy)]
@@ -48,8 +47,8 @@ impl WaitPolicy {
 }
 
 pub(crate) struct Waiter {
-    /// Taken out while it is tried.
-    pub(crate) operation: Option<Operation>,
+    /// `None` while the request is being tried.
+    operation: Option<Operation>,
     pub(crate) policy: WaitPolicy,
     pub(crate) deadline: MonotonicTime,
     /// The attempt of a prepare.
@@ -77,26 +76,45 @@ pub(crate) struct Queues {
     read_lock_expiries: VecDeque<(MonotonicTime, Key)>,
     /// Items whose waiters must be tried again.
     changed_keys: Vec<Key>,
+    /// Waiters of which one continues in each turn, so that large pages do not delay other requests.
+    pub(crate) paused_scans: VecDeque<RequestId>,
+    /// Waiters that found the open batch full. A request id can be stale or repeated.
+    pub(crate) deferred_writes: VecDeque<RequestId>,
 }
 
 impl Queues {
     /// Registers a request that waits, in no queue yet.
     pub(crate) fn add_waiter(&mut self, request_id: RequestId, operation: Operation) {
-        let attempt =
-            if let GroupRequest::Prepare(prepare) = &operation.request { Some(prepare.attempt) } else { None };
-        self.prepares.extend(attempt.map(|attempt| (attempt, request_id)));
+        let mut attempt = None;
+        if let GroupRequest::Prepare(prepare) = &operation.request {
+            attempt = Some(prepare.attempt);
+            self.prepares.insert((prepare.attempt, request_id));
+        }
         let policy = WaitPolicy::from_request(&operation.request);
         let deadline = operation.deadline;
         self.timeouts.insert((deadline, request_id));
         let operation = Some(operation);
-        self.waiters.insert(
-            request_id,
-            Waiter { operation, policy, deadline, attempt, keys: Keys::new(), timeout_at: deadline },
-        );
+        let waiter = Waiter { operation, policy, deadline, attempt, keys: Keys::new(), timeout_at: deadline };
+        let previous = self.waiters.insert(request_id, waiter);
+        assert!(previous.is_none(), "request_id={request_id:?} already waits");
     }
 
-    pub(crate) fn get_waiter(&mut self, request_id: RequestId) -> Option<&mut Waiter> {
-        self.waiters.get_mut(&request_id)
+    pub(crate) fn get_waiter(&self, request_id: RequestId) -> Option<&Waiter> {
+        self.waiters.get(&request_id)
+    }
+
+    pub(crate) fn get_operation_mut(&mut self, request_id: RequestId) -> Option<&mut Operation> {
+        self.waiters.get_mut(&request_id)?.operation.as_mut()
+    }
+
+    /// Returns `None` if `request_id` does not wait or is being tried. Otherwise the caller must then call
+    /// [`Self::restore_operation`] or [`Self::remove_waiter`].
+    pub(crate) fn take_operation(&mut self, request_id: RequestId) -> Option<Operation> {
+        self.waiters.get_mut(&request_id)?.operation.take()
+    }
+
+    pub(crate) fn restore_operation(&mut self, request_id: RequestId, operation: Operation) {
+        self.waiters.get_mut(&request_id).expect("a try does not remove its own waiter").operation = Some(operation);
     }
 
     /// Adds the waiter to the queue of `key`, and returns whether it was not there yet.
@@ -155,7 +173,7 @@ impl Queues {
         }
     }
 
-    /// Has the waiters of `key` tried again.
+    /// Schedules another try of the waiters of `key`.
     pub(crate) fn mark_changed(&mut self, key: &Key) {
         self.update_queue(key, |_| {});
     }
@@ -239,7 +257,7 @@ impl Queues {
         }
     }
 
-    /// Returns whether a read transaction holds `key`.
+    /// Returns whether a read transaction has a read lock on `key`.
     pub(crate) fn is_read_locked(&self, key: &[u8]) -> bool {
         self.items.get(key).is_some_and(|queue| !queue.read_locks.is_empty())
     }

@@ -1,4 +1,4 @@
-//! The start and the end of a table's tree.
+//! Frees the partitions and the items of deleted tables.
 //!
 //! A deletion has two steps. While the table is marked as deleting, the group refuses access to it, finishes its
 //! transactions and migrations, and then reports the drop version. Once every group has, the table leaves the cluster
@@ -6,8 +6,6 @@
 
 use crate::layout::ITEMS;
 use crate::leader::PartitionLeader;
-use crate::shape::Traffic;
-use crate::tree::{LeafShape, Usage};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{Effect, LeaderContext, LogIndex};
 use std::collections::BTreeSet;
@@ -23,28 +21,6 @@ pub(crate) struct DropProgress {
 }
 
 impl PartitionLeader {
-    /// Creates the table's root leaf if it belongs here and has never existed. Returns whether it did.
-    pub(crate) fn create_root(&mut self, context: &mut LeaderContext<'_>, table_id: TableId) -> bool {
-        if context.map.tables.get(&table_id).is_none_or(|table| table.root_group_id != self.group_id) {
-            return false;
-        }
-        let range = table_id.get_range();
-        if self.tree.leaves.iter_overlapping(&range).next().is_some()
-            || self.tree.get_departure_generation(&range).is_some()
-        {
-            return false;
-        }
-        let shape = LeafShape {
-            range,
-            is_range_leaf: false,
-            usage: Usage::default(),
-            is_usage_estimated: false,
-            is_sequential_end: false,
-        };
-        self.tree.create_leaf(context.store, &[], shape, Traffic::new(context.now));
-        true
-    }
-
     pub(crate) fn has_intents_on_deleted_tables(&self, context: &LeaderContext<'_>) -> bool {
         self.intents.iter().any(|intent| context.map.is_table_dropped(TableId::from_key(&intent.record.key)))
     }
@@ -88,12 +64,5 @@ impl PartitionLeader {
         self.tree.remove_table(context.store, table_id);
         context.store.write(Effect::DeleteRange { column: ITEMS, range: range.clone() });
         self.retry_waiters_in(context, &range);
-    }
-
-    /// Creates the roots that belong here, so that a table without items has a tree to show.
-    pub(crate) fn create_roots(&mut self, context: &mut LeaderContext<'_>) {
-        for table in context.map.tables.values().filter(|table| !table.is_deleting) {
-            self.create_root(context, table.id);
-        }
     }
 }

@@ -6,7 +6,7 @@
 use crate::layout::RecordKind;
 use crate::shape::Traffic;
 use coppicedb_model::{Key, KeyRange, TableId};
-use coppicedb_protocol::{GroupId, GroupStore, MonotonicTime, PartitionId, RangeMap, Route};
+use coppicedb_protocol::{GroupId, GroupStore, LeaderContext, MonotonicTime, PartitionId, RangeMap, Route};
 use serde::{Deserialize, Serialize};
 use std::ops::{AddAssign, Sub};
 
@@ -139,6 +139,7 @@ impl Tree {
         shape: LeafShape,
         traffic: Traffic,
     ) -> u64 {
+        debug_assert_eq!(self.get_departure_generation(&shape.range), None, "shape={shape:?} overlaps a departure");
         self.counts.leaf_count += 1;
         RecordKind::TreeCounts.put_record(store, &[], &self.counts);
         let record = LeafRecord {
@@ -155,12 +156,51 @@ impl Tree {
         generation
     }
 
+    /// Creates the table's root leaf if it belongs here and has never existed. Returns whether it did.
+    pub(crate) fn create_root(&mut self, context: &mut LeaderContext<'_>, table_id: TableId) -> bool {
+        if context.map.tables.get(&table_id).is_none_or(|table| table.root_group_id != self.group_id) {
+            return false;
+        }
+        let range = table_id.get_range();
+        if self.leaves.iter_overlapping(&range).next().is_some() || self.get_departure_generation(&range).is_some() {
+            return false;
+        }
+        let shape = LeafShape {
+            range,
+            is_range_leaf: false,
+            usage: Usage::default(),
+            is_usage_estimated: false,
+            is_sequential_end: false,
+        };
+        self.create_leaf(context.store, &[], shape, Traffic::new(context.now));
+        true
+    }
+
+    /// Creates the roots that belong here, so that a table without items has a tree to show.
+    pub(crate) fn create_roots(&mut self, context: &mut LeaderContext<'_>) {
+        for table in context.map.tables.values().filter(|table| !table.is_deleting) {
+            self.create_root(context, table.id);
+        }
+    }
+
+    /// Stores the leaves whose usage differs from the stored one, as far as the open batch has room.
+    pub(crate) fn save_changed_usage(&mut self, store: &mut dyn GroupStore) {
+        for (_, leaf) in self.leaves.iter_mut().filter(|(_, leaf)| leaf.saved_usage != leaf.record.shape.usage) {
+            if store.is_batch_full() {
+                break;
+            }
+            leaf.save(store);
+        }
+    }
+
     /// Turns the leaves of `range` into forwarders and returns them. The caller creates their successors, or a
     /// departure, in the same log entry.
     pub(crate) fn retire_leaves(&mut self, store: &mut dyn GroupStore, range: &KeyRange) -> Vec<Leaf> {
         let leaves: Vec<Leaf> = self.leaves.remove_overlapping(range).into_iter().map(|(_, leaf)| leaf).collect();
         for leaf in &leaves {
-            RecordKind::Leaf.delete_record(store, &leaf.record.shape.range.start);
+            let leaf_range = &leaf.record.shape.range;
+            debug_assert_eq!(&leaf_range.intersect(range), leaf_range, "range={range:?} covers only a part of a leaf");
+            RecordKind::Leaf.delete_record(store, &leaf_range.start);
             let ring_index = self.counts.forwarder_count % MAX_FORWARDER_COUNT;
             RecordKind::Forwarder.put_record(store, &ring_index.to_be_bytes(), &leaf.record);
             self.counts.forwarder_count += 1;
@@ -170,6 +210,7 @@ impl Tree {
     }
 
     pub(crate) fn add_departure(&mut self, store: &mut dyn GroupStore, route: Route) {
+        debug_assert!(self.leaves.iter_overlapping(&route.range).next().is_none(), "route={route:?} overlaps a leaf");
         RecordKind::Departure.put_record(store, &route.range.start, &route);
         self.departures.insert(route.range, (route.group_id, route.generation));
     }

@@ -27,6 +27,10 @@ pub enum Limit {
     ReplyBacklog,
     /// The requests that wait for one item.
     ItemQueue,
+    /// The calls in flight at a gateway that must look for a write's other tries on a deleted table.
+    RetryLookups,
+    /// The writes that wait at a gateway until it can serve their new table.
+    NewTableWrites,
 }
 
 impl Limit {
@@ -43,6 +47,8 @@ impl Limit {
             Self::ReplicationBacklog => "replication_backlog",
             Self::ReplyBacklog => "reply_backlog",
             Self::ItemQueue => "item_queue_length",
+            Self::RetryLookups => "retry_lookup_count",
+            Self::NewTableWrites => "new_table_write_count",
         }
     }
 }

@@ -144,9 +144,8 @@ impl MemoryLog {
     }
 
     pub fn iterate_configurations_after(&self, index: LogIndex) -> impl Iterator<Item = Configuration> {
-        self.iterate_after(index).filter(|entry| is_configuration(entry)).filter_map(|entry| match Payload::from_entry(
-            entry,
-        ) {
+        let entries = self.iterate_after(index).filter(|entry| is_configuration(entry));
+        entries.filter_map(|entry| match Payload::from_entry(entry) {
             Some(Payload::Configuration(configuration)) => Some(configuration),
             _ => None,
         })

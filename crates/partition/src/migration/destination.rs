@@ -1,7 +1,7 @@
 //! The receiving side of a migration. Staged items lie at their final keys, and are invisible because no leaf has them.
 
 use super::messages::{Chunk, Handoff, MigrationId, Reply};
-use crate::intent_clock::IntentClock;
+use crate::intents::clock::IntentClock;
 use crate::layout::{ITEMS, RecordKind};
 use crate::leader::PartitionLeader;
 use crate::shape::Traffic;
@@ -97,9 +97,7 @@ impl PartitionLeader {
             });
         }
         // These records state committed facts, so they do no harm if the migration is aborted.
-        let elapsed_ms = self.state.get_elapsed_ms(context.now);
-        self.retry_records.import_records(context.store, elapsed_ms, chunk.retry_records);
-        self.ledger_records.import_records(context.store, elapsed_ms, chunk.ledger_records);
+        self.records.import_batch(context.store, self.state.get_elapsed_ms(context.now), chunk.records);
     }
 
     fn remove_incoming(&mut self, store: &mut dyn GroupStore, id: MigrationId) -> Option<IncomingRecord> {
@@ -138,13 +136,13 @@ impl PartitionLeader {
                 let age = source_clock.expect("every step has a reading").measure_age(prepared_at, context.now);
                 self.intents.import_intent(context.store, context.now, record, staged_item, age);
             }
-            self.intents.mark_import();
+            self.intents.locks.mark_import();
             self.changes.record_change_of_all_keys();
             self.ownership_index = context.store.get_write_index();
             let route = Route { range, group_id: self.group_id, generation: generation + 1 };
             context.emit_durably(LeaderOutput::PublishRoute(route));
         }
-        // While the source waits, it holds back the end of the deletion, for which these intents must be resolved.
+        // While the source waits, it delays the end of the deletion, for which these intents must be resolved.
         if self.has_intents_on_deleted_tables(context) { Reply::Resolving } else { Reply::Accepted }
     }
 

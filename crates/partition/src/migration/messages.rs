@@ -1,9 +1,9 @@
 //! The requests that the two groups of a migration exchange. Each is idempotent and names its migration.
 
 use crate::change_log::ArchiveSettings;
-use crate::intent_clock::IntentTime;
 use crate::intents::IntentRecord;
-use crate::retention::Record;
+use crate::intents::clock::IntentTime;
+use crate::retention::RecordBatch;
 use crate::tree::LeafRecord;
 use bytes::Bytes;
 use coppicedb_model::{Key, KeyRange};
@@ -24,8 +24,7 @@ pub(super) struct Chunk {
     pub(super) sequence: u64,
     /// Current values. `None` is a deleted item.
     pub(super) items: Vec<(Key, Option<Bytes>)>,
-    pub(super) retry_records: Vec<Record>,
-    pub(super) ledger_records: Vec<Record>,
+    pub(super) records: RecordBatch,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

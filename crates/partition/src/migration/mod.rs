@@ -3,12 +3,13 @@
 //! The destination reserves the range. The source sends its items, then its retry records, then the items that have
 //! changed meanwhile, until what is left is small. One entry in the source's log seals the migration: the leaves
 //! become forwarders, and the rest is logged as a handoff. The destination activates the range from that handoff, and
-//! only then does the source delete its copy and redirect the requests that it has held.
+//! only then does the source delete its copy and redirect the requests that it has queued.
 //!
 //! Invariant: only the source's log decides between seal and abort. An unsealed migration exists only in its leader's
 //! memory, so the end of that leadership aborts it. The destination never decides on a timeout: it asks the source.
 
 mod chunk_prefetch;
+mod copy;
 mod destination;
 mod messages;
 mod pacer;
@@ -16,8 +17,8 @@ mod seal;
 mod selection;
 mod source;
 
-use crate::intent_clock::{IntentClock, IntentTime};
 use crate::intents::IntentRecord;
+use crate::intents::clock::{IntentClock, IntentTime};
 use crate::layout::RecordKind;
 use crate::leader::PartitionLeader;
 use crate::tree::Tree;

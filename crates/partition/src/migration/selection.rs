@@ -71,7 +71,7 @@ impl PartitionLeader {
                 .partition(|(leaf_load, _)| *leaf_load <= load * OVERSHOOT_FACTOR);
             large.sort_by(|left, right| right.0.total_cmp(&left.0));
             if fitting.iter().map(|(leaf_load, _)| leaf_load).sum::<f64>() >= load / 2.0
-                || !large.iter().any(|(_, range)| self.split_for_move(context, range))
+                || !large.iter().any(|(_, range)| self.tree.split_for_move(context, range, self.config.traffic_window))
             {
                 return;
             }

@@ -8,8 +8,8 @@ use crate::leader::PartitionLeader;
 use bytes::Bytes;
 use coppicedb_model::{Change, Direction, Item, Key, KeyRange, TableId, WriteKind};
 use coppicedb_protocol::{
-    ArchiveRequest, ArchiveResponse, BACKUP_TABLE_NAME, BasePage, GroupError, GroupId, GroupResponse, GroupStore,
-    JOB_TABLE_NAME, LeaderContext, LogMark, LogPosition, RequestId, ScanRequest, Timestamp,
+    ArchiveRequest, ArchiveResponse, BasePage, GroupError, GroupId, GroupResponse, GroupStore, JOB_TABLE_NAME,
+    LeaderContext, LogMark, LogPosition, RequestId, ScanRequest, Timestamp,
 };
 
 /// The caller repeats the request after a backoff.
@@ -37,10 +37,8 @@ impl PartitionLeader {
 
     /// Starts to log changes if the map shows a new backup. It precedes the first write under each map.
     pub(crate) fn follow_backup_table(&mut self, context: &mut LeaderContext<'_>) {
-        if std::mem::replace(&mut self.backup_map_version, context.map.version) != context.map.version {
-            let mut tables = context.map.tables.values();
-            let epoch =
-                tables.find(|table| table.name == BACKUP_TABLE_NAME && !table.is_deleting).map(|table| table.id);
+        let epoch = self.change_log.find_backup_epoch(context.map);
+        if epoch.is_some() {
             self.adopt_archive_settings(context, ArchiveSettings { epoch, ..ArchiveSettings::default() });
         }
     }
@@ -64,7 +62,7 @@ impl PartitionLeader {
         if self.change_log.is_logging() && !matches!(change, Change::Keep) && !is_job_state() {
             let result = if let Change::Put(item) = change { Some(item) } else { None };
             let sequence = self.state.issue_timestamp(context);
-            self.change_log.append_change(context.store, [sequence, timestamp], key, kind, result);
+            self.change_log.append_change(context.store, sequence, timestamp, key, kind, result);
         }
     }
 
@@ -184,7 +182,7 @@ impl PartitionLeader {
         if destination == self.group_id {
             return Ok(ArchiveResponse::Placed);
         }
-        let range = self.isolate_leaf(context, range);
+        let range = self.tree.isolate_leaf(context, range);
         // It fails while the migration of an earlier try is in progress.
         self.start_migration(context, range, destination).ok();
         Err(RETRY_LATER)

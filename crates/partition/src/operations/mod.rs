@@ -4,7 +4,6 @@
 //! commit, which is idempotent, can stop between two keys.
 
 mod archive;
-mod ledger_write;
 mod prepare;
 mod read;
 mod resolve;
@@ -13,6 +12,7 @@ mod write;
 
 use crate::layout::ITEMS;
 use crate::leader::PartitionLeader;
+use crate::retention::RetainedRecords;
 use crate::tree::Usage;
 use coppicedb_model::{Change, Item, Key, TableId};
 use coppicedb_protocol::{
@@ -51,11 +51,23 @@ impl Operation {
             last_keys: None,
         }
     }
+
+    /// Returns whether the request waits for pages of `records`. It waits at most once, since the cache can drop a
+    /// page.
+    fn prefetch_records_once(
+        &mut self,
+        store: &mut dyn GroupStore,
+        records: &RetainedRecords,
+        request_id: RequestId,
+    ) -> bool {
+        !std::mem::replace(&mut self.has_prefetched_records, true)
+            && records.prefetch_record_pages(store, &self.request, request_id)
+    }
 }
 
 /// Why a try did not produce a response.
 enum BlockReason {
-    /// These items are locked, held, or awaited by an older request.
+    /// These items have an intent, a read lock or an older waiter.
     Items(Keys),
     /// A key's migration is sealed, and its destination is about to take over.
     Migration,
@@ -162,7 +174,7 @@ impl PartitionLeader {
             if !is_served && context.map.is_table_dropped(table_id) {
                 return Err(BlockReason::Refusal(GroupError::TableDropped));
             }
-            if self.tree.leaves.get(key).is_some() || self.create_root(context, table_id) {
+            if self.tree.leaves.get(key).is_some() || self.tree.create_root(context, table_id) {
                 continue;
             }
             if self.migrations.is_sealed(key) {
@@ -214,7 +226,7 @@ impl PartitionLeader {
         if (leaf.record.shape.usage - leaf.saved_usage).size_bytes.unsigned_abs() > max_unsaved_bytes {
             leaf.save(context.store);
         }
-        self.split_merge_scheduler.record_change(leaf.record.id, key, usage_change);
+        self.size_splitter.record_change(leaf.record.id, key, usage_change);
     }
 
     fn record_access(&mut self, context: &mut LeaderContext<'_>, key: &Key, access: crate::shape::Access) {

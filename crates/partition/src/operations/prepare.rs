@@ -7,7 +7,6 @@ use super::write::evaluate_write;
 use super::{BlockReason, Operation, Purpose, TryResult, get_durable_barrier, read_item};
 use crate::intents::{IntentRecord, IntentState};
 use crate::leader::PartitionLeader;
-use crate::retention::RecordId;
 use crate::shape::Access;
 use crate::tree::Usage;
 use coppicedb_model::{Item, Key, WriteFailure, WriteKind};
@@ -48,10 +47,13 @@ impl PartitionLeader {
         let ledger_key = prepare.ledger_write.as_ref().map(|_| &prepare.ledger_key);
         let keys = || prepare.writes.iter().map(|write| &write.key).chain(ledger_key);
         self.check_ownership(context, keys(), Purpose::Access)?;
-        if prepare.attempt.time <= self.state.get_attempt_floor() || self.is_fenced(context.store, prepare.attempt) {
+        if prepare.attempt.time <= self.state.get_attempt_floor()
+            || self.records.is_fenced(context.store, prepare.attempt)
+        {
             return Ok(CONFLICT);
         }
-        if let Some(vote) = self.check_ledger_write(context, prepare) {
+        let elapsed_ms = self.state.get_elapsed_ms(context.now);
+        if let Some(vote) = self.records.check_ledger_write(context.store, elapsed_ms, prepare, &self.intents.locks) {
             return Ok((GroupResponse::Vote(vote), get_durable_barrier(context)));
         }
         let rule = self.config.conflict_rule;
@@ -66,7 +68,7 @@ impl PartitionLeader {
         for key in keys() {
             self.record_access(context, key, Access::Write);
         }
-        self.fence_earlier_tries(context, prepare);
+        self.records.fence_earlier_tries(context.store, elapsed_ms, prepare);
         if prepare.ledger_write.as_ref().is_some_and(|write| write.call.try_number == FENCING_TRY_NUMBER) {
             return Ok((GroupResponse::Vote(Vote::No(Vec::new())), get_durable_barrier(context)));
         }
@@ -85,18 +87,14 @@ impl PartitionLeader {
         Ok((GroupResponse::Vote(vote), get_durable_barrier(context)))
     }
 
-    pub(super) fn is_fenced(&self, store: &mut dyn GroupStore, attempt: AttemptId) -> bool {
-        attempt.time <= self.retry_records.get_latest_attempt_time()
-            && self.retry_records.find_record(store, RecordId::from_attempt(attempt)).is_some()
-    }
-
     fn find_blocking_keys(&mut self, store: &mut dyn GroupStore, request_id: RequestId, prepare: &Prepare) -> Keys {
         let data_keys = prepare.writes.iter().map(|write| (&write.key, Some(write)));
         let ledger_key = prepare.ledger_write.as_ref().map(|_| (&prepare.ledger_key, None));
         let is_blocked = |(key, write): &(&Key, Option<&ItemWrite>)| {
             self.queues.has_earlier_waiter(key, prepare.priority, request_id)
                 || self.queues.is_read_locked(key)
-                || (self.intents.is_locked(key) && !write.is_some_and(|write| self.can_join_holders(store, write)))
+                || (self.intents.locks.is_locked(key)
+                    && !write.is_some_and(|write| self.can_join_holders(store, write)))
         };
         data_keys.chain(ledger_key).filter(is_blocked).map(|(key, _)| key.clone()).collect()
     }
@@ -105,7 +103,9 @@ impl PartitionLeader {
         match write.action.kind {
             // A put that supersedes another would leave no record of it, and a restore with half of its transaction.
             WriteKind::Put(_) if self.change_log.is_logging() => false,
-            WriteKind::Put(_) => self.intents.can_order_put(&write.key, &write.action, || read_item(store, &write.key)),
+            WriteKind::Put(_) => {
+                self.intents.locks.can_order_put(&write.key, &write.action, || read_item(store, &write.key))
+            }
             _ => self.can_share_item(store, write),
         }
     }
@@ -142,7 +142,7 @@ impl PartitionLeader {
             return keys.iter().for_each(|key| self.queues.mark_changed(key));
         }
         for request_id in self.queues.list_prepares(attempt) {
-            if let Some(operation) = self.queues.get_waiter(request_id).and_then(|waiter| waiter.operation.as_mut()) {
+            if let Some(operation) = self.queues.get_operation_mut(request_id) {
                 operation.last_keys = Some(keys.clone());
             }
         }
@@ -162,7 +162,7 @@ impl PartitionLeader {
             |key, state| IntentRecord { key, attempt, priority, ledger_key: ledger_key.clone(), vote, state };
         for (ItemWrite { key, action, .. }, current) in prepare.writes.drain(..).zip(current_items) {
             self.changes.record_change(&key, attempt.time);
-            let is_locked = self.intents.is_locked(&key);
+            let is_locked = self.intents.locks.is_locked(&key);
             let (state, staged_item) = match action.kind {
                 WriteKind::Put(item) => {
                     context.counters.ordered_put_count += u64::from(is_locked);
@@ -175,7 +175,7 @@ impl PartitionLeader {
                 _ => {
                     if is_locked {
                         context.counters.shared_write_count += 1;
-                        self.intents.reserve_share(&key, &action, current.as_ref());
+                        self.intents.locks.reserve_share(&key, &action, current.as_ref());
                     }
                     (IntentState::Action(action), None)
                 }

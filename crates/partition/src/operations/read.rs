@@ -38,7 +38,8 @@ impl PartitionLeader {
         self.check_ownership(context, keys, Purpose::Access)?;
         let is_locking = mode == ReadMode::Locking;
         let is_blocked = |key: &&Key| {
-            self.intents.is_locked(key) || (is_locking && self.queues.has_earlier_waiter(key, priority, request_id))
+            self.intents.locks.is_locked(key)
+                || (is_locking && self.queues.has_earlier_waiter(key, priority, request_id))
         };
         let blocking_keys: Keys = keys.iter().filter(is_blocked).cloned().collect();
         if !blocking_keys.is_empty() {
@@ -119,7 +120,7 @@ impl PartitionLeader {
         let mut is_limit_reached = false;
         if !request.range.is_empty() {
             let mut readable = self.find_owned_range(context, request)?;
-            let locked_key = self.intents.find_locked_key(&readable, request.direction, arrival_ordinal);
+            let locked_key = self.intents.locks.find_locked_key(&readable, request.direction, arrival_ordinal);
             stop_before_key(&mut readable, locked_key.as_ref(), request.direction);
             let mut first_key = None;
             let mut paused_key = None;

@@ -6,7 +6,6 @@
 use super::{BlockReason, Purpose, TryResult, get_durable_barrier, read_item};
 use crate::intents::{IntentRecord, IntentState};
 use crate::leader::PartitionLeader;
-use crate::retention::{RecordId, Retained};
 use crate::tree::Usage;
 use coppicedb_model::{Change, Key, WriteKind};
 use coppicedb_protocol::{
@@ -30,7 +29,7 @@ impl PartitionLeader {
         self.state.raise_high_water(context, timestamp);
         for key in keys {
             // An update logs its whole item, so a transaction can need several entries. The other keys stay locked.
-            if context.store.is_batch_full() && self.intents.is_locked(key) {
+            if context.store.is_batch_full() && self.intents.locks.is_locked(key) {
                 return Err(BlockReason::FullBatch);
             }
             self.commit_intent(context, attempt, key, timestamp);
@@ -43,9 +42,8 @@ impl PartitionLeader {
         let Some(&IntentRecord { ref state, vote, .. }) = self.intents.get_intent(attempt, key) else { return };
         if let IntentState::Ledger { digest, .. } = *state {
             self.intents.finish_intent(context, attempt, key);
-            let id = RecordId::from_ledger_key(key);
-            let token = Retained::Token { digest, attempt, timestamp };
-            self.ledger_records.insert_record(context.store, self.state.get_elapsed_ms(context.now), id, key, token);
+            let elapsed_ms = self.state.get_elapsed_ms(context.now);
+            self.records.add_token(context.store, elapsed_ms, attempt, key, digest, timestamp);
             return self.queues.mark_changed(key);
         }
         let Some((state, staged_item)) = self.intents.commit_intent(context, attempt, key) else {
@@ -107,7 +105,7 @@ impl PartitionLeader {
         self.try_withdraw(context, attempt, keys)?;
         // The prepare can be on a slower path than its release, and its intents would then wait for recovery.
         if let Some(key) = keys.iter().find(|key| self.intents.get_intent(attempt, key).is_none())
-            && !self.is_fenced(context.store, attempt)
+            && !self.records.is_fenced(context.store, attempt)
         {
             self.fence_attempt(context, attempt, key);
         }
@@ -128,9 +126,7 @@ impl PartitionLeader {
     fn fence_attempt(&mut self, context: &mut LeaderContext<'_>, attempt: AttemptId, key: &Key) {
         context.counters.fence_count += 1;
         context.clock.observe_timestamp(attempt.time);
-        let elapsed_ms = self.state.get_elapsed_ms(context.now);
-        let id = RecordId::from_attempt(attempt);
-        self.retry_records.insert_record(context.store, elapsed_ms, id, key, Retained::Fence { attempt });
+        self.records.add_fence(context.store, self.state.get_elapsed_ms(context.now), attempt, key);
         self.refuse_prepares(context, attempt);
     }
 
@@ -180,14 +176,12 @@ impl PartitionLeader {
                 }
                 (None, Some(Verdict::Abort)) => self.release_intent(context, attempt, ledger_key),
             }
-        } else {
-            match self.ledger_records.find_record(context.store, RecordId::from_ledger_key(ledger_key)) {
-                Some(Retained::Token { attempt: committed, timestamp, .. }) if committed == attempt => {
-                    return AttemptStatus::Committed(timestamp);
-                }
-                _ if attempt.time <= self.state.get_attempt_floor() => return AttemptStatus::Expired,
-                _ => {}
-            }
+        } else if let Some(timestamp) =
+            self.records.get_tokens().find_commit_timestamp(context.store, attempt, ledger_key)
+        {
+            return AttemptStatus::Committed(timestamp);
+        } else if attempt.time <= self.state.get_attempt_floor() {
+            return AttemptStatus::Expired;
         }
         self.fence_attempt(context, attempt, ledger_key);
         AttemptStatus::Aborted
@@ -197,12 +191,13 @@ impl PartitionLeader {
     pub(crate) fn request_recoveries(&mut self, context: &mut LeaderContext<'_>) {
         let mut overdue: BTreeMap<AttemptId, (Key, Keys)> = BTreeMap::new();
         let delay = self.config.recovery_delay;
+        let blocking_delay = delay / BLOCKING_DELAY_DIVISOR;
         for intent in self.intents.iter_mut() {
             let age = context.now - intent.checked_at;
-            let is_blocking = || !intent.is_marker() && self.queues.get_queue_length(&intent.record.key) > 0;
+            let is_blocking = || !intent.record.is_marker() && self.queues.get_queue_length(&intent.record.key) > 0;
             // Each migration restarts the delay, so a range that keeps moving must not have to outlast it.
-            let is_imported_due = intent.is_imported && (intent.is_marker() || age >= delay / BLOCKING_DELAY_DIVISOR);
-            if age >= delay || is_imported_due || (age >= delay / BLOCKING_DELAY_DIVISOR && is_blocking()) {
+            let is_imported_due = intent.is_imported && (intent.record.is_marker() || age >= blocking_delay);
+            if age >= delay || is_imported_due || (age >= blocking_delay && is_blocking()) {
                 intent.checked_at = context.now;
                 intent.is_imported = false;
                 let IntentRecord { key, attempt, ledger_key, .. } = &intent.record;

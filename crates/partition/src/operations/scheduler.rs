@@ -24,7 +24,7 @@ impl PartitionLeader {
             GroupRequest::Archive(request) => self.prefetch_archive_read(context.store, request, request_id),
             request => prefetch_items(context.store, request, request_id),
         };
-        if is_prefetching || self.prefetch_records_once(context.store, &mut operation, request_id) {
+        if is_prefetching || operation.prefetch_records_once(context.store, &self.records, request_id) {
             return self.queues.add_waiter(request_id, operation);
         }
         let result = self.try_operation(context, request_id, &mut operation);
@@ -35,36 +35,23 @@ impl PartitionLeader {
         }
     }
 
-    fn prefetch_records_once(
-        &self,
-        store: &mut dyn GroupStore,
-        operation: &mut Operation,
-        request_id: RequestId,
-    ) -> bool {
-        !std::mem::replace(&mut operation.has_prefetched_records, true)
-            && self.prefetch_record_pages(store, &operation.request, request_id)
-    }
-
     pub(crate) fn resume_prefetched_waiter(&mut self, context: &mut LeaderContext<'_>, request_id: RequestId) {
-        let Some(mut operation) = self.queues.get_waiter(request_id).and_then(|waiter| waiter.operation.take()) else {
-            return;
-        };
-        let is_prefetching = self.prefetch_records_once(context.store, &mut operation, request_id);
-        self.queues.get_waiter(request_id).expect("a prefetch removes no waiter").operation = Some(operation);
-        if !is_prefetching {
+        if let Some(operation) = self.queues.get_operation_mut(request_id)
+            && !operation.prefetch_records_once(context.store, &self.records, request_id)
+        {
             self.retry_waiter(context, request_id);
         }
     }
 
     pub(crate) fn retry_waiter(&mut self, context: &mut LeaderContext<'_>, request_id: RequestId) {
-        let Some(mut operation) = self.queues.get_waiter(request_id).and_then(|waiter| waiter.operation.take()) else {
+        let Some(mut operation) = self.queues.take_operation(request_id) else {
             return;
         };
         let result = self.try_operation(context, request_id, &mut operation);
         let Some(block_reason) = send_reply(context, request_id, result) else {
             return self.queues.remove_waiter(request_id);
         };
-        self.queues.get_waiter(request_id).expect("a try does not remove its own waiter").operation = Some(operation);
+        self.queues.restore_operation(request_id, operation);
         self.enqueue_blocked_request(context, request_id, block_reason);
     }
 
@@ -77,18 +64,20 @@ impl PartitionLeader {
         if matches!(block_reason, BlockReason::FullBatch) {
             // It keeps its position in the queues of its items.
             context.counters.deferred_write_count += 1;
-            return self.deferred_writes.push_back(request_id);
+            return self.queues.deferred_writes.push_back(request_id);
         }
         let is_prefetching = matches!(block_reason, BlockReason::WorkLimit)
-            && (self.queues.get_waiter(request_id).and_then(|waiter| waiter.operation.as_ref()))
+            && self
+                .queues
+                .get_operation_mut(request_id)
                 .is_some_and(|operation| prefetch_items(context.store, &operation.request, request_id));
         if matches!(block_reason, BlockReason::StepLimit | BlockReason::WorkLimit) && !is_prefetching {
-            self.paused_scans.push_back(request_id);
+            self.queues.paused_scans.push_back(request_id);
         }
         let BlockReason::Items(keys) = block_reason else { return self.queues.leave_queues(request_id) };
         let mut has_joined = false;
         for key in keys {
-            self.intents.await_holders(&key, |attempt| {
+            self.intents.locks.await_holders(&key, |attempt| {
                 context.counters.awaited_intent_count += 1;
                 context.outputs.push((Barrier::default(), LeaderOutput::AwaitCommit(attempt)));
             });
@@ -115,7 +104,7 @@ impl PartitionLeader {
         let mut has_younger_holder = false;
         for key in waiter.keys.clone() {
             self.queues.remove_younger_read_locks(&key, priority);
-            for holder in self.intents.iter_younger_holders(&key, priority) {
+            for holder in self.intents.locks.iter_younger_holders(&key, priority) {
                 has_younger_holder = true;
                 if context.now >= holder.next_wound_at {
                     holder.next_wound_at = context.now + WOUND_TIMEOUT / 4;
@@ -128,7 +117,7 @@ impl PartitionLeader {
     }
 
     pub(super) fn refuse_waiter(&mut self, context: &mut LeaderContext<'_>, request_id: RequestId, error: GroupError) {
-        let Some(operation) = self.queues.get_waiter(request_id).and_then(|waiter| waiter.operation.take()) else {
+        let Some(operation) = self.queues.take_operation(request_id) else {
             return;
         };
         let result = match (operation.request, error) {
@@ -154,7 +143,7 @@ impl PartitionLeader {
     /// Tries the requests that found the open batch full, until it is full again.
     pub(crate) fn retry_deferred_writes(&mut self, context: &mut LeaderContext<'_>) {
         while !context.store.is_batch_full()
-            && let Some(request_id) = self.deferred_writes.pop_front()
+            && let Some(request_id) = self.queues.deferred_writes.pop_front()
         {
             self.retry_waiter(context, request_id);
         }

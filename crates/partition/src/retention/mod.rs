@@ -11,21 +11,43 @@ mod maintenance;
 mod prefetch;
 mod record;
 mod segment;
+mod transaction_records;
 mod transfer;
+mod write_records;
 
 pub use index::RecordIndexSize;
-pub(crate) use record::{Record, RecordId, Retained};
-pub(crate) use transfer::ExportCursor;
+pub(crate) use transfer::{ExportProgress, RecordBatch};
 
+use crate::config::PartitionConfig;
+use crate::layout::{LEDGER_RECORDS, RETRY_RECORDS};
 use coppicedb_model::{Direction, Key, KeyPosition, KeyRange};
-use coppicedb_protocol::{Column, Effect, GroupStore, Timestamp, encode_into, iterate_stored};
+use coppicedb_protocol::{Column, Effect, GroupStore, MonotonicTime, Timestamp, encode_into, iterate_stored};
 use index::RecordIndex;
-use record::{RecordHeader, build_range_from, decode_bundle, encode_sequence};
+use record::{Record, RecordHeader, RecordId, Retained, build_range_from, decode_bundle, encode_sequence};
 use segment::Summary;
 use std::time::Duration;
 
 /// Expiry runs this many times in a lifetime. A record outlives its lifetime by at most two such periods.
 const EXPIRY_STEP_COUNT: u64 = 20;
+
+/// The two logs of a group, which differ in their lifetime.
+pub(crate) struct RetainedRecords {
+    /// Retry records and fences.
+    retries: RetentionLog,
+    /// Committed tokens, and the calls of transactions without a token.
+    tokens: RetentionLog,
+    next_index_step_at: MonotonicTime,
+}
+
+impl RetainedRecords {
+    pub(crate) fn load(store: &mut dyn GroupStore, config: &PartitionConfig, now: MonotonicTime) -> Self {
+        Self {
+            retries: RetentionLog::load(store, RETRY_RECORDS, config.retry_record_lifetime),
+            tokens: RetentionLog::load(store, LEDGER_RECORDS, config.ledger_lifetime),
+            next_index_step_at: now,
+        }
+    }
+}
 
 pub(crate) struct RetentionLog {
     column: Column,
@@ -35,7 +57,7 @@ pub(crate) struct RetentionLog {
 }
 
 /// Reads records of a log, and adds records with one position and expiry time.
-pub(crate) struct RecordWriter<'a> {
+struct RecordWriter<'a> {
     log: &'a mut RetentionLog,
     store: &'a mut dyn GroupStore,
     position: KeyPosition,
@@ -43,12 +65,12 @@ pub(crate) struct RecordWriter<'a> {
 }
 
 impl RecordWriter<'_> {
-    pub(crate) fn find_record(&mut self, id: RecordId) -> Option<Retained> {
+    fn find_record(&mut self, id: RecordId) -> Option<Retained> {
         self.log.find_record(self.store, id)
     }
 
     /// `may_replace` must be set if `id` can have a record with other content, or one that this renews.
-    pub(crate) fn write_record(&mut self, id: RecordId, mut content: Retained, may_replace: bool) {
+    fn write_record(&mut self, id: RecordId, mut content: Retained, may_replace: bool) {
         if may_replace && let Some((_, previous)) = self.log.read_record(self.store, id) {
             content = previous.create_replacement(content);
         }
@@ -77,7 +99,7 @@ impl RetentionLog {
     }
 
     /// No fence or token names a later attempt, so a lookup for one can be skipped.
-    pub(crate) fn get_latest_attempt_time(&self) -> Timestamp {
+    fn get_latest_attempt_time(&self) -> Timestamp {
         self.index.get_latest_floor()
     }
 
@@ -94,7 +116,7 @@ impl RetentionLog {
     }
 
     /// Returns a writer of records that move with the keys at `position`.
-    pub(crate) fn open_writer<'a>(
+    fn open_writer<'a>(
         &'a mut self,
         store: &'a mut dyn GroupStore,
         elapsed_ms: u64,
@@ -104,7 +126,7 @@ impl RetentionLog {
     }
 
     /// Adds a record that moves with `key`.
-    pub(crate) fn insert_record(
+    fn insert_record(
         &mut self,
         store: &mut dyn GroupStore,
         elapsed_ms: u64,
@@ -115,14 +137,14 @@ impl RetentionLog {
         self.open_writer(store, elapsed_ms, KeyPosition::from_key(key)).write_record(id, content, false);
     }
 
-    pub(crate) fn find_record(&self, store: &mut dyn GroupStore, id: RecordId) -> Option<Retained> {
+    fn find_record(&self, store: &mut dyn GroupStore, id: RecordId) -> Option<Retained> {
         match self.read_record(store, id)? {
             (_, Retained::Replacement(_, content)) => Some(*content),
             (_, content) => Some(content),
         }
     }
 
-    pub(crate) fn find_position(&self, store: &mut dyn GroupStore, id: RecordId) -> Option<KeyPosition> {
+    fn find_position(&self, store: &mut dyn GroupStore, id: RecordId) -> Option<KeyPosition> {
         self.read_record(store, id).map(|(header, _)| header.position)
     }
 

@@ -1,9 +1,8 @@
 //! Has other threads read what a lookup of records will need, while the store's reads wait for the disk.
 
-use super::RetentionLog;
 use super::record::{Record, RecordId, encode_sequence};
+use super::{RecordBatch, RetainedRecords, RetentionLog};
 use crate::layout::RETENTION_INDEX;
-use crate::leader::PartitionLeader;
 use coppicedb_model::{Direction, Key, KeyRange};
 use coppicedb_protocol::{GroupRequest, GroupStore, Prepare, RequestId, ScanRequest};
 use std::cell::LazyCell;
@@ -28,12 +27,7 @@ impl RetentionLog {
     }
 
     /// The first prefetch for [`Self::import_records`]. Returns whether `request_id` will be resumed.
-    pub(crate) fn prefetch_import_pages(
-        &self,
-        store: &mut dyn GroupStore,
-        records: &[Record],
-        request_id: RequestId,
-    ) -> bool {
+    fn prefetch_import_pages(&self, store: &mut dyn GroupStore, records: &[Record], request_id: RequestId) -> bool {
         prefetch_pages(
             store,
             || records.iter().flat_map(|(header, _)| self.iterate_page_keys(header.id)).collect(),
@@ -42,12 +36,7 @@ impl RetentionLog {
     }
 
     /// The second prefetch for [`Self::import_records`], of the copies that the log already has.
-    pub(crate) fn prefetch_import_copies(
-        &self,
-        store: &mut dyn GroupStore,
-        records: &[Record],
-        request_id: RequestId,
-    ) -> bool {
+    fn prefetch_import_copies(&self, store: &mut dyn GroupStore, records: &[Record], request_id: RequestId) -> bool {
         let mut find_sequence =
             |record: Option<&Record>| self.index.find_sequence(store, record?.0.id.compute_hash(), u64::MAX);
         // Both logs have the records in the same order.
@@ -64,7 +53,28 @@ impl RetentionLog {
     }
 }
 
-impl PartitionLeader {
+impl RetainedRecords {
+    /// Runs the prefetches for an import of `batch` that follow the first `prefetch_count`, and counts them. Returns
+    /// true at the first that will resume `request_id`.
+    pub(crate) fn prefetch_batch(
+        &self,
+        store: &mut dyn GroupStore,
+        batch: &RecordBatch,
+        prefetch_count: &mut usize,
+        request_id: RequestId,
+    ) -> bool {
+        let imports = [(&self.retries, &batch.retries), (&self.tokens, &batch.tokens)];
+        let prefetches = [RetentionLog::prefetch_import_pages, RetentionLog::prefetch_import_copies];
+        while let Some(prefetch) = prefetches.get(*prefetch_count / imports.len()) {
+            let (log, records) = imports[*prefetch_count % imports.len()];
+            *prefetch_count += 1;
+            if prefetch(log, store, records, request_id) {
+                return true;
+            }
+        }
+        false
+    }
+
     /// Returns whether `request` waits for pages of the record indexes to be read from the disk.
     pub(crate) fn prefetch_record_pages(
         &self,
@@ -74,16 +84,13 @@ impl PartitionLeader {
     ) -> bool {
         match request {
             GroupRequest::Write { call, .. } => {
-                let list_keys = || self.retry_records.iterate_page_keys(RecordId::from_write_call(call.id)).collect();
+                let list_keys = || self.retries.iterate_page_keys(RecordId::from_write_call(call.id)).collect();
                 prefetch_pages(store, list_keys, request_id)
             }
             GroupRequest::Prepare(Prepare { ledger_key, ledger_write: Some(write), .. }) => {
                 let list_keys = || {
-                    let try_pages =
-                        self.retry_records.iterate_page_keys(RecordId::from_transaction_call(write.call.id));
-                    try_pages
-                        .chain(self.ledger_records.iterate_page_keys(RecordId::from_ledger_key(ledger_key)))
-                        .collect()
+                    let try_pages = self.retries.iterate_page_keys(RecordId::from_transaction_call(write.call.id));
+                    try_pages.chain(self.tokens.iterate_page_keys(RecordId::from_ledger_key(ledger_key))).collect()
                 };
                 prefetch_pages(store, list_keys, request_id)
             }

@@ -1,10 +1,11 @@
 //! Copies the records of a migrating range from one group's log to another's.
 
-use super::RetentionLog;
 use super::record::{Record, RecordHeader, RecordId, Retained, build_range_from, decode_bundle, decode_sequence};
+use super::{RetainedRecords, RetentionLog};
 use coppicedb_model::{Direction, KeyPosition, KeyRange};
 use coppicedb_protocol::{GroupStore, Timestamp, get_encoded_bytes};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 /// What an export charges for a record that it reads and does not send.
 const SKIPPED_RECORD_BYTES: usize = 16;
@@ -15,10 +16,10 @@ const MAX_SCANNED_GAP: u64 = 32;
 
 /// The progress of one migration through a log.
 #[derive(Default)]
-pub(crate) struct ExportCursor {
+struct ExportCursor {
     next_sequence: u64,
     /// The attempt floor of the expired records that were left out.
-    pub(crate) floor: Timestamp,
+    floor: Timestamp,
     /// The fences and try numbers that were sent, by id, position and try number. One id can have several of them,
     /// and the import recognizes only a copy of the latest.
     sent_records: FxHashSet<(RecordId, KeyPosition, u32)>,
@@ -38,7 +39,7 @@ impl ExportCursor {
 impl RetentionLog {
     /// Returns the next live records of `range`, and subtracts the bytes that it read from `budget_bytes`. The export
     /// is complete if some budget remains. Where `range` is part of a hash key, it gets all records of that hash key.
-    pub(crate) fn export_records(
+    fn export_records(
         &self,
         store: &mut dyn GroupStore,
         elapsed_ms: u64,
@@ -77,7 +78,7 @@ impl RetentionLog {
 
     /// Skips the records that the log still has from an earlier stay of their range. Otherwise their number would grow
     /// exponentially while a range moves back and forth.
-    pub(crate) fn import_records(&mut self, store: &mut dyn GroupStore, elapsed_ms: u64, records: Vec<Record>) {
+    fn import_records(&mut self, store: &mut dyn GroupStore, elapsed_ms: u64, records: Vec<Record>) {
         let sequences = self.find_sequences(store, &records);
         let mut stored_records = self.read_records(store, &sequences);
         for (header, content) in records {
@@ -120,5 +121,53 @@ impl RetentionLog {
             });
         }
         records
+    }
+}
+
+/// The records in one chunk of a migration.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct RecordBatch {
+    pub(super) retries: Vec<Record>,
+    pub(super) tokens: Vec<Record>,
+}
+
+/// The progress of one migration through both logs.
+#[derive(Default)]
+pub(crate) struct ExportProgress {
+    retries: ExportCursor,
+    tokens: ExportCursor,
+}
+
+impl ExportProgress {
+    /// Returns the attempt floor that covers the expired records which were not sent.
+    pub(crate) fn get_floor(&self) -> Timestamp {
+        self.retries.floor.max(self.tokens.floor)
+    }
+}
+
+impl RetainedRecords {
+    /// Appends the result of [`RetentionLog::export_records`] for each log to `batch`.
+    pub(crate) fn export_batch(
+        &self,
+        store: &mut dyn GroupStore,
+        elapsed_ms: u64,
+        range: &KeyRange,
+        progress: &mut ExportProgress,
+        batch: &mut RecordBatch,
+        budget_bytes: &mut usize,
+    ) {
+        batch.retries.extend(self.retries.export_records(
+            store,
+            elapsed_ms,
+            range,
+            &mut progress.retries,
+            budget_bytes,
+        ));
+        batch.tokens.extend(self.tokens.export_records(store, elapsed_ms, range, &mut progress.tokens, budget_bytes));
+    }
+
+    pub(crate) fn import_batch(&mut self, store: &mut dyn GroupStore, elapsed_ms: u64, batch: RecordBatch) {
+        self.retries.import_records(store, elapsed_ms, batch.retries);
+        self.tokens.import_records(store, elapsed_ms, batch.tokens);
     }
 }

@@ -1,6 +1,6 @@
 //! What the stored events of one group say about recent attempts.
 
-use crate::intent_log::{Event, Slot};
+use crate::intents::log::{Event, Slot};
 use crate::intents::{IntentRecord, IntentState};
 use crate::layout::{INTENT_LOG, SINGLE_INTENTS, STAGED_ITEMS};
 use crate::migration::list_sealed_intents;

@@ -9,7 +9,7 @@ mod history;
 
 use crate::intents::IntentState;
 use crate::layout::{ITEMS, LEDGER_RECORDS};
-use crate::retention::{RecordId, Retained, RetentionLog};
+use crate::retention::RetentionLog;
 use coppicedb_model::{Change, Item, Key};
 use coppicedb_protocol::{AttemptId, GroupId, GroupStore, Timestamp};
 use history::{StoredIntent, list_stored_intents};
@@ -130,10 +130,7 @@ impl<'a> Resolver<'a, '_> {
 
     fn find_token_timestamp(&mut self, attempt: AttemptId, ledger_key: &Key) -> Option<Timestamp> {
         let group = self.find_group(ledger_key)?;
-        match group.tokens.find_record(group.store, RecordId::from_ledger_key(ledger_key))? {
-            Retained::Token { attempt: committed, timestamp, .. } if committed == attempt => Some(timestamp),
-            _ => None,
-        }
+        group.tokens.find_commit_timestamp(group.store, attempt, ledger_key)
     }
 
     fn decide_attempt(&mut self, attempt: AttemptId, traces: AttemptTraces) {
@@ -146,7 +143,9 @@ impl<'a> Resolver<'a, '_> {
         found_keys.extend(prepared.keys().cloned());
         let mut missing_keys: Vec<_> = keys.into_iter().flatten().filter(|key| !found_keys.contains(key)).collect();
 
-        let (applied_keys, unapplied_keys, is_undecided);
+        let applied_keys;
+        let unapplied_keys;
+        let is_undecided;
         if has_commit || (is_ledger_prepared && missing_keys.is_empty()) {
             self.committed_intents.extend(prepared.into_values());
             let has_prepare = |group: &mut SalvagedGroup<'_>| {

@@ -4,8 +4,8 @@
 //! that is hot by itself gets a leaf of one key, unless its traffic is one short burst, as in a bulk fill. Ascending or
 //! descending keys are cut once, at the hot end.
 
+use super::split::{ChildPlan, get_hash_boundary};
 use super::traffic::{Meter, Sample};
-use super::{ChildPlan, get_hash_boundary};
 use crate::tree::{Leaf, LeafShape, Usage};
 use coppicedb_model::{Key, KeyRange, TableId, get_hash_prefix, get_next_key};
 use coppicedb_protocol::{MonotonicTime, SplitLimits};

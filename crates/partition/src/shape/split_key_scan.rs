@@ -3,7 +3,7 @@
 //! The scan divides the leaf into segments. Writes behind the cursor adjust their segment, so the sums are exact when
 //! the scan ends.
 
-use super::{ChildPlan, get_hash_boundary};
+use super::split::{ChildPlan, get_hash_boundary};
 use crate::layout::ITEMS;
 use crate::tree::{Leaf, LeafShape, Usage};
 use coppicedb_model::{Direction, Item, Key, KeyPosition, KeyRange, get_hash_prefix, get_next_key};

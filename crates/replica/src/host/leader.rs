@@ -79,25 +79,18 @@ impl ReplicaHost {
     /// Returns the local voter's statement of its term. A gateway takes it after the client's request has arrived.
     pub fn get_term_confirmation(&self, group_id: GroupId) -> Option<TermConfirmation> {
         let replica = self.replicas.get_replica(group_id)?;
-        let term_confirmation = TermConfirmation {
-            replica_id: replica.core.id,
-            term: replica.core.raft.term,
-            generation: self.context.generation,
-        };
-        (!replica.is_rejoining() && replica.core.raft.promotable()).then_some(term_confirmation)
+        let generation = self.context.generations.get_own();
+        let confirmation = TermConfirmation { replica_id: replica.core.id, term: replica.core.raft.term, generation };
+        (!replica.is_rejoining() && replica.core.raft.promotable()).then_some(confirmation)
     }
 
-    /// Returns whether this leader and `term_confirmation` are a quorum in the current term. If so, the barriers of the
-    /// request that carried `term_confirmation` need no confirmation.
-    pub fn is_confirmed_by(&self, group_id: GroupId, term_confirmation: TermConfirmation) -> bool {
-        let is_current = term_confirmation.generation
-            >= self.context.get_peer_generation(term_confirmation.replica_id.get_node_id());
-        is_current
-            && self.replicas.get_replica(group_id).is_some_and(|replica| {
-                replica
-                    .get_serving_leadership()
-                    .is_some_and(|state| state.is_confirmed_by(&replica.core, term_confirmation))
-            })
+    /// Returns whether this leader and `confirmation` are a quorum in the current term. If so, the barriers of the
+    /// request that carried `confirmation` need no confirmation.
+    pub fn is_confirmed_by(&self, group_id: GroupId, confirmation: TermConfirmation) -> bool {
+        let is_current =
+            confirmation.generation >= self.context.generations.get_peer(confirmation.replica_id.get_node_id());
+        let Some(replica) = self.replicas.get_replica(group_id).filter(|_| is_current) else { return false };
+        replica.get_serving_leadership().is_some_and(|state| state.is_confirmed_by(&replica.core, confirmation))
     }
 
     /// Returns whether the group's unapplied writes exceed their limit, so that the node must shed client writes.
@@ -107,7 +100,7 @@ impl ReplicaHost {
     }
 
     /// Returns the node to which the leadership is being handed. New writes are not proposed meanwhile and are lost if
-    /// the transfer succeeds, so the node should hold or redirect requests.
+    /// the transfer succeeds, so the node should queue or redirect requests.
     pub fn get_transfer_target(&self, group_id: GroupId) -> Option<NodeId> {
         self.get_leadership(group_id)?.get_transfer_target()
     }

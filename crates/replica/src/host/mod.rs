@@ -74,7 +74,8 @@ impl Replicas {
 
     fn insert_replica(&mut self, replica: Replica) {
         let group_id = replica.core.group_id;
-        self.by_group.insert(group_id, Box::new(replica));
+        let previous = self.by_group.insert(group_id, Box::new(replica));
+        assert!(previous.is_none(), "the node already has a replica of group_id={group_id}");
         self.touch_replica(group_id);
     }
 }
@@ -118,9 +119,15 @@ impl ReplicaHost {
             replica.core.lost_ranges.add_ranges(lost_ranges.remove(&replica.core.store_id).unwrap_or_default());
             replicas.insert_replica(replica);
         }
-        let (staged_snapshots, unsynced_damage, timers) = Default::default();
-        let mut host =
-            Self { context, node_state, replicas, staged_snapshots, unsynced_damage, timers, next_tick: now };
+        let mut host = Self {
+            context,
+            node_state,
+            replicas,
+            staged_snapshots: BTreeMap::new(),
+            unsynced_damage: VecDeque::new(),
+            timers: BinaryHeap::new(),
+            next_tick: now,
+        };
         host.load_generations();
         host.handle_damage();
         if !is_current {
@@ -136,7 +143,7 @@ impl ReplicaHost {
         context.append_record(&Record::BeginRejoin);
         context.has_begun_rejoin = true;
         context.incarnation = context.rng.u32(1..);
-        context.queued_messages.clear();
+        context.outbox.discard_queued_messages();
         self.replicas.touch_all(|replica| replica.begin_rejoin(context));
         self.advance_generation();
     }
@@ -201,8 +208,8 @@ impl ReplicaHost {
     /// Sets the nodes that should host the group, in the order in which they should lead. It is not stored. While it is
     /// unset or empty, a leader only removes members that are lost.
     pub fn set_placement(&mut self, group_id: GroupId, nodes: &[NodeId]) {
-        if self.context.get_placement(group_id) != nodes {
-            self.context.placements.insert(group_id, nodes.to_vec());
+        if self.context.cluster.get_placement(group_id) != nodes {
+            self.context.cluster.placements.insert(group_id, nodes.to_vec());
             self.replicas.touch_replica(group_id).map(request_reconciliation);
         }
     }
@@ -211,22 +218,22 @@ impl ReplicaHost {
     /// stop waiting for them. It is not stored.
     pub fn set_removed_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         let nodes = nodes.into_iter().collect();
-        if self.context.removed_nodes != nodes {
-            self.context.removed_nodes = nodes;
+        if self.context.cluster.removed_nodes != nodes {
+            self.context.cluster.removed_nodes = nodes;
             self.replicas.touch_all(request_reconciliation);
         }
     }
 
     /// Sets the nodes that run in this process. A quorum of their replicas proves no more in a rejoin than one replica.
     pub fn set_local_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
-        self.context.local_nodes = nodes.into_iter().collect();
+        self.context.cluster.local_nodes = nodes.into_iter().collect();
     }
 
     /// Sets the nodes that are far slower than their peers, which may include this one. They lead only groups that have
     /// no other willing voter, and are the last choice for a quorum.
     pub fn set_degraded_nodes(&mut self, node_ids: Vec<NodeId>) {
-        if self.context.degraded_nodes != node_ids {
-            self.context.degraded_nodes = node_ids;
+        if self.context.cluster.degraded_nodes != node_ids {
+            self.context.cluster.degraded_nodes = node_ids;
             self.replicas.touch_all(request_reconciliation);
         }
     }
@@ -324,7 +331,7 @@ impl ReplicaHost {
         if self.context.storage.needs_checkpoint() {
             self.begin_checkpoint();
         }
-        messages.append(&mut self.context.outbox);
+        self.context.outbox.take_released_messages(messages);
         if self.context.storage.get_failure().is_some() {
             messages.clear();
         }
@@ -332,7 +339,7 @@ impl ReplicaHost {
 
     /// Returns the time at which [`Self::finish_turn`] is due even without an input. It can be in the past.
     pub fn get_next_deadline(&self) -> MonotonicTime {
-        if !self.replicas.queue.is_empty() || !self.context.outbox.is_empty() {
+        if !self.replicas.queue.is_empty() || self.context.outbox.has_released_messages() {
             return self.context.now;
         }
         self.timers.peek().map_or(self.next_tick, |timer| timer.0.0.min(self.next_tick))
@@ -350,8 +357,8 @@ impl ReplicaHost {
     }
 
     fn handle_syncs(&mut self) {
-        self.context.release_messages();
         let synced = self.context.storage.get_synced_sequence();
+        self.context.outbox.release_messages(synced);
         while let Some(sync) = self.context.pending_syncs.pop_front_if(|sync| sync.sequence <= synced) {
             if let Some(replica) = self.replicas.touch_replica(sync.group_id) {
                 replica.handle_sync(&mut self.context, sync.last);

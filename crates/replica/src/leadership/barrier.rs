@@ -73,9 +73,9 @@ impl Leadership {
         BarrierToken { term: self.term, index: barrier.index, round, confirming_index }
     }
 
-    pub fn is_confirmed_by(&self, core: &Core, term_confirmation: TermConfirmation) -> bool {
-        term_confirmation.term == self.term
-            && core.get_configuration().has_quorum(|id| id == core.id || id == term_confirmation.replica_id)
+    pub fn is_confirmed_by(&self, core: &Core, confirmation: TermConfirmation) -> bool {
+        confirmation.term == self.term
+            && core.get_configuration().has_quorum(|id| id == core.id || id == confirmation.replica_id)
     }
 
     /// Returns the last round that a quorum of the current voters has answered.

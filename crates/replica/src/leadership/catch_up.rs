@@ -20,14 +20,14 @@ impl Leadership {
         for member in self.members.iter().filter(|member| !self.is_caught_up(core, member.id)) {
             lagging_count += 1;
             if was_exhausted && member.is_live {
-                context.catching_up_nodes.insert(member.id.get_node_id(), context.election_ticks);
+                context.catch_up.mark_limited(member.id.get_node_id(), context.election_ticks);
             }
         }
         let is_limited = lagging_count > 0 && core.get_configuration().has_quorum(|id| self.is_caught_up(core, id));
         let limit = is_limited.then(|| CatchUpLimit {
             last_index: self.commit_samples[0],
             remaining_bytes: WRITE_RATE_FACTOR * appended_bytes * lagging_count
-                + context.take_catch_up_share(was_exhausted),
+                + context.catch_up.take_share(&context.config, was_exhausted),
         });
         core.raft.mut_store().set_catch_up_limit(limit);
     }

@@ -24,6 +24,11 @@ impl Leadership {
             return;
         }
         if let Some(configuration) = self.plan_configuration(core, context) {
+            debug_assert!(configuration.contains(core.id), "configuration={configuration:?} lacks its leader");
+            debug_assert!(
+                configuration.iterate_members().all(|id| configuration.find_member(id.get_node_id()) == Some(id)),
+                "configuration={configuration:?} has two members on one node"
+            );
             let create_payload = |index| Payload::Configuration(Configuration { index, ..configuration });
             if let Some(index) = self.propose_payload(core, context, create_payload) {
                 core.raft.pending_conf_index = index;
@@ -34,13 +39,15 @@ impl Leadership {
     /// Returns the most urgent single change that leaves a quorum of live voters.
     fn plan_configuration(&self, core: &Core, context: &Context) -> Option<Configuration> {
         let current = core.get_configuration();
-        let placement = context.get_placement(core.group_id);
+        let placement = context.cluster.get_placement(core.group_id);
         let is_surplus = |id: ReplicaId| !placement.is_empty() && !placement.contains(&id.get_node_id());
         let is_incoming =
             |id| !current.is_voter(id) || current.exchange.is_some_and(|exchange| exchange.incoming == id);
 
         let useless_members = self.members.iter().filter(|member| {
-            member.is_missing || context.is_removed(member.id) || (is_incoming(member.id) && is_surplus(member.id))
+            member.is_missing
+                || context.cluster.is_removed(member.id)
+                || (is_incoming(member.id) && is_surplus(member.id))
         });
         let ready_learners = current.learners.iter().filter(|&&id| self.is_caught_up(core, id));
         let replaced_voter = current.voters.iter().copied().find(|&id| is_surplus(id));

@@ -216,7 +216,7 @@ impl Leadership {
         for member in &mut self.members {
             member.silent_ticks = member.silent_ticks.saturating_add(1);
             member.eligible_ticks = member.eligible_ticks.map(|ticks| ticks.saturating_add(1));
-            member.is_degraded = context.degraded_nodes.contains(&member.id.get_node_id());
+            member.is_degraded = context.cluster.degraded_nodes.contains(&member.id.get_node_id());
             if member.silent_ticks > context.election_ticks / 2 {
                 member.mark_unreachable();
             }
@@ -313,6 +313,7 @@ impl Leadership {
 
 /// Bypasses Raft's proposal message, which would parse a configuration entry as protobuf.
 fn append_entry(core: &mut Core, context: &mut Context, entry: raft::eraftpb::Entry) {
+    assert!(!core.raft.has_pending_conf(), "group_id={} proposes before a configuration is applied", core.group_id);
     context.statistics.largest_entry_bytes = context.statistics.largest_entry_bytes.max(entry.data.len());
     let is_appended = core.raft.append_entry(&mut [entry]);
     assert!(is_appended, "Raft has no limit on uncommitted bytes");

@@ -144,12 +144,14 @@ impl Leadership {
         let base_index = core.get_log().get_base_index();
         let is_lagging =
             |id: ReplicaId| core.raft.prs().get(id.0).is_some_and(|progress| progress.next_idx <= base_index);
-        let vacant_nodes = (context.get_placement(core.group_id).iter())
+        let vacant_nodes = (context.cluster.get_placement(core.group_id).iter())
             .filter(|&&node_id| self.is_serving && core.get_configuration().find_member(node_id).is_none())
             .map(|&node_id| ReplicaId::from_node(node_id));
         let lagging_members = self.members.iter().map(|member| member.id).filter(|&id| is_lagging(id));
-        let targets: Vec<_> =
-            vacant_nodes.chain(lagging_members).filter(|&id| core.is_intact() && !context.is_removed(id)).collect();
+        let targets: Vec<_> = vacant_nodes
+            .chain(lagging_members)
+            .filter(|&id| core.is_intact() && !context.cluster.is_removed(id))
+            .collect();
 
         self.snapshots.retain(|sender| {
             targets.contains(&sender.target)

@@ -25,17 +25,17 @@ const SUCCESSOR_STABLE_TICKS: u32 = 2;
 
 /// Returns whether a leader that could go on should hand over to `successor`.
 fn is_better_leader(core: &Core, context: &Context, successor: &Member) -> bool {
-    let [own_rank, rank] = [core.id, successor.id].map(|id| context.get_leader_rank(core.group_id, id));
+    let [own_rank, rank] = [core.id, successor.id].map(|id| context.cluster.get_leader_rank(core.group_id, id));
     let is_preferred = rank.position == Some(0);
     // A transfer would restart the snapshot for the leader's replacement.
     let awaits_replacement = own_rank.is_outside_placement
         && !own_rank.is_degraded
         && !is_preferred
-        && !is_placement_covered(core.get_configuration(), context.get_placement(core.group_id));
+        && !is_placement_covered(core.get_configuration(), context.cluster.get_placement(core.group_id));
     // The wait limits the rate of a group's transfers, also when two nodes disagree about its placement.
     let is_stable = successor.eligible_ticks
         >= Some(if is_preferred { context.election_ticks } else { SUCCESSOR_STABLE_TICKS })
-        && !context.catching_up_nodes.contains_key(&successor.id.get_node_id());
+        && !context.catch_up.is_limited(successor.id.get_node_id());
     rank < own_rank && is_stable && !awaits_replacement
 }
 
@@ -66,7 +66,8 @@ impl Leadership {
             return false;
         }
         let successors = self.iterate_successors(core).filter(|member| self.is_caught_up(core, member.id));
-        let Some(successor) = successors.min_by_key(|member| context.get_leader_rank(core.group_id, member.id)) else {
+        let Some(successor) = successors.min_by_key(|member| context.cluster.get_leader_rank(core.group_id, member.id))
+        else {
             return false;
         };
         let target = successor.id;

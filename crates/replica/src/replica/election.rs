@@ -149,7 +149,7 @@ impl Replica {
     fn get_stagger_delay(&self, context: &Context, lost_leader: ReplicaId) -> Duration {
         let group_id = self.core.group_id;
         let get_order = |id: ReplicaId| {
-            (context.get_leader_rank(group_id, id), xxh3_64_with_seed(&id.0.to_le_bytes(), group_id.0.into()))
+            (context.cluster.get_leader_rank(group_id, id), xxh3_64_with_seed(&id.0.to_le_bytes(), group_id.0.into()))
         };
         let voters = &self.core.get_configuration().voters;
         let rank = voters.iter().filter(|&&id| id != lost_leader && get_order(id) < get_order(self.core.id)).count();

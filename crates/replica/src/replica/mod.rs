@@ -1,6 +1,6 @@
 //! One replica: a Raft state machine, its log and its store.
 //!
-//! Invariant: every call into Raft is followed by [`Replica::flush_raft`], which logs the changes and then stamps the
+//! Invariant: every call into Raft is followed by [`Replica::flush_raft`], which logs the changes and then queues the
 //! messages. Raft is never ticked, so its random election timeout is never read and a run depends only on the seed.
 
 mod apply;
@@ -230,6 +230,7 @@ impl Replica {
         let mut messages = mem::take(&mut self.core.raft.msgs);
         for message in messages.drain(..) {
             let Some(mut body) = RaftBody::from_message(&message) else { continue };
+            debug_assert!(!(self.is_rejoining() && body.is_promise()), "a rejoining replica sends body={body:?}");
             let required = match &mut body {
                 // A sole voter leads before its term is synced.
                 RaftBody::Append { .. } => self.core.term_sequence,

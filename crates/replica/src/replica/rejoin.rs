@@ -33,8 +33,13 @@ pub(super) struct Rejoin {
 
 impl Rejoin {
     pub fn new(context: &mut Context) -> Self {
-        let (answered, queried) = Default::default();
-        Self { nonce: context.rng.u64(1..), reports: BTreeMap::new(), answered, queried, elapsed_ticks: 0 }
+        Self {
+            nonce: context.rng.u64(1..),
+            reports: BTreeMap::new(),
+            answered: BTreeSet::new(),
+            queried: BTreeSet::new(),
+            elapsed_ticks: 0,
+        }
     }
 
     pub fn handle_tick(&mut self) {
@@ -131,8 +136,8 @@ impl Replica {
     pub(super) fn probe_members(&self, context: &mut Context) {
         let nodes: BTreeSet<_> = (self.core.get_configuration().iterate_members().map(ReplicaId::get_node_id))
             .chain(self.vote_floors.iter().map(|&(node_id, _)| node_id))
-            .chain(context.get_placement(self.core.group_id).iter().copied())
-            .filter(|&node_id| node_id != context.node_id && !context.removed_nodes.contains(&node_id))
+            .chain(context.cluster.get_placement(self.core.group_id).iter().copied())
+            .filter(|&node_id| node_id != context.node_id && !context.cluster.removed_nodes.contains(&node_id))
             .collect();
         for id in nodes.into_iter().map(ReplicaId::from_node) {
             context.send_message(self.core.get_address(id), Body::Query { nonce: self.probe_nonce }, NO_RECORD);
@@ -170,7 +175,7 @@ impl Replica {
 
     fn iterate_unmet_floors(&self, context: &Context, last: LogPosition) -> impl Iterator<Item = NodeId> {
         let nodes = self.vote_floors.iter().filter(move |(_, floor)| last < *floor).map(|&(node_id, _)| node_id);
-        nodes.filter(|node_id| !context.removed_nodes.contains(node_id))
+        nodes.filter(|node_id| !context.cluster.removed_nodes.contains(node_id))
     }
 
     pub(super) fn list_awaited_nodes(&self, context: &Context) -> Vec<NodeId> {
@@ -189,8 +194,8 @@ impl Replica {
 
     /// Returns whether this process is a quorum of `configuration`, alone or together with removed nodes.
     fn is_sole_voter(&self, context: &Context, configuration: &Configuration) -> bool {
-        let is_local = |id: ReplicaId| id == self.core.id || context.local_nodes.contains(&id.get_node_id());
-        configuration.has_quorum(|id| is_local(id) || context.is_removed(id))
+        let is_local = |id: ReplicaId| id == self.core.id || context.cluster.local_nodes.contains(&id.get_node_id());
+        configuration.has_quorum(|id| is_local(id) || context.cluster.is_removed(id))
     }
 
     fn list_awaited_members(&self, context: &Context) -> BTreeSet<ReplicaId> {
@@ -203,12 +208,12 @@ impl Replica {
         }
         if self.is_sole_voter(context, configuration) {
             // This replica and removed nodes can have committed a later configuration that no report shows.
-            let placement = context.get_placement(self.core.group_id);
+            let placement = context.cluster.get_placement(self.core.group_id);
             members.extend(placement.iter().copied().map(ReplicaId::from_node));
         }
         // Another replica on this node is a predecessor or successor of this one, and cannot run while this one exists.
         members.retain(|&id| {
-            id.get_node_id() != context.node_id && !context.is_removed(id) && !rejoin.answered.contains(&id)
+            id.get_node_id() != context.node_id && !context.cluster.is_removed(id) && !rejoin.answered.contains(&id)
         });
         members
     }
@@ -225,7 +230,8 @@ impl Replica {
             return self.finish_rejoin(context);
         }
         // The placement's nodes are not awaited, but they can show that the awaited members were replaced long ago.
-        let placement = context.get_placement(self.core.group_id).iter().filter(|&&node_id| node_id != context.node_id);
+        let placement =
+            context.cluster.get_placement(self.core.group_id).iter().filter(|&&node_id| node_id != context.node_id);
         let other_nodes: Vec<_> =
             placement.copied().map(ReplicaId::from_node).filter(|_| rejoin.elapsed_ticks > 1).collect();
         awaited.into_iter().chain(other_nodes).for_each(|id| self.query_member(context, id));

@@ -109,7 +109,7 @@ impl RepairReceiver {
             return;
         }
         let members = core.get_configuration().iterate_members();
-        let mut sources: Vec<_> = members.filter(|&id| id != core.id && !context.is_removed(id)).collect();
+        let mut sources: Vec<_> = members.filter(|&id| id != core.id && !context.cluster.is_removed(id)).collect();
         sources.sort_by_key(|id| id.0 != core.raft.leader_id);
         let Some(&source) = sources.get(self.source_index % sources.len().max(1)) else { return };
         let ranges = core.lost_ranges.iterate_ranges().take(MAX_RANGE_COUNT).collect();

@@ -1,14 +1,15 @@
-//! Keeps the [`CallRecord`]s of plain writes, and of transactions without a token, in a retention log.
+//! The retry records of plain writes.
 
-use crate::retention::{RecordId, RecordWriter, Retained};
-use coppicedb_model::Projection;
-use coppicedb_protocol::{CallRecord, CallRecords, TryHistory, WriteResult};
+use super::record::{RecordId, Retained};
+use super::{RecordWriter, RetainedRecords};
+use coppicedb_model::{KeyPosition, Projection, TableId};
+use coppicedb_protocol::{CallIdentity, CallRecord, CallRecords, GroupStore, TryHistory, WriteResult};
 
 /// The retry records of one plain write.
 pub(crate) struct WriteRecords<'a> {
-    pub(crate) writer: RecordWriter<'a>,
+    writer: RecordWriter<'a>,
     /// See [`coppicedb_protocol::ItemWrite::get_returned_paths`].
-    pub(crate) returned_paths: Option<&'a Projection>,
+    returned_paths: Option<&'a Projection>,
 }
 
 impl CallRecords for WriteRecords<'_> {
@@ -30,21 +31,29 @@ impl CallRecords for WriteRecords<'_> {
     }
 }
 
-/// Assigns each try of a transaction without a token to a call. The result is the id of that call's ledger key.
-pub(crate) struct TransactionRecords<'a>(pub(crate) RecordWriter<'a>);
-
-impl CallRecords for TransactionRecords<'_> {
-    type CallResult = u128;
-
-    fn read_record(&mut self, id: u128) -> Option<CallRecord<u128>> {
-        match self.0.find_record(RecordId::from_transaction_call(id))? {
-            Retained::TransactionCall(record) => Some(record),
-            _ => None,
-        }
+impl RetainedRecords {
+    pub(crate) fn open_write_records<'a>(
+        &'a mut self,
+        store: &'a mut dyn GroupStore,
+        elapsed_ms: u64,
+        position: KeyPosition,
+        returned_paths: Option<&'a Projection>,
+    ) -> WriteRecords<'a> {
+        WriteRecords { writer: self.retries.open_writer(store, elapsed_ms, position), returned_paths }
     }
 
-    fn write_record(&mut self, id: u128, record: CallRecord<u128>, is_replacement: bool) {
-        self.0.write_record(RecordId::from_transaction_call(id), Retained::TransactionCall(record), is_replacement);
+    /// Returns the result of `call` if it was executed on a deleted table that `table_id` has replaced.
+    pub(crate) fn answer_from_earlier_table(
+        &mut self,
+        store: &mut dyn GroupStore,
+        elapsed_ms: u64,
+        call: CallIdentity,
+        table_id: TableId,
+        returned_paths: Option<&Projection>,
+    ) -> Option<WriteResult> {
+        let position = self.retries.find_position(store, RecordId::from_write_call(call.id));
+        let position = position.filter(|position| position.table_id < table_id)?;
+        self.open_write_records(store, elapsed_ms, position, returned_paths).answer_try(call).ok()
     }
 }
 

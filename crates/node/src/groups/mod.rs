@@ -1,90 +1,37 @@
-//! Runs the state machine of the groups that this node leads, and releases its outputs when their barriers pass.
+//! The groups that this node leads: the start and the end of each leadership, and the inputs of its state machine.
 //!
 //! Invariant: every request gets exactly one reply. When a leadership ends, a request that was never executed gets
 //! `NotLeader`, and any other whose barrier has not passed gets `Unknown`.
 
-use crate::barriers::{BarrierQueues, WaitKind};
+mod barriers;
+mod context;
+mod executor;
+
+pub(crate) use context::{GroupContext, Requester};
+pub(crate) use executor::LeadershipId;
+
 use crate::message::Message;
-use crate::peers::Peers;
 use coppicedb_controller::Controller;
 use coppicedb_partition::{ITEM_COLUMN, PartitionConfig, PartitionLeader, RecordIndexSize};
 use coppicedb_protocol::{
-    AttemptId, Barrier, ClusterMap, GroupError, GroupId, GroupLeader, GroupLoad, GroupRequest, GroupResponse,
-    GroupResult, GroupStore, HybridClock, LeaderContext, LeaderOutput, Limit, MAX_CLEANUP_DELAY, MonotonicTime, NodeId,
-    Overload, PartitionCounters, RequestId, Term,
+    AttemptId, ClusterMap, GroupId, GroupLeader, GroupLoad, GroupRequest, GroupResult, GroupStore, LeaderContext,
+    LeaderOutput, MonotonicTime, PartitionCounters, Term,
 };
 use coppicedb_replica::{ReplicaEvent, ReplicaHost, TermConfirmation};
-use coppicedb_router::{RouteCache, RouterMessage, TryId};
+use executor::{LeaderExecutor, OpenRequest, PendingOutputs};
 use rustc_hash::FxHashMap;
-use slab::Slab;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// How long requests wait for a leader that is elected and not ready, or that is handing off.
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
-/// A shorter wait for an item is too small a part of the timeouts that follow the round trip to be worth a message.
-const MIN_REPORTED_WAIT: Duration = Duration::from_millis(20);
-/// The most cached routes that are added to a redirect, beside those of the request's own keys.
-const MAX_ADDED_ROUTE_COUNT: usize = 128;
-/// A reply with more item bytes is withheld while its requester is backlogged. Gateways limit only their requests'
-/// size.
-const LARGE_REPLY_BYTES: usize = 8 << 10;
 const NEVER: MonotonicTime = MonotonicTime(u64::MAX);
-
-/// Where the reply to a request goes.
-#[derive(Clone, Copy)]
-pub(crate) struct Requester {
-    pub node_id: NodeId,
-    pub try_id: TryId,
-    pub group_id: GroupId,
-    /// See [`GroupRequest::is_cleanup`].
-    pub is_cleanup: bool,
-}
 
 pub(crate) struct IncomingRequest {
     pub requester: Requester,
     pub request: GroupRequest,
     pub deadline: MonotonicTime,
     pub term_confirmation: Option<TermConfirmation>,
-}
-
-/// One Raft term in which this node leads one group.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct LeadershipId {
-    pub group_id: GroupId,
-    term: Term,
-}
-
-/// The parts of the node that leaders use.
-pub(crate) struct GroupContext<'a> {
-    pub host: &'a mut ReplicaHost,
-    pub peers: &'a mut Peers,
-    pub clock: &'a mut HybridClock,
-    pub map: &'a ClusterMap,
-    pub routes: &'a RouteCache,
-    pub now: MonotonicTime,
-}
-
-impl GroupContext<'_> {
-    pub fn send_reply(&mut self, requester: Requester, mut result: GroupResult) {
-        if let Err(GroupError::Redirect(routes)) = &mut result {
-            self.routes.add_newer_routes(routes, MAX_ADDED_ROUTE_COUNT);
-        } else if result.as_ref().is_ok_and(|response| response.count_item_bytes() > LARGE_REPLY_BYTES)
-            && self.peers.network.is_backlogged(requester.node_id)
-        {
-            // A write was executed, so its reply counts as lost. The gateway then gets the result through a retry.
-            let overload = Overload::from_backlog(Limit::ReplyBacklog, requester.group_id);
-            let is_write = matches!(result, Ok(GroupResponse::Write(_) | GroupResponse::Vote(_)));
-            result = Err(if is_write { GroupError::Unknown } else { GroupError::Overloaded(overload) });
-        }
-        let max_delay = if requester.is_cleanup && result.is_ok() { MAX_CLEANUP_DELAY } else { Duration::ZERO };
-        self.peers.send_within(requester.node_id, self.peers.create_reply(requester.try_id, result), max_delay);
-    }
-
-    fn create_not_leader_error(&self, group_id: GroupId) -> GroupError {
-        let leader = self.host.get_leader_node(group_id).filter(|&leader| leader != self.peers.node_id);
-        GroupError::NotLeader { leader }
-    }
 }
 
 enum LeaderStateMachine {
@@ -101,107 +48,10 @@ impl LeaderStateMachine {
     }
 }
 
-struct OpenRequest {
-    requester: Requester,
-    started_at: MonotonicTime,
-    is_read: bool,
-    /// A term confirmation has confirmed the leadership for this read.
-    is_confirmed: bool,
-}
-
-/// What a leadership has outstanding.
-struct PendingReplies {
-    id: LeadershipId,
-    /// The requests whose reply has not left.
-    request_ids: Slab<OpenRequest>,
-    barriers: BarrierQueues<LeaderOutput>,
-}
-
-impl PendingReplies {
-    fn execute_output(&mut self, context: &mut GroupContext<'_>, tasks: &mut Tasks, output: LeaderOutput) {
-        match output {
-            LeaderOutput::Reply { request_id, result } => self.answer_open_request(context, request_id, result),
-            output => tasks.push_back((self.id, output)),
-        }
-    }
-
-    fn answer_open_request(&mut self, context: &mut GroupContext<'_>, request_id: RequestId, result: GroupResult) {
-        context.send_reply(self.request_ids.remove(request_id.0 as usize).requester, result);
-    }
-}
-
 struct Leadership {
     state_machine: LeaderStateMachine,
-    pending: PendingReplies,
+    pending: PendingOutputs,
     next_tick: MonotonicTime,
-}
-
-/// Outputs for the router whose barriers have passed.
-type Tasks = VecDeque<(LeadershipId, LeaderOutput)>;
-
-/// The state that the leaders share.
-struct LeaderExecutor {
-    rng: fastrand::Rng,
-    counters: PartitionCounters,
-    outputs: Vec<(Barrier, LeaderOutput)>,
-    tasks: Tasks,
-}
-
-impl LeaderExecutor {
-    /// Runs `action` on the group's store, and registers its outputs. Returns `None` if the leadership has ended.
-    fn run_state_machine<T>(
-        &mut self,
-        context: &mut GroupContext<'_>,
-        pending: &mut PendingReplies,
-        action: impl FnOnce(&mut LeaderContext<'_>) -> T,
-    ) -> Option<T> {
-        let LeadershipId { group_id, term } = pending.id;
-        let health = context.host.get_storage().get_health();
-        let mut store = context.host.get_leader_store(group_id).filter(|store| store.get_term() == term)?;
-        let value = action(&mut LeaderContext {
-            store: &mut store,
-            clock: context.clock,
-            now: context.now,
-            map: context.map,
-            routes: context.routes,
-            rng: &mut self.rng,
-            counters: &mut self.counters,
-            is_storage_saturated: health.is_full || health.is_backlogged,
-            outputs: &mut self.outputs,
-        });
-        if store.has_failed() {
-            self.outputs.clear();
-            context.host.abandon_leadership(group_id);
-            return None;
-        }
-        let commit_index = store.get_commit_index();
-        for (mut barrier, output) in self.outputs.drain(..) {
-            let mut kind = WaitKind::Commit;
-            if let LeaderOutput::Reply { request_id, .. } = &output {
-                let OpenRequest { requester, started_at, is_read, is_confirmed } =
-                    pending.request_ids[request_id.0 as usize];
-                if is_read {
-                    barrier.needs_confirmation &= !is_confirmed;
-                    kind = WaitKind::ReadDependency;
-                }
-                if context.now - started_at >= MIN_REPORTED_WAIT && group_id != GroupId::CONTROLLER {
-                    let message = RouterMessage::Waited(requester.try_id, context.now - started_at);
-                    context.peers.send_message(requester.node_id, Message::Router(message));
-                }
-            }
-            if barrier.index <= commit_index {
-                kind = WaitKind::Confirmation;
-            }
-            let token = (barrier.index > commit_index || barrier.needs_confirmation)
-                .then(|| context.host.register_barrier(group_id, barrier))
-                .filter(|&token| !context.host.is_barrier_passed(group_id, token));
-            match token {
-                Some(token) => pending.barriers.push_output(kind, barrier.index, token, output),
-                None => pending.execute_output(context, &mut self.tasks, output),
-            }
-        }
-        Some(value)
-    }
 }
 
 pub(crate) struct LedGroups {
@@ -213,25 +63,23 @@ pub(crate) struct LedGroups {
     next_tick: MonotonicTime,
     /// The memory of the indexes of retry records and tokens, over all leaderships.
     max_index_bytes: u64,
-    shared: LeaderExecutor,
+    executor: LeaderExecutor,
 }
 
 impl LedGroups {
     pub fn new(config: PartitionConfig, max_index_bytes: u64, rng: fastrand::Rng) -> Self {
-        let shared =
-            LeaderExecutor { rng, counters: PartitionCounters::default(), outputs: Vec::new(), tasks: Tasks::new() };
         Self {
             config,
             leaderships: FxHashMap::default(),
             queued_requests: BTreeMap::new(),
             next_tick: NEVER,
             max_index_bytes,
-            shared,
+            executor: LeaderExecutor::new(rng),
         }
     }
 
     pub fn get_counters(&self) -> &PartitionCounters {
-        &self.shared.counters
+        &self.executor.counters
     }
 
     pub fn get_group_count(&self) -> usize {
@@ -249,7 +97,7 @@ impl LedGroups {
         self.leaderships.iter().filter_map(|(&group_id, leadership)| match &leadership.state_machine {
             LeaderStateMachine::Controller(_) => None,
             LeaderStateMachine::Partition(partition) => {
-                Some((group_id, leadership.pending.id.term, partition.as_ref()))
+                Some((group_id, leadership.pending.get_leadership_id().term, partition.as_ref()))
             }
         })
     }
@@ -270,8 +118,8 @@ impl LedGroups {
         host.get_storage_mut().set_reserved_cache_bytes(memory_bytes as u64);
     }
 
-    pub fn pop_task(&mut self) -> Option<(LeadershipId, LeaderOutput)> {
-        self.shared.tasks.pop_front()
+    pub fn pop_released_output(&mut self) -> Option<(LeadershipId, LeaderOutput)> {
+        self.executor.pop_released_output()
     }
 
     pub fn get_next_deadline(&self) -> MonotonicTime {
@@ -298,7 +146,7 @@ impl LedGroups {
         call_id: u64,
         result: GroupResult,
     ) {
-        if self.leaderships.get(&id.group_id).is_some_and(|leadership| leadership.pending.id == id) {
+        if self.leaderships.get(&id.group_id).is_some_and(|leadership| leadership.pending.get_leadership_id() == id) {
             self.run_leader(context, id.group_id, |leader, context| {
                 leader.handle_call_result(context, call_id, result)
             });
@@ -310,7 +158,7 @@ impl LedGroups {
             self.leaderships.get_mut(&group_id)
         {
             partition.release_markers(attempt);
-            self.shared.counters.marker_release_count += 1;
+            self.executor.counters.marker_release_count += 1;
         }
     }
 
@@ -365,7 +213,7 @@ impl LedGroups {
 
     fn execute_request(&mut self, context: &mut GroupContext<'_>, group_id: GroupId, incoming: IncomingRequest) {
         let IncomingRequest { requester, request, deadline, term_confirmation } = incoming;
-        if let Some(error) = find_refusal(context, group_id, &request, deadline) {
+        if let Some(error) = context.find_refusal(group_id, &request, deadline) {
             return context.send_reply(requester, Err(error));
         }
         if matches!(request, GroupRequest::Prepare(_)) {
@@ -373,18 +221,18 @@ impl LedGroups {
             // would wait longer for them (journal/212-one-clients-transaction.md).
             context.host.prefer_follower(group_id, requester.node_id);
         }
-        let is_confirmed = term_confirmation
-            .is_some_and(|term_confirmation| context.host.is_confirmed_by(group_id, term_confirmation));
+        let is_confirmed =
+            term_confirmation.is_some_and(|confirmation| context.host.is_confirmed_by(group_id, confirmation));
         let is_read = request.is_item_read();
         let open_request = OpenRequest { requester, started_at: context.now, is_read, is_confirmed };
-        let request_ids = &mut self.leaderships.get_mut(&group_id).expect("the group is ready").pending.request_ids;
-        let request_id = RequestId(request_ids.insert(open_request) as u64);
+        let leadership = self.leaderships.get_mut(&group_id).expect("the group is ready");
+        let request_id = leadership.pending.add_request(open_request);
         self.run_leader(context, group_id, |leader, context| {
             leader.handle_request(context, request_id, request, deadline)
         });
     }
 
-    /// Does nothing if the leadership has ended. Its event is then pending, and answers the open request ids.
+    /// Does nothing if the leadership has ended. Its event is then pending, and answers the open requests.
     fn run_leader(
         &mut self,
         context: &mut GroupContext<'_>,
@@ -395,16 +243,15 @@ impl LedGroups {
             return;
         };
         let leader = state_machine.get_leader();
-        self.shared.run_state_machine(context, pending, |context| action(leader, context));
+        self.executor.run_state_machine(context, pending, |context| action(leader, context));
         *next_tick = leader.get_next_tick();
         self.next_tick = self.next_tick.min(*next_tick);
     }
 
     fn begin_leadership(&mut self, context: &mut GroupContext<'_>, group_id: GroupId) {
         let Some(term) = context.host.get_leader_store(group_id).map(|store| store.get_term()) else { return };
-        let id = LeadershipId { group_id, term };
-        let mut pending = PendingReplies { id, request_ids: Slab::new(), barriers: BarrierQueues::new() };
-        let state_machine = self.shared.run_state_machine(context, &mut pending, |context| match group_id {
+        let mut pending = PendingOutputs::new(LeadershipId { group_id, term });
+        let state_machine = self.executor.run_state_machine(context, &mut pending, |context| match group_id {
             GroupId::CONTROLLER => LeaderStateMachine::Controller(Box::new(Controller::load(context))),
             _ => LeaderStateMachine::Partition(Box::new(PartitionLeader::load(context, group_id, self.config.clone()))),
         });
@@ -417,28 +264,14 @@ impl LedGroups {
     }
 
     fn end_leadership(&mut self, context: &mut GroupContext<'_>, group_id: GroupId) {
-        let Some(Leadership { mut state_machine, mut pending, .. }) = self.leaderships.remove(&group_id) else {
-            return;
-        };
-        for (token, output) in std::mem::replace(&mut pending.barriers, BarrierQueues::new()).into_outputs() {
-            if context.host.is_barrier_passed(group_id, token) {
-                pending.execute_output(context, &mut self.shared.tasks, output);
-            }
-        }
-        for request_id in state_machine.get_leader().take_queued_request_ids() {
-            pending.answer_open_request(context, request_id, Err(context.create_not_leader_error(group_id)));
-        }
-        for request_id in pending.request_ids.drain() {
-            context.send_reply(request_id.requester, Err(GroupError::Unknown));
+        if let Some(Leadership { mut state_machine, pending, .. }) = self.leaderships.remove(&group_id) {
+            self.executor.finish_leadership(context, pending, state_machine.get_leader().take_queued_request_ids());
         }
     }
 
     fn release_outputs(&mut self, context: &mut GroupContext<'_>, group_id: GroupId) {
-        let Some(Leadership { pending, .. }) = self.leaderships.get_mut(&group_id) else { return };
-        while let Some(output) =
-            pending.barriers.pop_passed_output(|token| context.host.is_barrier_passed(group_id, token))
-        {
-            pending.execute_output(context, &mut self.shared.tasks, output);
+        if let Some(leadership) = self.leaderships.get_mut(&group_id) {
+            self.executor.release_outputs(context, &mut leadership.pending);
         }
     }
 }
@@ -450,30 +283,6 @@ pub(crate) fn preload_items<'a>(host: &ReplicaHost, messages: impl Iterator<Item
         _ => None,
     });
     host.preload_values(ITEM_COLUMN, keys.flatten());
-}
-
-/// Only client writes are shed. Commits, releases and recovery free resources, so they always proceed.
-fn find_refusal(
-    context: &GroupContext<'_>,
-    group_id: GroupId,
-    request: &GroupRequest,
-    deadline: MonotonicTime,
-) -> Option<GroupError> {
-    if context.now >= deadline {
-        return Some(GroupError::Expired);
-    }
-    let health = request.is_client_write().then(|| context.host.get_storage().get_health())?;
-    if health.is_full {
-        return Some(GroupError::DiskFull);
-    }
-    let limit = if health.is_backlogged {
-        Limit::StorageBacklog
-    } else if context.host.is_backlogged(group_id) {
-        Limit::ReplicationBacklog
-    } else {
-        return None;
-    };
-    Some(GroupError::Overloaded(Overload::from_backlog(limit, group_id)))
 }
 
 /// Gives a replica the placement in the map. Followers need it too, to order their campaigns and to rejoin.

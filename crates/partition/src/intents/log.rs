@@ -5,7 +5,7 @@
 //! Invariant: bundles are deleted in order, and only when no remaining intent is saved in them. The stored events of an
 //! intent are therefore a suffix of its history, and those of a remaining intent include its last `Saved`.
 
-use crate::intent_clock::IntentTime;
+use crate::intents::clock::IntentTime;
 use crate::intents::{IntentRecord, IntentState};
 use crate::layout::{INTENT_LOG, SINGLE_INTENTS};
 use coppicedb_model::{Direction, Key, KeyRange};

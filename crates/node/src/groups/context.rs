@@ -1,0 +1,86 @@
+//! What a leader uses of its node, and the node's rules for refusing a request and for sending a reply.
+
+use crate::peers::Peers;
+use coppicedb_protocol::{
+    ClusterMap, GroupError, GroupId, GroupRequest, GroupResponse, GroupResult, HybridClock, Limit, MAX_CLEANUP_DELAY,
+    MonotonicTime, NodeId, Overload,
+};
+use coppicedb_replica::ReplicaHost;
+use coppicedb_router::{RouteCache, TryId};
+use std::time::Duration;
+
+/// The most cached routes that are added to a redirect, beside those of the request's own keys.
+const MAX_ADDED_ROUTE_COUNT: usize = 128;
+/// A reply with more item bytes is withheld while its requester is backlogged. Gateways limit only their requests'
+/// size.
+const LARGE_REPLY_BYTES: usize = 8 << 10;
+
+/// Where the reply to a request goes.
+#[derive(Clone, Copy)]
+pub(crate) struct Requester {
+    pub node_id: NodeId,
+    pub try_id: TryId,
+    pub group_id: GroupId,
+    /// See [`GroupRequest::is_cleanup`].
+    pub is_cleanup: bool,
+}
+
+/// The parts of the node that leaders use.
+pub(crate) struct GroupContext<'a> {
+    pub host: &'a mut ReplicaHost,
+    pub peers: &'a mut Peers,
+    pub clock: &'a mut HybridClock,
+    pub map: &'a ClusterMap,
+    pub routes: &'a RouteCache,
+    pub now: MonotonicTime,
+}
+
+impl GroupContext<'_> {
+    pub fn send_reply(&mut self, requester: Requester, mut result: GroupResult) {
+        if let Err(GroupError::Redirect(routes)) = &mut result {
+            self.routes.add_newer_routes(routes, MAX_ADDED_ROUTE_COUNT);
+        } else if result.as_ref().is_ok_and(|response| response.count_item_bytes() > LARGE_REPLY_BYTES)
+            && self.peers.network.is_backlogged(requester.node_id)
+        {
+            // A write was executed, so its reply counts as lost. The gateway then gets the result through a retry.
+            let overload = Overload::from_backlog(Limit::ReplyBacklog, requester.group_id);
+            let is_write = matches!(result, Ok(GroupResponse::Write(_) | GroupResponse::Vote(_)));
+            result = Err(if is_write { GroupError::Unknown } else { GroupError::Overloaded(overload) });
+        }
+        let max_delay = if requester.is_cleanup && result.is_ok() { MAX_CLEANUP_DELAY } else { Duration::ZERO };
+        self.peers.send_within(requester.node_id, self.peers.create_reply(requester.try_id, result), max_delay);
+    }
+
+    /// Returns why `request` must not be executed. Only client writes are shed: commits, releases and recovery free
+    /// resources, so they proceed until `deadline`.
+    pub(super) fn find_refusal(
+        &self,
+        group_id: GroupId,
+        request: &GroupRequest,
+        deadline: MonotonicTime,
+    ) -> Option<GroupError> {
+        if self.now >= deadline {
+            return Some(GroupError::Expired);
+        }
+        if !request.is_client_write() {
+            return None;
+        }
+        let health = self.host.get_storage().get_health();
+        if health.is_full {
+            return Some(GroupError::DiskFull);
+        }
+        let limit = if health.is_backlogged {
+            Limit::StorageBacklog
+        } else if self.host.is_backlogged(group_id) {
+            Limit::ReplicationBacklog
+        } else {
+            return None;
+        };
+        Some(GroupError::Overloaded(Overload::from_backlog(limit, group_id)))
+    }
+
+    pub(super) fn create_not_leader_error(&self, group_id: GroupId) -> GroupError {
+        let leader = self.host.get_leader_node(group_id).filter(|&leader| leader != self.peers.node_id);
+        GroupError::NotLeader { leader }
+    }
+}

@@ -1,0 +1,175 @@
+//! Runs one call of a leader's state machine, and releases each of its outputs when its barrier passes.
+
+use super::barriers::{BarrierQueues, WaitKind};
+use super::context::{GroupContext, Requester};
+use crate::message::Message;
+use coppicedb_protocol::{
+    Barrier, GroupError, GroupId, GroupResult, GroupStore, LeaderContext, LeaderOutput, MonotonicTime,
+    PartitionCounters, RequestId, Term,
+};
+use coppicedb_router::RouterMessage;
+use slab::Slab;
+use std::collections::VecDeque;
+use std::mem;
+use std::time::Duration;
+
+/// A shorter wait for an item is too small a part of the timeouts that follow the round trip to be worth a message.
+const MIN_REPORTED_WAIT: Duration = Duration::from_millis(20);
+
+/// One Raft term in which this node leads one group.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct LeadershipId {
+    pub group_id: GroupId,
+    pub term: Term,
+}
+
+/// A request whose reply has not been sent.
+pub(super) struct OpenRequest {
+    pub requester: Requester,
+    pub started_at: MonotonicTime,
+    pub is_read: bool,
+    /// The read arrived with a valid `TermConfirmation`, so its barrier needs no confirmation round.
+    pub is_confirmed: bool,
+}
+
+/// The open requests of one leadership, and its outputs that wait for their barriers.
+pub(super) struct PendingOutputs {
+    id: LeadershipId,
+    /// Indexed by [`RequestId`].
+    open_requests: Slab<OpenRequest>,
+    barriers: BarrierQueues<LeaderOutput>,
+}
+
+impl PendingOutputs {
+    pub fn new(id: LeadershipId) -> Self {
+        Self { id, open_requests: Slab::new(), barriers: BarrierQueues::new() }
+    }
+
+    pub fn get_leadership_id(&self) -> LeadershipId {
+        self.id
+    }
+
+    pub fn add_request(&mut self, request: OpenRequest) -> RequestId {
+        RequestId(self.open_requests.insert(request) as u64)
+    }
+
+    fn answer_request(&mut self, context: &mut GroupContext<'_>, request_id: RequestId, result: GroupResult) {
+        let request = self.open_requests.try_remove(request_id.0 as usize).expect("a request gets only one reply");
+        context.send_reply(request.requester, result);
+    }
+}
+
+/// The state that all leaders of the node share.
+pub(super) struct LeaderExecutor {
+    pub counters: PartitionCounters,
+    rng: fastrand::Rng,
+    /// The outputs of the current call. It is empty between calls.
+    outputs: Vec<(Barrier, LeaderOutput)>,
+    /// Outputs other than replies whose barriers have passed.
+    released_outputs: VecDeque<(LeadershipId, LeaderOutput)>,
+}
+
+impl LeaderExecutor {
+    pub fn new(rng: fastrand::Rng) -> Self {
+        Self { counters: PartitionCounters::default(), rng, outputs: Vec::new(), released_outputs: VecDeque::new() }
+    }
+
+    pub fn pop_released_output(&mut self) -> Option<(LeadershipId, LeaderOutput)> {
+        self.released_outputs.pop_front()
+    }
+
+    /// Runs `action` on the group's store, and registers its outputs. Returns `None` if the leadership has ended.
+    pub fn run_state_machine<T>(
+        &mut self,
+        context: &mut GroupContext<'_>,
+        pending: &mut PendingOutputs,
+        action: impl FnOnce(&mut LeaderContext<'_>) -> T,
+    ) -> Option<T> {
+        let LeadershipId { group_id, term } = pending.id;
+        let health = context.host.get_storage().get_health();
+        let mut store = context.host.get_leader_store(group_id).filter(|store| store.get_term() == term)?;
+        let value = action(&mut LeaderContext {
+            store: &mut store,
+            clock: context.clock,
+            now: context.now,
+            map: context.map,
+            routes: context.routes,
+            rng: &mut self.rng,
+            counters: &mut self.counters,
+            is_storage_saturated: health.is_full || health.is_backlogged,
+            outputs: &mut self.outputs,
+        });
+        if store.has_failed() {
+            self.outputs.clear();
+            context.host.abandon_leadership(group_id);
+            return None;
+        }
+        let commit_index = store.get_commit_index();
+        let mut outputs = mem::take(&mut self.outputs);
+        for (mut barrier, output) in outputs.drain(..) {
+            let mut kind = WaitKind::Commit;
+            if let LeaderOutput::Reply { request_id, .. } = &output {
+                let OpenRequest { requester, started_at, is_read, is_confirmed } =
+                    pending.open_requests[request_id.0 as usize];
+                if is_read {
+                    barrier.needs_confirmation &= !is_confirmed;
+                    kind = WaitKind::ReadDependency;
+                }
+                if context.now - started_at >= MIN_REPORTED_WAIT && group_id != GroupId::CONTROLLER {
+                    let message = RouterMessage::Waited(requester.try_id, context.now - started_at);
+                    context.peers.send_message(requester.node_id, Message::Router(message));
+                }
+            }
+            if barrier.index <= commit_index {
+                kind = WaitKind::Confirmation;
+            }
+            let token = (barrier.index > commit_index || barrier.needs_confirmation)
+                .then(|| context.host.register_barrier(group_id, barrier))
+                .filter(|&token| !context.host.is_barrier_passed(group_id, token));
+            match token {
+                Some(token) => pending.barriers.push_output(kind, barrier.index, token, output),
+                None => self.execute_output(context, pending, output),
+            }
+        }
+        self.outputs = outputs;
+        Some(value)
+    }
+
+    /// Executes the outputs of `pending` whose barriers have passed.
+    pub fn release_outputs(&mut self, context: &mut GroupContext<'_>, pending: &mut PendingOutputs) {
+        let group_id = pending.id.group_id;
+        while let Some(output) =
+            pending.barriers.pop_passed_output(|token| context.host.is_barrier_passed(group_id, token))
+        {
+            self.execute_output(context, pending, output);
+        }
+    }
+
+    /// Answers every open request of a leadership that has ended. `unexecuted_ids` were queued and never executed.
+    pub fn finish_leadership(
+        &mut self,
+        context: &mut GroupContext<'_>,
+        mut pending: PendingOutputs,
+        unexecuted_ids: Vec<RequestId>,
+    ) {
+        let group_id = pending.id.group_id;
+        for (token, output) in mem::replace(&mut pending.barriers, BarrierQueues::new()).into_outputs() {
+            if context.host.is_barrier_passed(group_id, token) {
+                self.execute_output(context, &mut pending, output);
+            }
+        }
+        for request_id in unexecuted_ids {
+            pending.answer_request(context, request_id, Err(context.create_not_leader_error(group_id)));
+        }
+        for request in pending.open_requests.drain() {
+            context.send_reply(request.requester, Err(GroupError::Unknown));
+        }
+    }
+
+    fn execute_output(&mut self, context: &mut GroupContext<'_>, pending: &mut PendingOutputs, output: LeaderOutput) {
+        match output {
+            LeaderOutput::Reply { request_id, result } => pending.answer_request(context, request_id, result),
+            output => self.released_outputs.push_back((pending.id, output)),
+        }
+    }
+}

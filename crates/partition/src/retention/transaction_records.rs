@@ -1,0 +1,135 @@
+//! The records of transactions: committed tokens, the calls that share an id, and the fences of attempts and tries.
+
+use super::record::{RecordId, Retained};
+use super::{RecordWriter, RetainedRecords, RetentionLog};
+use crate::intents::ItemLocks;
+use coppicedb_model::{Key, KeyPosition};
+use coppicedb_protocol::{
+    AttemptId, CallIdentity, CallRecord, CallRecords, GroupStore, LedgerWrite, Prepare, Timestamp, Vote,
+};
+
+/// Assigns each try of a transaction without a token to a call. The result is the id of that call's ledger key.
+struct TransactionRecords<'a>(RecordWriter<'a>);
+
+impl CallRecords for TransactionRecords<'_> {
+    type CallResult = u128;
+
+    fn read_record(&mut self, id: u128) -> Option<CallRecord<u128>> {
+        match self.0.find_record(RecordId::from_transaction_call(id))? {
+            Retained::TransactionCall(record) => Some(record),
+            _ => None,
+        }
+    }
+
+    fn write_record(&mut self, id: u128, record: CallRecord<u128>, is_replacement: bool) {
+        self.0.write_record(RecordId::from_transaction_call(id), Retained::TransactionCall(record), is_replacement);
+    }
+}
+
+/// Returns the id under which the call of a try without a token runs. `is_key_used` tells whether the ledger key of
+/// `call.id` has a token or an intent.
+fn resolve_call_id(records: &mut TransactionRecords<'_>, call: CallIdentity, is_key_used: bool) -> u128 {
+    records.answer_try(call).unwrap_or_else(|new_call| {
+        // Both can outlive the record of their tries, but no first try arrives that late.
+        let is_id_taken = new_call.is_id_reused() || (is_key_used && !call.is_possible_retry());
+        let call_id = if is_id_taken { call.derive_request_id() } else { call.id };
+        records.record_result(new_call, call_id);
+        call_id
+    })
+}
+
+impl RetentionLog {
+    /// Returns the commit timestamp, if the token of `ledger_key` was committed by `attempt`.
+    pub(crate) fn find_commit_timestamp(
+        &self,
+        store: &mut dyn GroupStore,
+        attempt: AttemptId,
+        ledger_key: &Key,
+    ) -> Option<Timestamp> {
+        match self.find_record(store, RecordId::from_ledger_key(ledger_key))? {
+            Retained::Token { attempt: committed, timestamp, .. } if committed == attempt => Some(timestamp),
+            _ => None,
+        }
+    }
+}
+
+impl RetainedRecords {
+    /// Returns the vote of a ledger write whose key belongs to another call or is committed, or whose try is fenced.
+    pub(crate) fn check_ledger_write(
+        &mut self,
+        store: &mut dyn GroupStore,
+        elapsed_ms: u64,
+        prepare: &Prepare,
+        locks: &ItemLocks,
+    ) -> Option<Vote> {
+        let &LedgerWrite { call, digest: expected_digest, is_key_ambiguous, .. } = prepare.ledger_write.as_ref()?;
+        let position = KeyPosition::from_key(&prepare.ledger_key);
+        let mut records = TransactionRecords(self.tokens.open_writer(store, elapsed_ms, position));
+        let token_id = RecordId::from_ledger_key(&prepare.ledger_key);
+        let token = records.0.find_record(token_id);
+        if is_key_ambiguous {
+            let call_id = resolve_call_id(&mut records, call, token.is_some() || locks.is_locked(&prepare.ledger_key));
+            if call_id != call.id {
+                return Some(Vote::OtherCallId(call_id));
+            }
+        }
+        if let Some(token @ Retained::Token { digest, timestamp, .. }) = token {
+            if digest != expected_digest {
+                return Some(Vote::TokenMismatch);
+            }
+            if call.is_possible_retry() {
+                records.0.write_record(token_id, token, true);
+            }
+            return Some(Vote::AlreadyCommitted(timestamp));
+        }
+        let latest_try = self.retries.find_record(store, RecordId::from_transaction_call(call.id));
+        matches!(latest_try, Some(Retained::LatestTry { try_number }) if try_number > call.try_number)
+            .then_some(Vote::Superseded)
+    }
+
+    /// Lets a retry report a refusal: no earlier try of its call has committed, and none can from now on.
+    pub(crate) fn fence_earlier_tries(&mut self, store: &mut dyn GroupStore, elapsed_ms: u64, prepare: &Prepare) {
+        if let Some(LedgerWrite { call, .. }) = &prepare.ledger_write
+            && call.try_number > 1
+        {
+            let position = KeyPosition::from_key(&prepare.ledger_key);
+            let content = Retained::LatestTry { try_number: call.try_number };
+            let mut writer = self.retries.open_writer(store, elapsed_ms, position);
+            writer.write_record(RecordId::from_transaction_call(call.id), content, true);
+        }
+    }
+
+    pub(crate) fn is_fenced(&self, store: &mut dyn GroupStore, attempt: AttemptId) -> bool {
+        attempt.time <= self.retries.get_latest_attempt_time()
+            && self.retries.find_record(store, RecordId::from_attempt(attempt)).is_some()
+    }
+
+    /// Adds a fence of `attempt` that migrates with `key`.
+    pub(crate) fn add_fence(&mut self, store: &mut dyn GroupStore, elapsed_ms: u64, attempt: AttemptId, key: &Key) {
+        self.retries.insert_record(
+            store,
+            elapsed_ms,
+            RecordId::from_attempt(attempt),
+            key,
+            Retained::Fence { attempt },
+        );
+    }
+
+    /// Records that `attempt`, whose request has `digest`, has committed `ledger_key` at `timestamp`.
+    pub(crate) fn add_token(
+        &mut self,
+        store: &mut dyn GroupStore,
+        elapsed_ms: u64,
+        attempt: AttemptId,
+        ledger_key: &Key,
+        digest: u128,
+        timestamp: Timestamp,
+    ) {
+        let token = Retained::Token { digest, attempt, timestamp };
+        self.tokens.insert_record(store, elapsed_ms, RecordId::from_ledger_key(ledger_key), ledger_key, token);
+    }
+
+    pub(crate) fn get_tokens(&self) -> &RetentionLog {
+        &self.tokens
+    }
+}

@@ -1,0 +1,43 @@
+//! What the control plane has told the replicas about the cluster. None of it is stored.
+
+use crate::identity::ReplicaId;
+use coppicedb_protocol::{GroupId, NodeId};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
+
+/// Orders the voters of a group by how much each should lead. The least is the best.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LeaderRank {
+    pub is_outside_placement: bool,
+    pub is_degraded: bool,
+    /// Its index in the placement.
+    pub position: Option<usize>,
+}
+
+#[derive(Default)]
+pub(crate) struct ClusterView {
+    pub placements: FxHashMap<GroupId, Vec<NodeId>>,
+    pub removed_nodes: BTreeSet<NodeId>,
+    /// The shards of this process. A restore rolls them back together.
+    pub local_nodes: BTreeSet<NodeId>,
+    pub degraded_nodes: Vec<NodeId>,
+}
+
+impl ClusterView {
+    pub fn get_placement(&self, group_id: GroupId) -> &[NodeId] {
+        self.placements.get(&group_id).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn is_removed(&self, id: ReplicaId) -> bool {
+        self.removed_nodes.contains(&id.get_node_id())
+    }
+
+    pub fn get_leader_rank(&self, group_id: GroupId, id: ReplicaId) -> LeaderRank {
+        let position = self.get_placement(group_id).iter().position(|&node_id| node_id == id.get_node_id());
+        LeaderRank {
+            is_outside_placement: position.is_none(),
+            is_degraded: self.degraded_nodes.contains(&id.get_node_id()),
+            position,
+        }
+    }
+}
