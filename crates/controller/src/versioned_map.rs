@@ -5,8 +5,7 @@
 
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
-    ClusterMap, ClusterSettings, GroupId, GroupRecord, GroupStore, NodeId, NodeRecord, NodeState, PeerAddress,
-    TableRecord,
+    ClusterMap, ClusterSettings, GroupId, GroupRecord, NodeId, NodeRecord, NodeState, PeerAddress, TableRecord,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};

@@ -8,7 +8,7 @@ use crate::stalls::StallMonitor;
 use coppicedb_controller::{Agent, AgentOutput, DiskSpace, HostedReplica, LedGroup, LocalNode, encode_catalog_request};
 use coppicedb_protocol::{
     CallIdentity, CatalogRequest, ClientError, ClientRequest, ClientResponse, ClientResult, ClusterMap, DecodeError,
-    GroupError, GroupId, GroupLeader, GroupResult, Limit, MonotonicTime, NodeState, decode, encode,
+    GroupError, GroupId, GroupResult, Limit, MonotonicTime, NodeState, decode, encode,
 };
 use coppicedb_replica::ReplicaHost;
 use std::sync::Arc;

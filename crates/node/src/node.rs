@@ -18,8 +18,7 @@ use coppicedb_controller::{AdminRequest, AdminResult, Agent, AgentConfig};
 use coppicedb_network::{Received, Sender};
 use coppicedb_partition::PartitionLeader;
 use coppicedb_protocol::{
-    ClientRequest, ClusterMap, GroupId, GroupLeader, HybridClock, MonotonicTime, NodeId, NodeRecord, NodeState,
-    PeerAddress, Term,
+    ClientRequest, ClusterMap, GroupId, HybridClock, MonotonicTime, NodeId, NodeRecord, NodeState, PeerAddress, Term,
 };
 use coppicedb_replica::{ReplicaHost, ReplicaMessage};
 use coppicedb_router::{Router, RouterContext};

@@ -11,7 +11,7 @@ use crate::node::Node;
 use coppicedb_model::{Key, TableId};
 use coppicedb_protocol::{
     CallFingerprint, CallIdentity, ClientRequest, ClientResponse, ClusterMap, FailureCause, GroupId, GroupRequest,
-    GroupResponse, GroupResult, GroupStore, ItemWrite, Limit, MonotonicTime, Overload, WriteResult,
+    GroupResponse, GroupResult, ItemWrite, Limit, MonotonicTime, Overload, WriteResult,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use slab::Slab;

@@ -14,8 +14,8 @@ use crate::tables::DropProgress;
 use crate::tree::Tree;
 use crate::versions::ChangeTracker;
 use coppicedb_protocol::{
-    AttemptId, GroupCommand, GroupId, GroupLeader, GroupRequest, GroupResponse, GroupResult, GroupStore, LeaderContext,
-    LogIndex, MAX_CLEANUP_DELAY, MonotonicTime, RequestId,
+    AttemptId, GroupCommand, GroupId, GroupLeader, GroupRequest, GroupResponse, GroupResult, LeaderContext, LogIndex,
+    MAX_CLEANUP_DELAY, MonotonicTime, RequestId,
 };
 use std::time::Duration;
 

@@ -5,8 +5,7 @@
 use crate::RouteCache;
 use coppicedb_model::{Direction, Key, TableId};
 use coppicedb_protocol::{
-    ClientRequest, ClusterMap, GroupId, GroupRequest, GroupStore, ItemWrite, Keys, Prepare, ReadMode, RouteSource,
-    ScanRequest,
+    ClientRequest, ClusterMap, GroupId, GroupRequest, ItemWrite, Keys, Prepare, ReadMode, RouteSource, ScanRequest,
 };
 use smallvec::SmallVec;
 

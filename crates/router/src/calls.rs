@@ -14,8 +14,8 @@ use crate::round_trips::RoundTrips;
 use crate::{Delivery, RouteCache, RouterConfig, RouterContext, TryId};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
-    GroupError, GroupId, GroupRequest, GroupResponse, GroupResult, GroupStore, MAX_CLEANUP_DELAY, MonotonicTime,
-    NodeId, ReadMode, Route,
+    GroupError, GroupId, GroupRequest, GroupResponse, GroupResult, MAX_CLEANUP_DELAY, MonotonicTime, NodeId, ReadMode,
+    Route,
 };
 use slab::Slab;
 use smallvec::SmallVec;

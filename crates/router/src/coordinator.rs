@@ -13,8 +13,8 @@ use crate::addressing::find_key_indices;
 use crate::operation::{Step, Transition, convert_error};
 use crate::resolution::Resolution;
 use coppicedb_protocol::{
-    AttemptId, AttemptStatus, CallRecords, ClientError, ClientResponse, FENCING_TRY_NUMBER, GroupError, GroupId,
-    GroupRequest, GroupResponse, GroupResult, Keys, LedgerWrite, MonotonicTime, Prepare, Timestamp, TransactionResult,
+    AttemptId, AttemptStatus, ClientError, ClientResponse, FENCING_TRY_NUMBER, GroupError, GroupId, GroupRequest,
+    GroupResponse, GroupResult, Keys, LedgerWrite, MonotonicTime, Prepare, Timestamp, TransactionResult,
     UNKNOWN_TRY_NUMBER, Verdict, Vote, WriteRejection, WriteTransaction,
 };
 use smallvec::SmallVec;

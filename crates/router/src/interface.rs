@@ -1,8 +1,8 @@
 //! What the router needs from its node, and what it reports.
 
 use coppicedb_protocol::{
-    AttemptId, ClientResult, ClusterMap, GroupId, GroupRequest, GroupResult, GroupStore, HybridClock, Keys, Limit,
-    MonotonicTime, NodeId, Route,
+    AttemptId, ClientResult, ClusterMap, GroupId, GroupRequest, GroupResult, HybridClock, Keys, Limit, MonotonicTime,
+    NodeId, Route,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

@@ -12,12 +12,12 @@ use crate::operation::{Operation, Step, Transition, convert_error};
 use crate::read::ReadTransaction;
 use crate::resolution::Resolution;
 use crate::scan::Scan;
-use crate::{RouteCache, RouterConfig, RouterContext, RouterCounters, RouterMessage, RouterOutput, Transport, TryId};
+use crate::{RouteCache, RouterConfig, RouterContext, RouterCounters, RouterMessage, RouterOutput, TryId};
 use coppicedb_model::Key;
 use coppicedb_protocol::{
     AttemptId, ClientError, ClientRequest, ClientResponse, ClientResult, ClusterMap, FailureCause, GroupError, GroupId,
-    GroupLeader, GroupRequest, GroupResponse, GroupResult, GroupStore, Keys, MonotonicTime, NodeId, Page, ReadItems,
-    ReadMode, Route, TransactionResult,
+    GroupRequest, GroupResponse, GroupResult, Keys, MonotonicTime, NodeId, Page, ReadItems, ReadMode, Route,
+    TransactionResult,
 };
 use rustc_hash::FxHashMap;
 use slab::Slab;

@@ -12,8 +12,8 @@ use super::{
 };
 use coppicedb_model::{Key, KeyPosition, KeyRange, KeySchema, TableId};
 use coppicedb_protocol::{
-    AttemptId, ClusterMap, GroupCommand, GroupId, GroupStore, Inspection, InspectionRequest, PartitionId,
-    PartitionKind, PartitionView, TableRecord, compute_load,
+    AttemptId, ClusterMap, GroupCommand, GroupId, Inspection, InspectionRequest, PartitionId, PartitionKind,
+    PartitionView, TableRecord, compute_load,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::{cmp::Reverse, sync::Arc};

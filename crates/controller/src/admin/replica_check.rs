@@ -8,7 +8,7 @@ use super::find_leaders;
 use super::types::{ReplicaCheck, ReplicaChecksum};
 use crate::HostedReplica;
 use crate::messages::NodeDescription;
-use coppicedb_protocol::{ClusterMap, GroupId, GroupStore, LogIndex, MonotonicTime, NodeId, NodeRecord, NodeState};
+use coppicedb_protocol::{ClusterMap, GroupId, LogIndex, MonotonicTime, NodeId, NodeRecord, NodeState};
 use std::{collections::BTreeMap, time::Duration};
 
 const BASE_TIMEOUT: Duration = Duration::from_secs(20);

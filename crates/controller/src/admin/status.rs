@@ -6,7 +6,7 @@ use super::types::{ClusterStatus, GroupHealth, GroupStatus, NodeStatus};
 use crate::failure_domains::{FailureDomains, get_full_replica_count};
 use crate::messages::NodeDescription;
 use crate::topology::has_same_nodes;
-use coppicedb_protocol::{ClusterMap, GroupId, GroupLoad, GroupStore, NodeId, NodeRecord, NodeState};
+use coppicedb_protocol::{ClusterMap, GroupId, GroupLoad, NodeId, NodeRecord, NodeState};
 use std::collections::{BTreeMap, BTreeSet};
 
 fn build_node_status(node: &NodeRecord, description: Option<&NodeDescription>) -> NodeStatus {

@@ -7,7 +7,7 @@
 use super::Agent;
 use crate::messages::PeerMessage;
 use crate::topology::{get_report_interval, list_named_nodes};
-use coppicedb_protocol::{GroupId, GroupStore, MonotonicTime, NodeId, NodeState, PeerAddress, parse_shard_address};
+use coppicedb_protocol::{GroupId, MonotonicTime, NodeId, NodeState, PeerAddress, parse_shard_address};
 use std::{collections::BTreeSet, time::Duration};
 
 pub(super) const PING_INTERVAL: Duration = Duration::from_millis(500);

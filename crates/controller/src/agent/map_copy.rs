@@ -7,9 +7,7 @@ use super::Agent;
 use crate::AgentOutput;
 use crate::messages::{Answer, PeerMessage};
 use crate::versioned_map::{BOOTSTRAP_VERSION, MapDelta, VersionedMap};
-use coppicedb_protocol::{
-    ClusterMap, DecodeError, GroupStore, MonotonicTime, NodeId, NodeState, PeerAddress, decode, encode,
-};
+use coppicedb_protocol::{ClusterMap, DecodeError, MonotonicTime, NodeId, NodeState, PeerAddress, decode, encode};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};

@@ -12,8 +12,8 @@ use crate::messages::{Answer, ControllerRequest, ControllerResponse, NodeDescrip
 use crate::topology::get_down_timeout;
 use crate::{AdminError, AdminRequest, AdminResponse, Confirmation};
 use coppicedb_protocol::{
-    CallIdentity, CatalogRequest, CatalogResponse, GroupId, GroupRecord, GroupRequest, GroupResponse, GroupStore,
-    MonotonicTime, NodeId, NodeRecord, NodeState, PeerAddress, SplitLimits, TableChange, TableRecord,
+    CallIdentity, CatalogRequest, CatalogResponse, GroupId, GroupRecord, GroupRequest, GroupResponse, MonotonicTime,
+    NodeId, NodeRecord, NodeState, PeerAddress, SplitLimits, TableChange, TableRecord,
 };
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};

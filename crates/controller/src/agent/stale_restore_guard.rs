@@ -10,7 +10,7 @@
 
 use super::Agent;
 use crate::messages::PeerMessage;
-use coppicedb_protocol::{GroupRecord, GroupStore, NodeId, NodeRecord, NodeState, PeerAddress, is_same_process};
+use coppicedb_protocol::{GroupRecord, NodeId, NodeRecord, NodeState, PeerAddress, is_same_process};
 use std::collections::BTreeSet;
 
 pub(super) struct StaleRestoreGuard {

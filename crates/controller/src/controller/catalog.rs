@@ -11,8 +11,8 @@ use crate::topology::list_named_nodes;
 use crate::versioned_map::{Record, RecordKey};
 use coppicedb_model::{KeyAttribute, KeySchema, KeyType, TableId};
 use coppicedb_protocol::{
-    CallRecords, CatalogRequest, CatalogResponse, GroupError, GroupId, GroupStore, LeaderContext, MAX_TAG_COUNT,
-    MonotonicTime, NodeId, RequestId, TableChange, TableRecord, TableSettings, get_encoded_bytes, is_valid_table_name,
+    CallRecords, CatalogRequest, CatalogResponse, GroupError, GroupId, LeaderContext, MAX_TAG_COUNT, MonotonicTime,
+    NodeId, RequestId, TableChange, TableRecord, TableSettings, get_encoded_bytes, is_valid_table_name,
 };
 use std::{ops::Bound, sync::Arc, time::Duration};
 

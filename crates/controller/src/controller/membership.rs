@@ -14,9 +14,7 @@ use crate::planner::{GroupObservation, NodeObservation};
 use crate::topology::{find_superseded_nodes, get_down_timeout, has_same_nodes, list_named_nodes};
 use crate::versioned_map::Record;
 use coppicedb_model::TableId;
-use coppicedb_protocol::{
-    ClusterMap, GroupRecord, GroupStore, MonotonicTime, NodeId, NodeRecord, NodeState, format_shard_address,
-};
+use coppicedb_protocol::{ClusterMap, GroupRecord, MonotonicTime, NodeId, NodeRecord, NodeState, format_shard_address};
 use rustc_hash::FxHashSet;
 use std::time::Duration;
 

@@ -6,8 +6,8 @@
 use super::Observations;
 use super::capacity::CapacityWeights;
 use coppicedb_protocol::{
-    ClusterMap, GroupCommand, GroupId, GroupLoad, GroupRecord, GroupStore, MonotonicTime, NodeId, NodeRecord,
-    SplitLimits, compute_load,
+    ClusterMap, GroupCommand, GroupId, GroupLoad, GroupRecord, MonotonicTime, NodeId, NodeRecord, SplitLimits,
+    compute_load,
 };
 use rustc_hash::FxHashMap;
 use std::{cmp::Reverse, time::Duration};

@@ -7,7 +7,7 @@ use crate::layout::{ITEMS, RecordKind};
 use crate::leader::{BACKGROUND_STEP_INTERVAL, PartitionLeader};
 use coppicedb_model::{Key, KeyRange, TableId};
 use coppicedb_protocol::{
-    Barrier, Effect, GroupId, GroupStore, LeaderContext, LeaderOutput, MonotonicTime, Route, Timestamp, encode,
+    Barrier, Effect, GroupId, LeaderContext, LeaderOutput, MonotonicTime, Route, Timestamp, encode,
 };
 use std::time::Duration;
 

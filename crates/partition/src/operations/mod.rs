@@ -17,7 +17,7 @@ use crate::tree::Usage;
 use coppicedb_model::{Change, Item, Key, TableId};
 use coppicedb_protocol::{
     Barrier, Effect, GroupError, GroupRequest, GroupResponse, GroupStore, Keys, LeaderContext, LogIndex, MonotonicTime,
-    RequestId, Route, RouteSource,
+    RequestId, Route,
 };
 
 /// A leaf's record is stored again when its size has changed by this fraction of the limit.

@@ -10,8 +10,7 @@ use crate::shape::Access;
 use bytes::BytesMut;
 use coppicedb_model::{Direction, Item, Key, KeyRange, POSITION_BYTES, get_next_key};
 use coppicedb_protocol::{
-    AttemptId, Barrier, GroupResponse, GroupStore, Keys, LeaderContext, LogIndex, ReadMode, ReadVersion, RequestId,
-    ScanRequest,
+    AttemptId, Barrier, GroupResponse, Keys, LeaderContext, LogIndex, ReadMode, ReadVersion, RequestId, ScanRequest,
 };
 
 /// The items of a page share allocations of this size.
