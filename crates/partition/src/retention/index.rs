@@ -117,9 +117,12 @@ impl RecordIndex {
 
     fn extend_open_segment(&mut self, hashes: &[[u8; size_of::<u64>()]], summary: Summary) {
         let first_sequence = summary.end_sequence - hashes.len() as u64;
-        // The earlier records have expired, or the store has failed and the node stops after this turn.
+        // The earlier records have expired, or their blocks are unreadable.
         if first_sequence != self.get_end_sequence() {
             self.open_segment = Segment::new(self.column, first_sequence);
+        } else if !self.open_segment.has_capacity(hashes.len()) {
+            // A salvage loads every record whose blocks and pages are unreadable.
+            self.start_segment();
         }
         self.open_segment.add_records(hashes.iter().map(|hash| u64::from_le_bytes(*hash)), summary);
         self.latest_floor = self.latest_floor.max(summary.floor);
@@ -411,6 +414,15 @@ mod tests {
         assert_eq!(fixture.count_page_reads(10_000), 3 * 10_000);
         fixture.finish_background_work();
         assert!(fixture.count_page_reads(10_000) < 10);
+    }
+
+    #[test]
+    fn test_any_count_of_records_loads_without_a_readable_index() {
+        let mut fixture = Fixture::new(4);
+        fixture.append_random_hashes(2 * MAX_SEGMENT_RECORD_COUNT);
+        fixture.store.write(Effect::DeleteRange { column: RETENTION_INDEX, range: KeyRange::ALL });
+        fixture.replace_leader();
+        fixture.assert_records_are_found(0);
     }
 
     #[test]

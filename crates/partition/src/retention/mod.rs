@@ -87,13 +87,15 @@ impl RetentionLog {
     pub(crate) fn load(store: &mut dyn GroupStore, column: Column, lifetime: Duration) -> Self {
         let mut index = RecordIndex::load(store, column);
         let first_sequence = index.get_end_sequence();
+        // Without its index, this scan would decode every record, and the caller discards the result.
+        let is_index_complete = !store.has_failed();
         store.scan(column, &build_range_from(first_sequence), Direction::Forward, &mut |key, value| {
             let mut uncounted_bytes = value.len();
             for (sequence, record) in decode_bundle(key, value, first_sequence) {
                 let summary = summarize_record(sequence, &record);
                 index.add_record(record.0.id.compute_hash(), summary, std::mem::take(&mut uncounted_bytes));
             }
-            true
+            is_index_complete
         });
         Self { column, lifetime_ms: lifetime.as_millis() as u64, index, next_expiry_ms: 0 }
     }

@@ -108,6 +108,11 @@ impl Segment {
         (self.summary.end_sequence - self.first_sequence) as usize
     }
 
+    /// Returns whether the offsets of `record_count` further records fit an entry.
+    pub(super) fn has_capacity(&self, record_count: usize) -> bool {
+        self.count_records() + record_count <= 1 << OFFSET_BITS
+    }
+
     pub(super) fn is_sealed(&self) -> bool {
         self.shards.is_empty()
     }
@@ -131,7 +136,7 @@ impl Segment {
             self.shards[select_part(hash, SHARD_COUNT)].insert(hash, offset);
         }
         self.summary.append_summary(summary);
-        assert!(self.count_records() <= 1 << OFFSET_BITS, "record_count={} overflows an entry", self.count_records());
+        assert!(self.has_capacity(0), "record_count={} overflows an entry", self.count_records());
     }
 
     fn count_pages(&self) -> usize {
