@@ -1,6 +1,7 @@
 //! Settings and resources of the operating system process.
 
 use crate::options::{LogFormat, LogOptions};
+use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::sync::{Arc, atomic::AtomicBool};
@@ -51,6 +52,11 @@ pub fn get_open_file_limit() -> u64 {
 pub fn grow_descriptor_table() {
     let highest_descriptor = get_open_file_limit().min(MAX_RESERVED_DESCRIPTOR_COUNT) - 1;
     rustix::io::fcntl_dupfd_cloexec(io::stderr(), highest_descriptor as i32).ok();
+}
+
+/// Makes every file and directory that the process creates accessible only to its user, also those of libraries.
+pub fn restrict_file_modes() {
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
 }
 
 /// Lowers the CPU priority of the calling thread, and lets any thread that wakes preempt it.

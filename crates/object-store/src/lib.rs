@@ -10,9 +10,8 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
-use std::os::unix::fs::DirBuilderExt;
 use std::sync::{Arc, LazyLock, Mutex};
-use std::{collections::VecDeque, fs::DirBuilder, ops::Range, time::Duration};
+use std::{collections::VecDeque, ops::Range, time::Duration};
 use tokio::runtime::{Builder, Runtime};
 
 const THREAD_COUNT: usize = 2;
@@ -110,17 +109,7 @@ impl ObjectArchive {
 
 impl Archive for ObjectArchive {
     async fn put_object(&self, name: &str, content: Bytes) -> Result<()> {
-        let directory = self.location.url.strip_prefix("file://").map(String::from);
-        self.run_request(name, async move |store, path| {
-            // A new directory is as private as a data directory. The put reports a failure.
-            if let Some(directory) = directory {
-                tokio::task::spawn_blocking(|| DirBuilder::new().recursive(true).mode(0o700).create(directory))
-                    .await
-                    .ok();
-            }
-            store.put(&path, content.into()).await.map(drop)
-        })
-        .await
+        self.run_request(name, async move |store, path| store.put(&path, content.into()).await.map(drop)).await
     }
 
     async fn get_object(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes> {

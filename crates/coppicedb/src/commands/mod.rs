@@ -146,6 +146,7 @@ pub fn run_command(command: Command) -> Result<()> {
 
 fn run_node_process(options: &NodeOptions) -> ! {
     process::grow_descriptor_table();
+    process::restrict_file_modes();
     process::initialize_logging(&options.log);
     let result = startup_checks::check_node_options(options).and_then(|()| runtime::run_node(options));
     match &result {

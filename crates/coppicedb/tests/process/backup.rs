@@ -1,7 +1,7 @@
 //! Backups to a directory, and restores from it.
 
 use crate::bank::{Bank, TABLE_NAME};
-use crate::harness::{Cluster, Sandbox, wait_until};
+use crate::harness::{Cluster, Sandbox, assert_private_entries, wait_until};
 use rustix::process::Signal;
 use serde_json::json;
 use std::{fs, path::PathBuf, time::UNIX_EPOCH};
@@ -65,6 +65,7 @@ fn test_restore_names_a_damaged_or_missing_object_and_creates_no_table() {
     let path = start_backup(&cluster);
     wait_until_archived(&cluster);
     cluster.sandbox.expect_success(&format!("backup stop {}", format_endpoint(&cluster, 1)));
+    assert_private_entries(&path);
     let directory = fs::read_dir(path.join("data")).unwrap().next().unwrap().unwrap().path();
     let mut names = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
     let name = names.find(|name| name.contains("-base-")).unwrap();

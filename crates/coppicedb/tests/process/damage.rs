@@ -2,7 +2,7 @@
 
 use crate::bank::Bank;
 use crate::client::Client;
-use crate::harness::{Cluster, wait_until};
+use crate::harness::{Cluster, assert_private_entries, wait_until};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::fs;
@@ -117,6 +117,7 @@ fn test_two_nodes_with_truncated_manifests_keep_their_tables_and_are_refilled() 
     for (node, expected_count) in cluster.nodes.iter().zip(table_counts) {
         let quarantines = find_paths(&node.data_dir, "damaged-");
         assert_eq!(quarantines.iter().flat_map(|path| find_paths(path, ".sst")).count(), expected_count);
+        quarantines.iter().for_each(|path| assert_private_entries(path));
     }
 }
 

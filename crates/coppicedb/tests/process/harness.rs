@@ -5,6 +5,7 @@ use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use serde::Deserialize;
 use serde_json::Value;
 use std::net::{Ipv4Addr, TcpListener};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output};
 use std::time::{Duration, Instant};
@@ -302,5 +303,16 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         self.stop_supervisor();
+    }
+}
+
+/// Asserts that only their owner can access the entries below `directory`, at any depth.
+pub fn assert_private_entries(directory: &Path) {
+    for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
+        let metadata = entry.metadata().unwrap();
+        assert_eq!(metadata.mode() & 0o077, 0, "path={}", entry.path().display());
+        if metadata.is_dir() {
+            assert_private_entries(&entry.path());
+        }
     }
 }
