@@ -169,8 +169,9 @@ async fn start_backup(host: &impl Host, destination: Location, retention_seconds
         backup.retention_seconds = retention_seconds;
         return state.save(host).await;
     }
+    let previous_epoch = state.value.as_ref().map_or(0, |backup| backup.epoch.0);
     let backup = state.value.insert(Backup {
-        name: format!("{cluster_name}-{:016x}", host.generate_id()),
+        name: format!("{cluster_name}-{previous_epoch:08x}-{:016x}", host.generate_id()),
         epoch: TableId::default(),
         destination,
         retention_seconds,

@@ -23,7 +23,7 @@ const MAX_POINT_AGE_SECONDS: u64 = 60;
 /// Names the objects that belong to one manifest.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ObjectNames {
-    /// Unique for each start of a backup.
+    /// Unique for each start of a backup. Those of one cluster ascend.
     pub backup_name: String,
     pub manifest_number: u64,
 }
@@ -130,16 +130,17 @@ impl Manifest {
     }
 }
 
-/// Returns the latest point at or before `unix_seconds`, with its manifest and that manifest's name.
+/// Returns the latest point at or before `unix_seconds`, or else the latest of all, with its manifest and that manifest's
+/// name. Manifests are ordered by their names, because a wall clock that was ahead has left points with future times.
 pub(crate) async fn find_point(archive: &impl Archive, unix_seconds: Option<u64>) -> Result<(Point, Manifest, String)> {
-    let mut candidates = Vec::new();
+    let mut candidates = BTreeMap::new();
     for object in archive.list_objects(MANIFEST_DIRECTORY).await? {
         if let [_, first, last] = parse_name_numbers(&object.name).take(3).collect::<Vec<_>>()[..] {
-            candidates.push((first, last, object.name));
+            candidates.insert(object.name, (first, last));
         }
     }
-    let earliest = candidates.iter().map(|(first, ..)| *first).min();
-    let (Some(earliest), Some(latest)) = (earliest, candidates.iter().map(|(_, last, _)| *last).max()) else {
+    let earliest = candidates.values().map(|(first, _)| *first).min();
+    let Some((earliest, &(_, latest))) = earliest.zip(candidates.values().next_back()) else {
         return Err(BackupError::Permanent("the source has no restorable backup".into()));
     };
     let unix_seconds = unix_seconds.unwrap_or(latest);
@@ -147,10 +148,13 @@ pub(crate) async fn find_point(archive: &impl Archive, unix_seconds: Option<u64>
         let [time, earliest, latest] = [unix_seconds, earliest, latest].map(format_unix_time);
         BackupError::Permanent(format!("time={time} is outside the backup's {earliest} to {latest}, or in a gap of it"))
     };
-    candidates.retain(|(first, ..)| (*first..=latest).contains(&unix_seconds));
-    let (_, name) = candidates.into_iter().map(|(_, last, name)| (last, name)).max().ok_or_else(create_error)?;
-    let manifest = Manifest::read_object(archive, &name).await?;
+    if candidates.values().all(|(_, last)| *last < unix_seconds) {
+        return Err(create_error());
+    }
     let usable_seconds = unix_seconds.saturating_sub(MAX_POINT_AGE_SECONDS)..=unix_seconds;
+    candidates.retain(|_, (first, last)| *first <= unix_seconds && *last >= *usable_seconds.start());
+    let (name, _) = candidates.pop_last().ok_or_else(create_error)?;
+    let manifest = Manifest::read_object(archive, &name).await?;
     let point = manifest.points.iter().rfind(|point| usable_seconds.contains(&point.unix_seconds));
     Ok((*point.ok_or_else(create_error)?, manifest, name))
 }

@@ -4,6 +4,28 @@ use crate::block::delete_objects;
 use crate::manifest::parse_name_numbers;
 use crate::rounds::Backup;
 use crate::{Host, Result};
+use serde::{Deserialize, Serialize};
+
+/// Objects are deleted this many times in a retention period. That bounds the list of bases, which is part of one item.
+const DELETIONS_PER_PERIOD: u64 = 64;
+
+/// No point from `first_unix_seconds` on needs a manifest or an object before `first_manifest_number`.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct RetainedBase {
+    pub first_manifest_number: u64,
+    pub first_unix_seconds: u64,
+}
+
+/// Appends `base` to `bases`, unless the last one is the same or recent. An omitted base is deleted with the one before it.
+pub(crate) fn record_base(bases: &mut Vec<RetainedBase>, base: RetainedBase, retention_seconds: u64) {
+    let is_superseded = |last: &RetainedBase| {
+        last.first_manifest_number != base.first_manifest_number
+            && last.first_unix_seconds.abs_diff(base.first_unix_seconds) >= retention_seconds / DELETIONS_PER_PERIOD
+    };
+    if bases.last().is_none_or(is_superseded) {
+        bases.push(base);
+    }
+}
 
 impl Backup {
     /// Forgets the bases that only times before the retention period need. Returns whether there were any.
@@ -26,5 +48,21 @@ impl Backup {
             delete_objects(&host.open_archive(&self.destination)?, &directory, is_expired).await?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_list_of_bases_stays_short_when_each_minute_has_a_new_base() {
+        const RETENTION_SECONDS: u64 = 7 * 24 * 3_600;
+        let mut bases = Vec::new();
+        for first_unix_seconds in (0..RETENTION_SECONDS).step_by(5) {
+            let base = RetainedBase { first_manifest_number: first_unix_seconds / 60, first_unix_seconds };
+            record_base(&mut bases, base, RETENTION_SECONDS);
+        }
+        assert_eq!(bases.len() as u64, DELETIONS_PER_PERIOD);
     }
 }

@@ -12,6 +12,7 @@ use crate::base::scan_base;
 use crate::block::Block;
 use crate::cluster::{call_archive, create_response_error, list_data_groups, wait_for_map};
 use crate::manifest::{Base, Manifest, ObjectNames, Point};
+use crate::retention::{RetainedBase, record_base};
 use crate::segment::UploadTask;
 use crate::state::StoredState;
 use crate::task::{Task, run_task};
@@ -49,12 +50,6 @@ pub(crate) struct Backup {
     pub problem: Option<String>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct RetainedBase {
-    pub first_manifest_number: u64,
-    pub first_unix_seconds: u64,
-}
-
 impl Backup {
     pub fn is_running(&self, map: &ClusterMap) -> bool {
         !map.is_table_dropped(self.epoch)
@@ -74,8 +69,12 @@ async fn sample_points(host: &impl Host, points: &PendingPoints) {
         host.sleep(Duration::from_nanos((1_000_000_000 - host.read_wall_clock().subsec_nanos()).into())).await;
         let response = host.execute_request(ClientRequest::Job(Box::new(JobRequest::ReadClock))).await;
         if let Ok(ClientResponse::Job(JobResponse::Clock(timestamp))) = response {
+            let map = host.get_map();
+            let local_seconds = host.read_wall_clock().as_secs();
+            // A time that is too early would make the retention period delete the bases before it.
+            let unix_seconds = local_seconds.max(host.fetch_agreed_unix_seconds().await.unwrap_or(0));
             let mut points = points.borrow_mut();
-            points.push_back((Point { unix_seconds: host.read_wall_clock().as_secs(), timestamp }, host.get_map()));
+            points.push_back((Point { unix_seconds, timestamp }, map));
             if points.len() > MAX_PENDING_POINT_COUNT {
                 points.pop_front();
             }
@@ -263,11 +262,12 @@ impl<H: Host> Archiver<'_, H> {
         }
         manifest.tables = tables.into_values().map(|(table, first, last)| (table, first..=last)).collect();
         backup.latest_point = manifest.points.last().copied().or(backup.latest_point);
-        let first_manifest_number = base.first_manifest_number;
-        if let Some(point) = manifest.points.first()
-            && backup.bases.last().is_none_or(|last| last.first_manifest_number != first_manifest_number)
-        {
-            backup.bases.push(RetainedBase { first_manifest_number, first_unix_seconds: point.unix_seconds });
+        if let Some(point) = manifest.points.first() {
+            let base = RetainedBase {
+                first_manifest_number: base.first_manifest_number,
+                first_unix_seconds: point.unix_seconds,
+            };
+            record_base(&mut backup.bases, base, backup.retention_seconds);
         }
     }
 

@@ -1,6 +1,6 @@
 //! Runs the shipped backup code beside every simulated node, on one object store in memory.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::{future::poll_fn, ops::Range, pin::pin, rc::Rc, sync::Arc, task::Poll, time::Duration};
 
@@ -14,7 +14,7 @@ use crate::simulation::Simulation;
 use crate::world::{Endpoint, Input};
 
 const PROCESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
-const START_UNIX_TIME: Duration = Duration::from_secs(1_000_000);
+const START_UNIX_SECONDS: u64 = 1_000_000;
 
 /// While faults are injected, some requests are slow, and some fail before or after their effect.
 #[derive(Clone)]
@@ -65,6 +65,8 @@ impl Archive for MemoryArchive {
 pub(super) struct SimulatedHost {
     archive: MemoryArchive,
     config: BackupConfig,
+    /// The error of the wall clock that the coordinator reads. The agreed time stays right.
+    clock_error_seconds: Rc<Cell<i64>>,
     /// The shard, and the id of its process.
     instance: (Endpoint, u64),
 }
@@ -73,7 +75,15 @@ impl SimulatedHost {
     /// Returns a template without a node.
     pub fn new(simulation: &Simulation, config: BackupConfig) -> Self {
         let archive = MemoryArchive { simulation: simulation.clone(), objects: Rc::default() };
-        Self { archive, config, instance: Default::default() }
+        Self { archive, config, clock_error_seconds: Rc::default(), instance: Default::default() }
+    }
+
+    pub fn set_clock_error(&self, error_seconds: i64) {
+        self.clock_error_seconds.set(error_seconds);
+    }
+
+    pub fn get_true_unix_seconds(&self) -> u64 {
+        START_UNIX_SECONDS + self.archive.simulation.get_time().as_secs()
     }
 
     fn list_instances(&self) -> Vec<(Endpoint, u64)> {
@@ -148,11 +158,12 @@ impl Host for SimulatedHost {
     }
 
     fn read_wall_clock(&self) -> Duration {
-        START_UNIX_TIME + self.archive.simulation.get_time()
+        Duration::from_secs(START_UNIX_SECONDS.saturating_add_signed(self.clock_error_seconds.get()))
+            + self.archive.simulation.get_time()
     }
 
     async fn fetch_agreed_unix_seconds(&self) -> Option<u64> {
-        Some(self.read_wall_clock().as_secs())
+        Some(self.get_true_unix_seconds())
     }
 
     async fn sleep(&self, duration: Duration) {

@@ -4,7 +4,7 @@ mod host;
 
 use std::rc::Rc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use coppicedb_backup::{BackupConfig, BackupError, BackupStatus, Host, JobStatus, Location, Request, Response};
 use futures::future::{RemoteHandle, try_join};
 
@@ -81,9 +81,8 @@ impl BackupCheck {
     }
 
     /// Returns `None` if `time` is in a gap of the backup.
-    async fn restore_tables(&self, time: u64, table_suffix: &str) -> Result<Option<JobStatus>> {
-        let request =
-            Request::Restore { source: build_location(), time: Some(time), table_suffix: table_suffix.into() };
+    async fn restore_tables(&self, time: Option<u64>, table_suffix: &str) -> Result<Option<JobStatus>> {
+        let request = Request::Restore { source: build_location(), time, table_suffix: table_suffix.into() };
         if let Err(error) = self.execute_request(request).await {
             return if error.to_string().contains("gap") { Ok(None) } else { Err(error.into()) };
         }
@@ -97,7 +96,7 @@ impl BackupCheck {
     }
 
     async fn check_restore(&self, time: u64, table_suffix: &str) -> Result<()> {
-        let Some(job) = self.restore_tables(time, table_suffix).await? else { return Ok(()) };
+        let Some(job) = self.restore_tables(Some(time), table_suffix).await? else { return Ok(()) };
         let name = format!("{TABLE_NAME}{table_suffix}");
         let table_id = loop {
             let map = self.simulation.get_map().unwrap_or_default();
@@ -110,7 +109,30 @@ impl BackupCheck {
         self.receipts.check_copy(table_id, job.timestamp.context("a restore has no timestamp")?).await
     }
 
-    /// Checks restores to the time of the traffic, and in some runs one after the earlier bases have expired.
+    /// Sets the coordinator's wall clock far ahead and then far behind, and checks the times of later restores.
+    async fn check_wrong_clock(&self) -> Result<()> {
+        let error_seconds = 2 * LONG_RETENTION_SECONDS as i64;
+        let is_ahead = |status: &BackupStatus| status.latest_restorable_time > Some(self.host.get_true_unix_seconds());
+        self.host.set_clock_error(error_seconds);
+        self.wait_for_backup(is_ahead).await?;
+        let expected_time = Some(self.host.get_true_unix_seconds());
+        self.host.set_clock_error(-error_seconds);
+        let latest_time = self.wait_for_backup(|status| !is_ahead(status)).await?.latest_restorable_time;
+        self.host.set_clock_error(0);
+        ensure!(latest_time >= expected_time, "the backup has latest_time={latest_time:?}, before {expected_time:?}");
+        for (time, table_suffix) in [(None, "-4"), (latest_time, "-5")] {
+            let restored_time = self.restore_tables(time, table_suffix).await?.and_then(|job| job.time);
+            let expected_times = latest_time..=time.or(Some(self.host.get_true_unix_seconds()));
+            ensure!(
+                expected_times.contains(&restored_time),
+                "restored_time={restored_time:?} is not in {expected_times:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Checks restores to the time of the traffic, and in some runs after a wrong clock or after the earlier bases have
+    /// expired.
     pub async fn verify_restores(&self) -> Result<()> {
         let mut rng = self.simulation.fork_rng();
         let end_time = self.host.read_wall_clock().as_secs();
@@ -127,6 +149,9 @@ impl BackupCheck {
             self.start_backup(LONG_RETENTION_SECONDS).await?;
             let time = self.wait_for_backup(|_| true).await?.earliest_restorable_time;
             self.check_restore(time.context("every base has expired")?, "-3").await?;
+        }
+        if rng.u8(..4) == 0 {
+            self.check_wrong_clock().await?;
         }
         self.execute_request(Request::BackupStop).await?;
         Ok(())
