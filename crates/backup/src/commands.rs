@@ -87,6 +87,8 @@ pub struct JobStatus {
     pub timestamp: Option<Timestamp>,
     /// The number of tables that the job creates.
     pub table_count: u64,
+    /// The tables that existed at `time` and are not restored, because no scan of the backup had read them yet.
+    pub omitted_tables: Vec<String>,
     /// The directory of an export, below its destination.
     pub directory: Option<String>,
     pub phase: String,
@@ -98,6 +100,7 @@ pub struct JobStatus {
 
 /// Executes an operator's request.
 pub async fn execute_request(host: &impl Host, request: Request) -> Result<Response> {
+    let mut omitted_tables = Vec::new();
     let kind = match request {
         Request::BackupStart { destination, retention_seconds } => {
             start_backup(host, destination, retention_seconds).await?;
@@ -113,7 +116,10 @@ pub async fn execute_request(host: &impl Host, request: Request) -> Result<Respo
         Request::BackupStatus => return describe_backup(host).await,
         Request::JobStatus => return Ok(Response::Job(load_job(host).await?.value.status)),
         Request::Restore { source, time, table_suffix } => {
-            JobKind::Restore { point: select_point(host, source, time).await?.0, table_suffix }
+            let (point, manifest) = select_point(host, source, time).await?;
+            let (_, uncovered_tables) = manifest.list_tables(point.point);
+            omitted_tables.extend(uncovered_tables.iter().map(|table| table.name.clone()));
+            JobKind::Restore { point, table_suffix }
         }
         Request::Import { source, table, key_schema } => {
             list_data_files(&host.open_archive(&source)?).await?;
@@ -123,7 +129,7 @@ pub async fn execute_request(host: &impl Host, request: Request) -> Result<Respo
             plan_export(host, source, time, &table, destination).await?
         }
     };
-    start_job(host, kind).await.map(Response::Job)
+    start_job(host, kind, omitted_tables).await.map(Response::Job)
 }
 
 async fn load_backup(host: &impl Host) -> Result<Option<Backup>> {
@@ -211,7 +217,7 @@ async fn plan_export(
         return Err(BackupError::Permanent("an export reads a backup; run `coppice backup start` first".into()));
     };
     let (point, manifest) = select_point(host, source, time).await?;
-    let Some(table) = manifest.list_tables(point.point).find(|table| table.name == table_name) else {
+    let Some(table) = manifest.list_tables(point.point).0.into_iter().find(|table| table.name == table_name) else {
         let time = crate::format_unix_time(point.point.unix_seconds);
         return Err(BackupError::Permanent(format!("the backup has no table {table_name} at {time}")));
     };
@@ -219,7 +225,7 @@ async fn plan_export(
     Ok(JobKind::Export { point, table_id: table.id, destination, directory })
 }
 
-async fn start_job(host: &impl Host, kind: JobKind) -> Result<JobStatus> {
+async fn start_job(host: &impl Host, kind: JobKind, omitted_tables: Vec<String>) -> Result<JobStatus> {
     let mut state = load_job(host).await?;
     if state.value.kind.is_some() {
         return Err(BackupError::Transient("another restore, import or export is running".into()));
@@ -244,6 +250,7 @@ async fn start_job(host: &impl Host, kind: JobKind) -> Result<JobStatus> {
         time: point.map(|point| point.unix_seconds),
         timestamp: point.map(|point| point.timestamp),
         table_count: tables.len() as u64,
+        omitted_tables,
         directory,
         phase: "starting".into(),
         ..JobStatus::default()

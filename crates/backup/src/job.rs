@@ -71,7 +71,7 @@ impl JobKind {
         Ok(match self {
             Self::Restore { point, table_suffix } => {
                 let manifest = Manifest::read_object(&host.open_archive(&point.source)?, &point.manifest_name).await?;
-                let tables = manifest.list_tables(point.point).map(|table| {
+                let tables = manifest.list_tables(point.point).0.into_iter().map(|table| {
                     let key_schema = table.key_schema.clone();
                     let settings = table.settings.clone();
                     (table.id, NewTable { name: format!("{}{table_suffix}", table.name), key_schema, settings })

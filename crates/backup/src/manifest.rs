@@ -94,8 +94,10 @@ pub(crate) struct Manifest {
     /// The size of the segments since `base` was completed.
     pub log_bytes: u64,
     pub points: Vec<Point>,
-    /// Each table, with the seconds of the points that have it.
+    /// Each table, with the seconds of the points at which it exists.
     pub tables: Vec<(Arc<TableRecord>, RangeInclusive<u64>)>,
+    /// Those of `tables` that cannot be restored from `base`.
+    pub uncovered_table_ids: BTreeSet<TableId>,
 }
 
 impl Manifest {
@@ -125,8 +127,10 @@ impl Manifest {
         }
     }
 
-    pub fn list_tables(&self, point: Point) -> impl Iterator<Item = &Arc<TableRecord>> {
-        self.tables.iter().filter(move |(_, seconds)| seconds.contains(&point.unix_seconds)).map(|(table, _)| table)
+    /// Returns the tables of `point` that can be restored, and the others.
+    pub fn list_tables(&self, point: Point) -> (Vec<&TableRecord>, Vec<&TableRecord>) {
+        let tables = self.tables.iter().filter(|(_, seconds)| seconds.contains(&point.unix_seconds));
+        tables.map(|(table, _)| &**table).partition(|table| !self.uncovered_table_ids.contains(&table.id))
     }
 }
 

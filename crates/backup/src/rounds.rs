@@ -255,11 +255,13 @@ impl<H: Host> Archiver<'_, H> {
                 break;
             }
             manifest.points.push(*point);
-            for table in map.iterate_user_tables().filter(|table| is_table_covered(base, table.id, loaded)) {
+            for table in map.iterate_user_tables() {
                 let first = tables.get(&table.id).map_or(point.unix_seconds, |(_, first, _)| *first);
                 tables.insert(table.id, (table.clone(), first, point.unix_seconds));
             }
         }
+        manifest.uncovered_table_ids =
+            tables.keys().copied().filter(|&id| !is_table_covered(base, id, loaded)).collect();
         manifest.tables = tables.into_values().map(|(table, first, last)| (table, first..=last)).collect();
         backup.latest_point = manifest.points.last().copied().or(backup.latest_point);
         if let Some(point) = manifest.points.first() {

@@ -201,5 +201,12 @@ fn run_job(options: &ClientOptions, request: &Request, describe_result: impl Fn(
         bail!("{error}");
     }
     let text = if options.json { serde_json::to_string(&job)? } else { describe_result(&job) };
-    Ok(writeln!(stdout(), "{text}")?)
+    writeln!(stdout(), "{text}")?;
+    ensure!(
+        job.omitted_tables.is_empty(),
+        "tables={:?} are not restored, because the backup had not scanned them since their import or restore; repeat \
+         that, or choose a later --time",
+        job.omitted_tables
+    );
+    Ok(())
 }

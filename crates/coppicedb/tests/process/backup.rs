@@ -89,3 +89,20 @@ fn test_restore_names_a_damaged_or_missing_object_and_creates_no_table() {
     sandbox.expect_success(&restore);
     bank.assert_balances(other_cluster.create_client());
 }
+
+#[test]
+fn test_restore_names_a_loaded_table_that_no_scan_has_read() {
+    let cluster = Cluster::start_in(Sandbox::new(), "");
+    let mut bank = Bank::start_load(|| cluster.create_client());
+    bank.stop_load();
+    let restore =
+        format!("restore --source file://{} {}", start_backup(&cluster).display(), format_endpoint(&cluster, 0));
+    wait_until_archived(&cluster);
+    cluster.sandbox.expect_success(&format!("{restore} --table-suffix -copy"));
+    let unix_seconds = UNIX_EPOCH.elapsed().unwrap().as_secs() + 1;
+    wait_until_archived(&cluster);
+    let arguments = format!("{restore} --table-suffix -later --time {unix_seconds}");
+    cluster.sandbox.expect_failure(&arguments, &format!("tables=[\"{TABLE_NAME}-copy\"] are not restored"));
+    let request = json!({ "TableName": format!("{TABLE_NAME}-later") });
+    assert!(cluster.create_client().call_operation("DescribeTable", &request).is_ok());
+}
