@@ -89,6 +89,21 @@ def test_reads_select_literal_attribute_names(client, table):
     assert (response["Items"], response["ScannedCount"]) == ([{"a.b": {"N": "1"}}, {"a.b": {"N": "3"}}], 3)
 
 
+def test_key_conditions_combine_with_other_expressions(client, table):
+    put_items(client, table, [build_item("a", index, level=index, other=0) for index in range(3)])
+    request = {"TableName": table, "KeyConditions": {"pk": build_comparison("EQ", "a")}}
+    response = client.query(
+        **request,
+        FilterExpression="#0 > :0",
+        ProjectionExpression="#0",
+        ExpressionAttributeNames={"#0": "level"},
+        ExpressionAttributeValues={":0": {"N": "1"}},
+    )
+    assert (response["Items"], response["ScannedCount"]) == ([{"level": {"N": "2"}}], 3)
+    with expect_error("ValidationException", "both expression and non-expression"):
+        client.query(**request, KeyConditionExpression="pk = :a", ExpressionAttributeValues={":a": {"S": "a"}})
+
+
 @pytest.mark.parametrize(
     ("parameters", "message"),
     [

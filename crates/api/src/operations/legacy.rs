@@ -141,19 +141,21 @@ impl Expectation {
 /// Formats expressions, and collects their placeholders.
 #[derive(Default)]
 struct ExpressionBuilder {
+    /// Keeps the placeholders apart from the request's own.
+    prefix: String,
     names: BTreeMap<String, String>,
     values: Vec<(String, OwnedValue)>,
 }
 
 impl ExpressionBuilder {
     fn add_name(&mut self, name: &str) -> String {
-        let placeholder = format!("#{:x}", self.names.len());
+        let placeholder = format!("#{}{:x}", self.prefix, self.names.len());
         self.names.insert(placeholder.clone(), name.into());
         placeholder
     }
 
     fn add_value(&mut self, value: OwnedValue) -> String {
-        let placeholder = format!(":{:x}", self.values.len());
+        let placeholder = format!(":{}{:x}", self.prefix, self.values.len());
         self.values.push((placeholder.clone(), value));
         placeholder
     }
@@ -299,7 +301,11 @@ fn remove_legacy_parameters(operation: Operation, members: &mut Members) -> ApiR
         if !operations.contains(&operation) {
             return Err(ApiError::from_invalid_input(format!("{} has no parameter {parameter}", operation.get_name())));
         }
-        if let Some(expression) = EXPRESSION_PARAMETERS.iter().find(|name| members.contains_key(**name)) {
+        // DynamoDBMapper sends `KeyConditions` together with a filter or a projection expression.
+        let is_excluded = |name: &&str| parameter != "KeyConditions" || *name == "KeyConditionExpression";
+        if let Some(expression) =
+            EXPRESSION_PARAMETERS.into_iter().filter(is_excluded).find(|name| members.contains_key(*name))
+        {
             return Err(ApiError::from_invalid_input(format!(
                 "Can not use both expression and non-expression parameters in the same request: \
                  Non-expression parameters: {{{parameter}}} Expression parameters: {{{expression}}}"
@@ -314,6 +320,9 @@ fn translate_object(operation: Operation, object: &[u8]) -> ApiResult<(Members, 
     remove_legacy_parameters(operation, &mut members)?;
     let input: LegacyInput = decode_input(object)?;
     let mut builder = ExpressionBuilder::default();
+    if EXPRESSION_PARAMETERS.iter().any(|name| members.contains_key(*name)) {
+        builder.prefix = format!("{:016x}", xxhash_rust::xxh3::xxh3_64(object));
+    }
 
     let mut expected = BTreeMap::new();
     for (attribute, expectation) in input.expected {
@@ -351,12 +360,23 @@ fn translate_object(operation: Operation, object: &[u8]) -> ApiResult<(Members, 
         ("ExpressionAttributeNames", to_raw_value(&builder.names)),
         ("ExpressionAttributeValues", RawValue::from_string(Item::from_attributes(builder.iterate_values()).to_json())),
     ];
-    for (parameter, value) in texts.iter().map(|(parameter, text)| (*parameter, to_raw_value(text))).chain(placeholders)
-    {
-        let value = value.map_err(convert_json_error)?;
-        if !matches!(value.get(), "\"\"" | "{}") {
-            members.insert(parameter.into(), value);
-        }
+    for (parameter, text) in texts.into_iter().filter(|(_, text)| !text.is_empty()) {
+        members.insert(parameter.into(), to_raw_value(&text).map_err(convert_json_error)?);
+    }
+    for (parameter, object) in placeholders {
+        extend_parameter(&mut members, parameter, &object.map_err(convert_json_error)?)?;
     }
     Ok((members, error_mapping))
+}
+
+/// Adds the members of the JSON `object` to those of `parameter`, which is left out if it has none.
+fn extend_parameter(members: &mut Members, parameter: &str, object: &RawValue) -> ApiResult {
+    let mut entries = parse_members(object.get().as_bytes())?;
+    if let Some(own_entries) = members.get(parameter) {
+        entries.extend(parse_members(own_entries.get().as_bytes())?);
+    }
+    if !entries.is_empty() {
+        members.insert(parameter.into(), to_raw_value(&entries).map_err(convert_json_error)?);
+    }
+    Ok(())
 }
