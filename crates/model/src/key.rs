@@ -136,6 +136,11 @@ impl KeyRange {
         }
     }
 
+    /// Returns the range that contains only `key`.
+    pub fn from_key(key: &[u8]) -> Self {
+        Self { start: Key::copy_from_slice(key), end: get_next_key(key) }
+    }
+
     /// Returns the range of all keys that start with `prefix`.
     pub fn from_prefix(prefix: &[u8]) -> Self {
         let end = match prefix.iter().rposition(|&byte| byte != 0xff) {

@@ -46,8 +46,7 @@ pub(crate) struct Batching {
 
 impl Batching {
     pub fn new(config: BatchingConfig) -> Self {
-        let (sampled_at, next_batch_at) = Default::default();
-        Self { config, median_delay_ns: MIN_MEDIAN_NS, sampled_at, next_batch_at }
+        Self { config, median_delay_ns: MIN_MEDIAN_NS, sampled_at: MonotonicTime(0), next_batch_at: MonotonicTime(0) }
     }
 
     /// Records a direct frame, and returns the new baseline of its sender.

@@ -31,8 +31,6 @@ pub struct NodeConfig {
     pub machine: String,
     /// Replicas of one group avoid nodes with the same zone.
     pub zone: String,
-    /// The node's share of groups is proportional to this.
-    pub thread_count: u32,
     /// The node hosts no replica and is never a relay.
     pub is_gateway_only: bool,
     /// The node's memory budget. The Raft logs and the requests in flight each get at most an eighth, whatever
@@ -53,7 +51,7 @@ pub struct NodeConfig {
 }
 
 impl NodeConfig {
-    /// Returns the defaults for a node with one thread on a machine of its own.
+    /// Returns the defaults for a node on a machine of its own.
     pub fn new(peer_address: PeerAddress) -> Self {
         Self {
             api_url: String::new(),
@@ -62,7 +60,6 @@ impl NodeConfig {
             shard_index: 0,
             machine: peer_address.to_string(),
             zone: String::new(),
-            thread_count: 1,
             is_gateway_only: false,
             memory_bytes: 2 << 30,
             settings: ClusterSettings::default(),

@@ -76,7 +76,7 @@ impl Node {
         unix_time: Duration,
         seed: u64,
     ) -> Result<Self, NodeError> {
-        let NodeConfig { peer_address, api_url, machine, zone, thread_count, mut replica, mut router, .. } = config;
+        let NodeConfig { peer_address, api_url, machine, zone, mut replica, mut router, .. } = config;
         replica.log_memory_bytes = replica.log_memory_bytes.min((config.memory_bytes / 8) as usize);
         router.flow.max_memory_bytes = router.flow.max_memory_bytes.min(config.memory_bytes / 8);
 
@@ -93,7 +93,7 @@ impl Node {
                 shard_index: config.shard_index,
                 machine,
                 zone,
-                thread_count,
+                thread_count: 1,
                 is_gateway_only: config.is_gateway_only,
                 state: NodeState::Up,
                 degradation: None,

@@ -83,9 +83,10 @@ impl Transport for RouterTransport<'_> {
             _ => Duration::ZERO,
         };
         // A late catalog change could delete a table that was created after its timeout.
-        let deadline = match request.is_client_write() || group_id == GroupId::CONTROLLER {
-            true => self.peers.network.convert_deadline(node_id, deadline),
-            false => Deadline::AfterMicros((deadline - self.now).as_micros() as u64),
+        let deadline = if request.is_client_write() || group_id == GroupId::CONTROLLER {
+            self.peers.network.convert_deadline(node_id, deadline)
+        } else {
+            Deadline::AfterMicros((deadline - self.now).as_micros() as u64)
         };
         let message = Message::Request { try_id, group_id, deadline, term_confirmation, request };
         if !self.peers.network.send_message(node_id, &message, max_delay) {

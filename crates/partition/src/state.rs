@@ -2,7 +2,7 @@
 //!
 //! Invariant: a later leader never issues a timestamp at or below one that this leader logged, and never counts more
 //! elapsed time than really passed. The leader's clock is never below the attempt floor. Replies carry that clock, so a
-//! coordinator whose prepare the floor refused stamps its next attempt above the floor.
+//! coordinator whose prepare the floor refused gives its next attempt an id above the floor.
 
 use crate::layout::RecordKind;
 use coppicedb_protocol::{GroupStore, LeaderContext, MonotonicTime, Timestamp};

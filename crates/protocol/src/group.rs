@@ -215,7 +215,7 @@ impl GroupRequest {
         keys.iter().chain(writes.iter().map(|write| &write.key))
     }
 
-    /// Returns whether the request only reads items, so that a term confirmation can confirm the leadership for it.
+    /// Returns whether the request only reads items, so that a follower can confirm the leadership for it.
     pub fn is_item_read(&self) -> bool {
         matches!(self, Self::Read { .. } | Self::Validate { .. } | Self::Scan(_))
     }

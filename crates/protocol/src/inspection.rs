@@ -81,7 +81,7 @@ pub struct PartitionCounters {
     pub move_split_count: u64,
     /// Requests that waited in an item's queue.
     pub queued_request_count: u64,
-    /// Prepares and reads that yielded to a younger transaction.
+    /// Prepares and reads that were refused because a younger transaction stayed on their item after a wound.
     pub wound_timeout_count: u64,
     /// Old intents that were logged again, so that the intent log could shrink.
     pub relogged_intent_count: u64,

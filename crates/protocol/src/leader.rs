@@ -71,7 +71,12 @@ impl LeaderContext<'_> {
 
     /// Answers `request_id` at once, with a result that does not depend on uncommitted state or on leadership.
     pub fn reply_now(&mut self, request_id: RequestId, result: GroupResult) {
-        self.outputs.push((Barrier::default(), LeaderOutput::Reply { request_id, result }));
+        self.emit_now(LeaderOutput::Reply { request_id, result });
+    }
+
+    /// Executes `output` without a barrier.
+    pub fn emit_now(&mut self, output: LeaderOutput) {
+        self.outputs.push((Barrier::default(), output));
     }
 
     /// Executes `output` once every write so far is committed.

@@ -23,7 +23,7 @@ pub struct ClusterSettings {
     pub split_limits: SplitLimits,
     /// Bytes per second that each migration copies.
     pub migration_rate: u64,
-    /// Groups that a node leads for each of its threads, up to 4 a node, and up to 2 on a large cluster.
+    /// Groups that a node leads for each of its threads, up to 4 a node, and only 1 on a large cluster.
     pub groups_per_thread: u32,
     /// More groups are created when the mean group holds more item bytes than this.
     pub group_size_bytes: u64,
@@ -89,6 +89,7 @@ pub struct NodeRecord {
     pub shard_index: u32,
     pub machine: String,
     pub zone: String,
+    /// It is 1, except in a record of data directory version 3, whose node is a whole process.
     pub thread_count: u32,
     /// The node hosts no replica and is never a relay.
     pub is_gateway_only: bool,
@@ -194,6 +195,16 @@ pub struct ClusterMap {
 }
 
 impl ClusterMap {
+    /// Returns whether an operator has removed `node_id`. It is false for a node that the map lacks.
+    pub fn is_node_removed(&self, node_id: NodeId) -> bool {
+        self.nodes.get(&node_id).is_some_and(|node| node.state == NodeState::Removed)
+    }
+
+    /// Returns all nodes in the cyclic order of their ids, starting at `first_id`.
+    pub fn iterate_nodes_from(&self, first_id: NodeId) -> impl Iterator<Item = &NodeRecord> + Clone {
+        self.nodes.range(first_id..).chain(self.nodes.range(..first_id)).map(|(_, node)| node)
+    }
+
     /// Returns whether the table is known to be deleted or in deletion.
     pub fn is_table_dropped(&self, table_id: TableId) -> bool {
         self.tables.get(&table_id).map_or(table_id < self.next_table_id, |table| table.is_deleting)

@@ -154,7 +154,7 @@ pub trait GroupStore {
 /// The condition under which an output of a leader may leave it. The default lets it leave at once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Barrier {
-    /// This index must be committed in the leader's present term of office.
+    /// This index must be committed in the leader's current term.
     pub index: LogIndex,
     /// A quorum must confirm the leadership after the request arrived. The commit of an entry that is proposed after
     /// the arrival is such a confirmation.

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use coppicedb_model::{Key, KeyRange, get_next_key};
+use coppicedb_model::KeyRange;
 use coppicedb_protocol::{Column, Effect, RangeMap};
 use coppicedb_storage::Storage;
 
@@ -76,14 +76,13 @@ pub(crate) fn apply_effects(
     if lost_ranges.is_empty() && !has_read_failed {
         return;
     }
-    let create_range = |key: &[u8]| KeyRange { start: Key::copy_from_slice(key), end: get_next_key(key) };
     for effect in effects {
         if let Effect::Move { source_column, source_key, column, key } = effect
             && (has_read_failed || lost_ranges.contains_key(*source_column, source_key.as_ref()))
         {
             lost_ranges.add_ranges([
-                (*source_column, create_range(source_key.as_ref())),
-                (*column, create_range(key.as_ref())),
+                (*source_column, KeyRange::from_key(source_key.as_ref())),
+                (*column, KeyRange::from_key(key.as_ref())),
             ]);
         }
     }

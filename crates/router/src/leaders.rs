@@ -16,7 +16,7 @@ const MAX_MEMBER_COUNT: usize = 3;
 const FOLLOWER_AVOIDANCE: Duration = Duration::from_secs(5);
 /// The other members of a group are asked for its leader once it has been silent for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
-/// The controller holds some requests for half a second by design.
+/// Longer than the timeout of a long poll of the controller.
 const CONTROLLER_SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the rate at which all gateways together ask one member.

@@ -73,9 +73,12 @@ fn list_children(leaves: &[Leaf], is_root: bool) -> Vec<Subtree<'_>> {
     };
     let shift = first_different_bit / HASH_BITS_PER_LEVEL * HASH_BITS_PER_LEVEL;
     let runs = leaves.chunk_by(|left, right| get_start_hash(left) >> shift == get_start_hash(right) >> shift);
-    runs.map(|run| match has_same_hash_key(&run[0], &run[run.len() - 1]) {
-        true => Subtree::from_hash_key(run),
-        false => Subtree::new(OutlineRowKind::HashRange, (shift, get_start_hash(&run[0]) >> shift), run),
+    runs.map(|run| {
+        if has_same_hash_key(&run[0], &run[run.len() - 1]) {
+            Subtree::from_hash_key(run)
+        } else {
+            Subtree::new(OutlineRowKind::HashRange, (shift, get_start_hash(&run[0]) >> shift), run)
+        }
     })
     .collect()
 }

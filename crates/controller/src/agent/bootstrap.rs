@@ -1,4 +1,4 @@
-//! Bootstraps a cluster from waiting nodes.
+//! Bootstraps a cluster from waiting nodes. The node that has received the `init` request is the *initiator*.
 //!
 //! Invariant: no cluster is bootstrapped while a reachable node is in one, or is reserved by another initiator. The
 //! initiator stores a first map, creates the controller group alone, and then invites the reserved nodes.

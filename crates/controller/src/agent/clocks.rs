@@ -24,9 +24,8 @@ impl Agent {
     /// Prefers this node's successors, to which its pings keep connections open.
     pub(super) fn choose_clocks(&self) -> Vec<Target> {
         let own = &self.config.node;
-        let nodes = &self.get_map().nodes;
         let mut machines = BTreeSet::from([&own.machine]);
-        let successors = nodes.range(own.id..).chain(nodes.range(..own.id)).map(|(_, node)| node);
+        let successors = self.get_map().iterate_nodes_from(own.id);
         let others = successors.filter(|node| node.can_receive_replicas() && machines.insert(&node.machine));
         others.take(OTHER_MACHINE_COUNT).map(|node| Target::Node(node.peer_address.clone(), Query::ReadClock)).collect()
     }

@@ -7,7 +7,7 @@
 use super::Agent;
 use crate::messages::PeerMessage;
 use crate::topology::{get_report_interval, list_named_nodes};
-use coppicedb_protocol::{GroupId, MonotonicTime, NodeId, NodeState, PeerAddress, parse_shard_address};
+use coppicedb_protocol::{GroupId, MonotonicTime, NodeId, NodeRecord, NodeState, PeerAddress, parse_shard_address};
 use std::{collections::BTreeSet, time::Duration};
 
 pub(super) const PING_INTERVAL: Duration = Duration::from_millis(500);
@@ -79,10 +79,10 @@ impl Agent {
 
         let first_shard_address = parse_shard_address(&own.peer_address).0.into();
         let nodes = &self.copy.published.nodes;
-        let members = nodes.range(own.id..).chain(nodes.range(..own.id)).map(|(_, node)| node);
-        let members = members.filter(|node| node.id != own.id && node.state != NodeState::Removed);
+        let is_other_member = |node: &&NodeRecord| node.id != own.id && node.state != NodeState::Removed;
+        let iterate_members = || self.copy.published.iterate_nodes_from(own.id).filter(is_other_member);
         let mut addresses: BTreeSet<&PeerAddress> =
-            members.clone().take(SUCCESSOR_COUNT).map(|node| &node.peer_address).collect();
+            iterate_members().take(SUCCESSOR_COUNT).map(|node| &node.peer_address).collect();
         let is_join_ping_due = now >= self.gossip.next_join_ping_at || !self.is_in_cluster();
         if is_join_ping_due {
             self.gossip.next_join_ping_at = now + get_report_interval(map);
@@ -96,7 +96,7 @@ impl Agent {
             addresses.insert(&first_shard_address);
         } else if is_join_ping_due {
             // A node that was removed and emptied may be waiting at a join address.
-            let is_unused = |address: &&PeerAddress| members.clone().all(|node| node.peer_address != **address);
+            let is_unused = |address: &&PeerAddress| iterate_members().all(|node| node.peer_address != **address);
             addresses.extend(self.config.join_addresses.iter().filter(is_unused));
         }
         addresses.remove(&own.peer_address);

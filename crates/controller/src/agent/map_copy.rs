@@ -120,8 +120,7 @@ impl Agent {
             Arc::make_mut(&mut map).nodes.entry(node_id).and_modify(|node| node.peer_address = address.clone());
         }
         let own_id = self.config.node.id;
-        let is_removed = |map: &ClusterMap| map.nodes.get(&own_id).is_some_and(|n| n.state == NodeState::Removed);
-        if is_removed(&map) && !is_removed(&copy.published) {
+        if map.is_node_removed(own_id) && !copy.published.is_node_removed(own_id) {
             tracing::error!(node_id = %own_id, "this node was removed; once `coppice status` shows no unavailable group, empty its data directory to join as a new node");
         }
         copy.published = map.clone();

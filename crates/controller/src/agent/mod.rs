@@ -20,6 +20,7 @@ use coppicedb_protocol::{
     CatalogResponse, ClusterMap, DecodeError, GroupResponse, GroupResult, MonotonicTime, PeerAddress, decode, encode,
 };
 pub(crate) use split_brain::ClusterSummary;
+use stale_restore_guard::StaleRestoreGuard;
 use std::sync::Arc;
 
 /// Joins the cluster, reports to the controller, keeps and spreads the map, and executes admin requests.
@@ -31,7 +32,7 @@ pub struct Agent {
     copy: map_copy::MapCopy,
     bootstrap: bootstrap::Bootstrap,
     gossip: gossip::Gossip,
-    stale_restore_guard: stale_restore_guard::StaleRestoreGuard,
+    stale_restore_guard: StaleRestoreGuard,
     reporting: reporting::Reporting,
     quorum_monitor: health::QuorumMonitor,
     conflicting_clusters: split_brain::ConflictingClusters,
@@ -51,11 +52,7 @@ impl Agent {
         let mut agent = Self {
             // An answer to the previous process must not match a call of this one.
             last_call_id: rng.u64(..1 << 40),
-            stale_restore_guard: stale_restore_guard::StaleRestoreGuard::new(
-                seed,
-                stored.is_some(),
-                &config.join_addresses,
-            ),
+            stale_restore_guard: StaleRestoreGuard::new(seed, stored.is_some(), &config.join_addresses),
             config,
             rng,
             copy: stored.map(map_copy::MapCopy::from_stored).transpose()?.unwrap_or_default(),

@@ -151,9 +151,10 @@ impl Agent {
 
     fn start_drain(&self, node_id: NodeId, is_draining: bool) -> StepResult {
         self.find_shards(node_id)?;
-        let message = match is_draining {
-            true => format!("node {node_id} is draining; stop and remove it once status shows that it has 0 replicas"),
-            false => format!("node {node_id} can host replicas"),
+        let message = if is_draining {
+            format!("node {node_id} is draining; stop and remove it once status shows that it has 0 replicas")
+        } else {
+            format!("node {node_id} can host replicas")
         };
         start_change(GroupId::CONTROLLER, ControllerRequest::Drain { node_id, is_draining }.to_group_request(), message)
     }
@@ -166,9 +167,9 @@ impl Agent {
 
     fn describe_removal(&self, node_id: NodeId, unconfirmed_addresses: &[PeerAddress]) -> String {
         let map = self.get_map();
-        let is_removed = |id: &&NodeId| map.nodes.get(id).is_some_and(|node| node.state == NodeState::Removed);
         let has_lost_majority = |group: &&GroupRecord| {
-            group.is_active && group.members.iter().filter(is_removed).count() * 2 >= group.members.len()
+            group.is_active
+                && group.members.iter().filter(|&&id| map.is_node_removed(id)).count() * 2 >= group.members.len()
         };
         let mut message = format!("node {node_id} is removed");
         if let group_count @ 1.. = map.groups.values().filter(has_lost_majority).count() {

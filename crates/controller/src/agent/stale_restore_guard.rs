@@ -10,7 +10,7 @@
 
 use super::Agent;
 use crate::messages::PeerMessage;
-use coppicedb_protocol::{GroupRecord, NodeId, NodeRecord, NodeState, PeerAddress, is_same_process};
+use coppicedb_protocol::{GroupRecord, NodeRecord, NodeState, PeerAddress, is_same_process};
 use std::collections::BTreeSet;
 
 pub(super) struct StaleRestoreGuard {
@@ -42,11 +42,10 @@ impl Agent {
     /// Receives the result of this call in the previous process, unless the disk is known to be current. The caller
     /// stores the result.
     pub fn merge_join_addresses(&mut self, earlier_addresses: Vec<PeerAddress>) -> Vec<PeerAddress> {
-        self.stale_restore_guard.join_addresses.extend(earlier_addresses);
-        self.stale_restore_guard
-            .join_addresses
-            .retain(|address| !is_same_process(address, &self.config.node.peer_address));
-        self.stale_restore_guard.join_addresses.iter().cloned().collect()
+        let addresses = &mut self.stale_restore_guard.join_addresses;
+        addresses.extend(earlier_addresses);
+        addresses.retain(|address| !is_same_process(address, &self.config.node.peer_address));
+        addresses.iter().cloned().collect()
     }
 
     /// Returns whether a replica that is a quorum alone may end its rejoin.
@@ -92,9 +91,8 @@ impl Agent {
     /// Returns the addresses whose answers [`Self::can_lead_alone`] waits for.
     pub(super) fn list_awaited_addresses(&self) -> Vec<PeerAddress> {
         let map = self.get_map();
-        let is_removed = |node_id: &NodeId| map.nodes.get(node_id).is_some_and(|node| node.state == NodeState::Removed);
         let is_placed_here_alone = |group: &GroupRecord| {
-            let mut members = group.target_members.iter().filter(|node_id| !is_removed(node_id)).peekable();
+            let mut members = group.target_members.iter().filter(|&&id| !map.is_node_removed(id)).peekable();
             members.peek().is_some()
                 && members.all(|id| map.nodes.get(id).is_some_and(|node| self.is_in_own_process(node)))
         };

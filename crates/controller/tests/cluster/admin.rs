@@ -27,7 +27,7 @@ fn build_leaf(id: u64, kind: PartitionKind, range: KeyRange, write_rate: f64) ->
 
 /// Group 1 has the lower half of the hash space, and group 2 has a range leaf. Both see traffic for its hash key.
 fn create_inspected_cluster() -> Cluster {
-    let mut cluster = Cluster::found(1, 3);
+    let mut cluster = Cluster::bootstrap_nodes(1, 3);
     let table_id = create_table(&mut cluster, "inventory").id;
     let lower_half = KeyRange { end: KeyPosition { table_id, hash: 1 << 63 }.to_boundary(), ..table_id.get_range() };
     let guild_key = build_key(table_id, b"guild", b"");
@@ -119,7 +119,7 @@ fn test_commands_reach_the_owner_and_bad_ones_are_refused() {
 
 #[test]
 fn test_set_limits_changes_only_the_given_limit() {
-    let mut cluster = Cluster::found(2, 3);
+    let mut cluster = Cluster::bootstrap_nodes(2, 3);
     let table_id = create_table(&mut cluster, "inventory").id;
     let defaults = ClusterSettings::default().split_limits;
     for (request, expected) in [
@@ -138,7 +138,7 @@ fn test_set_limits_changes_only_the_given_limit() {
 
 #[test]
 fn test_drained_and_removed_node_returns_as_a_new_one_when_wiped() {
-    let mut cluster = Cluster::found(3, 4);
+    let mut cluster = Cluster::bootstrap_nodes(3, 4);
     let node_id = cluster.get_id(0);
     cluster.run_admin(2, AdminRequest::DrainNode { node_id }).unwrap();
     wait_until_replicated(&mut cluster, 3, 5 * SECOND);
@@ -156,7 +156,7 @@ fn test_drained_and_removed_node_returns_as_a_new_one_when_wiped() {
 
 #[test]
 fn test_removal_is_durable_without_a_quorum() {
-    let mut cluster = Cluster::found(4, 3);
+    let mut cluster = Cluster::bootstrap_nodes(4, 3);
     let node_id = cluster.get_id(2);
     cluster.stop_node(1);
     cluster.stop_node(2);
@@ -179,7 +179,7 @@ fn test_removal_is_durable_without_a_quorum() {
 
 #[test]
 fn test_check_replicas_names_mismatched_and_incomplete_groups() {
-    let mut cluster = Cluster::found(5, 3);
+    let mut cluster = Cluster::bootstrap_nodes(5, 3);
     let request = json!({"operation": "check_replicas"});
     assert_eq!(run_json(&mut cluster, 0, request.clone()).unwrap()["is_consistent"], true);
     cluster.groups.get_mut(&GroupId(3)).unwrap().damaged_node = Some(cluster.get_id(1));
@@ -210,5 +210,5 @@ fn test_time_needs_two_machines_and_ignores_one_wrong_clock() {
     assert_eq!(read_time(&mut cluster, 0), Ok(json!({"unix_seconds": 1_000})));
     cluster.stop_node(3);
     assert!(matches!(read_time(&mut cluster, 0), Err(AdminError::Unavailable(_))));
-    assert_eq!(read_time(&mut Cluster::found(7, 1), 0), Ok(json!({"unix_seconds": 1_000})));
+    assert_eq!(read_time(&mut Cluster::bootstrap_nodes(7, 1), 0), Ok(json!({"unix_seconds": 1_000})));
 }

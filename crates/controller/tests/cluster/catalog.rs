@@ -12,7 +12,7 @@ fn list_names(cluster: &mut Cluster, after: Option<&str>, limit: u32) -> Vec<Str
 
 #[test]
 fn test_create_is_idempotent_per_call_and_list_hides_the_ledger() {
-    let mut cluster = Cluster::found(1, 3);
+    let mut cluster = Cluster::bootstrap_nodes(1, 3);
     let first_response = cluster.run_catalog(0, build_create_request("bravo", 1));
     cluster.stop_node(0);
     assert_eq!(cluster.run_catalog(1, build_create_request("bravo", 1)), first_response);
@@ -29,7 +29,7 @@ fn test_create_is_idempotent_per_call_and_list_hides_the_ledger() {
 
 #[test]
 fn test_delete_frees_the_name_before_it_returns_on_a_healthy_cluster() {
-    let mut cluster = Cluster::found(2, 5);
+    let mut cluster = Cluster::bootstrap_nodes(2, 5);
     let old_table = create_table(&mut cluster, "inventory");
     let response =
         cluster.run_catalog(3, CatalogRequest::Delete { name: "inventory".into(), call: CallIdentity::new(100, 1) });
@@ -42,7 +42,7 @@ fn test_delete_frees_the_name_before_it_returns_on_a_healthy_cluster() {
 
 #[test]
 fn test_name_stays_in_use_while_a_group_has_no_quorum() {
-    let mut cluster = Cluster::found(3, 6);
+    let mut cluster = Cluster::bootstrap_nodes(3, 6);
     create_table(&mut cluster, "inventory");
     let is_outside = |group: &harness::Group, id: &NodeId| !group.voters.contains(id);
     let controller = &cluster.groups[&GroupId::CONTROLLER];
@@ -69,7 +69,7 @@ fn test_name_stays_in_use_while_a_group_has_no_quorum() {
 
 #[test]
 fn test_update_applies_all_changes_or_none() {
-    let mut cluster = Cluster::found(4, 3);
+    let mut cluster = Cluster::bootstrap_nodes(4, 3);
     create_table(&mut cluster, "inventory");
     let build_update = |is_protected, tag_count| {
         let tags = (0..tag_count).map(|index: u32| (index.to_string(), String::new())).collect();
@@ -89,7 +89,7 @@ fn test_update_applies_all_changes_or_none() {
 
 #[test]
 fn test_delayed_try_does_not_act_on_later_table() {
-    let mut cluster = Cluster::found(5, 3);
+    let mut cluster = Cluster::bootstrap_nodes(5, 3);
     let build_delete =
         |call_id| CatalogRequest::Delete { name: "inventory".into(), call: CallIdentity::new(call_id, 1) };
     let requests = [build_delete(1), build_create_request("inventory", 2), build_delete(3)];
@@ -103,7 +103,7 @@ fn test_delayed_try_does_not_act_on_later_table() {
 
 #[test]
 fn test_tags_cannot_make_the_catalog_larger_than_a_message() {
-    let mut cluster = Cluster::found(1, 1);
+    let mut cluster = Cluster::bootstrap_nodes(1, 1);
     let responses = [1, 2, 3].map(|call_id| {
         let mut request = build_create_request(&format!("table{call_id}"), call_id);
         if let CatalogRequest::Create { settings, .. } = &mut request {

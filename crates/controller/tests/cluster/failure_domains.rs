@@ -5,7 +5,7 @@ use crate::{SECOND, get_status, wait_until_replicated};
 use coppicedb_controller::{AdminRequest, DomainLevel, GroupHealth, MoveKind};
 
 /// Bootstraps a cluster of six nodes, in which node `index` is on machine `index % machine_count`.
-fn found_on_machines(machine_count: usize) -> Cluster {
+fn bootstrap_on_machines(machine_count: usize) -> Cluster {
     let mut cluster = Cluster::start(1, 6);
     (0..6).for_each(|index| move_node(&mut cluster, index, index % machine_count));
     cluster.run_admin(0, AdminRequest::Init).unwrap();
@@ -33,7 +33,7 @@ fn assert_blocked(cluster: &mut Cluster, health: GroupHealth, kind: MoveKind, le
 
 #[test]
 fn test_repair_of_third_machine_waits_for_a_fourth() {
-    let mut cluster = found_on_machines(3);
+    let mut cluster = bootstrap_on_machines(3);
     cluster.stop_node(2);
     cluster.stop_node(5);
     cluster.run_for(45 * SECOND);
@@ -47,7 +47,7 @@ fn test_repair_of_third_machine_waits_for_a_fourth() {
 
 #[test]
 fn test_drain_of_third_machine_waits() {
-    let mut cluster = found_on_machines(3);
+    let mut cluster = bootstrap_on_machines(3);
     for index in [2, 5] {
         cluster.run_admin(0, AdminRequest::DrainNode { node_id: cluster.get_id(index) }).unwrap();
     }
@@ -58,7 +58,7 @@ fn test_drain_of_third_machine_waits() {
 
 #[test]
 fn test_colocated_groups_are_reported_until_they_are_mended() {
-    let mut cluster = found_on_machines(2);
+    let mut cluster = bootstrap_on_machines(2);
     cluster.add_node();
     let node_id = cluster.get_id(6);
     cluster.run_until(5 * SECOND, |cluster| cluster.get_agent(0).get_map().nodes.contains_key(&node_id));
@@ -79,7 +79,7 @@ fn test_colocated_groups_are_reported_until_they_are_mended() {
 
 #[test]
 fn test_two_replicas_are_not_full_replication_after_a_removal() {
-    let mut cluster = Cluster::found(2, 3);
+    let mut cluster = Cluster::bootstrap_nodes(2, 3);
     cluster.stop_node(2);
     cluster.run_for(5 * SECOND);
     cluster.run_admin(0, AdminRequest::RemoveNode { node_id: cluster.get_id(2) }).unwrap();

@@ -176,7 +176,7 @@ impl Cluster {
         cluster
     }
 
-    pub fn found(seed: u64, node_count: usize) -> Self {
+    pub fn bootstrap_nodes(seed: u64, node_count: usize) -> Self {
         let mut cluster = Self::start(seed, node_count);
         cluster.run_admin(0, AdminRequest::Init).unwrap();
         cluster
@@ -406,9 +406,10 @@ impl Cluster {
 
     fn deliver_call(&mut self, call: Call) {
         let Some(group) = self.groups.get_mut(&call.group_id).filter(|group| group.leader.is_some()) else {
-            return match self.now < call.expires_at {
-                true => self.calls.push_back(call),
-                false => self.finish_call(call, Err(GroupError::NotLeader { leader: None })),
+            return if self.now < call.expires_at {
+                self.calls.push_back(call)
+            } else {
+                self.finish_call(call, Err(GroupError::NotLeader { leader: None }))
             };
         };
         match call.request.clone() {

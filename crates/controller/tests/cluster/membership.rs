@@ -41,7 +41,7 @@ fn test_concurrent_inits_found_at_most_one_cluster() {
 #[test]
 fn test_wiped_node_refuses_init_and_replaces_its_old_id() {
     for index in 0..3 {
-        let mut cluster = Cluster::found(2, 3);
+        let mut cluster = Cluster::bootstrap_nodes(2, 3);
         let old_id = cluster.get_id(index);
         cluster.wipe_node(index);
         let Err(AdminError::Refused(message)) = cluster.run_admin(index, AdminRequest::Init) else { panic!() };
@@ -53,7 +53,7 @@ fn test_wiped_node_refuses_init_and_replaces_its_old_id() {
 
 #[test]
 fn test_cluster_grows_from_one_node() {
-    let mut cluster = Cluster::found(3, 1);
+    let mut cluster = Cluster::bootstrap_nodes(3, 1);
     cluster.stop_node(0);
     cluster.nodes[0].config.join_addresses.push(harness::format_address(1));
     cluster.start_node(0);
@@ -68,7 +68,7 @@ fn test_cluster_grows_from_one_node() {
 
 #[test]
 fn test_dead_controller_leader_is_replaced_after_the_timeout() {
-    let mut cluster = Cluster::found(4, 5);
+    let mut cluster = Cluster::bootstrap_nodes(4, 5);
     let dead_id = cluster.get_id(0);
     cluster.stop_node(0);
     cluster.run_for(20 * SECOND);
@@ -85,7 +85,7 @@ fn test_dead_controller_leader_is_replaced_after_the_timeout() {
 
 #[test]
 fn test_controller_outage_and_full_restart_change_nothing() {
-    let mut cluster = Cluster::found(5, 5);
+    let mut cluster = Cluster::bootstrap_nodes(5, 5);
     create_table(&mut cluster, "inventory");
     cluster.run_for(5 * SECOND);
     let expected_map = cluster.get_agent(0).get_map().clone();
@@ -108,7 +108,7 @@ fn test_controller_outage_and_full_restart_change_nothing() {
 
 #[test]
 fn test_changed_address_reaches_peers_without_the_controller() {
-    let mut cluster = Cluster::found(6, 3);
+    let mut cluster = Cluster::bootstrap_nodes(6, 3);
     cluster.run_for(SECOND);
     cluster.is_controller_stopped = true;
     cluster.stop_node(2);
@@ -127,7 +127,7 @@ fn test_changed_address_reaches_peers_without_the_controller() {
 #[test]
 fn test_cluster_converges_through_lost_messages_and_controller_changes() {
     for seed in 0..30 {
-        let mut cluster = Cluster::found(seed, 3);
+        let mut cluster = Cluster::bootstrap_nodes(seed, 3);
         cluster.fault_probability = 0.1;
         let mut expected_names = Vec::new();
         for round in 0..6 {
@@ -149,7 +149,7 @@ fn test_cluster_converges_through_lost_messages_and_controller_changes() {
 
 #[test]
 fn test_hot_group_gets_command_to_move_load() {
-    let mut cluster = Cluster::found(7, 5);
+    let mut cluster = Cluster::bootstrap_nodes(7, 5);
     let load = GroupLoad { write_rate: 10_000.0, max_leaf_load: 400.0, leaf_count: 40, ..GroupLoad::default() };
     cluster.groups.get_mut(&GroupId(1)).unwrap().load = load;
     cluster.run_until(SECOND, |cluster| !cluster.groups[&GroupId(1)].commands.is_empty());

@@ -98,9 +98,10 @@ fn parse_admin_request(operation: &str, body: &[u8]) -> anyhow::Result<OperatorR
     let operation = operation.replace('-', "_");
     let is_backup_request = BackupRequest::OPERATIONS.contains(&operation.as_str());
     fields.insert("operation".into(), operation.into());
-    Ok(match is_backup_request {
-        true => OperatorRequest::Backup(serde_json::from_value(fields.into())?),
-        false => OperatorRequest::Admin(serde_json::from_value(fields.into())?),
+    Ok(if is_backup_request {
+        OperatorRequest::Backup(serde_json::from_value(fields.into())?)
+    } else {
+        OperatorRequest::Admin(serde_json::from_value(fields.into())?)
     })
 }
 

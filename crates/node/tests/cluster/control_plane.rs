@@ -89,7 +89,7 @@ fn test_delayed_table_deletion_is_not_applied_after_timeout() {
 
 /// Bootstraps a cluster of one node, whose join addresses name the first `address_count` nodes, and writes 0 to eight
 /// items.
-fn found_one_node_cluster(seed: u64, address_count: usize) -> (Cluster, Table) {
+fn bootstrap_one_node_cluster(seed: u64, address_count: usize) -> (Cluster, Table) {
     let mut cluster = Cluster::bootstrap_cluster(1, seed, |_, config| {
         config.join_addresses = (0..address_count).map(create_address).collect();
     });
@@ -118,7 +118,7 @@ fn reboot_node(cluster: &mut Cluster, index: usize) {
 #[test]
 fn test_backup_of_one_node_cluster_that_later_grew_serves_no_old_value() {
     for seed in 40..50 {
-        let (mut cluster, table) = found_one_node_cluster(seed, 2);
+        let (mut cluster, table) = bootstrap_one_node_cluster(seed, 2);
         let backup = back_up_and_grow(&mut cluster, &table);
 
         cluster.crash_node(0);
@@ -144,7 +144,7 @@ fn test_backup_of_one_node_cluster_that_later_grew_serves_no_old_value() {
 
 #[test]
 fn test_standalone_node_reboots_alone_and_admits_no_other_node() {
-    let (mut cluster, table) = found_one_node_cluster(50, 1);
+    let (mut cluster, table) = bootstrap_one_node_cluster(50, 1);
     reboot_node(&mut cluster, 0);
     table.assert_values(&mut cluster, 0, 0..8, 0);
     cluster.add_node();
@@ -154,7 +154,7 @@ fn test_standalone_node_reboots_alone_and_admits_no_other_node() {
 
 #[test]
 fn test_rebooted_one_node_cluster_grows_once_its_join_addresses_answer() {
-    let (mut cluster, table) = found_one_node_cluster(51, 3);
+    let (mut cluster, table) = bootstrap_one_node_cluster(51, 3);
     reboot_node(&mut cluster, 0);
     (0..2).for_each(|_| cluster.add_node());
     cluster.wait_for_replication();
@@ -286,7 +286,7 @@ fn test_first_try_that_follows_its_retry_does_not_apply_to_a_table_that_was_crea
 
 #[test]
 fn test_backup_of_one_node_cluster_serves_no_old_value_without_its_join_addresses() {
-    let (mut cluster, table) = found_one_node_cluster(52, 2);
+    let (mut cluster, table) = bootstrap_one_node_cluster(52, 2);
     let backup = back_up_and_grow(&mut cluster, &table);
 
     cluster.crash_node(0);
@@ -307,7 +307,7 @@ fn test_backup_of_one_node_cluster_serves_no_old_value_without_its_join_addresse
 
 #[test]
 fn test_restart_on_a_current_disk_forgets_dropped_join_addresses() {
-    let (mut cluster, table) = found_one_node_cluster(53, 2);
+    let (mut cluster, table) = bootstrap_one_node_cluster(53, 2);
     cluster.crash_node(0);
     cluster.configs[0].join_addresses.clear();
     cluster.start_node(0);

@@ -6,9 +6,7 @@ use super::seal::SealedRecord;
 use crate::layout::{ITEMS, RecordKind};
 use crate::leader::{BACKGROUND_STEP_INTERVAL, PartitionLeader};
 use coppicedb_model::{Key, KeyRange, TableId};
-use coppicedb_protocol::{
-    Barrier, Effect, GroupId, LeaderContext, LeaderOutput, MonotonicTime, Route, Timestamp, encode,
-};
+use coppicedb_protocol::{Effect, GroupId, LeaderContext, LeaderOutput, MonotonicTime, Route, Timestamp, encode};
 use std::time::Duration;
 
 const MAX_OUTGOING_COUNT: usize = 16;
@@ -221,7 +219,7 @@ impl PartitionLeader {
                 context.store.write(Effect::DeleteRange { column: ITEMS, range: range.clone() });
                 context.counters.migration_count += 1;
                 let route = Route { range: range.clone(), group_id: destination, generation };
-                context.outputs.push((Barrier::default(), LeaderOutput::PublishRoute(route)));
+                context.emit_now(LeaderOutput::PublishRoute(route));
                 self.retry_waiters_in(context, &range);
             }
             (Phase::Copying(_), reply) if reply == Some(Reply::Refused) || has_timed_out => {

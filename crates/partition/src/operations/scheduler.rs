@@ -5,8 +5,7 @@ use crate::layout::ITEMS;
 use crate::leader::PartitionLeader;
 use coppicedb_model::KeyRange;
 use coppicedb_protocol::{
-    Barrier, GroupError, GroupRequest, GroupResponse, GroupStore, LeaderContext, LeaderOutput, Limit, Overload,
-    RequestId, Vote,
+    GroupError, GroupRequest, GroupResponse, GroupStore, LeaderContext, LeaderOutput, Limit, Overload, RequestId, Vote,
 };
 use std::time::Duration;
 
@@ -79,7 +78,7 @@ impl PartitionLeader {
         for key in keys {
             self.intents.locks.await_holders(&key, |attempt| {
                 context.counters.awaited_intent_count += 1;
-                context.outputs.push((Barrier::default(), LeaderOutput::AwaitCommit(attempt)));
+                context.emit_now(LeaderOutput::AwaitCommit(attempt));
             });
             let length = self.queues.get_queue_length(&key) as u64;
             let max_length = self.config.max_queue_length as u64;
@@ -109,7 +108,7 @@ impl PartitionLeader {
                 if context.now >= holder.next_wound_at {
                     holder.next_wound_at = context.now + WOUND_TIMEOUT / 4;
                     context.counters.wound_count += 1;
-                    context.outputs.push((Barrier::default(), LeaderOutput::Wound(holder.attempt)));
+                    context.emit_now(LeaderOutput::Wound(holder.attempt));
                 }
             }
         }

@@ -7,7 +7,7 @@
 use super::split::{ChildPlan, get_hash_boundary};
 use super::traffic::{Meter, Sample};
 use crate::tree::{Leaf, LeafShape, Usage};
-use coppicedb_model::{Key, KeyRange, TableId, get_hash_prefix, get_next_key};
+use coppicedb_model::{Key, KeyRange, TableId, get_hash_prefix};
 use coppicedb_protocol::{MonotonicTime, SplitLimits};
 use std::time::Duration;
 
@@ -63,7 +63,7 @@ fn plan_cuts(shape: &LeafShape, meter: &Meter, limit: u32, window: Duration) -> 
             if !shape.is_range_leaf {
                 plan.promote_hash_key(unit);
             } else if get_hash_prefix(unit) != unit {
-                plan.isolate_range(KeyRange { start: Key::copy_from_slice(unit), end: get_next_key(unit) });
+                plan.isolate_range(KeyRange::from_key(unit));
             }
             continue;
         }

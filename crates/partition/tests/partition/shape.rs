@@ -1,5 +1,5 @@
 use crate::harness::*;
-use coppicedb_model::{Key, KeyRange, get_hash_prefix, get_next_key};
+use coppicedb_model::{Key, KeyRange, get_hash_prefix};
 use coppicedb_partition::PartitionConfig;
 use coppicedb_protocol::*;
 use std::time::Duration;
@@ -27,9 +27,8 @@ fn test_size_splits_keep_exact_sizes_and_promote_large_hash_key() {
     let mut cluster = Cluster::new();
     cluster.map.settings.split_limits = SplitLimits { size_bytes: 20_000, write_rate: u32::MAX, read_rate: u32::MAX };
     let mut rng = fastrand::Rng::with_seed(1);
-    run_writes(&mut cluster, 1_000, 3, || match rng.bool() {
-        true => create_key("guild", rng.u32(..)),
-        false => create_key(&rng.u32(..300).to_string(), rng.u32(..)),
+    run_writes(&mut cluster, 1_000, 3, || {
+        if rng.bool() { create_key("guild", rng.u32(..)) } else { create_key(&rng.u32(..300).to_string(), rng.u32(..)) }
     });
     cluster.run_for(Duration::from_secs(6));
     cluster.fail_over(ROOT);
@@ -45,9 +44,8 @@ fn test_size_splits_keep_exact_sizes_and_promote_large_hash_key() {
 fn test_viral_hash_key_splits_within_three_seconds_and_merges_when_cold() {
     let mut cluster = Cluster::new();
     let mut rng = fastrand::Rng::with_seed(2);
-    run_writes(&mut cluster, 20_000, 3, || match rng.bool() {
-        true => create_key("guild", rng.u32(..5_000)),
-        false => create_key(&rng.u32(..5_000).to_string(), 0),
+    run_writes(&mut cluster, 20_000, 3, || {
+        if rng.bool() { create_key("guild", rng.u32(..5_000)) } else { create_key(&rng.u32(..5_000).to_string(), 0) }
     });
     let leaves = list_all_leaves(&mut cluster);
     let max_rate = leaves.iter().map(|leaf| leaf.write_rate).fold(0.0, f64::max);
@@ -98,7 +96,7 @@ fn test_hot_item_is_isolated_once() {
     let key = create_key("bank", 7);
     run_writes(&mut cluster, 3_000, 5, || key.clone());
     let leaves = list_all_leaves(&mut cluster);
-    assert!(leaves.iter().any(|leaf| leaf.range == KeyRange { start: key.clone(), end: get_next_key(&key) }));
+    assert!(leaves.iter().any(|leaf| leaf.range == KeyRange::from_key(&key)));
     assert_eq!(cluster.counters.split_count, 2);
 }
 

@@ -124,9 +124,8 @@ impl Leadership {
             }
         } else {
             let preferred_id = self.find_preferred_follower(core);
-            let get_progress = |member: &Member| match preferred_id == Some(member.id) {
-                true => u64::MAX,
-                false => get_matched_index(core, member.id),
+            let get_progress = |member: &Member| {
+                if preferred_id == Some(member.id) { u64::MAX } else { get_matched_index(core, member.id) }
             };
             for id in self.select_voters(core, false, get_progress) {
                 core.raft.send_append(id.0);

@@ -8,7 +8,7 @@ mod replica;
 use std::cmp::Reverse;
 
 use bytes::Bytes;
-use coppicedb_model::{Direction, Key, KeyRange, get_next_key};
+use coppicedb_model::{Direction, KeyRange};
 use coppicedb_protocol::{Column, Effect, GroupStore, LogIndex, Term};
 use coppicedb_storage::{StorageError, Visitor};
 
@@ -88,7 +88,7 @@ impl SalvagedStore {
 
 impl GroupStore for SalvagedStore {
     fn get(&mut self, column: Column, key: &[u8]) -> Option<Bytes> {
-        let range = KeyRange { start: Key::copy_from_slice(key), end: get_next_key(key) };
+        let range = KeyRange::from_key(key);
         let mut result = None;
         self.scan_forward(column, &range, &mut |_, value| {
             result = Some(Bytes::copy_from_slice(value));

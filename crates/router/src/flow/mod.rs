@@ -16,7 +16,7 @@ use crate::FlowConfig;
 use crate::addressing::{Resolver, is_client_request};
 use coppicedb_protocol::{
     ClientRequest, ClusterMap, GroupError, GroupId, GroupRequest, GroupResult, Limit, MonotonicTime, NodeState,
-    Overload,
+    Overload, get_encoded_bytes,
 };
 use queue::RequestQueue;
 use rustc_hash::FxHashMap;
@@ -344,6 +344,5 @@ fn derive_settings(config: FlowConfig, gateway_count: usize) -> (WindowSettings,
 
 /// Returns the memory that is charged for a request with `content`.
 fn measure_request(content: &impl Serialize) -> u64 {
-    let size_bytes = postcard::serialize_with_flavor(content, postcard::ser_flavors::Size::default()).unwrap_or(0);
-    REQUEST_OVERHEAD_BYTES + size_bytes as u64
+    REQUEST_OVERHEAD_BYTES + get_encoded_bytes(content) as u64
 }

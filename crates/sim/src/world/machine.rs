@@ -164,7 +164,6 @@ impl World {
             is_gateway_only: self.profile.is_gateway_only(index),
             machine: format!("host-{}", self.profile.topology.get_domain(DomainKind::Host, index)),
             zone: format!("zone-{}", self.profile.topology.get_domain(DomainKind::Zone, index)),
-            thread_count: 1,
             settings: self.profile.settings.clone(),
             partition: self.profile.partition.clone(),
             replica: self.profile.replica.clone(),

@@ -64,11 +64,13 @@ impl Machine {
             checkpoint_log_bytes: rng.u64(256 << 10..4 << 20),
             ..StorageConfig::from_memory_budget(8 << 20)
         };
-        let Opened { storage, mut log_worker, checkpoint_worker, recovery } = match self.has_damaged_log {
-            true => Storage::open_with_truncation(self.disk.create_disk(), storage_config, summarize_truncated_records),
-            false => Storage::open(self.disk.create_disk(), storage_config),
-        }
-        .unwrap();
+        let disk = self.disk.create_disk();
+        let opened = if self.has_damaged_log {
+            Storage::open_with_truncation(disk, storage_config, summarize_truncated_records)
+        } else {
+            Storage::open(disk, storage_config)
+        };
+        let Opened { storage, mut log_worker, checkpoint_worker, recovery } = opened.unwrap();
         let mut host = ReplicaHost::open(storage, recovery, config, NodeId(rng.u64(1..1 << 40)), rng.u64(..), now);
         if host.get_node_id() != self.node_id {
             // A node announces a new id only once it is durable.
