@@ -191,3 +191,4 @@ the commit at which it was written, and a later one on the same subject can repl
 - [260](260-the-last-known-faults.md) The last known ways to lose data or answer wrongly
 - [280](280-review-of-the-third-version.md) Review of the changes from c26f42f to 8af3fa2
 - [350](350-review-of-the-fourth-version.md) Review of the fourth version
+- [520](520-review-of-structure-and-style.md) Review of the code's structure and style
