@@ -1,7 +1,7 @@
 # Review of the code's structure and style
 
 A model that had written none of the code reviewed commit 088723a. It read `partition`, `replica`, `protocol` and `controller` whole, and
-most of `node`, `router` and the binary's runtime. The other crates, the tests and the Python scripts were only searched, for duplicates,
+most of `node`, `router`, `network` and the binary's runtime. The other crates, the tests and the Python scripts were only searched, for duplicates,
 unused names and dependencies, and the patterns below.
 
 ## Can a newcomer follow a write?
@@ -30,6 +30,7 @@ With the explicit imports this made the code about a thousand lines longer.
 | `migration/source.rs` had the protocol's phases and the sizing of chunks | `source.rs` and `copy.rs` |
 | `Context` had five mechanisms in loose fields | `Outbox`, `DiskMonitor`, `CatchUpLimiter`, `Generations` and `ClusterView` |
 | `node/src/groups.rs` had leaderships, barriers and the rules for refusals. "Task" meant two things in that crate. | `groups/mod.rs`, `executor.rs` and `context.rs` |
+| `Links` chose paths, and also kept the flush delays of saturated peers | `FlushDelays` |
 | The limit on a node's own calls was defined twice, and two refusals named no limit | One check. The refusals are `retry_lookup_count` and `new_table_write_count`. |
 | `NodeConfig::thread_count` has been 1 since shards, but the manual still gave groups per thread | Removed, and the manual corrected |
 | **`scripts/plant-bugs` did not compile**, so no planted bug could run. Two search texts were not whole expressions. | Corrected. `make test` checks only that each text matches, so this can happen again. |
@@ -44,7 +45,7 @@ dropped the warnings that it could not fix. Main failed the lint for ten minutes
 
 - **`PartitionLeader` still spans the operations and the migration.** A try uses the tree, the locks, the queues, the records and the change
   log, and a seal must retry the waiters. Separate types would each borrow nearly all of them.
-- **The router's `router.rs` and `calls.rs`, and `network/src/links.rs`, have over 500 lines.** They were being changed at the same time.
+- **The router's `router.rs` and `calls.rs` have over 500 lines.** They were being changed at the same time.
 - **Commands return `Result<String, String>`, and `FailureCause::Other` has a fixed text.** No caller branches on either.
 - **Switches.** `--fail-fast-conflicts` and `--freeze-routes` are for comparisons, `--direct-io` and `--rejoin-timeout` are real trade-offs, and
   `--no-polling` is accepted so that an old command line still starts.

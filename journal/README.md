@@ -181,6 +181,7 @@ the commit at which it was written, and a later one on the same subject can repl
 - [182](182-faults-on-separate-machines-again.md) Faults on separate machines, for the second version
 - [290](290-faults-on-separate-machines-third-version.md) Faults on separate machines, for the third version
 - [340](340-faults-on-separate-machines-fourth-version.md) Faults on separate machines, for the fourth version
+- [500](500-promises-of-the-fifth-version.md) The promises of the fifth version, and their checks
 
 ## Reviews
 

@@ -82,7 +82,7 @@ impl Batching {
     }
 
     /// Returns how long to delay the frames for a peer that has reported `delay`. If this node is nearly as slow, all
-    /// are, and holding would only add to the latency by which gateways limit their calls.
+    /// are, and a delay would only add to the latency by which gateways limit their calls.
     pub fn choose_peer_flush_delay(&self, delay: Duration) -> Duration {
         let is_outlier = delay > self.get_queueing_delay() * OUTLIER_FACTOR;
         if is_outlier {

@@ -68,6 +68,21 @@ impl Grid {
     }
 }
 
+/// Returns the neighbours of `peer_id` that `local_id` may dial to reach it, since an idle node is connected to few.
+/// Any neighbour will do for the few nodes that share a group with the peer. All others use only their own neighbours.
+pub(crate) fn list_grid_candidates(
+    map: &ClusterMap,
+    grid: &Grid,
+    local_id: NodeId,
+    peer_id: NodeId,
+) -> impl Iterator<Item = NodeId> {
+    let shares_group = map.groups.values().any(|group| {
+        [local_id, peer_id].iter().all(|id| group.members.contains(id) || group.target_members.contains(id))
+    });
+    let neighbours = map.nodes.keys().copied().filter(move |&id| grid.are_neighbours(id, peer_id));
+    neighbours.filter(move |&id| shares_group || grid.are_neighbours(id, local_id))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

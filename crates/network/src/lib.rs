@@ -14,6 +14,7 @@
 //! then reports a disconnect. Frames on different paths can overtake each other.
 
 mod batching;
+mod flush_delays;
 mod frame;
 mod grid;
 mod interface;

@@ -7,8 +7,9 @@
 //! connections and a hop of the grid at most a detour, so no frame takes more than four. A peer without traffic is not
 //! probed.
 
+use crate::flush_delays::FlushDelays;
 use crate::frame::RelayPurpose;
-use crate::grid::Grid;
+use crate::grid::{Grid, list_grid_candidates};
 use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
@@ -34,11 +35,6 @@ const GRID_AVOIDANCE: Duration = Duration::from_secs(10);
 /// each check. An overloaded peer then does not look unreachable.
 const ROUND_TRIP_FACTOR: u32 = 4;
 const ROUND_TRIP_DECAY: f64 = 0.995;
-
-/// A saturated peer reports its queueing delay in each of its own frames, but can take seconds for one turn.
-const FLUSH_DELAY_LIFETIME: Duration = Duration::from_secs(10);
-/// A flush delay ends this long after a frame without such a report.
-const SHORT_FLUSH_DELAY_LIFETIME: Duration = Duration::from_millis(250);
 
 /// What the node must do for a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,8 +79,7 @@ pub(crate) struct Links {
     links: FxHashMap<NodeId, Link>,
     /// For each process with a detour to one of its shards, that relay. Its other shards are probed through it at once.
     process_relays: FxHashMap<NodeId, NodeId>,
-    /// For each saturated peer, how long its frames are delayed, and until when that applies.
-    flush_delays: FxHashMap<NodeId, (Duration, MonotonicTime)>,
+    pub flush_delays: FlushDelays,
     reply_timeout: Duration,
     average_round_trip: Duration,
     /// Bounds each sample in proportion to the node count, because a probe that a partition delayed looks like an
@@ -102,7 +97,7 @@ impl Links {
             node_id,
             links: FxHashMap::default(),
             process_relays: FxHashMap::default(),
-            flush_delays: FxHashMap::default(),
+            flush_delays: FlushDelays::default(),
             reply_timeout: BASE_REPLY_TIMEOUT,
             average_round_trip: Duration::ZERO,
             max_round_trip: Duration::ZERO,
@@ -123,25 +118,6 @@ impl Links {
         self.links.get(&node_id)?.detour
     }
 
-    /// Returns how long a frame for `node_id` waits for more messages, because that node is saturated.
-    pub fn get_flush_delay(&self, node_id: NodeId, now: MonotonicTime) -> Duration {
-        self.flush_delays
-            .get(&node_id)
-            .filter(|(_, end)| now < *end)
-            .map_or(Duration::ZERO, |(flush_delay, _)| *flush_delay)
-    }
-
-    /// Precedes the messages of each direct frame, of which the last may renew the flush delay.
-    pub fn shorten_flush_delay(&mut self, node_id: NodeId, now: MonotonicTime) {
-        if let Some((_, end)) = self.flush_delays.get_mut(&node_id) {
-            *end = (*end).min(now + SHORT_FLUSH_DELAY_LIFETIME);
-        }
-    }
-
-    pub fn set_flush_delay(&mut self, node_id: NodeId, flush_delay: Duration, now: MonotonicTime) {
-        self.flush_delays.insert(node_id, (flush_delay, now + FLUSH_DELAY_LIFETIME));
-    }
-
     pub fn count_detours(&self) -> usize {
         self.links.values().filter(|link| link.detour.is_some()).count()
     }
@@ -154,7 +130,7 @@ impl Links {
         reply_delay: Option<Duration>,
         now: MonotonicTime,
     ) -> Option<NodeId> {
-        let timeout = self.reply_timeout + self.get_flush_delay(node_id, now) * ROUND_TRIP_FACTOR;
+        let timeout = self.reply_timeout + self.flush_delays.get_delay(node_id, now) * ROUND_TRIP_FACTOR;
         let link = self.links.entry(node_id).or_default();
         link.has_traffic = true;
         let reply_delay = reply_delay.or(link.is_unwatched.then_some(Duration::ZERO));
@@ -197,7 +173,7 @@ impl Links {
         let failure = self.links.entry(node_id).or_default().failed_grid_relay;
         let failed_relay = failure.filter(|&(_, failed_at)| now - failed_at < GRID_AVOIDANCE).map(|(relay, _)| relay);
         let mut relays: SmallVec<[NodeId; 2]> = relays.collect();
-        relays.sort_by_key(|&relay| self.get_flush_delay(relay, now));
+        relays.sort_by_key(|&relay| self.flush_delays.get_delay(relay, now));
         let relay = relays.into_iter().find(|&relay| {
             let link = self.links.entry(relay).or_default();
             // A relay that is passed over must still be probed, or it would never be used again.
@@ -255,7 +231,10 @@ impl Links {
             None if link.detour.is_some() && round_trip > self.reply_timeout => {}
             None => return self.restore_direct_path(node_id, now),
             Some(_) if link.probe_round_count.is_none() || !is_relay_reachable => {}
-            Some(_) if relay == link.detour => (link.probe_round_count, link.reply_due_at) = (None, None),
+            Some(_) if relay == link.detour => {
+                link.probe_round_count = None;
+                link.reply_due_at = None;
+            }
             Some(relay) => self.start_detour(node_id, relay, now),
         }
         false
@@ -334,7 +313,7 @@ impl Links {
         }
     }
 
-    /// The first round tries the current paths only, so that a peer which merely holds a request costs one probe.
+    /// The first round tries the current paths only, so that a peer which merely queues a request costs one probe.
     fn send_probes(&mut self, map: &ClusterMap, sparse_grid: Option<&Grid>, node_id: NodeId, now: MonotonicTime) {
         let link = self.links.entry(node_id).or_default();
         let max_interval = self.reply_timeout * MAX_PROBE_INTERVAL_FACTOR;
@@ -408,21 +387,6 @@ impl Links {
             self.events.push(LinkEvent::FramesLost(relayed_node_id));
         }
     }
-}
-
-/// Returns the neighbours of `peer_id` that `local_id` may dial to reach it, since an idle node is connected to few.
-/// Any neighbour will do for the few nodes that share a group with the peer. All others use only their own neighbours.
-fn list_grid_candidates(
-    map: &ClusterMap,
-    grid: &Grid,
-    local_id: NodeId,
-    peer_id: NodeId,
-) -> impl Iterator<Item = NodeId> {
-    let shares_group = map.groups.values().any(|group| {
-        [local_id, peer_id].iter().all(|id| group.members.contains(id) || group.target_members.contains(id))
-    });
-    let neighbours = map.nodes.keys().copied().filter(move |&id| grid.are_neighbours(id, peer_id));
-    neighbours.filter(move |&id| shares_group || grid.are_neighbours(id, local_id))
 }
 
 impl Link {

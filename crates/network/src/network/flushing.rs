@@ -44,7 +44,7 @@ impl Network {
     ) {
         let Some((Header { receiver, .. }, _)) = Header::read_from(&frame) else { return };
         let Some(origin_address) = self.peers.get(&origin).map(|peer| peer.address.clone()) else { return };
-        let is_delayed = !self.links.get_flush_delay(receiver, self.now).is_zero();
+        let is_delayed = !self.links.flush_delays.get_delay(receiver, self.now).is_zero();
         let is_immediate = is_delayed && purpose == RelayPurpose::Detour && contains_immediate_message::<M>(&frame);
         let message = LinkMessage::Forwarded { origin: origin_address, purpose, frame };
         let is_sent = receiver != self.node_id
@@ -204,7 +204,7 @@ impl Network {
             }
         };
         // As on a direct connection, Raft messages are exempt from the flush delay for a saturated node.
-        let is_delayed = !self.links.get_flush_delay(node_id, self.now).is_zero();
+        let is_delayed = !self.links.flush_delays.get_delay(node_id, self.now).is_zero();
         let ends_flush_delay = is_delayed && purpose == RelayPurpose::Detour && is_immediate;
         let has_address = self.append_link_message(node_id, path, message);
         if ends_flush_delay {
@@ -247,7 +247,7 @@ mod tests {
         let mut network = Network::new(relay, 1, BatchingConfig::default());
         network.apply_map(ClusterMap { nodes, ..ClusterMap::default() }.into());
         network.peers.insert(origin, Peer::new("origin".into()));
-        network.links.set_flush_delay(receiver, Duration::from_millis(200), network.now);
+        network.links.flush_delays.set_delay(receiver, Duration::from_millis(200), network.now);
         let mut frame = vec![0; HEADER_BYTES];
         encode_into(&Envelope::Payload(message), &mut frame);
         Header { sender: origin, receiver, ..Header::default() }.write_to(&mut frame);

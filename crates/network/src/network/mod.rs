@@ -278,7 +278,7 @@ impl Network {
     /// Queues `message` for the path through `relay` or else the direct one, whatever the current path. It gets a frame
     /// of its own, unless either node is saturated: probes would then take most of its time.
     fn send_link_message(&mut self, node_id: NodeId, relay: Option<NodeId>, message: LinkMessage) {
-        let is_saturated = !self.links.get_flush_delay(node_id, self.now).is_zero()
+        let is_saturated = !self.links.flush_delays.get_delay(node_id, self.now).is_zero()
             || self.batching.get_reported_delay(self.process_count).is_some();
         let has_direct_path = self.links.is_connected(node_id) && self.links.get_detour(node_id).is_none();
         if is_saturated && has_direct_path && relay.is_none() {
@@ -312,7 +312,7 @@ impl Network {
             frame.bytes.resize(HEADER_BYTES, 0);
         }
         if class != TrafficClass::Immediate {
-            max_delay = max_delay.max(self.links.get_flush_delay(node_id, self.now));
+            max_delay = max_delay.max(self.links.flush_delays.get_delay(node_id, self.now));
         }
         if max_delay.is_zero() {
             if !frame.is_urgent {

@@ -79,7 +79,7 @@ impl Network {
         peer.baseline.take_if(|_| previous_incarnation != Some(header.incarnation));
         match relay {
             None => {
-                self.links.shorten_flush_delay(node_id, self.now);
+                self.links.flush_delays.shorten_delay(node_id, self.now);
                 peer.baseline = Some(self.batching.observe_frame(peer.baseline, header.sent_at, self.now));
             }
             Some(Relay { node_id: relay_id, purpose: RelayPurpose::Detour }) if header.receiver == self.node_id => {
@@ -115,7 +115,7 @@ impl Network {
                 }
             }
             LinkMessage::Saturated(delay) => {
-                self.links.set_flush_delay(node_id, self.batching.choose_peer_flush_delay(delay), self.now);
+                self.links.flush_delays.set_delay(node_id, self.batching.choose_peer_flush_delay(delay), self.now);
             }
             LinkMessage::DetourEnded if relay.is_none() => {
                 self.links.restore_direct_path(node_id, self.now);
