@@ -10,14 +10,13 @@ use super::traffic::Traffic;
 use super::{SLOW_MACHINE_FACTOR, Scenario};
 use crate::world::{MachineIndex, Termination, World};
 
-const DISTURBANCE_DURATION: Duration = Duration::from_secs(10);
 const RECOVERY_DURATION: Duration = Duration::from_secs(5);
 const STARVATION_FACTOR: u32 = 10;
 const SLOW_DISK_FACTOR: u32 = 20;
 const PAUSE_DURATION: Duration = Duration::from_millis(100);
 const AFFECTED_MACHINE_COUNT: usize = 3;
 
-/// A condition that lasts for 10 s.
+/// A condition that lasts for `--disturbance-seconds`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Disturbance {
     /// Three times the traffic, which is twice the peak if `--write-rate` is 70% of it.
@@ -38,6 +37,8 @@ pub enum Disturbance {
     LongRoundTrip,
     /// Two replicas of one group are down.
     DeadGroup,
+    /// One plain write in twenty has an item of 64 KB.
+    LargeRequests,
 }
 
 fn count_transfers(world: &World) -> u64 {
@@ -61,14 +62,22 @@ impl Scenario {
     pub(super) async fn run_disturbance(&self, disturbance: Disturbance, traffic: &Traffic) -> Result<()> {
         let machines = self.choose_machines(disturbance)?;
         self.toggle_disturbance(disturbance, &machines, traffic, true);
+        if machines.len() <= AFFECTED_MACHINE_COUNT {
+            traffic.set_slow_gateways(&machines);
+        }
         let served_count = traffic.get_served_count();
         let transfer_count = count_transfers(&self.simulation.get_world());
-        self.observe_cluster(&format!("{disturbance:?}"), DISTURBANCE_DURATION).await;
+        self.observe_cluster(&format!("{disturbance:?}"), self.get_disturbance_duration()).await;
         record_leaderships(&mut self.simulation.get_world(), &machines, transfer_count);
         self.simulation.get_world().add_count("served in disturbances", traffic.get_served_count() - served_count);
         self.toggle_disturbance(disturbance, &machines, traffic, false);
         self.observe_cluster(&format!("recovery from {disturbance:?}"), RECOVERY_DURATION).await;
+        traffic.set_slow_gateways(&[]);
         Ok(())
+    }
+
+    fn get_disturbance_duration(&self) -> Duration {
+        Duration::from_secs(self.options.disturbance_seconds.into())
     }
 
     fn choose_machines(&self, disturbance: Disturbance) -> Result<Vec<MachineIndex>> {
@@ -90,7 +99,7 @@ impl Scenario {
 
     fn toggle_disturbance(&self, disturbance: Disturbance, machines: &[MachineIndex], traffic: &Traffic, is_on: bool) {
         let mut world = self.simulation.get_world();
-        let end = world.now + DISTURBANCE_DURATION;
+        let end = world.now + self.get_disturbance_duration();
         for &index in machines {
             match disturbance {
                 Disturbance::ModerateOverload => traffic.set_rate_factor(if is_on { 3 } else { 1 }),
@@ -111,6 +120,7 @@ impl Scenario {
                 }
                 Disturbance::SlowDisks if is_on => world.machines[index].disk_slowdown = (SLOW_DISK_FACTOR, end),
                 Disturbance::PausingLeaders | Disturbance::SlowDisks => {}
+                Disturbance::LargeRequests => traffic.set_large_requests(is_on),
                 Disturbance::DeadGroup if is_on => world.stop_process(index, Termination::PowerLoss),
                 Disturbance::DeadGroup => world.start_process(index),
             }

@@ -103,9 +103,12 @@ pub struct ScaleOptions {
     /// The phases to leave out.
     #[arg(long, value_delimiter = ',')]
     pub skip: Vec<Phase>,
-    /// The conditions to apply before the first fault, each for 10 s.
+    /// The conditions to apply before the first fault, one after another.
     #[arg(long, value_delimiter = ',')]
     pub disturbances: Vec<Disturbance>,
+    /// Seconds for which each disturbance lasts.
+    #[arg(long, default_value_t = 10)]
+    pub disturbance_seconds: u16,
     /// Determines the run.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,

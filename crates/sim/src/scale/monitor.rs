@@ -29,6 +29,7 @@ pub(super) struct Monitor {
 struct Interval {
     started_at: Duration,
     latencies: Vec<Duration>,
+    served_count: usize,
     failure_count: usize,
     item_write_count: usize,
     max_intent_age: Duration,
@@ -65,11 +66,15 @@ impl Monitor {
         self.print_line(&format!("== {name}"));
     }
 
-    /// `latency` is `None` for a request that failed.
-    pub fn record_request(&self, latency: Option<Duration>, item_write_count: usize) {
+    pub fn record_failure(&self) {
+        self.interval.borrow_mut().failure_count += 1;
+    }
+
+    /// `latency` is `None` for a request that the percentiles omit.
+    pub fn record_answer(&self, latency: Option<Duration>, item_write_count: usize) {
         let mut interval = self.interval.borrow_mut();
-        interval.failure_count += usize::from(latency.is_none());
-        interval.item_write_count += latency.map_or(0, |_| item_write_count);
+        interval.served_count += 1;
+        interval.item_write_count += item_write_count;
         interval.latencies.extend(latency);
     }
 
@@ -118,7 +123,7 @@ fn format_service(interval: &mut Interval, seconds: f64) -> String {
     let latencies = &mut interval.latencies;
     latencies.sort();
     let get_ms = |percent: usize| latencies.get(latencies.len() * percent / 100).map_or(0, Duration::as_millis);
-    let (served_rate, failed_rate) = (latencies.len() as f64 / seconds, interval.failure_count as f64 / seconds);
+    let (served_rate, failed_rate) = (interval.served_count as f64 / seconds, interval.failure_count as f64 / seconds);
     format!(
         "served/s={served_rate:.0} failed/s={failed_rate:.0} item_writes/s={:.0} p50_ms={} p99_ms={} oldest_intent_ms={}",
         interval.item_write_count as f64 / seconds,

@@ -28,6 +28,9 @@ const READ_PERCENT: u8 = 70;
 const TRANSACTION_PERCENT: u8 = 6;
 const TRANSACTION_ITEM_COUNT: u64 = 4;
 const WRITES_PER_REQUEST: f64 = 0.48;
+/// While there are large requests, one plain write in this many has `LARGE_ITEM_BYTES`.
+const WRITES_PER_LARGE_WRITE: u8 = 20;
+const LARGE_ITEM_BYTES: usize = 64 << 10;
 const BURST_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_VERIFICATION_TRY_COUNT: usize = 3;
 
@@ -39,6 +42,9 @@ pub(super) struct Traffic {
     item_count: u64,
     request_rate: f64,
     rate_factor: Cell<u16>,
+    has_large_requests: Cell<bool>,
+    /// Their clients keep sending requests, which the latency percentiles omit.
+    slow_gateways: RefCell<Vec<MachineIndex>>,
     served_count: Cell<u64>,
     acknowledged_keys: RefCell<BTreeSet<Key>>,
 }
@@ -63,6 +69,8 @@ impl Traffic {
             item_count: u64::from(options.nodes) * u64::from(options.leaves_per_node),
             request_rate: f64::from(options.nodes) * f64::from(options.write_rate) / WRITES_PER_REQUEST,
             rate_factor: Cell::new(1),
+            has_large_requests: Cell::new(false),
+            slow_gateways: RefCell::default(),
             served_count: Cell::new(0),
             acknowledged_keys: RefCell::default(),
         }))
@@ -70,6 +78,14 @@ impl Traffic {
 
     pub fn set_rate_factor(&self, factor: u16) {
         self.rate_factor.set(factor);
+    }
+
+    pub fn set_large_requests(&self, is_enabled: bool) {
+        self.has_large_requests.set(is_enabled);
+    }
+
+    pub fn set_slow_gateways(&self, machines: &[MachineIndex]) {
+        self.slow_gateways.replace(machines.to_vec());
     }
 
     pub fn get_served_count(&self) -> u64 {
@@ -107,7 +123,11 @@ impl Traffic {
                 let writes = (0..TRANSACTION_ITEM_COUNT).map(build_put).collect();
                 ClientRequest::Transaction(self.simulation.build_transaction(writes))
             }
-            _ => ClientRequest::Write(build_put(0), CallIdentity::new(rng.u128(..), 1)),
+            _ => {
+                let is_large = self.has_large_requests.get() && rng.u8(..WRITES_PER_LARGE_WRITE) == 0;
+                let write = get_address(0).build_put(0, if is_large { LARGE_ITEM_BYTES } else { 0 }, None);
+                ClientRequest::Write(write, CallIdentity::new(rng.u128(..), 1))
+            }
         }
     }
 
@@ -126,12 +146,13 @@ impl Traffic {
             _ => Vec::new(),
         };
         let (started_at, write_count) = (self.simulation.get_time(), written_keys.len());
-        let is_served = matches!(self.send_request(machine, request).await, Some(Ok(_)));
-        self.monitor.record_request(is_served.then(|| self.simulation.get_time() - started_at), write_count);
-        if is_served {
-            self.served_count.update(|count| count + 1);
-            self.acknowledged_keys.borrow_mut().extend(written_keys);
+        if !matches!(self.send_request(machine, request).await, Some(Ok(_))) {
+            return self.monitor.record_failure();
         }
+        let is_timed = !self.slow_gateways.borrow().contains(&machine);
+        self.monitor.record_answer(is_timed.then(|| self.simulation.get_time() - started_at), write_count);
+        self.served_count.update(|count| count + 1);
+        self.acknowledged_keys.borrow_mut().extend(written_keys);
     }
 
     /// Fails unless every item whose write was acknowledged exists.
