@@ -37,7 +37,7 @@ pub(super) struct NodeSlot {
     /// Unlike other leaving nodes, it keeps each replica until there is a replacement.
     pub is_draining: bool,
     pub is_degraded: bool,
-    /// It has been degraded for so long that its replicas move, where another node is as good for the failure domains.
+    /// It has been degraded for so long that all its replicas should move.
     pub is_persistently_degraded: bool,
     pub disk: DiskSpace,
     /// Below [`Layout::get_shard_count`].
@@ -92,6 +92,8 @@ struct Candidates {
 pub(super) struct Layout<'a> {
     pub failure_domains: FailureDomains<'a>,
     pub nodes: Vec<NodeSlot>,
+    /// Few enough nodes are degraded for the others to take their replicas.
+    can_replace_degraded_nodes: bool,
     indexes: FxHashMap<NodeId, NodeIndex>,
     /// By shard index.
     candidates: Vec<Candidates>,
@@ -104,37 +106,30 @@ fn intern_name<T: Eq + Hash>(indexes: &mut FxHashMap<T, usize>, name: T) -> usiz
     *indexes.entry(name).or_insert(next_index)
 }
 
-/// Returns no node if too many are degraded for the others to take their replicas.
-fn find_persistently_degraded_nodes(map: &ClusterMap, observations: &Observations) -> FxHashSet<NodeId> {
-    let nodes = map.nodes.values().filter(|node| node.can_receive_replicas());
-    let degraded_ids = nodes.clone().filter(|node| node.degradation.is_some()).map(|node| node.id);
-    if degraded_ids.clone().count() * NODES_PER_EVACUATED_NODE > nodes.count() {
-        return FxHashSet::default();
-    }
+fn is_persistently_degraded(map: &ClusterMap, node: &NodeObservation) -> bool {
     let delay = map.settings.replacement_timeout * DEGRADED_TIMEOUT_FACTOR;
-    let is_persistent = |node: &NodeObservation| node.degraded_at.is_some_and(|time| node.reported_at - time >= delay);
-    degraded_ids.filter(|node_id| observations.nodes.get(node_id).is_some_and(is_persistent)).collect()
+    node.degraded_at.is_some_and(|time| node.reported_at - time >= delay)
 }
 
 impl<'a> Layout<'a> {
     pub fn new(map: &'a ClusterMap, observations: &Observations) -> Self {
         let (mut zone_indexes, mut machine_indexes, mut process_indexes) = Default::default();
         let superseded_nodes = crate::topology::find_superseded_nodes(map);
-        let persistently_degraded_nodes = find_persistently_degraded_nodes(map, observations);
         let shard_count = count_common_shards(map);
         let nodes: Vec<NodeSlot> = (map.nodes.values())
             .map(|node| {
                 let is_leaving = matches!(node.state, NodeState::Draining | NodeState::Removed)
                     || node.is_gateway_only
                     || superseded_nodes.contains(&node.id);
+                let observation = observations.nodes.get(&node.id);
                 NodeSlot {
                     id: node.id,
                     is_up: node.can_receive_replicas(),
-                    must_evacuate: is_leaving || observations.nodes.get(&node.id).is_some_and(|node| node.is_lost),
+                    must_evacuate: is_leaving || observation.is_some_and(|node| node.is_lost),
                     is_leaving,
                     is_draining: node.state == NodeState::Draining,
                     is_degraded: node.degradation.is_some(),
-                    is_persistently_degraded: persistently_degraded_nodes.contains(&node.id),
+                    is_persistently_degraded: observation.is_some_and(|node| is_persistently_degraded(map, node)),
                     disk: observations.get_disk(node.id),
                     shard_index: node.shard_index as usize % shard_count,
                     domains: [
@@ -151,8 +146,11 @@ impl<'a> Layout<'a> {
             nodes.iter().filter(|node| node.is_up).map(|node| node.domains[level]).collect::<FxHashSet<_>>().len()
         });
         let candidates = Candidates { zones: vec![BTreeSet::new(); zone_indexes.len()], zone_order: BTreeSet::new() };
+        let up_nodes = nodes.iter().filter(|node| node.is_up);
+        let degraded_count = up_nodes.clone().filter(|node| node.is_degraded).count();
         let mut layout = Self {
             failure_domains: FailureDomains::new(map),
+            can_replace_degraded_nodes: degraded_count * NODES_PER_EVACUATED_NODE <= up_nodes.count(),
             nodes,
             indexes,
             candidates: vec![candidates; shard_count],
@@ -245,6 +243,15 @@ impl<'a> Layout<'a> {
             let conflict_count = self.count_conflicts(level, node, members);
             conflict_count > 0 && self.domain_counts[level as usize] > members.len() - conflict_count
         })
+    }
+
+    /// Returns whether `node` is degraded and should leave the group of `members`. A handoff does not help a group whose
+    /// every quorum has a degraded node, so such a group does not wait for them to recover.
+    pub fn should_replace_degraded_node(&self, node: NodeIndex, members: &[NodeIndex]) -> bool {
+        let slot = &self.nodes[node];
+        let degraded_count = members.iter().filter(|&&member| self.nodes[member].is_degraded).count();
+        let has_healthy_quorum = 2 * degraded_count < members.len();
+        self.can_replace_degraded_nodes && slot.is_degraded && (slot.is_persistently_degraded || !has_healthy_quorum)
     }
 
     pub fn compute_cost(&self, node: NodeIndex, members: &[NodeIndex], size_bytes: u64) -> Cost {

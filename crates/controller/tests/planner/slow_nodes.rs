@@ -88,10 +88,26 @@ fn test_load_follows_the_measured_capacity() {
 fn degrade_nodes(model: &mut Model, node_count: usize) -> Vec<NodeId> {
     let node_ids: Vec<_> = model.map.nodes.keys().take(node_count).copied().collect();
     for node_id in &node_ids {
-        model.map.nodes.get_mut(node_id).unwrap().degradation = Some(Degradation::Disk);
-        model.observations.nodes.get_mut(node_id).unwrap().degraded_at = Some(model.now);
+        degrade_node(model, node_id);
     }
     node_ids
+}
+
+fn degrade_node(model: &mut Model, node_id: &NodeId) {
+    model.map.nodes.get_mut(node_id).unwrap().degradation = Some(Degradation::Disk);
+    model.observations.nodes.get_mut(node_id).unwrap().degraded_at = Some(model.now);
+}
+
+#[test]
+fn test_group_of_degraded_nodes_gets_a_healthy_quorum_at_once() {
+    check_models(&[20], 1, |model, case| {
+        let node_ids = model.map.groups[&GroupId(1)].members.clone();
+        node_ids.iter().for_each(|node_id| degrade_node(model, node_id));
+        model.converge_placement();
+        let groups = model.map.groups.values();
+        let degraded_counts = groups.map(|group| group.members.iter().filter(|id| node_ids.contains(id)).count());
+        assert_eq!(degraded_counts.max(), Some(1), "{case}");
+    });
 }
 
 #[test]
