@@ -30,6 +30,8 @@ const MAX_RECOVERY_WINDOWS: u32 = 1_920;
 const NODES_PER_DEGRADED_NODE: usize = 3;
 /// At that cap, a node replaces a degraded one only if it exceeds its limits by this much more.
 const DISPLACEMENT_FACTOR: f64 = 2.0;
+/// Peers apply the cap to different sets of nodes, so a slow node can lack their majority for fewer windows than this.
+const DISPLACEMENT_WINDOWS: u32 = 3;
 /// One verdict cannot tell which end of a link is slow.
 const MIN_VERDICT_COUNT: usize = 2;
 const MAX_SILENT_WINDOWS: u32 = 2;
@@ -197,14 +199,16 @@ impl SlownessMonitor {
             self.healthy_windows = self.healthy_windows.saturating_add(1);
             let is_displaced =
                 self.peers.values().filter(|peer| peer.is_degraded).count() >= self.get_max_degraded_count();
-            if (self.healthy_windows >= self.recovery_windows || is_displaced) && self.degradation.take().is_some() {
+            let required_windows = if is_displaced { DISPLACEMENT_WINDOWS } else { self.recovery_windows };
+            if self.healthy_windows >= required_windows && self.degradation.take().is_some() {
                 tracing::info!("this node is no longer degraded");
             }
             return;
         }
-        causes.sort_unstable();
-        let cause = causes[causes.len() / 2];
-        if self.degradation.replace(cause).is_none() {
+        // The first cause stays, because each change of it would be a new version of the map.
+        if self.degradation.is_none() {
+            causes.sort_unstable();
+            let cause = *self.degradation.insert(causes[causes.len() / 2]);
             let longer_delay = self.recovery_windows * RECOVERY_BACKOFF_FACTOR;
             let is_relapse = self.healthy_windows < longer_delay;
             self.recovery_windows =
