@@ -55,11 +55,12 @@ fn test_successors_share_the_load_of_each_node_and_ignore_noise() {
 }
 
 /// Runs for a minute in which `node_id` has `capacity`, and the others have 1. At 1, a load of 4,000 takes half of the
-/// time.
-fn run_with_capacity(model: &mut Model, node_id: NodeId, capacity: f64) {
+/// time. Each second's capacity varies by up to `noise` of itself.
+fn run_with_capacity(model: &mut Model, node_id: NodeId, capacity: f64, noise: f64) {
     for _ in 0..60 {
         for id in model.map.nodes.clone().into_keys() {
-            let capacity = if id == node_id { capacity } else { 1.0 };
+            let error = 1.0 + noise * (2.0 * model.rng.f64() - 1.0);
+            let capacity = error * if id == node_id { capacity } else { 1.0 };
             let utilization = compute_led_load(model, id) / 8_000.0 / capacity;
             model.observations.nodes.get_mut(&id).unwrap().usage = ThreadUsage { utilization, capacity };
         }
@@ -72,16 +73,29 @@ fn test_load_follows_the_measured_capacity() {
     check_models(&[3, 5], 1, |model, case| {
         fill_groups(model, Leaf::new(50.0, 1 << 20), 20);
         let node_id = model.map.groups[&GroupId(1)].members[0];
-        run_with_capacity(model, node_id, 0.8);
+        run_with_capacity(model, node_id, 0.8, 0.0);
         assert_eq!(model.migrated_leaf_count, 0, "{case}");
 
-        run_with_capacity(model, node_id, 0.5);
+        run_with_capacity(model, node_id, 0.5, 0.0);
         let load = compute_led_load(model, node_id);
         assert!((1_700.0..3_000.0).contains(&load), "{case}: load={load}");
 
-        run_with_capacity(model, node_id, 1.0);
+        run_with_capacity(model, node_id, 1.0, 0.0);
         let load = compute_led_load(model, node_id);
         assert!(load > 3_200.0, "{case}: load={load}");
+    });
+}
+
+#[test]
+fn test_noisy_capacities_move_no_leaves_once_the_load_is_spread() {
+    check_models(&[3, 5], 1, |model, case| {
+        fill_groups(model, Leaf::new(50.0, 1 << 20), 20);
+        let node_id = model.map.groups[&GroupId(1)].members[0];
+        (0..3).for_each(|_| run_with_capacity(model, node_id, 0.6, 0.3));
+        let expected_count = model.migrated_leaf_count;
+        (0..10).for_each(|_| run_with_capacity(model, node_id, 0.6, 0.3));
+        assert!(expected_count > 0, "{case}");
+        assert_eq!(model.migrated_leaf_count, expected_count, "{case}");
     });
 }
 
