@@ -14,11 +14,16 @@ const MARGINS: [(Degradation, Duration); 3] = [
     (Degradation::Disk, Duration::from_millis(3)),
     (Degradation::Network, Duration::from_millis(5)),
 ];
-/// The margin of a busy node is this many of its mean turns. Such delays would move along with its groups.
+/// The margin is at least this many mean turns, of the node itself and of the median node. The former delay would move
+/// along with its groups, and the latter awaits them at their next leaders.
 const QUEUEING_TURN_COUNT: u32 = 20;
 /// A node with less than this fraction of the median capacity has long turns because it is slow, not because it is
 /// busy.
 const MIN_CAPACITY_FRACTION: f64 = 0.6;
+/// A node is hot above this multiple of the median work rate, and above `MIN_HOT_UTILIZATION`. Its load also slows the
+/// kernel and the disk, so any leader of its groups would look slow. Spreading that load is the balancer's job.
+const HOT_WORK_FACTOR: f64 = 1.5;
+const MIN_HOT_UTILIZATION: f64 = 0.2;
 
 /// One node, as the local node sees it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,6 +33,10 @@ pub(super) struct NodeSample {
 }
 
 impl NodeSample {
+    fn get_work_rate(&self) -> f64 {
+        self.measurements.usage.utilization * self.measurements.usage.capacity
+    }
+
     fn get_delay(&self, cause: Degradation) -> DelaySummary {
         match cause {
             Degradation::Cpu => self.measurements.timer_lateness,
@@ -49,7 +58,9 @@ pub(super) struct Outlier {
 pub(super) struct Baseline {
     /// In the order of `MARGINS`.
     delays: [DelaySummary; 3],
+    turn_duration: Duration,
     capacity: f64,
+    work_rate: f64,
 }
 
 fn find_median_duration(durations: impl Iterator<Item = Duration>) -> Duration {
@@ -63,15 +74,26 @@ impl Baseline {
             tail: find_median_duration(samples.iter().map(|sample| sample.get_delay(cause).tail)),
         });
         let capacities = samples.iter().map(|sample| sample.measurements.usage.capacity);
-        Self { delays, capacity: find_lower_median(capacities).unwrap_or(0.0) }
+        Self {
+            delays,
+            turn_duration: find_median_duration(samples.iter().map(|sample| sample.measurements.turn_duration.tail)),
+            capacity: find_lower_median(capacities).unwrap_or(0.0),
+            work_rate: find_lower_median(samples.iter().map(NodeSample::get_work_rate)).unwrap_or(0.0),
+        }
     }
 
     /// Returns `None` unless `sample` is an outlier. The limits are lower if its node `is_degraded`, because the
     /// handoff of its groups has lowered its delays.
     pub fn check_sample(&self, sample: &NodeSample, is_degraded: bool) -> Option<Outlier> {
         let Measurements { turn_duration, usage, .. } = sample.measurements;
+        let is_hot =
+            usage.utilization > MIN_HOT_UTILIZATION && sample.get_work_rate() > HOT_WORK_FACTOR * self.work_rate;
+        if is_hot && !is_degraded {
+            return None;
+        }
         let is_fast = usage.capacity >= MIN_CAPACITY_FRACTION * self.capacity;
-        let queueing_delay = if is_fast { turn_duration.tail * QUEUEING_TURN_COUNT } else { Duration::ZERO };
+        let own_turn_duration = if is_fast { turn_duration.tail } else { Duration::ZERO };
+        let queueing_delay = own_turn_duration.max(self.turn_duration) * QUEUEING_TURN_COUNT;
         let delays = MARGINS.into_iter().zip(self.delays).map(|((cause, margin), median)| {
             let (reference, margin) = if is_degraded { (median.sustained, margin / 2) } else { (median.tail, margin) };
             let limit = reference * OUTLIER_FACTOR + margin.max(queueing_delay);

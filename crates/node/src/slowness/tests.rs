@@ -85,6 +85,22 @@ fn test_busy_node_is_not_degraded() {
 }
 
 #[test]
+fn test_long_turns_degrade_a_node_unless_it_does_far_more_work_than_its_peers() {
+    let starved = Hardware { turn_us: 500_000, ..PAUSING };
+    assert_eq!(Mesh::new(5).run_windows(20, &[starved]), [(0, Degradation::Cpu)]);
+    assert_eq!(Mesh::new(5).run_windows(20, &[Hardware { inputs_per_turn: 40, ..starved }]), []);
+}
+
+#[test]
+fn test_busy_peers_take_only_the_groups_of_a_far_slower_node() {
+    let busy = Hardware { turn_us: 2_000, ..HEALTHY };
+    let slow = Hardware { lateness_ms: 30, turn_us: 4_000, ..HEALTHY };
+    assert_eq!(Mesh::new(3).run_windows(20, &[slow]), [(0, Degradation::Cpu)]);
+    assert_eq!(Mesh::new(3).run_windows(20, &[slow, busy, busy]), []);
+    assert_eq!(Mesh::new(3).run_windows(20, &[PAUSING, busy, busy]), [(0, Degradation::Cpu)]);
+}
+
+#[test]
 fn test_rare_pauses_degrade_no_node() {
     let mut mesh = Mesh::new(5);
     for _ in 0..5 {
