@@ -106,7 +106,7 @@ impl Node {
         let mut node = Self {
             now,
             map: Arc::default(),
-            agent: Agent::new(agent_config, agent_record, rng.u64(..), now)?,
+            agent: Agent::new(agent_config, agent_record, host.has_replica(GroupId::CONTROLLER), rng.u64(..), now)?,
             host,
             groups: LedGroups::new(config.partition, config.memory_bytes / 4, rng.fork()),
             router: Router::new(&router, id, rng.u64(..)),

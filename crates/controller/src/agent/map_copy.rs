@@ -47,10 +47,15 @@ impl MapCopy {
         Ok(copy)
     }
 
-    /// Returns 0 until a version of the controller is durable here. So when an initiator restarts with only its
-    /// bootstrap map, no other node has joined, and it can safely create the controller group again.
+    /// Returns whether a version that the controller has committed is durable here.
+    pub fn has_controller_version(&self) -> bool {
+        self.durable_version > BOOTSTRAP_VERSION
+    }
+
+    /// Returns 0 without [`Self::has_controller_version`]. So when an initiator crashes with only its bootstrap map, no
+    /// other node has joined, and `init` can be repeated.
     pub fn get_shared_version(&self) -> u64 {
-        if self.durable_version > BOOTSTRAP_VERSION { self.published.version } else { 0 }
+        if self.has_controller_version() { self.published.version } else { 0 }
     }
 }
 
@@ -132,7 +137,7 @@ impl Agent {
     /// Writes the whole copy, at a rate that falls with its size unless the write is awaited.
     pub(super) fn persist_if_due(&mut self, now: MonotonicTime) {
         let copy = &mut self.copy;
-        let is_awaited = copy.durable_version <= BOOTSTRAP_VERSION || !copy.unwritten_answers.is_empty();
+        let is_awaited = !copy.has_controller_version() || !copy.unwritten_answers.is_empty();
         if !copy.has_unwritten_changes || copy.write.is_some() || !(is_awaited || now >= copy.next_write_at) {
             return;
         }

@@ -47,16 +47,26 @@ pub struct Agent {
 impl Agent {
     /// Creates an agent from the record of its last [`AgentOutput::Persist`], if there was one. `seed` must differ
     /// between processes.
-    pub fn new(config: AgentConfig, stored: Option<&[u8]>, seed: u64, now: MonotonicTime) -> Result<Self, DecodeError> {
+    pub fn new(
+        config: AgentConfig,
+        stored: Option<&[u8]>,
+        has_controller_replica: bool,
+        seed: u64,
+        now: MonotonicTime,
+    ) -> Result<Self, DecodeError> {
+        let stored = stored.map(map_copy::MapCopy::from_stored).transpose()?;
+        // A disk can have been rolled back to the bootstrap map, so an interrupted bootstrap is never resumed.
+        let stored = stored.filter(|copy| has_controller_replica || copy.has_controller_version());
+        let has_stored_map = stored.is_some();
         let mut rng = fastrand::Rng::with_seed(seed);
         let mut agent = Self {
             // An answer to the previous process must not match a call of this one.
             last_call_id: rng.u64(..1 << 40),
-            stale_restore_guard: StaleRestoreGuard::new(seed, stored.is_some(), &config.join_addresses),
+            stale_restore_guard: StaleRestoreGuard::new(seed, has_stored_map, &config.join_addresses),
             config,
             rng,
-            copy: stored.map(map_copy::MapCopy::from_stored).transpose()?.unwrap_or_default(),
-            bootstrap: bootstrap::Bootstrap::new(now, stored.is_none()),
+            copy: stored.unwrap_or_default(),
+            bootstrap: bootstrap::Bootstrap::new(now, !has_stored_map),
             gossip: gossip::Gossip::default(),
             reporting: reporting::Reporting::default(),
             quorum_monitor: health::QuorumMonitor::default(),
@@ -66,9 +76,8 @@ impl Agent {
             loopback: Vec::new(),
             outputs: Vec::new(),
         };
-        if stored.is_some() {
+        if has_stored_map {
             agent.publish_map(now);
-            agent.resume_bootstrap();
         }
         Ok(agent)
     }

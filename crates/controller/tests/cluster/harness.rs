@@ -225,7 +225,10 @@ impl Cluster {
     pub fn start_node(&mut self, index: usize) {
         let seed = self.get_rng().u64(..);
         let node = &mut self.nodes[index];
-        node.agent = Some(Agent::new(node.config.clone(), node.stored.as_deref(), seed, self.now).unwrap());
+        let controller = self.groups.get(&GroupId::CONTROLLER);
+        let has_replica = controller.is_some_and(|group| group.voters.contains(&node.config.node.id));
+        node.agent =
+            Some(Agent::new(node.config.clone(), node.stored.as_deref(), has_replica, seed, self.now).unwrap());
         self.live_nodes.insert(node.config.node.id, index);
         self.addresses.insert(node.config.node.peer_address.clone(), index);
     }

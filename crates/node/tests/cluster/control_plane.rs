@@ -143,6 +143,30 @@ fn test_backup_of_one_node_cluster_that_later_grew_serves_no_old_value() {
 }
 
 #[test]
+fn test_initiator_restored_to_any_step_of_the_bootstrap_leads_no_second_controller() {
+    for step_index in 0..8 {
+        let mut cluster = Cluster::start_waiting_nodes(3, 60, |_, _| {});
+        let token = cluster.submit_admin_request(0, AdminRequest::Init);
+        cluster.wait_until(|cluster| cluster.iterate_nodes().any(|(_, node)| node.get_map().cluster_id != 0));
+        cluster.advance_time(step_index * Duration::from_micros(200));
+        let backup = cluster.disks[0].create_image();
+        cluster.wait_for_admin_response(token).unwrap();
+        let table = Table::create_table(&mut cluster);
+        table.put_items(&mut cluster, 0, 0..8, 1);
+
+        cluster.crash_node(0);
+        cluster.isolate_node(0);
+        cluster.disks[0].restore_image(&backup);
+        cluster.start_node(0);
+        cluster.advance_time(Duration::from_secs(5));
+        assert!(!cluster.get_node(0).get_replica_host().is_leader(GroupId::CONTROLLER), "step_index={step_index}");
+        cluster.heal_network();
+        cluster.wait_for_replication();
+        table.assert_values(&mut cluster, 0, 0..8, 1);
+    }
+}
+
+#[test]
 fn test_standalone_node_reboots_alone_and_admits_no_other_node() {
     let (mut cluster, table) = bootstrap_one_node_cluster(50, 1);
     reboot_node(&mut cluster, 0);

@@ -55,6 +55,14 @@ pub fn create_address(index: usize) -> PeerAddress {
 impl Cluster {
     /// Bootstraps a cluster and waits until it is fully replicated and its leaders are placed.
     pub fn bootstrap_cluster(node_count: usize, seed: u64, configure: impl Fn(usize, &mut NodeConfig)) -> Self {
+        let mut cluster = Self::start_waiting_nodes(node_count, seed, configure);
+        cluster.execute_admin_request(0, AdminRequest::Init).unwrap();
+        cluster.wait_for_replication();
+        cluster.advance_time(Duration::from_secs(3));
+        cluster
+    }
+
+    pub fn start_waiting_nodes(node_count: usize, seed: u64, configure: impl Fn(usize, &mut NodeConfig)) -> Self {
         let create_config = |index| {
             let mut config = NodeConfig::new(create_address(index));
             config.join_addresses = (0..node_count.min(3)).map(create_address).collect();
@@ -77,9 +85,6 @@ impl Cluster {
             last_id: seed << 32,
         };
         (0..node_count).for_each(|index| cluster.start_node(index));
-        cluster.execute_admin_request(0, AdminRequest::Init).unwrap();
-        cluster.wait_for_replication();
-        cluster.advance_time(Duration::from_secs(3));
         cluster
     }
 
