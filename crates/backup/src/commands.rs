@@ -103,7 +103,7 @@ pub async fn execute_request(host: &impl Host, request: Request) -> Result<Respo
     let mut omitted_tables = Vec::new();
     let kind = match request {
         Request::BackupStart { destination, retention_seconds } => {
-            start_backup(host, destination, retention_seconds).await?;
+            while !try_start_backup(host, destination.clone(), retention_seconds).await? {}
             return describe_backup(host).await;
         }
         Request::BackupStop => {
@@ -155,8 +155,9 @@ async fn describe_backup(host: &impl Host) -> Result<Response> {
     Ok(Response::Backup(status.unwrap_or_default()))
 }
 
-/// Starting a running backup again changes its retention and its credentials.
-async fn start_backup(host: &impl Host, destination: Location, retention_seconds: u64) -> Result<()> {
+/// Starting a running backup again changes its retention and its credentials. Returns false if the state has changed
+/// meanwhile, as it does with every round.
+async fn try_start_backup(host: &impl Host, destination: Location, retention_seconds: u64) -> Result<bool> {
     let archive = host.open_archive(&destination)?;
     let map = host.get_map();
     let cluster_name = format!("{:016x}", map.cluster_id);
@@ -173,7 +174,7 @@ async fn start_backup(host: &impl Host, destination: Location, retention_seconds
         }
         backup.destination = destination;
         backup.retention_seconds = retention_seconds;
-        return state.save(host).await;
+        return state.try_save(host).await;
     }
     let previous_epoch = state.value.as_ref().map_or(0, |backup| backup.epoch.0);
     let backup = state.value.insert(Backup {
@@ -197,7 +198,7 @@ async fn start_backup(host: &impl Host, destination: Location, retention_seconds
         error => error,
     })?;
     backup.epoch = create_system_table(host, BACKUP_TABLE_NAME).await?.id;
-    state.save(host).await
+    state.try_save(host).await
 }
 
 async fn select_point(host: &impl Host, source: Location, time: Option<u64>) -> Result<(ArchivedPoint, Manifest)> {

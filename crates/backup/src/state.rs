@@ -46,6 +46,14 @@ impl<T: Default + Serialize + DeserializeOwned> StoredState<T> {
 
     /// Stores `value`, unless another writer has changed the state since it was loaded.
     pub async fn save(&mut self, host: &impl Host) -> Result<()> {
+        match self.try_save(host).await? {
+            true => Ok(()),
+            false => Err(BackupError::Transient(format!("another node has changed the state {:?}", self.name))),
+        }
+    }
+
+    /// Like [`Self::save`], but returns false if another writer has changed the state.
+    pub async fn try_save(&mut self, host: &impl Host) -> Result<bool> {
         let revision = format!("{:x}", host.generate_id());
         let content = serde_json::to_string(&self.value).expect("a state has only string keys");
         let attributes = [(SYSTEM_KEY_ATTRIBUTE, self.name), ("content", &content), ("revision", &revision)];
@@ -56,8 +64,8 @@ impl<T: Default + Serialize + DeserializeOwned> StoredState<T> {
         let write = ItemWrite { key: self.key.clone(), action, returned_items: ReturnedItems::default() };
         match execute_call(host, |call| ClientRequest::Write(write.clone(), call)).await? {
             ClientResponse::Write(Ok(_)) => self.revision = revision,
-            _ => return Err(BackupError::Transient(format!("another node has changed the state {:?}", self.name))),
+            _ => return Ok(false),
         }
-        Ok(())
+        Ok(true)
     }
 }
