@@ -35,6 +35,8 @@ impl NodeStatus {
         self.size_bytes += shard.size_bytes;
         self.write_rate += shard.write_rate;
         self.read_rate += shard.read_rate;
+        self.disk_capacity_bytes += shard.disk_capacity_bytes;
+        self.disk_free_bytes += shard.disk_free_bytes;
     }
 }
 

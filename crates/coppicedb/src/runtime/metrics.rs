@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::{sync::atomic::Ordering, time::Duration};
 
 /// A metric whose name has one of these endings is the maximum of the shards. Any other is their sum.
-const MAXIMUM_SUFFIXES: [&str; 12] = [
+const MAXIMUM_SUFFIXES: [&str; 11] = [
     "_stall_milliseconds_total",
     "cpu_queue_milliseconds_total",
     "cpu_steal_milliseconds_total",
@@ -27,7 +27,6 @@ const MAXIMUM_SUFFIXES: [&str; 12] = [
     "overloaded",
     "degraded",
     "relayed_peers",
-    "disk_free_bytes",
 ];
 
 /// The DynamoDB requests of one shard.
@@ -307,7 +306,7 @@ mod tests {
     fn test_shards_are_combined_by_sum_or_maximum() {
         let write_shard = |(value, error_name)| {
             let mut writer = MetricsWriter::default();
-            writer.write_values(&[("splits_total", value, "Splits."), ("disk_free_bytes", value, "Space.")]);
+            writer.write_values(&[("splits_total", value, "Splits."), ("map_version", value, "Version.")]);
             writer.start_family("errors_total", "counter", "Errors.");
             writer.write_sample("", &[("type", error_name)], 1.0);
             writer
@@ -315,7 +314,7 @@ mod tests {
         let text = format_metrics([(2, "a"), (5, "b"), (3, "a")].map(write_shard).into(), None);
         let expected_samples = [
             "coppice_splits_total 10",
-            "coppice_disk_free_bytes 5",
+            "coppice_map_version 5",
             r#"coppice_errors_total{type="a"} 2"#,
             r#"coppice_errors_total{type="b"} 1"#,
         ];

@@ -41,6 +41,20 @@ fn test_changing_threads_under_load_loses_nothing() {
 }
 
 #[test]
+fn test_node_with_shards_reports_its_whole_volume() {
+    let cluster = Cluster::start_default();
+    assert!(cluster.fetch_metric(0, "coppice_shards") > 1.0);
+    wait_until("the status and the metrics agree with the file system", || {
+        let volume = rustix::fs::statvfs(&cluster.nodes[0].data_dir).unwrap();
+        let is_near = |bytes: f64, block_count| (bytes / (block_count * volume.f_frsize) as f64 - 1.0).abs() < 0.1;
+        let node = &cluster.query_json(0, "status")["nodes"][0];
+        is_near(node["disk_capacity_bytes"].as_f64().unwrap(), volume.f_blocks)
+            && is_near(node["disk_free_bytes"].as_f64().unwrap(), volume.f_bavail)
+            && is_near(cluster.fetch_metric(0, "coppice_disk_free_bytes"), volume.f_bavail)
+    });
+}
+
+#[test]
 fn test_lost_shard_is_rebuilt_in_its_process() {
     let mut cluster = Cluster::start_default();
     let mut bank = Bank::start_load(|| cluster.create_client());
