@@ -148,7 +148,7 @@ fn read_environment_key() -> Option<AccessKey> {
 
 fn load_certificates(path: &Path) -> Result<RootCerts> {
     let mut certificates = Vec::new();
-    for item in ureq::tls::parse_pem(&std::fs::read(path)?) {
+    for item in ureq::tls::parse_pem(&crate::pem::read_pem_file(path)?) {
         if let PemItem::Certificate(certificate) = item? {
             certificates.push(certificate);
         }

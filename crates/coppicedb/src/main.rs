@@ -6,6 +6,7 @@ mod allocator;
 mod commands;
 mod local_cluster;
 mod options;
+mod pem;
 mod process;
 mod report;
 mod runtime;

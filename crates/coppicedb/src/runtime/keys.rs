@@ -1,6 +1,7 @@
 //! Loading a node's key files.
 
 use crate::options::SharedOptions;
+use crate::pem::read_pem_file;
 use anyhow::{Context, Result};
 use coppicedb_api::CredentialStore;
 use coppicedb_rpc::{ClusterKey, create_crypto_provider};
@@ -24,11 +25,12 @@ pub fn load_credentials(path: &Path) -> Result<Arc<CredentialStore>> {
 }
 
 pub fn load_tls_acceptor(certificate_path: &Path, key_path: &Path) -> Result<TlsAcceptor> {
-    let certificates = CertificateDer::pem_file_iter(certificate_path)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("cannot use --tls-cert-file {}", certificate_path.display()))?;
-    let key = PrivateKeyDer::from_pem_file(key_path)
-        .with_context(|| format!("cannot use --tls-key-file {}", key_path.display()))?;
+    let load_certificates =
+        || anyhow::Ok(CertificateDer::pem_slice_iter(&read_pem_file(certificate_path)?).collect::<Result<_, _>>()?);
+    let load_key = || anyhow::Ok(PrivateKeyDer::from_pem_slice(&read_pem_file(key_path)?)?);
+    let certificates =
+        load_certificates().with_context(|| format!("cannot use --tls-cert-file {}", certificate_path.display()))?;
+    let key = load_key().with_context(|| format!("cannot use --tls-key-file {}", key_path.display()))?;
     let builder =
         ServerConfig::builder_with_provider(create_crypto_provider()).with_safe_default_protocol_versions()?;
     let config = builder.with_no_client_auth().with_single_cert(certificates, key);

@@ -90,11 +90,13 @@ impl Sandbox {
         self.directory.path().join(name)
     }
 
-    /// Writes `certificate.pem` and `key.pem` for `localhost`, and returns the certificate.
+    /// Writes `certificate.pem` and `key.pem` for `localhost`, as a Windows editor saves them, and returns the certificate.
     pub fn write_certificate(&self) -> CertificateDer<'static> {
         let certified_key = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
-        fs::write(self.get_path("certificate.pem"), certified_key.cert.pem()).unwrap();
-        fs::write(self.get_path("key.pem"), certified_key.signing_key.serialize_pem()).unwrap();
+        let key_text = certified_key.signing_key.serialize_pem();
+        for (name, text) in [("certificate.pem", certified_key.cert.pem()), ("key.pem", key_text)] {
+            fs::write(self.get_path(name), format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
+        }
         certified_key.cert.into()
     }
 
