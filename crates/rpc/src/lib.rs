@@ -5,6 +5,7 @@
 //! gap, the sender gets [`Event::Disconnected`].
 
 mod acceptor;
+mod buffered_socket;
 mod connection;
 mod frame;
 mod handshake;

@@ -12,7 +12,7 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, Server
 use tokio_rustls::rustls::server::AlwaysResolvesServerRawPublicKeys;
 use tokio_rustls::rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use tokio_rustls::rustls::sign::CertifiedKey;
-use tokio_rustls::rustls::{self, DigitallySignedStruct, DistinguishedName, SignatureScheme};
+use tokio_rustls::rustls::{self, CipherSuite, DigitallySignedStruct, DistinguishedName, SignatureScheme};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 const KEY_SIZE_BYTES: usize = 32;
@@ -60,7 +60,10 @@ impl ClusterKey {
 /// Returns the TLS algorithms, which the API port uses too.
 #[allow(deprecated, reason = "the provider is deprecated only because it has no post-quantum key exchange")]
 pub fn create_crypto_provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    let mut provider = rustls::crypto::ring::default_provider();
+    // AES-128 has 10 rounds, and the default of AES-256 has 14.
+    provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
 }
 
 /// Both roles of a node in TLS handshakes.
