@@ -37,6 +37,11 @@ fn limit_returned_items(mut rejections: Vec<Option<WriteRejection>>) -> Vec<Opti
     rejections
 }
 
+fn iterate_prepared_keys(prepare: &Prepare) -> impl Iterator<Item = &Key> {
+    let ledger_key = prepare.ledger_write.as_ref().map(|_| &prepare.ledger_key);
+    prepare.writes.iter().map(|write| &write.key).chain(ledger_key)
+}
+
 impl PartitionLeader {
     pub(super) fn try_prepare(
         &mut self,
@@ -44,9 +49,7 @@ impl PartitionLeader {
         request_id: RequestId,
         prepare: &mut Prepare,
     ) -> TryResult {
-        let ledger_key = prepare.ledger_write.as_ref().map(|_| &prepare.ledger_key);
-        let keys = || prepare.writes.iter().map(|write| &write.key).chain(ledger_key);
-        self.check_ownership(context, keys(), Purpose::Access)?;
+        self.check_ownership(context, iterate_prepared_keys(prepare), Purpose::Access)?;
         if prepare.attempt.time <= self.state.get_attempt_floor()
             || self.records.is_fenced(context.store, prepare.attempt)
         {
@@ -57,7 +60,9 @@ impl PartitionLeader {
             return Ok((GroupResponse::Vote(vote), get_durable_barrier(context)));
         }
         let rule = self.config.conflict_rule;
-        if !rule.raises_timestamps && keys().any(|key| prepare.attempt.time <= self.changes.get_write_timestamp(key)) {
+        if !rule.raises_timestamps
+            && iterate_prepared_keys(prepare).any(|key| prepare.attempt.time <= self.changes.get_write_timestamp(key))
+        {
             return Ok(CONFLICT);
         }
         let blocking_keys = self.find_blocking_keys(context.store, request_id, prepare);
@@ -65,7 +70,7 @@ impl PartitionLeader {
             return if rule.queues_prepares { Err(BlockReason::Items(blocking_keys)) } else { Ok(CONFLICT) };
         }
 
-        for key in keys() {
+        for key in iterate_prepared_keys(prepare) {
             self.record_access(context, key, Access::Write);
         }
         self.records.fence_earlier_tries(context.store, elapsed_ms, prepare);

@@ -59,19 +59,22 @@ impl RetainedRecords {
         &mut self,
         store: &mut dyn GroupStore,
         elapsed_ms: u64,
-        prepare: &Prepare,
+        prepare: &mut Prepare,
         locks: &ItemLocks,
     ) -> Option<Vote> {
-        let &LedgerWrite { call, digest: expected_digest, is_key_ambiguous, .. } = prepare.ledger_write.as_ref()?;
+        let &mut LedgerWrite { call, digest: expected_digest, ref mut is_key_ambiguous, .. } =
+            prepare.ledger_write.as_mut()?;
         let position = KeyPosition::from_key(&prepare.ledger_key);
         let mut records = TransactionRecords(self.tokens.open_writer(store, elapsed_ms, position));
         let token_id = RecordId::from_ledger_key(&prepare.ledger_key);
         let token = records.0.find_record(token_id);
-        if is_key_ambiguous {
+        if *is_key_ambiguous {
             let call_id = resolve_call_id(&mut records, call, token.is_some() || locks.is_locked(&prepare.ledger_key));
             if call_id != call.id {
                 return Some(Vote::OtherCallId(call_id));
             }
+            // A prepare that waits for an item is tried again, and would read its own record from the store each time.
+            *is_key_ambiguous = false;
         }
         if let Some(token @ Retained::Token { digest, timestamp, .. }) = token {
             if digest != expected_digest {
