@@ -116,6 +116,10 @@ impl Transport for RouterTransport<'_> {
         self.peers.network.expedite_frame(node_id);
     }
 
+    fn report_timeout(&mut self, node_id: NodeId) {
+        self.peers.network.suspect_connection(node_id);
+    }
+
     fn get_local_leader(&self, group_id: GroupId) -> Option<NodeId> {
         self.host.get_leader_node(group_id)
     }

@@ -364,6 +364,7 @@ impl Calls {
         let index = try_id.call_index;
         let Try { group_id, node_id, sent_at, .. } = current_try;
         if context.now - sent_at >= self.try_timeout {
+            context.transport.report_timeout(node_id);
             self.leaders.reject_node(context, group_id, node_id);
             self.outages.observe_missing_leader(context, group_id);
             self.abandon_try(context, index, current_try);

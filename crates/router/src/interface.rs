@@ -146,6 +146,9 @@ pub trait Transport {
     /// Makes the messages for `node_id` that wait for other traffic leave now. Commits are among them.
     fn flush_messages(&mut self, node_id: NodeId);
 
+    /// Reports that a request to `node_id` has timed out.
+    fn report_timeout(&mut self, node_id: NodeId);
+
     /// Returns the leader that the local replica of the group follows or is.
     fn get_local_leader(&self, group_id: GroupId) -> Option<NodeId>;
 }

@@ -232,6 +232,13 @@ impl Network {
         }
     }
 
+    /// Starts probes of `peer_id` if its frames arrive directly. They hide a failure of the other direction.
+    pub fn suspect_connection(&mut self, peer_id: NodeId) {
+        if self.links.is_connected(peer_id) {
+            self.links.observe_lost_reply(peer_id, self.now);
+        }
+    }
+
     /// Queues the events of the links that are due for a probe.
     pub fn check_links(&mut self) {
         let sparse_grid = self.batching.is_sparse(self.process_count).then_some(&self.grid);

@@ -225,6 +225,22 @@ fn test_failed_disk_stops_its_node() {
 }
 
 #[test]
+fn test_gateway_finds_a_detour_to_a_leader_whose_frames_still_arrive() {
+    let gateway = 3;
+    let mut cluster = Cluster::start_waiting_nodes(4, 19, |index, config| {
+        config.is_gateway_only = index == gateway;
+        config.router.gossip_interval = Duration::from_millis(20);
+    });
+    cluster.execute_admin_request(0, AdminRequest::Init).unwrap();
+    let table = Table::create_table(&mut cluster);
+    cluster.advance_time(Duration::from_secs(3));
+    table.put_items(&mut cluster, gateway, 0..1, 0);
+    let leader = cluster.find_leader(table.0.root_group_id);
+    cluster.blocked_links.insert((gateway, leader));
+    table.put_items(&mut cluster, gateway, 0..1, 1);
+}
+
+#[test]
 fn test_malformed_and_foreign_frames_have_no_effect() {
     // The same seed gives both clusters the same node ids, so only the cluster id tells them apart.
     let (mut cluster, table) = create_cluster(20);

@@ -77,6 +77,8 @@ impl Transport for RecordingTransport {
         self.flushes.push((node_id, self.requests.len()));
     }
 
+    fn report_timeout(&mut self, _: NodeId) {}
+
     fn get_local_leader(&self, _: GroupId) -> Option<NodeId> {
         None
     }
