@@ -169,7 +169,10 @@ impl Simulation {
             let lost_node_ids = self.get_world().lost_node_ids.clone();
             let lost_nodes = status.nodes.iter().filter(|node| lost_node_ids.contains(&node.id));
             for node in lost_nodes.filter(|node| node.state != NodeState::Removed) {
-                let has_successor = status.nodes.iter().any(|other| other.up && other.machine == node.machine);
+                let has_successor = status
+                    .nodes
+                    .iter()
+                    .any(|other| other.up && !other.is_gateway_only && other.machine == node.machine);
                 if !status.blocked_moves.is_empty() && !has_successor {
                     self.count_branch("repair waited for a removal");
                     self.remove_node(node.id).await;
