@@ -10,7 +10,7 @@
 use crate::flush_delays::FlushDelays;
 use crate::frame::RelayPurpose;
 use crate::grid::{Grid, list_grid_candidates};
-use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId};
+use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId, NodeState};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -336,20 +336,21 @@ impl Links {
         self.events.extend(relays.into_iter().map(|relay| LinkEvent::SendProbe { node_id, relay: Some(relay) }));
     }
 
-    /// Returns a node that shares a group with `node_id`, and two to which this node is connected. A node that is still
-    /// a leader reaches its followers, however few other nodes it reaches. Other choices would open connections, whose
-    /// handshakes make an overloaded cluster probe even more.
+    /// Returns a node that shares a group with `node_id`, two to which this node is connected, and one that it could
+    /// not reach earlier. A node that is still a leader reaches its followers, however few other nodes it reaches.
+    /// Other choices would open connections, whose handshakes make an overloaded cluster probe even more.
     ///
     /// In a sparse cluster, most rounds use only the neighbours of `node_id` in the grid. Each other relay would dial
     /// it, and hundreds of handshakes keep a slow node from answering (journal/251-the-overload-repeated.md).
     fn choose_relays(&mut self, map: &ClusterMap, sparse_grid: Option<&Grid>, node_id: NodeId) -> Vec<NodeId> {
         let grid = sparse_grid.filter(|_| self.rng.usize(..map.nodes.len().max(1)) >= WIDE_SEARCH_WEIGHT);
         let end_process_ids = [node_id, self.node_id].map(|id| map.get_process_id(id));
-        let is_usable = |relay: &NodeId| {
+        let can_relay = |relay: &NodeId| {
             !end_process_ids.contains(&map.get_process_id(*relay))
                 && map.nodes.get(relay).is_some_and(|node| node.can_relay())
-                && self.links.get(relay).is_none_or(|link| link.detour.is_none())
         };
+        let is_usable =
+            |relay: &NodeId| can_relay(relay) && self.links.get(relay).is_none_or(|link| link.detour.is_none());
         let groups = map.groups.values().filter(|group| group.members.contains(&node_id));
         let mut group_peers: Vec<_> = groups.flat_map(|group| &group.members).copied().filter(is_usable).collect();
         let connected_links = self.links.iter().filter(|(_, link)| link.is_connected && link.is_direct());
@@ -362,6 +363,13 @@ impl Links {
         }
         let mut relays = self.rng.choose_multiple(candidates, 2);
         relays.extend(self.rng.choice(group_peers));
+        if grid.is_none() {
+            // A link without traffic is not probed, so it can have healed long ago.
+            let idle_links = self.links.iter().filter(|(_, link)| !link.is_direct() && !link.has_traffic);
+            let is_up = |relay: &NodeId| map.nodes[relay].state == NodeState::Up;
+            let idle_peers: Vec<_> = idle_links.map(|(&id, _)| id).filter(can_relay).filter(is_up).collect();
+            relays.extend(self.rng.choice(idle_peers));
+        }
         relays
     }
 
@@ -465,6 +473,14 @@ mod tests {
         assert!(!links.check_direct_path(peer));
         links.handle_tick(&map, None, now + Duration::from_secs(11));
         assert_eq!(links.events, [LinkEvent::SendProbe { node_id: peer, relay: None }]);
+    }
+
+    #[test]
+    fn test_search_tries_a_peer_that_was_unreachable_when_it_last_had_traffic() {
+        let (map, _) = build_sparse_cluster(NodeId(0));
+        let mut links = Links::new(NodeId(0), 0);
+        links.observe_disconnect(NodeId(2), MonotonicTime::default());
+        assert_eq!(links.choose_relays(&map, None, NodeId(1)), [NodeId(2)]);
     }
 
     #[test]
