@@ -1,7 +1,7 @@
 //! Delivers requests to the leaders that own their keys.
 //!
-//! A call is ready, delayed or in flight. Each try resolves the keys again, so a route that is learned meanwhile takes
-//! effect, and a call whose keys have several owners is replaced by one call for each.
+//! A call is ready, delayed, queued or in flight. Each try resolves the keys again, so a route that is learned meanwhile
+//! takes effect, and a call whose keys have several owners is replaced by one call for each.
 //!
 //! Invariants: a prepare is sent again only if no earlier try can have been executed. Any other call that may have been
 //! executed is retried until its deadline, so its outcome is reported as unknown only when no try can still be applied.
@@ -10,6 +10,7 @@ use crate::addressing::{Resolver, Target, is_client_request, split_request};
 use crate::flow::{Charge, FlowControl};
 use crate::leaders::Leaders;
 use crate::outages::Outages;
+use crate::recovery_queue::{RecoveryQueue, is_recovery_try};
 use crate::round_trips::RoundTrips;
 use crate::{Delivery, RouteCache, RouterConfig, RouterContext, TryId};
 use coppicedb_model::TableId;
@@ -68,6 +69,8 @@ struct Try {
     follower_id: Option<NodeId>,
     sent_at: MonotonicTime,
     is_executable: bool,
+    /// It counts in the [`RecoveryQueue`].
+    is_recovery: bool,
 }
 
 /// The state that the parts of a split call inherit.
@@ -110,6 +113,7 @@ pub(crate) struct Calls {
     node_id: NodeId,
     calls: Slab<Call>,
     ready_indices: VecDeque<usize>,
+    recovery_queue: RecoveryQueue,
     delayed_indices: BinaryHeap<Reverse<(MonotonicTime, usize)>>,
     checks: VecDeque<(MonotonicTime, TryId)>,
     last_sequence: u64,
@@ -133,6 +137,7 @@ impl Calls {
             node_id,
             calls: Slab::new(),
             ready_indices: VecDeque::new(),
+            recovery_queue: RecoveryQueue::default(),
             delayed_indices: BinaryHeap::new(),
             checks: VecDeque::new(),
             last_sequence: rng.u64(..1 << 63),
@@ -180,8 +185,17 @@ impl Calls {
     }
 
     /// Returns a call that the caller must pass to [`Self::send_call`] or [`Self::remove_call`].
-    pub fn pop_ready_call(&mut self) -> Option<(usize, Owner)> {
-        self.ready_indices.pop_front().map(|index| (index, self.calls[index].progress.owner))
+    pub fn pop_ready_call(&mut self, now: MonotonicTime) -> Option<(usize, Owner)> {
+        let index = match self.recovery_queue.pop_call(|group_id, count| self.flow.is_within_window(group_id, count)) {
+            Some((index, enqueued_at)) => {
+                // Otherwise each call of a long queue would be sent just before it expires.
+                let deadline = &mut self.calls[index].progress.deadline;
+                *deadline = *deadline + (now - enqueued_at);
+                index
+            }
+            None => self.ready_indices.pop_front()?,
+        };
+        Some((index, self.calls[index].progress.owner))
     }
 
     pub fn remove_call(&mut self, index: usize) {
@@ -224,8 +238,8 @@ impl Calls {
         let Some(current_try) = self.find_try(try_id) else { return self.handle_late_reply(try_id, result) };
         let index = try_id.call_index;
         let Try { group_id, node_id, sent_at, .. } = current_try;
+        self.end_try(index);
         let call = &mut self.calls[index];
-        call.current_try = None;
         self.flow.observe_reply(call.charge, &result, queueing_delay, sent_at, context.now);
         call.progress.queueing_delay = queueing_delay;
         if call.progress.fixed_group_id.is_none() && !call.request.is_cleanup() {
@@ -317,8 +331,16 @@ impl Calls {
         if !(is_first_try && call.request.is_cleanup()) {
             self.flow.move_charge(&mut call.charge, Some(group_id));
         }
-        if !is_client_request(&call.request) && !self.outages.admit_background_try(context, group_id) {
-            return self.delay_call(context, index, no_leader);
+        if !is_client_request(&call.request)
+            && let Err(next_try_at) = self.outages.admit_background_try(context, group_id)
+        {
+            call.progress.delay_count += 1;
+            call.progress.last_error = no_leader;
+            return self.delayed_indices.push(Reverse((next_try_at.min(call.progress.deadline), index)));
+        }
+        let is_recovery = is_recovery_try(&call.request, is_first_try);
+        if is_recovery && !self.flow.is_within_window(group_id, self.recovery_queue.get_try_count(group_id)) {
+            return self.recovery_queue.push_call(group_id, index, context.now);
         }
         let Some(node_id) = self.leaders.choose_node(context, group_id) else {
             return self.delay_call(context, index, no_leader);
@@ -351,7 +373,11 @@ impl Calls {
             follower_id,
             sent_at: context.now,
             is_executable,
+            is_recovery,
         });
+        if is_recovery {
+            self.recovery_queue.add_try(group_id);
+        }
         self.schedule_check(try_id, context.now);
     }
 
@@ -403,8 +429,14 @@ impl Calls {
             || resolver.resolve_request(&call.request).iter().all(|&target| target == Target::Group(group_id))
     }
 
+    fn end_try(&mut self, index: usize) {
+        if let Some(Try { group_id, is_recovery: true, .. }) = self.calls[index].current_try.take() {
+            self.recovery_queue.remove_try(group_id);
+        }
+    }
+
     fn abandon_try(&mut self, context: &RouterContext<'_>, index: usize, lost_try: Try) {
-        self.calls[index].current_try = None;
+        self.end_try(index);
         let error = if lost_try.is_executable { GroupError::Unknown } else { GroupError::NotLeader { leader: None } };
         self.retry_call(context, index, error, true);
     }
@@ -511,6 +543,7 @@ impl Calls {
     }
 
     fn complete_call(&mut self, index: usize, mut result: GroupResult) {
+        self.end_try(index);
         let Call { request, progress, charge, .. } = self.calls.remove(index);
         self.flow.release_charge(charge);
         // An earlier try is irrelevant to anything but a client write if the table is deleted.

@@ -14,6 +14,7 @@ mod leaders;
 mod operation;
 mod outages;
 mod read;
+mod recovery_queue;
 mod resolution;
 mod round_trips;
 mod route_cache;

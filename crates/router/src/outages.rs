@@ -61,17 +61,21 @@ impl Outages {
         self.get_outage(group_id, now).map_or(Duration::ZERO, |outage| now - outage.started_at)
     }
 
-    /// Returns whether a try that is no client request may be sent to `group_id` now.
-    pub fn admit_background_try(&mut self, context: &RouterContext<'_>, group_id: GroupId) -> bool {
+    /// Admits a try to `group_id` that is no client request, or returns the time of the next turn.
+    pub fn admit_background_try(
+        &mut self,
+        context: &RouterContext<'_>,
+        group_id: GroupId,
+    ) -> Result<(), MonotonicTime> {
         if self.get_duration(group_id, context.now) < UNAVAILABILITY_TIMEOUT {
-            return true;
+            return Ok(());
         }
         let outage = self.by_group.entry(group_id).or_default();
-        let is_due = context.now >= outage.next_background_try_at;
-        if is_due {
-            outage.next_background_try_at = context.now + get_try_interval(context.map);
+        if context.now < outage.next_background_try_at {
+            return Err(outage.next_background_try_at);
         }
-        is_due
+        outage.next_background_try_at = context.now + get_try_interval(context.map);
+        Ok(())
     }
 
     /// Records that a try found no leader, or that the leader is silent and the other members are being asked.

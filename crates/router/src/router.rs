@@ -544,7 +544,7 @@ impl Router {
             while let Some(completion) = self.calls.completions.pop_front() {
                 self.deliver_completion(context, completion);
             }
-            match self.calls.pop_ready_call() {
+            match self.calls.pop_ready_call(context.now) {
                 Some((call_index, Owner::Operation { index, phase }))
                     if self.slots.get(index).is_none_or(|slot| slot.phase != phase) =>
                 {

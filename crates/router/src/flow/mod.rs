@@ -257,6 +257,11 @@ impl FlowControl {
         self.decrease_count += u64::from(flow.window.apply_sample(self.group_settings, sample, now));
     }
 
+    /// Returns whether the window for `group_id` is larger than `call_count`.
+    pub fn is_within_window(&self, group_id: GroupId, call_count: u32) -> bool {
+        self.groups.get(&group_id).is_none_or(|flow| flow.window.has_credit(call_count))
+    }
+
     /// Returns the number of calls to `group_id` that a client waits for.
     pub fn count_client_calls(&self, group_id: GroupId) -> u32 {
         self.groups.get(&group_id).map_or(0, |flow| flow.client_call_count)

@@ -3,7 +3,7 @@
 use crate::fixture::*;
 use coppicedb_model::{Key, TableId, build_key};
 use coppicedb_protocol::*;
-use coppicedb_router::RouterMessage;
+use coppicedb_router::{RouterConfig, RouterMessage};
 
 const ATTEMPT: AttemptId = AttemptId { time: Timestamp(5), node_id: NodeId(2) };
 
@@ -108,23 +108,31 @@ fn test_overdue_attempt_is_recovered_unless_its_coordinator_answers() {
     }
 }
 
-#[test]
-fn test_recoveries_take_turns_while_the_leader_does_not_answer() {
-    const RECOVERY_COUNT: usize = 100;
-    let mut fixture = Fixture::new();
-    for index in 0..RECOVERY_COUNT as u64 {
+fn start_recoveries(fixture: &mut Fixture, recovery_count: usize) {
+    for index in 0..recovery_count as u64 {
         let attempt = AttemptId { time: Timestamp(index), ..ATTEMPT };
         let keys = list_data_keys().into();
         fixture.run_router(|router, context| router.recover_attempt(context, attempt, create_ledger_key(), keys));
     }
+}
+
+/// Answers the requests to the ledger with `result`, discards the others, and returns the number of answers.
+fn answer_decides(fixture: &mut Fixture, result: &GroupResult) -> usize {
+    let mut requests = std::mem::take(&mut fixture.transport.requests);
+    requests.retain(|sent| matches!(sent.request, GroupRequest::Decide { .. }));
+    requests.iter().for_each(|sent| fixture.deliver_reply(sent, result.clone()));
+    requests.len()
+}
+
+#[test]
+fn test_recoveries_take_turns_while_the_leader_does_not_answer() {
+    const RECOVERY_COUNT: usize = 100;
+    let mut fixture = Fixture::new();
+    start_recoveries(&mut fixture, RECOVERY_COUNT);
     let mut count_tries = |duration_ms, result: GroupResult| {
         let mut try_count = 0;
         for _ in 0..duration_ms {
-            let is_decide = |sent: &SentRequest| matches!(sent.request, GroupRequest::Decide { .. });
-            for sent in std::mem::take(&mut fixture.transport.requests).into_iter().filter(is_decide) {
-                fixture.deliver_reply(&sent, result.clone());
-                try_count += 1;
-            }
+            try_count += answer_decides(&mut fixture, &result);
             fixture.advance_time(1);
         }
         try_count
@@ -133,4 +141,19 @@ fn test_recoveries_take_turns_while_the_leader_does_not_answer() {
     assert!(count_tries(2_100, no_leader.clone()) > 10 * RECOVERY_COUNT);
     assert!((4..=6).contains(&count_tries(1_000, no_leader)));
     assert_eq!(count_tries(500, Ok(GroupResponse::Status(AttemptStatus::Committed(Timestamp(40))))), RECOVERY_COUNT);
+}
+
+#[test]
+fn test_slow_leader_gets_one_window_of_recoveries_and_none_expires() {
+    const RECOVERY_COUNT: usize = 100;
+    const WINDOW_SIZE: usize = 4;
+    let mut config = RouterConfig::default();
+    config.flow.initial_credit_count = WINDOW_SIZE as u32;
+    let mut fixture = Fixture::with_config(&config);
+    start_recoveries(&mut fixture, RECOVERY_COUNT);
+    for _ in 0..RECOVERY_COUNT / WINDOW_SIZE {
+        fixture.advance_time(1_000);
+        let status = GroupResponse::Status(AttemptStatus::Committed(Timestamp(40)));
+        assert_eq!(answer_decides(&mut fixture, &Ok(status)), WINDOW_SIZE);
+    }
 }
