@@ -139,11 +139,23 @@ impl MergeTask {
     }
 }
 
-/// Divides each table of `sinks` into ranges with about `task_bytes` of `blocks`.
-fn divide_tables(sinks: &BTreeMap<TableId, Sink>, mut blocks: Vec<&RangeBlock>, task_bytes: u64) -> Vec<KeyRange> {
-    blocks.sort_unstable_by_key(|block| &block.range.start);
-    let batches = divide_into_batches(blocks, task_bytes, |block| block.block.size_bytes);
-    let mut bounds: Vec<Key> = batches.iter().map(|batch| batch[0].range.start.clone()).collect();
+/// Divides each table of `sinks` into ranges with about `task_bytes` of `blocks`, whose flags mark the base files. Both
+/// tasks read a file that a bound divides, so a range takes up to twice that size to end before one.
+fn divide_tables(
+    sinks: &BTreeMap<TableId, Sink>,
+    mut blocks: Vec<(&RangeBlock, bool)>,
+    task_bytes: u64,
+) -> Vec<KeyRange> {
+    blocks.sort_unstable_by_key(|(block, _)| &block.range.start);
+    let mut bounds: Vec<Key> = Vec::new();
+    let mut size_bytes = 0;
+    for (RangeBlock { range, block }, is_base_file) in blocks {
+        if size_bytes >= if is_base_file { task_bytes } else { 2 * task_bytes } {
+            bounds.push(range.start.clone());
+            size_bytes = 0;
+        }
+        size_bytes += block.size_bytes;
+    }
     bounds.extend(sinks.keys().map(|table_id| table_id.get_range()).flat_map(|range| [range.start, range.end]));
     bounds.sort_unstable();
     bounds.dedup();
@@ -199,7 +211,7 @@ impl ArchivedPoint {
             let sink = sinks[&TableId::from_key(&range.start)].clone();
             MergeTask { range, timestamp: self.point.timestamp, base_files: Vec::new(), log_blocks: Vec::new(), sink }
         };
-        let ranges = divide_tables(sinks, blocks.clone().map(|(block, _)| block).collect(), task_bytes);
+        let ranges = divide_tables(sinks, blocks.clone().collect(), task_bytes);
         let mut tasks: Vec<MergeTask> = ranges.into_iter().map(create_merge).collect();
         for (RangeBlock { range, block }, is_base_file) in blocks {
             let first_index = tasks.partition_point(|task| task.range.end <= range.start);
