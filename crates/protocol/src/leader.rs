@@ -8,6 +8,7 @@ use crate::{
     PartitionCounters, Route,
 };
 use coppicedb_model::Key;
+use std::time::Duration;
 
 /// Identifies a request that awaits its reply. The node assigns it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -23,8 +24,8 @@ pub enum LeaderOutput {
     /// result to [`GroupLeader::handle_call_result`] exactly once if this leadership still lasts.
     Call { call_id: u64, group_id: GroupId, request: GroupRequest },
     /// Resolves an attempt that has held intents or outcome markers on `keys` for too long, unless its coordinator is
-    /// still collecting votes. Repeated while they remain.
-    Recover { attempt: AttemptId, ledger_key: Key, keys: Keys },
+    /// still collecting votes. Repeated while they remain. The attempt started at least `min_age` ago.
+    Recover { attempt: AttemptId, ledger_key: Key, keys: Keys, min_age: Duration },
     /// Tells the coordinator of an attempt that its intent blocks an older transaction.
     Wound(AttemptId),
     /// Tells the coordinator of an attempt that a request waits for its intent, so that it does not delay the commit.

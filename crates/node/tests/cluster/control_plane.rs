@@ -4,6 +4,7 @@ use crate::assert_committed;
 use crate::harness::*;
 use coppicedb_controller::{AdminRequest, AdminResponse, LEDGER_TABLE_NAME};
 use coppicedb_protocol::*;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 const NODE_COUNT: usize = 15;
@@ -13,18 +14,32 @@ fn list_member_indices(cluster: &Cluster, group_id: GroupId) -> Vec<usize> {
     members.map(|(index, _)| index).collect()
 }
 
-/// Moves the only leaf of `table` to `group_id`.
-fn move_table(cluster: &mut Cluster, table: &str, group_id: GroupId) {
-    let find_leaf = |cluster: &mut Cluster| {
-        let result = cluster.execute_admin_request(0, AdminRequest::Tree { table: table.into() });
-        let Ok(AdminResponse::Tree(tree)) = result else { panic!("result={result:?}") };
-        tree.partitions.into_iter().find(|partition| partition.kind != PartitionKind::Forwarder)
-    };
-    if let Some(leaf) = find_leaf(cluster).filter(|leaf| leaf.group_id != group_id) {
+/// Moves each leaf of `table` that is in none of `group_ids` to one of them that has no other.
+fn move_table(cluster: &mut Cluster, table: &str, group_ids: &[GroupId]) {
+    loop {
+        let leaves = cluster.list_leaves(0, table);
+        let Some(leaf) = leaves.iter().find(|leaf| !group_ids.contains(&leaf.group_id)) else { return };
+        let group_id = *group_ids.iter().find(|&&id| leaves.iter().all(|leaf| leaf.group_id != id)).unwrap();
         let request = AdminRequest::Migrate { table: table.into(), partition_id: leaf.id, destination: Some(group_id) };
         cluster.execute_admin_request(0, request).unwrap();
+        cluster.poll_until(|cluster| cluster.list_leaves(0, table).iter().any(|leaf| leaf.group_id == group_id));
     }
-    cluster.poll_until(|cluster| find_leaf(cluster).is_some_and(|leaf| leaf.group_id == group_id));
+}
+
+/// Returns the groups of the ledger's leaves, once the ledger has had time to spread.
+fn list_ledger_groups(cluster: &mut Cluster) -> BTreeSet<GroupId> {
+    cluster.advance_time(Duration::from_secs(20));
+    cluster.list_leaves(0, LEDGER_TABLE_NAME).iter().map(|leaf| leaf.group_id).collect()
+}
+
+#[test]
+fn test_ledger_spreads_without_traffic_in_proportion_to_the_groups() {
+    for node_count in [3, 2 * NODE_COUNT] {
+        let mut cluster = Cluster::bootstrap_cluster(node_count, 30, |_, _| {});
+        let ledger_group_count = list_ledger_groups(&mut cluster).len();
+        let group_count = cluster.get_node(0).get_map().iterate_active_data_groups().count();
+        assert_eq!(ledger_group_count, group_count.div_ceil(6).next_power_of_two(), "group_count={group_count}");
+    }
 }
 
 #[test]
@@ -38,8 +53,9 @@ fn test_requests_splits_and_failover_continue_without_controller() {
         |id: &GroupId| list_member_indices(&cluster, *id).iter().all(|index| !controller_indices.contains(index));
     let group_ids: Vec<_> = map.groups.keys().copied().filter(is_disjoint).collect();
     // Transactions then span two groups that have no replica on the controller's nodes.
-    move_table(&mut cluster, TABLE_NAME, group_ids[0]);
-    move_table(&mut cluster, LEDGER_TABLE_NAME, group_ids[1]);
+    move_table(&mut cluster, TABLE_NAME, &group_ids[..1]);
+    list_ledger_groups(&mut cluster);
+    move_table(&mut cluster, LEDGER_TABLE_NAME, &group_ids[1..]);
     cluster.advance_time(Duration::from_secs(5));
     let leader = cluster.find_leader(group_ids[0]);
     let gateway = (0..NODE_COUNT).find(|index| *index != leader && !controller_indices.contains(index)).unwrap();

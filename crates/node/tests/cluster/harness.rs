@@ -178,6 +178,15 @@ impl Cluster {
     }
 
     /// Waits until every running node hosts a replica, and reports that the cluster is fully replicated.
+    pub fn list_leaves(&mut self, gateway: usize, table: &str) -> Vec<TreePartition> {
+        match self.execute_admin_request(gateway, AdminRequest::Tree { table: table.into() }) {
+            Ok(AdminResponse::Tree(tree)) => {
+                tree.partitions.into_iter().filter(|partition| partition.kind != PartitionKind::Forwarder).collect()
+            }
+            result => panic!("result={result:?}"),
+        }
+    }
+
     pub fn wait_for_replication(&mut self) {
         let indices: Vec<usize> = self.iterate_nodes().map(|(index, _)| index).collect();
         self.poll_until(|cluster| {
@@ -350,12 +359,7 @@ impl Table {
     }
 
     pub fn list_leaves(&self, cluster: &mut Cluster, gateway: usize) -> Vec<TreePartition> {
-        match cluster.execute_admin_request(gateway, AdminRequest::Tree { table: TABLE_NAME.into() }) {
-            Ok(AdminResponse::Tree(tree)) => {
-                tree.partitions.into_iter().filter(|partition| partition.kind != PartitionKind::Forwarder).collect()
-            }
-            result => panic!("result={result:?}"),
-        }
+        cluster.list_leaves(gateway, TABLE_NAME)
     }
 
     /// Splits the leaf that holds the highest keys, and migrates its upper half to the next data group.

@@ -20,6 +20,8 @@ fn test_hour_of_viral_ranges_leaves_bounded_leaves_and_routes() {
     let mut rng = fastrand::Rng::with_seed(1);
     let count_routes =
         |cluster: &Cluster| cluster.iterate_nodes().map(|(_, node)| node.get_metrics().route_count).max();
+    // The routes of the ledger are permanent, and appear within seconds.
+    cluster.advance_time(Duration::from_secs(5));
     let first_route_count = count_routes(&cluster).unwrap();
     let mut counts = Vec::new();
     for guild_index in 0..60u32 {

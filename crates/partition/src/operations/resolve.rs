@@ -13,6 +13,7 @@ use coppicedb_protocol::{
     Timestamp, Verdict,
 };
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// An intent that blocks a request is recovered at this fraction of the usual delay.
 const BLOCKING_DELAY_DIVISOR: u32 = 4;
@@ -189,7 +190,7 @@ impl PartitionLeader {
 
     /// Asks the node to resolve the attempts whose intents or markers have stayed too long.
     pub(crate) fn request_recoveries(&mut self, context: &mut LeaderContext<'_>) {
-        let mut overdue: BTreeMap<AttemptId, (Key, Keys)> = BTreeMap::new();
+        let mut overdue: BTreeMap<AttemptId, (Key, Keys, Duration)> = BTreeMap::new();
         let delay = self.config.recovery_delay;
         let blocking_delay = delay / BLOCKING_DELAY_DIVISOR;
         for intent in self.intents.iter_mut() {
@@ -201,11 +202,16 @@ impl PartitionLeader {
                 intent.checked_at = context.now;
                 intent.is_imported = false;
                 let IntentRecord { key, attempt, ledger_key, .. } = &intent.record;
-                overdue.entry(*attempt).or_insert_with(|| (ledger_key.clone(), Keys::new())).1.push(key.clone());
+                let min_age = context.now - intent.created_at;
+                overdue
+                    .entry(*attempt)
+                    .or_insert_with(|| (ledger_key.clone(), Keys::new(), min_age))
+                    .1
+                    .push(key.clone());
             }
         }
-        for (attempt, (ledger_key, keys)) in overdue {
-            context.outputs.push((Barrier::default(), LeaderOutput::Recover { attempt, ledger_key, keys }));
+        for (attempt, (ledger_key, keys, min_age)) in overdue {
+            context.outputs.push((Barrier::default(), LeaderOutput::Recover { attempt, ledger_key, keys, min_age }));
         }
     }
 }

@@ -4,6 +4,7 @@
 //! items, intents and retry records are addressed by key.
 
 mod heat;
+mod ledger;
 mod merge;
 mod size;
 mod split;
@@ -25,6 +26,7 @@ impl PartitionLeader {
         if self.heat_timer.restart_if_due(context.now, self.config.traffic_window) {
             self.size_splitter.schedule_step(context.now);
             self.tree.split_hot_leaves(context, self.config.traffic_window);
+            self.spread_ledger(context);
         }
         if self.merge_timer.restart_if_due(context.now, SAVE_INTERVAL.min(self.config.merge_delay)) {
             self.tree.save_changed_usage(context.store);
