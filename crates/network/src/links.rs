@@ -54,6 +54,8 @@ struct Link {
     is_connected: bool,
     /// The peer's latest frame came through the grid, so the peer does not watch this link for its replies.
     is_unwatched: bool,
+    /// The relay of the peer's latest frame, apart from probes.
+    inbound_relay: Option<NodeId>,
     /// When the oldest frame that awaits a reply is overdue.
     reply_due_at: Option<MonotonicTime>,
     /// The number of rounds of probes since the current path became suspect.
@@ -156,6 +158,15 @@ impl Links {
         let link = self.links.entry(node_id).or_default();
         link.reply_due_at = Some(now);
         link.mark_suspect(now);
+    }
+
+    pub fn set_inbound_relay(&mut self, node_id: NodeId, relay: Option<NodeId>) {
+        self.links.entry(node_id).or_default().inbound_relay = relay;
+    }
+
+    /// Returns whether the frames of `node_id` avoid `relay`. That peer then does not watch the path for its replies.
+    pub fn is_relay_avoided(&self, node_id: NodeId, relay: NodeId) -> bool {
+        self.links.get(&node_id).and_then(|link| link.inbound_relay).is_some_and(|inbound_relay| inbound_relay != relay)
     }
 
     pub fn is_connected(&self, node_id: NodeId) -> bool {

@@ -168,7 +168,8 @@ impl Network {
                 (Path::Current, Some(relay)) => (relay, RelayPurpose::Detour),
                 (Path::Grid(relay), _) => {
                     self.counters.grid_frame_count += 1;
-                    (relay, RelayPurpose::Grid { needs_reply: reply_delay.is_some() })
+                    let needs_reply = reply_delay.is_some() || self.links.is_relay_avoided(receiver, relay);
+                    (relay, RelayPurpose::Grid { needs_reply })
                 }
                 (Path::Fixed(Some(relay)), _) => (relay, RelayPurpose::Probe),
                 (Path::Current | Path::Direct | Path::Fixed(None), _) => {
@@ -255,6 +256,29 @@ mod tests {
         let mut frames = Vec::new();
         network.flush_frames(Timestamp::default(), &mut frames);
         frames.len()
+    }
+
+    #[test]
+    fn test_silent_relay_is_probed_if_the_receiver_of_a_reply_does_not_use_it() {
+        let peer = NodeId(3);
+        let nodes = (0..4).map(NodeId).map(|id| (id, NodeRecord::from_id(id))).collect();
+        let map = std::sync::Arc::new(ClusterMap { version: 1, nodes, ..ClusterMap::default() });
+        let mut frame_counts = [NodeId(1), NodeId(2)].map(|inbound_relay| {
+            let config = BatchingConfig { min_node_count: 0, max_mesh_node_count: 0, ..BatchingConfig::default() };
+            let mut network = Network::new(NodeId(0), 1, config);
+            network.apply_map(map.clone());
+            network.links.set_inbound_relay(peer, Some(inbound_relay));
+            network.send_message(peer, &TestMessage { is_immediate: false }, Duration::ZERO);
+            let mut frames = Vec::new();
+            network.flush_frames(Timestamp::default(), &mut frames);
+            network.begin_turn(network.now + Duration::from_secs(1));
+            network.check_links();
+            while network.poll_event().is_some() {}
+            network.flush_frames(Timestamp::default(), &mut frames);
+            frames.len()
+        });
+        frame_counts.sort_unstable();
+        assert_eq!(frame_counts, [1, 2]);
     }
 
     #[test]

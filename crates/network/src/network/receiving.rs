@@ -70,6 +70,9 @@ impl Network {
             return Sender::Foreign;
         }
         self.links.observe_frame(node_id, relay.map(|relay| relay.purpose));
+        if relay.is_none_or(|relay| relay.purpose != RelayPurpose::Probe) {
+            self.links.set_inbound_relay(node_id, relay.map(|relay| relay.node_id));
+        }
         let peer = self.peers.entry(node_id).or_insert_with(|| Peer::new(address.clone()));
         peer.address = address;
         peer.is_disconnected = false;
