@@ -111,13 +111,17 @@ fn parse_sections(text: &str) -> Result<Vec<Section<'_>>, String> {
             let name = header.trim().trim_start_matches("profile ").trim();
             sections.push(std::mem::replace(&mut section, Section { name, ..Section::default() }));
         } else if let Some((setting, value)) = line.split_once(['=', ':']) {
+            let value = value.trim().trim_matches(['"', '\'']);
             let (setting, target) = match setting.trim().to_ascii_lowercase().as_str() {
                 ID_SETTING => (ID_SETTING, &mut section.id),
                 SECRET_SETTING => (SECRET_SETTING, &mut section.secret),
                 ROLE_SETTING => (ROLE_SETTING, &mut section.role),
+                // Skipping a misspelled setting would make the key an administrator's.
+                _ if value.parse::<Role>().is_ok_and(|role| role != Role::Admin) => {
+                    return Err(format!("line {line_number}: a role must be given as `{ROLE_SETTING} = {value}`"));
+                }
                 _ => continue,
             };
-            let value = value.trim().trim_matches(['"', '\'']);
             if value.is_empty() || !value.bytes().all(|byte| byte.is_ascii_graphic()) {
                 return Err(format!("line {line_number}: {setting} must be printable ASCII without spaces"));
             }
@@ -212,6 +216,7 @@ mod tests {
         for (content, expected_reason) in [
             (String::new(), "no profile has"),
             (format!("{CLEAN_FILE}role = readonly"), "role must be admin, read-write or read-only"),
+            (format!("{CLEAN_FILE}roles = read-only"), "line 4: a role must be given as"),
             (format!("{CLEAN_FILE}role = read-only\n{CLEAN_FILE}"), "another secret or role"),
             ("[a]\naws_secret_access_key = hunter2".into(), "profile \"a\" has no aws_access_key_id"),
             ("[a]\naws_access_key_id = A\nhunter2".into(), "line 3: expected"),
