@@ -38,8 +38,11 @@ dist: optimized
 	packaging/build-archive $(TARGET_DIRECTORY)/optimized/coppice dist
 
 # Saves a data directory of this build for the tests of later builds; see docs/formats.md.
-data-archive: build
-	COPPICE_TEST_ARCHIVE_OUTPUT=$(abspath crates/coppicedb/tests/data)/$$($(COPPICE) --version | tr ' ' -).tar.gz \
+VERSION = $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
+FORMAT_VERSION = $(shell sed -n 's/^const FORMAT_VERSION: u32 = \(.*\);/\1/p' crates/storage/src/checkpoint.rs)
+
+data-archive:
+	COPPICE_TEST_ARCHIVE_OUTPUT=$(abspath crates/coppicedb/tests/data)/coppice-$(VERSION)-format-$(FORMAT_VERSION).tar.gz \
 		scripts/with-rocksdb cargo test --workspace --test process test_generated_data_directory
 
 clean:
