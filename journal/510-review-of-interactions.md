@@ -1,0 +1,49 @@
+# Review of the interactions since 9f9835b
+
+**Goal.** Find any way in which the code that was added since 9f9835b loses data, answers wrongly, leaks, hangs or crashes a node.
+
+## Faults
+
+| Fault | Found by | Fix | Test |
+| --- | --- | --- | --- |
+| **Two clusters with one id.** The initiator resumed its bootstrap if its disk had only the first map. After its log was truncated there, it created every group again and served empty tables. | Seed 1745 of 088723a | It drops that map and waits | `test_initiator_restored_to_any_step_of_the_bootstrap_leads_no_second_controller` |
+| **A restore returned old data** and succeeded, once the coordinator's clock had been wrong. Manifests were ordered by their times. | Reading, and a node under libfaketime | They are ordered by name. A slow clock yields to the cluster's agreed time. | `restore-orders-manifests-by-time`, `backup-trusts-slow-clock` |
+| A restore silently left out a table that no base had read yet | Reading | It names the table and exits with 1 | A process test in `backup.rs` |
+| The list of bases outgrew the 400 KB of its item, by calculation at about 6,500 bases | Reading | It keeps 64 for each retention period | A unit test of the backup crate |
+| Backups, exports and the copy of a damaged log could be read by other users | Reading | The node sets its umask | `assert_private_entries` |
+| A misspelled `role` setting gave its key every right | Reading | The file is refused | `test_invalid_file_names_the_cause_without_the_secret` |
+| A new leader or a salvage panicked on a damaged index of over 262,144 retry records | Reading | It stops the scan | `test_any_count_of_records_loads_without_a_readable_index` |
+| A link that lost frames in one direction was never probed, because the peer's gossip counted as replies | Seed 272 | The timeout of a try starts a probe | `test_gateway_finds_a_detour_to_a_leader_whose_frames_still_arrive` |
+| An idle link stayed suspect after it had healed, so its peer was never tried as the only possible relay | Seed 3108 | A wide search tries one such peer | `test_search_tries_a_peer_that_was_unreachable_when_it_last_had_traffic` |
+| Replies kept taking a broken relay of the grid that the requests had left | Seed 3194 | Their hops are watched | `test_silent_relay_is_probed_if_the_receiver_of_a_reply_does_not_use_it` |
+| `KeyConditions` with a `FilterExpression` was refused. Java's DynamoDBMapper sends that. | Its source | It is accepted | `test_boto3_legacy.py` |
+| The free space of a node was that of one shard | Use | The shares are added | `test_node_with_shards_reports_its_whole_volume` |
+| PEM files with a byte order mark were refused | Use | It is skipped | Every process test with TLS |
+| `backup start` on a running backup failed if a round ended meanwhile | Use | It retries | None: the race is a few milliseconds wide |
+| `make data-archive` would have replaced the only archive of format 1 | Reading | The name has the format version | |
+
+Seeds 2493 and 2873 were a fault of the simulator. Its operator took a gateway-only node for the successor of a lost node, and never removed that node.
+
+A probe at each silence of a leader would find a one-way failure after 0.3 s instead of 2.5 s. It was rejected, because an overloaded leader is silent too, and searches for relays add to an overload.
+
+## Read and found sound
+
+| Area | What was checked |
+| --- | --- |
+| Replication | Joint consensus, rejoin, truncation floors, repair of lost ranges, snapshots and barriers. A read through a follower does not check for a pending change of configuration; it needs no check, because the quorums of successive configurations intersect. |
+| Partitions | The change log and its cut across migrations, commits that span several entries, and the sealing, expiry and import of retry records |
+| Backup | Rounds, gaps, replay, loading, import and export. Clients cannot reach the table of jobs, which holds S3 keys, and it is not archived. |
+| Storage | Compaction scheduling, the deletion of files, the order of sync and discard, log truncation, the cache |
+| API | Limits of chunked and gzip bodies, roles, legacy parameters, batches, call identities |
+| Nodes | Flow control, the coordinator, shards and their multiplexer, the handshake, health, failure domains, the catalog |
+| Stored data | Every archive in `crates/coppicedb/tests/data` has forwarders, promoted hash keys, tokens, retry records and a transaction that needs recovery. [formats.md](../docs/formats.md) names the constants' values. |
+
+The source of `object_store` 0.14.3 was read for its syncs. The uses of `raft`, RocksDB, the HTTP library and rustls were checked against their known contracts, not against their sources.
+The planner, the metrics and the load generator were not read.
+
+## Left
+
+- A restore lists all manifests and reads those since its base one after another.
+- If a table's name is taken during a restore, the job fails after other tables have got theirs. It reports that.
+- A coordinator whose clock is ahead labels its points with that time. With two machines, a slow clock cannot be corrected either.
+- The first request over a link that has failed in one direction can wait for the 2.5 s of its try.
