@@ -47,3 +47,14 @@ restored copy can be checked for lost items too.
 
 One archive restored in 14.1 s on three machines and in 14.6 s on six, so at this size a restore does not grow with the cluster. It was not profiled; it reads or writes about twice
 the table's size through the one S3 machine. An import, which reads compressed files once, took 11.8 and 7.7 s.
+
+## The repetition
+
+The verification that had not ended could have hidden a fault, so commit 088723a repeated the test with 3.2 GB, larger disks and all logs. `purlane` ran at 4,000 item writes/s
+for 150 s beside migrations, and a machine was destroyed after 90 s. No call failed. The restores were of 32 s before the loss, its second, and 3, 25 and 50 s after it.
+All five verified completely, each in 20-26 s. They took 51-92 s on the five survivors.
+
+A profile showed why restores did not grow: the nodes were 30-45% busy and SeaweedFS 97%. It sent about 2.3 times the bytes of the items. The bounds of most tasks divided a base file,
+and every task read a block of each of 20 sorted runs. Tasks now end before a base file. With that change and the earliest restorable time, which has 30 s of log, restores took
+31.8, 29.7 and 29.5 s on three machines, and 21.6, 21.0 and 20.5 s on six. The shares of the change and of the shorter log were not separated.
+A long log still costs each task one read for every 16 MB of it. A second level of merging would remove that.
