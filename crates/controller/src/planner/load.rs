@@ -5,11 +5,12 @@
 
 use super::Observations;
 use super::capacity::CapacityWeights;
+use super::noise::NoiseMeter;
 use coppicedb_protocol::{
     ClusterMap, GroupCommand, GroupId, GroupLoad, GroupRecord, MonotonicTime, NodeId, NodeRecord, SplitLimits,
     compute_load,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::{cmp::Reverse, time::Duration};
 
 /// The weight of a write on a follower, where it is 1 on the leader. It is half of the CPU cost, or a node that follows
@@ -17,7 +18,7 @@ use std::{cmp::Reverse, time::Duration};
 const FOLLOWER_WRITE_COST: f64 = 0.2;
 /// A node is hot above the mean by this fraction of the mean led load, and by more than the noise of a measured rate.
 const HOT_FRACTION: f64 = 0.06;
-/// The noise of a rate, as a multiple of its square root.
+/// The noise of a rate, as a multiple of its standard deviation. With independent arrivals, that is its square root.
 const NOISE_FACTOR: f64 = 3.0;
 /// A load below this fraction of a leaf's write limit is light. It also bounds the noise.
 const LIGHT_LOAD_FRACTION: f64 = 0.4;
@@ -50,11 +51,12 @@ const MAX_SETTLING_TIME: Duration = Duration::from_secs(4);
 /// The size of one move of bytes, and the excess that a group needs for it, in leaves of the default size limit.
 const LEAVES_PER_BYTE_MOVE: u64 = 4;
 
-/// Chooses migrations. It remembers only each node's weight, how long it has been hot and when it was last in a move.
+/// Chooses migrations. It remembers only each node's weight and last load, how long it has been hot and when it was last in a move.
 #[derive(Debug, Default)]
 pub struct LoadBalancer {
     planned_at: MonotonicTime,
     weights: CapacityWeights,
+    noise: NoiseMeter,
     hot_periods: FxHashMap<NodeId, HotPeriod>,
     /// The latest end of the wait after the node's last move, and the time from which its reports show the result.
     settling: FxHashMap<NodeId, (MonotonicTime, MonotonicTime)>,
@@ -139,6 +141,8 @@ impl LoadBalancer {
     ) -> Vec<(GroupId, GroupCommand)> {
         self.weights.update_weights(now - self.planned_at, map, observations);
         let mut round = Round::new(map, observations, &self.weights);
+        self.noise.observe_loads(now, observations, round.nodes.iter().map(|node| (node.id, node.led_load)));
+        round.hot_load = round.hot_load.max(round.mean_load + NOISE_FACTOR * self.noise.get_deviation());
         for node in &mut round.nodes {
             if let Some((deadline, settled_at)) = self.settling.get_mut(&node.id) {
                 let reported_at = observations.nodes.get(&node.id).map_or(now, |node| node.reported_at);
@@ -207,7 +211,13 @@ fn find_planned_leader<'a>(map: &ClusterMap, record: &'a GroupRecord) -> Option<
 
 impl<'a> Round<'a> {
     fn new(map: &ClusterMap, observations: &'a Observations, weights: &CapacityWeights) -> Self {
-        let up_nodes = map.nodes.values().filter(|node| node.is_fit_to_lead());
+        // A group whose members are all degraded must still be able to shed its load.
+        let leader_ids: FxHashSet<_> =
+            map.iterate_active_data_groups().filter_map(|record| find_planned_leader(map, record)).collect();
+        let up_nodes = map
+            .nodes
+            .values()
+            .filter(|node| node.is_fit_to_lead() || (node.can_receive_replicas() && leader_ids.contains(&node.id)));
         let mut nodes: Vec<Node> =
             up_nodes.map(|node| Node { id: node.id, is_available: true, ..Node::default() }).collect();
         let mut groups = Vec::new();
@@ -218,6 +228,7 @@ impl<'a> Round<'a> {
             let mut members: Vec<usize> = record.members.iter().filter_map(find_node).collect();
             members.sort_by_key(|&member| member != leader);
             let can_receive = observation.is_healthy
+                && map.nodes[&nodes[leader].id].is_fit_to_lead()
                 && record.members.iter().all(|id| map.nodes.get(id).is_some_and(NodeRecord::can_receive_replicas))
                 && record.members.iter().all(|&node_id| !observations.get_disk(node_id).is_nearly_full());
             let summary = &observation.load;

@@ -6,6 +6,7 @@ mod capacity;
 mod layout;
 mod leaders;
 mod load;
+mod noise;
 mod placement;
 mod shards;
 mod successors;

@@ -125,6 +125,28 @@ fn test_group_of_degraded_nodes_gets_a_healthy_quorum_at_once() {
 }
 
 #[test]
+fn test_hot_group_of_degraded_nodes_sheds_its_load() {
+    check_models(&[20], 1, |model, case| {
+        model.leaves.insert(GroupId(1), vec![Leaf::new(100.0, 1 << 20); 100]);
+        model.map.groups[&GroupId(1)].members.clone().iter().for_each(|node_id| degrade_node(model, node_id));
+        model.run_for(Duration::from_secs(10));
+        assert!(sum_write_rates(model, GroupId(1)) < 1_000.0, "{case}");
+    });
+}
+
+#[test]
+fn test_bursty_rates_of_a_saturated_cluster_move_few_leaves() {
+    check_models(&[100], 1, |model, case| {
+        fill_groups(model, Leaf::new(10.0, 1 << 18), 50);
+        model.rate_noise = 0.8;
+        model.run_for(Duration::from_secs(10));
+        model.migrated_leaf_count = 0;
+        model.run_for(Duration::from_secs(60));
+        assert!(model.migrated_leaf_count < 100, "{case}: migrated_leaf_count={}", model.migrated_leaf_count);
+    });
+}
+
+#[test]
 fn test_replicas_leave_a_node_that_stays_degraded() {
     check_models(&[5, 20], 1, |model, case| {
         let node_id = degrade_nodes(model, 1)[0];
