@@ -47,6 +47,7 @@ impl Node {
                 };
                 let requester = Requester { node_id, try_id, group_id, is_cleanup: request.is_cleanup() };
                 let incoming = IncomingRequest { requester, request, deadline, term_confirmation };
+                self.slowness.meter.count_group_request();
                 self.run_groups(|groups, context| groups.handle_request(context, group_id, incoming));
             }
             (Sender::Member(gateway_id), Message::ReadThroughFollower { leader_id, read }) => {
@@ -57,6 +58,7 @@ impl Node {
                 let ForwardedRead { try_id, group_id, timeout, request } = read;
                 let requester = Requester { node_id: gateway_id, try_id, group_id, is_cleanup: false };
                 let incoming = IncomingRequest { requester, request, deadline: self.now + timeout, term_confirmation };
+                self.slowness.meter.count_group_request();
                 self.run_groups(|groups, context| groups.handle_request(context, group_id, incoming));
             }
             (Sender::Member(_), Message::Reply { try_id, result, queueing_delay_us }) => {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 /// This many bytes of frames are one unit of work, like one input.
 const BYTES_PER_WORK_UNIT: f64 = 8192.0;
-/// The factor by which each window reduces the sums behind the capacity, so that they last as long as the delays do.
+/// The factor by which each window reduces the sums of work, time and requests, so that they last as long as the delays do.
 const DECAY_FACTOR: f64 = 0.75;
 
 /// A node's measurements at the end of its latest window.
@@ -22,6 +22,8 @@ pub(super) struct Measurements {
     /// Of the mean turn of each window.
     pub turn_duration: DelaySummary,
     pub usage: ThreadUsage,
+    /// The requests for its groups, as a decaying sum.
+    pub request_count: f64,
 }
 
 /// The mean of some durations.
@@ -50,6 +52,7 @@ struct Window {
     turns: MeanDuration,
     input_count: usize,
     frame_bytes: usize,
+    request_count: u32,
 }
 
 #[derive(Default)]
@@ -63,6 +66,7 @@ pub(crate) struct LocalMeter {
     /// Their ratio is the capacity, to which the costly turns of an idle window add little.
     recent_work: f64,
     recent_busy_seconds: f64,
+    recent_request_count: f64,
 }
 
 impl LocalMeter {
@@ -88,6 +92,10 @@ impl LocalMeter {
         self.window.frame_bytes += size_bytes;
     }
 
+    pub fn count_group_request(&mut self) {
+        self.window.request_count += 1;
+    }
+
     pub fn record_turn_duration(&mut self, duration: Duration) {
         self.window.turns.add_sample(duration);
     }
@@ -98,12 +106,14 @@ impl LocalMeter {
         let work = window.input_count as f64 + window.frame_bytes as f64 / BYTES_PER_WORK_UNIT;
         self.recent_work = DECAY_FACTOR * self.recent_work + work;
         self.recent_busy_seconds = DECAY_FACTOR * self.recent_busy_seconds + busy_seconds;
+        self.recent_request_count = DECAY_FACTOR * self.recent_request_count + f64::from(window.request_count);
         let capacity = if self.recent_busy_seconds > 0.0 { self.recent_work / self.recent_busy_seconds } else { 0.0 };
         Measurements {
             timer_lateness: self.timer_lateness.push_delay(window.max_timer_lateness),
             sync_latency: self.sync_latency.push_delay(window.syncs.get_mean()),
             turn_duration: self.turn_duration.push_delay(window.turns.get_mean()),
             usage: ThreadUsage { utilization: busy_seconds / window_duration.as_secs_f64(), capacity },
+            request_count: self.recent_request_count,
         }
     }
 }

@@ -20,9 +20,9 @@ const QUEUEING_TURN_COUNT: u32 = 20;
 /// A node with less than this fraction of the median capacity has long turns because it is slow, not because it is
 /// busy.
 const MIN_CAPACITY_FRACTION: f64 = 0.6;
-/// A node is hot above this multiple of the median work rate, and above `MIN_HOT_UTILIZATION`. Its load also slows the
+/// A node is hot above this multiple of the median request rate, and above `MIN_HOT_UTILIZATION`. Its load also slows the
 /// kernel and the disk, so any leader of its groups would look slow. Spreading that load is the balancer's job.
-const HOT_WORK_FACTOR: f64 = 1.5;
+const HOT_REQUEST_FACTOR: f64 = 1.5;
 const MIN_HOT_UTILIZATION: f64 = 0.2;
 
 /// One node, as the local node sees it.
@@ -33,10 +33,6 @@ pub(super) struct NodeSample {
 }
 
 impl NodeSample {
-    fn get_work_rate(&self) -> f64 {
-        self.measurements.usage.utilization * self.measurements.usage.capacity
-    }
-
     fn get_delay(&self, cause: Degradation) -> DelaySummary {
         match cause {
             Degradation::Cpu => self.measurements.timer_lateness,
@@ -60,7 +56,7 @@ pub(super) struct Baseline {
     delays: [DelaySummary; 3],
     turn_duration: Duration,
     capacity: f64,
-    work_rate: f64,
+    request_count: f64,
 }
 
 fn find_median_duration(durations: impl Iterator<Item = Duration>) -> Duration {
@@ -73,21 +69,21 @@ impl Baseline {
             sustained: find_median_duration(samples.iter().map(|sample| sample.get_delay(cause).sustained)),
             tail: find_median_duration(samples.iter().map(|sample| sample.get_delay(cause).tail)),
         });
+        let request_counts = samples.iter().map(|sample| sample.measurements.request_count);
         let capacities = samples.iter().map(|sample| sample.measurements.usage.capacity);
         Self {
             delays,
             turn_duration: find_median_duration(samples.iter().map(|sample| sample.measurements.turn_duration.tail)),
             capacity: find_lower_median(capacities).unwrap_or(0.0),
-            work_rate: find_lower_median(samples.iter().map(NodeSample::get_work_rate)).unwrap_or(0.0),
+            request_count: find_lower_median(request_counts).unwrap_or(0.0),
         }
     }
 
     /// Returns `None` unless `sample` is an outlier. The limits are lower if its node `is_degraded`, because the
     /// handoff of its groups has lowered its delays.
     pub fn check_sample(&self, sample: &NodeSample, is_degraded: bool) -> Option<Outlier> {
-        let Measurements { turn_duration, usage, .. } = sample.measurements;
-        let is_hot =
-            usage.utilization > MIN_HOT_UTILIZATION && sample.get_work_rate() > HOT_WORK_FACTOR * self.work_rate;
+        let Measurements { turn_duration, usage, request_count, .. } = sample.measurements;
+        let is_hot = usage.utilization > MIN_HOT_UTILIZATION && request_count > HOT_REQUEST_FACTOR * self.request_count;
         if is_hot && !is_degraded {
             return None;
         }

@@ -13,9 +13,11 @@ struct Hardware {
     send_delay_ms: u64,
     turn_us: u64,
     inputs_per_turn: usize,
+    request_count: u32,
 }
 
-const HEALTHY: Hardware = Hardware { lateness_ms: 2, sync_ms: 1, send_delay_ms: 0, turn_us: 100, inputs_per_turn: 10 };
+const HEALTHY: Hardware =
+    Hardware { lateness_ms: 2, sync_ms: 1, send_delay_ms: 0, turn_us: 100, inputs_per_turn: 10, request_count: 5 };
 const PAUSING: Hardware = Hardware { lateness_ms: 100, ..HEALTHY };
 
 struct Mesh {
@@ -37,13 +39,14 @@ impl Mesh {
         let node_count = self.monitors.len();
         for _ in 0..window_count {
             for index in 0..node_count {
-                let Hardware { lateness_ms, sync_ms, send_delay_ms, turn_us, inputs_per_turn } =
+                let Hardware { lateness_ms, sync_ms, send_delay_ms, turn_us, inputs_per_turn, request_count } =
                     hardware.get(index).copied().unwrap_or(HEALTHY);
                 let meter = &mut self.monitors[index].meter;
                 let synced_at = self.now + Duration::from_millis(sync_ms);
                 meter.observe_unsynced_record(self.now, LogSequence(1));
                 meter.begin_turn(synced_at, Duration::from_millis(lateness_ms), LogSequence(1), inputs_per_turn);
                 meter.record_turn_duration(Duration::from_micros(turn_us));
+                (0..request_count).for_each(|_| meter.count_group_request());
                 let arrival = self.now + Duration::from_millis(send_delay_ms);
                 for receiver in (0..node_count).filter(|&receiver| receiver != index) {
                     let report = self.monitors[index].take_report(self.now, NodeId(receiver as u64)).unwrap();
@@ -80,15 +83,22 @@ fn test_outlier_is_degraded_with_its_cause() {
 
 #[test]
 fn test_busy_node_is_not_degraded() {
-    let busy = Hardware { lateness_ms: 40, sync_ms: 20, send_delay_ms: 10, turn_us: 10_000, inputs_per_turn: 1_000 };
+    let busy = Hardware {
+        lateness_ms: 40,
+        sync_ms: 20,
+        send_delay_ms: 10,
+        turn_us: 10_000,
+        inputs_per_turn: 1_000,
+        ..HEALTHY
+    };
     assert_eq!(Mesh::new(5).run_windows(20, &[busy]), []);
 }
 
 #[test]
-fn test_long_turns_degrade_a_node_unless_it_does_far_more_work_than_its_peers() {
+fn test_long_turns_degrade_a_node_unless_it_gets_far_more_requests_than_its_peers() {
     let starved = Hardware { turn_us: 500_000, ..PAUSING };
     assert_eq!(Mesh::new(5).run_windows(20, &[starved]), [(0, Degradation::Cpu)]);
-    assert_eq!(Mesh::new(5).run_windows(20, &[Hardware { inputs_per_turn: 40, ..starved }]), []);
+    assert_eq!(Mesh::new(5).run_windows(20, &[Hardware { request_count: 20, ..starved }]), []);
 }
 
 #[test]
