@@ -41,7 +41,7 @@ pub struct FlowConfig {
     pub max_memory_bytes: u64,
     /// The windows that load a node shrink while its queueing delay exceeds this, and otherwise grow with the demand.
     pub target_delay: Duration,
-    /// The sum of all gateways' windows for a group before its first reply.
+    /// The sum of all gateways' windows for a group before its first reply. It is also the reserved size of a window.
     pub initial_credit_count: u32,
     /// The least sum of all gateways' windows for a group. Pauses make up for windows that cannot shrink that far.
     pub min_credit_count: u32,

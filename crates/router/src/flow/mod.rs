@@ -340,11 +340,13 @@ fn derive_settings(config: FlowConfig, gateway_count: usize) -> (WindowSettings,
     let group_settings = WindowSettings {
         initial_size: compute_share(config.initial_credit_count).max(MIN_WINDOW_SIZE),
         min_size: compute_share(config.min_credit_count).max(MIN_WINDOW_SIZE),
+        reserved_size: compute_share(config.initial_credit_count),
         target_delay: config.target_delay,
         pause_factor: (MIN_WINDOW_SIZE / compute_share(config.min_credit_count) - 1.0).max(0.0),
     };
     let max_call_count = (config.max_memory_bytes / REQUEST_OVERHEAD_BYTES) as f64;
-    (WindowSettings { initial_size: max_call_count, ..group_settings }, group_settings)
+    let reserved_size = f64::from(config.initial_credit_count);
+    (WindowSettings { initial_size: max_call_count, reserved_size, ..group_settings }, group_settings)
 }
 
 /// Returns the memory that is charged for a request with `content`.

@@ -13,6 +13,9 @@ pub(super) struct WindowSettings {
     /// The window returns to this size even without demand.
     pub initial_size: f64,
     pub min_size: f64,
+    /// The window also stays above this size times (target / delay)^3. Other work can keep a node's delay above the
+    /// target however small the window is, and would otherwise starve the window's requests.
+    pub reserved_size: f64,
     pub target_delay: Duration,
     /// Waiting requests pause for this multiple of the queueing delay after a reply, and then share one frame. A node
     /// pays more for a frame than for the calls in it, and even the least windows of many gateways are too many frames.
@@ -61,7 +64,8 @@ impl Window {
             self.size += (1.0 - load) * f64::from(sample.reply_count).min(self.size);
         } else if load > 1.0 && sample.sent_at >= self.settled_at {
             let used_size = self.size.min(f64::from(sample.call_count));
-            self.size = (used_size / load).max(settings.min_size);
+            let reserved_size = settings.reserved_size / load.powi(3);
+            self.size = (used_size / load).max(reserved_size).max(settings.min_size);
             self.settled_at = now + sample.queueing_delay.min(MAX_WAIT);
         }
         self.paused_until = now;

@@ -181,6 +181,15 @@ fn test_commits_of_a_busy_gateway_take_its_credits_and_never_wait() {
 }
 
 #[test]
+fn test_gateway_of_a_hot_leader_keeps_serving_its_clients() {
+    let mut fixture = create_fixture(100);
+    fixture.gateway_delay = 2 * FlowConfig::default().target_delay;
+    fixture.advance_time(2_000);
+    submit_writes(&mut fixture, 1, 1_000);
+    assert_eq!([(); 5].map(|_| answer_all(&mut fixture, &WRITTEN))[4], 64);
+}
+
+#[test]
 fn test_withheld_reply_shrinks_the_window_and_a_refused_write_does_not() {
     for (limit, expected_waiting_count) in [(Limit::ReplyBacklog, 1), (Limit::StorageBacklog, 0)] {
         let mut fixture = create_fixture(3);
