@@ -25,14 +25,14 @@ fn run_overload(cluster_arguments: &str) -> u64 {
     report.counters["served in the overload"] / 35
 }
 
-/// Six cores are offered 1,500 requests/s, about twice what they can serve.
+/// Six cores are offered 2,000 requests/s, about twice what they can serve.
 #[test]
 fn test_sustained_overload_resolves_transactions_and_keeps_goodput() {
     let served_rate = run_overload(
         "--nodes 60 --nodes-per-core 10 --leaves-per-node 10 --write-rate 2 --frame-cost-us 350 \
-        --slow-machine-percent 0 --load-seconds 10 --overload-factor 6",
+        --slow-machine-percent 0 --load-seconds 10 --overload-factor 8",
     );
-    assert!((400..1_000).contains(&served_rate), "served_rate={served_rate}");
+    assert!((550..1_330).contains(&served_rate), "served_rate={served_rate}");
 }
 
 /// The cluster is offered 4,800 requests/s, and its slow machines can handle 280 frames/s.
