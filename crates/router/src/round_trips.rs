@@ -7,7 +7,7 @@ use std::time::Duration;
 
 const SAMPLE_COUNT: usize = 15;
 /// Bounds the timeouts that derive from the round trip.
-const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
+pub(crate) const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct RoundTrips {

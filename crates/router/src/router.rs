@@ -130,7 +130,10 @@ impl Router {
     /// Starts the waiting requests that have their credits, and refuses those that have timed out.
     fn serve_waiting_requests(&mut self, context: &mut RouterContext<'_>) {
         let resolver = Resolver { routes: &self.calls.routes, map: context.map };
-        for (pending, overload) in self.calls.flow.handle_tick(resolver, context.queueing_delay, context.now) {
+        let round_trip = self.calls.round_trips.get_median();
+        for (pending, overload) in
+            self.calls.flow.handle_tick(resolver, context.queueing_delay, round_trip, context.now)
+        {
             match overload {
                 Some(overload) => self.refuse_request(pending.token, &pending.request, overload),
                 None => self.admit_request(context, pending, true),

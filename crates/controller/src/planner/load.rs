@@ -51,7 +51,8 @@ const MAX_SETTLING_TIME: Duration = Duration::from_secs(4);
 /// The size of one move of bytes, and the excess that a group needs for it, in leaves of the default size limit.
 const LEAVES_PER_BYTE_MOVE: u64 = 4;
 
-/// Chooses migrations. It remembers only each node's weight and last load, how long it has been hot and when it was last in a move.
+/// Chooses migrations. It remembers only each node's weight and last load, how long it has been hot and when it was
+/// last in a move.
 #[derive(Debug, Default)]
 pub struct LoadBalancer {
     planned_at: MonotonicTime,

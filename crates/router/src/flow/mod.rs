@@ -14,6 +14,7 @@ pub(crate) use queue::PendingRequest;
 
 use crate::FlowConfig;
 use crate::addressing::{Resolver, is_client_request};
+use crate::round_trips::MAX_ROUND_TRIP;
 use coppicedb_protocol::{
     ClientRequest, ClusterMap, GroupError, GroupId, GroupRequest, GroupResult, Limit, MonotonicTime, NodeState,
     Overload, get_encoded_bytes,
@@ -195,6 +196,7 @@ impl FlowControl {
         &mut self,
         resolver: Resolver<'_>,
         queueing_delay: Duration,
+        round_trip: Duration,
         now: MonotonicTime,
     ) -> Vec<(PendingRequest, Option<Overload>)> {
         let mut removed_requests = Vec::new();
@@ -203,7 +205,10 @@ impl FlowControl {
         }
         self.next_tick_at = now + TICK_INTERVAL;
         let sample = self.gateway.create_sample(queueing_delay, now, u32::MAX);
-        self.decrease_count += u64::from(self.gateway.window.apply_sample(self.gateway_settings, sample, now));
+        // The reserve must not lengthen the round trips until tries time out, which would keep transactions in doubt.
+        let mut settings = self.gateway_settings;
+        settings.reserved_size *= 1.0 - round_trip.div_duration_f64(MAX_ROUND_TRIP);
+        self.decrease_count += u64::from(self.gateway.window.apply_sample(settings, sample, now));
 
         let mut scan_queue = |queue: &mut RequestQueue, group_id: Option<GroupId>| {
             let has_moved = |request: &_| group_id.is_some_and(|id| !resolver.list_groups(request).contains(&id));
