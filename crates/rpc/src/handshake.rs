@@ -2,7 +2,6 @@
 //!
 //! The dialer sends no frame before it has the acceptor's hello, so an abandoned dial never delivers one.
 
-use crate::buffered_socket::BufferedSocket;
 use crate::frame::{HEADER_SIZE_BYTES, append_frame, parse_payload_size, take_frame};
 use crate::tls::TlsEndpoints;
 use coppicedb_protocol::{PeerAddress, decode, encode, parse_shard_address};
@@ -45,9 +44,9 @@ impl Stream for TcpStream {
     }
 }
 
-impl Stream for TlsStream<BufferedSocket> {
+impl Stream for TlsStream<TcpStream> {
     fn get_socket_mut(&mut self) -> &mut TcpStream {
-        &mut self.get_mut().0.socket
+        self.get_mut().0
     }
 }
 
@@ -129,8 +128,7 @@ pub(crate) async fn dial_peer(hello: Hello, tls: Option<TlsEndpoints>) -> io::Re
     let handshake = async {
         let mut stream: Box<dyn Stream> = match tls {
             Some(tls) => {
-                let mut stream =
-                    tls.connector.connect(ServerName::from(ip_address), BufferedSocket::new(socket)).await?;
+                let mut stream = tls.connector.connect(ServerName::from(ip_address), socket).await?;
                 stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_LIMIT_BYTES));
                 Box::new(TlsStream::from(stream))
             }
@@ -150,7 +148,7 @@ pub(crate) async fn accept_peer(socket: TcpStream, tls: Option<TlsEndpoints>) ->
     let handshake = async {
         let mut stream: Box<dyn Stream> = match tls {
             Some(tls) => {
-                let mut stream = tls.acceptor.accept(BufferedSocket::new(socket)).await?;
+                let mut stream = tls.acceptor.accept(socket).await?;
                 stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_LIMIT_BYTES));
                 Box::new(TlsStream::from(stream))
             }

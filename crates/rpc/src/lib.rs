@@ -5,7 +5,6 @@
 //! gap, the sender gets [`Event::Disconnected`].
 
 mod acceptor;
-mod buffered_socket;
 mod connection;
 mod frame;
 mod handshake;
