@@ -16,11 +16,12 @@ const LIGHT_MEASUREMENT_COUNT: u32 = 20;
 /// Threads are balanced while their utilization together is above this.
 const HEAVY_UTILIZATION: f64 = 0.8;
 /// A thread that exceeds the mean utilization by less keeps its connections.
-const MIN_EXCESS: f64 = 0.05;
-/// Every request waits for the core thread, so it counts as busier by this much.
-const CORE_THREAD_BIAS: f64 = 0.05;
+const MIN_EXCESS: f64 = 0.01;
+/// Added to the core thread's utilization. That thread spends spare time on shorter turns, so it looks busy while it
+/// could take more, and their syncs slow the other thread. See `journal/463-cpu-for-each-request.md`.
+const CORE_THREAD_BIAS: f64 = -0.06;
 /// One step moves this fraction of a thread's excess connections. The busiest connections move first.
-const STEP_FRACTION: f64 = 0.25;
+const STEP_FRACTION: f64 = 0.5;
 
 /// Measures the utilization of the threads that serve HTTP.
 pub struct Balancer {
@@ -111,10 +112,11 @@ mod tests {
     #[test]
     fn test_connections_move_from_busy_threads_to_those_below_the_mean() {
         for (loads, expected_counts, expected_destinations) in [
-            (&[(0.95, 100), (0.4, 100)][..], &[8, 0][..], [1, 1]),
-            (&[(0.3, 0), (0.9, 10)], &[0, 1], [0, 0]),
+            (&[(0.95, 100), (0.4, 100)][..], &[13, 0][..], [1, 1]),
+            (&[(0.9, 0), (0.98, 100)], &[0, 4], [0, 0]),
+            (&[(0.3, 0), (0.9, 10)], &[0, 2], [0, 0]),
             (&[(1.0, 0), (0.8, 10), (0.3, 10)], &[0, 1, 0], [2, 2]),
-            (&[(0.95, 100), (0.0, 0), (0.0, 0)], &[17, 0, 0], [2, 1]),
+            (&[(0.95, 100), (0.0, 0), (0.0, 0)], &[30, 0, 0], [2, 1]),
         ] {
             let mut balancer = Balancer::new(loads.len());
             assert_eq!(plan_releases(&mut balancer, loads), expected_counts, "loads={loads:?}");
@@ -124,7 +126,7 @@ mod tests {
 
     #[test]
     fn test_moderate_balanced_and_single_connection_loads_move_nothing() {
-        for loads in [[(0.78, 9), (0.0, 9)], [(0.8, 9), (0.8, 9)], [(0.9, 1), (0.0, 0)], [(0.9, 0), (0.5, 9)]] {
+        for loads in [[(0.78, 9), (0.0, 9)], [(0.99, 9), (0.93, 9)], [(0.9, 1), (0.0, 0)], [(0.9, 0), (0.5, 9)]] {
             let mut balancer = Balancer::new(2);
             for _ in 0..2 * LIGHT_MEASUREMENT_COUNT {
                 assert_eq!(plan_releases(&mut balancer, &loads), [0, 0], "loads={loads:?}");
@@ -140,7 +142,7 @@ mod tests {
             for _ in 1..LIGHT_MEASUREMENT_COUNT {
                 assert_eq!(plan_releases(&mut balancer, &light_loads), [0, 0, 0]);
             }
-            assert_eq!(plan_releases(&mut balancer, &light_loads), [0, 2, 1]);
+            assert_eq!(plan_releases(&mut balancer, &light_loads), [0, 4, 1]);
             assert_eq!(balancer.choose_destination(), 0);
             assert_eq!(plan_releases(&mut balancer, &[(0.58, 8), (0.1, 8), (0.1, 1)]), [0, 0, 0]);
         }
