@@ -249,6 +249,8 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
         // A response that exists is sent even above the limit. It is counted so that further requests are refused.
         let mut output_reservation = Reservation::new(&server.config.buffered_bytes);
         output_reservation.grow_to(message.len(), usize::MAX);
+        // The thread first encodes its other responses. Consecutive sends cost less than sends between other work.
+        requeue_task().await;
         write_message(&mut self.stream, &mut self.timer, server, message).await?;
 
         self.response.limit_capacity(UNCOUNTED_BUFFER_BYTES);
@@ -346,6 +348,19 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
             tracing::debug!(%error, "closing an API connection failed");
         }
     }
+}
+
+/// Moves the calling task to the end of the run queue. `yield_now` would also wait for a poll of the sockets.
+async fn requeue_task() {
+    let mut is_requeued = false;
+    poll_fn(|context| {
+        if std::mem::replace(&mut is_requeued, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await
 }
 
 async fn write_message<B>(
