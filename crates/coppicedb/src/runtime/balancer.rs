@@ -64,7 +64,7 @@ impl Balancer {
         self.destination_indexes[0]
     }
 
-    fn is_load_light(&self) -> bool {
+    pub fn is_load_light(&self) -> bool {
         self.light_measurement_count >= LIGHT_MEASUREMENT_COUNT
     }
 

@@ -134,12 +134,14 @@ impl CoreLoop {
         self.shard.set_backlogged_peers(self.transport.list_backlogged_peers());
         self.shard.finish_turn(now, &mut self.output)?;
 
-        // Other threads start first, so that their work overlaps with the socket writes.
-        self.storage_threads.send_jobs(&mut self.output);
+        // Other threads start first, so that their work overlaps with the socket writes, unless they share this CPU.
+        let state = shared.get_shard(self.shard_index);
+        if !state.is_load_light() {
+            self.storage_threads.send_jobs(&mut self.output);
+        }
         for (shard_index, message) in self.output.shard_messages.drain(..) {
             shared.send_input(shard_index.into(), CoreInput::Shard(message));
         }
-        let state = shared.get_shard(self.shard_index);
         state.publish_state(self.shard.get_node());
         for (token, result) in self.output.responses.drain(..) {
             self.responses[RequestToken(token).get_thread_index()].push((RequestToken(token), result));
@@ -151,6 +153,7 @@ impl CoreLoop {
             self.transport.send_frame(&address, &payload);
         }
         self.transport.flush_frames();
+        self.storage_threads.send_jobs(&mut self.output);
         for (token, result) in self.output.admin_responses.drain(..) {
             self.admin_replies.remove(token as usize).send(result).ok();
         }

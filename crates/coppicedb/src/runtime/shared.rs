@@ -75,6 +75,7 @@ pub struct ShardState {
     inputs: Box<Mailbox<CoreInput>>,
     api_threads: Vec<ApiThreadState>,
     is_overloaded: AtomicBool,
+    is_load_light: AtomicBool,
     map: Mutex<Arc<ClusterMap>>,
     map_version: AtomicU64,
 }
@@ -95,6 +96,15 @@ impl ShardState {
 
     pub fn is_overloaded(&self) -> bool {
         self.is_overloaded.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether one CPU suffices for the shard. Its connections and its log thread then share that CPU.
+    pub fn is_load_light(&self) -> bool {
+        self.is_load_light.load(Ordering::Relaxed)
+    }
+
+    pub fn set_load_light(&self, is_light: bool) {
+        self.is_load_light.store(is_light, Ordering::Relaxed);
     }
 
     pub fn get_map_version(&self) -> u64 {

@@ -2,7 +2,7 @@
 
 use super::job_queue::JobQueue;
 use super::shared::{CoreInput, SharedState};
-use crate::affinity::share_reserved_cpus;
+use crate::affinity::{join_reserved_cpu, leave_reserved_cpu, share_reserved_cpus};
 use crate::process::{lower_thread_priority, shorten_time_slice};
 use coppicedb_node::Output;
 use coppicedb_storage::{CheckpointJob, CheckpointWorker, LogJob, LogWorker, PrefetchJob, StorageEvent};
@@ -37,7 +37,14 @@ impl StorageThreads {
         let (log_jobs, checkpoint_jobs, scan_jobs) = Default::default();
         let point_read_jobs = Arc::new(JobQueue::with_batch_size(POINT_READ_BATCH_SIZE));
         let threads = Self { shared, shard_index, log_jobs, checkpoint_jobs, scan_jobs, point_read_jobs };
+        let shared = Arc::clone(&threads.shared);
+        let mut is_on_shard_cpu = false;
         threads.spawn_worker("log", &threads.log_jobs, shorten_time_slice, move |jobs, events| {
+            // Under a light load the other CPUs are idle, and waking one takes longer than a context switch.
+            if shared.get_shard(shard_index).is_load_light() != is_on_shard_cpu {
+                is_on_shard_cpu = !is_on_shard_cpu;
+                if is_on_shard_cpu { join_reserved_cpu(shard_index) } else { leave_reserved_cpu() }
+            }
             events.extend(jobs.drain(..).map(|job| log_worker.run(job)));
         })?;
         for mut worker in [checkpoint_worker.clone(), checkpoint_worker] {
