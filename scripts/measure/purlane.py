@@ -57,12 +57,15 @@ def run_measurement() -> None:
     parser.add_argument("--write-rates", default="30000", help="item writes/s of each step; empty for a closed loop")
     parser.add_argument("--concurrency", type=int, default=768, help="clients of a closed loop")
     parser.add_argument("--players", type=int, default=10_000, help="each has about 140 KB of items")
+    parser.add_argument("--new-keys", action="store_true", help="never reuse a sort key")
     parser.add_argument("--page-cache-mib", type=int, help="cached table files of each node; unlimited if absent")
     parser.add_argument("--warmup", type=int, default=10, help="seconds before the first step")
     parser.add_argument("--duration", type=int, default=60, help="seconds of each step")
     parser.add_argument("--summary-file", type=Path, help="receives the benchmark's summary, for plot_latency.py")
     options = parser.parse_args()
     load = f"--write-rate={options.write_rates}" if options.write_rates else f"--concurrency={options.concurrency}"
+    if options.new_keys:
+        load += " --variant=new-keys"
     samples: list[CpuSample] = []
     with (
         start_cluster(options, topology=Topology.divide_cores(options, node_count=3)) as cluster,
