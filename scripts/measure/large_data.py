@@ -1,82 +1,145 @@
-"""Runs `purlane` on more data than the nodes' memory, then restarts one node and rebuilds another under load."""
+"""Offers `purlane --variant new-keys` to three nodes with direct I/O, each of which holds far more data than memory.
 
+It reports each step and each fault. A latency is p50/p99/p99.9 in milliseconds, and `second_p99` is the median and the
+worst p99 of single seconds. Sizes are those of the largest node. Rates and waits are the sums of all nodes.
+"""
+
+import argparse
 import shutil
 import time
-from contextlib import nullcontext
 
 from cluster import (
     MIB,
     Cluster,
-    Node,
     Summary,
     create_parser,
+    run_periodically,
     select_seconds,
     sleep_until,
     start_cluster,
     wait_until,
 )
-from page_cache import PageCacheLimiter, limit_page_cache
+from node_samples import Sampler, Values
+from purlane import describe_latencies, describe_seconds
+
+WAIT_NAMES = ["cold_read", "log_sync", "log_stall", "checkpoint_stall", "compaction_stall", "cpu_queue", "cpu_steal"]
+WRITER_NAMES = ["log", "checkpoint", "compaction"]
+SIZE_NAMES = ["rss", "peak_rss", "cache", "disk_used", "directory"]
+
+Interval = tuple[str, float, float]
 
 
-def describe_run(summary: Summary) -> str:
-    classes = summary["steps"][0]["classes"]
-    latencies = ", ".join(f"{name} {classes[name]['p99_ms']:.1f}" for name in ["get_item", "put_item", "query"])
-    return (
-        f"{summary['item_writes_per_second']:.0f} item writes/s, p99 ms: {latencies}; "
-        f"failed {summary['failed_call_count'] + summary['dropped_count']}"
+def restart_nodes(cluster: Cluster) -> str:
+    start_seconds = []
+    for node in cluster.nodes:
+        node.stop_process()
+        node.start_process()
+        start_seconds.append(round(wait_until(node.read_health, "the restart"), 1))
+        cluster.wait_until_replicated(timeout_seconds=1800)
+        time.sleep(cluster.options.restart_pause)
+    return f"rolling restart, ready after {start_seconds} s"
+
+
+def replace_disk(cluster: Cluster) -> str:
+    node = cluster.nodes[-1]
+    node.kill_process()
+    lost_directory = node.data_directory.rename(cluster.directory / "lost")
+    node.start_process()
+    started_at = time.monotonic()
+    # Freeing all blocks at once would stall the other nodes, which share the disk.
+    for path in lost_directory.glob("store/*"):
+        size_bytes = path.stat().st_size
+        path.unlink()
+        time.sleep(size_bytes / (500 * MIB))
+    shutil.rmtree(lost_directory)
+    cluster.wait_until_replicated(timeout_seconds=1800)
+    return f"replaced disk, replicated after {time.monotonic() - started_at:.0f} s"
+
+
+def inject_faults(cluster: Cluster, start_time: float) -> list[Interval]:
+    intervals = []
+    for offset, inject_fault in [
+        (cluster.options.restart_at, restart_nodes),
+        (cluster.options.replace_at, replace_disk),
+    ]:
+        if offset is not None:
+            sleep_until(start_time + offset)
+            fault_time = time.time()
+            intervals.append((inject_fault(cluster), fault_time - 1, time.time()))
+    return intervals
+
+
+def format_values(values: dict[str, float], digit_count: int = 0) -> str:
+    return " ".join(f"{name}={value:.{digit_count}f}" for name, value in values.items() if round(value, digit_count))
+
+
+def select_threads(rates: Values, prefix: str, unit: float = 1) -> dict[str, float]:
+    threads = {name.removeprefix(prefix): rates[name] / unit for name in sorted(rates) if name.startswith(prefix)}
+    return {"all": sum(threads.values()), **threads}
+
+
+def print_resources(sampler: Sampler, start_time: float, end_time: float) -> None:
+    rates, maximums = sampler.summarize_interval(start_time, end_time)
+    print("  cores:", format_values(select_threads(rates, "cpu:"), 2))
+    print("  waits, ms/s:", format_values({name: rates[f"{name}_milliseconds_total"] for name in WAIT_NAMES}))
+    print(
+        "  written MiB/s:", format_values({name: rates[f"{name}_written_bytes_total"] / MIB for name in WRITER_NAMES})
     )
+    print("  read MiB/s:", format_values(select_threads(rates, "read:", MIB)))
+    cold_scan_rate = rates["store_scans_total"] - rates["store_cached_scans_total"]
+    print(f"  prefetches/s={rates['store_prefetches_total']:.0f} uncached_scans/s={cold_scan_rate:.0f}", end=" ")
+    print(f"migrations/s={rates['migrations_total']:.2f} sorted_runs={maximums['store_sorted_runs']:.0f}")
+    print("  MiB:", format_values({name: maximums[f"{name}_bytes"] / MIB for name in SIZE_NAMES}))
 
 
-def measure_restart(cluster: Cluster, node: Node) -> None:
-    node.kill_process()
-    PageCacheLimiter(node, 0).evict_excess()
-    node.start_process()
-    print(f"restart with an empty page cache: ready after {wait_until(node.read_health, 'the restart'):.1f} s")
-    cluster.wait_until_replicated()
+def build_workload(cluster: Cluster) -> str:
+    return f"purlane --variant=new-keys --cache-directory={cluster.directory}"
 
 
-def measure_rebuild(cluster: Cluster, node: Node, write_rate: float) -> None:
-    start_time, duration_seconds = int(time.time()) + 5, cluster.options.rebuild_seconds
-    arguments = f"--write-rate={write_rate:.0f} --duration={duration_seconds} --start-at={start_time}"
-    # A run on the large table would first read all of it. Both tables are in the same groups.
-    bench = cluster.start_bench(f"purlane --tables=small {arguments}")
-    sleep_until(start_time + 5)
-    node.kill_process()
-    shutil.rmtree(node.data_directory)
-    node.start_process()
-    rebuild_seconds = cluster.wait_until_replicated(timeout_seconds=2 * duration_seconds)
-    size_mib = node.read_metric("disk_used_bytes") / MIB
-    summary = cluster.finish_bench(bench)
-    medians = [second["p50_ms"] for second in select_seconds(summary, start_time + 7, start_time + 5 + rebuild_seconds)]
-    print(f"rebuild of {size_mib:.0f} MiB: {rebuild_seconds:.0f} s, worst second's p50 {max(medians):.1f} ms")
-    print(f"  beside {describe_run(summary)}, verified {summary['verified']}")
+def fill_table(cluster: Cluster) -> None:
+    size_mib = round(cluster.options.ratio * cluster.options.memory_mib)
+    cluster.run_bench(f"{build_workload(cluster)} --size={size_mib}MB --phases=create,fill")
 
 
-def run_measurement() -> None:
-    parser = create_parser(__doc__, memory_mib=512)
-    parser.add_argument("--page-cache-mib", type=int, default=256, help="cached table files of each node")
-    parser.add_argument("--ratio", type=float, default=4, help="data for each byte of --memory and page cache")
-    parser.add_argument("--duration", type=int, default=60, help="seconds of each run")
-    parser.add_argument("--rebuild-seconds", type=int, default=90, help="load beside the rebuild; 0 skips it")
-    options = parser.parse_args()
-    if options.direct_io:
-        options.page_cache_mib = 0
-    size_mib = round(options.ratio * (options.memory_mib + options.page_cache_mib))
-    closed_loop = f"--concurrency=512 --warmup=10 --duration={options.duration}"
-    with start_cluster(options) as cluster:
-        small_run = cluster.run_bench(f"purlane --tables=small --size={options.memory_mib // 4}MB {closed_loop}")
-        print(f"{options.memory_mib // 4} MiB of data: {describe_run(small_run)}")
-        with nullcontext() if options.direct_io else limit_page_cache(cluster, options.page_cache_mib):
-            large_run = cluster.run_bench(f"purlane --tables=large --size={size_mib}MB {closed_loop}")
-            write_rate = large_run["item_writes_per_second"]
-            print(f"{size_mib} MiB of data: {describe_run(large_run)}, verified {large_run['verified']}")
-            print(f"  {write_rate / small_run['item_writes_per_second']:.0%} of the rate in memory")
-            print(f"  peak RSS {cluster.read_peak_rss_mib()} of {options.memory_mib} MiB")
-            measure_restart(cluster, cluster.nodes[1])
-            if options.rebuild_seconds:
-                measure_rebuild(cluster, cluster.nodes[2], write_rate / 3)
-                print(f"  peak RSS {cluster.read_peak_rss_mib()} of {options.memory_mib} MiB")
+def measure_run(cluster: Cluster, sampler: Sampler, phases: str = "run,verify") -> Summary:
+    options, start_time = cluster.options, int(time.time()) + 5
+    write_rates = ",".join([options.write_rates] * options.repeat_count)
+    schedule = f"--start-at={start_time} --warmup={options.warmup} --duration={options.duration}"
+    with run_periodically(sampler.sample_nodes, 1):
+        bench = cluster.start_bench(
+            f"{build_workload(cluster)} --phases={phases} --write-rate={write_rates} {schedule}"
+        )
+        faults = inject_faults(cluster, start_time + options.warmup)
+        summary = cluster.finish_bench(bench)
+    for index, step in enumerate(summary["steps"]):
+        step_time = start_time + options.warmup + index * options.duration
+        seconds = select_seconds(summary, step_time, step_time + options.duration)
+        print(f"step {index + 1}: {describe_latencies(step)} {describe_seconds(seconds)}")
+        print_resources(sampler, step_time, step_time + options.duration)
+    for label, fault_time, end_time in faults:
+        print(f"{label}: {describe_seconds(select_seconds(summary, fault_time, end_time))}")
+        print_resources(sampler, fault_time, end_time)
+    data_mib = sum(leaf["size_bytes"] for leaf in cluster.list_leaves("purlane")) // MIB
+    failed_count = sum(second["failed_count"] for second in summary["timeline"])
+    print(f"verified={summary['verified']} failed={failed_count} data_mib={data_mib}")
+    return summary
+
+
+def create_large_data_parser() -> argparse.ArgumentParser:
+    parser = create_parser(__doc__, memory_mib=1024)
+    parser.set_defaults(direct_io=True)
+    parser.add_argument("--ratio", type=float, default=10, help="data for each byte of --memory-mib")
+    parser.add_argument("--write-rates", default="18000", help="item writes/s of each step")
+    parser.add_argument("--repeat-count", type=int, default=1, help="repetitions of the steps")
+    parser.add_argument("--warmup", type=int, default=30, help="seconds before the first step")
+    parser.add_argument("--duration", type=int, default=900, help="seconds of each step")
+    parser.add_argument("--restart-at", type=int, help="second of the steps at which a rolling restart begins")
+    parser.add_argument("--restart-pause", type=int, default=10, help="seconds after each node of that restart")
+    parser.add_argument("--replace-at", type=int, help="later second at which a node is killed and loses its disk")
+    return parser
 
 
 if __name__ == "__main__":
-    run_measurement()
+    with start_cluster(create_large_data_parser().parse_args()) as new_cluster:
+        fill_table(new_cluster)
+        measure_run(new_cluster, Sampler(new_cluster.nodes))

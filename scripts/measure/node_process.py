@@ -6,6 +6,7 @@ The measurements, tests/clients and tests/promises share this module; the two te
 import contextlib
 import json
 import os
+import re
 import secrets
 import signal
 import socket
@@ -115,12 +116,17 @@ class Node:
         except OSError:
             return {}
 
-    def read_metric(self, name: str) -> float:
-        """Returns the sum of the series `coppice_<name>`."""
+    def read_metrics(self) -> dict[str, float]:
+        """Returns the sum of each metric's series, by its name without `coppice_`."""
         with OPENER.open(f"{self.endpoint}/metrics", timeout=10) as response:
-            lines = response.read().decode().splitlines()
-        prefixes = (f"coppice_{name} ", f"coppice_{name}{{")
-        return sum(float(line.split()[-1]) for line in lines if line.startswith(prefixes))
+            samples = re.findall(r"^coppice_(\w+).* (\S+)$", response.read().decode(), re.MULTILINE)
+        totals: dict[str, float] = {}
+        for name, value in samples:
+            totals[name] = totals.get(name, 0) + float(value)
+        return totals
+
+    def read_metric(self, name: str) -> float:
+        return self.read_metrics().get(name, 0)
 
     def read_cpu_seconds(self) -> float:
         """Returns the user and system time of all threads."""

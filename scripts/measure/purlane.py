@@ -39,14 +39,22 @@ def describe_cpu(samples: list[CpuSample]) -> str:
     return f"cores={sum(cores.values()):.2f} ({shares})"
 
 
-def describe_step(step: Summary, seconds: list[Summary], samples: list[CpuSample]) -> str:
+def describe_latencies(step: Summary) -> str:
     fields = [f"{step['item_writes_per_second']:.0f}/s", f"in_limit={step['in_limit']}"]
     fields.append(f"failed={step['failed_call_count'] + step['dropped_count']}")
     for label, names in CLASS_GROUPS.items():
         latencies = [max(step["classes"][name][key] for name in names) for key in ["p50_ms", "p99_ms", "p999_ms"]]
         fields.append(f"{label}=" + "/".join(f"{latency:.1f}" for latency in latencies))
+    return " ".join(fields)
+
+
+def describe_seconds(seconds: list[Summary]) -> str:
     p99s = sorted(second["p99_ms"] for second in seconds)
-    fields.append(f"second_p99={p99s[len(p99s) // 2]:.1f}/{p99s[-1]:.0f}")
+    return f"second_p99={p99s[len(p99s) // 2]:.1f}/{p99s[-1]:.0f}"
+
+
+def describe_step(step: Summary, seconds: list[Summary], samples: list[CpuSample]) -> str:
+    fields = [describe_latencies(step), describe_seconds(seconds)]
     start_time, end_time = seconds[0]["unix_time"], seconds[-1]["unix_time"] + 1
     return " ".join([*fields, describe_cpu([sample for sample in samples if start_time <= sample[0] <= end_time])])
 
