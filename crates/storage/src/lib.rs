@@ -13,6 +13,7 @@ mod checkpoint;
 mod config;
 mod cpu_cache;
 mod disk;
+mod engine_copy;
 mod error;
 mod key_list;
 mod log;

@@ -76,7 +76,10 @@ impl StoreSnapshot {
         let mut entries: Vec<SnapshotEntry> = Vec::new();
         let mut size_bytes = 0;
         loop {
-            let Some(space) = self.layers.find_space(cursor.space.max(self.spaces.start)..self.spaces.end) else {
+            // The search reads a block of each sorted run, so a cursor within a space skips it.
+            let spaces = cursor.space.max(self.spaces.start)..self.spaces.end;
+            let next_space = if cursor.key.is_empty() { self.layers.find_space(spaces) } else { Some(cursor.space) };
+            let Some(space) = next_space else {
                 cursor.is_finished = true;
                 break;
             };

@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
 
+use crate::engine_copy::EngineCopies;
 use crate::merge::BaseScan;
 use crate::{EngineReader, ScanStep, SpaceId, StorageError, Visitor, WriteBuffer};
 
@@ -21,6 +22,7 @@ pub(crate) struct Layers {
     pub active: WriteBuffer,
     pub frozen: WriteBuffer,
     pub engine: Arc<dyn EngineReader>,
+    pub copies: EngineCopies,
     pub failure: Arc<FailureLatch>,
     pub damaged_read_count: AtomicU64,
     /// See [`crate::StorageConfig::max_scan_step_work`].
@@ -51,8 +53,11 @@ impl Layers {
             if work >= self.max_step_work {
                 return Some(part.get_first_bound(direction).clone());
             }
-            let step =
-                self.latch_error(self.engine.scan_step(space, part, direction, self.max_step_work - work, visit));
+            let copied_step =
+                if direction == Direction::Forward { self.copies.scan_step(space, part, visit) } else { None };
+            let step = copied_step.unwrap_or_else(|| {
+                self.latch_error(self.engine.scan_step(space, part, direction, self.max_step_work - work, visit))
+            });
             work += step.work;
             leading_deleted_count += step.leading_deleted_count;
             step.pause_key

@@ -176,6 +176,7 @@ impl Storage {
             active: self.layers.active.clone_spaces(&spaces),
             frozen: self.layers.frozen.clone_spaces(&spaces),
             engine: Arc::clone(&self.engine).create_snapshot().into(),
+            copies: self.layers.copies.clone(),
             failure: Arc::clone(&self.layers.failure),
             damaged_read_count: 0.into(),
             max_step_work: self.layers.max_step_work,

@@ -140,8 +140,8 @@ impl Storage {
         }
         let usual_buffer_bytes = compute_usual_buffer_bytes(self.config.write_buffer_bytes);
         let excess_buffer_bytes = self.measure_write_buffers().saturating_sub(usual_buffer_bytes);
-        let taken_bytes =
-            excess_buffer_bytes + self.engine_status.memory_bytes + self.reserved_cache_bytes + self.raft_log_bytes;
+        let engine_bytes = self.engine_status.memory_bytes + self.layers.copies.sum_bytes() as u64;
+        let taken_bytes = excess_buffer_bytes + engine_bytes + self.reserved_cache_bytes + self.raft_log_bytes;
         let min_cache_bytes = self.config.cache_bytes / MIN_CACHE_DIVISOR;
         self.cache.set_capacity(self.config.cache_bytes.saturating_sub(taken_bytes).max(min_cache_bytes) as usize);
     }

@@ -243,6 +243,7 @@ impl Storage {
                     self.is_batch_required = true;
                     self.counters.checkpoint_count += 1;
                     self.prefetches.absent_keys.clear();
+                    self.layers.copies = Default::default();
                 }
                 self.refresh_status();
             }

@@ -114,6 +114,7 @@ impl Storage {
                 active: WriteBuffer::default(),
                 frozen: WriteBuffer::default(),
                 engine: engine.clone(),
+                copies: Default::default(),
                 failure: Arc::default(),
                 damaged_read_count: 0.into(),
                 max_step_work: config.max_scan_step_work,

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
 
 use super::EventKind;
+use crate::engine_copy::EngineCopy;
 use crate::key_list::{RangeCollector, RangeEntries};
 use crate::{Engine, SpaceId, Storage, StorageError, StorageEvent, Visitor};
 
@@ -20,6 +21,8 @@ const MAX_PENDING_JOB_COUNT: usize = 4_096;
 /// A long scan is prefetched in windows of this many of its steps.
 const WINDOW_STEP_COUNT: usize = 8;
 const MAX_WINDOW_COUNT: usize = 32;
+/// The copies of windows take at most this much memory, or half a write buffer.
+const MAX_COPIED_BYTES: u64 = 32 << 20;
 /// A listed range that lacks at most this many values is completed by point reads. A scan reads each sorted run.
 const MAX_MISSING_VALUE_COUNT: usize = 12;
 /// The absent keys are forgotten at this count. Each is needed only until its request runs.
@@ -43,8 +46,8 @@ enum Target {
     Values(Vec<(Key, Option<Bytes>)>, Option<ScanExtent>),
     /// The job copies a range that can be cached.
     Range(ScanExtent, Option<RangeEntries>),
-    /// The job ends the range at the last key at which a step of the given size can start.
-    Window(KeyRange, usize),
+    /// The job ends the range at the last key at which a step of the given size can start, and copies the steps.
+    Window(KeyRange, usize, Option<EngineCopy>),
 }
 
 /// A blocking read. Any number of them can run at once, on any threads and in any order.
@@ -103,34 +106,18 @@ impl PrefetchJob {
                 let is_complete = result.is_ok_and(|step| step.pause_key.is_none());
                 *entries = collector.into_entries(extent.direction).filter(|_| is_complete);
             }
-            Target::Window(range, step_bytes) => {
+            Target::Window(range, step_bytes, copy) => {
                 let (engine, step_work) = (&*self.engine, self.max_step_work);
                 let [max_bytes, max_work] =
                     [*step_bytes, step_work].map(|limit| limit.saturating_mul(WINDOW_STEP_COUNT));
-                let last_key = read_ahead(engine, self.space, range, max_bytes, max_work);
-                let (window, rest) = range.split_at(&last_key, Direction::Forward);
-                if !rest.is_empty() {
-                    read_ahead(engine, self.space, &rest, *step_bytes, step_work);
-                }
-                *range = window;
+                let copy = copy.insert(EngineCopy::new(self.space, &range.start));
+                let last_key = copy.read_ahead(engine, &range.end, max_bytes, max_work);
+                copy.read_ahead(engine, &range.end, *step_bytes, step_work);
+                range.end = last_key;
             }
         }
         StorageEvent(EventKind::Prefetched(Box::new(self)))
     }
-}
-
-/// Reads `range` up to `max_bytes` of values or `max_work`, and returns the start of the unread keys.
-fn read_ahead(engine: &dyn Engine, space: SpaceId, range: &KeyRange, max_bytes: usize, max_work: usize) -> Key {
-    let (mut size_bytes, mut next_key) = (0, range.end.clone());
-    let mut visit = |key: &[u8], value: &[u8]| {
-        size_bytes += value.len();
-        if size_bytes >= max_bytes {
-            next_key = Key::copy_from_slice(key);
-        }
-        size_bytes < max_bytes
-    };
-    let step = engine.scan_step(space, range, Direction::Forward, max_work, &mut visit);
-    step.ok().and_then(|step| step.pause_key).unwrap_or(next_key)
 }
 
 /// A part of a long scan.
@@ -141,6 +128,8 @@ struct Window {
     last_key: Option<Key>,
     /// A step has run in it.
     is_used: bool,
+    /// Its copy is discarded by the next checkpoint.
+    checkpoint_count: u64,
 }
 
 #[derive(Default)]
@@ -197,7 +186,9 @@ impl Storage {
             return true;
         }
         let is_disk_busy = self.is_disk_busy();
-        let windows = &mut self.prefetches.windows;
+        let (windows, checkpoint_count) = (&mut self.prefetches.windows, self.counters.checkpoint_count);
+        // A window without its copy still permits one step, so that frequent checkpoints cannot stop a scan.
+        windows.retain(|window| !window.is_used || window.checkpoint_count == checkpoint_count);
         let is_covering = |window: &&mut Window| {
             window.space == space
                 && (&window.start..=window.last_key.as_ref().unwrap_or(&window.start)).contains(&&range.start)
@@ -217,8 +208,14 @@ impl Storage {
         {
             return true;
         }
-        windows.push_back(Window { space, start: range.start.clone(), last_key: None, is_used: false });
-        self.add_prefetch_job(space, Target::Window(range.clone(), step_bytes), None);
+        windows.push_back(Window {
+            space,
+            start: range.start.clone(),
+            last_key: None,
+            is_used: false,
+            checkpoint_count,
+        });
+        self.add_prefetch_job(space, Target::Window(range.clone(), step_bytes, None), None);
         false
     }
 
@@ -234,13 +231,25 @@ impl Storage {
 
     pub(super) fn finish_prefetch(&mut self, job: PrefetchJob) {
         let checkpoint_count = self.counters.checkpoint_count;
-        let is_outdated = job.tag.is_some() && job.checkpoint_count != checkpoint_count;
+        let is_outdated = job.checkpoint_count != checkpoint_count;
         if is_outdated && !job.is_repeated {
             self.counters.repeated_prefetch_count += 1;
             return self.prefetches.new_jobs.push(PrefetchJob { checkpoint_count, is_repeated: true, ..job });
         }
         self.prefetches.pending_job_count -= 1;
         match job.target {
+            Target::Window(range, _, copy) => {
+                let is_match = |window: &&mut Window| window.space == job.space && window.start == range.start;
+                for window in self.prefetches.windows.iter_mut().filter(is_match) {
+                    window.last_key = Some(range.end.clone());
+                    window.checkpoint_count = job.checkpoint_count;
+                }
+                if let Some(copy) = copy.filter(|_| !is_outdated) {
+                    self.layers
+                        .copies
+                        .add_copy(copy, (self.config.write_buffer_bytes / 2).min(MAX_COPIED_BYTES) as usize);
+                }
+            }
             _ if is_outdated => {}
             Target::Values(entries, extent) => {
                 self.keep_values(job.space, entries);
@@ -253,11 +262,6 @@ impl Storage {
             }
             Target::Range(extent, Some(entries)) => self.keep_range(job.space, &extent.range, &entries),
             Target::Range(_, None) => {}
-            Target::Window(range, _) => {
-                let is_match = |window: &&mut Window| window.space == job.space && window.start == range.start;
-                let windows = self.prefetches.windows.iter_mut();
-                windows.filter(is_match).for_each(|window| window.last_key = Some(range.end.clone()));
-            }
         }
         self.prefetches.finished_tags.extend(job.tag);
     }

@@ -184,3 +184,35 @@ fn test_each_job_of_a_batch_gets_its_own_values() {
     }
     assert_eq!(storage.get_statistics().engine_read_count, 0);
 }
+
+#[test]
+fn test_windows_change_no_result_across_writes_and_checkpoints() {
+    let (mut opened, mut rng, mut model) = (open_cold_storage(), fastrand::Rng::with_seed(1), StoreModel::default());
+    let mut events = Vec::new();
+    for _ in 0..20_000 {
+        let storage = &mut opened.storage;
+        model.apply_random_write(storage, &mut rng);
+        model.check_random_reads(storage, &mut rng);
+        match rng.u8(..20) {
+            0 => _ = storage.begin_checkpoint(Default::default()),
+            1 => opened.run_jobs(),
+            2 => model.check_contents(storage),
+            3..6 => events.drain(..).for_each(|event| storage.handle_event(event)),
+            _ => {
+                storage.prepare_scan_step(SpaceId(rng.u64(..4)), &generate_range(&mut rng), rng.usize(1..20));
+                events.extend(storage.take_prefetch_jobs().map(|job| job.run()));
+            }
+        }
+    }
+}
+
+#[test]
+fn test_step_within_a_window_reads_its_copy_and_pauses_at_its_end() {
+    let mut opened = open_cold_storage();
+    (0..32u8).for_each(|index| opened.storage.put(SpaceId(1), &[index], &[0; 100]));
+    complete_checkpoint(&mut opened, "state");
+    assert!(!opened.storage.prepare_scan_step(SpaceId(1), &KeyRange::ALL, 100));
+    run_prefetch_jobs(&mut opened.storage);
+    let pause_key = opened.storage.scan_step(SpaceId(1), &KeyRange::ALL, Direction::Forward, &mut |_, _| true);
+    assert_eq!(pause_key.as_deref(), Some(&[8, 0][..]));
+}
