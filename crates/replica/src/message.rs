@@ -57,6 +57,8 @@ pub(crate) enum Body {
         report: Option<Box<Report>>,
         /// The position that the sender's log had reached before damage truncated it.
         truncation_floor: Option<LogPosition>,
+        /// What the sender's node has of an unfinished snapshot.
+        staged_progress: Option<Box<CopyProgress>>,
     },
     NoSuchReplica,
     SnapshotChunk(Box<SnapshotChunk>),
@@ -136,6 +138,14 @@ pub(crate) struct Report {
     pub additions: Vec<(LogIndex, ReplicaId)>,
 }
 
+/// A partial copy equals the store after the entry `position` below `key` of `column`, and is empty from there on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CopyProgress {
+    pub position: LogPosition,
+    pub column: Column,
+    pub key: Key,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SnapshotChunk {
     pub transfer_id: u64,
@@ -145,6 +155,10 @@ pub(crate) struct SnapshotChunk {
     /// Changes to the keys of earlier chunks.
     pub changes: Vec<Effect>,
     pub entries: Vec<StoreEntry>,
+    /// In the first chunk, the staged copy that the transfer continues.
+    pub resumed_progress: Option<CopyProgress>,
+    /// The copy after this chunk, unless changes remain unsent or the chunk is the last.
+    pub progress: Option<CopyProgress>,
     pub is_last: bool,
 }
 

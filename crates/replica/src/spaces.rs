@@ -22,9 +22,13 @@ pub(crate) struct StoreEntry {
     pub value: Bytes,
 }
 
+pub(crate) fn get_column(space: SpaceId) -> Column {
+    Column(space.0 as u8)
+}
+
 impl From<SnapshotEntry> for StoreEntry {
     fn from(entry: SnapshotEntry) -> Self {
-        Self { column: Column(entry.space.0 as u8), key: entry.key, value: entry.value }
+        Self { column: get_column(entry.space), key: entry.key, value: entry.value }
     }
 }
 

@@ -25,6 +25,11 @@ pub struct SnapshotCursor {
 }
 
 impl SnapshotCursor {
+    /// Returns the cursor whose [`Self::get_unread_range`] starts at `key` of `space`.
+    pub fn new(space: SpaceId, key: Key) -> Self {
+        Self { space, key, is_finished: false }
+    }
+
     /// Returns whether every entry has been read.
     pub fn is_finished(&self) -> bool {
         self.is_finished

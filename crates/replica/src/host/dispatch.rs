@@ -70,8 +70,9 @@ impl ReplicaHost {
             (None, None) => self.node_state.tombstones.get(&group_id).and_then(|reports| reports.last()).cloned(),
         };
         let truncation_floor = self.replicas.get_replica(group_id).and_then(Replica::get_truncation_floor);
-        self.context
-            .send_durably(address, Body::QueryResponse { nonce, report: report.map(Box::new), truncation_floor });
+        let report = report.map(Box::new);
+        let staged_progress = self.get_staged_progress(group_id).map(Box::new);
+        self.context.send_durably(address, Body::QueryResponse { nonce, report, truncation_floor, staged_progress });
     }
 
     /// Leaves a tombstone, which answers the rejoin of a member whose log still names this replica.

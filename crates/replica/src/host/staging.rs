@@ -9,13 +9,13 @@ use coppicedb_storage::CheckpointId;
 use super::ReplicaHost;
 use crate::context::{Address, NO_RECORD};
 use crate::identity::CommittedState;
-use crate::message::{Body, SnapshotChunk, SnapshotOutcome};
+use crate::message::{Body, CopyProgress, SnapshotChunk, SnapshotOutcome};
 use crate::records::{Record, ReplicaState};
 use crate::replica::Replica;
 use crate::spaces::{StoreEntry, StoreId};
 
 /// A transfer that sends nothing for this many election timeouts is discarded.
-const IDLE_TIMEOUTS: u32 = 10;
+const IDLE_TIMEOUTS: u32 = 30;
 
 pub(super) struct StagedSnapshot {
     address: Address,
@@ -23,6 +23,8 @@ pub(super) struct StagedSnapshot {
     state: CommittedState,
     store_id: StoreId,
     chunk_count: u64,
+    /// The keys that later entries write can have newer values. A resumed transfer sends all of those again.
+    progress: Option<CopyProgress>,
     is_complete: bool,
     /// The checkpoint that began after the last chunk.
     checkpoint_id: Option<CheckpointId>,
@@ -34,8 +36,13 @@ fn count_value_bytes(changes: &[Effect]) -> usize {
 }
 
 impl ReplicaHost {
+    pub(super) fn get_staged_progress(&self, group_id: GroupId) -> Option<CopyProgress> {
+        self.staged_snapshots.get(&group_id)?.progress.clone()
+    }
+
     pub(super) fn handle_snapshot_chunk(&mut self, address: Address, chunk: SnapshotChunk) {
-        let SnapshotChunk { transfer_id, sequence, state, changes, entries, is_last } = chunk;
+        let SnapshotChunk { transfer_id, sequence, state, changes, entries, resumed_progress, progress, is_last } =
+            chunk;
         let group_id = address.group_id;
         if self.replicas.get_replica(group_id).is_some_and(|replica| replica.installed_transfer_id == Some(transfer_id))
         {
@@ -44,28 +51,35 @@ impl ReplicaHost {
         let staged = self.staged_snapshots.get(&group_id);
         if staged.is_none_or(|staged| staged.transfer_id != transfer_id) {
             let is_superseded = staged.is_some_and(|staged| staged.state.position > state.position);
+            let is_resumed = resumed_progress.is_some();
+            let lacks_start = sequence > 0 || (is_resumed && self.get_staged_progress(group_id) != resumed_progress);
             let is_disk_full = !is_last && self.context.storage.get_health().is_full;
-            let outcome = match sequence > 0 || is_superseded || is_disk_full {
+            let outcome = match lacks_start || is_superseded || is_disk_full {
                 true => Some(SnapshotOutcome::Refused),
                 false => self.prepare_installation(address, &state),
             };
             if let Some(outcome) = outcome {
                 return self.send_outcome(address, transfer_id, outcome);
             }
-            self.discard_staged_snapshot(group_id);
-            let store_id = self.node_state.allocate_store_id();
+            let store_id = if is_resumed {
+                self.staged_snapshots[&group_id].store_id
+            } else {
+                self.discard_staged_snapshot(group_id);
+                self.node_state.allocate_store_id()
+            };
             let (chunk_count, is_complete, checkpoint_id, idle_ticks) = Default::default();
             let staged = StagedSnapshot {
                 address,
                 transfer_id,
                 state: state.clone(),
+                progress: resumed_progress,
                 store_id,
                 chunk_count,
                 is_complete,
                 checkpoint_id,
                 idle_ticks,
             };
-            if is_last {
+            if is_last && !is_resumed {
                 return self.install_snapshot(staged, entries);
             }
             self.staged_snapshots.insert(group_id, staged);
@@ -78,6 +92,9 @@ impl ReplicaHost {
         if sequence == staged.chunk_count && !staged.is_complete && !must_wait && self.context.admit_bytes(size_bytes) {
             staged.store_id.apply_effects(&mut self.context.storage, &changes);
             staged.store_id.insert_entries(&mut self.context.storage, entries);
+            if progress.is_some() || is_last {
+                staged.progress = progress;
+            }
             (staged.chunk_count, staged.is_complete, staged.state) = (sequence + 1, is_last, state);
         }
         let outcome = SnapshotOutcome::Received(staged.chunk_count);

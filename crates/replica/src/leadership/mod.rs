@@ -78,6 +78,8 @@ pub(crate) struct Leadership {
     pub needs_reconciliation: bool,
     transfer: Option<Transfer>,
     snapshots: Vec<SnapshotSender>,
+    /// The log is not compacted for this many ticks, in which the previous leader's snapshots resume.
+    log_retention_ticks: u32,
 }
 
 impl Leadership {
@@ -101,6 +103,7 @@ impl Leadership {
             needs_reconciliation: true,
             transfer: None,
             snapshots: Vec::new(),
+            log_retention_ticks: context.election_ticks / 2,
         };
         leadership.update_members(core);
         context.statistics.won_election_count += 1;
@@ -186,7 +189,9 @@ impl Leadership {
                     self.needs_reconciliation = true;
                 }
             }
-            Body::QueryResponse { .. } => self.handle_probe_response(core, context, from),
+            Body::QueryResponse { staged_progress, .. } => {
+                self.handle_probe_response(core, context, from, staged_progress.map(|progress| *progress));
+            }
             Body::SnapshotResponse { transfer_id, outcome } => {
                 self.handle_snapshot_response(core, context, from, transfer_id, outcome);
             }
@@ -212,7 +217,8 @@ impl Leadership {
     /// Sends heartbeats, and returns the index up to which no member needs log entries.
     pub fn handle_tick(&mut self, core: &mut Core, context: &mut Context) -> LogIndex {
         self.commit_samples = [self.commit_samples[1], core.raft.raft_log.committed];
-        let compactable_index = self.get_compactable_index(core, false);
+        self.log_retention_ticks = self.log_retention_ticks.saturating_sub(1);
+        let compactable_index = if self.log_retention_ticks > 0 { 0 } else { self.get_compactable_index(core, false) };
         for member in &mut self.members {
             member.silent_ticks = member.silent_ticks.saturating_add(1);
             member.eligible_ticks = member.eligible_ticks.map(|ticks| ticks.saturating_add(1));
@@ -240,7 +246,9 @@ impl Leadership {
                 (progress.next_idx > base_index).then_some(progress.matched)
             });
         let snapshot_indexes = self.snapshots.iter().filter_map(SnapshotSender::get_pinned_index);
-        member_indexes.chain(snapshot_indexes).fold(core.raft.raft_log.applied, LogIndex::min)
+        let resume_indexes = self.snapshots.iter().filter_map(SnapshotSender::get_resume_index);
+        let resume_indexes = resume_indexes.filter(|&index| index >= base_index && !ignores_dead_members);
+        member_indexes.chain(snapshot_indexes).chain(resume_indexes).fold(core.raft.raft_log.applied, LogIndex::min)
     }
 
     /// Returns the time at which the open batch is due or a quorum is late.

@@ -2,6 +2,9 @@
 //!
 //! Invariant: the log after a snapshot's last chunk is retained until the receiver is a member with a progress of its own.
 //! If the memory limit removes those entries anyway, the transfer starts again.
+//!
+//! All members also retain the log after the last acknowledged chunk, while memory permits. After an election or a silence, the
+//! receiver reports what it has staged, and the transfer continues from there. See `journal/425-large-nodes.md`.
 
 use std::collections::VecDeque;
 
@@ -11,7 +14,7 @@ use super::store_copy::{CopyChunk, StoreCopy};
 use super::{Leadership, reset_progress};
 use crate::context::{Context, NO_RECORD};
 use crate::identity::ReplicaId;
-use crate::message::{Body, SnapshotChunk, SnapshotOutcome};
+use crate::message::{Body, CopyProgress, SnapshotChunk, SnapshotOutcome};
 use crate::replica::Core;
 use crate::spaces::StoreEntry;
 
@@ -19,11 +22,15 @@ const WINDOW_CHUNKS: usize = 4;
 const RETRANSMIT_TICKS: u32 = 3;
 /// More concurrent transfers would share the same rate, and each would finish later.
 const MAX_LARGE_SNAPSHOTS: usize = 2;
+/// A store whose disk space exceeds this many chunks counts as large without a read of its first chunk.
+const MAX_SMALL_STORE_CHUNKS: u64 = 64;
 
 pub(super) struct SnapshotSender {
     /// The lagging member, or the address of the node that needs a new replica.
     target: ReplicaId,
     phase: Phase,
+    /// The index of the last [`CopyProgress`] that the receiver has acknowledged.
+    resume_index: Option<LogIndex>,
 }
 
 enum Phase {
@@ -42,6 +49,8 @@ enum Phase {
 struct Stream {
     transfer_id: u64,
     copy: StoreCopy,
+    /// For the first chunk.
+    resumed_progress: Option<CopyProgress>,
     next_sequence: u64,
     is_exhausted: bool,
     unacknowledged: VecDeque<SnapshotChunk>,
@@ -50,10 +59,12 @@ struct Stream {
 }
 
 impl Stream {
-    fn new(core: &Core, context: &mut Context) -> Self {
+    fn new(core: &Core, context: &mut Context, staged_progress: Option<CopyProgress>) -> Self {
+        let resumed_copy = staged_progress.as_ref().and_then(|progress| StoreCopy::resume_copy(core, progress));
         Self {
             transfer_id: context.rng.u64(..),
-            copy: StoreCopy::new(core),
+            resumed_progress: staged_progress.filter(|_| resumed_copy.is_some()),
+            copy: resumed_copy.unwrap_or_else(|| StoreCopy::new(core)),
             next_sequence: 0,
             is_exhausted: false,
             unacknowledged: VecDeque::new(),
@@ -70,7 +81,10 @@ impl Stream {
             self.copy.read_chunk(core, &mut context.storage, max_bytes, may_advance)?;
         self.is_exhausted = is_last;
         let (transfer_id, sequence, state) = (self.transfer_id, self.next_sequence, core.get_applied_state());
-        let chunk = SnapshotChunk { transfer_id, sequence, state, changes, entries, is_last };
+        let resumed_progress = self.resumed_progress.take();
+        let progress = self.copy.get_progress(core);
+        let chunk =
+            SnapshotChunk { transfer_id, sequence, state, changes, entries, resumed_progress, progress, is_last };
         self.next_sequence += 1;
         self.unacknowledged.push_back(chunk.clone());
         Some(chunk)
@@ -101,18 +115,27 @@ fn send_probe(core: &Core, context: &mut Context, target: ReplicaId) {
 }
 
 impl SnapshotSender {
-    fn start(core: &Core, context: &mut Context, target: ReplicaId) -> Self {
-        let mut stream = Box::new(Stream::new(core, context));
-        let chunk = stream.read_chunk(core, context);
-        let phase = match chunk.filter(|chunk| chunk.is_last || context.large_snapshot_count < MAX_LARGE_SNAPSHOTS) {
+    fn start_stream(&mut self, core: &Core, context: &mut Context, staged_progress: Option<CopyProgress>) {
+        let mut stream = Box::new(Stream::new(core, context, staged_progress));
+        self.resume_index = stream.resumed_progress.as_ref().map(|progress| progress.position.index);
+        // A copy that waited would lose the log from which it resumes.
+        let may_be_large = context.large_snapshot_count < MAX_LARGE_SNAPSHOTS || self.resume_index.is_some();
+        let disk_bytes = context.storage.estimate_disk_bytes(&core.store_id.get_spaces());
+        let may_be_small = disk_bytes <= MAX_SMALL_STORE_CHUNKS * context.config.snapshot_chunk_bytes as u64;
+        let chunk = if may_be_large || may_be_small { stream.read_chunk(core, context) } else { None };
+        self.phase = match chunk.filter(|chunk| chunk.is_last || may_be_large) {
             Some(chunk) => {
                 context.large_snapshot_count += usize::from(stream.is_large());
-                send_chunk(core, context, target, chunk);
+                send_chunk(core, context, self.target, chunk);
                 Phase::Streaming(stream)
             }
             None => Phase::Backoff(context.election_ticks / 2),
         };
-        Self { target, phase }
+    }
+
+    /// Returns the index after which an interrupted transfer would need the log.
+    pub fn get_resume_index(&self) -> Option<LogIndex> {
+        self.resume_index
     }
 
     /// Returns the index after which the receiver needs the log.
@@ -162,15 +185,21 @@ impl Leadership {
             let is_reachable = target.is_node_address() || self.is_live(core, target);
             if is_reachable && self.snapshots.iter().all(|sender| sender.target != target) {
                 send_probe(core, context, target);
-                self.snapshots.push(SnapshotSender { target, phase: Phase::Probing });
+                self.snapshots.push(SnapshotSender { target, phase: Phase::Probing, resume_index: None });
             }
         }
     }
 
-    pub(super) fn handle_probe_response(&mut self, core: &Core, context: &mut Context, from: ReplicaId) {
+    pub(super) fn handle_probe_response(
+        &mut self,
+        core: &Core,
+        context: &mut Context,
+        from: ReplicaId,
+        staged_progress: Option<CopyProgress>,
+    ) {
         let is_probed = |sender: &&mut SnapshotSender| sender.target == from && matches!(sender.phase, Phase::Probing);
         if let Some(sender) = self.snapshots.iter_mut().find(is_probed) {
-            *sender = SnapshotSender::start(core, context, from);
+            sender.start_stream(core, context, staged_progress);
         }
     }
 
@@ -207,7 +236,9 @@ impl Leadership {
                 stream.silent_ticks = 0;
                 // The last chunk stays unacknowledged, so its retransmission asks for the outcome of the installation.
                 let is_received = |chunk: &mut SnapshotChunk| chunk.sequence < chunk_count && !chunk.is_last;
-                while stream.unacknowledged.pop_front_if(is_received).is_some() {
+                while let Some(chunk) = stream.unacknowledged.pop_front_if(is_received) {
+                    sender.resume_index =
+                        chunk.progress.map(|progress| progress.position.index).or(sender.resume_index);
                     stream.ticks_without_progress = 0;
                 }
             }
@@ -232,7 +263,7 @@ impl Leadership {
         for sender in &mut self.snapshots {
             match &mut sender.phase {
                 Phase::Streaming(stream) if stream.silent_ticks > 3 * context.election_ticks => {
-                    sender.phase = Phase::Backoff(context.election_ticks / 2);
+                    sender.phase = Phase::Probing;
                 }
                 Phase::Streaming(stream) if !stream.unacknowledged.is_empty() => {
                     stream.silent_ticks += 1;

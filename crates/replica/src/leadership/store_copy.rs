@@ -5,7 +5,7 @@
 //! or its receiver pauses.
 //!
 //! Invariant: after a chunk that sends the changes of every applied entry, the copy equals the store below the cursor
-//! and is empty from there on.
+//! and is empty from there on. Any leader whose log has the later entries can continue such a copy.
 
 use std::collections::BTreeSet;
 
@@ -15,8 +15,9 @@ use coppicedb_protocol::{Column, Effect, LogIndex};
 use coppicedb_storage::{SnapshotCursor, Storage};
 
 use crate::log::Payload;
+use crate::message::CopyProgress;
 use crate::replica::Core;
-use crate::spaces::StoreEntry;
+use crate::spaces::{StoreEntry, get_column};
 
 /// Further changes stay in the log, whose memory is limited.
 const MAX_UNSENT_CHANGE_COUNT: usize = 65_536;
@@ -43,6 +44,32 @@ impl StoreCopy {
         Self { cursor, index: core.raft.raft_log.applied, unsent_deletions, unsent_keys }
     }
 
+    /// Returns `None` unless the log has the position of `progress`, applied, and all later entries.
+    pub fn resume_copy(core: &Core, progress: &CopyProgress) -> Option<Self> {
+        let (log, index) = (&core.raft.raft_log, progress.position.index);
+        let is_retained = (core.get_log().get_base_index()..=log.applied).contains(&index);
+        let cursor = SnapshotCursor::new(core.store_id.get_space(progress.column), progress.key.clone());
+        (is_retained && log.match_term(index, progress.position.term)).then(|| Self {
+            cursor,
+            index,
+            ..Self::new(core)
+        })
+    }
+
+    /// Describes the receiver's copy after the last chunk. Returns `None` if it lacks changes or is complete.
+    pub fn get_progress(&self, core: &Core) -> Option<CopyProgress> {
+        let (space, range) = self.cursor.get_unread_range();
+        (self.has_sent_all_changes(core) && !self.cursor.is_finished()).then(|| CopyProgress {
+            position: core.get_applied_state().position,
+            column: get_column(space),
+            key: range.start,
+        })
+    }
+
+    fn has_sent_all_changes(&self, core: &Core) -> bool {
+        self.index == core.raft.raft_log.applied && self.unsent_keys.is_empty()
+    }
+
     /// Returns false while the next chunk is being prefetched.
     pub fn prepare_chunk(&self, storage: &mut Storage, max_bytes: usize) -> bool {
         let (space, range) = self.cursor.get_unread_range();
@@ -63,7 +90,7 @@ impl StoreCopy {
         }
         self.collect_changes(core);
         let changes = self.read_changes(core, storage, max_bytes);
-        if !may_advance || self.index < core.raft.raft_log.applied || !self.unsent_keys.is_empty() {
+        if !may_advance || !self.has_sent_all_changes(core) {
             return (!changes.is_empty()).then_some(CopyChunk { changes, entries: Vec::new(), is_last: false });
         }
         let snapshot = storage.create_snapshot(core.store_id.get_spaces());

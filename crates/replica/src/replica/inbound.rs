@@ -30,7 +30,7 @@ impl Replica {
     ) -> Option<Verdict> {
         match body {
             Body::Raft { term, body } => return self.handle_raft_message(context, from, is_current, term, body),
-            Body::QueryResponse { nonce, report, truncation_floor } if self.leadership.is_none() => {
+            Body::QueryResponse { nonce, report, truncation_floor, .. } if self.leadership.is_none() => {
                 self.raise_truncation_floor(truncation_floor);
                 return self.handle_report(context, from, nonce, report);
             }

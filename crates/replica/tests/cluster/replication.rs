@@ -217,6 +217,33 @@ fn test_snapshot_finishes_although_the_writes_meanwhile_exceed_the_log_memory() 
 }
 
 #[test]
+fn test_snapshot_resumes_after_a_transfer_an_election_and_a_silence() {
+    let list_sent_bytes =
+        |cluster: &mut Cluster| [0, 1, 2].map(|index| cluster.get_host(index).get_statistics().sent_snapshot_bytes);
+    let mut cluster = start_slow_snapshot();
+    cluster.wait_for_convergence();
+    let store_bytes = list_sent_bytes(&mut cluster)[0];
+    for (placement, isolated_index) in [([1, 0, 3], None), ([1, 0, 3], Some(0)), ([0, 1, 3], Some(3))] {
+        let mut cluster = start_slow_snapshot();
+        cluster.wait_until(|cluster| list_sent_bytes(cluster)[0] > store_bytes * 2 / 3);
+        if let Some(index) = isolated_index {
+            cluster.isolate_machine(index);
+        }
+        cluster.set_placement(GROUP, placement.to_vec());
+        write_many(&mut cluster, 3);
+        cluster.run_for(8 * SECOND);
+        let earlier_bytes = list_sent_bytes(&mut cluster)[0];
+        cluster.network.cut_links.clear();
+        cluster.verify_groups();
+        let later_bytes = list_sent_bytes(&mut cluster).iter().sum::<u64>() - earlier_bytes;
+        assert!(
+            (1..store_bytes * 2 / 3).contains(&later_bytes),
+            "isolated_index={isolated_index:?}, later_bytes={later_bytes}, store_bytes={store_bytes}"
+        );
+    }
+}
+
+#[test]
 fn test_group_moves_to_other_nodes_and_leaves_no_data() {
     let mut cluster = Cluster::with_group(6, ReplicaConfig { snapshot_chunk_bytes: 256, ..Default::default() });
     write_many(&mut cluster, 50);

@@ -159,10 +159,15 @@ impl Storage {
     /// Deletes every key of `spaces`. They can be written again afterwards.
     pub fn drop_spaces(&mut self, spaces: Range<SpaceId>) {
         if !spaces.is_empty() {
-            self.deleted_bytes += self.engine.estimate_size_bytes((spaces.start, &[]), (spaces.end, &[]));
+            self.deleted_bytes += self.estimate_disk_bytes(&spaces);
         }
         self.cache.drop_spaces(&spaces);
         self.layers.active.drop_spaces(spaces);
+    }
+
+    /// Estimates the disk space of the non-empty `spaces`, without a read.
+    pub fn estimate_disk_bytes(&self, spaces: &Range<SpaceId>) -> u64 {
+        self.engine.estimate_size_bytes((spaces.start, &[]), (spaces.end, &[]))
     }
 
     /// Returns the spaces that hold a key, in ascending order.
