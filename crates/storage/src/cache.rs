@@ -19,6 +19,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::SpaceId;
 use crate::cpu_cache::preload_memory;
 use crate::key_list::{KeyList, RangeEntries, find_shared_position};
+use crate::popularity::Popularity;
 use crate::probation::{Candidate, Probation};
 use crate::slot_pool::SlotPool;
 use crate::write_buffer::get_entry_bytes;
@@ -29,6 +30,8 @@ const PREALLOCATED_ENTRY_BYTES: usize = 1024;
 const TABLE_ENTRY_COUNT: usize = 16_384;
 /// One eviction visits at most this many entries, and takes the least used of them.
 const MAX_CLOCK_STEP_COUNT: usize = 64;
+/// It ends earlier after this many unused entries, and takes the one whose hash key is the least popular.
+const VICTIM_CANDIDATE_COUNT: usize = 4;
 /// One call evicts at most this many entries. The next calls evict the rest after the capacity has fallen.
 const MAX_EVICTION_COUNT: usize = 4_096;
 const PAGE_BYTES: usize = 4096;
@@ -107,6 +110,7 @@ pub(crate) struct ItemCache {
     tables: Vec<HashTable<TableEntry>>,
     slots: SlotPool<Slot>,
     probation: Probation,
+    popularity: Popularity,
     /// A space without a state has no valid entry.
     spaces: FxHashMap<SpaceId, SpaceState>,
     epoch: u64,
@@ -124,6 +128,7 @@ impl ItemCache {
             tables: (0..table_count).map(|_| create_resident_table(entry_count / table_count)).collect(),
             slots: SlotPool::with_capacity(capacity_bytes / get_entry_bytes(&[])),
             probation: Probation::default(),
+            popularity: Popularity::new(entry_count / 4),
             spaces: FxHashMap::default(),
             epoch: 0,
             seed,
@@ -143,6 +148,9 @@ impl ItemCache {
 
     /// Returns `None` if the cache does not know, and `Some(None)` if `key` is absent.
     pub fn get(&mut self, space: SpaceId, key: &[u8]) -> Option<Option<Bytes>> {
+        if !self.has_room(self.capacity_bytes / 2) {
+            self.popularity.record_read(key);
+        }
         match self.read_slot(SlotKey(SlotKind::Value, space, key)) {
             Some(value) => Some(Some(value)),
             None => self.is_absent(space, key).then_some(None),
@@ -173,7 +181,9 @@ impl ItemCache {
         let list = KeyList(self.read_slot(SlotKey(SlotKind::KeyList, space, &position))?);
         let keys: SmallVec<[&[u8]; 128]> = list.list_keys(range)?.collect();
         self.preload_entries(keys.iter().map(|&key| (space, key)));
-        keys.iter().map(|key| Some((list.0.slice_ref(key), self.get(space, key)??))).collect()
+        keys.iter()
+            .map(|key| Some((list.0.slice_ref(key), self.read_slot(SlotKey(SlotKind::Value, space, key))?)))
+            .collect()
     }
 
     /// Returns the keys of `range` whose values are not cached, if a key list covers it. It does not count as a read.
@@ -200,8 +210,8 @@ impl ItemCache {
         self.store_slot(SlotKey(SlotKind::KeyList, space, &KeyPosition::from_key(&range.start).to_bytes()), list.0);
     }
 
-    /// Records a put. An uncached key outside the key lists is added only while there is room, so a write that nobody
-    /// reads evicts nothing.
+    /// Records a put. An uncached key outside the key lists is added only while there is room or if its hash key is
+    /// popular, so a write that nobody reads evicts nothing.
     pub fn update(&mut self, space: SpaceId, key: &[u8], value: &[u8]) {
         if !self.spaces.contains_key(&space) {
             return;
@@ -209,7 +219,10 @@ impl ItemCache {
         let slot_key = SlotKey(SlotKind::Value, space, key);
         if let Some(index) = self.find_valid_index(slot_key) {
             self.replace_value(index, Bytes::copy_from_slice(value));
-        } else if self.update_key_list(space, key, true) || self.has_room(value.len()) {
+        } else if self.update_key_list(space, key, true)
+            || self.has_room(value.len())
+            || self.popularity.is_popular(key)
+        {
             self.add_slot(slot_key, Bytes::copy_from_slice(value));
         }
     }
@@ -349,6 +362,7 @@ impl ItemCache {
         let table_index = self.select_table(hash);
         let entry = TableEntry { hash, slot_index };
         self.tables[table_index].insert_unique(widen_hash(hash), entry, |entry| widen_hash(entry.hash));
+        self.popularity.count_entry(key, 1);
         if !has_room {
             self.probation.add_candidate(Candidate { hash, slot_index, size_bytes }, self.slots.get_occupied_count());
         }
@@ -369,6 +383,7 @@ impl ItemCache {
         {
             entry.remove();
         }
+        self.popularity.count_entry(&slot.key, -1);
         self.size_bytes -= slot.get_size_bytes();
     }
 
@@ -390,29 +405,61 @@ impl ItemCache {
     fn end_oldest_probation(&mut self) {
         let Some(Candidate { hash, slot_index, .. }) = self.probation.pop_candidate() else { return };
         let index = slot_index as usize;
-        if self.slots.get(index).is_some_and(|slot| slot.hash == hash && slot.use_count < MAX_USE_COUNT) {
+        let is_cold = |slot: &Slot| slot.use_count < MAX_USE_COUNT && !self.popularity.is_popular(&slot.key);
+        if self.slots.get(index).is_some_and(|slot| slot.hash == hash && is_cold(slot)) {
             self.remove_slot(index);
             self.probation.add_ghost(hash);
         }
     }
 
     fn select_victim(&mut self) -> usize {
-        let mut least_used = (u8::MAX, 0);
+        let mut least_used = (u8::MAX, 0, 0);
+        let mut unused_count = 0;
         for _ in 0..MAX_CLOCK_STEP_COUNT {
             let (index, slot) = self.slots.advance_clock();
-            if slot.use_count == 0 {
-                return index;
+            least_used = least_used.min((slot.use_count, self.popularity.get_score(&slot.key), index));
+            unused_count += usize::from(slot.use_count == 0);
+            slot.use_count = slot.use_count.saturating_sub(1);
+            if unused_count == VICTIM_CANDIDATE_COUNT {
+                break;
             }
-            least_used = least_used.min((slot.use_count, index));
-            slot.use_count -= 1;
         }
-        least_used.1
+        let (_, score, index) = least_used;
+        self.popularity.record_eviction(score);
+        index
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use coppicedb_model::{TableId, build_key};
+
     use super::*;
+
+    #[test]
+    fn test_full_cache_keeps_a_limited_number_of_new_items_of_a_popular_hash_key() {
+        const SPACE: SpaceId = SpaceId(1);
+        let build_item_key = |hash: u32, sort: u32| build_key(TableId(1), &hash.to_be_bytes(), &sort.to_be_bytes());
+        let read_items = |cache: &mut ItemCache, hash_keys: std::ops::Range<u32>| {
+            for key in hash_keys.flat_map(|hash_key| [build_item_key(hash_key, 0), build_item_key(0, 0)]) {
+                cache.insert(SPACE, &key, vec![0; 1_000].into());
+                cache.get(SPACE, &key);
+            }
+        };
+        let mut cache = ItemCache::new(4 << 20, 1);
+        read_items(&mut cache, 1..10_000);
+        for (hash_key, expected_counts) in [(0, 200..257), (1, 0..1)] {
+            let mut kept_count = 0;
+            for sort_keys in [1..200, 200..250, 250..2_000] {
+                let keys: Vec<_> = sort_keys.clone().map(|sort_key| build_item_key(hash_key, sort_key)).collect();
+                keys.iter().for_each(|key| cache.update(SPACE, key, &[0; 1_000]));
+                let first_hash_key = 10_000 * sort_keys.start + 5_000 * hash_key;
+                read_items(&mut cache, first_hash_key..first_hash_key + 5_000);
+                kept_count += keys.iter().filter(|key| cache.contains_key(SPACE, key)).count();
+            }
+            assert!(expected_counts.contains(&kept_count), "hash_key={hash_key}, kept_count={kept_count}");
+        }
+    }
 
     #[test]
     fn test_first_eviction_of_a_full_cache_visits_few_entries() {

@@ -21,6 +21,7 @@ mod marker;
 pub mod memory;
 mod merge;
 pub mod model_check;
+mod popularity;
 mod probation;
 mod slot_pool;
 mod snapshot;
