@@ -15,6 +15,12 @@ const POINT_READ_BATCH_SIZE: usize = 16;
 /// A scan waits for the disk alone, so scans need more threads.
 const SCAN_THREADS_PER_POINT_READ_THREAD: usize = 3;
 
+/// A prefetch thread uses the time that a shard leaves on its CPU. At an equal priority it would delay every turn.
+fn prepare_prefetch_thread() {
+    share_reserved_cpus();
+    lower_thread_priority();
+}
+
 /// The queues of the threads.
 pub struct StorageThreads {
     shared: Arc<SharedState>,
@@ -59,10 +65,10 @@ impl StorageThreads {
         }
         let run_prefetches = |jobs: &mut _, events: &mut Vec<_>| events.extend(PrefetchJob::run_batch(jobs));
         for _ in 0..SCAN_THREADS_PER_POINT_READ_THREAD * point_read_thread_count {
-            threads.spawn_worker("prefetch-scan", &threads.scan_jobs, share_reserved_cpus, run_prefetches)?;
+            threads.spawn_worker("prefetch-scan", &threads.scan_jobs, prepare_prefetch_thread, run_prefetches)?;
         }
         for _ in 0..point_read_thread_count {
-            threads.spawn_worker("prefetch", &threads.point_read_jobs, share_reserved_cpus, run_prefetches)?;
+            threads.spawn_worker("prefetch", &threads.point_read_jobs, prepare_prefetch_thread, run_prefetches)?;
         }
         Ok(threads)
     }

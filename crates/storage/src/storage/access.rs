@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange, get_next_key};
 
+use super::prefetch::MAX_MISSING_VALUE_COUNT;
 use crate::key_list::RangeCollector;
 use crate::store::Layers;
 use crate::{SpaceId, Storage, StoreSnapshot, Visitor};
@@ -71,7 +72,7 @@ impl Storage {
         visit: &mut Visitor<'_>,
     ) -> Option<Key> {
         self.counters.scan_count += 1;
-        if let Some(entries) = self.cache.get_range(space, range) {
+        if let Some(entries) = self.read_listed_range(space, range) {
             self.counters.cached_scan_count += 1;
             match direction {
                 Direction::Forward => entries.iter().all(|(key, value)| visit(key, value)),
@@ -98,6 +99,18 @@ impl Storage {
             self.cache.insert_range(space, passed_range, entries);
         }
         step.pause_key
+    }
+
+    /// Returns the entries of `range` if a key list covers it. A few values that were evicted are read one by one.
+    fn read_listed_range(&mut self, space: SpaceId, range: &KeyRange) -> Option<Vec<(Bytes, Bytes)>> {
+        self.cache.get_range(space, range).or_else(|| {
+            for key in
+                self.cache.list_missing_keys(space, range).filter(|keys| keys.len() <= MAX_MISSING_VALUE_COUNT)?
+            {
+                self.get(space, &key)?;
+            }
+            self.cache.get_range(space, range)
+        })
     }
 
     /// Deletes `empty_range` if it has many deleted keys, as the head of a queue does. That changes no content, and

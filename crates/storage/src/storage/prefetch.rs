@@ -24,7 +24,7 @@ const MAX_WINDOW_COUNT: usize = 32;
 /// The copies of windows take at most this much memory, or half a write buffer.
 const MAX_COPIED_BYTES: u64 = 32 << 20;
 /// A listed range that lacks at most this many values is completed by point reads. A scan reads each sorted run.
-const MAX_MISSING_VALUE_COUNT: usize = 12;
+pub(super) const MAX_MISSING_VALUE_COUNT: usize = 12;
 /// The absent keys are forgotten at this count. Each is needed only until its request runs.
 const MAX_ABSENT_KEY_COUNT: usize = 1_024;
 
