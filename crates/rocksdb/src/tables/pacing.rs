@@ -26,6 +26,8 @@ const RECLAIM_BYTES_PER_SECOND: f64 = 64.0 * MIB;
 const DELETION_BYTES_PER_SECOND: f64 = 256.0 * MIB;
 /// The longest pause for the budget after one step of work for which no write waits.
 const MAX_DEFERRABLE_PAUSE: Duration = Duration::from_millis(50);
+/// Compactions write at this multiple of the log's rate, since every read consults their inputs until they end.
+const COMPACTION_RATE_FACTOR: f64 = 2.0;
 /// The rate grows by this factor for each unit of lag.
 const LAG_FACTOR: f64 = 16.0;
 const MAX_LAG: f64 = 2.0;
@@ -82,7 +84,8 @@ impl State {
             return f64::INFINITY;
         }
         let min_rate = if kind == WorkKind::Reclaim { RECLAIM_BYTES_PER_SECOND } else { MIN_BYTES_PER_SECOND };
-        self.recent_rate.max(min_rate / self.store_count) * LAG_FACTOR.powf(self.compute_lag(kind))
+        let factor = if kind == WorkKind::Checkpoint { 1.0 } else { COMPACTION_RATE_FACTOR };
+        (factor * self.recent_rate).max(min_rate / self.store_count) * LAG_FACTOR.powf(self.compute_lag(kind))
     }
 
     fn compute_step_time(&self, kind: WorkKind, size_bytes: u64) -> Duration {
@@ -242,9 +245,9 @@ mod tests {
                 kinds.map(|kind| (pacing.state.lock().compute_rate(kind) / MIB).round())
             };
         assert_eq!(measure_rates(1, [0.1, 0.5, 0.5]), [16.0; 3]);
-        assert_eq!(measure_rates(40, [0.5, 1.0, 1.5]), [40.0; 3]);
-        assert_eq!(measure_rates(40, [0.75, 1.5, 2.0]), [160.0, 40.0, 160.0]);
-        assert_eq!(measure_rates(40, [1.0, 2.5, 1.0]), [640.0, 640.0, 40.0]);
+        assert_eq!(measure_rates(40, [0.5, 1.0, 1.5]), [40.0, 80.0, 80.0]);
+        assert_eq!(measure_rates(40, [0.75, 1.5, 2.0]), [160.0, 80.0, 320.0]);
+        assert_eq!(measure_rates(40, [1.0, 2.5, 1.0]), [640.0, 1280.0, 80.0]);
         assert_eq!(measure_rates(0, [0.0, 1.0, 1.0]), [f64::INFINITY; 3]);
     }
 
