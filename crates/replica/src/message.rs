@@ -186,8 +186,11 @@ pub(crate) struct RangeContents {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum SnapshotOutcome {
-    /// This many chunks are staged.
-    Received(u64),
+    /// `chunk_count` chunks are staged. The receiver asks for no further entries during `pause_ticks`.
+    Received {
+        chunk_count: u64,
+        pause_ticks: u32,
+    },
     /// The sending replica durably has the state of a chunk, at this index.
     Installed(LogIndex),
     Refused,

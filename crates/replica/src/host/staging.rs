@@ -88,8 +88,7 @@ impl ReplicaHost {
         let Some(staged) = self.staged_snapshots.get_mut(&group_id) else { return };
         staged.idle_ticks = 0;
         let size_bytes = entries.iter().map(StoreEntry::get_size_bytes).sum::<usize>() + count_value_bytes(&changes);
-        let must_wait = !entries.is_empty() && self.context.storage.is_near_backlog();
-        if sequence == staged.chunk_count && !staged.is_complete && !must_wait && self.context.admit_bytes(size_bytes) {
+        if sequence == staged.chunk_count && !staged.is_complete && self.context.admit_bytes(size_bytes) {
             staged.store_id.apply_effects(&mut self.context.storage, &changes);
             staged.store_id.insert_entries(&mut self.context.storage, entries);
             if progress.is_some() || is_last {
@@ -97,8 +96,10 @@ impl ReplicaHost {
             }
             (staged.chunk_count, staged.is_complete, staged.state) = (sequence + 1, is_last, state);
         }
-        let outcome = SnapshotOutcome::Received(staged.chunk_count);
-        self.send_outcome(address, transfer_id, outcome);
+        let chunk_count = staged.chunk_count;
+        // All senders together then send about one window in a tick.
+        let pause_ticks = if self.context.storage.is_near_backlog() { self.staged_snapshots.len() as u32 } else { 0 };
+        self.send_outcome(address, transfer_id, SnapshotOutcome::Received { chunk_count, pause_ticks });
     }
 
     fn send_outcome(&mut self, mut address: Address, transfer_id: u64, outcome: SnapshotOutcome) {

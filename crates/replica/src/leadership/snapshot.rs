@@ -56,6 +56,7 @@ struct Stream {
     unacknowledged: VecDeque<SnapshotChunk>,
     ticks_without_progress: u32,
     silent_ticks: u32,
+    pause_ticks: u32,
 }
 
 impl Stream {
@@ -70,13 +71,16 @@ impl Stream {
             unacknowledged: VecDeque::new(),
             ticks_without_progress: 0,
             silent_ticks: 0,
+            pause_ticks: 0,
         }
     }
 
     fn read_chunk(&mut self, core: &Core, context: &mut Context) -> Option<SnapshotChunk> {
         let max_bytes = context.config.snapshot_chunk_bytes.max(1);
         let may_advance = self.next_sequence == 0
-            || (context.snapshot_budget_bytes > 0 && self.copy.prepare_chunk(&mut context.storage, max_bytes));
+            || (self.pause_ticks == 0
+                && context.snapshot_budget_bytes > 0
+                && self.copy.prepare_chunk(&mut context.storage, max_bytes));
         let CopyChunk { changes, entries, is_last } =
             self.copy.read_chunk(core, &mut context.storage, max_bytes, may_advance)?;
         self.is_exhausted = is_last;
@@ -232,7 +236,8 @@ impl Leadership {
             return;
         }
         match outcome {
-            SnapshotOutcome::Received(chunk_count) => {
+            SnapshotOutcome::Received { chunk_count, pause_ticks } => {
+                stream.pause_ticks = pause_ticks;
                 stream.silent_ticks = 0;
                 // The last chunk stays unacknowledged, so its retransmission asks for the outcome of the installation.
                 let is_received = |chunk: &mut SnapshotChunk| chunk.sequence < chunk_count && !chunk.is_last;
@@ -261,6 +266,9 @@ impl Leadership {
 
     pub(super) fn tick_snapshots(&mut self, core: &Core, context: &mut Context) {
         for sender in &mut self.snapshots {
+            if let Phase::Streaming(stream) = &mut sender.phase {
+                stream.pause_ticks = stream.pause_ticks.saturating_sub(1);
+            }
             match &mut sender.phase {
                 Phase::Streaming(stream) if stream.silent_ticks > 3 * context.election_ticks => {
                     sender.phase = Phase::Probing;

@@ -6,7 +6,9 @@ use crate::{BackgroundStatistics, Storage, StorageError};
 /// The item cache keeps this fraction of its capacity, since a prefetched value must stay until its request runs.
 const MIN_CACHE_DIVISOR: u64 = 16;
 /// Bulk reads and writes proceed in one of this many ticks even if the disk stays busy.
-const BUSY_DISK_TICK_PERIOD: u64 = 3;
+const BUSY_DISK_TICK_PERIOD: u64 = 6;
+/// With more unfinished prefetches at a tick, requests queue for the disk or for a CPU, and bulk work yields.
+const MAX_UNQUEUED_PREFETCH_COUNT: usize = 32;
 
 /// Whether the node should admit client writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -99,7 +101,8 @@ impl Storage {
     }
 
     pub(super) fn is_disk_busy(&self) -> bool {
-        self.engine_status.is_disk_busy && !self.uncheckpointed_tick_count.is_multiple_of(BUSY_DISK_TICK_PERIOD)
+        (self.engine_status.is_disk_busy || self.prefetches.is_queueing)
+            && !self.uncheckpointed_tick_count.is_multiple_of(BUSY_DISK_TICK_PERIOD)
     }
 
     /// Returns the counters and current sizes. Disk figures are as of the last tick.
@@ -147,6 +150,7 @@ impl Storage {
     }
 
     pub(super) fn sample_waits(&mut self) {
+        self.prefetches.is_queueing = self.prefetches.pending_job_count > MAX_UNQUEUED_PREFETCH_COUNT;
         self.counters.prefetch_tick_count += self.prefetches.pending_job_count as u64;
         self.counters.log_stall_tick_count += u64::from(self.is_log_behind());
         self.counters.checkpoint_stall_tick_count += u64::from(self.is_checkpoint_behind());

@@ -136,6 +136,8 @@ struct Window {
 pub(super) struct Prefetches {
     new_jobs: Vec<PrefetchJob>,
     pub pending_job_count: usize,
+    /// Many jobs were pending at the last tick.
+    pub is_queueing: bool,
     /// The jobs so far for which a request waited.
     pub tagged_job_count: u64,
     finished_tags: VecDeque<PrefetchTag>,
