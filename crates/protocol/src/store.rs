@@ -95,9 +95,14 @@ pub trait GroupStore {
     }
 
     /// Returns whether the next step of a long forward scan, about `step_bytes` from the start of `range`, should run
-    /// now. If not, that step is being prefetched and the caller asks again later.
+    /// now. If not, that step is being prefetched or yields to requests, and the caller asks again later.
     fn prepare_scan_step(&mut self, _column: Column, _range: &KeyRange, _step_bytes: usize) -> bool {
         true
+    }
+
+    /// Like [`Self::prepare_scan_step`], for a scan that does not yield because it makes requests cheaper.
+    fn prepare_urgent_scan_step(&mut self, column: Column, range: &KeyRange, step_bytes: usize) -> bool {
+        self.prepare_scan_step(column, range, step_bytes)
     }
 
     /// Adds `effect` to the open batch.

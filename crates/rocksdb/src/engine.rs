@@ -105,7 +105,6 @@ impl RocksEngine {
         let mut get_options = ReadOptions::default();
         // The item cache keeps the value.
         get_options.fill_cache(false);
-        let (read_monitor, memory_bytes) = Default::default();
         let engine = Self {
             compactor,
             _scrubber: scrubber,
@@ -116,8 +115,8 @@ impl RocksEngine {
             get_options,
             directory,
             config,
-            read_monitor,
-            memory_bytes,
+            read_monitor: ReadMonitor::new(table_io),
+            memory_bytes: AtomicU64::new(0),
             table_files,
             _lock: lock,
         };

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use nix::sys::resource::{UsageWho, getrusage};
 
+use crate::TableIo;
 use crate::tables::{MAX_READ_COUNT, run_lookups};
 
 /// A shorter read cannot have waited for a disk. A longer one can also have been preempted.
@@ -17,12 +18,16 @@ const FRACTION_SCALE: u32 = 1 << 20;
 const COLD_FRACTION: u32 = FRACTION_SCALE / 16;
 
 /// The share of recent reads that were slow. Concurrent updates can overwrite each other, which only drops samples.
-#[derive(Default)]
 pub(crate) struct ReadMonitor {
     slow_fraction: AtomicU32,
 }
 
 impl ReadMonitor {
+    /// With direct I/O, the reads are cold from the start.
+    pub fn new(table_io: TableIo) -> Self {
+        Self { slow_fraction: AtomicU32::new(if table_io == TableIo::Direct { FRACTION_SCALE } else { 0 }) }
+    }
+
     pub fn time_read<T>(&self, read: impl FnOnce() -> T) -> T {
         let started_at = Instant::now();
         let result = read();
@@ -67,7 +72,7 @@ mod tests {
 
     #[test]
     fn test_monitor_follows_the_share_of_slow_reads() {
-        let monitor = ReadMonitor::default();
+        let monitor = ReadMonitor::new(TableIo::Buffered);
         for (slow_read_period, expected_is_cold) in [(50, false), (8, true), (1, true), (50, false)] {
             (0..5_000).for_each(|index| monitor.record_read(index % slow_read_period == 0));
             assert_eq!(monitor.is_cold(), expected_is_cold, "slow_read_period={slow_read_period}");

@@ -214,7 +214,7 @@ impl Segment {
         const STEP_BYTES: usize = READ_STEP_PAGE_COUNT * MAX_MEAN_PAGE_ENTRY_COUNT * size_of::<u64>();
         let start = self.build_page_key(builder.next_page_index);
         let mut range = KeyRange { start, end: IndexKey::Page.build_key(self.column, u64::MAX) };
-        if !store.prepare_scan_step(RETENTION_INDEX, &range, STEP_BYTES) {
+        if !store.prepare_urgent_scan_step(RETENTION_INDEX, &range, STEP_BYTES) {
             return;
         }
         builder.next_page_index += READ_STEP_PAGE_COUNT;

@@ -279,6 +279,10 @@ impl GroupStore for LeaderStore<'_> {
         self.storage.prepare_scan_step(self.store_id.get_space(column), range, step_bytes)
     }
 
+    fn prepare_urgent_scan_step(&mut self, column: Column, range: &KeyRange, step_bytes: usize) -> bool {
+        self.storage.prepare_urgent_scan_step(self.store_id.get_space(column), range, step_bytes)
+    }
+
     fn write(&mut self, effect: Effect) {
         match &effect {
             Effect::Put { column, key, value } | Effect::Insert { column, key, value } => {

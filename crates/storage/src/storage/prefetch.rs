@@ -184,10 +184,18 @@ impl Storage {
     /// Returns whether the next step of a long forward scan, about `step_bytes` from the start of `range`, should run
     /// now. If not, that step is being prefetched or the disk is busy, and the caller asks again later.
     pub fn prepare_scan_step(&mut self, space: SpaceId, range: &KeyRange, step_bytes: usize) -> bool {
+        self.prepare_window(space, range, step_bytes, self.is_disk_busy())
+    }
+
+    /// Like [`Self::prepare_scan_step`], for a scan that does not yield to a busy disk.
+    pub fn prepare_urgent_scan_step(&mut self, space: SpaceId, range: &KeyRange, step_bytes: usize) -> bool {
+        self.prepare_window(space, range, step_bytes, false)
+    }
+
+    fn prepare_window(&mut self, space: SpaceId, range: &KeyRange, step_bytes: usize, should_yield: bool) -> bool {
         if !self.should_prefetch() || range.is_empty() {
             return true;
         }
-        let is_disk_busy = self.is_disk_busy();
         let (windows, checkpoint_count) = (&mut self.prefetches.windows, self.counters.checkpoint_count);
         // A window without its copy still permits one step, so that frequent checkpoints cannot stop a scan.
         windows.retain(|window| !window.is_used || window.checkpoint_count == checkpoint_count);
@@ -201,7 +209,7 @@ impl Storage {
             window.is_used = window.last_key.is_some();
             return window.is_used;
         }
-        if is_disk_busy {
+        if should_yield {
             return false;
         }
         // With more scans than windows, each would evict another's unused window, and none would run.
