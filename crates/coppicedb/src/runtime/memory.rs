@@ -14,7 +14,8 @@ const MAX_HEADROOM_BYTES: u64 = 96 << 20;
 const BUDGET_DIVISOR: u64 = 32;
 /// The allocator never returns memory by itself. A negative delay would also disable explicit purges.
 const PURGE_DELAY_MS: libc::c_long = libc::c_long::MAX / 1024;
-const PURGE_INTERVAL: Duration = Duration::from_millis(400);
+/// The size of the allocator's smallest pages.
+const MIN_PURGE_KIB: libc::c_long = 64;
 const STEP_BYTES: usize = 2 << 20;
 /// The allocator gives each size class whole chunks of this size, and takes any free one that it has used before.
 const ALLOCATOR_CHUNK_BYTES: usize = 32 << 20;
@@ -49,6 +50,7 @@ pub fn retain_and_prefault_memory(budget_bytes: u64, limit_bytes: u64) -> io::Re
     if headroom_bytes >= ALLOCATOR_CHUNK_BYTES / 2 {
         headroom_bytes = headroom_bytes.next_multiple_of(ALLOCATOR_CHUNK_BYTES);
     }
+    let target_bytes = limit_bytes - limit_bytes / 16 - headroom_bytes as u64;
     let run_thread = move || {
         lower_thread_priority();
         let mut previous_count = count_page_faults();
@@ -58,19 +60,32 @@ pub fn retain_and_prefault_memory(budget_bytes: u64, limit_bytes: u64) -> io::Re
             if count_page_faults() == previous_count {
                 continue;
             }
-            if read_resident_bytes() + headroom_bytes as u64 > limit_bytes - limit_bytes / 16 {
-                // Free memory of one size class serves another only in whole chunks, so the peaks of both add up.
-                // SAFETY: the call has no argument, and any thread may make it.
-                unsafe { libmimalloc_sys::mi_arenas_purge() };
-                previous_count = count_page_faults();
-                thread::sleep(PURGE_INTERVAL);
+            if read_resident_bytes() > target_bytes {
+                return_free_memory(limit_bytes - limit_bytes / 20);
             } else {
                 populated_end = populated_end.max(prefault_free_memory(headroom_bytes, populated_end));
-                previous_count = count_page_faults();
             }
+            previous_count = count_page_faults();
         }
     };
     thread::Builder::new().name("prefault".into()).spawn(run_thread).map(drop)
+}
+
+/// Returns free huge pages to the kernel. Free memory of one size class serves another only in whole chunks, so the peaks
+/// of both add up. If the process then still exceeds `max_bytes`, it stops using huge pages, each of which one live
+/// block can keep resident.
+fn return_free_memory(max_bytes: u64) {
+    // SAFETY: no call has a pointer argument, and any thread may make them. Only this one sets options by now.
+    unsafe {
+        libmimalloc_sys::mi_arenas_purge();
+        if read_resident_bytes() > max_bytes {
+            rustix::thread::disable_transparent_huge_pages(true).ok();
+            libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_arena_purge_min_size, MIN_PURGE_KIB);
+            libmimalloc_sys::mi_arenas_purge();
+            #[cfg(target_env = "gnu")]
+            libc::malloc_trim(0);
+        }
+    }
 }
 
 /// Returns 0 without `/proc`.
