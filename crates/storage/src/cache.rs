@@ -41,6 +41,8 @@ const MAX_DELETED_RANGES: usize = 32;
 const PROBATION_DIVISOR: usize = 16;
 /// A candidate with this use count stays. One request can read an item twice, so two reads prove nothing.
 const MAX_USE_COUNT: u8 = 4;
+/// The extra passes of an unread candidate. The request of a prefetched value can still wait for another prefetch.
+const UNREAD_PASS_COUNT: u8 = 4;
 /// The processor detects the sequential read of the rest of a value by itself.
 const PRELOADED_VALUE_BYTES: usize = 256;
 
@@ -173,6 +175,14 @@ impl ItemCache {
     /// Returns whether [`Self::get`] would know. It does not count as a read.
     pub fn contains_key(&mut self, space: SpaceId, key: &[u8]) -> bool {
         self.find_valid_index(SlotKey(SlotKind::Value, space, key)).is_some() || self.is_absent(space, key)
+    }
+
+    /// Makes the value of `key`, if it is cached, one of the last to be evicted.
+    pub fn protect_value(&mut self, space: SpaceId, key: &[u8]) {
+        let index = self.find_valid_index(SlotKey(SlotKind::Value, space, key));
+        if let Some(slot) = index.and_then(|index| self.slots.get_mut(index)) {
+            slot.use_count = MAX_USE_COUNT;
+        }
     }
 
     /// Returns all entries of `range` in ascending order, if a key list covers it and every value is cached.
@@ -364,7 +374,8 @@ impl ItemCache {
         self.tables[table_index].insert_unique(widen_hash(hash), entry, |entry| widen_hash(entry.hash));
         self.popularity.count_entry(key, 1);
         if !has_room {
-            self.probation.add_candidate(Candidate { hash, slot_index, size_bytes }, self.slots.get_occupied_count());
+            let candidate = Candidate { hash, slot_index, size_bytes, extra_pass_count: UNREAD_PASS_COUNT };
+            self.probation.add_candidate(candidate, self.slots.get_occupied_count());
         }
         self.evict_excess(size_bytes);
     }
@@ -403,12 +414,18 @@ impl ItemCache {
     }
 
     fn end_oldest_probation(&mut self) {
-        let Some(Candidate { hash, slot_index, .. }) = self.probation.pop_candidate() else { return };
-        let index = slot_index as usize;
-        let is_cold = |slot: &Slot| slot.use_count < MAX_USE_COUNT && !self.popularity.is_popular(&slot.key);
-        if self.slots.get(index).is_some_and(|slot| slot.hash == hash && is_cold(slot)) {
+        let Some(mut candidate) = self.probation.pop_candidate() else { return };
+        let index = candidate.slot_index as usize;
+        let Some(slot) = self.slots.get(index).filter(|slot| slot.hash == candidate.hash) else { return };
+        if slot.use_count == MAX_USE_COUNT || self.popularity.is_popular(&slot.key) {
+            return;
+        }
+        if slot.use_count <= 1 && candidate.extra_pass_count > 0 {
+            candidate.extra_pass_count -= 1;
+            self.probation.push_candidate(candidate);
+        } else {
             self.remove_slot(index);
-            self.probation.add_ghost(hash);
+            self.probation.add_ghost(candidate.hash);
         }
     }
 

@@ -13,6 +13,8 @@ pub(crate) struct Candidate {
     pub hash: u32,
     pub slot_index: u32,
     pub size_bytes: usize,
+    /// It passes through the queue up to this many more times while it is unread.
+    pub extra_pass_count: u8,
 }
 
 #[derive(Default)]
@@ -39,6 +41,11 @@ impl Probation {
         if self.candidates.len() >= slot_count {
             self.pop_candidate();
         }
+        self.push_candidate(candidate);
+    }
+
+    /// Queues `candidate`. There must be room for it, as after [`Self::pop_candidate`].
+    pub fn push_candidate(&mut self, candidate: Candidate) {
         self.size_bytes += candidate.size_bytes;
         self.candidates.push_back(candidate);
     }

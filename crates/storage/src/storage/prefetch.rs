@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
+use smallvec::SmallVec;
 
 use super::EventKind;
 use crate::engine_copy::EngineCopy;
@@ -159,9 +160,15 @@ impl Storage {
         if !self.should_prefetch() {
             return false;
         }
-        let entries: Vec<_> =
-            keys.filter(|key| !self.is_in_memory(space, key)).map(|key| (key.clone(), None)).collect();
-        (!entries.is_empty()).then(|| self.add_prefetch_job(space, Target::Values(entries, None), Some(tag))).is_some()
+        let (present_keys, missing_keys): (SmallVec<[&Key; 8]>, _) =
+            keys.partition(|key| self.is_in_memory(space, key));
+        if missing_keys.is_empty() {
+            return false;
+        }
+        present_keys.iter().for_each(|key| self.cache.protect_value(space, key));
+        let entries = missing_keys.into_iter().map(|key| (key.clone(), None)).collect();
+        self.add_prefetch_job(space, Target::Values(entries, None), Some(tag));
+        true
     }
 
     /// Like [`Self::prefetch_values`], for the entries of a scan.
