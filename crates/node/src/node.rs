@@ -398,6 +398,6 @@ impl Node {
         let storage = self.host.get_storage_mut();
         output.log_jobs.extend(storage.take_log_job());
         output.checkpoint_jobs.extend(std::iter::from_fn(|| storage.take_checkpoint_job()));
-        output.prefetch_jobs.extend(storage.take_prefetch_jobs());
+        output.prefetch_jobs.extend(storage.take_prefetch_jobs().inspect(|_| self.slowness.meter.add_prefetches(1)));
     }
 }

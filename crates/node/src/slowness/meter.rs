@@ -24,6 +24,8 @@ pub(super) struct Measurements {
     pub usage: ThreadUsage,
     /// The requests for its groups, as a decaying sum.
     pub request_count: f64,
+    /// Reads for each second that other threads fetch from the disk.
+    pub prefetch_rate: f64,
 }
 
 /// The mean of some durations.
@@ -53,6 +55,7 @@ struct Window {
     input_count: usize,
     frame_bytes: usize,
     request_count: u32,
+    prefetch_count: usize,
 }
 
 #[derive(Default)]
@@ -96,6 +99,10 @@ impl LocalMeter {
         self.window.request_count += 1;
     }
 
+    pub fn add_prefetches(&mut self, count: usize) {
+        self.window.prefetch_count += count;
+    }
+
     pub fn record_turn_duration(&mut self, duration: Duration) {
         self.window.turns.add_sample(duration);
     }
@@ -114,6 +121,7 @@ impl LocalMeter {
             turn_duration: self.turn_duration.push_delay(window.turns.get_mean()),
             usage: ThreadUsage { utilization: busy_seconds / window_duration.as_secs_f64(), capacity },
             request_count: self.recent_request_count,
+            prefetch_rate: window.prefetch_count as f64 / window_duration.as_secs_f64(),
         }
     }
 }

@@ -24,6 +24,10 @@ const MIN_CAPACITY_FRACTION: f64 = 0.6;
 /// kernel and the disk, so any leader of its groups would look slow. Spreading that load is the balancer's job.
 const HOT_REQUEST_FACTOR: f64 = 1.5;
 const MIN_HOT_UTILIZATION: f64 = 0.2;
+/// So is one above this multiple of the median prefetch rate, and above `MIN_HOT_PREFETCH_RATE`. Those reads take the
+/// CPU and the disk from its turns.
+const HOT_PREFETCH_FACTOR: f64 = 1.1;
+const MIN_HOT_PREFETCH_RATE: f64 = 2_000.0;
 
 /// One node, as the local node sees it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -57,6 +61,7 @@ pub(super) struct Baseline {
     turn_duration: Duration,
     capacity: f64,
     request_count: f64,
+    prefetch_rate: f64,
 }
 
 fn find_median_duration(durations: impl Iterator<Item = Duration>) -> Duration {
@@ -71,8 +76,10 @@ impl Baseline {
         });
         let request_counts = samples.iter().map(|sample| sample.measurements.request_count);
         let capacities = samples.iter().map(|sample| sample.measurements.usage.capacity);
+        let prefetch_rates = samples.iter().map(|sample| sample.measurements.prefetch_rate);
         Self {
             delays,
+            prefetch_rate: find_lower_median(prefetch_rates).unwrap_or(0.0),
             turn_duration: find_median_duration(samples.iter().map(|sample| sample.measurements.turn_duration.tail)),
             capacity: find_lower_median(capacities).unwrap_or(0.0),
             request_count: find_lower_median(request_counts).unwrap_or(0.0),
@@ -82,9 +89,10 @@ impl Baseline {
     /// Returns `None` unless `sample` is an outlier. The limits are lower if its node `is_degraded`, because the
     /// handoff of its groups has lowered its delays.
     pub fn check_sample(&self, sample: &NodeSample, is_degraded: bool) -> Option<Outlier> {
-        let Measurements { turn_duration, usage, request_count, .. } = sample.measurements;
+        let Measurements { turn_duration, usage, request_count, prefetch_rate, .. } = sample.measurements;
         let is_hot = usage.utilization > MIN_HOT_UTILIZATION && request_count > HOT_REQUEST_FACTOR * self.request_count;
-        if is_hot && !is_degraded {
+        let has_most_prefetches = prefetch_rate > MIN_HOT_PREFETCH_RATE.max(HOT_PREFETCH_FACTOR * self.prefetch_rate);
+        if (is_hot || has_most_prefetches) && !is_degraded {
             return None;
         }
         let is_fast = usage.capacity >= MIN_CAPACITY_FRACTION * self.capacity;

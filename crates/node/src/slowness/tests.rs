@@ -111,6 +111,22 @@ fn test_busy_peers_take_only_the_groups_of_a_far_slower_node() {
 }
 
 #[test]
+fn test_node_with_the_most_cold_reads_is_not_degraded() {
+    for (prefetch_counts, expected_count) in [([9_000, 6_000, 0], 0), ([6_000; 3], 1)] {
+        let mut mesh = Mesh::new(3);
+        let mut degraded_nodes = Vec::new();
+        for _ in 0..20 {
+            mesh.monitors
+                .iter_mut()
+                .zip(prefetch_counts)
+                .for_each(|(monitor, count)| monitor.meter.add_prefetches(count));
+            degraded_nodes = mesh.run_windows(1, &[PAUSING]);
+        }
+        assert_eq!(degraded_nodes.len(), expected_count, "prefetch_counts={prefetch_counts:?}");
+    }
+}
+
+#[test]
 fn test_rare_pauses_degrade_no_node() {
     let mut mesh = Mesh::new(5);
     for _ in 0..5 {
