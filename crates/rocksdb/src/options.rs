@@ -29,10 +29,10 @@ pub(crate) fn create_options(checkpoint_bytes: u64, table_io: TableIo) -> Option
     options.create_if_missing(true);
     options.set_block_based_table_factory(&table_options);
     if table_io == TableIo::Direct {
-        // A scan reads its first block by itself, and then up to its end at once. Only with a block cache does RocksDB
-        // end the readahead there.
+        // A scan reads its first block by itself, and then doubles its reads up to its end. Only with a block cache
+        // does RocksDB end the readahead there. A larger first read would mostly be wasted in the small runs.
         let readahead_options =
-            "block_based_table_factory={num_file_reads_for_auto_readahead=1;initial_auto_readahead_size=256K}";
+            "block_based_table_factory={num_file_reads_for_auto_readahead=1;initial_auto_readahead_size=64K}";
         options = options.get_options_from_string(readahead_options).expect("RocksDB has these options");
         options.set_use_direct_reads(true);
     }
