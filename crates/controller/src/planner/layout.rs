@@ -268,7 +268,8 @@ impl<'a> Layout<'a> {
         }
         Cost {
             conflicts: DomainLevel::ALL.map(|level| self.count_conflicts(level, node, members)),
-            lacks_space: !slot.disk.has_space_for(size_bytes),
+            // The disk must also take the replicas that are arriving, and a compaction of this one.
+            lacks_space: !slot.disk.has_space_for(size_bytes.saturating_mul(2 + u64::from(slot.incoming_count))),
             is_degraded: slot.is_degraded,
             peer_excess,
             is_at_move_limit: slot.incoming_count >= MAX_MOVE_COUNT,
