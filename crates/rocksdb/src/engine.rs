@@ -15,7 +15,9 @@ use coppicedb_storage::{
     BackgroundStatistics, DamageId, DamagedRange, Engine, EngineReader, EngineStatus, OpenError, ScanStep, SpaceId,
     StorageConfig, StorageError, Visitor, WriteBuffer, WriteLoad,
 };
-use rocksdb::{DB, IngestExternalFileOptions, Options, ReadOptions, SstFileWriter, properties};
+use rocksdb::{
+    DB, DEFAULT_COLUMN_FAMILY_NAME, IngestExternalFileOptions, Options, ReadOptions, SstFileWriter, properties,
+};
 use smallvec::SmallVec;
 
 use crate::compaction::Compactor;
@@ -26,7 +28,7 @@ use crate::metadata_copy::MetadataCopy;
 use crate::options::{compute_block_cache_bytes, compute_file_bytes, create_options};
 use crate::read_monitor::ReadMonitor;
 use crate::scan::Scanner;
-use crate::tables::{PARTIAL_FILE_NAME, TableFiles, create_env};
+use crate::tables::{MAX_READ_COUNT, PARTIAL_FILE_NAME, TableFiles, create_env};
 use crate::{DiskBudget, TableIo};
 
 /// The prefix of the reserved space, which sorts after every other key.
@@ -88,15 +90,16 @@ impl RocksEngine {
         options.set_env(&create_env(Arc::clone(&table_files)));
         let damage_reports = Arc::new(DamageReports::new(directory.clone()));
         listen_for_corruption(&mut options, Arc::clone(&damage_reports));
-        let database = DB::open(&options, &directory).map_err(|error| {
-            let message = format!("cannot open store_directory={}: {error}", directory.display());
-            let is_file_missing = error.as_ref().contains("No such file or directory");
-            if is_damage(error.as_ref()) || is_file_missing {
-                OpenError::Damaged(message)
-            } else {
-                OpenError::Io(message)
-            }
-        })?;
+        let database = DB::open_cf_with_opts(&options, &directory, [(DEFAULT_COLUMN_FAMILY_NAME, options.clone())])
+            .map_err(|error| {
+                let message = format!("cannot open store_directory={}: {error}", directory.display());
+                let is_file_missing = error.as_ref().contains("No such file or directory");
+                if is_damage(error.as_ref()) || is_file_missing {
+                    OpenError::Damaged(message)
+                } else {
+                    OpenError::Io(message)
+                }
+            })?;
         let database = Arc::new(database);
         let compactor = Compactor::open(Arc::clone(&database), Arc::clone(&table_files), config.write_buffer_bytes)
             .map_err(|error| OpenError::Io(format!("cannot start compaction: {error}")))?;
@@ -166,11 +169,8 @@ impl RocksEngine {
     }
 
     fn read_value(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
-        self.read_monitor.time_read(|| self.copy_value(key)).map_err(|error| self.classify_error(error))
-    }
-
-    fn copy_value(&self, key: &[u8]) -> Result<Option<Bytes>, rocksdb::Error> {
-        Ok(self.database.get_pinned_opt(key, &self.get_options)?.map(|value| Bytes::copy_from_slice(&value)))
+        let result = self.read_monitor.time_read(|| self.database.get_pinned_opt(key, &self.get_options));
+        Ok(result.map_err(|error| self.classify_error(error))?.map(|value| Bytes::copy_from_slice(&value)))
     }
 
     fn create_scanner<'a>(&'a self, snapshot: Option<&'a Snapshot>) -> Scanner<'a> {
@@ -247,9 +247,15 @@ impl Engine for RocksEngine {
     }
 
     fn get_values(&self, keys: &[(SpaceId, &[u8])]) -> Vec<Result<Option<Bytes>, StorageError>> {
-        let look_up = |(space, key): &(SpaceId, &[u8])| self.copy_value(&encode_key(*space, key));
-        let results = self.read_monitor.run_lookups(keys, look_up).into_iter();
-        results.map(|result| result.map_err(|error| self.classify_error(error))).collect()
+        let family = self.database.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("the database was opened with it");
+        let keys: Vec<EncodedKey> = keys.iter().map(|(space, key)| encode_key(*space, key)).collect();
+        // One call visits each file once for all keys, and overlaps the cache misses of its filter.
+        let results = keys.chunks(MAX_READ_COUNT).flat_map(|keys| {
+            let look_up = || self.database.batched_multi_get_cf_opt(&family, keys, false, &self.get_options);
+            self.read_monitor.run_lookup(keys.len(), look_up)
+        });
+        let results = results.map(|result| result.map_err(|error| self.classify_error(error)));
+        results.map(|result| Ok(result?.map(|value| Bytes::copy_from_slice(&value)))).collect()
     }
 
     fn write_checkpoint(&self, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), StorageError> {

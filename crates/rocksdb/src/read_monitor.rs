@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use nix::sys::resource::{UsageWho, getrusage};
 
 use crate::TableIo;
-use crate::tables::{MAX_READ_COUNT, run_lookups};
+use crate::tables::run_lookup;
 
 /// A shorter read cannot have waited for a disk. A longer one can also have been preempted.
 const SLOW_READ_DURATION: Duration = Duration::from_micros(40);
@@ -31,21 +31,18 @@ impl ReadMonitor {
     pub fn time_read<T>(&self, read: impl FnOnce() -> T) -> T {
         let started_at = Instant::now();
         let result = read();
-        self.record_read(started_at.elapsed() > SLOW_READ_DURATION && has_read_from_disk());
+        self.record_read(is_slow_read(started_at));
         result
     }
 
-    /// Returns the result of `look_up` for each of `keys`, for whose blocks the thread waits together.
-    pub fn run_lookups<K, T>(&self, keys: &[K], look_up: impl Fn(&K) -> T) -> Vec<T> {
-        let time_lookup = |key: &K| self.time_read(|| look_up(key));
-        let results = keys.chunks(MAX_READ_COUNT).flat_map(|keys| run_lookups(keys, time_lookup));
-        let record_wait = |(result, has_waited)| {
-            if has_waited {
-                self.record_read(true);
-            }
-            result
-        };
-        results.map(record_wait).collect()
+    /// Returns the result of `look_up`, for whose `key_count` keys the thread waits together.
+    pub fn run_lookup<T>(&self, key_count: usize, look_up: impl Fn() -> T) -> T {
+        let started_at = Instant::now();
+        let (result, deferred_count) = run_lookup(look_up);
+        // A kernel that defers no read blocks instead.
+        let slow_count = if is_slow_read(started_at) && deferred_count == 0 { key_count } else { deferred_count };
+        (0..key_count).for_each(|index| self.record_read(index < slow_count));
+        result
     }
 
     pub fn is_cold(&self) -> bool {
@@ -57,6 +54,10 @@ impl ReadMonitor {
         let fraction = fraction - fraction / SAMPLE_COUNT + u32::from(is_slow) * (FRACTION_SCALE / SAMPLE_COUNT);
         self.slow_fraction.store(fraction, Ordering::Relaxed);
     }
+}
+
+fn is_slow_read(started_at: Instant) -> bool {
+    started_at.elapsed() > SLOW_READ_DURATION && has_read_from_disk()
 }
 
 /// Returns whether the calling thread has read from a disk since its previous call.

@@ -54,7 +54,7 @@ impl Scanner<'_> {
         let end = &encode_key(space, &range.end);
         let scope = CursorScope { database: self.database, snapshot: self.snapshot, start, end, direction };
         // The seek reads one block of each sorted run.
-        let mut cursor = self.read_monitor.run_lookups(&[()], |()| Cursor::seek_first_entry(scope, max_work)).remove(0);
+        let mut cursor = self.read_monitor.run_lookup(1, || Cursor::seek_first_entry(scope, max_work));
         let leading_deleted_count = cursor.get_deleted_key_count();
         let mut visited_key: Option<EncodedKey> = None;
         let pause_key = loop {

@@ -19,7 +19,7 @@ use std::{fs, io, thread};
 
 pub(crate) use adapter::create_env;
 use pacing::Pacing;
-pub(crate) use reader::{MAX_READ_COUNT, limit_reads, run_lookups};
+pub(crate) use reader::{MAX_READ_COUNT, limit_reads, run_lookup};
 use spares::SpareFiles;
 
 use crate::file_system::read_volume_usage;

@@ -1,7 +1,7 @@
 //! Reads table files, and lets one thread wait for the blocks of many lookups at once.
 //!
-//! RocksDB's lookups block, and sleeping costs more CPU than the lookup. [`run_lookups`] therefore runs each one twice.
-//! The first pass fails the lookup at the read that would wait, and records that read. All recorded reads then run
+//! RocksDB's lookups block, and sleeping costs more CPU than the lookup. [`run_lookup`] therefore runs each one twice.
+//! The first pass fails each read that would wait, and records it. All recorded reads then run
 //! together, and the second pass finds its block in memory. See `journal/321-batched-cold-reads.md`.
 //!
 //! Invariant: the result of a lookup with a deferred read is discarded, whatever RocksDB made of the error. A fetched
@@ -25,7 +25,7 @@ use rustix::io::{Errno, ReadWriteFlags, preadv2};
 use super::async_io::{AsyncContext, ReadRequest};
 use super::pace_read;
 
-/// The most direct reads that one call of [`run_lookups`] defers. Further ones block.
+/// The most direct reads that one call of [`run_lookup`] defers. Further ones block.
 pub(crate) const MAX_READ_COUNT: usize = 32;
 /// A thread's buffer grows up to this size. A direct read that does not fit in it blocks.
 const BUFFER_BYTES: usize = 1 << 20;
@@ -49,8 +49,8 @@ struct DeferredRead {
 struct ReadBatch {
     /// The running lookup is in its first pass.
     may_defer: bool,
-    /// The running lookup has failed with a deferred read.
-    has_deferred: bool,
+    /// The reads of the running lookup that have failed because they were deferred.
+    deferred_count: usize,
     reads: Vec<DeferredRead>,
     buffer: AlignedBuffer,
     /// Created for the first direct read. The inner value is `None` if the kernel refused.
@@ -109,21 +109,22 @@ fn create_context() -> Option<AsyncContext> {
     AsyncContext::create(MAX_READ_COUNT).inspect_err(warn).ok()
 }
 
-/// Returns the result of `look_up` for each of `keys`, and whether it waited for the disk.
-pub(crate) fn run_lookups<K, T>(keys: &[K], look_up: impl Fn(&K) -> T) -> Vec<(T, bool)> {
+/// Returns the result of `look_up`, and the number of its reads that waited for the disk together.
+pub(crate) fn run_lookup<T>(look_up: impl Fn() -> T) -> (T, usize) {
     BATCH.with_borrow_mut(|batch| batch.may_defer = true);
-    let try_lookup =
-        |key| Some(look_up(key)).filter(|_| !BATCH.with_borrow_mut(|batch| mem::take(&mut batch.has_deferred)));
-    let first_results: Vec<_> = keys.iter().map(try_lookup).collect();
-    BATCH.with_borrow_mut(|batch| {
+    let first_result = look_up();
+    let deferred_count = BATCH.with_borrow_mut(|batch| {
         batch.may_defer = false;
-        batch.run_reads();
+        mem::take(&mut batch.deferred_count)
     });
-    let finish_lookup =
-        |(key, result): (_, Option<T>)| result.map_or_else(|| (look_up(key), true), |result| (result, false));
-    let results = keys.iter().zip(first_results).map(finish_lookup).collect();
+    if deferred_count == 0 {
+        return (first_result, 0);
+    }
+    drop(first_result);
+    BATCH.with_borrow_mut(ReadBatch::run_reads);
+    let result = look_up();
     BATCH.with_borrow_mut(|batch| batch.reads.clear());
-    results
+    (result, deferred_count)
 }
 
 /// The reads of one call of [`limit_reads`].
@@ -195,7 +196,7 @@ impl TableReader {
                 Err(_) => return None,
             }
         }
-        batch.has_deferred = true;
+        batch.deferred_count += 1;
         Some(Err(Errno::AGAIN.into()))
     }
 
@@ -247,8 +248,10 @@ mod tests {
                 let generate_part = |_| (rng.usize(..512) * BLOCK_BYTES, rng.usize(1..=max_block_count) * BLOCK_BYTES);
                 let parts: Vec<_> =
                     [(2 * BUFFER_BYTES, BLOCK_BYTES)].into_iter().chain((0..count).map(generate_part)).collect();
-                let results = run_lookups(&parts, |&(offset, size_bytes)| read_part(&reader, offset, size_bytes));
-                for (&(offset, size_bytes), (actual, _)) in parts.iter().zip(results) {
+                let read_parts =
+                    || parts.iter().map(|&(offset, size_bytes)| read_part(&reader, offset, size_bytes)).collect();
+                let (results, _): (Vec<_>, _) = run_lookup(read_parts);
+                for (&(offset, size_bytes), actual) in parts.iter().zip(results) {
                     let expected = &content[offset..content.len().min(offset + size_bytes)];
                     assert!(actual == expected, "is_direct={is_direct}, offset={offset}, size_bytes={size_bytes}");
                 }
@@ -261,9 +264,8 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let tables = [1, 2].map(|seed| create_reader(&directory.path().join(format!("{seed}.sst")), true, seed));
         let pass_index = Cell::new(0);
-        let results = run_lookups(&[()], |()| read_part(&tables[pass_index.replace(1)].0, 0, BLOCK_BYTES));
-        let (actual, has_waited) = &results[0];
-        assert!(*actual == tables[usize::from(*has_waited)].1[..BLOCK_BYTES]);
-        assert_eq!(*has_waited, AsyncContext::create(1).is_ok());
+        let (actual, deferred_count) = run_lookup(|| read_part(&tables[pass_index.replace(1)].0, 0, BLOCK_BYTES));
+        assert!(actual == tables[deferred_count].1[..BLOCK_BYTES]);
+        assert_eq!(deferred_count == 1, AsyncContext::create(1).is_ok());
     }
 }
