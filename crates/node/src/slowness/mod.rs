@@ -1,7 +1,7 @@
 //! Detects nodes that are far slower than the nodes with which they share groups, without the controller.
 //!
 //! Peers exchange reports beside their Raft messages, so a report needs no frame of its own. After each window a node
-//! compares its peers, and tells each its verdict. A node is degraded once most of its peers find it slow, and until
+//! compares its peers, and tells each its verdict. A node is degraded once half of its peers find it slow, and until
 //! they have not for its recovery delay. See `journal/401-slow-nodes.md`.
 //!
 //! Invariant: only the choice of leaders, followers and relays depends on these measurements.
@@ -30,7 +30,7 @@ const MAX_RECOVERY_WINDOWS: u32 = 1_920;
 const NODES_PER_DEGRADED_NODE: usize = 3;
 /// At that cap, a node replaces a degraded one only if it exceeds its limits by this much more.
 const DISPLACEMENT_FACTOR: f64 = 2.0;
-/// Peers apply the cap to different sets of nodes, so a slow node can lack their majority for fewer windows than this.
+/// Peers apply the cap to different sets of nodes, so a slow node can lack their verdicts for fewer windows than this.
 const DISPLACEMENT_WINDOWS: u32 = 3;
 /// One verdict cannot tell which end of a link is slow.
 const MIN_VERDICT_COUNT: usize = 2;
@@ -71,7 +71,7 @@ pub(crate) struct SlownessMonitor {
     peers: FxHashMap<NodeId, Peer>,
     degradation: Option<Degradation>,
     degradation_count: u64,
-    /// The windows since most peers last found this node slow.
+    /// The windows since enough peers last found this node slow.
     healthy_windows: u32,
     recovery_windows: u32,
 }
@@ -177,7 +177,7 @@ impl SlownessMonitor {
             let score = if is_degraded { DISPLACEMENT_FACTOR * severity } else { severity };
             ranking.push((score, peer_id, outlier.map(|outlier| outlier.cause)));
         }
-        // All nodes must break ties alike, or no peer would have a majority.
+        // All nodes must break ties alike, or no peer would get enough verdicts.
         ranking.sort_unstable_by(|left, right| right.0.total_cmp(&left.0).then(left.1.cmp(&right.1)));
         let max_degraded_count = self.get_max_degraded_count();
         for (rank, (_, peer_id, cause)) in ranking.into_iter().enumerate() {
@@ -193,8 +193,9 @@ impl SlownessMonitor {
 
     fn count_verdicts(&mut self) {
         let mut causes: Vec<_> = self.peers.values().filter_map(|peer| peer.received_verdict).collect();
+        // Half suffices: a node of a large cluster has about four peers, and a slow one among them sees no outlier.
         let is_slow =
-            2 * causes.len() > self.peers.len() && (causes.len() >= MIN_VERDICT_COUNT || self.degradation.is_some());
+            2 * causes.len() >= self.peers.len() && (causes.len() >= MIN_VERDICT_COUNT || self.degradation.is_some());
         if !is_slow {
             self.healthy_windows = self.healthy_windows.saturating_add(1);
             let is_displaced =
