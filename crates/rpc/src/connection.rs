@@ -3,7 +3,7 @@
 //! Invariant: a connection holds a buffer only while it has an incomplete frame or unwritten bytes, so an idle one
 //! costs little more than its socket.
 
-use crate::frame::take_frame;
+use crate::frame::{Checksum, take_frame};
 use crate::handshake::Stream;
 use std::io;
 use std::pin::{Pin, pin};
@@ -36,6 +36,7 @@ impl Connection {
     pub(crate) fn read_frames(
         &mut self,
         context: &mut Context<'_>,
+        checksum: Checksum,
         mut handle_frame: impl FnMut(&[u8]),
     ) -> io::Result<()> {
         let mut read_size_bytes = 0;
@@ -47,7 +48,7 @@ impl Connection {
                 Poll::Pending => break,
             }
             let mut unparsed = self.input.as_slice();
-            while let Some(payload) = take_frame(&mut unparsed)? {
+            while let Some(payload) = take_frame(&mut unparsed, checksum)? {
                 handle_frame(payload);
             }
             self.input.drain(..self.input.len() - unparsed.len());

@@ -8,14 +8,27 @@ pub const MAX_FRAME_SIZE_BYTES: usize = 64 << 20;
 
 pub(crate) const HEADER_SIZE_BYTES: usize = 8;
 
-fn compute_checksum(payload: &[u8]) -> [u8; 4] {
-    (xxh3_64(payload) as u32).to_le_bytes()
+/// How a frame's checksum is computed.
+#[derive(Clone, Copy)]
+pub(crate) enum Checksum {
+    Xxh3,
+    /// For frames under TLS, which authenticates every byte.
+    Zero,
 }
 
-pub(crate) fn append_frame(payload: &[u8], buffer: &mut Vec<u8>) {
+impl Checksum {
+    fn compute_bytes(self, payload: &[u8]) -> [u8; 4] {
+        match self {
+            Self::Xxh3 => (xxh3_64(payload) as u32).to_le_bytes(),
+            Self::Zero => [0; 4],
+        }
+    }
+}
+
+pub(crate) fn append_frame(payload: &[u8], checksum: Checksum, buffer: &mut Vec<u8>) {
     buffer.reserve(HEADER_SIZE_BYTES + payload.len());
     buffer.extend_from_slice(&(payload.len() as u32).to_le_bytes());
-    buffer.extend_from_slice(&compute_checksum(payload));
+    buffer.extend_from_slice(&checksum.compute_bytes(payload));
     buffer.extend_from_slice(payload);
 }
 
@@ -30,11 +43,11 @@ pub(crate) fn parse_payload_size(header: &[u8; HEADER_SIZE_BYTES], limit_bytes: 
 }
 
 /// Removes the first frame from `bytes` and returns its payload, or returns `None` if that frame is incomplete.
-pub(crate) fn take_frame<'a>(bytes: &mut &'a [u8]) -> io::Result<Option<&'a [u8]>> {
+pub(crate) fn take_frame<'a>(bytes: &mut &'a [u8], checksum: Checksum) -> io::Result<Option<&'a [u8]>> {
     let Some((header, rest)) = bytes.split_first_chunk() else { return Ok(None) };
     let size_bytes = parse_payload_size(header, MAX_FRAME_SIZE_BYTES)?;
     let Some((payload, rest)) = rest.split_at_checked(size_bytes) else { return Ok(None) };
-    if header[4..] != compute_checksum(payload) {
+    if header[4..] != checksum.compute_bytes(payload) {
         let message = format!("frame of size_bytes={size_bytes} does not match its checksum");
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
@@ -49,26 +62,31 @@ mod tests {
     #[test]
     fn test_truncated_frame_is_incomplete() {
         let mut buffer = Vec::new();
-        append_frame(b"payload", &mut buffer);
+        append_frame(b"payload", Checksum::Xxh3, &mut buffer);
         for length in 0..buffer.len() {
-            assert_eq!(take_frame(&mut &buffer[..length]).unwrap(), None);
+            assert_eq!(take_frame(&mut &buffer[..length], Checksum::Xxh3).unwrap(), None);
         }
-        assert_eq!(take_frame(&mut &buffer[..]).unwrap(), Some(&b"payload"[..]));
+        assert_eq!(take_frame(&mut &buffer[..], Checksum::Xxh3).unwrap(), Some(&b"payload"[..]));
     }
 
     #[test]
     fn test_flipped_bit_never_yields_frame() {
         let mut buffer = Vec::new();
-        append_frame(b"payload", &mut buffer);
+        append_frame(b"payload", Checksum::Xxh3, &mut buffer);
         for bit_index in 0..buffer.len() * 8 {
             let mut damaged = buffer.clone();
             damaged[bit_index / 8] ^= 1 << (bit_index % 8);
-            assert!(!matches!(take_frame(&mut &damaged[..]), Ok(Some(_))), "bit_index={bit_index}");
+            assert!(!matches!(take_frame(&mut &damaged[..], Checksum::Xxh3), Ok(Some(_))), "bit_index={bit_index}");
         }
     }
 
     #[test]
     fn test_oversized_frame_is_refused_from_its_header() {
-        assert!(take_frame(&mut &[0xff; HEADER_SIZE_BYTES][..]).unwrap_err().to_string().contains("limit_bytes"));
+        assert!(
+            take_frame(&mut &[0xff; HEADER_SIZE_BYTES][..], Checksum::Xxh3)
+                .unwrap_err()
+                .to_string()
+                .contains("limit_bytes")
+        );
     }
 }

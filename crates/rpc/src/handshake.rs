@@ -2,7 +2,7 @@
 //!
 //! The dialer sends no frame before it has the acceptor's hello, so an abandoned dial never delivers one.
 
-use crate::frame::{HEADER_SIZE_BYTES, append_frame, parse_payload_size, take_frame};
+use crate::frame::{Checksum, HEADER_SIZE_BYTES, append_frame, parse_payload_size, take_frame};
 use crate::tls::TlsEndpoints;
 use coppicedb_protocol::{PeerAddress, decode, encode, parse_shard_address};
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use tokio_rustls::rustls::pki_types::ServerName;
 
 const MAGIC: &[u8; 7] = b"COPPICE";
 /// The version of the handshake and of the framing. A frame's payload has its own version; see `docs/formats.md`.
-const WIRE_VERSION: u8 = 1;
+const WIRE_VERSION: u8 = 2;
 const MAX_HELLO_SIZE_BYTES: usize = 1024;
 
 /// Linux repeats a SYN every second at first and then backs off. A new dial after this long keeps the delay after a
@@ -73,7 +73,7 @@ impl Hello {
     pub(crate) fn append_to(&self, buffer: &mut Vec<u8>) {
         buffer.extend_from_slice(MAGIC);
         buffer.push(WIRE_VERSION);
-        append_frame(&encode(self), buffer);
+        append_frame(&encode(self), Checksum::Xxh3, buffer);
     }
 
     pub(crate) async fn write_to(&self, stream: &mut dyn Stream) -> io::Result<()> {
@@ -105,7 +105,7 @@ impl Hello {
         let mut frame = header.to_vec();
         frame.resize(HEADER_SIZE_BYTES + parse_payload_size(&header, MAX_HELLO_SIZE_BYTES)?, 0);
         stream.read_exact(&mut frame[HEADER_SIZE_BYTES..]).await?;
-        let payload = take_frame(&mut frame.as_slice())?.unwrap_or_default();
+        let payload = take_frame(&mut frame.as_slice(), Checksum::Xxh3)?.unwrap_or_default();
         decode(payload).map_err(|error| create_error(format!("malformed hello: {error}")))
     }
 }

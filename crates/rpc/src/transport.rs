@@ -7,7 +7,7 @@
 //! session. Frames therefore never overtake each other, and none is lost silently.
 
 use crate::connection::Connection;
-use crate::frame::{MAX_FRAME_SIZE_BYTES, append_frame};
+use crate::frame::{Checksum, MAX_FRAME_SIZE_BYTES, append_frame};
 use crate::handshake::{Handshake, Hello, SessionId, dial_peer};
 use crate::tls::TlsEndpoints;
 use coppicedb_protocol::PeerAddress;
@@ -100,6 +100,7 @@ struct Peer {
 pub struct Transport {
     address: PeerAddress,
     tls: Option<TlsEndpoints>,
+    checksum: Checksum,
     incarnation: u64,
     peers: Vec<Peer>,
     indexes: FxHashMap<PeerAddress, usize>,
@@ -122,6 +123,7 @@ impl Transport {
         let (handshake_sender, handshake_receiver) = mpsc::unbounded_channel();
         Self {
             address,
+            checksum: if tls.is_some() { Checksum::Zero } else { Checksum::Xxh3 },
             tls,
             incarnation: fastrand::u64(..),
             peers: Vec::new(),
@@ -163,6 +165,7 @@ impl Transport {
     pub fn send_frame(&mut self, address: &PeerAddress, payload: &[u8]) {
         let index = self.get_or_insert_peer(address);
         let index = self.peers[index].canonical_index.unwrap_or(index);
+        let checksum = self.checksum;
         let Some(output) = self.open_output(index) else { return };
         let queue_size_bytes = output.len();
         let size_bytes = payload.len();
@@ -170,7 +173,7 @@ impl Transport {
             tracing::warn!(peer = %address, size_bytes, queue_size_bytes, "the send queue is full");
             return self.end_session(index);
         }
-        append_frame(payload, output);
+        append_frame(payload, checksum, output);
         if output.len() >= BACKLOG_SIZE_BYTES && !self.backlogged_indexes.contains(&index) {
             self.backlogged_indexes.push(index);
         }
@@ -204,7 +207,7 @@ impl Transport {
             let Peer { address, waker, connections, .. } = &mut self.peers[index];
             let mut context = Context::from_waker(waker);
             let result = connections.iter_mut().try_for_each(|connection| {
-                connection.read_frames(&mut context, |payload| {
+                connection.read_frames(&mut context, self.checksum, |payload| {
                     self.counters.received_frame_count += 1;
                     self.counters.received_bytes += payload.len() as u64;
                     handle_event(Event::Frame(address, payload));
