@@ -158,7 +158,7 @@ async fn test_full_send_queue_is_reported_as_disconnect() {
 #[tokio::test]
 async fn test_malformed_handshake_is_closed() {
     let endpoint = create_endpoint("127.0.0.1:0", None).await;
-    for request in [&b"GET / HT"[..], b"COPPICE\x7f", b"COPPICE\x01\xff\xff\xff\xff\0\0\0\0"] {
+    for request in [&b"GET / HT"[..], b"COPPICE\x7f", b"COPPICE\x02\xff\xff\xff\xff\0\0\0\0"] {
         let mut stream = TcpStream::connect(&*endpoint.address).await.unwrap();
         stream.write_all(request).await.unwrap();
         assert_eq!(stream.read(&mut [0; 1]).await.unwrap(), 0);
