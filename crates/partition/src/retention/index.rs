@@ -235,7 +235,12 @@ impl RecordIndex {
     /// turns of a busy new leader would delay the steps that shorten them.
     pub(super) fn run_background_step(&mut self, store: &mut dyn GroupStore) {
         let extra_part_count = self.unfiltered_read_count.take() / PAGE_READS_PER_PART;
-        (0..=extra_part_count.min(MAX_EXTRA_PART_COUNT)).for_each(|_| self.build_filter_part(store));
+        self.build_filter_part(store);
+        for _ in 0..extra_part_count.min(MAX_EXTRA_PART_COUNT) {
+            if !store.is_batch_full() {
+                self.build_filter_part(store);
+            }
+        }
     }
 
     /// Seals a part of the oldest segment without a filter, or reads a part of its pages.
@@ -304,7 +309,7 @@ mod tests {
     use super::*;
     use crate::layout::RETRY_RECORDS;
     use coppicedb_model::KeyRange;
-    use coppicedb_protocol::MemoryGroupStore;
+    use coppicedb_protocol::{MemoryGroupStore, MonotonicTime};
 
     /// An index, and the hash of each sequence number. A record expires at its sequence number.
     struct Fixture {
@@ -339,9 +344,15 @@ mod tests {
             }
         }
 
+        /// Starts a new batch first, as each turn of a leader does.
+        fn run_step(&mut self) {
+            self.store.finish_batch(MonotonicTime::default());
+            self.index.run_background_step(&mut self.store);
+        }
+
         fn finish_background_work(&mut self) {
             while self.index.has_background_work() {
-                self.index.run_background_step(&mut self.store);
+                self.run_step();
             }
         }
 
@@ -391,7 +402,7 @@ mod tests {
                         elapsed_ms = fixture.rng.usize(elapsed_ms..=fixture.hashes.len());
                         fixture.index.expire_segments(&mut fixture.store, elapsed_ms as u64);
                     }
-                    _ => (0..fixture.rng.u8(..20)).for_each(|_| fixture.index.run_background_step(&mut fixture.store)),
+                    _ => (0..fixture.rng.u8(..20)).for_each(|_| fixture.run_step()),
                 }
                 fixture.assert_records_are_found(elapsed_ms);
             }
@@ -426,12 +437,26 @@ mod tests {
     }
 
     #[test]
+    fn test_seal_pauses_once_the_batch_is_full() {
+        let mut fixture = Fixture::new(1);
+        fixture.append_random_hashes(10_000);
+        fixture.index.close_segment(&mut fixture.store);
+        fixture.store.finish_batch(MonotonicTime::default());
+        let padding_bytes = 4 << 20;
+        let value = vec![0; padding_bytes].into();
+        fixture.store.write(Effect::Put { column: RETRY_RECORDS, key: Default::default(), value });
+        fixture.index.run_background_step(&mut fixture.store);
+        let step_bytes = fixture.store.finish_batch(MonotonicTime::default()) - padding_bytes;
+        assert!(step_bytes < 8_000 && fixture.index.has_background_work(), "step_bytes={step_bytes}");
+    }
+
+    #[test]
     fn test_memory_stays_within_its_limit_for_any_count_of_records() {
         const LIMIT_BYTES: usize = 1 << 20;
         let mut fixture = Fixture::new(2);
         while fixture.hashes.len() < LIMIT_BYTES {
             fixture.append_random_hashes(1_000);
-            fixture.index.run_background_step(&mut fixture.store);
+            fixture.run_step();
             fixture.index.limit_memory(LIMIT_BYTES as f64 / fixture.hashes.len() as f64);
             let size = fixture.index.measure_size();
             assert!(size.memory_bytes <= LIMIT_BYTES, "size={size:?}");

@@ -36,7 +36,9 @@ impl RetainedRecords {
         if self.get_next_index_step().is_some_and(|time| time <= context.now) {
             self.next_index_step_at = context.now + BACKGROUND_STEP_INTERVAL;
             self.retries.index.run_background_step(context.store);
-            self.tokens.index.run_background_step(context.store);
+            if !context.store.is_batch_full() {
+                self.tokens.index.run_background_step(context.store);
+            }
         }
     }
 }

@@ -18,7 +18,7 @@ pub(super) const MAX_SEGMENT_RECORD_COUNT: usize = (1 << OFFSET_BITS) * 5 / 6;
 const SHARD_COUNT: usize = 16;
 /// The mean page has between half of this number of entries and all of it.
 const MAX_MEAN_PAGE_ENTRY_COUNT: usize = 512;
-/// The pages that one step writes, and that one step reads.
+/// The pages that one step writes unless the batch fills, and that one step reads.
 const WRITE_STEP_PAGE_COUNT: usize = 32;
 const READ_STEP_PAGE_COUNT: usize = 128;
 
@@ -181,7 +181,11 @@ impl Segment {
         if self.is_sealed() {
             self.read_pages(store, builder);
         } else {
+            let end_page_index = self.count_pages().min(builder.next_page_index + WRITE_STEP_PAGE_COUNT);
             self.write_pages(store, builder);
+            while builder.next_page_index < end_page_index && !store.is_batch_full() {
+                self.write_pages(store, builder);
+            }
         }
         builder.next_page_index < self.count_pages()
     }
@@ -192,11 +196,11 @@ impl Segment {
         self.filter = Some(filter);
     }
 
-    /// An empty page is not written. What an interrupted seal has left under its key only adds false matches.
+    /// Writes the pages of one shard, or one page. An empty page is not written. What an interrupted seal has left under
+    /// its key only adds false matches.
     fn write_pages(&self, store: &mut dyn GroupStore, builder: &mut FilterBuilder) {
-        const _: () = assert!(SHARD_COUNT * WRITE_STEP_PAGE_COUNT * MAX_MEAN_PAGE_ENTRY_COUNT >= 1 << OFFSET_BITS);
         let page_count = self.count_pages();
-        let end_page_index = page_count.min(builder.next_page_index + WRITE_STEP_PAGE_COUNT);
+        let end_page_index = builder.next_page_index + page_count.div_ceil(SHARD_COUNT);
         let [start, end] = [builder.next_page_index, end_page_index].map(|index| index * SHARD_COUNT / page_count);
         let mut entries: Vec<u64> =
             self.shards[start..end].iter().flatten().map(|(hash, offset)| hash & !OFFSET_MASK | offset).collect();
