@@ -29,6 +29,7 @@ pub struct Cluster {
     pub counters: PartitionCounters,
     /// The most bytes that one call of a leader has written.
     pub largest_entry_bytes: usize,
+    pub last_reply_barrier: Barrier,
     pub recoveries: Vec<AttemptId>,
     pub wounds: Vec<AttemptId>,
     pub vote_queries: Vec<AttemptId>,
@@ -109,6 +110,7 @@ impl Cluster {
             now: MonotonicTime(0),
             counters: PartitionCounters::default(),
             largest_entry_bytes: 0,
+            last_reply_barrier: Barrier::default(),
             recoveries: Vec::new(),
             wounds: Vec::new(),
             vote_queries: Vec::new(),
@@ -147,9 +149,10 @@ impl Cluster {
         let leader = leader.get_or_insert_with(|| PartitionLeader::load(&mut context, group_id, self.config.clone()));
         let result = call(leader, &mut context);
         self.largest_entry_bytes = self.largest_entry_bytes.max(store.finish_batch(self.now));
-        for (_, output) in outputs {
+        for (barrier, output) in outputs {
             match output {
                 LeaderOutput::Reply { request_id, result } => {
+                    self.last_reply_barrier = barrier;
                     assert!(self.replies.insert(request_id, result).is_none())
                 }
                 LeaderOutput::Call { call_id, group_id: target, request } => {

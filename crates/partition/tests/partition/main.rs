@@ -1,5 +1,6 @@
 //! Scenario tests of data group leaders on an in-memory store.
 
+mod archive;
 mod entry_sizes;
 mod escrow_reads;
 mod harness;
