@@ -305,14 +305,13 @@ impl Engine for RocksEngine {
     }
 
     fn get_status(&self) -> Result<EngineStatus, StorageError> {
-        let used_bytes = self.database.property_int_value(properties::TOTAL_SST_FILES_SIZE);
         let pacing = &self.table_files.pacing;
         let compaction = self.compactor.get_status();
         Ok(EngineStatus {
             scrubbed_bytes: self.damage_reports.get_scrubbed_bytes()?,
             is_cold: self.read_monitor.is_cold(),
             memory_bytes: self.memory_bytes.load(Ordering::Relaxed),
-            used_bytes: used_bytes.map_err(|error| self.classify_error(error))?.unwrap_or(0),
+            used_bytes: compaction.used_bytes,
             is_backlogged: pacing.is_backlogged(),
             is_near_backlog: pacing.is_near_backlog(),
             is_disk_busy: pacing.get_budget().is_exhausted(Instant::now()),

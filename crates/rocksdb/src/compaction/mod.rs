@@ -23,7 +23,7 @@ pub(crate) use adapter::set_partitioner;
 use boundaries::Boundaries;
 use dead_files::DeadFileFinder;
 pub(crate) use layout::LEVEL_COUNT;
-use layout::{Layout, STAGING_LEVEL, compute_mean_value_bytes};
+use layout::{Layout, STAGING_LEVEL, compute_mean_value_bytes, sum_bytes};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use policy::{Job, JobKind, Policy};
 use rocksdb::{DB, WriteOptions};
@@ -45,6 +45,7 @@ pub(crate) struct CompactionStatus {
     pub slice_backlog: f64,
     pub sorted_run_count: u64,
     pub mean_value_bytes: u64,
+    pub used_bytes: u64,
 }
 
 struct State {
@@ -273,6 +274,7 @@ impl Scheduler {
             checkpoint_backlog: policy.measure_checkpoint_backlog(),
             slice_backlog: policy.measure_slice_backlog(),
             sorted_run_count: policy.count_sorted_runs() as u64,
+            used_bytes: sum_bytes(layout.get_files()),
             mean_value_bytes: compute_mean_value_bytes(layout.get_files()),
         };
         let mut state = self.state.lock();
