@@ -16,6 +16,8 @@ const BUDGET_DIVISOR: u64 = 32;
 const PURGE_DELAY_MS: libc::c_long = libc::c_long::MAX / 1024;
 /// The size of the allocator's smallest pages.
 const MIN_PURGE_KIB: libc::c_long = 64;
+/// A smaller process could exceed its limit with huge pages between two checks.
+const MIN_HUGE_PAGE_LIMIT_BYTES: u64 = 256 << 20;
 const STEP_BYTES: usize = 2 << 20;
 /// The allocator gives each size class whole chunks of this size, and takes any free one that it has used before.
 const ALLOCATOR_CHUNK_BYTES: usize = 32 << 20;
@@ -46,6 +48,9 @@ pub fn retain_and_prefault_memory(budget_bytes: u64, limit_bytes: u64) -> io::Re
     unsafe {
         libc::mallopt(libc::M_ARENA_MAX, MAX_LIBC_ARENA_COUNT)
     };
+    if limit_bytes < MIN_HUGE_PAGE_LIMIT_BYTES {
+        disable_huge_pages();
+    }
     let mut headroom_bytes = (budget_bytes / BUDGET_DIVISOR).min(MAX_HEADROOM_BYTES) as usize;
     if headroom_bytes >= ALLOCATOR_CHUNK_BYTES / 2 {
         headroom_bytes = headroom_bytes.next_multiple_of(ALLOCATOR_CHUNK_BYTES);
@@ -71,21 +76,26 @@ pub fn retain_and_prefault_memory(budget_bytes: u64, limit_bytes: u64) -> io::Re
     thread::Builder::new().name("prefault".into()).spawn(run_thread).map(drop)
 }
 
-/// Returns free huge pages to the kernel. Free memory of one size class serves another only in whole chunks, so the peaks
-/// of both add up. If the process then still exceeds `max_bytes`, it stops using huge pages, each of which one live
-/// block can keep resident.
+/// Returns free huge pages to the kernel, and smaller ones too if the process then still exceeds `max_bytes`. Free memory
+/// of one size class serves another only in whole chunks, so the peaks of both add up.
 fn return_free_memory(max_bytes: u64) {
-    // SAFETY: no call has a pointer argument, and any thread may make them. Only this one sets options by now.
+    // SAFETY: no call has a pointer argument, and any thread may make them.
     unsafe {
         libmimalloc_sys::mi_arenas_purge();
         if read_resident_bytes() > max_bytes {
-            rustix::thread::disable_transparent_huge_pages(true).ok();
-            libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_arena_purge_min_size, MIN_PURGE_KIB);
+            disable_huge_pages();
             libmimalloc_sys::mi_arenas_purge();
             #[cfg(target_env = "gnu")]
             libc::malloc_trim(0);
         }
     }
+}
+
+/// One live block keeps a whole huge page resident. See `journal/426-resident-memory.md`.
+fn disable_huge_pages() {
+    rustix::thread::disable_transparent_huge_pages(true).ok();
+    // SAFETY: the call only stores a number, and no other thread sets options meanwhile.
+    unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_arena_purge_min_size, MIN_PURGE_KIB) };
 }
 
 /// Returns 0 without `/proc`.
