@@ -113,7 +113,7 @@ impl TableFiles {
         });
         let weak_files = Arc::downgrade(&files);
         let run_thread =
-            move || trim_spares(&weak_files, MAX_SPARE_FILE_COUNT * compaction_file_bytes, reserved_disk_bytes);
+            move || run_trim_loop(&weak_files, MAX_SPARE_FILE_COUNT * compaction_file_bytes, reserved_disk_bytes);
         thread::Builder::new().name("trim".into()).spawn(run_thread)?;
         Ok(files)
     }
@@ -142,18 +142,50 @@ impl TableFiles {
     pub fn set_checkpoint_size(&self, size_bytes: u64) {
         self.expected_bytes[FileKind::Checkpoint as usize].store(size_bytes, Ordering::Relaxed);
     }
+
+    /// Returns whether a surplus can remain.
+    fn trim_spares(&self, max_bytes: u64, reserved_disk_bytes: u64) -> io::Result<bool> {
+        let usage = read_volume_usage(&self.directory, self.pacing.get_budget())?;
+        // Paced removal cannot keep up with the inputs of a large compaction, or with a dropped replica.
+        let total_bytes = usage.free_bytes + self.spares.sum_bytes();
+        self.spares.release_space(total_bytes.saturating_sub(2 * reserved_disk_bytes) / FREE_SPACE_DIVISOR)?;
+        let available_bytes = usage.free_bytes.saturating_sub(2 * reserved_disk_bytes) / FREE_SPACE_DIVISOR;
+        let useful_bytes = (self.pacing.get_sustained_rate() * SPARE_SECONDS) as u64;
+        self.spares.remove_surplus_file(useful_bytes.min(available_bytes).min(max_bytes), &self.pacing)
+    }
 }
 
-fn trim_spares(files: &Weak<TableFiles>, max_bytes: u64, reserved_disk_bytes: u64) {
+fn run_trim_loop(files: &Weak<TableFiles>, max_bytes: u64, reserved_disk_bytes: u64) {
     while let Some(files) = files.upgrade() {
-        let result = read_volume_usage(&files.directory, files.pacing.get_budget()).and_then(|usage| {
-            let available_bytes = usage.free_bytes.saturating_sub(2 * reserved_disk_bytes) / FREE_SPACE_DIVISOR;
-            let useful_bytes = (files.pacing.get_sustained_rate() * SPARE_SECONDS) as u64;
-            files.spares.remove_surplus_file(useful_bytes.min(available_bytes).min(max_bytes), &files.pacing)
-        });
+        let result = files.trim_spares(max_bytes, reserved_disk_bytes);
         drop(files);
         if !result.inspect_err(|error| tracing::warn!("cannot remove a spare table file: {error}")).unwrap_or(false) {
             thread::sleep(TRIM_INTERVAL);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use coppicedb_storage::WriteLoad;
+
+    use super::*;
+
+    #[test]
+    fn test_spares_leave_a_full_volume_in_one_round_under_load() {
+        let directory = tempfile::tempdir().unwrap();
+        let files = TableFiles::open(directory.path(), 8 << 20, 0, TableIo::Buffered, Arc::default()).unwrap();
+        let load = WriteLoad { log_bytes: 1 << 30, ..WriteLoad::default() };
+        files.pacing.update_rates(Instant::now() + Duration::from_secs(1), load, 0.0, 0.0);
+        files.allow_deletions().unwrap();
+        for _ in 0..3 {
+            let path = directory.path().join("1.sst");
+            fs::File::create(&path).unwrap().set_len(8 << 20).unwrap();
+            files.spares.retire_file(&path).unwrap();
+        }
+        for (reserved_disk_bytes, expected_bytes) in [(0, 24 << 20), (u64::MAX / 2, 0)] {
+            files.trim_spares(u64::MAX, reserved_disk_bytes).unwrap();
+            assert_eq!(files.spares.sum_bytes(), expected_bytes, "reserved_disk_bytes={reserved_disk_bytes}");
         }
     }
 }

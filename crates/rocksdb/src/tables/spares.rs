@@ -99,6 +99,18 @@ impl SpareFiles {
         fs::File::options().write(true).create(true).truncate(false).open(path)
     }
 
+    /// Removes the largest spares without a pause, until all take at most `limit_bytes`.
+    pub fn release_space(&self, limit_bytes: u64) -> io::Result<()> {
+        while self.sum_bytes() > limit_bytes {
+            let mut files = self.files.lock();
+            let index = (0..files.len()).max_by_key(|&index| files[index].0);
+            let Some((_, path)) = index.and_then(|index| files.remove(index)) else { break };
+            drop(files);
+            ignore_not_found(fs::remove_file(path))?;
+        }
+        Ok(())
+    }
+
     /// Removes the oldest spare, whose size is the least in demand, if all of them exceed `limit_bytes`. Returns
     /// whether they did.
     pub fn remove_surplus_file(&self, limit_bytes: u64, pacing: &Pacing) -> io::Result<bool> {
