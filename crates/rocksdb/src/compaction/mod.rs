@@ -56,6 +56,8 @@ struct State {
     deleted_range_bytes: u64,
     /// Those that the [`DeadFileFinder`] has yet to see.
     deleted_ranges: Vec<Range<Vec<u8>>>,
+    /// The most that the running jobs will write.
+    reserved_bytes: u64,
     is_enabled: bool,
     is_stopped: bool,
 }
@@ -94,6 +96,7 @@ impl Compactor {
             status: CompactionStatus::default(),
             deleted_range_bytes: 0,
             deleted_ranges: Vec::new(),
+            reserved_bytes: 0,
             is_enabled: false,
             is_stopped: false,
         });
@@ -231,7 +234,9 @@ impl Scheduler {
         let boundaries = self.fit_boundaries(policy);
         let file_bytes = compute_file_bytes(self.checkpoint_bytes);
         tracing::debug!(?job, "starting a compaction");
+        self.state.lock().reserved_bytes += job.max_output_bytes;
         let result = self.table_files.run_work(kind, || adapter::run_job(&self.database, job, boundaries, file_bytes));
+        self.state.lock().reserved_bytes -= job.max_output_bytes;
         self.refresh_layout()?;
         result
     }
@@ -258,7 +263,7 @@ impl Scheduler {
     fn create_policy<'a>(&self, layout: &'a Layout) -> Result<Policy<'a>, String> {
         let free_bytes =
             self.table_files.read_free_bytes().map_err(|error| format!("cannot read the free space: {error}"))?;
-        Ok(Policy::new(layout, self.checkpoint_bytes, free_bytes))
+        Ok(Policy::new(layout, self.checkpoint_bytes, free_bytes).reserve_space(self.state.lock().reserved_bytes))
     }
 
     fn get_layout(&self) -> Arc<Layout> {

@@ -39,11 +39,15 @@ pub(super) struct Job {
     pub kind: JobKind,
     pub file_numbers: Vec<u64>,
     pub output_level: i32,
+    /// The size of the inputs that it rewrites.
+    pub max_output_bytes: u64,
 }
 
 impl Job {
     fn new<'a>(kind: JobKind, files: impl IntoIterator<Item = &'a TableFile>, output_level: i32) -> Self {
-        Self { kind, file_numbers: files.into_iter().map(|file| file.number).collect(), output_level }
+        let files: Vec<_> = files.into_iter().collect();
+        let max_output_bytes = if kind == JobKind::Move { 0 } else { sum_bytes(files.iter().copied()) };
+        Self { kind, file_numbers: files.iter().map(|file| file.number).collect(), output_level, max_output_bytes }
     }
 
     /// Merges `runs` into the level of the oldest.
@@ -76,6 +80,11 @@ impl<'a> Policy<'a> {
             slice_bytes: checkpoint_count * checkpoint_bytes,
             max_upper_share: free_share.clamp(MAX_UPPER_SHARE / 8.0, MAX_UPPER_SHARE),
         }
+    }
+
+    /// Leaves `size_bytes` of the free space to a running job. The thresholds stay.
+    pub fn reserve_space(self, size_bytes: u64) -> Self {
+        Self { free_bytes: self.free_bytes.saturating_sub(size_bytes), ..self }
     }
 
     pub fn fit_boundaries(&self, boundaries: &mut Boundaries) {
@@ -226,7 +235,7 @@ mod tests {
             (0, 1_500, Some(vec![1, 2, 3]), None),
             (1_200, 0, Some(vec![1, 2, 3]), Some(12)),
         ] {
-            let policy = Policy::new(&layout, 100, free_bytes);
+            let policy = Policy::new(&layout, 100, free_bytes + 2_000).reserve_space(2_000);
             assert_eq!(policy.plan_checkpoint_merge(deleted_range_bytes).map(|job| job.file_numbers), expected_numbers);
             let slice_job = policy.plan_slice_job(&Boundaries::default());
             assert_eq!(
