@@ -180,17 +180,17 @@ impl Acceptor {
             interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
             while self.senders[0].len() > 1 {
                 tokio::select! {
-                                    _ = interval.tick() => {
-                                        for (shard_index, balancer) in balancers.iter_mut().enumerate() {
-                                            let shard = self.shared.get_shard(shard_index);
-                balancer.balance_threads(shard.get_api_threads());
-                shard.set_load_light(balancer.is_load_light());
-                                        }
-                                    }
-                                    Some(connection) = released_connections.recv() => {
-                                        self.send_connection(balancers[connection.shard_index].choose_destination(), connection);
-                                    }
-                                }
+                    _ = interval.tick() => {
+                        for (shard_index, balancer) in balancers.iter_mut().enumerate() {
+                            let shard = self.shared.get_shard(shard_index);
+                            balancer.balance_threads(shard.get_api_threads());
+                            shard.set_load_light(balancer.is_load_light());
+                        }
+                    }
+                    Some(connection) = released_connections.recv() => {
+                        self.send_connection(balancers[connection.shard_index].choose_destination(), connection);
+                    }
+                }
             }
         };
         tokio::join!(self.accept_sockets(release_sender), balance_connections);
