@@ -55,6 +55,7 @@ class Options:
     players: int
     small_leaf_size: str
     concurrency: int
+    fill_concurrency: int
     generator_threads: int
     round_trip_ms: float
     time_limit: float
@@ -135,6 +136,7 @@ def parse_options(description: str | None) -> Options:
     add_flag("--players", type=int, default=250, help="for each server (default: %(default)s)")
     add_flag("--small-leaf-size", default="256KB", help="split size for half of the players (default: %(default)s)")
     add_flag("--concurrency", type=int, default=128, help="of each generator in `peak` (default: %(default)s)")
+    add_flag("--fill-concurrency", type=int, default=3, help="batches for each server (default: %(default)s)")
     add_flag("--generator-threads", type=int, default=1)
     add_flag("--round-trip-ms", type=float, default=2, help="widens the latency limits (default: %(default)s)")
     add_flag("--time-limit", type=float, default=math.inf, help="skips measuring phases that would end later (seconds)")

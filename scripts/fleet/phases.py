@@ -28,8 +28,6 @@ RATE_STEP_FACTOR = 0.7
 MAX_SEARCH_STEP_COUNT = 6
 OVERLOAD_FACTORS = [0.5, 2, 2, 0.5, 5, 5, 0.5]
 OVERLOAD_CONCURRENCY_FACTOR = 16
-# Batches of 25 items in flight for each server.
-FILL_CONCURRENCY = 3
 # A fill that stalls ends before another machine takes over its share, so that it cannot reset accounts later.
 FILL_STALL_SECONDS = 30
 FILL_TAKEOVER_SECONDS = 45
@@ -79,7 +77,8 @@ class PhaseRunner:
 
     def _run_fill(self, phase: Phase) -> None:
         self._create_tables(self._populations)
-        concurrency = FILL_CONCURRENCY * math.ceil(self._options.count_servers() / self._generator.process_count)
+        servers_per_generator = math.ceil(self._options.count_servers() / self._generator.process_count)
+        concurrency = self._options.fill_concurrency * servers_per_generator
         flags = f"--phases=fill --concurrency={concurrency * self._options.generator_threads}"
 
         def fill_share(index: int) -> Document | None:
