@@ -122,7 +122,7 @@ class Checker:
         name = f"key={key}, {observation.call.format_name()}"
         is_known = all(write_id in writes and writes[write_id].kind != "check" for write_id in write_ids)
         is_ordered = observation.version is not None or observation.item is None or get_key_kind(key) == "register"
-        promise = "P3" if observation.call.restore_time is None else "P12"
+        promise = observation.call.get_promise("P3")
         self.assert_promise(promise, "items that show a committed state", is_known and is_ordered, name)
         if is_known and len(write_ids) != len(set(write_ids)):
             for write_id in (write_id for write_id, count in Counter(write_ids).items() if count > 1):
@@ -231,7 +231,7 @@ class Checker:
         for promise, events in (("P2", completions), ("P7", deadlines)):
             for observation, description in self.find_missed_events(key, events):
                 detail = f"key={key}: {observation.call.format_name()} missed {description}"
-                self.verdicts[promise if observation.call.restore_time is None else "P12"].violations.append(detail)
+                self.verdicts[observation.call.get_promise(promise)].violations.append(detail)
 
     def build_dependency_graph(self) -> tuple[Graph, Intervals]:
         """Returns the data dependencies between the applied writes, and their intervals.

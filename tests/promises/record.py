@@ -114,6 +114,10 @@ class Call:
             for attempt in self.attempts
         )
 
+    def get_promise(self, live_promise: str) -> str:
+        """Returns the promise that a wrong result of this read violates: `live_promise`, unless it read a restore."""
+        return live_promise if self.restore_time is None else "P12"
+
     def format_name(self) -> str:
         return f"{self.operation}(client={self.client}, end={self.get_end():.6f})"
 

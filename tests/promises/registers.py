@@ -10,7 +10,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from history import History
+from history import History, Observation
 from record import Call, get_key_kind
 
 # The promise, the kind of evidence, whether the promise held, and details.
@@ -35,7 +35,9 @@ class Lifetime:
         return any(end < other.last_starts.get(client, -math.inf) for client, end in self.first_ends.items())
 
 
-def build_lifetimes(history: History, key: str, applied_ids: set[str]) -> dict[str | None, Lifetime]:
+def build_lifetimes(
+    history: History, key: str, observations: list[Observation], applied_ids: set[str]
+) -> dict[str | None, Lifetime]:
     """Returns the lifetime of each value of `key`. None is the absent item, which precedes every other value."""
     clients = {call.client for call in history.calls}
     lifetimes: dict[str | None, Lifetime] = defaultdict(Lifetime)
@@ -43,7 +45,7 @@ def build_lifetimes(history: History, key: str, applied_ids: set[str]) -> dict[s
         mutation = history.mutations[write_id]
         lifetimes[write_id].add_start(mutation.calls[0], clients)
         lifetimes[write_id].add_end(mutation.calls[0].client, mutation.get_completion_time())
-    for observation in history.observations[key]:
+    for observation in observations:
         lifetime = lifetimes[next(iter(observation.get_write_ids()), None)]
         lifetime.add_start(observation.call, clients)
         lifetime.add_end(observation.call.client, observation.call.get_end())
@@ -51,8 +53,10 @@ def build_lifetimes(history: History, key: str, applied_ids: set[str]) -> dict[s
     return lifetimes
 
 
-def check_register(history: History, key: str, applied_ids: set[str]) -> Iterator[Finding]:
-    lifetimes = build_lifetimes(history, key, applied_ids)
+def check_register(
+    history: History, key: str, observations: list[Observation], applied_ids: set[str]
+) -> Iterator[Finding]:
+    lifetimes = build_lifetimes(history, key, observations, applied_ids)
     conflicts = {
         first_id: second_id
         for (first_id, first), (second_id, second) in itertools.combinations(lifetimes.items(), 2)
@@ -73,13 +77,20 @@ def check_register(history: History, key: str, applied_ids: set[str]) -> Iterato
 
 def check_registers(history: History, applied_ids: set[str]) -> Iterator[Finding]:
     """Registers with the same sort key are always written together, so a snapshot must show them equal."""
-    snapshots: dict[tuple[str, str], list[list[str]]] = defaultdict(list)
+    snapshots: dict[tuple[str, str, str], list[list[str]]] = defaultdict(list)
     for key in [key for key in history.writes_by_key if get_key_kind(key) == "register"]:
-        yield from check_register(history, key, applied_ids)
-        for observation in history.observations[key]:
+        observations = history.observations[key]
+        live_observations = [observation for observation in observations if observation.call.restore_time is None]
+        yield from check_register(history, key, live_observations, applied_ids)
+        if len(live_observations) < len(observations):
+            for _, evidence, is_held, detail in check_register(history, key, observations, applied_ids):
+                yield "P12", evidence, is_held, detail
+        for observation in observations:
             call = observation.call
             if call.is_final or call.restore_time is not None or call.operation == "TransactGetItems":
-                snapshots[call.format_name(), key.partition("/")[2]].append(observation.get_write_ids())
+                snapshots[call.get_promise("P3"), call.format_name(), key.partition("/")[2]].append(
+                    observation.get_write_ids()
+                )
     for name, values in snapshots.items():
         if len(values) > 1:
-            yield "P3", "pairs of registers", values[0] == values[1], f"values={values}, {name}"
+            yield name[0], "pairs of registers", values[0] == values[1], f"values={values}, {name}"

@@ -327,12 +327,22 @@ class CheckerTest(unittest.TestCase):
             self.add_call(Call("UpdateItem", expected_count=count), response={"Attributes": {"increments": {"N": "1"}}})
         self.assert_violated({"P8"})
 
+    def add_restore(self, restore_time: int, *items: Json) -> None:
+        scan = Call("Scan", key_prefix="", restore_time=restore_time)
+        self.add_call(scan, response={"Items": list(items)}).client = "restored"
+
+    def test_restore_with_overwritten_register_violates_p12(self) -> None:
+        self.add_puts("1")
+        self.add_puts("2")
+        self.add_appends("3", LIST_A)
+        self.add_restore(9, *build_registers("1"), build_list(LIST_A, "3"))
+        self.assert_violated({"P12"}, *build_registers("2"), build_list(LIST_A, "3"))
+
     def assert_restore_violates(self, expected_promises: set[str], restore_time: int, log_a: str, log_b: str) -> None:
         """The transactions 1 to 4 append to both lists, and start at the Unix times 1, 3, 5 and 7."""
         for write_id in "1234":
             self.add_appends(write_id, LIST_A, LIST_B)
-        response = {"Items": [build_list(LIST_A, log_a), build_list(LIST_B, log_b)]}
-        self.add_call(Call("Scan", key_prefix="", restore_time=restore_time), response=response).client = "restored"
+        self.add_restore(restore_time, build_list(LIST_A, log_a), build_list(LIST_B, log_b))
         self.assert_violated(expected_promises, build_list(LIST_A, "1234"), build_list(LIST_B, "1234"))
 
     def test_restore_of_its_time_is_accepted(self) -> None:
