@@ -43,8 +43,8 @@ Puts of one item overlap only while no backup runs, so the test starts its backu
 
 | Fault | State |
 | --- | --- |
-| **A restore lacked acknowledged writes and reported success.** The wall clock of the controller's node was 300 s ahead for 7 s. 37 s after the correction, a restore of the latest time gave the data from before it, and a restore of a second 10 s after it gave a state 16 s older. With 30 days, the result was the same. | Open |
-| `DISK FREE` and `coppice_disk_free_bytes` were divided by the number of shards. | Open |
-| A PEM file with a byte order mark and CRLF was refused without the cause. Credentials files passed all 23 harmless variants. | Open |
-| `backup start` on a running backup failed once in about 90 calls, with an internal message. | Open |
+| **A restore lacked acknowledged writes and reported success.** The wall clock of the controller's node was 300 s ahead for 7 s. 37 s after the correction, a restore of the latest time gave the data from before it, and a restore of a second 10 s after it gave a state 16 s older. With 30 days, the result was the same. | Fixed in 935f9b6; both cases were repeated and gave the right second |
+| `DISK FREE` and `coppice_disk_free_bytes` were divided by the number of shards. | Fixed, and checked again |
+| A PEM file with a byte order mark and CRLF was refused without the cause. Credentials files passed all 23 harmless variants. | Fixed, and checked again |
+| `backup start` on a running backup failed once in about 90 calls, with an internal message. | Fixed; too rare to check from outside |
 | The recipe for a key rotation revoked the keys of all other roles, and gave the new key the admin role. operations.md told users to give clients the admin key. | Corrected in the manuals |
