@@ -87,3 +87,29 @@ pub(crate) fn apply_effects(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use coppicedb_model::Key;
+    use coppicedb_storage::{StorageConfig, memory::MemoryDisk};
+
+    use super::*;
+
+    #[test]
+    fn test_move_of_a_lost_value_loses_its_destination() {
+        let config = StorageConfig::from_memory_budget(32 << 20);
+        let mut storage = Storage::open(MemoryDisk::new(0).create_disk(), config).unwrap().storage;
+        let keys = [b"a", b"b"].map(|key| Key::copy_from_slice(key));
+        let mut lost_ranges = LostRanges::default();
+        lost_ranges.add_ranges([(Column(1), KeyRange::from_key(&keys[0]))]);
+        let create_move = |key: &Key| Effect::Move {
+            source_column: Column(1),
+            source_key: key.clone(),
+            column: Column(2),
+            key: key.clone(),
+        };
+        let effects: [Effect; 2] = keys.each_ref().map(create_move);
+        apply_effects(&mut storage, StoreId(1), &mut lost_ranges, &effects);
+        assert_eq!(keys.map(|key| lost_ranges.contains_key(Column(2), &key)), [true, false]);
+    }
+}
