@@ -17,8 +17,6 @@ const FORMAT_VERSION: u8 = 1;
 pub(crate) const MARKER_DIRECTORY: &str = "backups";
 const MANIFEST_DIRECTORY: &str = "manifests";
 const DATA_DIRECTORY: &str = "data";
-/// A failover of the coordinator leaves seconds without a point. An earlier one stands in for them, up to this age.
-const MAX_POINT_AGE_SECONDS: u64 = 60;
 
 /// Names the objects that belong to one manifest.
 #[derive(Clone, Serialize, Deserialize)]
@@ -134,8 +132,8 @@ impl Manifest {
     }
 }
 
-/// Returns the latest point at or before `unix_seconds`, or else the latest of all, with its manifest and that manifest's
-/// name. Manifests are ordered by their names, because a wall clock that was ahead has left points with future times.
+/// Returns the point of `unix_seconds`, or else the latest of all, with its manifest and that manifest's name.
+/// Manifests are ordered by their names, because a wall clock that was ahead has left points with future times.
 pub(crate) async fn find_point(archive: &impl Archive, unix_seconds: Option<u64>) -> Result<(Point, Manifest, String)> {
     let mut candidates = BTreeMap::new();
     for object in archive.list_objects(MANIFEST_DIRECTORY).await? {
@@ -148,17 +146,26 @@ pub(crate) async fn find_point(archive: &impl Archive, unix_seconds: Option<u64>
         return Err(BackupError::Permanent("the source has no restorable backup".into()));
     };
     let unix_seconds = unix_seconds.unwrap_or(latest);
-    let create_error = || {
-        let [time, earliest, latest] = [unix_seconds, earliest, latest].map(format_unix_time);
-        BackupError::Permanent(format!("time={time} is outside the backup's {earliest} to {latest}, or in a gap of it"))
-    };
-    if candidates.values().all(|(_, last)| *last < unix_seconds) {
-        return Err(create_error());
+    // A failover of the coordinator leaves seconds without a point.
+    let mut known_seconds: BTreeSet<u64> = candidates.values().flat_map(|&(first, last)| [first, last]).collect();
+    candidates.retain(|_, &mut (first, last)| (first..=last).contains(&unix_seconds));
+    if let Some((name, _)) = candidates.pop_last() {
+        let manifest = Manifest::read_object(archive, &name).await?;
+        if let Some(&point) = manifest.points.iter().find(|point| point.unix_seconds == unix_seconds) {
+            return Ok((point, manifest, name));
+        }
+        known_seconds.extend(manifest.points.iter().map(|point| point.unix_seconds));
     }
-    let usable_seconds = unix_seconds.saturating_sub(MAX_POINT_AGE_SECONDS)..=unix_seconds;
-    candidates.retain(|_, (first, last)| *first <= unix_seconds && *last >= *usable_seconds.start());
-    let (name, _) = candidates.pop_last().ok_or_else(create_error)?;
-    let manifest = Manifest::read_object(archive, &name).await?;
-    let point = manifest.points.iter().rfind(|point| usable_seconds.contains(&point.unix_seconds));
-    Ok((*point.ok_or_else(create_error)?, manifest, name))
+    let time = format_unix_time(unix_seconds);
+    let nearest = known_seconds.range(..unix_seconds).next_back().zip(known_seconds.range(unix_seconds..).next());
+    Err(BackupError::Permanent(match nearest.map(|(&earlier, &later)| [earlier, later].map(format_unix_time)) {
+        Some([earlier, later]) => {
+            format!("time={time} is in a gap of the backup; the nearest times are {earlier} and {later}")
+        }
+        None => format!(
+            "time={time} is outside the backup's {} to {}",
+            format_unix_time(earliest),
+            format_unix_time(latest)
+        ),
+    }))
 }

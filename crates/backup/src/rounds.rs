@@ -31,6 +31,8 @@ use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
 pub(crate) const BACKUP_STATE_NAME: &str = "backup";
 /// The seconds that can become restorable after an outage of the archive.
 const MAX_PENDING_POINT_COUNT: usize = 3_600;
+/// A longer wait for a stopped peer would leave seconds without a point.
+const CLOCK_QUERY_TIMEOUT: Duration = Duration::from_millis(700);
 /// A new base starts when the log exceeds the last base's size, and this many objects.
 const MIN_LOG_OBJECT_COUNT: u64 = 64;
 
@@ -63,18 +65,30 @@ impl Backup {
 /// Points that are not yet restorable, with the tables of their time.
 type PendingPoints = RefCell<VecDeque<(Point, Arc<ClusterMap>)>>;
 
+/// Returns by how many seconds the wall clock is behind those of other machines, if they answer in time.
+async fn measure_clock_lag(host: &impl Host) -> Option<u64> {
+    match select(pin!(host.fetch_agreed_unix_seconds()), pin!(host.sleep(CLOCK_QUERY_TIMEOUT))).await {
+        Either::Left((agreed_seconds, _)) => Some(agreed_seconds?.saturating_sub(host.read_wall_clock().as_secs())),
+        Either::Right(_) => None,
+    }
+}
+
 /// Appends a point at the start of each second.
 async fn sample_points(host: &impl Host, points: &PendingPoints) {
+    let mut lag_seconds = 0;
     loop {
         host.sleep(Duration::from_nanos((1_000_000_000 - host.read_wall_clock().subsec_nanos()).into())).await;
+        let local_seconds = host.read_wall_clock().as_secs();
         let response = host.execute_request(ClientRequest::Job(Box::new(JobRequest::ReadClock))).await;
-        if let Ok(ClientResponse::Job(JobResponse::Clock(timestamp))) = response {
+        // After a pause, the timestamp can be of any second within it.
+        if let Ok(ClientResponse::Job(JobResponse::Clock(timestamp))) = response
+            && host.read_wall_clock().as_secs() == local_seconds
+        {
             let map = host.get_map();
-            let local_seconds = host.read_wall_clock().as_secs();
             // A time that is too early would make the retention period delete the bases before it.
-            let unix_seconds = local_seconds.max(host.fetch_agreed_unix_seconds().await.unwrap_or(0));
+            lag_seconds = measure_clock_lag(host).await.unwrap_or(lag_seconds);
             let mut points = points.borrow_mut();
-            points.push_back((Point { unix_seconds, timestamp }, map));
+            points.push_back((Point { unix_seconds: local_seconds + lag_seconds, timestamp }, map));
             if points.len() > MAX_PENDING_POINT_COUNT {
                 points.pop_front();
             }

@@ -95,8 +95,15 @@ impl BackupCheck {
         }
     }
 
-    async fn check_restore(&self, time: u64, table_suffix: &str) -> Result<()> {
-        let Some(job) = self.restore_tables(Some(time), table_suffix).await? else { return Ok(()) };
+    /// Checks a restore of the first restorable second from `time` on.
+    async fn check_restore(&self, mut time: u64, table_suffix: &str) -> Result<()> {
+        let job = loop {
+            match self.restore_tables(Some(time), table_suffix).await? {
+                Some(job) => break job,
+                None => time += 1,
+            }
+        };
+        ensure!(job.time == Some(time), "a restore of time={time} gave restored_time={:?}", job.time);
         let name = format!("{TABLE_NAME}{table_suffix}");
         let table_id = loop {
             let map = self.simulation.get_map().unwrap_or_default();
