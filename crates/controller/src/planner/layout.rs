@@ -245,13 +245,13 @@ impl<'a> Layout<'a> {
         })
     }
 
-    /// Returns whether `node` is degraded and should leave the group of `members`. A handoff does not help a group whose
+    /// Returns whether `node` is degraded and should leave the group of `members`. A handoff does not help a data group whose
     /// every quorum has a degraded node, so such a group does not wait for them to recover.
-    pub fn should_replace_degraded_node(&self, node: NodeIndex, members: &[NodeIndex]) -> bool {
+    pub fn should_replace_degraded_node(&self, node: NodeIndex, members: &[NodeIndex], is_data_group: bool) -> bool {
         let slot = &self.nodes[node];
         let degraded_count = members.iter().filter(|&&member| self.nodes[member].is_degraded).count();
-        let has_healthy_quorum = 2 * degraded_count < members.len();
-        self.can_replace_degraded_nodes && slot.is_degraded && (slot.is_persistently_degraded || !has_healthy_quorum)
+        let is_urgent = is_data_group && 2 * degraded_count >= members.len();
+        self.can_replace_degraded_nodes && slot.is_degraded && (slot.is_persistently_degraded || is_urgent)
     }
 
     pub fn compute_cost(&self, node: NodeIndex, members: &[NodeIndex], size_bytes: u64) -> Cost {

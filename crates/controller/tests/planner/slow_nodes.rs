@@ -118,7 +118,7 @@ fn test_group_of_degraded_nodes_gets_a_healthy_quorum_at_once() {
         let node_ids = model.map.groups[&GroupId(1)].members.clone();
         node_ids.iter().for_each(|node_id| degrade_node(model, node_id));
         model.converge_placement();
-        let groups = model.map.groups.values();
+        let groups = model.list_data_groups();
         let degraded_counts = groups.map(|group| group.members.iter().filter(|id| node_ids.contains(id)).count());
         assert_eq!(degraded_counts.max(), Some(1), "{case}");
     });
