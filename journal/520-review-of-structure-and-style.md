@@ -30,13 +30,14 @@ With the explicit imports this made the code about a thousand lines longer.
 | `migration/source.rs` had the protocol's phases and the sizing of chunks | `source.rs` and `copy.rs` |
 | `Context` had five mechanisms in loose fields | `Outbox`, `DiskMonitor`, `CatchUpLimiter`, `Generations` and `ClusterView` |
 | `node/src/groups.rs` had leaderships, barriers and the rules for refusals. "Task" meant two things in that crate. | `groups/mod.rs`, `executor.rs` and `context.rs` |
+| `router.rs` had admission, the loop of operations and the queries to coordinators | `router/admission.rs`, `router/operations.rs` and `AttemptChecks` |
 | `Links` chose paths, and also kept the flush delays of saturated peers | `FlushDelays` |
 | The limit on a node's own calls was defined twice, and two refusals named no limit | One check. The refusals are `retry_lookup_count` and `new_table_write_count`. |
 | `NodeConfig::thread_count` has been 1 since shards, but the manual still gave groups per thread | Removed, and the manual corrected |
 | **`scripts/plant-bugs` did not compile**, so no planted bug could run. Two search texts were not whole expressions. | Corrected. `make test` checks only that each text matches, so this can happen again. |
 
 The simulator is deterministic, which gives a cheap check of a refactoring: all its counters, summed over seeds 0 to 39, were the same
-before and after the restructuring.
+before and after the restructuring of the leader, the replicas and the node. Seeds 0 to 29 showed the same for the router.
 
 One step went wrong. Clippy's replacements for glob imports include traits that the file does not need, and the script that pruned them
 dropped the warnings that it could not fix. Main failed the lint for ten minutes.
@@ -45,7 +46,7 @@ dropped the warnings that it could not fix. Main failed the lint for ten minutes
 
 - **`PartitionLeader` still spans the operations and the migration.** A try uses the tree, the locks, the queues, the records and the change
   log, and a seal must retry the waiters. Separate types would each borrow nearly all of them.
-- **The router's `router.rs` and `calls.rs` have over 500 lines.** They were being changed at the same time.
+- **`router/src/calls.rs` and `network/src/links.rs` have over 500 lines.** Each is one state machine.
 - **Commands return `Result<String, String>`, and `FailureCause::Other` has a fixed text.** No caller branches on either.
 - **Switches.** `--fail-fast-conflicts` and `--freeze-routes` are for comparisons, `--direct-io` and `--rejoin-timeout` are real trade-offs, and
   `--no-polling` is accepted so that an old command line still starts.

@@ -81,6 +81,7 @@ the commit at which it was written, and a later one on the same subject can repl
 - [251](251-the-overload-repeated.md) The overload of 1,000 nodes, repeated
 - [300](300-calls-that-failed-after-a-restart.md) Calls that failed after a restart
 - [301](301-waiting-for-admission.md) Make excess requests wait, and refuse only the oldest
+- [474](474-recovery-storms.md) A cold ledger, and a storm of recoveries
 
 ## Network
 
@@ -112,6 +113,9 @@ the commit at which it was written, and a later one on the same subject can repl
 - [320](320-admission-after-bulk-writes.md) Keep the price of a write near the write amplification
 - [321](321-batched-cold-reads.md) Wait for the disk once for a batch of cold reads
 - [420](420-bounded-turns.md) Bound a turn by its work, not by its result
+- [422](422-tiered-slices.md) Compact the store as tiered slices
+- [425](425-large-nodes.md) Large nodes, and snapshots that resume
+- [475](475-large-data-on-small-machines.md) Large data on small machines
 
 ## Damage, salvage and backup
 
@@ -141,6 +145,8 @@ the commit at which it was written, and a later one on the same subject can repl
 - [330](330-overlapping-cache-misses.md) Overlapping the cache misses of item lookups
 - [331](331-fat-lto.md) Fat LTO for the optimized build
 - [332](332-rejected-write-path-changes.md) Changes to the write path that were not kept
+- [461](461-shards.md) Shards: one node for a whole machine
+- [463](463-cpu-for-each-request.md) The CPU for each request, after shards
 
 ## Console, security and first use
 
@@ -182,6 +188,7 @@ the commit at which it was written, and a later one on the same subject can repl
 - [290](290-faults-on-separate-machines-third-version.md) Faults on separate machines, for the third version
 - [340](340-faults-on-separate-machines-fourth-version.md) Faults on separate machines, for the fourth version
 - [500](500-promises-of-the-fifth-version.md) The promises of the fifth version, and their checks
+- [501](501-faults-on-separate-machines-fifth-version.md) Faults on separate machines, for the fifth version
 
 ## Reviews
 
@@ -192,4 +199,5 @@ the commit at which it was written, and a later one on the same subject can repl
 - [260](260-the-last-known-faults.md) The last known ways to lose data or answer wrongly
 - [280](280-review-of-the-third-version.md) Review of the changes from c26f42f to 8af3fa2
 - [350](350-review-of-the-fourth-version.md) Review of the fourth version
+- [510](510-review-of-interactions.md) Review of the interactions since 9f9835b
 - [520](520-review-of-structure-and-style.md) Review of the code's structure and style

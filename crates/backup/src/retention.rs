@@ -16,7 +16,8 @@ pub(crate) struct RetainedBase {
     pub first_unix_seconds: u64,
 }
 
-/// Appends `base` to `bases`, unless the last one is the same or recent. An omitted base is deleted with the one before it.
+/// Appends `base` to `bases`, unless the last one is the same or recent. An omitted base is deleted with the one before
+/// it.
 pub(crate) fn record_base(bases: &mut Vec<RetainedBase>, base: RetainedBase, retention_seconds: u64) {
     let is_superseded = |last: &RetainedBase| {
         last.first_manifest_number != base.first_manifest_number

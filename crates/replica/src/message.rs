@@ -227,7 +227,9 @@ impl RaftBody {
         let mut message = Message { from: from.0, to: to.0, term, ..Message::default() };
         message.msg_type = match self {
             Self::Append { previous, commit_index, entries } => {
-                (message.log_term, message.index, message.commit) = (previous.term, previous.index, commit_index);
+                message.log_term = previous.term;
+                message.index = previous.index;
+                message.commit = commit_index;
                 let indexes = (1..).map(|offset| previous.index.saturating_add(offset));
                 message.entries =
                     entries.into_iter().zip(indexes).map(|(entry, index)| entry.into_entry(index)).collect();
@@ -235,8 +237,10 @@ impl RaftBody {
             }
             Self::AppendResponse { index, rejection_hint } => {
                 let hint = rejection_hint.unwrap_or_default();
-                (message.index, message.reject) = (index, rejection_hint.is_some());
-                (message.log_term, message.reject_hint) = (hint.term, hint.index);
+                message.index = index;
+                message.reject = rejection_hint.is_some();
+                message.log_term = hint.term;
+                message.reject_hint = hint.index;
                 MessageType::MsgAppendResponse
             }
             Self::Heartbeat { commit_index, matched_index, .. } => {
@@ -245,15 +249,19 @@ impl RaftBody {
             }
             Self::HeartbeatResponse { .. } => MessageType::MsgHeartbeatResponse,
             Self::Vote { kind, last, committed } => {
-                (message.log_term, message.index) = (last.term, last.index);
-                (message.commit_term, message.commit) = (committed.term, committed.index);
+                message.log_term = last.term;
+                message.index = last.index;
+                message.commit_term = committed.term;
+                message.commit = committed.index;
                 if kind == VoteKind::Transfer {
                     message.context = CAMPAIGN_TRANSFER.into();
                 }
                 if kind == VoteKind::PreVote { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote }
             }
             Self::VoteResponse { is_pre_vote, is_granted, committed } => {
-                (message.reject, message.commit_term, message.commit) = (!is_granted, committed.term, committed.index);
+                message.reject = !is_granted;
+                message.commit_term = committed.term;
+                message.commit = committed.index;
                 if is_pre_vote { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse }
             }
             Self::TimeoutNow => MessageType::MsgTimeoutNow,

@@ -83,7 +83,8 @@ impl StoreId {
                 Effect::Delete { column, key } => storage.delete(self.get_space(*column), key.as_ref()),
                 Effect::DeleteRange { column, range } => storage.delete_range(self.get_space(*column), range),
                 Effect::Move { source_column, source_key, column, key } => {
-                    let (source_space, space) = (self.get_space(*source_column), self.get_space(*column));
+                    let source_space = self.get_space(*source_column);
+                    let space = self.get_space(*column);
                     storage.move_value(source_space, source_key.as_ref(), space, key.as_ref());
                 }
             }

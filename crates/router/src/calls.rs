@@ -1,7 +1,7 @@
 //! Delivers requests to the leaders that own their keys.
 //!
-//! A call is ready, delayed, queued or in flight. Each try resolves the keys again, so a route that is learned meanwhile
-//! takes effect, and a call whose keys have several owners is replaced by one call for each.
+//! A call is ready, delayed, queued or in flight. Each try resolves the keys again, so a route that is learned
+//! meanwhile takes effect, and a call whose keys have several owners is replaced by one call for each.
 //!
 //! Invariants: a prepare is sent again only if no earlier try can have been executed. Any other call that may have been
 //! executed is retried until its deadline, so its outcome is reported as unknown only when no try can still be applied.

@@ -5,6 +5,7 @@
 //! machine of a read transaction, a scan, a write transaction or a recovery, and sees only the final results of calls.
 
 mod addressing;
+mod attempt_checks;
 mod calls;
 mod coordinator;
 mod flow;

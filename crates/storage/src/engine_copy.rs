@@ -1,7 +1,8 @@
-//! The entries that were read ahead for long scans, so that their steps do not wait for the disk on the core thread. The
-//! engine's own cache can lose a block within a fraction of a second.
+//! The entries that were read ahead for long scans, so that their steps do not wait for the disk on the core thread.
+//! The engine's own cache can lose a block within a fraction of a second.
 //!
-//! Invariant: a copy equals the engine wherever the frozen buffer does not hide it, so each checkpoint discards all copies.
+//! Invariant: a copy equals the engine wherever the frozen buffer does not hide it, so each checkpoint discards all
+//! copies.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -30,14 +31,15 @@ impl EngineCopy {
         Self { space, range: KeyRange { start: start.clone(), end: start.clone() }, entries: Vec::new(), size_bytes: 0 }
     }
 
-    /// Extends the copy towards `end` by up to `max_bytes` of values or `max_work`. Returns the key at which it stopped,
-    /// or `end` after an error, which the later scan meets again.
+    /// Extends the copy towards `end` by up to `max_bytes` of values or `max_work`. Returns the key at which it
+    /// stopped, or `end` after an error, which the later scan meets again.
     pub fn read_ahead(&mut self, engine: &dyn Engine, end: &Key, max_bytes: usize, max_work: usize) -> Key {
         let unread = KeyRange { start: self.range.end.clone(), end: end.clone() };
         if unread.is_empty() {
             return unread.end;
         }
-        let (mut value_bytes, mut last_key) = (0, None);
+        let mut value_bytes = 0;
+        let mut last_key = None;
         let result = engine.scan_step(self.space, &unread, Direction::Forward, max_work, &mut |key, value| {
             self.entries.push((Key::copy_from_slice(key), Bytes::copy_from_slice(value)));
             self.range.end = get_next_key(key);
@@ -77,7 +79,8 @@ impl EngineCopies {
         self.0.push_back(Arc::new(copy));
     }
 
-    /// Like a forward [`crate::EngineReader::scan_step`], if a copy has the start of `range`. It pauses at that copy's end.
+    /// Like a forward [`crate::EngineReader::scan_step`], if a copy has the start of `range`. It pauses at that copy's
+    /// end.
     pub fn scan_step(&self, space: SpaceId, range: &KeyRange, visit: &mut Visitor<'_>) -> Option<ScanStep> {
         let copy = self.0.iter().rfind(|copy| copy.space == space && copy.range.contains(&range.start))?;
         let entries = &copy.entries[copy.entries.partition_point(|(key, _)| *key < range.start)..];

@@ -89,7 +89,8 @@ impl StoreSnapshot {
                 break;
             };
             let start = if space == cursor.space { cursor.key.clone() } else { Key::EMPTY };
-            let (range, mut next_key) = (KeyRange { start, ..KeyRange::ALL }, None);
+            let range = KeyRange { start, ..KeyRange::ALL };
+            let mut next_key = None;
             let step = self.layers.scan_step(space, &range, Direction::Forward, &mut |key, value| {
                 let key = Key::copy_from_slice(key);
                 if size_bytes >= max_bytes && !entries.is_empty() {

@@ -48,7 +48,8 @@ impl Layers {
         direction: Direction,
         visit: &mut Visitor<'_>,
     ) -> ScanStep {
-        let (mut work, mut leading_deleted_count) = (0, 0);
+        let mut work = 0;
+        let mut leading_deleted_count = 0;
         let mut scan_engine = |part: &KeyRange, visit: &mut Visitor<'_>| {
             if work >= self.max_step_work {
                 return Some(part.get_first_bound(direction).clone());
@@ -79,7 +80,8 @@ impl Layers {
         scan_base: &mut BaseScan<'_>,
         visit: &mut Visitor<'_>,
     ) -> Option<Key> {
-        let (mut active_work, mut frozen_work) = (self.max_step_work, self.max_step_work);
+        let mut active_work = self.max_step_work;
+        let mut frozen_work = self.max_step_work;
         let mut scan_frozen = |part: &KeyRange, visit: &mut Visitor<'_>| {
             self.frozen.scan_step((space, part), direction, &mut frozen_work, scan_base, visit)
         };

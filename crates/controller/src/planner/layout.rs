@@ -113,7 +113,9 @@ fn is_persistently_degraded(map: &ClusterMap, node: &NodeObservation) -> bool {
 
 impl<'a> Layout<'a> {
     pub fn new(map: &'a ClusterMap, observations: &Observations) -> Self {
-        let (mut zone_indexes, mut machine_indexes, mut process_indexes) = Default::default();
+        let mut zone_indexes = FxHashMap::default();
+        let mut machine_indexes = FxHashMap::default();
+        let mut process_indexes = FxHashMap::default();
         let superseded_nodes = crate::topology::find_superseded_nodes(map);
         let shard_count = count_common_shards(map);
         let nodes: Vec<NodeSlot> = (map.nodes.values())
@@ -245,8 +247,8 @@ impl<'a> Layout<'a> {
         })
     }
 
-    /// Returns whether `node` is degraded and should leave the group of `members`. A handoff does not help a data group whose
-    /// every quorum has a degraded node, so such a group does not wait for them to recover.
+    /// Returns whether `node` is degraded and should leave the group of `members`. A handoff does not help a data group
+    /// whose every quorum has a degraded node, so such a group does not wait for them to recover.
     pub fn should_replace_degraded_node(&self, node: NodeIndex, members: &[NodeIndex], is_data_group: bool) -> bool {
         let slot = &self.nodes[node];
         let degraded_count = members.iter().filter(|&&member| self.nodes[member].is_degraded).count();

@@ -1,8 +1,8 @@
 //! Measures how much the load of a typical node varies from one report to the next.
 //!
-//! A saturated cluster serves its requests in bursts, so its rates vary far more than those of independent arrivals. The
-//! estimate is the median absolute deviation of the nodes' changes, which neither a few hot nodes nor a change of the total
-//! load raises.
+//! A saturated cluster serves its requests in bursts, so its rates vary far more than those of independent arrivals.
+//! The estimate is the median absolute deviation of the nodes' changes, which neither a few hot nodes nor a change of
+//! the total load raises.
 
 use super::Observations;
 use coppicedb_protocol::{MonotonicTime, NodeId, find_lower_median};

@@ -76,8 +76,8 @@ pub fn retain_and_prefault_memory(budget_bytes: u64, limit_bytes: u64) -> io::Re
     thread::Builder::new().name("prefault".into()).spawn(run_thread).map(drop)
 }
 
-/// Returns free huge pages to the kernel, and smaller ones too if the process then still exceeds `max_bytes`. Free memory
-/// of one size class serves another only in whole chunks, so the peaks of both add up.
+/// Returns free huge pages to the kernel, and smaller ones too if the process then still exceeds `max_bytes`. Free
+/// memory of one size class serves another only in whole chunks, so the peaks of both add up.
 fn return_free_memory(max_bytes: u64) {
     // SAFETY: no call has a pointer argument, and any thread may make them.
     unsafe {

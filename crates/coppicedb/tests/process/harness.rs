@@ -90,7 +90,8 @@ impl Sandbox {
         self.directory.path().join(name)
     }
 
-    /// Writes `certificate.pem` and `key.pem` for `localhost`, as a Windows editor saves them, and returns the certificate.
+    /// Writes `certificate.pem` and `key.pem` for `localhost`, as a Windows editor saves them, and returns the
+    /// certificate.
     pub fn write_certificate(&self) -> CertificateDer<'static> {
         let certified_key = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
         let key_text = certified_key.signing_key.serialize_pem();

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 /// This many bytes of frames are one unit of work, like one input.
 const BYTES_PER_WORK_UNIT: f64 = 8192.0;
-/// The factor by which each window reduces the sums of work, time and requests, so that they last as long as the delays do.
+/// The factor by which each window reduces the sums of work, time and requests, so that they last as long as the delays
+/// do.
 const DECAY_FACTOR: f64 = 0.75;
 
 /// A node's measurements at the end of its latest window.

@@ -20,8 +20,8 @@ const QUEUEING_TURN_COUNT: u32 = 20;
 /// A node with less than this fraction of the median capacity has long turns because it is slow, not because it is
 /// busy.
 const MIN_CAPACITY_FRACTION: f64 = 0.6;
-/// A node is hot above this multiple of the median request rate, and above `MIN_HOT_UTILIZATION`. Its load also slows the
-/// kernel and the disk, so any leader of its groups would look slow. Spreading that load is the balancer's job.
+/// A node is hot above this multiple of the median request rate, and above `MIN_HOT_UTILIZATION`. Its load also slows
+/// the kernel and the disk, so any leader of its groups would look slow. Spreading that load is the balancer's job.
 const HOT_REQUEST_FACTOR: f64 = 1.5;
 const MIN_HOT_UTILIZATION: f64 = 0.2;
 /// So is one above this multiple of the median prefetch rate, and above `MIN_HOT_PREFETCH_RATE`. Those reads take the

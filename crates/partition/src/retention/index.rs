@@ -1,7 +1,9 @@
-//! Finds the sequence number of a record by the hash of its id, in bounded memory (`journal/431-record-index-on-disk.md`).
+//! Finds the sequence number of a record by the hash of its id, in bounded memory
+//! (`journal/431-record-index-on-disk.md`).
 //!
-//! New records enter the open segment, which is logged in blocks. A closed segment is sealed in the background, and only
-//! its filter stays in memory. A new leader loads the blocks, and serves while it builds the filters from the pages.
+//! New records enter the open segment, which is logged in blocks. A closed segment is sealed in the background, and
+//! only its filter stays in memory. A new leader loads the blocks, and serves while it builds the filters from the
+//! pages.
 //!
 //! Invariants: the sealed segments, the blocks and the open block cover consecutive sequence numbers, in that order.
 //! The memory limit changes only how many pages a lookup reads.
@@ -231,8 +233,8 @@ impl RecordIndex {
         self.unfiltered_segment_count > 0
     }
 
-    /// Spends about as much on the missing filters as lookups have spent on pages since the last step. Otherwise the long
-    /// turns of a busy new leader would delay the steps that shorten them.
+    /// Spends about as much on the missing filters as lookups have spent on pages since the last step. Otherwise the
+    /// long turns of a busy new leader would delay the steps that shorten them.
     pub(super) fn run_background_step(&mut self, store: &mut dyn GroupStore) {
         let extra_part_count = self.unfiltered_read_count.take() / PAGE_READS_PER_PART;
         self.build_filter_part(store);

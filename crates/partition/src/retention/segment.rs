@@ -196,8 +196,8 @@ impl Segment {
         self.filter = Some(filter);
     }
 
-    /// Writes the pages of one shard, or one page. An empty page is not written. What an interrupted seal has left under
-    /// its key only adds false matches.
+    /// Writes the pages of one shard, or one page. An empty page is not written. What an interrupted seal has left
+    /// under its key only adds false matches.
     fn write_pages(&self, store: &mut dyn GroupStore, builder: &mut FilterBuilder) {
         let page_count = self.count_pages();
         let end_page_index = builder.next_page_index + page_count.div_ceil(SHARD_COUNT);

@@ -36,7 +36,8 @@ impl ClusterView {
         let position = self.get_placement(group_id).iter().position(|&node_id| node_id == id.get_node_id());
         LeaderRank {
             is_outside_placement: position.is_none(),
-            // No data request waits for the controller, and the connections of all nodes make any leader of it look slow.
+            // No data request waits for the controller, and the connections of all nodes make any leader of it look
+            // slow.
             is_degraded: group_id != GroupId::CONTROLLER && self.degraded_nodes.contains(&id.get_node_id()),
             position,
         }

@@ -80,7 +80,8 @@ impl ReplicaHost {
         let Some(mut replica) = self.replicas.by_group.remove(&group_id) else { return };
         tracing::info!(%group_id, "removed replica destroyed");
         replica.step_down(&mut self.context);
-        let (id, last) = (replica.core.id, proof.position);
+        let id = replica.core.id;
+        let last = proof.position;
         let term = replica.core.raft.term.max(last.term);
         let tombstone = Report { id, term, last, committed: proof, additions: Vec::new() };
         self.context.append_record(&Record::Destroy { group_id, tombstone: Box::new(tombstone.clone()) });

@@ -54,9 +54,10 @@ impl ReplicaHost {
             let is_resumed = resumed_progress.is_some();
             let lacks_start = sequence > 0 || (is_resumed && self.get_staged_progress(group_id) != resumed_progress);
             let is_disk_full = !is_last && self.context.storage.get_health().is_full;
-            let outcome = match lacks_start || is_superseded || is_disk_full {
-                true => Some(SnapshotOutcome::Refused),
-                false => self.prepare_installation(address, &state),
+            let outcome = if lacks_start || is_superseded || is_disk_full {
+                Some(SnapshotOutcome::Refused)
+            } else {
+                self.prepare_installation(address, &state)
             };
             if let Some(outcome) = outcome {
                 return self.send_outcome(address, transfer_id, outcome);
@@ -67,17 +68,16 @@ impl ReplicaHost {
                 self.discard_staged_snapshot(group_id);
                 self.node_state.allocate_store_id()
             };
-            let (chunk_count, is_complete, checkpoint_id, idle_ticks) = Default::default();
             let staged = StagedSnapshot {
                 address,
                 transfer_id,
                 state: state.clone(),
                 progress: resumed_progress,
                 store_id,
-                chunk_count,
-                is_complete,
-                checkpoint_id,
-                idle_ticks,
+                chunk_count: 0,
+                is_complete: false,
+                checkpoint_id: None,
+                idle_ticks: 0,
             };
             if is_last && !is_resumed {
                 return self.install_snapshot(staged, entries);
@@ -94,7 +94,9 @@ impl ReplicaHost {
             if progress.is_some() || is_last {
                 staged.progress = progress;
             }
-            (staged.chunk_count, staged.is_complete, staged.state) = (sequence + 1, is_last, state);
+            staged.chunk_count = sequence + 1;
+            staged.is_complete = is_last;
+            staged.state = state;
         }
         let chunk_count = staged.chunk_count;
         // All senders together then send about one window in a tick.
@@ -129,7 +131,8 @@ impl ReplicaHost {
             && !replica.is_rejoining()
         {
             // A log that contains the position can also contain later entries that this replica has acknowledged.
-            let (log, position) = (&replica.core.raft.raft_log, state.position);
+            let log = &replica.core.raft.raft_log;
+            let position = state.position;
             let has_position = log.committed >= position.index || log.match_term(position.index, position.term);
             return has_position.then_some(SnapshotOutcome::Installed(position.index));
         }
@@ -152,8 +155,8 @@ impl ReplicaHost {
                 let previous = replica.export_state();
                 let mut state = ReplicaState::new(previous.id, store_id, applied);
                 if previous.hard_state.term >= state.hard_state.term {
-                    (state.hard_state.term, state.hard_state.vote) =
-                        (previous.hard_state.term, previous.hard_state.vote);
+                    state.hard_state.term = previous.hard_state.term;
+                    state.hard_state.vote = previous.hard_state.vote;
                 }
                 ReplicaState { vote_floors: previous.vote_floors, ..state }
             }

@@ -45,7 +45,8 @@ struct Member {
 
 impl Member {
     fn mark_unreachable(&mut self) {
-        (self.is_live, self.eligible_ticks) = (false, None);
+        self.is_live = false;
+        self.eligible_ticks = None;
     }
 }
 
@@ -115,12 +116,11 @@ impl Leadership {
         self.members.retain(|member| configuration.contains(member.id));
         for id in configuration.iterate_members() {
             if id != core.id && self.find_member(id).is_none() {
-                let (is_live, is_missing) = (false, false);
                 let member = Member {
                     id,
                     silent_ticks: 0,
-                    is_live,
-                    is_missing,
+                    is_live: false,
+                    is_missing: false,
                     is_intact: false,
                     is_degraded: false,
                     eligible_ticks: None,
@@ -170,7 +170,8 @@ impl Leadership {
             RaftBody::AppendResponse { .. } => {}
             _ => return,
         }
-        (member.silent_ticks, member.is_live) = (0, true);
+        member.silent_ticks = 0;
+        member.is_live = true;
         self.needs_reconciliation |= !core.get_configuration().learners.is_empty();
     }
 
@@ -255,7 +256,8 @@ impl Leadership {
     pub fn finish_turn(&mut self, core: &mut Core, context: &mut Context) -> Option<MonotonicTime> {
         // A leader that does not serve yet still runs the rest: its first commit can need a snapshot or another leader.
         if !self.is_serving && core.raft.apply_to_current_term() && core.is_intact() {
-            (self.is_serving, self.needs_reconciliation) = (true, true);
+            self.is_serving = true;
+            self.needs_reconciliation = true;
             tracing::info!(group_id = %core.group_id, term = self.term, "leadership gained");
             context.events.push_back(ReplicaEvent::LeadershipGained(core.group_id));
         }
@@ -297,7 +299,9 @@ impl Leadership {
             append_entry(core, context, entry);
             context.statistics.preferred_follower_count += u64::from(self.find_preferred_follower(core).is_some());
             self.send_entries(core, false);
-            (self.is_batch_urgent, self.batch_deadline, self.preferred_node_id) = (false, None, None);
+            self.is_batch_urgent = false;
+            self.batch_deadline = None;
+            self.preferred_node_id = None;
         }
     }
 
@@ -329,7 +333,8 @@ fn append_entry(core: &mut Core, context: &mut Context, entry: raft::eraftpb::En
 }
 
 fn send_heartbeat(core: &Core, context: &mut Context, id: ReplicaId, compactable_index: LogIndex) {
-    let (commit_index, matched_index) = (core.raft.raft_log.committed, get_matched_index(core, id));
+    let commit_index = core.raft.raft_log.committed;
+    let matched_index = get_matched_index(core, id);
     let body = RaftBody::Heartbeat { commit_index, matched_index, compactable_index };
     context.send_message(core.get_address(id), Body::Raft { term: core.raft.term, body }, core.term_sequence);
 }
@@ -342,6 +347,7 @@ fn get_matched_index(core: &Core, id: ReplicaId) -> LogIndex {
 fn reset_progress(core: &mut Core, id: ReplicaId, index: LogIndex) {
     if let Some(progress) = core.raft.mut_prs().get_mut(id.0) {
         progress.become_probe();
-        (progress.matched, progress.next_idx) = (0, index + 1);
+        progress.matched = 0;
+        progress.next_idx = index + 1;
     }
 }

@@ -1,10 +1,11 @@
 //! Streams the leader's store to a node that needs a new replica, or whose replica is behind the retained log.
 //!
-//! Invariant: the log after a snapshot's last chunk is retained until the receiver is a member with a progress of its own.
-//! If the memory limit removes those entries anyway, the transfer starts again.
+//! Invariant: the log after a snapshot's last chunk is retained until the receiver is a member with a progress of its
+//! own. If the memory limit removes those entries anyway, the transfer starts again.
 //!
-//! All members also retain the log after the last acknowledged chunk, while memory permits. After an election or a silence, the
-//! receiver reports what it has staged, and the transfer continues from there. See `journal/425-large-nodes.md`.
+//! All members also retain the log after the last acknowledged chunk, while memory permits. After an election or a
+//! silence, the receiver reports what it has staged, and the transfer continues from there. See
+//! `journal/425-large-nodes.md`.
 
 use std::collections::VecDeque;
 
@@ -84,7 +85,9 @@ impl Stream {
         let CopyChunk { changes, entries, is_last } =
             self.copy.read_chunk(core, &mut context.storage, max_bytes, may_advance)?;
         self.is_exhausted = is_last;
-        let (transfer_id, sequence, state) = (self.transfer_id, self.next_sequence, core.get_applied_state());
+        let transfer_id = self.transfer_id;
+        let sequence = self.next_sequence;
+        let state = core.get_applied_state();
         let resumed_progress = self.resumed_progress.take();
         let progress = self.copy.get_progress(core);
         let chunk =

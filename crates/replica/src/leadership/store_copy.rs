@@ -40,13 +40,18 @@ pub(super) struct CopyChunk {
 
 impl StoreCopy {
     pub fn new(core: &Core) -> Self {
-        let (cursor, unsent_deletions, unsent_keys) = Default::default();
-        Self { cursor, index: core.raft.raft_log.applied, unsent_deletions, unsent_keys }
+        Self {
+            cursor: SnapshotCursor::default(),
+            index: core.raft.raft_log.applied,
+            unsent_deletions: Vec::new(),
+            unsent_keys: BTreeSet::new(),
+        }
     }
 
     /// Returns `None` unless the log has the position of `progress`, applied, and all later entries.
     pub fn resume_copy(core: &Core, progress: &CopyProgress) -> Option<Self> {
-        let (log, index) = (&core.raft.raft_log, progress.position.index);
+        let log = &core.raft.raft_log;
+        let index = progress.position.index;
         let is_retained = (core.get_log().get_base_index()..=log.applied).contains(&index);
         let cursor = SnapshotCursor::new(core.store_id.get_space(progress.column), progress.key.clone());
         (is_retained && log.match_term(index, progress.position.term)).then(|| Self {
@@ -103,7 +108,8 @@ impl StoreCopy {
         Some(CopyChunk { changes, entries, is_last: self.cursor.is_finished() })
     }
 
-    /// Notes what the entries that were applied since the last call have changed. Must not be called after the last chunk.
+    /// Notes what the entries that were applied since the last call have changed. Must not be called after the last
+    /// chunk.
     pub fn collect_changes(&mut self, core: &Core) {
         while (core.get_log().get_base_index()..core.raft.raft_log.applied).contains(&self.index)
             && self.unsent_keys.len() + self.unsent_deletions.len() < MAX_UNSENT_CHANGE_COUNT
@@ -136,7 +142,8 @@ impl StoreCopy {
 
     /// A value can be newer than the collected entries. The entry that wrote it then adds its key again.
     fn read_changes(&mut self, core: &Core, storage: &mut Storage, max_bytes: usize) -> Vec<Effect> {
-        let (mut changes, mut size_bytes) = (std::mem::take(&mut self.unsent_deletions), 0);
+        let mut changes = std::mem::take(&mut self.unsent_deletions);
+        let mut size_bytes = 0;
         while size_bytes < max_bytes
             && let Some((column, key)) = self.unsent_keys.pop_first()
         {

@@ -27,10 +27,12 @@ impl Configuration {
     }
 
     fn get_membership(&self, id: ReplicaId) -> ConfChangeType {
-        match self.contains(id) {
-            true if self.is_voter(id) => ConfChangeType::AddNode,
-            true => ConfChangeType::AddLearnerNode,
-            false => ConfChangeType::RemoveNode,
+        if self.is_voter(id) {
+            ConfChangeType::AddNode
+        } else if self.contains(id) {
+            ConfChangeType::AddLearnerNode
+        } else {
+            ConfChangeType::RemoveNode
         }
     }
 }

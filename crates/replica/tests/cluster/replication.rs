@@ -39,7 +39,8 @@ fn test_silent_leader_is_replaced_and_confirms_no_read() {
     let mut cluster = create_cluster();
     cluster.isolate_machine(0);
     let read_id = cluster.submit_operation(0, GROUP, Operation::Read(None)).unwrap();
-    let (elapsed, timeout) = (cluster.write_durably(GROUP), cluster.config.election_timeout);
+    let elapsed = cluster.write_durably(GROUP);
+    let timeout = cluster.config.election_timeout;
     assert!(timeout.mul_f64(0.9) < elapsed && elapsed < timeout.mul_f64(1.3), "elapsed={elapsed:?}");
     cluster.wait_until(|cluster| !cluster.get_host(0).is_leader(GROUP));
     assert!(!cluster.oracle.is_acknowledged(read_id));
@@ -403,7 +404,9 @@ fn count_entries_and_appends(cluster: &mut Cluster) -> (u64, [u64; 2]) {
     let get_last_indexes =
         |cluster: &Cluster| [0, 1, 2].map(|index| cluster.get_status(index, GROUP).unwrap().last_index);
     cluster.verify_groups();
-    let (first_index, end, mut append_counts) = (get_last_indexes(cluster)[0], cluster.now + SECOND, [0; 2]);
+    let first_index = get_last_indexes(cluster)[0];
+    let end = cluster.now + SECOND;
+    let mut append_counts = [0; 2];
     while cluster.now < end {
         let previous_indexes = get_last_indexes(cluster);
         cluster.submit_operation(0, GROUP, Operation::Write).unwrap();

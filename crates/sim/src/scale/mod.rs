@@ -202,7 +202,8 @@ impl Scenario {
                 traffic.set_rate_factor(self.options.overload_factor);
                 self.observe_cluster("overload", OVERLOAD_LEAD_DURATION).await;
                 self.destroy_machines(first_zone.rev().take(machines.len().div_ceil(50)));
-                let (duration, served_count) = (self.options.overload_seconds, traffic.get_served_count());
+                let duration = self.options.overload_seconds;
+                let served_count = traffic.get_served_count();
                 self.observe_cluster("overload without some machines", Duration::from_secs(duration.into())).await;
                 self.simulation
                     .get_world()
@@ -253,7 +254,8 @@ impl Scenario {
 
     /// Sends `init` when half of the machines have started, so the others join a running cluster.
     async fn bootstrap_cluster(&self) -> Result<()> {
-        let (simulation, mut rng) = (&self.simulation, self.simulation.fork_rng());
+        let simulation = &self.simulation;
+        let mut rng = self.simulation.fork_rng();
         let machine_count = simulation.profile.machine_count;
         let interval = Duration::from_secs(self.options.start_seconds.into()) / machine_count as u32;
         let mut initialization = None;

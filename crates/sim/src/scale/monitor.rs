@@ -123,7 +123,8 @@ fn format_service(interval: &mut Interval, seconds: f64) -> String {
     let latencies = &mut interval.latencies;
     latencies.sort();
     let get_ms = |percent: usize| latencies.get(latencies.len() * percent / 100).map_or(0, Duration::as_millis);
-    let (served_rate, failed_rate) = (interval.served_count as f64 / seconds, interval.failure_count as f64 / seconds);
+    let served_rate = interval.served_count as f64 / seconds;
+    let failed_rate = interval.failure_count as f64 / seconds;
     format!(
         "served/s={served_rate:.0} failed/s={failed_rate:.0} item_writes/s={:.0} p50_ms={} p99_ms={} oldest_intent_ms={}",
         interval.item_write_count as f64 / seconds,

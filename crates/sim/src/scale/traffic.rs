@@ -94,12 +94,14 @@ impl Traffic {
 
     /// Runs until it is canceled.
     pub async fn send_requests(self: Rc<Self>) {
-        let (mut rng, mut due_count) = (self.simulation.fork_rng(), 0.0);
+        let mut rng = self.simulation.fork_rng();
+        let mut due_count = 0.0;
         loop {
             due_count += self.request_rate * f64::from(self.rate_factor.get()) * BURST_INTERVAL.as_secs_f64();
             while due_count >= 1.0 {
                 due_count -= 1.0;
-                let (traffic, request) = (Rc::clone(&self), self.build_request(&mut rng));
+                let traffic = Rc::clone(&self);
+                let request = self.build_request(&mut rng);
                 let machine = self.choose_running_machine(&mut rng);
                 self.simulation.spawn_task(async move { traffic.execute_request(machine, request).await }).forget();
             }
@@ -114,7 +116,8 @@ impl Traffic {
     }
 
     fn build_request(&self, rng: &mut Rng) -> ClientRequest {
-        let (table_id, hash_key) = (self.table_ids[rng.usize(..2)], rng.u64(..self.item_count));
+        let table_id = self.table_ids[rng.usize(..2)];
+        let hash_key = rng.u64(..self.item_count);
         let get_address = |offset| ItemAddress::new(table_id, (hash_key + offset) % self.item_count, 0);
         let build_put = |offset| -> ItemWrite { get_address(offset).build_put(0, 0, None) };
         match rng.u8(..100) {
@@ -132,7 +135,8 @@ impl Traffic {
     }
 
     async fn send_request(&self, machine: MachineIndex, request: ClientRequest) -> Option<ClientResult> {
-        let ((sender, receiver), deadline) = (oneshot::channel(), self.simulation.get_time() + REQUEST_TIMEOUT);
+        let (sender, receiver) = oneshot::channel();
+        let deadline = self.simulation.get_time() + REQUEST_TIMEOUT;
         self.simulation.get_world().push_input(machine, Input::Request { request, deadline, sender });
         receiver.await.ok()
     }
@@ -145,7 +149,8 @@ impl Traffic {
             }
             _ => Vec::new(),
         };
-        let (started_at, write_count) = (self.simulation.get_time(), written_keys.len());
+        let started_at = self.simulation.get_time();
+        let write_count = written_keys.len();
         if !matches!(self.send_request(machine, request).await, Some(Ok(_))) {
             return self.monitor.record_failure();
         }

@@ -80,7 +80,8 @@ impl Storage {
             };
             return None;
         }
-        let (mut collector, mut empty_range) = (RangeCollector::new(range), None);
+        let mut collector = RangeCollector::new(range);
+        let mut empty_range = None;
         let damaged_read_count = self.get_damaged_read_count();
         let step = self.layers.scan_step(space, range, direction, &mut |key, value| {
             empty_range.get_or_insert_with(|| match direction {
@@ -119,7 +120,8 @@ impl Storage {
         if empty_range.is_empty() || self.get_failure().is_some() {
             return;
         }
-        let (max_count, Layers { active, frozen, .. }) = (self.config.max_skipped_key_count, &mut self.layers);
+        let max_count = self.config.max_skipped_key_count;
+        let Layers { active, frozen, .. } = &mut self.layers;
         let frozen_count = active
             .trim_range(space, empty_range.clone())
             .map_or(0, |range| frozen.count_entries(space, &range, max_count));

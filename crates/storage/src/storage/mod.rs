@@ -199,7 +199,8 @@ impl Storage {
         self.durable_checkpoint
     }
 
-    /// Lets the running checkpoint proceed at full speed during the next tick. Otherwise the engine spreads it over time.
+    /// Lets the running checkpoint proceed at full speed during the next tick. Otherwise the engine spreads it over
+    /// time.
     pub fn expedite_checkpoint(&mut self) {
         self.is_checkpoint_awaited = true;
     }

@@ -95,9 +95,11 @@ impl PrefetchJob {
             }
             Target::Range(extent, entries) => {
                 let mut collector = RangeCollector::new(&extent.range);
-                let (mut entry_count, mut size_bytes) = (0, 0);
+                let mut entry_count = 0;
+                let mut size_bytes = 0;
                 let mut visit = |key: &[u8], value: &[u8]| {
-                    (entry_count, size_bytes) = (entry_count + 1, size_bytes + value.len());
+                    entry_count += 1;
+                    size_bytes += value.len();
                     let is_complete = entry_count >= extent.max_entry_count || size_bytes >= extent.max_size_bytes;
                     collector.add_entry(key, value, !is_complete)
                 };
@@ -108,7 +110,8 @@ impl PrefetchJob {
                 *entries = collector.into_entries(extent.direction).filter(|_| is_complete);
             }
             Target::Window(range, step_bytes, copy) => {
-                let (engine, step_work) = (&*self.engine, self.max_step_work);
+                let engine = &*self.engine;
+                let step_work = self.max_step_work;
                 let [max_bytes, max_work] =
                     [*step_bytes, step_work].map(|limit| limit.saturating_mul(WINDOW_STEP_COUNT));
                 let copy = copy.insert(EngineCopy::new(self.space, &range.start));
@@ -203,7 +206,8 @@ impl Storage {
         if !self.should_prefetch() || range.is_empty() {
             return true;
         }
-        let (windows, checkpoint_count) = (&mut self.prefetches.windows, self.counters.checkpoint_count);
+        let windows = &mut self.prefetches.windows;
+        let checkpoint_count = self.counters.checkpoint_count;
         // A window without its copy still permits one step, so that frequent checkpoints cannot stop a scan.
         windows.retain(|window| !window.is_used || window.checkpoint_count == checkpoint_count);
         let is_covering = |window: &&mut Window| {
@@ -337,7 +341,8 @@ impl Storage {
     }
 
     fn add_prefetch_job(&mut self, space: SpaceId, target: Target, tag: Option<PrefetchTag>) {
-        let (engine, checkpoint_count) = (Arc::clone(&self.engine), self.counters.checkpoint_count);
+        let engine = Arc::clone(&self.engine);
+        let checkpoint_count = self.counters.checkpoint_count;
         let max_step_work = self.layers.max_step_work;
         let job = PrefetchJob { engine, space, target, tag, checkpoint_count, max_step_work, is_repeated: false };
         self.prefetches.new_jobs.push(job);

@@ -15,7 +15,9 @@ fn open_cold_storage() -> Opened {
 
 #[test]
 fn test_late_prefetch_never_returns_a_replaced_value() {
-    let (mut rng, mut model, mut opened) = (fastrand::Rng::with_seed(1), StoreModel::default(), open_cold_storage());
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut model = StoreModel::default();
+    let mut opened = open_cold_storage();
     let mut events = Vec::new();
     for _ in 0..400_000 {
         match rng.u8(..32) {
@@ -27,8 +29,8 @@ fn test_late_prefetch_never_returns_a_replaced_value() {
                 events.extend(opened.storage.take_prefetch_jobs().map(|job| job.run()));
             }
             20..24 => {
-                let (range, direction) =
-                    (generate_range(&mut rng), [Direction::Forward, Direction::Backward][rng.usize(..2)]);
+                let range = generate_range(&mut rng);
+                let direction = [Direction::Forward, Direction::Backward][rng.usize(..2)];
                 let extent =
                     ScanExtent { range, direction, max_entry_count: rng.usize(1..30), max_size_bytes: 1 << 20 };
                 opened.storage.prefetch_range(SpaceId(rng.u64(..4)), || extent, (0, 0));
@@ -78,7 +80,8 @@ fn test_prefetched_range_and_absent_key_are_not_read_again() {
     let mut opened = open_cold_storage();
     opened.storage.put(SpaceId(1), &[7; 14], b"checkpointed");
     complete_checkpoint(&mut opened, "state");
-    let (storage, range) = (&mut opened.storage, KeyRange::from_prefix(&[7; 13]));
+    let storage = &mut opened.storage;
+    let range = KeyRange::from_prefix(&[7; 13]);
     let extent =
         ScanExtent { range: range.clone(), direction: Direction::Forward, max_entry_count: 9, max_size_bytes: 99 };
     assert!(storage.prefetch_range(SpaceId(1), || extent, (0, 0)));
@@ -129,7 +132,8 @@ fn test_listed_range_that_lacks_a_value_is_read_by_key_and_then_as_a_range() {
     let mut opened = open_cold_storage();
     (14..17).for_each(|length| opened.storage.put(SpaceId(1), &vec![7; length], b"value"));
     complete_checkpoint(&mut opened, "state");
-    let (storage, range) = (&mut opened.storage, KeyRange::from_prefix(&[7; 13]));
+    let storage = &mut opened.storage;
+    let range = KeyRange::from_prefix(&[7; 13]);
     storage.scan(SpaceId(1), &range, Direction::Forward, &mut |_, _| true);
     let extent =
         ScanExtent { range: range.clone(), direction: Direction::Forward, max_entry_count: 9, max_size_bytes: 99 };
@@ -187,7 +191,9 @@ fn test_each_job_of_a_batch_gets_its_own_values() {
 
 #[test]
 fn test_windows_change_no_result_across_writes_and_checkpoints() {
-    let (mut opened, mut rng, mut model) = (open_cold_storage(), fastrand::Rng::with_seed(1), StoreModel::default());
+    let mut opened = open_cold_storage();
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut model = StoreModel::default();
     let mut events = Vec::new();
     for _ in 0..20_000 {
         let storage = &mut opened.storage;

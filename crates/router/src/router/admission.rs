@@ -1,0 +1,115 @@
+//! Starts a client's request once flow control admits it, or refuses it.
+
+use super::Router;
+use crate::RouterContext;
+use crate::addressing::Resolver;
+use crate::calls::{Calls, Owner};
+use crate::coordinator::Coordinator;
+use crate::flow::{Admission, PendingRequest};
+use crate::operation::{Operation, Step};
+use crate::read::ReadTransaction;
+use crate::scan::Scan;
+use coppicedb_protocol::{
+    AttemptId, ClientError, ClientRequest, ClientResponse, FailureCause, GroupRequest, MonotonicTime, Page, ReadItems,
+    ReadMode,
+};
+
+impl Router {
+    /// Starts a data request, whose result appears in [`RouterOutput::responses`] shortly after `deadline` at the
+    /// latest. Catalog requests belong to the control plane and are refused.
+    pub fn submit_request(
+        &mut self,
+        context: &mut RouterContext<'_>,
+        token: u64,
+        request: ClientRequest,
+        deadline: MonotonicTime,
+    ) {
+        let waiting_count = self.calls.flow.get_waiting_count();
+        self.admit_request(context, PendingRequest::new(token, request, deadline, context.now), false);
+        self.counters.delayed_request_count += (self.calls.flow.get_waiting_count() - waiting_count) as u64;
+    }
+
+    fn admit_request(&mut self, context: &mut RouterContext<'_>, pending: PendingRequest, has_waited: bool) {
+        let Calls { routes, flow, outages, .. } = &mut self.calls;
+        let group_ids = Resolver { routes, map: context.map }.list_groups(&pending.request);
+        let find_refusal = |&id| outages.find_refusal(id, || flow.count_client_calls(id), context.now);
+        let admission = match group_ids.iter().find_map(find_refusal) {
+            Some(overload) => Admission::Refused(pending, overload),
+            None => flow.admit_request(pending, &group_ids, has_waited),
+        };
+        match admission {
+            Admission::Started(pending) => self.start_request(context, pending),
+            Admission::Queued => {}
+            Admission::Refused(pending, overload) => self.refuse_request(pending.token, &pending.request, overload),
+        }
+    }
+
+    /// Starts the waiting requests that have their credits, and refuses those that have timed out.
+    pub(super) fn serve_waiting_requests(&mut self, context: &mut RouterContext<'_>) {
+        let resolver = Resolver { routes: &self.calls.routes, map: context.map };
+        let round_trip = self.calls.round_trips.get_median();
+        for (pending, overload) in
+            self.calls.flow.handle_tick(resolver, context.queueing_delay, round_trip, context.now)
+        {
+            match overload {
+                Some(overload) => self.refuse_request(pending.token, &pending.request, overload),
+                None => self.admit_request(context, pending, true),
+            }
+        }
+        while let Some(pending) = self.calls.flow.pop_ready_request(context.now) {
+            self.admit_request(context, pending, true);
+        }
+    }
+
+    fn start_request(&mut self, context: &mut RouterContext<'_>, pending: PendingRequest) {
+        let PendingRequest { token, request, deadline, .. } = pending;
+        match request {
+            ClientRequest::Write(write, call) => {
+                self.calls.start_call(
+                    Owner::Client { token },
+                    None,
+                    GroupRequest::Write { write, call },
+                    None,
+                    deadline,
+                );
+            }
+            ClientRequest::Read(keys, _) if keys.is_empty() => {
+                self.respond(token, Ok(ClientResponse::Items(ReadItems::new())), 0);
+            }
+            ClientRequest::Read(keys, _) if keys.len() == 1 => {
+                let priority = AttemptId { time: context.clock.issue_timestamp(), node_id: self.node_id };
+                let request = GroupRequest::Read { keys, mode: ReadMode::Complete, priority };
+                self.calls.start_call(Owner::Client { token }, None, request, None, deadline);
+            }
+            ClientRequest::Read(keys, _) => {
+                self.start_operation(context, token, |step| {
+                    Operation::Read(ReadTransaction::start(step, keys, deadline))
+                });
+            }
+            ClientRequest::Scan(scan, _) if scan.range.is_empty() => {
+                self.respond(token, Ok(ClientResponse::Page(Page::default())), 0);
+            }
+            ClientRequest::Scan(scan, _) => {
+                self.start_operation(context, token, |step| Operation::Scan(Scan::start(step, scan, deadline)));
+            }
+            ClientRequest::Transaction(transaction) => {
+                let start =
+                    |step: &mut Step<'_>| Operation::Transaction(Coordinator::start(step, transaction, deadline));
+                self.start_operation(context, token, start);
+            }
+            ClientRequest::Catalog(_) | ClientRequest::Job(_) => {
+                self.refuse_request(token, &request, "the request has no keys to route")
+            }
+        }
+        self.run_calls(context);
+    }
+
+    /// Fails `request` without executing it. The outcome of a write is unknown if an earlier try of its call exists.
+    pub fn refuse_request(&mut self, token: u64, request: &ClientRequest, cause: impl Into<FailureCause>) {
+        let error = match request.get_call() {
+            Some(call) if call.is_possible_retry() => ClientError::Unknown(cause.into()),
+            _ => ClientError::Refused(cause.into()),
+        };
+        self.push_response(token, Err(error));
+    }
+}

@@ -1,0 +1,188 @@
+//! Runs the steps of operations, and the loop that passes the results of calls to their owners.
+
+use super::{Router, Slot};
+use crate::addressing::{Resolver, Target};
+use crate::calls::{Completion, Owner};
+use crate::coordinator::Coordinator;
+use crate::operation::{Operation, Step, Transition, convert_error};
+use crate::resolution::Resolution;
+use crate::{RouterContext, RouterMessage};
+use coppicedb_protocol::{AttemptId, ClientResponse, GroupError, GroupRequest, GroupResponse, Keys, TransactionResult};
+use smallvec::SmallVec;
+use std::time::Duration;
+
+/// How long a canceled transaction waits for the remaining votes, which may add cancellation reasons.
+const VOTE_TIMEOUT: Duration = Duration::from_millis(50);
+
+impl Router {
+    /// Runs `handler` if a coordinator still collects the votes of `attempt`.
+    pub(super) fn run_coordinator(
+        &mut self,
+        context: &mut RouterContext<'_>,
+        attempt: AttemptId,
+        handler: impl FnOnce(&mut Coordinator, &mut Step<'_>),
+    ) {
+        let Some(&index) = self.coordinators.get(&attempt) else { return };
+        self.step_operation(context, index, self.slots[index].phase, |operation, step| {
+            if let Operation::Transaction(coordinator) = operation {
+                handler(coordinator, step);
+            }
+            Transition::Continue
+        });
+        self.run_calls(context);
+    }
+
+    pub(super) fn start_operation(
+        &mut self,
+        context: &mut RouterContext<'_>,
+        token: u64,
+        start: impl FnOnce(&mut Step<'_>) -> Operation,
+    ) {
+        let mut phase = 0;
+        let mut step = Step {
+            now: context.now,
+            node_id: self.node_id,
+            clock: context.clock,
+            calls: &mut self.calls,
+            index: self.slots.vacant_key(),
+            phase: &mut phase,
+            last_phase: &mut self.last_phase,
+            retry_count: &mut self.counters.transaction_retry_count,
+        };
+        step.start_phase();
+        let operation = start(&mut step);
+        self.coordinators.extend(operation.get_running_attempt().map(|attempt| (attempt, step.index)));
+        self.slots.insert(Slot {
+            operation,
+            phase,
+            token,
+            redirect_count: 0,
+            result_bytes: 0,
+            awaiting_node_ids: SmallVec::new(),
+        });
+    }
+
+    /// Runs `handler` on the operation at `index`, if it is still in `phase`.
+    pub(super) fn step_operation(
+        &mut self,
+        context: &mut RouterContext<'_>,
+        index: usize,
+        phase: u64,
+        handler: impl FnOnce(&mut Operation, &mut Step<'_>) -> Transition,
+    ) {
+        let Some(slot) = self.slots.get_mut(index).filter(|slot| slot.phase == phase) else { return };
+        let mut step = Step {
+            now: context.now,
+            node_id: self.node_id,
+            clock: context.clock,
+            calls: &mut self.calls,
+            index,
+            phase: &mut slot.phase,
+            last_phase: &mut self.last_phase,
+            retry_count: &mut self.counters.transaction_retry_count,
+        };
+        let token = slot.token;
+        let redirect_count = slot.redirect_count;
+        let old_attempt = slot.operation.get_running_attempt();
+        let transition = handler(&mut slot.operation, &mut step);
+        let is_running = matches!(transition, Transition::Continue | Transition::AwaitVotes);
+        let attempt = slot.operation.get_running_attempt().filter(|_| is_running);
+        if let Some(old_attempt) = old_attempt.filter(|_| attempt != old_attempt) {
+            self.coordinators.remove(&old_attempt);
+            self.coordinators.extend(attempt.map(|attempt| (attempt, index)));
+        }
+        match transition {
+            Transition::Continue => {}
+            Transition::AwaitVotes => self.vote_timeouts.push_back((context.now + VOTE_TIMEOUT, index, slot.phase)),
+            Transition::Respond(result) => {
+                self.remove_slot(index);
+                self.respond(token, result, redirect_count);
+            }
+            Transition::Commit(timestamp, resolution) => {
+                slot.operation = Operation::Resolution(resolution);
+                self.pending_flushes.extend(slot.awaiting_node_ids.drain(..));
+                let response = ClientResponse::Transaction(TransactionResult::Committed(timestamp));
+                self.respond(token, Ok(response), redirect_count);
+            }
+            Transition::ReleaseMarkers(keys) => self.finish_resolution(context, index, keys),
+            Transition::Finish => self.finish_resolution(context, index, Keys::new()),
+        }
+    }
+
+    fn remove_slot(&mut self, index: usize) -> Operation {
+        let slot = self.slots.remove(index);
+        self.calls.flow.release_result(slot.result_bytes);
+        slot.operation
+    }
+
+    fn finish_resolution(&mut self, context: &mut RouterContext<'_>, index: usize, marker_keys: Keys) {
+        let Operation::Resolution(Resolution { attempt, .. }) = self.remove_slot(index) else { return };
+        if self.recoveries.get(&attempt) == Some(&index) {
+            self.recoveries.remove(&attempt);
+        }
+        let resolver = Resolver { routes: &self.calls.routes, map: context.map };
+        let targets = resolver.resolve_request(&GroupRequest::Release { attempt, keys: marker_keys });
+        for (index, target) in targets.iter().enumerate() {
+            if let Target::Group(group_id) = *target
+                && !targets[..index].contains(target)
+                && let Some(node_id) = self.calls.leaders.choose_node(context, group_id)
+            {
+                context.transport.send_message(node_id, RouterMessage::ReleaseMarkers(group_id, attempt));
+            }
+        }
+    }
+
+    /// Passes results to their owners and sends the calls that are ready. Results go first, since they cancel calls.
+    pub(super) fn run_calls(&mut self, context: &mut RouterContext<'_>) {
+        loop {
+            while let Some(completion) = self.calls.completions.pop_front() {
+                self.deliver_completion(context, completion);
+            }
+            match self.calls.pop_ready_call(context.now) {
+                Some((call_index, Owner::Operation { index, phase }))
+                    if self.slots.get(index).is_none_or(|slot| slot.phase != phase) =>
+                {
+                    self.calls.remove_call(call_index);
+                }
+                Some((call_index, _)) => self.calls.send_call(context, call_index),
+                None => break,
+            }
+        }
+        self.pending_flushes.drain(..).for_each(|node_id| context.transport.flush_messages(node_id));
+    }
+
+    fn deliver_completion(&mut self, context: &mut RouterContext<'_>, completion: Completion) {
+        let Completion { owner, request, mut result, redirect_count } = completion;
+        match owner {
+            Owner::Client { token } => {
+                let result = match result {
+                    Ok(GroupResponse::Items { items, .. }) => Ok(ClientResponse::Items(items)),
+                    Ok(GroupResponse::Write(result)) => Ok(ClientResponse::Write(result)),
+                    result => {
+                        let error = result.err().unwrap_or(GroupError::Unknown);
+                        let is_maybe_applied = request.is_client_write() && error == GroupError::Unknown;
+                        let is_retry = matches!(request, GroupRequest::Write { call, .. } if call.is_possible_retry());
+                        Err(convert_error(&error, is_maybe_applied || is_retry))
+                    }
+                };
+                self.respond(token, result, redirect_count);
+            }
+            Owner::Operation { index, phase } => {
+                if let Some(slot) = self.slots.get_mut(index).filter(|slot| slot.phase == phase) {
+                    slot.redirect_count = slot.redirect_count.max(redirect_count);
+                    if request.is_item_read() {
+                        slot.result_bytes += self.calls.flow.charge_result(&mut result);
+                    }
+                }
+                self.step_operation(context, index, phase, |operation, step| match operation {
+                    Operation::Read(transaction) => transaction.handle_result(step, request, result),
+                    Operation::Scan(scan) => scan.handle_result(step, result),
+                    Operation::Transaction(coordinator) => coordinator.handle_result(step, request, result),
+                    Operation::Resolution(resolution) => resolution.handle_result(step, request, result),
+                });
+            }
+            Owner::External { token } => self.output.call_results.push((token, result)),
+            Owner::Detached => {}
+        }
+    }
+}
