@@ -21,7 +21,7 @@
 | `KeyConditions` with a `FilterExpression` was refused. Java's DynamoDBMapper sends that. | Its source | It is accepted | `test_boto3_legacy.py` |
 | The free space of a node was that of one shard | Use | The shares are added | `test_node_with_shards_reports_its_whole_volume` |
 | PEM files with a byte order mark were refused | Use | It is skipped | Every process test with TLS |
-| `backup start` on a running backup failed if a round ended meanwhile | Use | It retries | None: the race is a few milliseconds wide |
+| `backup start` on a running backup failed if a round ended meanwhile | Use | It tries three times. Without that bound, a slow node never finished (seed 1747 of 80b984e). | None: the race is a few milliseconds wide |
 | `make data-archive` would have replaced the only archive of format 1 | Reading | The name has the format version | |
 
 Seeds 2493 and 2873 were a fault of the simulator. Its operator took a gateway-only node for the successor of a lost node, and never removed that node.

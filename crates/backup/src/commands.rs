@@ -15,6 +15,9 @@ use coppicedb_protocol::{BACKUP_TABLE_NAME, TableSettings, Timestamp, is_valid_t
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
+/// Each try fails on a node that is slower than a round.
+const MAX_START_TRY_COUNT: u32 = 3;
+
 /// In JSON, `operation` holds the variant's name in snake case. Times are Unix seconds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "operation", rename_all = "snake_case", deny_unknown_fields)]
@@ -103,8 +106,12 @@ pub async fn execute_request(host: &impl Host, request: Request) -> Result<Respo
     let mut omitted_tables = Vec::new();
     let kind = match request {
         Request::BackupStart { destination, retention_seconds } => {
-            while !try_start_backup(host, destination.clone(), retention_seconds).await? {}
-            return describe_backup(host).await;
+            for _ in 0..MAX_START_TRY_COUNT {
+                if try_start_backup(host, destination.clone(), retention_seconds).await? {
+                    return describe_backup(host).await;
+                }
+            }
+            return Err(BackupError::Transient("the backup's state changed during each try; use another node".into()));
         }
         Request::BackupStop => {
             if let Some(table) = fetch_table(host, BACKUP_TABLE_NAME).await? {
