@@ -18,6 +18,7 @@
 | An idle link stayed suspect after it had healed, so its peer was never tried as the only possible relay | Seed 3108 | A wide search tries one such peer | `test_search_tries_a_peer_that_was_unreachable_when_it_last_had_traffic` |
 | Replies kept taking a broken relay of the grid that the requests had left | Seed 3194 | Their hops are watched | `test_silent_relay_is_probed_if_the_receiver_of_a_reply_does_not_use_it` |
 | The seal of a record index ignored the size limit of an entry | Seeds 6496, 7481 and 8949 of 2c8f294 | It pauses when the batch is full | `test_seal_pauses_once_the_batch_is_full` |
+| A search for a relay drew shards at random, and for 5 s found none of the only usable machine | Seed 2181 of 80b984e | It tries the connected processes in turn | `test_search_tries_every_connected_peer_before_it_repeats_one` |
 | `KeyConditions` with a `FilterExpression` was refused. Java's DynamoDBMapper sends that. | Its source | It is accepted | `test_boto3_legacy.py` |
 | The free space of a node was that of one shard | Use | The shares are added | `test_node_with_shards_reports_its_whole_volume` |
 | PEM files with a byte order mark were refused | Use | It is skipped | Every process test with TLS |

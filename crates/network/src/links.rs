@@ -61,6 +61,8 @@ struct Link {
     /// The number of rounds of probes since the current path became suspect.
     probe_round_count: Option<u32>,
     next_probe_at: MonotonicTime,
+    /// The number of searches for a relay among all connected peers.
+    wide_search_count: u32,
     /// A frame was sent since the last round of probes.
     has_traffic: bool,
     /// Until then, a frame that took a detour is older than the last direct probe, and its detour is not adopted.
@@ -355,6 +357,9 @@ impl Links {
     /// it, and hundreds of handshakes keep a slow node from answering (journal/251-the-overload-repeated.md).
     fn choose_relays(&mut self, map: &ClusterMap, sparse_grid: Option<&Grid>, node_id: NodeId) -> Vec<NodeId> {
         let grid = sparse_grid.filter(|_| self.rng.usize(..map.nodes.len().max(1)) >= WIDE_SEARCH_WEIGHT);
+        let link = self.links.entry(node_id).or_default();
+        link.wide_search_count += u32::from(grid.is_none());
+        let search_count = link.wide_search_count;
         let end_process_ids = [node_id, self.node_id].map(|id| map.get_process_id(id));
         let can_relay = |relay: &NodeId| {
             !end_process_ids.contains(&map.get_process_id(*relay))
@@ -372,7 +377,13 @@ impl Links {
             let neighbours = list_grid_candidates(map, grid, self.node_id, node_id).filter(is_usable);
             candidates.extend(self.rng.choose_multiple(neighbours, 2));
         }
-        let mut relays = self.rng.choose_multiple(candidates, 2);
+        let mut relays = match grid {
+            Some(_) => self.rng.choose_multiple(candidates, 2),
+            None => {
+                self.rng.shuffle(&mut candidates);
+                select_next_processes(map, candidates, self.node_id.0 ^ node_id.0, search_count)
+            }
+        };
         relays.extend(self.rng.choice(group_peers));
         if grid.is_none() {
             // A link without traffic is not probed, so it can have healed long ago.
@@ -406,6 +417,17 @@ impl Links {
             self.events.push(LinkEvent::FramesLost(relayed_node_id));
         }
     }
+}
+
+/// Returns the first of `candidates` in each of two processes. Successive values of `search_count` give all processes in
+/// turn, in an order that depends on `seed`.
+fn select_next_processes(map: &ClusterMap, mut candidates: Vec<NodeId>, seed: u64, search_count: u32) -> Vec<NodeId> {
+    candidates.sort_by_key(|&id| fastrand::Rng::with_seed(map.get_process_id(id).0 ^ seed).u64(..));
+    candidates.dedup_by_key(|id| map.get_process_id(*id));
+    let first_index = 2 * search_count as usize % candidates.len().max(1);
+    candidates.rotate_left(first_index);
+    candidates.truncate(2);
+    candidates
 }
 
 impl Link {
@@ -492,6 +514,18 @@ mod tests {
         let mut links = Links::new(NodeId(0), 0);
         links.observe_disconnect(NodeId(2), MonotonicTime::default());
         assert_eq!(links.choose_relays(&map, None, NodeId(1)), [NodeId(2)]);
+    }
+
+    #[test]
+    fn test_search_tries_every_connected_peer_before_it_repeats_one() {
+        let (map, _) = build_sparse_cluster(NodeId(0));
+        let mut links = Links::new(NodeId(0), 0);
+        (2..22).for_each(|id| links.observe_frame(NodeId(id), None));
+        let mut relays = FxHashSet::default();
+        for _ in 0..10 {
+            relays.extend(links.choose_relays(&map, None, NodeId(1)));
+        }
+        assert_eq!(relays.len(), 20);
     }
 
     #[test]
