@@ -34,10 +34,14 @@ impl PendingRequest {
     }
 }
 
+/// The rank of a request's try, and whether it has passed the queue of another group. Without the latter, a transaction
+/// would have to win one queue after another, and an overload would serve almost none.
+type Rank = (usize, bool);
+
 #[derive(Default)]
 pub(super) struct RequestQueue {
-    /// By rank of retries, arrival time and insertion order.
-    requests: BTreeMap<(usize, MonotonicTime, u64), Box<PendingRequest>>,
+    /// By rank, arrival time and insertion order.
+    requests: BTreeMap<(Rank, MonotonicTime, u64), Box<PendingRequest>>,
     insertion_count: u64,
     size_bytes: u64,
 }
@@ -54,7 +58,7 @@ impl RequestQueue {
     pub fn push_request(&mut self, pending: PendingRequest) {
         self.insertion_count += 1;
         self.size_bytes += pending.size_bytes;
-        let rank = get_retry_rank(pending.request.get_try_number());
+        let rank = (get_retry_rank(pending.request.get_try_number()), !pending.granted_group_ids.is_empty());
         self.requests.insert((rank, pending.arrived_at, self.insertion_count), Box::new(pending));
     }
 
