@@ -9,6 +9,7 @@ mod fanout;
 mod membership;
 mod overlay;
 mod snapshot;
+mod snapshot_pacer;
 mod store_copy;
 mod transfer;
 

@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 
 use coppicedb_protocol::LogIndex;
 
+use super::snapshot_pacer::SnapshotPacer;
 use super::store_copy::{CopyChunk, StoreCopy};
 use super::{Leadership, reset_progress};
 use crate::context::{Context, NO_RECORD};
@@ -50,6 +51,7 @@ enum Phase {
 struct Stream {
     transfer_id: u64,
     copy: StoreCopy,
+    pacer: SnapshotPacer,
     /// For the first chunk.
     resumed_progress: Option<CopyProgress>,
     next_sequence: u64,
@@ -61,12 +63,13 @@ struct Stream {
 }
 
 impl Stream {
-    fn new(core: &Core, context: &mut Context, staged_progress: Option<CopyProgress>) -> Self {
+    fn new(core: &Core, context: &mut Context, staged_progress: Option<CopyProgress>, disk_bytes: u64) -> Self {
         let resumed_copy = staged_progress.as_ref().and_then(|progress| StoreCopy::resume_copy(core, progress));
         Self {
             transfer_id: context.rng.u64(..),
             resumed_progress: staged_progress.filter(|_| resumed_copy.is_some()),
             copy: resumed_copy.unwrap_or_else(|| StoreCopy::new(core)),
+            pacer: SnapshotPacer::new(context.config.snapshot_chunk_bytes.max(1), disk_bytes, context.now),
             next_sequence: 0,
             is_exhausted: false,
             unacknowledged: VecDeque::new(),
@@ -78,15 +81,17 @@ impl Stream {
 
     fn read_chunk(&mut self, core: &Core, context: &mut Context) -> Option<SnapshotChunk> {
         let max_bytes = context.config.snapshot_chunk_bytes.max(1);
+        let max_entry_bytes = self.pacer.get_chunk_bytes(context.now);
         let may_advance = self.next_sequence == 0
             || (self.pause_ticks == 0
                 && context.snapshot_budget_bytes > 0
                 && self.copy.prepare_chunk(&mut context.storage, max_bytes));
         let CopyChunk { changes, entries, is_last } =
-            self.copy.read_chunk(core, &mut context.storage, max_bytes, may_advance)?;
+            self.copy.read_chunk(core, &mut context.storage, max_bytes, may_advance.then_some(max_entry_bytes))?;
         self.is_exhausted = is_last;
         let transfer_id = self.transfer_id;
         let sequence = self.next_sequence;
+        self.pacer.observe_chunk(sequence, entries.iter().map(StoreEntry::get_size_bytes).sum(), context.now);
         let state = core.get_applied_state();
         let resumed_progress = self.resumed_progress.take();
         let progress = self.copy.get_progress(core);
@@ -123,11 +128,11 @@ fn send_probe(core: &Core, context: &mut Context, target: ReplicaId) {
 
 impl SnapshotSender {
     fn start_stream(&mut self, core: &Core, context: &mut Context, staged_progress: Option<CopyProgress>) {
-        let mut stream = Box::new(Stream::new(core, context, staged_progress));
+        let disk_bytes = context.storage.estimate_disk_bytes(&core.store_id.get_spaces());
+        let mut stream = Box::new(Stream::new(core, context, staged_progress, disk_bytes));
         self.resume_index = stream.resumed_progress.as_ref().map(|progress| progress.position.index);
         // A copy that waited would lose the log from which it resumes.
         let may_be_large = context.large_snapshot_count < MAX_LARGE_SNAPSHOTS || self.resume_index.is_some();
-        let disk_bytes = context.storage.estimate_disk_bytes(&core.store_id.get_spaces());
         let may_be_small = disk_bytes <= MAX_SMALL_STORE_CHUNKS * context.config.snapshot_chunk_bytes as u64;
         let chunk = if may_be_large || may_be_small { stream.read_chunk(core, context) } else { None };
         self.phase = match chunk.filter(|chunk| chunk.is_last || may_be_large) {
@@ -242,6 +247,7 @@ impl Leadership {
             SnapshotOutcome::Received { chunk_count, pause_ticks } => {
                 stream.pause_ticks = pause_ticks;
                 stream.silent_ticks = 0;
+                stream.pacer.observe_acknowledgment(chunk_count, context.now);
                 // The last chunk stays unacknowledged, so its retransmission asks for the outcome of the installation.
                 let is_received = |chunk: &mut SnapshotChunk| chunk.sequence < chunk_count && !chunk.is_last;
                 while let Some(chunk) = stream.unacknowledged.pop_front_if(is_received) {

@@ -81,23 +81,23 @@ impl StoreCopy {
         storage.prepare_scan_step(space, &range, max_bytes)
     }
 
-    /// The chunk has only changes unless `may_advance` is set. Returns `None` if it would be empty, if the log has lost
-    /// an entry that the copy needs, or after a read error.
+    /// The chunk has only changes unless `max_entry_bytes` is given. Returns `None` if it would be empty, if the log has
+    /// lost an entry that the copy needs, or after a read error.
     pub fn read_chunk(
         &mut self,
         core: &Core,
         storage: &mut Storage,
-        max_bytes: usize,
-        may_advance: bool,
+        max_change_bytes: usize,
+        max_entry_bytes: Option<usize>,
     ) -> Option<CopyChunk> {
         if self.index < core.get_log().get_base_index() {
             return None;
         }
         self.collect_changes(core);
-        let changes = self.read_changes(core, storage, max_bytes);
-        if !may_advance || !self.has_sent_all_changes(core) {
+        let changes = self.read_changes(core, storage, max_change_bytes);
+        let Some(max_bytes) = max_entry_bytes.filter(|_| self.has_sent_all_changes(core)) else {
             return (!changes.is_empty()).then_some(CopyChunk { changes, entries: Vec::new(), is_last: false });
-        }
+        };
         let snapshot = storage.create_snapshot(core.store_id.get_spaces());
         let mut cursor = self.cursor.clone();
         let Ok(entries) = snapshot.read_chunk(&mut cursor, max_bytes) else {
