@@ -1,7 +1,7 @@
 //! Sizes the chunks of one snapshot so that they build no queue in front of requests.
 //!
 //! Chunks share their connection and their receiver with all other traffic. They shrink while their round trip exceeds
-//! the shortest one by more than a target, as in LEDBAT. A missing replica is a risk, so a copy that falls behind its
+//! the shortest one by more than a target. A missing replica is a risk, so a copy that falls behind its
 //! schedule uses full chunks whatever the delay is. See `journal/402-failover.md`.
 
 use std::time::Duration;
