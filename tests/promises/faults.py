@@ -57,6 +57,7 @@ class Faults:
         self.rng = rng
         # The latest restorable time after each fault, once the backup runs.
         self.restorable_times: set[int] = set()
+        self.crash_time = 0
 
     def block_links(self, senders: list[Node], receivers: list[Node], is_one_way: bool = False) -> None:
         links = [(sender.index, receiver.index) for sender, receiver in itertools.product(senders, receivers)]
@@ -198,6 +199,11 @@ class Faults:
     def start_backup(self, _: list[Node]) -> None:
         self.cluster.query_json("backup", "start", f"--destination={self.cluster.backup_url}")
 
+    def interrupt_backup(self, nodes: list[Node]) -> None:
+        """The backup has not yet archived `crash_time`, the last whole second before all nodes are killed."""
+        self.crash_time = int(time.time())
+        self.restart_nodes(nodes)
+
     def inject_all(self, has_small_disks: bool) -> None:
         faults: list[Callable[[list[Node]], None]] = []
         faults += [self.kill_two_nodes, self.kill_all_nodes, self.reboot_node, self.reboot_all_nodes]
@@ -209,7 +215,7 @@ class Faults:
         # Puts of one item overlap only while no backup runs, so each mode gets half of the faults.
         faults.insert(len(faults) // 2, self.start_backup)
         # Damage can be found late, so a fault after it could destroy a second copy of the same data.
-        for fault in [*faults, self.damage_files]:
+        for fault in [*faults, self.interrupt_backup, self.damage_files]:
             time.sleep(1)
             nodes = self.rng.sample(self.cluster.data_nodes, len(self.cluster.data_nodes))
             order = [node.index for node in nodes]
@@ -221,14 +227,17 @@ class Faults:
                 self.restorable_times.add(restorable_time)
 
 
-def read_restores(cluster: Cluster, client: list[str], restorable_times: set[int]) -> None:
-    """Restores the last of `restorable_times`, and a time after every write."""
+def read_restores(cluster: Cluster, client: list[str], faults: Faults) -> None:
+    """Restores the last of `restorable_times`, a time after every write, and `crash_time` unless it is in a gap."""
     end_time = int(time.time()) + 2
     wait_until(lambda: cluster.get_restorable_time() >= end_time, f"the backup of end_time={end_time}")
-    for restore_time in [*sorted(restorable_times)[-RESTORE_COUNT:], end_time]:
+    for restore_time in {*sorted(faults.restorable_times)[-RESTORE_COUNT:], faults.crash_time, end_time}:
         flags = [f"--source={cluster.backup_url}", f"--time={restore_time}", f"--table-suffix=-{restore_time}"]
-        cluster.query_json("restore", *flags)
-        subprocess.run([*client, "restored", f"--restore-time={restore_time}"], check=True)
+        result = cluster.run_command("restore", *flags)
+        if result.returncode == 0:
+            subprocess.run([*client, "restored", f"--restore-time={restore_time}"], check=True)
+        elif restore_time in {*faults.restorable_times, end_time} or "is in a gap" not in result.stderr:
+            raise FaultTestError(f"the restore of time={restore_time} failed: {result.stderr}")
 
 
 def check_roles(cluster: Cluster) -> None:
@@ -269,7 +278,7 @@ def run_faults(cluster: Cluster, directory: Path, arguments: argparse.Namespace)
         raise FaultTestError(f"the clients exited with statuses={client_statuses}")
     cluster.wait_until_healthy()
     subprocess.run([*client, "final"], check=True)
-    read_restores(cluster, client, faults.restorable_times)
+    read_restores(cluster, client, faults)
     check_roles(cluster)
     summary_line = (directory / "purlane.log").read_text().splitlines()[-1]
     summary = json.loads(summary_line) if summary_line.startswith("{") else {"error": summary_line}
