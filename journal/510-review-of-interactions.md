@@ -26,6 +26,7 @@
 | `make data-archive` would have replaced the only archive of format 1 | Reading | The name has the format version | |
 
 Seeds 2493 and 2873 were a fault of the simulator. Its operator took a gateway-only node for the successor of a lost node, and never removed that node.
+Seed 9430 of 80b984e was one too. A relay was found after 0.6 s, and records lasted 0.5 s, so an unknown outcome was the right answer. The check now retries such a call within the same deadline.
 
 A probe at each silence of a leader would find a one-way failure after 0.3 s instead of 2.5 s. It was rejected, because an overloaded leader is silent too, and searches for relays add to an overload.
 

@@ -132,7 +132,7 @@ impl Simulation {
     }
 
     /// Returns the time until which a record that is written from now on certainly exists.
-    fn compute_expiry(&self, lifetime: Duration) -> Duration {
+    pub fn compute_expiry(&self, lifetime: Duration) -> Duration {
         self.get_time() + lifetime.mul_f64(1.0 - MAX_CLOCK_DRIFT) - LIFETIME_MARGIN
     }
 

@@ -5,7 +5,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use coppicedb_model::TableId;
 use coppicedb_node::REQUEST_TIMEOUT;
-use coppicedb_protocol::{ClientRequest, ClientResponse, TransactionResult};
+use coppicedb_protocol::{
+    CallIdentity, ClientError, ClientRequest, ClientResponse, ClientResult, TransactionResult, WriteTransaction,
+};
 use futures::future::join_all;
 
 use super::ItemAddress;
@@ -15,6 +17,27 @@ use crate::simulation::Simulation;
 const BURSTS: [(usize, Duration); 2] = [(16, REQUEST_TIMEOUT), (4, Duration::from_millis(1_500))];
 /// No other workload uses this hash key.
 const HASH_KEY: u64 = u64::MAX;
+
+/// Retries `transaction` only if a try has outlasted the records of its outcome. In some profiles their lifetime is
+/// shorter than the search for a relay.
+async fn send_transaction(
+    simulation: &Simulation,
+    mut transaction: WriteTransaction,
+    deadline: Duration,
+) -> Option<ClientResult> {
+    loop {
+        let expires_at = simulation.compute_expiry(simulation.profile.partition.retry_record_lifetime);
+        match simulation.send_request(ClientRequest::Transaction(transaction.clone()), deadline).await {
+            Some(Err(error @ ClientError::Unknown(_)))
+                if error.to_string().contains("has expired")
+                    && (expires_at..deadline).contains(&simulation.get_time()) =>
+            {
+                transaction.call = CallIdentity::new(transaction.call.id, transaction.call.try_number + 1);
+            }
+            result => return result,
+        }
+    }
+}
 
 /// Every transaction puts one item in each of `table_ids`, so it usually spans several groups.
 pub(super) async fn check_contention(simulation: &Simulation, table_ids: &[TableId]) -> Result<()> {
@@ -27,9 +50,9 @@ pub(super) async fn check_contention(simulation: &Simulation, table_ids: &[Table
     let writes: Vec<_> = table_ids.iter().map(|&id| ItemAddress::new(id, HASH_KEY, 0).build_put(0, 0, None)).collect();
     for (transaction_count, timeout) in BURSTS {
         let deadline = simulation.get_time() + timeout;
-        let build_request = |_| ClientRequest::Transaction(simulation.build_transaction(writes.clone()));
-        let requests = (0..transaction_count).map(build_request);
-        for result in join_all(requests.map(|request| simulation.send_request(request, deadline))).await {
+        let calls = (0..transaction_count)
+            .map(|_| send_transaction(simulation, simulation.build_transaction(writes.clone()), deadline));
+        for result in join_all(calls).await {
             let is_committed = matches!(result, Some(Ok(ClientResponse::Transaction(TransactionResult::Committed(_)))));
             ensure!(is_committed, "no progress: a contended transaction got result={result:?} without any fault");
         }
