@@ -24,10 +24,10 @@ const MIN_CAPACITY_FRACTION: f64 = 0.6;
 /// the kernel and the disk, so any leader of its groups would look slow. Spreading that load is the balancer's job.
 const HOT_REQUEST_FACTOR: f64 = 1.5;
 const MIN_HOT_UTILIZATION: f64 = 0.2;
-/// So is one above this multiple of the median prefetch rate, and above `MIN_HOT_PREFETCH_RATE`. Those reads take the
-/// CPU and the disk from its turns.
-const HOT_PREFETCH_FACTOR: f64 = 1.1;
-const MIN_HOT_PREFETCH_RATE: f64 = 2_000.0;
+/// Above this prefetch rate, of the node itself or of the median node, the margin is at least `COLD_READ_MARGIN`. Those
+/// reads delay a node's turns, and the next leader of its groups would have more of them, because its cache is cold.
+const COLD_PREFETCH_RATE: f64 = 1_000.0;
+const COLD_READ_MARGIN: Duration = Duration::from_millis(250);
 
 /// One node, as the local node sees it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -91,13 +91,15 @@ impl Baseline {
     pub fn check_sample(&self, sample: &NodeSample, is_degraded: bool) -> Option<Outlier> {
         let Measurements { turn_duration, usage, request_count, prefetch_rate, .. } = sample.measurements;
         let is_hot = usage.utilization > MIN_HOT_UTILIZATION && request_count > HOT_REQUEST_FACTOR * self.request_count;
-        let has_most_prefetches = prefetch_rate > MIN_HOT_PREFETCH_RATE.max(HOT_PREFETCH_FACTOR * self.prefetch_rate);
-        if (is_hot || has_most_prefetches) && !is_degraded {
+        if is_hot && !is_degraded {
             return None;
         }
         let is_fast = usage.capacity >= MIN_CAPACITY_FRACTION * self.capacity;
         let own_turn_duration = if is_fast { turn_duration.tail } else { Duration::ZERO };
-        let queueing_delay = own_turn_duration.max(self.turn_duration) * QUEUEING_TURN_COUNT;
+        let mut queueing_delay = own_turn_duration.max(self.turn_duration) * QUEUEING_TURN_COUNT;
+        if prefetch_rate.max(self.prefetch_rate) > COLD_PREFETCH_RATE {
+            queueing_delay = queueing_delay.max(COLD_READ_MARGIN);
+        }
         let delays = MARGINS.into_iter().zip(self.delays).map(|((cause, margin), median)| {
             let (reference, margin) = if is_degraded { (median.sustained, margin / 2) } else { (median.tail, margin) };
             let limit = reference * OUTLIER_FACTOR + margin.max(queueing_delay);

@@ -111,8 +111,14 @@ fn test_busy_peers_take_only_the_groups_of_a_far_slower_node() {
 }
 
 #[test]
-fn test_node_with_the_most_cold_reads_is_not_degraded() {
-    for (prefetch_counts, expected_count) in [([9_000, 6_000, 0], 0), ([6_000; 3], 1)] {
+fn test_only_a_far_slower_node_is_degraded_beside_many_cold_reads() {
+    let stalling = Hardware { lateness_ms: 400, ..HEALTHY };
+    for (prefetch_counts, hardware, expected_count) in [
+        ([9_000, 0, 0], PAUSING, 0),
+        ([0, 6_000, 6_000], PAUSING, 0),
+        ([6_000; 3], stalling, 1),
+        ([500; 3], PAUSING, 1),
+    ] {
         let mut mesh = Mesh::new(3);
         let mut degraded_nodes = Vec::new();
         for _ in 0..20 {
@@ -120,7 +126,7 @@ fn test_node_with_the_most_cold_reads_is_not_degraded() {
                 .iter_mut()
                 .zip(prefetch_counts)
                 .for_each(|(monitor, count)| monitor.meter.add_prefetches(count));
-            degraded_nodes = mesh.run_windows(1, &[PAUSING]);
+            degraded_nodes = mesh.run_windows(1, &[hardware]);
         }
         assert_eq!(degraded_nodes.len(), expected_count, "prefetch_counts={prefetch_counts:?}");
     }
