@@ -7,7 +7,7 @@ const MAX_VISITED_COUNT: usize = 64;
 
 /// Reorders `targets`, whose first nodes are the leaders, along chains of groups that each end at a node with at least
 /// two leaders fewer than the chain's start. `leader_counts` also covers the groups that are not in `targets`.
-pub(super) fn balance_leaders(targets: &mut [&mut Vec<NodeIndex>], leader_counts: &mut [u32]) {
+pub(super) fn balance_leaders(targets: &mut [&mut [NodeIndex]], leader_counts: &mut [u32]) {
     let mut led_groups = vec![Vec::new(); leader_counts.len()];
     targets.iter().enumerate().for_each(|(group, target)| led_groups[target[0]].push(group));
     let min_count = targets.iter().flat_map(|target| target.iter()).map(|&node| leader_counts[node]).min().unwrap_or(0);
@@ -31,7 +31,7 @@ pub(super) fn balance_leaders(targets: &mut [&mut Vec<NodeIndex>], leader_counts
 /// Searches breadth first, and returns each group of the chain with its next leader.
 fn find_chain(
     start: NodeIndex,
-    targets: &[&mut Vec<NodeIndex>],
+    targets: &[&mut [NodeIndex]],
     led_groups: &[Vec<usize>],
     leader_counts: &[u32],
 ) -> Option<Vec<(usize, NodeIndex)>> {

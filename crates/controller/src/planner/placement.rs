@@ -117,6 +117,19 @@ impl GroupPlan<'_> {
         }
     }
 
+    /// Returns the part of a data group's target among which its leadership may move. While a lost replica is copied,
+    /// that is the surviving members. The copy can take hours, and resumes under the next leader.
+    fn get_leader_candidates(&mut self, layout: &Layout<'_>) -> Option<&mut [NodeIndex]> {
+        let is_survivor =
+            |node: NodeIndex| layout.nodes[node].is_up && self.record.members.contains(&layout.nodes[node].id);
+        let count = self.target.iter().take_while(|&&node| is_survivor(node)).count();
+        let is_down = |&node_id: &NodeId| layout.find_index(node_id).is_none_or(|node| !layout.nodes[node].is_up);
+        let is_repairing = count > 1
+            && self.record.members.iter().any(is_down)
+            && self.target.iter().all(|&node| layout.nodes[node].is_up);
+        (self.record.id != GroupId::CONTROLLER && (self.is_settled || is_repairing)).then(|| &mut self.target[..count])
+    }
+
     /// Evens out replica counts and peers too if `min_replica_count` is given.
     fn improve_members(&mut self, layout: &mut Layout<'_>, min_replica_count: Option<u32>) {
         let is_data_group = self.record.id != GroupId::CONTROLLER;
@@ -195,8 +208,8 @@ pub fn plan_placement(map: &ClusterMap, observations: &Observations) -> Vec<Plac
             let min_replica_count = layout.nodes.iter().filter(|node| node.is_up).map(|node| node.replica_count).min();
             improve_groups(&mut plans, &mut layout, &mut leader_counts, min_replica_count);
         }
-        let movable_plans = plans.iter_mut().filter(|plan| plan.is_settled && plan.record.id != GroupId::CONTROLLER);
-        balance_leaders(&mut movable_plans.map(|plan| &mut plan.target).collect::<Vec<_>>(), &mut leader_counts);
+        let mut candidates: Vec<_> = plans.iter_mut().filter_map(|plan| plan.get_leader_candidates(&layout)).collect();
+        balance_leaders(&mut candidates, &mut leader_counts);
         let data_plans = plans.iter_mut().filter(|plan| plan.record.id != GroupId::CONTROLLER);
         let successions = data_plans.map(|plan| {
             let load = observations.groups[&plan.record.id].load.get_load();

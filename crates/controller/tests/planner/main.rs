@@ -6,6 +6,7 @@ mod shards;
 mod slow_nodes;
 
 use coppicedb_controller::DiskSpace;
+use coppicedb_controller::planner::{PlacementMove, plan_placement};
 use coppicedb_protocol::*;
 use model::{Leaf, Model, STEP};
 use std::{collections::BTreeSet, time::Duration};
@@ -402,4 +403,28 @@ fn test_nearly_full_disk_sheds_and_receives_nothing() {
         model.converge_placement();
         assert!(model.list_data_groups().all(|group| !group.members.contains(&full_node)), "{case}");
     });
+}
+
+#[test]
+fn test_leaders_are_even_once_one_survivor_has_refilled_two_replicas() {
+    let mut model = Model::new(1, 3, 1);
+    model.map.settings.groups_per_thread = 1;
+    model.converge_placement();
+    let [sender, other, lost] = <[_; 3]>::try_from(Vec::from_iter(model.map.nodes.keys().copied())).unwrap();
+    model.set_state(lost, NodeState::Removed, true);
+    let replacement = model.add_nodes(1, 1)[0];
+    assert_eq!(model.list_data_groups().count(), 6);
+    for (index, group) in model.map.groups.values_mut().enumerate() {
+        let [leader, follower] = if index <= 3 { [sender, other] } else { [other, sender] };
+        group.target_members = vec![leader, follower, replacement];
+        group.members = vec![leader, follower, if index <= 2 { replacement } else { lost }];
+    }
+    for placement_move in plan_placement(&model.map, &model.observations) {
+        if let PlacementMove::SetTarget { group_id, target_members } = placement_move {
+            let group = model.map.groups.get_mut(&group_id).unwrap();
+            assert!(group.members.contains(&target_members[0]), "group_id={group_id}");
+            group.target_members = target_members;
+        }
+    }
+    assert_eq!(model.find_count_range(|group| &group.target_members[..1]), (2, 2));
 }
