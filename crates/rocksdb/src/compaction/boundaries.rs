@@ -3,7 +3,7 @@
 //! Boundaries change rarely, because the older files that cross a new one join two slices until their next merge. They
 //! are not stored: after a restart, the gaps between the files show them.
 
-use super::layout::{Slice, iterate_files, sum_bytes};
+use super::layout::{Slice, TableFile, iterate_files, sum_bytes};
 use crate::engine::METADATA_KEY;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -48,9 +48,9 @@ impl Boundaries {
             || self.iterate_between(lower_key, upper_key).next().is_some()
     }
 
-    /// Returns whether `slice` has a boundary that rewriting its upper runs would newly respect.
-    pub fn can_divide(&self, slice: &Slice<'_>) -> bool {
-        iterate_files(slice.get_upper_runs()).any(|file| {
+    /// Returns a file of the upper runs of `slice` that a rewrite would cut at a newer boundary.
+    pub fn find_divisible_file<'a>(&self, slice: &Slice<'a>) -> Option<&'a TableFile> {
+        iterate_files(slice.get_upper_runs()).find(|file| {
             self.iterate_between(&file.first_key, &file.last_key)
                 .any(|boundary| file.number <= boundary.last_older_file_number)
         })

@@ -174,7 +174,10 @@ impl<'a> Policy<'a> {
         let has_space = total_bytes - deleted_bytes <= self.free_bytes;
         let is_oversized = !has_space || base_bytes > OVERSIZE_FACTOR * self.slice_bytes;
         let is_worth_the_base = size_score >= 0.5 || deleted_bytes as f64 >= MAX_DELETED_SHARE * total_bytes as f64;
-        let runs = if is_oversized && boundaries.can_divide(slice) {
+        let runs = if is_oversized && let Some(file) = boundaries.find_divisible_file(slice) {
+            if !has_space && upper_bytes > self.free_bytes {
+                return (file.size_bytes <= self.free_bytes).then(|| (urgency, Job::new(kind, [file], file.level)));
+            }
             upper_runs
         } else if is_worth_the_base && has_space {
             &slice.runs
@@ -223,6 +226,26 @@ fn plan_move(slices: &[Slice<'_>], may_leave: impl Fn(i32) -> bool) -> Option<Jo
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn test_slice_whose_upper_runs_exceed_the_free_space_is_divided_file_by_file() {
+        let build_file = |number: u8, level, [first_key, last_key]: [u8; 2]| TableFile {
+            number: number.into(),
+            level,
+            first_key: vec![first_key],
+            last_key: vec![last_key],
+            size_bytes: 100,
+            ..TableFile::default()
+        };
+        let base_files = (0..20).map(|number| build_file(number, LAST_LEVEL, [number; 2]));
+        let upper_files = (20..31).map(|number| build_file(number, number.into(), [0, 19]));
+        let layout = Layout::new(base_files.chain(upper_files).collect());
+        let policy = Policy::new(&layout, 100, 900);
+        let mut boundaries = Boundaries::default();
+        policy.fit_boundaries(&mut boundaries);
+        let job = policy.plan_slice_job(&boundaries).expect("writes wait for this slice");
+        assert_eq!((job.file_numbers, job.output_level), (vec![20], 20));
+    }
 
     #[test]
     fn test_merges_take_no_more_than_the_free_space() {
