@@ -41,7 +41,11 @@ class CorruptionListener final : public EventListener {
 
     // With the status cleared, RocksDB accepts further checkpoints and retries the compaction after a second.
     void OnBackgroundError(BackgroundErrorReason reason, Status* status) override {
-        if (reason != BackgroundErrorReason::kCompaction || !status->IsCorruption()) return;
+        if (reason != BackgroundErrorReason::kCompaction) return;
+        // After `NoSpace`, RocksDB refuses compactions until the free space exceeds its reservations, and it never
+        // releases that of a moved file. A failed write of the manifest still needs its recovery.
+        if (status->IsNoSpace() && status->ToString().find(".sst:") != std::string::npos) *status = Status::OK();
+        if (!status->IsCorruption()) return;
         report_error_(context_, status->ToString().c_str());
         *status = Status::OK();
     }
