@@ -116,17 +116,18 @@ class Node:
         except OSError:
             return {}
 
-    def read_metrics(self) -> dict[str, float]:
-        """Returns the sum of each metric's series, by its name without `coppice_`."""
+    def read_metrics(self, labels: str = "") -> dict[str, float]:
+        """Returns the sum of each metric's series whose labels start with `labels`, by its name without `coppice_`."""
         with OPENER.open(f"{self.endpoint}/metrics", timeout=10) as response:
-            samples = re.findall(r"^coppice_(\w+).* (\S+)$", response.read().decode(), re.MULTILINE)
+            text = response.read().decode()
+        samples = re.findall(rf"^coppice_(\w+){re.escape(labels)}.* (\S+)$", text, re.MULTILINE)
         totals: dict[str, float] = {}
         for name, value in samples:
             totals[name] = totals.get(name, 0) + float(value)
         return totals
 
-    def read_metric(self, name: str) -> float:
-        return self.read_metrics().get(name, 0)
+    def read_metric(self, name: str, labels: str = "") -> float:
+        return self.read_metrics(labels).get(name, 0)
 
     def read_cpu_seconds(self) -> float:
         """Returns the user and system time of all threads."""

@@ -46,12 +46,14 @@ def count_redirects(node: Node, table_name: str, refusals: list[Document]) -> di
             if item != key:
                 sys.exit(f"key={key} returned item={item}")
 
+    def read_buckets() -> list[float]:
+        return [node.read_metric("request_redirects_bucket", f'{{le="{bound}"}}') for bound in BUCKETS]
+
     keys = random.sample(range(KEY_COUNT), KEY_COUNT)
-    names = [f'request_redirects_bucket{{le="{bound}"}}' for bound in BUCKETS]
-    before = [node.read_metric(name) for name in names]
+    before = read_buckets()
     with ThreadPoolExecutor(CLIENT_COUNT) as pool:
         list(pool.map(read_keys, (keys[index::CLIENT_COUNT] for index in range(CLIENT_COUNT))))
-    totals = [0, *(round(node.read_metric(name) - count) for name, count in zip(names, before, strict=True))]
+    totals = [0, *(round(after - count) for after, count in zip(read_buckets(), before, strict=True))]
     return {bound: totals[index + 1] - totals[index] for index, bound in enumerate(BUCKETS)}
 
 
