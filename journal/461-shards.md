@@ -38,7 +38,18 @@ a request took 67-72 us against 57-65. At 36,000 item writes/s, the p99 was 82 m
 
 So a shard now has two threads (commit 97813c6), and the balancer and the reserved cores are back. The allocator cache stays. Polling stays deleted.
 
-[Entry 463](463-cpu-for-each-request.md) measures the result.
+## Result
+
+Closed loops of `purlane` with 4,000 players and `make optimized`, alternating on an idle 32-core VM, in thousand item writes/s. [Entry 463](463-cpu-for-each-request.md) has the later changes.
+
+| Commit | Two cores a node | Six cores a node | CPU us for a request |
+| --- | --- | --- | --- |
+| 9f9835b, plaintext between nodes | 58, 59, 57 | 66 | 50-51; 65 |
+| 4de2443, TLS between nodes | 57, 54, 55 | 109, 108, 117 | 47-50; 69-75 |
+| Three separate clusters of it at once, on the same 18 cores | 27 + 26 + 29 | | 84-89 |
+
+Three times the cores give 1.9-2.1 times the rate, against a target of 2.4. The last row suggests that the machine is the limit: clusters that share no software slow each other down more.
+Whether its hyperthreads, its memory or its one disk cause that was not separated. With six cores, 200 us between turns changed the rate by +0.9%, one uncommitted entry by +1.6%, and 1 ms between syncs by -1.4%.
 
 ## What the tests found
 

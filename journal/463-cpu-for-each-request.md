@@ -82,6 +82,22 @@ The old rule moved nothing in the first column. Reads were fastest at 100, 98.
 - **Deltas in the log** were not built. Plain updates are an estimated eighth of the bytes between nodes, and each follower would read the old item from its store (entry 210).
 - Peers now prefer AES-128 to AES-256. That was not timed: all encryption has 2% of the samples.
 
+## Result
+
+`make optimized`, alternating, each with its best client count in limit, in thousands/s. Windows of 3 s vary much, because a checkpoint or a compaction falls into some.
+
+| Commit | Reads | Puts | 4-item transactions | Hot item |
+| --- | --- | --- | --- | --- |
+| 9f9835b, plaintext between nodes | 313, 254, 278 | 110, 99, 108 | 27.0, 22.8, 24.0 | 49, 37, 49 |
+| 4de2443, TLS between nodes | 298, 230, 229 | 105, 96, 56 | 18.2, 20.1, 21.7 | None in limit, 51, 28 |
+| Its CPU us; over the roofline | 19-26; 1.1-1.5x | 52-91; 1.2-2.1x | 253-286; 1.7-1.9x | 99-140 |
+
+**So each core serves no more than before, and transactions less.** The peak of `purlane` is 1-8% lower (entry 461). TLS and the call record of each transaction without a token are new work, but
+the loss on the hot item is not explained. Its slow runs left one or two of the six cores idle.
+
+- **Transactions** saturate the shards' threads while the other threads are half idle. Moving TLS and the peer sockets there could gain an estimated fifth. Entries 131 and 222 gained nothing by it for `purlane`, and it was not built again.
+- **One client's put** takes about ten wake-ups of an idle virtual CPU (entry 221) and one sync. Only polling shortened those much.
+
 ## Wrong guesses
 
 - That the retry index cost a tenth of the CPU. Its lookups have under 1% of the samples of `purlane`. Only the repeated read above mattered.
