@@ -27,4 +27,4 @@ then copies the whole column in order was written but not measured, so streamed 
 
 ## Left
 
-Measure that version. Copying or ingesting files was not built, and restart time, memory and heartbeats of a node with 500 GB were not measured.
+The code was not kept. Streamed snapshots [now resume](425-large-nodes.md), and their [cost to clients](423-disk-budget.md) had another cause.

@@ -33,5 +33,5 @@ Commit 9f9835b had no detection of slow nodes, and has no wait metrics. Its stal
 | Step | Change | Result |
 | --- | --- | --- |
 | 1 | [Entries 423](423-disk-budget.md) and [424](424-cold-reads-at-ten-times.md) | The shards read 0-1 MiB/s at a steady load, and 13 MiB in the first second after a failover. |
-| 2 | A node with 1.1 times the median prefetch rate is not degraded | **Failed.** Evenly loaded nodes were still degraded, five times in 37 minutes. |
+| 2 | A node with 1.1 times the median prefetch rate is not degraded | **Failed.** Evenly loaded nodes were still degraded, eight times in an hour. |
 | 2 | Above 1,000 prefetches a second, the margin for slowness is 250 ms | See [entry 427](427-an-hour-beyond-memory.md). Such a cluster no longer avoids a moderately slow node. |

@@ -53,3 +53,19 @@ So the bytes are within a fifth of what a log-structured store needs, and only t
 | Write of 16 KiB and its sync | 4,000/s | 250 us |
 
 At 18,000 item writes/s, three nodes on this one disk make 18,000 small reads, which are 41% of its time, and move 400 MiB/s, which are another 40%. Their syncs come on top.
+
+## Deleted items
+
+Three nodes with 1 GB each held 500,000 items of 2 KB in 1,270 MiB. Ten seconds after the scans that followed the deletion of 90%, they had 344-352 MiB, and 289-309 once the retry records had expired.
+The store was then 101-113 MiB for 95 of items. The rest is the log's reusable segments, whose size follows `--memory` and not the data.
+
+## What went wrong on full disks
+
+| Fault | How it showed | Change |
+| --- | --- | --- |
+| Spare files were removed in paced steps only | A node refused writes beside 7 GB of them | Beyond their share of the free space, they are removed at once. |
+| Two jobs each planned with all the free space | Compactions failed for lack of it | A running job reserves the size of its inputs. |
+| RocksDB never releases the space that it reserves for a moved file. After one `ENOSPC` it compares that sum with the free space. | After a volume was full for about a second, every compaction was refused from then on, in three runs of three | That error is cleared. No job was refused in three further runs. No test in the repository covers it. |
+| A slice whose upper runs exceeded the free space got no job | A wrong guess for the previous row, found by reading | It is divided file by file. |
+
+A volume of 1,300-1,400 MiB with 1,014 of items still stays full for most of the time. The thresholds count the reserve as free, which matters only where that is an eighth of the volume.
