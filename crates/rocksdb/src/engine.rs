@@ -13,7 +13,7 @@ use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange};
 use coppicedb_storage::{
     BackgroundStatistics, DamageId, DamagedRange, Engine, EngineReader, EngineStatus, OpenError, ScanStep, SpaceId,
-    StorageConfig, StorageError, Visitor, WriteBuffer, WriteLoad,
+    StorageConfig, StorageError, Visitor, WriteBuffer, WriteLoad, is_earlier_checkpoint,
 };
 use rocksdb::{
     DB, DEFAULT_COLUMN_FAMILY_NAME, IngestExternalFileOptions, Options, ReadOptions, SstFileWriter, properties,
@@ -138,7 +138,7 @@ impl RocksEngine {
         }
         let is_update_pending = self.metadata_copy.is_update_pending();
         let is_valid = match self.read_value(&METADATA_KEY) {
-            Ok(Some(metadata)) => is_update_pending || metadata == copy,
+            Ok(Some(metadata)) => metadata == copy || (is_update_pending && !is_earlier_checkpoint(&metadata, &copy)),
             // The block of the metadata is damaged, or was discarded.
             Ok(None) | Err(StorageError::Damaged(_)) => !is_update_pending && self.get_status()?.used_bytes > 0,
             Err(error) => return Err(error),

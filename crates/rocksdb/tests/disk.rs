@@ -215,6 +215,23 @@ fn test_batch_of_cold_reads_returns_each_value_and_the_damage() {
 }
 
 #[test]
+fn test_store_behind_the_metadata_copy_is_damaged_also_during_a_checkpoint() {
+    let directories = Directories::new();
+    let mut opened = directories.open_storage().unwrap();
+    let store_directory = directories.0.path().join("store");
+    let manifest_path = store_directory.join(fs::read_to_string(store_directory.join("CURRENT")).unwrap().trim());
+    let old_manifest = fs::read(&manifest_path).unwrap();
+    complete_checkpoint(&mut opened);
+    drop(opened);
+    fs::write(manifest_path, old_manifest).unwrap();
+    fs::write(directories.0.path().join("log/checkpoint.pending"), b"").unwrap();
+    // Only damage that `open_disk` reports leaves the log, and so the node's id, in use.
+    let result =
+        open_disk(directories.0.path(), directories.1.path(), BUDGET_BYTES, TableIo::Buffered, Default::default());
+    assert!(matches!(result, Err(OpenError::Damaged(_))));
+}
+
+#[test]
 fn test_missing_or_truncated_file_is_damage() {
     let faults: [fn(&Path) -> std::io::Result<()>; 4] = [
         |table_path| fs::remove_file(table_path),

@@ -27,6 +27,12 @@ pub(crate) struct CheckpointMetadata {
     pub state: Bytes,
 }
 
+/// Returns whether both arguments are valid checkpoint metadata, and `metadata` is of an earlier checkpoint.
+pub fn is_earlier_checkpoint(metadata: &Bytes, other_metadata: &Bytes) -> bool {
+    let results = [metadata, other_metadata].map(|bytes| CheckpointMetadata::decode(bytes.clone()));
+    matches!(results, [Ok(checkpoint), Ok(other)] if checkpoint.id < other.id)
+}
+
 impl CheckpointMetadata {
     pub fn encode(&self) -> Vec<u8> {
         let LogPosition { file_number, offset, frame_number, checksum, sequence } = self.position;
