@@ -47,10 +47,13 @@ pub fn find_paths(directory: &Path, pattern: &str) -> Vec<PathBuf> {
 pub fn damage_document(data_directory: &Path, pattern: &str, id: usize) {
     let text = format!("<{id}><{id}>");
     let mut file_count = 0;
-    for path in find_paths(data_directory, pattern) {
-        let contents = fs::read(&path).unwrap();
+    let mut visited_paths = Vec::new();
+    // A running node's compaction can replace a file at any time, so the directory is listed again for each.
+    while let Some(path) = find_paths(data_directory, pattern).into_iter().find(|path| !visited_paths.contains(path)) {
+        visited_paths.push(path.clone());
+        let (Ok(contents), Ok(file)) = (fs::read(&path), fs::File::options().write(true).open(&path)) else { continue };
         if let Some(offset) = contents.windows(text.len()).position(|bytes| bytes == text.as_bytes()) {
-            fs::File::options().write(true).open(path).unwrap().write_all_at(&[b'<' ^ 1], offset as u64).unwrap();
+            file.write_all_at(&[b'<' ^ 1], offset as u64).unwrap();
             file_count += 1;
         }
     }
