@@ -14,3 +14,11 @@ because a disk has to be lost within that second. A directed test now stops both
 
 A joint configuration can end either way, since a placement can be reverted. The `raft` crate ends it only forwards, so the wrapper first restores four ordinary voters
 without letting the crate commit in that state. The two voters follow the learners in the stored configuration, so older records decode unchanged.
+
+## Two moves at once
+
+Seed 4461 of commit d5f27f0 lowered the shard counts of two machines, so two voters of one group were surplus together. The new voter on the second machine was exchanged for the first
+surplus voter in the list, which was on the first machine. The second machine then had two voters of the new configuration, and the loss of its disk ended the group.
+
+A new voter now replaces the surplus voter that is nearest by process, machine and zone. An exchange also ends with the removal of its own outgoing voter, and no longer waits for
+the other move, whose next step would have turned it into four ordinary voters. That can still happen while the outgoing voter leads and has no successor.

@@ -113,6 +113,7 @@ impl Node {
         self.router.apply_map(&map, self.now);
         self.recreated_tables.apply_map(&map, self.now);
         self.peers.network.apply_map(map.clone());
+        self.host.set_locations(map.clone());
         let removed_nodes = map.nodes.values().filter(|node| node.state == NodeState::Removed);
         self.host.set_removed_nodes(removed_nodes.map(|node| node.id));
         let local_nodes = map.nodes.values().filter(|node| self.agent.is_in_own_process(node));

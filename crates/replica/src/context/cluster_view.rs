@@ -1,9 +1,10 @@
 //! What the control plane has told the replicas about the cluster. None of it is stored.
 
 use crate::identity::ReplicaId;
-use coppicedb_protocol::{GroupId, NodeId};
+use coppicedb_protocol::{ClusterMap, GroupId, NodeId};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 /// Orders the voters of a group by how much each should lead. The least is the best.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,6 +22,8 @@ pub(crate) struct ClusterView {
     /// The shards of this process. A restore rolls them back together.
     pub local_nodes: BTreeSet<NodeId>,
     pub degraded_nodes: Vec<NodeId>,
+    /// Only the locations of its nodes are read.
+    pub map: Arc<ClusterMap>,
 }
 
 impl ClusterView {
@@ -30,6 +33,14 @@ impl ClusterView {
 
     pub fn is_removed(&self, id: ReplicaId) -> bool {
         self.removed_nodes.contains(&id.get_node_id())
+    }
+
+    /// Returns in how many of process, machine and zone the nodes of `ids` differ. An unknown node differs in all.
+    pub fn measure_distance(&self, ids: [ReplicaId; 2]) -> u8 {
+        let [Some(left), Some(right)] = ids.map(|id| self.map.nodes.get(&id.get_node_id())) else { return 3 };
+        u8::from(left.process_id != right.process_id)
+            + u8::from(left.machine != right.machine)
+            + u8::from(left.zone != right.zone)
     }
 
     pub fn get_leader_rank(&self, group_id: GroupId, id: ReplicaId) -> LeaderRank {

@@ -11,9 +11,10 @@ mod staging;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use coppicedb_protocol::{GroupId, LogIndex, MonotonicTime, NodeId, encode};
+use coppicedb_protocol::{ClusterMap, GroupId, LogIndex, MonotonicTime, NodeId, encode};
 use coppicedb_storage::{CheckpointId, DamagedRange, LogSequence, Recovery, Storage};
 use rustc_hash::FxHashMap;
 
@@ -227,6 +228,11 @@ impl ReplicaHost {
     /// Sets the nodes that run in this process. A quorum of their replicas proves no more in a rejoin than one replica.
     pub fn set_local_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         self.context.cluster.local_nodes = nodes.into_iter().collect();
+    }
+
+    /// Sets the map that names each node's process, machine and zone. A new voter replaces the nearest surplus one.
+    pub fn set_locations(&mut self, map: Arc<ClusterMap>) {
+        self.context.cluster.map = map;
     }
 
     /// Sets the nodes that are far slower than their peers, which may include this one. They lead only groups that have

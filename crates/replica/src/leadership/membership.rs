@@ -1,7 +1,7 @@
 //! Moves a group's configuration towards its placement, one member at a time.
 //!
 //! Invariant: a new member is a committed learner that holds the entry which added it before it becomes a voter, and a
-//! working voter is removed only after every node of the placement has a voter. A leader never removes itself.
+//! working voter is removed only after its replacement is a voter. A leader never removes itself.
 
 use coppicedb_protocol::NodeId;
 
@@ -11,10 +11,13 @@ use crate::identity::{Configuration, ReplicaId};
 use crate::log::Payload;
 use crate::replica::Core;
 
-/// Returns whether every node of a known placement hosts a voter.
-pub(super) fn is_placement_covered(configuration: &Configuration, placement: &[NodeId]) -> bool {
+/// Returns whether `surplus_id` is being exchanged for a voter of `placement`, or every node of a known placement hosts
+/// a voter.
+pub(super) fn has_replacement(configuration: &Configuration, placement: &[NodeId], surplus_id: ReplicaId) -> bool {
+    let exchange = configuration.exchange.filter(|exchange| exchange.outgoing == surplus_id);
     let has_voter = |&node_id: &NodeId| configuration.find_member(node_id).is_some_and(|id| configuration.is_voter(id));
-    !placement.is_empty() && placement.iter().all(has_voter)
+    exchange.is_some_and(|exchange| placement.contains(&exchange.incoming.get_node_id()))
+        || (!placement.is_empty() && placement.iter().all(has_voter))
 }
 
 impl Leadership {
@@ -50,16 +53,24 @@ impl Leadership {
                 || (is_incoming(member.id) && is_surplus(member.id))
         });
         let ready_learners = current.learners.iter().filter(|&&id| self.is_caught_up(core, id));
-        let replaced_voter = current.voters.iter().copied().find(|&id| is_surplus(id));
-        let is_covered = is_placement_covered(current, placement)
-            && current.voters.iter().all(|&id| is_surplus(id) || !self.is_live(core, id) || self.is_intact(core, id));
+        // With two moves under way, another choice can leave two voters on one machine.
+        let promote_learner = |&id: &ReplicaId| {
+            let surplus_ids = current.voters.iter().copied().filter(|&voter_id| is_surplus(voter_id));
+            let replaced_voter = surplus_ids.min_by_key(|&voter_id| context.cluster.measure_distance([id, voter_id]));
+            current.clone().promote_learner(id, replaced_voter)
+        };
+        let are_voters_intact =
+            current.voters.iter().all(|&id| is_surplus(id) || !self.is_live(core, id) || self.is_intact(core, id));
+        let is_replaced = |id| are_voters_intact && is_surplus(id) && has_replacement(current, placement, id);
+        let outgoing_voter = current.exchange.map(|exchange| exchange.outgoing).filter(|&id| is_replaced(id));
         let surplus_voters = [false, true].into_iter().flat_map(|is_live| {
-            self.members.iter().filter(move |member| is_covered && member.is_live == is_live && is_surplus(member.id))
+            self.members.iter().filter(move |member| member.is_live == is_live && is_replaced(member.id))
         });
 
         (useless_members.map(|member| current.clone().remove_member(member.id)))
+            .chain(outgoing_voter.filter(|&id| id != core.id).map(|id| current.clone().remove_member(id)))
             .chain(self.iterate_installed_replicas().map(|id| current.clone().add_learner(id)))
-            .chain(ready_learners.map(|&id| current.clone().promote_learner(id, replaced_voter)))
+            .chain(ready_learners.map(promote_learner))
             .chain(surplus_voters.map(|member| current.clone().remove_member(member.id)))
             .map(|configuration| current.step_towards(configuration))
             .find(|configuration| configuration.has_quorum(|id| self.is_live(core, id)))

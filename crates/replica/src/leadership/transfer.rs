@@ -5,7 +5,7 @@
 
 use coppicedb_protocol::NodeId;
 
-use super::membership::is_placement_covered;
+use super::membership::has_replacement;
 use super::{Leadership, Member, get_matched_index};
 use crate::context::{Context, NO_RECORD};
 use crate::identity::ReplicaId;
@@ -31,7 +31,7 @@ fn is_better_leader(core: &Core, context: &Context, successor: &Member) -> bool 
     let awaits_replacement = own_rank.is_outside_placement
         && !own_rank.is_degraded
         && !is_preferred
-        && !is_placement_covered(core.get_configuration(), context.cluster.get_placement(core.group_id));
+        && !has_replacement(core.get_configuration(), context.cluster.get_placement(core.group_id), core.id);
     // The wait limits the rate of a group's transfers, also when two nodes disagree about its placement.
     let is_stable = successor.eligible_ticks
         >= Some(if is_preferred { context.election_ticks } else { SUCCESSOR_STABLE_TICKS })

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppicedb_protocol::GroupId;
+use coppicedb_protocol::{ClusterMap, GroupId, NodeRecord};
 use coppicedb_replica::{ReplicaConfig, Role};
 
 use crate::harness::{Cluster, GROUP, MILLISECOND, Operation, SECOND};
@@ -263,6 +263,26 @@ fn test_group_survives_the_loss_of_both_ends_of_a_move() {
     (0..4).for_each(|index| cluster.kill_process(index));
     (1..3).for_each(|index| cluster.start_machine(index));
     cluster.write_durably(GROUP);
+}
+
+#[test]
+fn test_new_voter_replaces_the_surplus_voter_of_its_machine() {
+    for shared_index in [0, 1] {
+        let mut cluster = Cluster::with_group(5, ReplicaConfig::default());
+        let mut map = ClusterMap::default();
+        for (machine, name) in cluster.machines.iter().zip([0, 1, 2, 3, shared_index]) {
+            let record = NodeRecord { machine: name.to_string(), ..NodeRecord::from_id(machine.node_id) };
+            map.nodes.insert(machine.node_id, record);
+        }
+        (0..5).for_each(|index| cluster.get_host(index).set_locations(map.clone().into()));
+        cluster.kill_process(3);
+        cluster.set_placement(GROUP, vec![2, 3, 4]);
+        cluster.run_for(5 * SECOND);
+        assert!(cluster.get_status(2, GROUP).unwrap().voters.contains(&cluster.machines[4].node_id));
+        cluster.kill_process(shared_index);
+        cluster.kill_process(4);
+        cluster.write_durably(GROUP);
+    }
 }
 
 #[test]
