@@ -36,3 +36,5 @@ A pre-split by the controller was not built. It would need stored progress, and 
 
 The same command served 3,910 item writes/s on machines that were 99% busy. 0.08% of the calls failed, the longest intent lived 7.1 s, and the verification was complete.
 That is one run with all four changes. They were not measured one by one, because a run costs 15 core-hours; a scripted test covers the second.
+
+A later commit had an intent of 30.3 s, after the controller's leadership had moved ([401](401-slow-nodes.md)). With that fixed, commit d5f27f0 served 3,905 item writes/s, and its longest intent lived 13.3 s.

@@ -21,6 +21,7 @@ at 8.5 s, and writes still failed at 800 a second. The verification read 24,000 
 | Obsolete table files were kept for reuse on a full disk | One node had 207 of them, 7.1 GB, and 24 MB free. Compactions failed on nine machines. | They are released when space is short. |
 | Nodes were degraded for their own cold reads and compactions | 14 of 20 at some time, for their disk | Such a node counts as hot, not slow. |
 | Replicas then moved off those nodes, onto nearly full disks | 14 of 20 groups at once. The cores were 75% busy at a sixth of the rate. | A destination's free space counts the arriving replicas. |
+| After one compaction had run out of space, RocksDB refused all later ones | Found afterwards on one machine; it may have contributed | Compaction goes on. |
 | The balancer followed noise | 20-30 migrations at any time | It measures its noise. |
 
 None of those changes has run at this size.
