@@ -39,10 +39,12 @@ Passing those transactions to another coordinator was not built; `/health` lets 
 | 1,588 migrations in 70 s of overload | The balancer assumed the noise of independent arrivals, but a saturated cluster serves in bursts | It measures the noise. In the model with 80% noise on 100 nodes, 20,780 leaves moved in a minute before, and under 100 after. |
 | Three slow nodes in one group were never degraded | Each had two healthy peers of four, and needed a majority | Half of the peers suffice |
 | On 1,000 nodes, a node recovered and relapsed within a second, and each new cause published a map | Peers apply the cap to different sets of nodes | Three windows of hysteresis, and the first cause stays |
-| On 1,000 nodes on 100 machines, **an intent lived 30.3 s**, against 7.1 s in [entry 474](474-recovery-storms.md) | Each leader of the controller looked slow, and it reached term 20. The last handoff came 2 s before the load. All nodes dialed the new leader, which also led a data group, and 518 found it unreachable within 26 s. | The controller stays on a degraded node (8e0cfec). **That run was not repeated.** |
+| On 1,000 nodes on 100 machines, **an intent lived 30.3 s**, against 7.1 s in [entry 474](474-recovery-storms.md) | Each leader of the controller looked slow, and it reached term 20. The last handoff came 2 s before the load. All nodes dialed the new leader, which also led a data group, and 518 found it unreachable within 26 s. | The controller stays on a degraded node (8e0cfec). The longest intent of the next run lived 13.3 s. |
 
 ## What remains
 
-- Any election of the controller makes all nodes dial its new leader. On a saturated machine, that would delay its data groups in the same way.
+- Any election of the controller can make most nodes dial its new leader. On a saturated machine, that would delay its data groups in the same way. Pulling the map only from connected peers left the
+  new leader of 400 simulated nodes with 100-125 connections, against 129-156. The simulator shows no such storm either way, so the change was not kept.
+- A node that keeps a third of its CPU is often not degraded. On one machine, p99 then rose 1.8 and 2.1 times.
 - The margins are a few milliseconds, so a lightly loaded cluster of noisy machines degrades many: 65 of those 1,000 nodes while idle. On 100 loaded machines, only the ten with injected pauses or delay were.
 - Two runs of `slow_node.py` on a VM whose host was overloaded say nothing about latency: p99 was 12-1,245 ms before any fault. Even there, the healthy cluster moved no leadership.

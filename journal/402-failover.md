@@ -32,6 +32,9 @@ Chunks now shrink while their round trip exceeds the shortest one by 5 ms. A cop
 | Unlimited, before | 147 | 31.7 s |
 | After | 59 | 32.1 s |
 
+On six other machines, commit d5f27f0 had a p99 of 12-25 ms in every second of the repair, as before the fault. Full replication took 42 s with either commit. The second run had two minutes of earlier load, and so fewer retry records to copy.
+Six nodes on one eight-core machine gained little: the worst second of the repair had 32 ms before and 28 ms after. The earlier of those runs followed 330 s of load, and no call failed in it.
+
 ## Requests on a silent gateway
 
 A request that was sent to a destroyed machine waits for its client's timeout, which is 10 s in `coppice bench`. That made p99 10 s in the two seconds in which those 167 calls were retried.

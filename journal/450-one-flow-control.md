@@ -65,6 +65,8 @@ its own window is, so that window fell to four calls. The reserve makes the targ
 docs/performance.md has the goodput. On 96 one-core machines it was 59% at commit 088723a, with 8,192 connections for each generator. That many can each be refused every 2 s, and the generator
 shares the node's core. The later run had 2,048 connections and the reserve, so it does not show which of the two helped. Recovery takes as long as the backlog of the busiest groups, which serve little more than they are offered.
 
+With the priority for requests that have passed a queue, 50 machines kept 0.46-0.47 item writes for each request. Without it, 100 machines kept 0.35-0.37. The sizes differ, so that is no clean comparison.
+
 Two runs of `overload.py` on a VM whose CPUs waited 0.4-0.7 s for the host for each second that they ran gave 143% and 137%, with one recovery of over 10 s, and 85% and 75%. Their peaks varied fourfold.
 
 ## Size
