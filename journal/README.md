@@ -64,6 +64,8 @@ the commit at which it was written, and a later one on the same subject can repl
 - [090](090-control-plane-at-1000-nodes.md) The control plane at 1,000 slow nodes
 - [140](140-return-of-a-node.md) Give a returning node its own groups back
 - [400](400-failure-domains.md) Repairs that keep the failure domains
+- [401](401-slow-nodes.md) Slow nodes
+- [402](402-failover.md) Failover that spreads, and repairs that build no queue
 - [480](480-truthful-health.md) Health reports that are true
 
 ## Overload and flow control
@@ -81,6 +83,8 @@ the commit at which it was written, and a later one on the same subject can repl
 - [251](251-the-overload-repeated.md) The overload of 1,000 nodes, repeated
 - [300](300-calls-that-failed-after-a-restart.md) Calls that failed after a restart
 - [301](301-waiting-for-admission.md) Make excess requests wait, and refuse only the oldest
+- [450](450-one-flow-control.md) One flow control
+- [452](452-memory-of-multi-item-reads.md) Memory of multi-item reads
 - [474](474-recovery-storms.md) A cold ledger, and a storm of recoveries
 
 ## Network
@@ -113,8 +117,12 @@ the commit at which it was written, and a later one on the same subject can repl
 - [320](320-admission-after-bulk-writes.md) Keep the price of a write near the write amplification
 - [321](321-batched-cold-reads.md) Wait for the disk once for a batch of cold reads
 - [420](420-bounded-turns.md) Bound a turn by its work, not by its result
+- [421](421-stalls-beyond-memory.md) Why a store beyond memory stalled
 - [422](422-tiered-slices.md) Compact the store as tiered slices
+- [423](423-disk-budget.md) Background work yields to clients
+- [424](424-cold-reads-at-ten-times.md) Cold reads with data at ten times the memory
 - [425](425-large-nodes.md) Large nodes, and snapshots that resume
+- [426](426-resident-memory.md) Resident memory within `--memory`
 - [475](475-large-data-on-small-machines.md) Large data on small machines
 
 ## Damage, salvage and backup
@@ -166,6 +174,7 @@ the commit at which it was written, and a later one on the same subject can repl
 - [470](470-verifying-lost-generators.md) Verifying the items of a generator that was lost
 - [471](471-an-unattended-load-test.md) An unattended load test
 - [472](472-new-keys.md) Sort keys that are never reused
+- [476](476-a-thousand-machines.md) Purlane's peak on 1,000 machines
 
 ## Simulator and tests
 
