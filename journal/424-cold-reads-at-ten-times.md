@@ -30,12 +30,12 @@ admission by hash key, without that workload and without a limit. A simulation o
 
 ## What failed
 
-- Sixteen other assignments of priority, time slice and CPU to the threads, switched every 2 s at 15,000 item writes/s. The median second's p99 was 18-31 ms with each, as with the unchanged one.
+- Seventeen assignments of priority, time slice and CPU to the threads, switched every 2 s at 15,000 item writes/s. The median second's p99 was 18-31 ms with each.
 - Waking a second reader for 2-6 jobs instead of 16, and at least 2 ms between syncs. Overloads that outlasted the switches spoiled that comparison, so these remain untested.
 
 ## Roofline
 
-The rate is now served, but at a p99 far above 10 ms. An idle machine took 5.5 of the six cores for it:
+The rate is now served for minutes at best, and at a p99 far above 10 ms. In the best run, an idle machine took 5.5 of the six cores for it:
 
 | Threads | Cores at 18,000 item writes/s |
 | --- | --- |

@@ -31,6 +31,6 @@ No machine here holds 500 GB, so the last column is calculated.
 | Indexes and filters, inferred from the item cache's size | 22 MiB for 6.2 GiB | 1.8 GB |
 | The shard's sum of the files' sizes, on each tick | 0.6 and 1.1 ms with 1,000 and 3,000 files | 4 ms. **Fixed:** compaction sums them. |
 | A group that waits to send its snapshot | By reading the code: a cold chunk on the shard's thread, twice a second | 80 such reads a second. **Fixed:** a large store is recognized by its disk space. |
-| Refill of an empty disk | About 48 MB/s from one idle sender; 13-20 MB/s from a saturated one | From two senders, 1.5 hours when idle and 3.5-5 at the peak |
+| Refill of an empty disk | About 48 MB/s from one idle sender; 4-20 MB/s from a saturated one | From two senders, 1.5 hours when idle and 3.5-17 when saturated |
 
 The refill is the cost that grows too fast. It is linear, but a cluster of three then has two replicas for hours. A larger cluster rebuilds a lost node on many others at once.
