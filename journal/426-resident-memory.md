@@ -20,7 +20,8 @@ If returning huge pages leaves a node above 95% of its limit, it stops using the
 | 128 MB at 20,000 write requests/s for 110 s, on shared cores | 240 | **186, 155** |
 | 256 MB likewise, overloaded | | **264** |
 
-The two runs at 128 MB took 217 and 222 us of CPU for a request, against 182 before. The builds differ in other changes too, so that is an upper bound of the cost.
+The two runs at 128 MB took 217 and 222 us of CPU for a request, against 182 before. The builds differ in other changes too, so the cause is not proven.
+A node that stays near its limit purges every 100 ms, which [probably costs throughput](427-an-hour-beyond-memory.md).
 
 ## Left
 

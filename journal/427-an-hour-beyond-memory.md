@@ -28,9 +28,12 @@ Commit d5f27f0 balances leaders during a repair, and has a wider margin for slow
 | Load | Result |
 | --- | --- |
 | 18,000 item writes/s for five minutes | No drop for 257 s; then 152,749 were dropped. No node was degraded. |
-| 12,600 with a replaced disk, for ten minutes | No node was degraded, and the leaders were even after the second snapshot. **1,326,728 were dropped**, and four of six data groups were copied by the end. |
+| 12,600 with a replaced disk, for ten minutes | No node was degraded, and the leaders were even after the second snapshot. **1,326,728 were dropped**, and the refill took 670 s, until after the load had ended. Every item verified. |
 
 So both changes do what they should, and **the run was worse all the same**. Its build, its store's age and the machine's load differed, and which of them mattered is not known. The hour was not repeated.
+
+In both runs, the same load cost more after the refill than before: point reads took 1.2-1.3 cores instead of 0.9-1.0. The thread that returns memory then took 0.1 cores instead of 0.01-0.03, so the nodes were
+[purging all the time](426-resident-memory.md), and faulting those pages in again. That is a likely part of the cause, and was not tested apart.
 
 ## Left
 
