@@ -93,8 +93,11 @@ The old rule moved nothing in the first column. Reads were fastest at 100, 98.
 | Its CPU us; over the roofline | 19-26; 1.1-1.5x | 52-91; 1.2-2.1x | 253-286; 1.7-1.9x | 99-140 |
 
 **So each core serves no more than before, and transactions less.** The peak of `purlane` is 1-8% lower (entry 461). TLS and the call record of each transaction without a token are new work, but
-the loss on the hot item is not explained. Its slow runs left one or two of the six cores idle.
+the loss on the hot item is not explained. Its slow runs left one or two of the six cores idle. Each began right after another workload. In one longer run on another machine, the rate was 27-36
+for the first four seconds, while leaves split and migrated, and 34-52 afterwards.
 
+- **`purlane` is in limit at 4,500 item writes/s for each core**, against a target of 7,500. A saturated request takes 47-58 us, which is 1.3-1.6 times the roofline. The target needs 80% of the closed-loop
+  peak, and the p99 holds at about 50%. The one run at 5,000 failed, with three times as much compaction as the others. With `new-keys`, the p99 did not grow in 13.5 minutes; one second had 115 ms.
 - **Transactions** saturate the shards' threads while the other threads are half idle. Moving TLS and the peer sockets there could gain an estimated fifth. Entries 131 and 222 gained nothing by it for `purlane`, and it was not built again.
 - **One client's put** takes about ten wake-ups of an idle virtual CPU (entry 221) and one sync. Only polling shortened those much.
 
