@@ -123,6 +123,7 @@ the commit at which it was written, and a later one on the same subject can repl
 - [424](424-cold-reads-at-ten-times.md) Cold reads with data at ten times the memory
 - [425](425-large-nodes.md) Large nodes, and snapshots that resume
 - [426](426-resident-memory.md) Resident memory within `--memory`
+- [427](427-an-hour-beyond-memory.md) An hour with data at ten times the memory
 - [475](475-large-data-on-small-machines.md) Large data on small machines
 
 ## Damage, salvage and backup
