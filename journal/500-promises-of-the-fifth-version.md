@@ -39,6 +39,19 @@ the limits of 5 and 10 minutes in P8 and P9; retention; the proxy configurations
 
 Puts of one item overlap only while no backup runs, so the test starts its backup after half of the faults.
 
+## Runs on one machine
+
+The test had failed twice shortly before 088723a: once because a node exited on a full disk, which was fixed, and once for an unknown reason. None of these runs explains the second failure.
+
+| Test | Build | Seeds | Result |
+| --- | --- | --- | --- |
+| Unchanged | 088723a | 1-3 | Passed |
+| Extended | 088723a | 1-9 | Passed |
+| Extended | 2c8f294 | 1, 10-12 | Passed |
+| With a restore of the second before a crash | 2c8f294 | 1 | **P12 violated,** as in entry 501 |
+| The same | 8e0cfec, with the fix | 1, 13-18 | Passed |
+| The same | d5f27f0 | 1 | Passed |
+
 ## Faults found by following the manuals
 
 | Fault | State |
