@@ -22,3 +22,5 @@ surplus voter in the list, which was on the first machine. The second machine th
 
 A new voter now replaces the surplus voter that is nearest by process, machine and zone. An exchange also ends with the removal of its own outgoing voter, and no longer waits for
 the other move, whose next step would have turned it into four ordinary voters. That can still happen while the outgoing voter leads and has no successor.
+
+Seeds 0 to 9,999 pass at commit 16e7841, which has this change.
