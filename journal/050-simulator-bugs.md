@@ -14,6 +14,8 @@ A seed names a run only at the commit where it failed. Each bug therefore also h
 | 126 and 16 more below 910, at c75123b | Contention bursts | An idle gateway refused writes. Sixteen transactions queued for one item, so their replies took over 200 ms. Admission took that for a congested group and lowered the group's limit towards one call. | The leader reports how long a request waited for an item, and admission leaves that time out. |
 | 1014 and 1127 at d8ae989 | Contention bursts | A gateway that had been paused for 7 or 8 s took the pause for latency, and limited its calls for twice that long afterwards. | The latency that extends a limit is capped at the try timeout. |
 | 7779 at bce7c9a | Contention bursts | A group refused every prepare. It had fenced an attempt while the clocks ran 26 hours ahead, and a fence does not raise the logged high-water mark. Power cuts of all nodes set the clocks back. When the fence expired, the attempt floor rose 26 hours above every clock: 5,071 prepares in 5 s got a conflict vote. Wound-wait and migrations, the first suspects, played no part. | The leader's clock observes the floor when the floor rises and when the leader loads it. Replies carry that clock, so the next attempt is above the floor. The seed still raises the same floor, which now refuses no prepare. |
+| 7585 and 8133 at c11aa87 | Progress | A link was cut in one direction. The leader's own frames hid that for 2.5 s, while the lost tries kept all of the gateway's credits. | The link is probed after 500 ms and 16 round trips (aaef826). Only the campaign covers this. |
+| 3882 at aaef826 | Progress | All power was cut 44 ms after an erased node's replacement became a voter of the controller. No stored map had the new node, so the removal of its predecessor never reached it, and its rejoin waited forever. It had the longest log, so no other replica was electable. | A node forwards its pending removals to a node of its cluster that its map lacks (cb689f6). |
 
 ## In the checks
 
@@ -32,6 +34,11 @@ A seed names a run only at the commit where it failed. Each bug therefore also h
 | d8ae989 | 0..2000 | 1014, 1127 and 1352. With the two changes above, those three pass; the others were not run again. |
 | bce7c9a | 0..10000 | 7779. With its fix, that seed and 0..1500 pass; the others were not run again. |
 | c5e0d44 | 0..10000 | None |
+| c11aa87 | 0..10000 | 7585 and 8133; 2929, 3793, 7030 and 8426, which ed6051b and its parent address |
+| aaef826 | 0..10000 | 3882; 4907, like 3793 |
+| cb689f6 | 0..10000 | None |
+| 3ffe6c9 | 0..10000 | 4907 again |
+| b3d0771 | 0..10000 | 8749, **not fixed**. A final read was refused three times within 0.5 ms, by two gateways above that seed's memory limit of 128 KB. The concurrent final reads of other workloads probably held that memory. |
 
 ## Known gap
 

@@ -24,4 +24,4 @@ at 8.5 s, and writes still failed at 800 a second. The verification read 24,000 
 | After one compaction had run out of space, RocksDB refused all later ones | Found afterwards on one machine; it may have contributed | Compaction goes on. |
 | The balancer followed noise | 20-30 migrations at any time | It measures its noise. |
 
-None of those changes has run at this size.
+[Entry 671](671-a-tenth-of-the-data.md) has the run with those changes.

@@ -57,4 +57,4 @@ All five verified completely, each in 20-26 s. They took 51-92 s on the five sur
 A profile showed why restores did not grow: the nodes were 30-45% busy and SeaweedFS 97%. It sent about 2.3 times the bytes of the items. The bounds of most tasks divided a base file,
 and every task read a block of each of 20 sorted runs. Tasks now end before a base file. With that change and the earliest restorable time, which has 30 s of log, restores took
 31.8, 29.7 and 29.5 s on three machines, and 21.6, 21.0 and 20.5 s on six. The shares of the change and of the shorter log were not separated.
-A long log still costs each task one read for every 16 MB of it. A second level of merging would remove that.
+A long log cost each task one read for every 16 MB of it, until [661](661-backup-gaps-and-long-logs.md).

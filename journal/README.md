@@ -44,6 +44,7 @@ the commit at which it was written, and a later one on the same subject can repl
 - [240](240-thresholds-of-the-balancer.md) Thresholds of the balancer
 - [241](241-pacing-of-migrations.md) What the slowest requests wait for during a migration
 - [310](310-leaves-too-large-to-move.md) Leaves that are too large to move
+- [640](640-spreading-a-viral-range.md) Spreading a viral range over hundreds of machines
 - [311](311-the-slowest-write-between-machines.md) The slowest write of a migration between machines
 - [441](441-bounded-entries-and-messages.md) A seal that could never be sent
 
@@ -66,6 +67,8 @@ the commit at which it was written, and a later one on the same subject can repl
 - [400](400-failure-domains.md) Repairs that keep the failure domains
 - [401](401-slow-nodes.md) Slow nodes
 - [402](402-failover.md) Failover that spreads, and repairs that build no queue
+- [631](631-returns-and-repairs.md) The latency of a node's return and of a repair
+- [633](633-noisy-machines-and-dials.md) Noisy machines, and dials to the controller
 - [480](480-truthful-health.md) Health reports that are true
 
 ## Overload and flow control
@@ -86,6 +89,10 @@ the commit at which it was written, and a later one on the same subject can repl
 - [450](450-one-flow-control.md) One flow control
 - [452](452-memory-of-multi-item-reads.md) Memory of multi-item reads
 - [474](474-recovery-storms.md) A cold ledger, and a storm of recoveries
+- [630](630-recovery-from-overload.md) Recovery from an overload on many machines
+- [632](632-six-four-core-machines.md) Why six four-core machines are not in limit
+- [634](634-slow-recoveries-and-stopped-clocks.md) Slow recoveries, and stopped clocks
+- [670](670-saturated-links.md) Flow control on a saturated link
 
 ## Network
 
@@ -124,7 +131,13 @@ the commit at which it was written, and a later one on the same subject can repl
 - [425](425-large-nodes.md) Large nodes, and snapshots that resume
 - [426](426-resident-memory.md) Resident memory within `--memory`
 - [427](427-an-hour-beyond-memory.md) An hour with data at ten times the memory
+- [620](620-own-table-reader.md) Read cold items without RocksDB
+- [621](621-refill-under-load.md) Why the survivors of a refill dropped requests
+- [622](622-smallest-memory-setting.md) The smallest `--memory` is 256MB
+- [623](623-second-hour-beyond-memory.md) The second hour with data at ten times the memory
 - [475](475-large-data-on-small-machines.md) Large data on small machines
+- [671](671-a-tenth-of-the-data.md) 421 GB on 100 small machines
+- [672](672-the-peak-on-200-cores.md) The peak on 200 cores
 
 ## Damage, salvage and backup
 
@@ -134,6 +147,7 @@ the commit at which it was written, and a later one on the same subject can repl
 - [412](412-transactions-in-a-salvage.md) Transactions in a salvage
 - [413](413-snapshots-as-repairs.md) Snapshots as repairs: built, not adopted
 - [483](483-backup-and-restore.md) Backup and point-in-time restore
+- [661](661-backup-gaps-and-long-logs.md) Backups without a failover gap, and restores of long logs
 
 ## CPU and threads
 
@@ -156,6 +170,11 @@ the commit at which it was written, and a later one on the same subject can repl
 - [332](332-rejected-write-path-changes.md) Changes to the write path that were not kept
 - [461](461-shards.md) Shards: one node for a whole machine
 - [463](463-cpu-for-each-request.md) The CPU for each request, after shards
+- [600](600-the-tail-near-the-peak.md) The tail of `purlane` near its peak
+- [601](601-writes-in-two-hops.md) Writes in two hops
+- [602](602-the-misses-on-one-machine.md) The misses on one machine
+- [610](610-cpu-of-a-transaction.md) The CPU of a transaction
+- [611](611-key-map.md) An ordered map whose lookups overlap
 
 ## Console, security and first use
 
@@ -199,6 +218,8 @@ the commit at which it was written, and a later one on the same subject can repl
 - [340](340-faults-on-separate-machines-fourth-version.md) Faults on separate machines, for the fourth version
 - [500](500-promises-of-the-fifth-version.md) The promises of the fifth version, and their checks
 - [501](501-faults-on-separate-machines-fifth-version.md) Faults on separate machines, for the fifth version
+- [650](650-the-remaining-promises.md) The promises that had no independent check
+- [651](651-faults-and-review-of-the-last-changes.md) Faults on separate machines, and a review of the last changes
 
 ## Reviews
 
@@ -211,3 +232,4 @@ the commit at which it was written, and a later one on the same subject can repl
 - [350](350-review-of-the-fourth-version.md) Review of the fourth version
 - [510](510-review-of-interactions.md) Review of the interactions since 9f9835b
 - [520](520-review-of-structure-and-style.md) Review of the code's structure and style
+- [660](660-second-review.md) Second review: dependencies, the whole change and the caveats

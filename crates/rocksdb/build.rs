@@ -1,7 +1,12 @@
 //! Compiles the code that uses RocksDB's C++ interface against the headers of the linked version.
 
-const SOURCE_PATHS: [&str; 4] =
-    ["src/compaction/adapter.cc", "src/cursor.cc", "src/damage/adapter.cc", "src/tables/adapter.cc"];
+const SOURCE_PATHS: [&str; 5] = [
+    "src/compaction/adapter.cc",
+    "src/cursor.cc",
+    "src/damage/adapter.cc",
+    "src/lookup/filter.cc",
+    "src/tables/adapter.cc",
+];
 
 fn main() {
     let source_directory = std::env::var("DEP_ROCKSDB_CARGO_MANIFEST_DIR").expect("librocksdb-sys sets this variable");

@@ -7,6 +7,7 @@ late it arrives. No machine is needed for the others to go on.
 import json
 import logging
 import random
+import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -18,7 +19,9 @@ from options import Options
 BARRIER_TIMEOUT_SECONDS = 15
 # The machines that try to claim a missing share in each polling interval.
 CANDIDATES_PER_SHARE = 3
-CLAIM_TIMEOUT_SECONDS = 120
+# A machine renews its claim while it works on a share. Otherwise every idle machine would repeat a long one.
+CLAIM_RENEWAL_SECONDS = 15
+CLAIM_TIMEOUT_SECONDS = 60
 COUNTER_PREFIX = "total_"
 
 
@@ -100,7 +103,7 @@ class Coordinator:
     ) -> None:
         """Returns once every share has a result. `run_share` returns one, or None to be called again.
 
-        When no share has been completed for `timeout` seconds, the machines that are done take over the missing ones.
+        When no share has been completed for `timeout` seconds, the machines that are done take over unclaimed ones.
         """
         name = f"shares-{self._barrier_count}"
         if own_index is not None:
@@ -129,17 +132,26 @@ class Coordinator:
             parameters["ExclusiveStartKey"] = page["LastEvaluatedKey"]
 
     def _claim_share(self, share_index: int) -> bool:
-        """Returns whether no other machine has recently taken the share over."""
+        """Returns whether no other machine has recently claimed the share."""
         now = int(time.time())
         parameters = {
             "TableName": self._table,
-            "Item": build_key(f"claims-{self._barrier_count}", share_index) | {"claimed_at": {"N": str(now)}},
+            "Item": self._build_claim(share_index),
             "ConditionExpression": "attribute_not_exists(pk) OR claimed_at < :expired",
             "ExpressionAttributeValues": {":expired": {"N": str(now - CLAIM_TIMEOUT_SECONDS)}},
         }
         return self._database.call_operation("PutItem", parameters) is not None
 
+    def _build_claim(self, share_index: int) -> Document:
+        return build_key(f"claims-{self._barrier_count}", share_index) | {"claimed_at": {"N": str(int(time.time()))}}
+
+    def _renew_claim(self, share_index: int, has_ended: threading.Event) -> None:
+        while not has_ended.wait(CLAIM_RENEWAL_SECONDS):
+            self._call_operation("PutItem", Item=self._build_claim(share_index))
+
     def _complete_share(self, share_index: int, run_share: Callable[[int], Document | None]) -> None:
+        has_ended = threading.Event()
+        threading.Thread(target=self._renew_claim, args=(share_index, has_ended), daemon=True).start()
         while not self.is_share_complete(share_index):
             if (result := run_share(share_index)) is not None:
                 item = build_key(f"results-{self._barrier_count}", share_index) | {
@@ -147,8 +159,9 @@ class Coordinator:
                 }
                 self._call_operation("PutItem", Item=item, ConditionExpression="attribute_not_exists(pk)")
                 self._record_arrival(f"shares-{self._barrier_count}", share_index, {})
-                return
+                break
             time.sleep(self._poll_seconds)
+        has_ended.set()
 
     def _record_arrival(self, name: str, index: int, counters: dict[str, int]) -> None:
         additions = "".join(f", {COUNTER_PREFIX}{counter} :{counter}" for counter in counters)

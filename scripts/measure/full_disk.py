@@ -43,7 +43,7 @@ def measure_deletion(cluster: Cluster, client: RawClient, table_name: str, table
 
 
 def run_measurement() -> None:
-    options = create_parser(__doc__, memory_mib=256).parse_args()
+    options = create_parser(__doc__, memory_mib=352).parse_args()
     if options.parent_directory is None or shutil.disk_usage(options.parent_directory).total > MAX_VOLUME_BYTES:
         sys.exit(
             f"--parent-directory={options.parent_directory} must be on a volume of at most {MAX_VOLUME_BYTES} bytes"

@@ -1,4 +1,4 @@
-"""Starts `coppice node` processes on loopback and founds their cluster, through the command line and HTTP only.
+"""Starts `coppice node` processes on loopback and bootstraps their cluster, through the command line and HTTP only.
 
 The measurements, tests/clients and tests/promises share this module; the two test directories link to it.
 """
@@ -192,9 +192,9 @@ class LocalCluster(Generic[NodeType]):
     def wait_until_replicated(self, timeout_seconds: float = 120) -> float:
         return wait_until_replicated(self.nodes, timeout_seconds)
 
-    def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
-        """Runs a `coppice` command against the first node."""
-        flags = [f"--endpoint={self.endpoints[0]}", *self.credential_flags]
+    def run_command(self, *arguments: str, node_index: int = 0) -> subprocess.CompletedProcess[str]:
+        """Runs a `coppice` command against one node."""
+        flags = [f"--endpoint={self.endpoints[node_index]}", *self.credential_flags]
         return subprocess.run([self.binary, *arguments, *flags], capture_output=True, text=True, check=False)
 
     def query_json(self, *arguments: str) -> dict[str, Any]:

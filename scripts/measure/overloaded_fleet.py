@@ -102,7 +102,7 @@ def measure_run(cluster: Cluster, options: argparse.Namespace) -> Summary:
 
 
 def run_measurement() -> None:
-    parser = create_parser(__doc__, memory_mib=256)
+    parser = create_parser(__doc__, memory_mib=352)
     parser.add_argument("--nodes", type=int, default=200, help="number of nodes, at least 100")
     parser.add_argument("--write-rate", type=int, default=40, help="offered item writes per second for each node")
     parser.add_argument("--concurrency", type=int, default=12, help="the most requests in flight for each node")

@@ -31,15 +31,21 @@ def find_first_port() -> int:
 
 
 @contextmanager
-def start_cluster(binary: str, directory: Path) -> Iterator[Cluster]:
-    """Runs the nodes with their files in `directory`, and stops them on exit."""
+def create_cluster(binary: str, directory: Path) -> Iterator[Cluster]:
+    """Yields nodes that are not started, with their files in `directory`, and stops them on exit."""
     cluster = LocalCluster(binary, directory, directory / "runtime", Node)
     first_port = find_first_port()
     for index in range(NODE_COUNT):
         flags = build_address_flags(range(first_port, first_port + NODE_COUNT), index)
         cluster.add_node(flags | {"--threads": 2, "--memory": "512MB", "--split-size": SPLIT_SIZE})
     try:
-        cluster.bootstrap_cluster()
         yield cluster
     finally:
         cluster.kill_nodes()
+
+
+@contextmanager
+def start_cluster(binary: str, directory: Path) -> Iterator[Cluster]:
+    with create_cluster(binary, directory) as cluster:
+        cluster.bootstrap_cluster()
+        yield cluster

@@ -10,7 +10,7 @@ from pathlib import Path
 import boto3
 import pytest
 from botocore.config import Config
-from botocore.exceptions import ClientError
+from botocore.exceptions import ClientError, ConnectionClosedError
 
 from node_process import is_listening, wait_until
 from tables import build_item, expect_error
@@ -62,8 +62,9 @@ def test_signed_requests_avoid_a_stopped_node(program, cluster, table, tmp_path)
 
 
 @pytest.mark.parametrize("program", FILE_NAMES)
-def test_sent_request_is_not_resent(program, tmp_path):
+def test_sent_request_is_not_resent_and_restarted_nodes_are_used(program, tmp_path):
     bodies = []
+    crash_count = 6
 
     class CrashingNode(BaseHTTPRequestHandler):
         def do_GET(self):
@@ -72,14 +73,19 @@ def test_sent_request_is_not_resent(program, tmp_path):
 
         def do_POST(self):
             bodies.append(self.rfile.read(int(self.headers["content-length"])))
+            if len(bodies) > crash_count:
+                self.do_GET()
 
     with ThreadingHTTPServer(("127.0.0.1", 0), CrashingNode) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        addresses = [f"127.0.0.1:{server.server_port}"] * 3
-        with start_proxy(program, tmp_path, addresses) as client, pytest.raises(ClientError, match="502"):
+        with start_proxy(program, tmp_path, [f"127.0.0.1:{server.server_port}"] * 3) as client:
+            for _ in range(crash_count):
+                # haproxy closes a client's reused connection instead of responding.
+                with pytest.raises((ClientError, ConnectionClosedError), match=r"502|closed"):
+                    client.put_item(TableName="inventory", Item=build_item("a", 1))
+            assert len(bodies) == crash_count
             client.put_item(TableName="inventory", Item=build_item("a", 1))
         server.shutdown()
-    assert len(bodies) == 1
 
 
 def test_signature_error_names_a_changed_host_header(cluster, tmp_path):

@@ -17,6 +17,8 @@ assert.ok(COPPICE_BINARY && CHROMIUM, "COPPICE_BINARY and CHROMIUM must be set; 
 const TIMEOUT_MS = 120_000;
 const [FIRST_PORT, END_PORT] = [9500, 9600];
 const MAX_START_ATTEMPT_COUNT = 5;
+/** No port is used twice, because the nodes of clusters whose ports overlap join each other. */
+let nextPort = randomInt(FIRST_PORT, END_PORT);
 /** The browser resolves it to 127.0.0.1, but does not treat its pages as secure contexts. */
 export const REMOTE_HOST = "console.test";
 
@@ -41,11 +43,12 @@ export function startProcess(commandArguments) {
 
 /** @param {number} nodeCount @param {{ id: string, secret: string }} [accessKey] */
 export async function startCluster(nodeCount, accessKey) {
-  // A start fails if one of its random ports is taken.
+  // A start fails if one of its ports is taken.
   for (let attempt = 0; attempt < MAX_START_ATTEMPT_COUNT; attempt++) {
     const directory = mkdtempSync(join(tmpdir(), "coppice-console-"));
     const options = [`--data-dir=${directory}/data`, `--runtime-dir=${directory}/runtime`, `--nodes=${nodeCount}`];
-    options.push(`--port=${randomInt(FIRST_PORT, END_PORT - nodeCount)}`, "--threads=1", "--memory=256MB");
+    options.push(`--port=${nextPort}`, "--threads=1", "--memory=256MB");
+    nextPort += nodeCount;
     if (accessKey) {
       const content = `[default]\naws_access_key_id = ${accessKey.id}\naws_secret_access_key = ${accessKey.secret}\n`;
       writeFileSync(join(directory, "credentials"), content);

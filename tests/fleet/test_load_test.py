@@ -46,7 +46,7 @@ class LoadTest(unittest.TestCase):
         flags += f" --key-directory=. --data-directory=data-{index} --output-directory=results/{index}"
         flags += f" --players=10 --write-rate=100 --phases={phases}"
         runtime_directory = self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm"))
-        variables = {"COPPICE_THREADS": "1", "COPPICE_MEMORY": "128MB", "COPPICE_RUNTIME_DIR": runtime_directory}
+        variables = {"COPPICE_THREADS": "1", "COPPICE_MEMORY": "256MB", "COPPICE_RUNTIME_DIR": runtime_directory}
         process = subprocess.Popen(
             [SCRIPT_DIRECTORY / "load-test", f"--coppice={BINARY}", *flags.split()],
             cwd=self.directory,

@@ -24,8 +24,8 @@ from sdk import Endpoints, Sdk, Signer, VectorClock
 DATA_NODE_COUNT, NODE_COUNT = 5, 6
 PEER_PORT_OFFSET, PROXY_PORT_OFFSET = 10, 20
 RECOVERY_TIMEOUT_SECONDS = 120
-ONE_SHARD_FLAGS = {"--threads": 1, "--memory": "128MB"}
-TWO_SHARD_FLAGS = {"--threads": 4, "--memory": "256MB"}
+ONE_SHARD_FLAGS = {"--threads": 1, "--memory": "256MB"}
+TWO_SHARD_FLAGS = {"--threads": 4, "--memory": "368MB"}
 COUNTER_NAMES = {
     f"coppice_{name}_total"
     for name in (

@@ -44,19 +44,38 @@ impl Block {
         Ok(block)
     }
 
-    pub async fn read_content(&self, archive: &impl Archive) -> Result<Bytes> {
-        let content = archive.get_object(&self.object_name, Some(self.offset..self.offset + self.size_bytes)).await?;
-        if xxh3_64(&content) == self.checksum { Ok(content) } else { Err(create_damage_error(&self.object_name)) }
+    fn get_end_offset(&self) -> u64 {
+        self.offset + self.size_bytes
+    }
+
+    /// Returns the verified content, given the `bytes` of the object from `start_offset` on.
+    pub fn extract_content(&self, bytes: &Bytes, start_offset: u64) -> Result<Bytes> {
+        match bytes.get((self.offset - start_offset) as usize..(self.get_end_offset() - start_offset) as usize) {
+            Some(content) if xxh3_64(content) == self.checksum => Ok(bytes.slice_ref(content)),
+            _ => Err(create_damage_error(&self.object_name)),
+        }
     }
 
     pub async fn read_value<T: DeserializeOwned>(&self, archive: &impl Archive) -> Result<T> {
-        decode(&self.read_content(archive).await?).map_err(|_| create_damage_error(&self.object_name))
+        let contents = read_blocks(archive, std::slice::from_ref(self)).await?;
+        decode(&contents[0]).map_err(|_| create_damage_error(&self.object_name))
     }
 }
 
-/// Returns the contents in the order of `blocks`.
+/// Returns the contents in the order of `blocks`. Adjacent blocks of an object take one request.
 pub(crate) async fn read_blocks(archive: &impl Archive, blocks: &[Block]) -> Result<Vec<Bytes>> {
-    stream::iter(blocks).map(|block| block.read_content(archive)).buffered(REQUEST_CONCURRENCY).try_collect().await
+    let is_adjacent =
+        |left: &Block, right: &Block| left.object_name == right.object_name && left.get_end_offset() == right.offset;
+    let read_adjacent_blocks = async |blocks: &[Block]| {
+        let range = blocks[0].offset..blocks[blocks.len() - 1].get_end_offset();
+        let bytes = archive.get_object(&blocks[0].object_name, Some(range)).await?;
+        blocks.iter().map(|block| block.extract_content(&bytes, blocks[0].offset)).collect::<Result<Vec<_>>>()
+    };
+    stream::iter(blocks.chunk_by(is_adjacent))
+        .map(read_adjacent_blocks)
+        .buffered(REQUEST_CONCURRENCY)
+        .try_concat()
+        .await
 }
 
 /// Deletes the objects below `directory` whose name is selected.

@@ -14,9 +14,11 @@ use coppicedb_model::{KeySchema, TableId};
 use coppicedb_protocol::{BACKUP_TABLE_NAME, TableSettings, Timestamp, is_valid_table_name};
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
+use std::ops::RangeInclusive;
 
 /// Each try fails on a node that is slower than a round.
 const MAX_START_TRY_COUNT: u32 = 3;
+const DEFAULT_RETENTION_SECONDS: u64 = 7 * 24 * 3_600;
 
 /// In JSON, `operation` holds the variant's name in snake case. Times are Unix seconds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,7 +28,8 @@ pub enum Request {
     /// Answered by `Backup`, like the next two.
     BackupStart {
         destination: Location,
-        retention_seconds: u64,
+        /// `None` keeps that of the last backup to `destination`, or else selects 7 days.
+        retention_seconds: Option<u64>,
     },
     BackupStop,
     BackupStatus,
@@ -75,6 +78,9 @@ pub struct BackupStatus {
     pub retention_seconds: Option<u64>,
     pub earliest_restorable_time: Option<u64>,
     pub latest_restorable_time: Option<u64>,
+    /// The latest ranges of seconds between those two times that are not restorable.
+    #[serde(default)]
+    pub gaps: Vec<RangeInclusive<u64>>,
     /// Why `latest_restorable_time` is not advancing.
     pub problem: Option<String>,
 }
@@ -151,20 +157,22 @@ async fn load_job(host: &impl Host) -> Result<StoredState<Job>> {
 }
 
 async fn describe_backup(host: &impl Host) -> Result<Response> {
-    let status = load_backup(host).await?.map(|backup| BackupStatus {
+    let Some(backup) = load_backup(host).await? else { return Ok(Response::Backup(BackupStatus::default())) };
+    let earliest_restorable_time = backup.bases.first().map(|base| base.first_unix_seconds);
+    Ok(Response::Backup(BackupStatus {
         is_running: backup.is_running(&host.get_map()),
-        earliest_restorable_time: backup.bases.first().map(|base| base.first_unix_seconds),
+        earliest_restorable_time,
         latest_restorable_time: backup.latest_point.map(|point| point.unix_seconds),
+        gaps: backup.gaps.into_iter().filter(|gap| Some(*gap.start()) > earliest_restorable_time).collect(),
         destination: Some(backup.destination.url),
         retention_seconds: Some(backup.retention_seconds),
         problem: backup.problem,
-    });
-    Ok(Response::Backup(status.unwrap_or_default()))
+    }))
 }
 
 /// Starting a running backup again changes its retention and its credentials. Returns false if the state has changed
 /// meanwhile, as it does with every round.
-async fn try_start_backup(host: &impl Host, destination: Location, retention_seconds: u64) -> Result<bool> {
+async fn try_start_backup(host: &impl Host, destination: Location, retention_seconds: Option<u64>) -> Result<bool> {
     let archive = host.open_archive(&destination)?;
     let map = host.get_map();
     let cluster_name = format!("{:016x}", map.cluster_id);
@@ -174,6 +182,9 @@ async fn try_start_backup(host: &impl Host, destination: Location, retention_sec
     }
     let mut state = StoredState::<Option<Backup>>::load(host, open_state_table(host).await?, BACKUP_STATE_NAME).await?;
     let epoch = fetch_table(host, BACKUP_TABLE_NAME).await?.filter(|table| !table.is_deleting).map(|table| table.id);
+    let previous = state.value.as_ref().filter(|backup| backup.destination.url == destination.url);
+    let retention_seconds =
+        retention_seconds.or(previous.map(|backup| backup.retention_seconds)).unwrap_or(DEFAULT_RETENTION_SECONDS);
     if let Some(backup) = state.value.as_mut().filter(|backup| Some(backup.epoch) == epoch) {
         if backup.destination.url != destination.url {
             let message = format!("a backup to {} is running; stop it first", backup.destination.url);
@@ -192,6 +203,7 @@ async fn try_start_backup(host: &impl Host, destination: Location, retention_sec
         manifest_name: None,
         bases: Vec::new(),
         latest_point: None,
+        gaps: Vec::new(),
         problem: None,
     });
     let marker_name = backup.get_names(0).get_marker_name();

@@ -1,20 +1,26 @@
 //! Runs the coordinators on the node that leads the controller, and the workers on every node.
 
 use crate::job::{JOB_STATE_NAME, run_job};
+use crate::points::{Samples, collect_samples};
 use crate::rounds::{BACKUP_STATE_NAME, run_rounds};
 use crate::state::{StoredState, find_state_table};
 use crate::task::run_workers;
 use crate::{Host, Result};
 use coppicedb_protocol::GroupId;
-use futures_util::future::{Either, join3, select};
+use futures_util::future::{Either, join4, select};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{pin::pin, time::Duration};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
+/// Returns the index of this node among the members of the controller's group, whose leader is the first.
+pub(crate) fn find_controller_rank(host: &impl Host) -> Option<usize> {
+    let node_id = host.get_node_id();
+    host.get_map().groups.get(&GroupId::CONTROLLER)?.members.iter().position(|&member| member == node_id)
+}
+
 fn is_coordinator(host: &impl Host) -> bool {
-    let map = host.get_map();
-    map.groups.get(&GroupId::CONTROLLER).and_then(|group| group.members.first()) == Some(&host.get_node_id())
+    find_controller_rank(host) == Some(0)
 }
 
 /// Repeats `coordinate` on the stored state `name` whenever this node is the coordinator.
@@ -40,7 +46,9 @@ async fn run_coordinator<T: Default + Serialize + DeserializeOwned>(
 
 /// Does this node's part of backups and jobs, for ever.
 pub async fn run_node(host: &impl Host) {
-    let backup = run_coordinator(host, BACKUP_STATE_NAME, async |state| Box::pin(run_rounds(host, state)).await);
+    let samples = Samples::default();
+    let backup =
+        run_coordinator(host, BACKUP_STATE_NAME, async |state| Box::pin(run_rounds(host, &samples, state)).await);
     let job = run_coordinator(host, JOB_STATE_NAME, async |state| Box::pin(run_job(host, state)).await);
-    join3(backup, job, run_workers(host)).await;
+    join4(backup, job, collect_samples(host, &samples), run_workers(host)).await;
 }

@@ -4,9 +4,10 @@
 //! timestamp is at or below one of its points.
 
 use crate::block::{Block, create_damage_error};
-use crate::{Archive, BackupError, Host, Result, format_unix_time};
+use crate::{Archive, BackupError, Host, ObjectInfo, Result, format_unix_time};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{GroupId, LogPosition, TableRecord, Timestamp, decode, encode_into};
+use futures_util::{StreamExt, future::ready, stream};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{ops::RangeInclusive, sync::Arc};
@@ -17,6 +18,7 @@ const FORMAT_VERSION: u8 = 1;
 pub(crate) const MARKER_DIRECTORY: &str = "backups";
 const MANIFEST_DIRECTORY: &str = "manifests";
 const DATA_DIRECTORY: &str = "data";
+const MANIFEST_READ_CONCURRENCY: usize = 64;
 
 /// Names the objects that belong to one manifest.
 #[derive(Clone, Serialize, Deserialize)]
@@ -132,6 +134,26 @@ impl Manifest {
     }
 }
 
+/// Returns the base of the manifest `name`, which has a point, and the segments from the start of that base on.
+pub(crate) async fn read_manifest_chain(archive: &impl Archive, name: &str) -> Result<(Base, Vec<Block>)> {
+    let mut manifest = Manifest::read_object(archive, name).await?;
+    let base = manifest.base.take().expect("a manifest with a point has a base");
+    // A day has 17,000 manifests, so those of a listing are read ahead. It also has those of deposed coordinators.
+    let numbers = base.first_manifest_number..manifest.number;
+    let mut objects = archive.list_objects(name.rsplit_once('/').unwrap_or_default().0).await?;
+    objects.retain(|object| parse_name_numbers(&object.name).next().is_some_and(|number| numbers.contains(&number)));
+    objects.sort_unstable_by(|left, right| right.name.cmp(&left.name));
+    let read_manifest = async |object: ObjectInfo| (Manifest::read_object(archive, &object.name).await, object.name);
+    let mut results = stream::iter(objects).map(read_manifest).buffered(MANIFEST_READ_CONCURRENCY);
+    let mut segments = std::mem::take(&mut manifest.segments);
+    while let Some(name) = manifest.previous_name.filter(|_| manifest.number > base.first_manifest_number) {
+        let result = results.by_ref().filter(|(_, listed_name)| ready(*listed_name == name)).next().await;
+        manifest = result.ok_or_else(|| BackupError::Permanent(format!("the object {name} is missing")))?.0?;
+        segments.append(&mut manifest.segments);
+    }
+    Ok((base, segments))
+}
+
 /// Returns the point of `unix_seconds`, or else the latest of all, with its manifest and that manifest's name.
 /// Manifests are ordered by their names, because a wall clock that was ahead has left points with future times.
 pub(crate) async fn find_point(archive: &impl Archive, unix_seconds: Option<u64>) -> Result<(Point, Manifest, String)> {
@@ -146,7 +168,6 @@ pub(crate) async fn find_point(archive: &impl Archive, unix_seconds: Option<u64>
         return Err(BackupError::Permanent("the source has no restorable backup".into()));
     };
     let unix_seconds = unix_seconds.unwrap_or(latest);
-    // A failover of the coordinator leaves seconds without a point.
     let mut known_seconds: BTreeSet<u64> = candidates.values().flat_map(|&(first, last)| [first, last]).collect();
     candidates.retain(|_, &mut (first, last)| (first..=last).contains(&unix_seconds));
     if let Some((name, _)) = candidates.pop_last() {

@@ -5,52 +5,20 @@
 //! their commit timestamp is not above the point's. A change that follows a skipped one held the item together with it,
 //! so the two commute.
 
-use crate::block::{Block, RangeBlock, divide_into_batches, read_blocks};
+use crate::block::{Block, RangeBlock, read_blocks};
 use crate::dynamodb_format::{DataFile, write_data_file};
 use crate::job::Progress;
 use crate::loading::load_items;
-use crate::manifest::{Manifest, Point};
+use crate::manifest::{Point, read_manifest_chain};
+use crate::parts::{assign_blocks, divide_ranges};
+use crate::sorting::{LogSort, SortTask, is_superseding};
 use crate::task::Task;
 use crate::{Archive, BackupError, Host, Location, Result};
 use bytes::Bytes;
 use coppicedb_model::{Change, Item, Key, KeyRange, TableId, WriteAction, WriteKind};
-use coppicedb_protocol::{BasePage, ChangeRecord, Timestamp, encode_into, get_encoded_bytes, iterate_stored};
+use coppicedb_protocol::{BasePage, ChangeRecord, Timestamp, iterate_stored};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct SortTask {
-    segments: Vec<Block>,
-    output_directory: String,
-}
-
-/// Returns the content of the object `name`, and its blocks.
-fn sort_records(segments: &[Bytes], name: &str, block_bytes: usize) -> (Vec<u8>, Vec<RangeBlock>) {
-    let mut records: Vec<ChangeRecord> = segments.iter().flat_map(|segment| iterate_stored(segment)).collect();
-    records.sort_unstable_by(|left, right| left.key.cmp(&right.key));
-    let mut content = Vec::new();
-    let mut blocks = Vec::new();
-    for batch in divide_into_batches(records, block_bytes as u64, |record| get_encoded_bytes(record) as u64) {
-        let offset = content.len();
-        batch.iter().for_each(|record| encode_into(record, &mut content));
-        let end = coppicedb_model::get_next_key(&batch[batch.len() - 1].key);
-        let range = KeyRange { start: batch[0].key.clone(), end };
-        blocks.push(RangeBlock { range, block: Block::new(name, offset, &content[offset..]) });
-    }
-    (content, blocks)
-}
-
-impl SortTask {
-    pub async fn sort_segments(self, host: &impl Host, archive: &impl Archive) -> Result<Vec<RangeBlock>> {
-        let segments = read_blocks(archive, &self.segments).await?;
-        let name = format!("{}/{:016x}", self.output_directory, host.generate_id());
-        let object_name = name.clone();
-        let block_bytes = host.get_config().get_chunk_bytes();
-        let (content, blocks) = host.run_blocking(move || sort_records(&segments, &object_name, block_bytes)).await;
-        archive.put_object(&name, content.into()).await?;
-        Ok(blocks)
-    }
-}
 
 /// Where the items of an archived table go.
 #[derive(Clone, Serialize, Deserialize)]
@@ -70,8 +38,10 @@ pub(crate) struct MergeTask {
 
 /// Returns the item after `records`, which are one key's changes since its page, in sequence order.
 fn replay_changes(mut item: Option<Item>, records: Vec<ChangeRecord>, timestamp: Timestamp) -> Result<Option<Item>> {
+    // The sort drops superseded changes only within each run, so those that remain can have gaps.
+    let first_index = records.iter().rposition(|record| is_superseding(record, timestamp)).unwrap_or(0);
     let mut has_skipped = false;
-    for record in records {
+    for record in records.into_iter().skip(first_index) {
         if record.timestamp > timestamp {
             has_skipped = true;
             continue;
@@ -139,34 +109,6 @@ impl MergeTask {
     }
 }
 
-/// Divides each table of `sinks` into ranges with about `task_bytes` of `blocks`, whose flags mark the base files. Both
-/// tasks read a file that a bound divides, so a range takes up to twice that size to end before one.
-fn divide_tables(
-    sinks: &BTreeMap<TableId, Sink>,
-    mut blocks: Vec<(&RangeBlock, bool)>,
-    task_bytes: u64,
-) -> Vec<KeyRange> {
-    blocks.sort_unstable_by_key(|(block, _)| &block.range.start);
-    let mut bounds: Vec<Key> = Vec::new();
-    let mut size_bytes = 0;
-    for (RangeBlock { range, block }, is_base_file) in blocks {
-        if size_bytes >= if is_base_file { task_bytes } else { 2 * task_bytes } {
-            bounds.push(range.start.clone());
-            size_bytes = 0;
-        }
-        size_bytes += block.size_bytes;
-    }
-    bounds.extend(sinks.keys().map(|table_id| table_id.get_range()).flat_map(|range| [range.start, range.end]));
-    bounds.sort_unstable();
-    bounds.dedup();
-    let ranges = bounds.windows(2).map(|pair| KeyRange { start: pair[0].clone(), end: pair[1].clone() });
-    let is_selected = |range: &KeyRange| {
-        let table_id = TableId::from_key(&range.start);
-        sinks.contains_key(&table_id) && table_id.get_range().contains(&range.start)
-    };
-    ranges.filter(is_selected).collect()
-}
-
 /// A point of an archive.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ArchivedPoint {
@@ -178,18 +120,6 @@ pub(crate) struct ArchivedPoint {
 }
 
 impl ArchivedPoint {
-    /// Returns the base's files, and the segments since the base's start.
-    async fn list_blocks(&self, archive: &impl Archive) -> Result<(Vec<RangeBlock>, Vec<Block>)> {
-        let mut manifest = Manifest::read_object(archive, &self.manifest_name).await?;
-        let base = manifest.base.take().expect("a manifest with a point has a base");
-        let mut segments = std::mem::take(&mut manifest.segments);
-        while let Some(name) = manifest.previous_name.filter(|_| manifest.number > base.first_manifest_number) {
-            manifest = Manifest::read_object(archive, &name).await?;
-            segments.append(&mut manifest.segments);
-        }
-        Ok((base.index.read_value(archive).await?, segments))
-    }
-
     /// Sorts the log, and returns the tasks that send each table's items to its sink.
     pub async fn plan_merges(
         &self,
@@ -198,28 +128,41 @@ impl ArchivedPoint {
         progress: &Progress,
     ) -> Result<Vec<MergeTask>> {
         let task_bytes = host.get_config().get_task_bytes();
-        let (base_files, segments) = self.list_blocks(&host.open_archive(&self.source)?).await?;
-        let batches = divide_into_batches(segments, task_bytes, |segment| segment.size_bytes);
-        let create_sort =
-            |segments| Task::Sort(SortTask { segments, output_directory: self.temporary_directory.clone() });
-        let sorts = batches.into_iter().map(create_sort).collect();
-        let runs: Vec<Vec<RangeBlock>> = progress.run_phase(host, "sorting the changes", &self.source, sorts).await?;
-
-        let blocks =
-            base_files.iter().map(|file| (file, true)).chain(runs.iter().flatten().map(|block| (block, false)));
-        let create_merge = |range: KeyRange| {
-            let sink = sinks[&TableId::from_key(&range.start)].clone();
-            MergeTask { range, timestamp: self.point.timestamp, base_files: Vec::new(), log_blocks: Vec::new(), sink }
+        let archive = host.open_archive(&self.source)?;
+        let (base, segments) = read_manifest_chain(&archive, &self.manifest_name).await?;
+        let base_files: Vec<RangeBlock> = base.index.read_value(&archive).await?;
+        let timestamp = self.point.timestamp;
+        let run_sorts = async |tasks: Vec<SortTask>| {
+            let tasks = tasks.into_iter().map(Task::Sort).collect();
+            progress.run_phase(host, "sorting the changes", &self.source, tasks).await
         };
-        let ranges = divide_tables(sinks, blocks.clone().collect(), task_bytes);
-        let mut tasks: Vec<MergeTask> = ranges.into_iter().map(create_merge).collect();
-        for (RangeBlock { range, block }, is_base_file) in blocks {
-            let first_index = tasks.partition_point(|task| task.range.end <= range.start);
-            for task in tasks[first_index..].iter_mut().take_while(|task| task.range.start < range.end) {
-                let task_blocks = if is_base_file { &mut task.base_files } else { &mut task.log_blocks };
-                task_blocks.push(block.clone());
-            }
-        }
-        Ok(tasks)
+        let sort = LogSort { timestamp, output_directory: self.temporary_directory.clone() };
+        let log_blocks = sort.sort_segments(segments, &base_files, task_bytes, run_sorts).await?;
+
+        let table_ranges: Vec<_> = sinks.keys().map(|table_id| table_id.get_range()).collect();
+        let ranges = divide_ranges(&table_ranges, &base_files, &log_blocks, task_bytes);
+        let inputs = assign_blocks(&ranges, &base_files).into_iter().zip(assign_blocks(&ranges, &log_blocks));
+        let create_merge = |(range, (base_files, log_blocks)): (KeyRange, _)| {
+            let sink = sinks[&TableId::from_key(&range.start)].clone();
+            MergeTask { range, timestamp, base_files, log_blocks, sink }
+        };
+        Ok(ranges.into_iter().zip(inputs).map(create_merge).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coppicedb_model::Update;
+
+    #[test]
+    fn test_update_without_its_predecessor_fails_unless_it_is_superseded() {
+        let update = Update::parse("SET n = n + n", r#"{"pk":{"S":"a"}}"#, "{}").unwrap();
+        let records = [(2, WriteKind::Update(update)), (3, WriteKind::Delete)].map(|(time, kind)| {
+            let key = Key::from_parts(&[b"a"]);
+            ChangeRecord { sequence: Timestamp(time), timestamp: Timestamp(time), key, kind, checksum: 0 }
+        });
+        assert!(replay_changes(None, records.to_vec(), Timestamp(2)).is_err());
+        assert!(matches!(replay_changes(None, records.to_vec(), Timestamp(3)), Ok(None)));
     }
 }

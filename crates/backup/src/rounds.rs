@@ -12,27 +12,21 @@ use crate::base::scan_base;
 use crate::block::Block;
 use crate::cluster::{call_archive, create_response_error, list_data_groups, wait_for_map};
 use crate::manifest::{Base, Manifest, ObjectNames, Point};
+use crate::points::{Sample, Samples, discard_stale_samples, record_gap};
 use crate::retention::{RetainedBase, record_base};
 use crate::segment::UploadTask;
 use crate::state::StoredState;
 use crate::task::{Task, run_task};
 use crate::{BackupError, Host, Location, Result};
 use coppicedb_model::TableId;
-use coppicedb_protocol::{
-    ArchiveRequest, ArchiveResponse, ClientRequest, ClientResponse, ClusterMap, GroupId, JobRequest, JobResponse,
-    LogMark, LogPosition, Timestamp,
-};
+use coppicedb_protocol::{ArchiveRequest, ArchiveResponse, ClusterMap, GroupId, LogMark, LogPosition, Timestamp};
 use futures_util::future::{Either, FutureExt, LocalBoxFuture, join_all, select};
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{future::poll_fn, ops::RangeInclusive, pin::pin, task::Poll};
 
 pub(crate) const BACKUP_STATE_NAME: &str = "backup";
-/// The seconds that can become restorable after an outage of the archive.
-const MAX_PENDING_POINT_COUNT: usize = 3_600;
-/// A longer wait for a stopped peer would leave seconds without a point.
-const CLOCK_QUERY_TIMEOUT: Duration = Duration::from_millis(700);
 /// A new base starts when the log exceeds the last base's size, and this many objects.
 const MIN_LOG_OBJECT_COUNT: u64 = 64;
 
@@ -48,6 +42,9 @@ pub(crate) struct Backup {
     /// The oldest first.
     pub bases: Vec<RetainedBase>,
     pub latest_point: Option<Point>,
+    /// See [`record_gap`].
+    #[serde(default)]
+    pub gaps: Vec<RangeInclusive<u64>>,
     /// Why the latest round made nothing restorable.
     pub problem: Option<String>,
 }
@@ -59,40 +56,6 @@ impl Backup {
 
     pub fn get_names(&self, manifest_number: u64) -> ObjectNames {
         ObjectNames { backup_name: self.name.clone(), manifest_number }
-    }
-}
-
-/// Points that are not yet restorable, with the tables of their time.
-type PendingPoints = RefCell<VecDeque<(Point, Arc<ClusterMap>)>>;
-
-/// Returns by how many seconds the wall clock is behind those of other machines, if they answer in time.
-async fn measure_clock_lag(host: &impl Host) -> Option<u64> {
-    match select(pin!(host.fetch_agreed_unix_seconds()), pin!(host.sleep(CLOCK_QUERY_TIMEOUT))).await {
-        Either::Left((agreed_seconds, _)) => Some(agreed_seconds?.saturating_sub(host.read_wall_clock().as_secs())),
-        Either::Right(_) => None,
-    }
-}
-
-/// Appends a point at the start of each second.
-async fn sample_points(host: &impl Host, points: &PendingPoints) {
-    let mut lag_seconds = 0;
-    loop {
-        host.sleep(Duration::from_nanos((1_000_000_000 - host.read_wall_clock().subsec_nanos()).into())).await;
-        let local_seconds = host.read_wall_clock().as_secs();
-        let response = host.execute_request(ClientRequest::Job(Box::new(JobRequest::ReadClock))).await;
-        // After a pause, the timestamp can be of any second within it.
-        if let Ok(ClientResponse::Job(JobResponse::Clock(timestamp))) = response
-            && host.read_wall_clock().as_secs() == local_seconds
-        {
-            let map = host.get_map();
-            // A time that is too early would make the retention period delete the bases before it.
-            lag_seconds = measure_clock_lag(host).await.unwrap_or(lag_seconds);
-            let mut points = points.borrow_mut();
-            points.push_back((Point { unix_seconds: local_seconds + lag_seconds, timestamp }, map));
-            if points.len() > MAX_PENDING_POINT_COUNT {
-                points.pop_front();
-            }
-        }
     }
 }
 
@@ -122,18 +85,19 @@ impl<T> BackgroundWork<'_, T> {
 struct Archiver<'a, H: Host> {
     host: &'a H,
     archive: H::Archive,
-    pending_points: PendingPoints,
+    samples: &'a Samples,
     base_scan: RefCell<BackgroundWork<'a, Base>>,
     deletion: RefCell<BackgroundWork<'a, ()>>,
 }
 
 /// Runs rounds until the backup stops or another coordinator takes over.
-pub(crate) async fn run_rounds(host: &impl Host, state: StoredState<Option<Backup>>) -> Result<()> {
+pub(crate) async fn run_rounds(host: &impl Host, samples: &Samples, state: StoredState<Option<Backup>>) -> Result<()> {
     let Some(backup) = state.value.clone().filter(|backup| backup.is_running(&host.get_map())) else { return Ok(()) };
+    discard_stale_samples(samples, &host.get_map());
     let archiver = Archiver {
         host,
         archive: host.open_archive(&backup.destination)?,
-        pending_points: PendingPoints::default(),
+        samples,
         base_scan: RefCell::new(BackgroundWork::IDLE),
         deletion: RefCell::new(BackgroundWork::IDLE),
     };
@@ -142,10 +106,9 @@ pub(crate) async fn run_rounds(host: &impl Host, state: StoredState<Option<Backu
         archiver.deletion.borrow_mut().poll_future(context);
         Poll::<()>::Pending
     });
-    let sampling = pin!(sample_points(host, &archiver.pending_points));
-    match select(pin!(archiver.repeat_rounds(state, backup)), select(sampling, run_background)).await {
+    match select(pin!(archiver.repeat_rounds(state, backup)), run_background).await {
         Either::Left((result, _)) => result,
-        Either::Right(_) => unreachable!("neither sampling nor the background work ends"),
+        Either::Right(_) => unreachable!("the background work never ends"),
     }
 }
 
@@ -203,7 +166,7 @@ impl<H: Host> Archiver<'_, H> {
         let mut manifest =
             Manifest { number: number + 1, previous_name, positions, base, log_bytes, ..Manifest::default() };
         // A later point can have a table that was loaded after the marks.
-        let mut cut = self.pending_points.borrow().back().map(|(point, _)| point.timestamp).unwrap_or_default();
+        let mut cut = self.samples.borrow().back().map(|Sample { point, .. }| point.timestamp).unwrap_or_default();
         let group_ids = list_data_groups(&self.host.get_map());
         let results = join_all(group_ids.iter().map(|&group_id| self.upload_log(backup, &manifest, group_id))).await;
 
@@ -256,19 +219,23 @@ impl<H: Host> Archiver<'_, H> {
 
     fn publish_points(&self, manifest: &mut Manifest, backup: &mut Backup, cut: Timestamp, loaded: &BTreeSet<TableId>) {
         let Some(base) = &manifest.base else { return };
-        let mut pending_points = self.pending_points.borrow_mut();
+        let mut samples = self.samples.borrow_mut();
         let is_after = |point: &Point, latest: Option<Point>| {
             latest.is_none_or(|latest| point.timestamp > latest.timestamp && point.unix_seconds != latest.unix_seconds)
         };
-        pending_points
-            .retain(|(point, _)| point.timestamp >= base.last_sequence && is_after(point, backup.latest_point));
+        samples.retain(|Sample { point, .. }| {
+            point.timestamp >= base.last_sequence && is_after(point, backup.latest_point)
+        });
         let mut tables = BTreeMap::new();
-        for (point, map) in pending_points.iter().take_while(|(point, _)| point.timestamp <= cut) {
+        for Sample { point, map, .. } in samples.iter().take_while(|Sample { point, .. }| point.timestamp <= cut) {
             // After the wall clock was set back, the remaining points go into the next manifest.
             if manifest.points.last().is_some_and(|last| point.unix_seconds <= last.unix_seconds) {
                 break;
             }
             manifest.points.push(*point);
+            if let Some(previous) = backup.latest_point.replace(*point) {
+                record_gap(&mut backup.gaps, previous.unix_seconds, point.unix_seconds);
+            }
             for table in map.iterate_user_tables() {
                 let first = tables.get(&table.id).map_or(point.unix_seconds, |(_, first, _)| *first);
                 tables.insert(table.id, (table.clone(), first, point.unix_seconds));
@@ -277,7 +244,6 @@ impl<H: Host> Archiver<'_, H> {
         manifest.uncovered_table_ids =
             tables.keys().copied().filter(|&id| !is_table_covered(base, id, loaded)).collect();
         manifest.tables = tables.into_values().map(|(table, first, last)| (table, first..=last)).collect();
-        backup.latest_point = manifest.points.last().copied().or(backup.latest_point);
         if let Some(point) = manifest.points.first() {
             let base = RetainedBase {
                 first_manifest_number: base.first_manifest_number,

@@ -5,7 +5,8 @@
 
 use crate::cluster::{call_group, compute_backoff, create_response_error, list_data_groups};
 use crate::dynamodb_format::ImportFileTask;
-use crate::replay::{MergeTask, SortTask};
+use crate::replay::MergeTask;
+use crate::sorting::SortTask;
 use crate::{BackupError, Host, Location, Result, base::ScanTask, segment::UploadTask};
 use bytes::Bytes;
 use coppicedb_protocol::{
@@ -13,6 +14,7 @@ use coppicedb_protocol::{
 };
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::collections::BTreeMap;
 use std::{cell::RefCell, time::Duration};
 
 /// The tasks that a node executes at once.
@@ -38,7 +40,7 @@ async fn execute_task(host: &impl Host, payload: &[u8]) -> Result<Bytes> {
     Ok(match task {
         Task::Upload(task) => encode(&task.upload_segments(host, archive).await?),
         Task::Scan(task) => encode(&task.scan_range(host, archive).await?),
-        Task::Sort(task) => encode(&task.sort_segments(host, archive).await?),
+        Task::Sort(task) => encode(&task.sort_blocks(host, archive).await?),
         Task::Merge(task) => encode(&task.merge_range(host, archive).await?),
         Task::ImportFile(task) => encode(&task.import_file(host, archive).await?),
         Task::Probe(object_name) => encode(&crate::Archive::get_object(archive, &object_name, None).await.map(drop)?),
@@ -105,19 +107,19 @@ pub(crate) async fn retry_task<T: DeserializeOwned>(
     }
 }
 
-/// Runs `tasks`, one at a time for each group, and calls `count_task` after each. The results are in any order.
+/// Runs `tasks`, one at a time for each group, and calls `count_task` after each. The results keep their order.
 pub(crate) async fn run_tasks<T: DeserializeOwned>(
     host: &impl Host,
     location: &Location,
     tasks: Vec<Task>,
     count_task: impl Fn(),
 ) -> Result<Vec<T>> {
-    let tasks = RefCell::new(tasks.into_iter());
+    let tasks = RefCell::new(tasks.into_iter().enumerate());
     let run_on_group = async |group_id| {
         let tasks = stream::iter(std::iter::from_fn(|| tasks.borrow_mut().next()));
-        let results = tasks.then(async |task| retry_task(host, location, group_id, &task).await);
-        results.inspect_ok(|_| count_task()).try_collect::<Vec<T>>().await
+        let results = tasks.then(async |(index, task)| Ok((index, retry_task(host, location, group_id, &task).await?)));
+        results.inspect_ok(|_| count_task()).try_collect::<Vec<(usize, T)>>().await
     };
     let results = try_join_all(list_data_groups(&host.get_map()).into_iter().map(run_on_group)).await?;
-    Ok(results.into_iter().flatten().collect())
+    Ok(results.into_iter().flatten().collect::<BTreeMap<_, _>>().into_values().collect())
 }

@@ -61,6 +61,8 @@ pub(crate) struct Update {
     pub created_groups: Vec<GroupId>,
     pub is_fully_replicated: bool,
     pub report_interval: Duration,
+    /// A node that leads more load reports at the shortest interval.
+    pub frequent_report_load: f64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

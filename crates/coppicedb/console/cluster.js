@@ -66,7 +66,7 @@ function renderAlerts(status) {
     const groups = formatCount(status.unavailable_group_count, "group");
     alerts.push([
       createElement("strong", {}, `Requests fail for the keys of ${groups}.`),
-      " Start the nodes that are down, with their data. Removing or emptying them restores no quorum.",
+      " Start the nodes that are down, with their data. If it is lost, see coppice status.",
     ]);
   }
   for (const address of status.conflicting_clusters ?? []) {

@@ -10,7 +10,8 @@ use std::path::PathBuf;
 /// The distance from an API port to its peer port. It is not a multiple of 100, so clusters that are started at round
 /// port numbers do not collide.
 const PEER_PORT_OFFSET: u16 = 5050;
-const MIN_MEMORY_BYTES: u64 = 64 << 20;
+/// Under load, the program, its allocators and a thousand connections take about half of it.
+const MIN_MEMORY_BYTES: u64 = 256 << 20;
 /// A shard's own work takes about as much CPU as the HTTP for it. See `journal/461-shards.md`.
 const THREADS_PER_SHARD: usize = 2;
 /// Each of several shards gets at least this much of the budget, with and without `--threads`.
@@ -31,7 +32,7 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
 
 fn parse_memory_size(text: &str) -> Result<u64, String> {
     let size_bytes = parse_size(text)?;
-    if size_bytes >= MIN_MEMORY_BYTES { Ok(size_bytes) } else { Err("a node needs at least 64MB".into()) }
+    if size_bytes >= MIN_MEMORY_BYTES { Ok(size_bytes) } else { Err("a node needs at least 256MB".into()) }
 }
 
 fn parse_socket_address(text: &str) -> Result<SocketAddr, String> {
@@ -92,7 +93,7 @@ pub struct SharedOptions {
     /// Reads per second at which a leaf splits; read when the cluster is bootstrapped [default: 1500]
     #[arg(long, env = "COPPICE_SPLIT_READ_RATE", value_name = "N", value_parser = value_parser!(u32).range(1..))]
     pub split_read_rate: Option<u32>,
-    /// Bytes per second that each migration copies; read when the cluster is bootstrapped [default: 32MB]
+    /// Bytes per second that the migrations from one group copy; read when the cluster is bootstrapped [default: 32MB]
     #[arg(long, env = "COPPICE_MIGRATION_RATE", value_name = "SIZE", value_parser = parse_size)]
     pub migration_rate: Option<u64>,
     /// Directory on tmpfs for the restart marker [default: a private directory in /dev/shm]

@@ -21,8 +21,15 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_MEDIAN_NS: f64 = 1e4;
 /// A peer's least transit time rises by one part in this many of the elapsed time, since the two clocks drift apart.
 const DRIFT_DIVISOR: f64 = 5_000.0;
-/// It also approaches the observed transit times within this long, in case a clock drifts faster or stands still.
+/// It also approaches the observed transit times within this long, in case a clock drifts faster.
 const BASELINE_LIFETIME_NS: f64 = 10e9;
+/// It rises at once to the least transit time of a window with at least this duration and this many frames. After a
+/// clock has stood still, an idle cluster would otherwise look saturated for several lifetimes.
+const BASELINE_WINDOW_DURATION: Duration = Duration::from_secs(2);
+const BASELINE_WINDOW_FRAME_COUNT: u32 = 16;
+/// That rise must exceed this multiple of the window's range of transit times. A fast drift gives a ratio of 3-5, and a
+/// queue that varies less is forgotten too.
+const MIN_RISE_TO_RANGE_RATIO: i64 = 2;
 /// Longer intervals between the frames for a saturated node would make the tries in them time out.
 const MAX_PEER_FLUSH_DELAY: Duration = Duration::from_millis(200);
 /// A peer's frames are delayed longer only if its queueing delay exceeds this multiple of the local one.
@@ -35,6 +42,40 @@ const MAX_GRID_MESSAGES_PER_FRAME: f64 = 2.5;
 pub(crate) struct TransitBaseline {
     offset_ns: i64,
     observed_at: MonotonicTime,
+    window_min_offset_ns: i64,
+    window_max_offset_ns: i64,
+    window_started_at: MonotonicTime,
+    window_frame_count: u32,
+}
+
+impl TransitBaseline {
+    fn new(offset_ns: i64, now: MonotonicTime) -> Self {
+        Self {
+            offset_ns,
+            observed_at: now,
+            window_min_offset_ns: i64::MAX,
+            window_max_offset_ns: i64::MIN,
+            window_started_at: now,
+            window_frame_count: 0,
+        }
+    }
+
+    /// Records a frame with `offset_ns`, of which `delay_ns` count as queueing.
+    fn observe_frame(&mut self, offset_ns: i64, delay_ns: i64, now: MonotonicTime) {
+        self.offset_ns = offset_ns.wrapping_sub(delay_ns);
+        self.observed_at = now;
+        self.window_min_offset_ns = self.window_min_offset_ns.min(offset_ns);
+        self.window_max_offset_ns = self.window_max_offset_ns.max(offset_ns);
+        self.window_frame_count += 1;
+        if self.window_frame_count >= BASELINE_WINDOW_FRAME_COUNT
+            && now - self.window_started_at >= BASELINE_WINDOW_DURATION
+        {
+            let rise_ns = self.window_min_offset_ns.wrapping_sub(self.offset_ns);
+            let range_ns = self.window_max_offset_ns.wrapping_sub(self.window_min_offset_ns);
+            let is_clock_error = rise_ns / MIN_RISE_TO_RANGE_RATIO > range_ns;
+            *self = Self::new(if is_clock_error { self.window_min_offset_ns } else { self.offset_ns }, now);
+        }
+    }
 }
 
 pub(crate) struct Batching {
@@ -57,7 +98,7 @@ impl Batching {
         now: MonotonicTime,
     ) -> TransitBaseline {
         let offset_ns = now.0.wrapping_sub(sent_at.0) as i64;
-        let Some(baseline) = baseline else { return TransitBaseline { offset_ns, observed_at: now } };
+        let Some(mut baseline) = baseline else { return TransitBaseline::new(offset_ns, now) };
         let elapsed_ns = (now - baseline.observed_at).as_nanos() as f64;
         let excess_ns = offset_ns.wrapping_sub(baseline.offset_ns) as f64 - elapsed_ns / DRIFT_DIVISOR;
         let delay_ns = excess_ns.max(0.0) * (1.0 - elapsed_ns / BASELINE_LIFETIME_NS).max(0.0);
@@ -67,7 +108,8 @@ impl Batching {
         let step =
             if delay_ns > self.median_delay_ns { MEDIAN_STEP } else { 1.0 / (1.0 + (MEDIAN_STEP - 1.0) * weight) };
         self.median_delay_ns = (self.median_delay_ns * step).max(MIN_MEDIAN_NS);
-        TransitBaseline { offset_ns: offset_ns.wrapping_sub(delay_ns as i64), observed_at: now }
+        baseline.observe_frame(offset_ns, delay_ns as i64, now);
+        baseline
     }
 
     /// Returns the median time that recent frames took beyond the fastest of their sender.
@@ -165,6 +207,31 @@ mod tests {
         assert_eq!(measure_flush_delay(10_000_000, 3), Duration::ZERO);
         let flush_delay = measure_flush_delay(10_000_000, 100);
         assert!((7..=12).contains(&flush_delay.as_millis()), "flush_delay={flush_delay:?}");
+    }
+
+    #[test]
+    fn test_clock_that_stood_still_causes_no_lasting_flush_delay() {
+        let mut batching = Batching::new(BatchingConfig::default());
+        let mut baseline = None;
+        for local_ms in (0..1_000).chain(4_000..9_000) {
+            let remote_ms = if local_ms < 1_000 { local_ms } else { local_ms - 3_000 };
+            let [sent_at, now] = [remote_ms, local_ms].map(|time_ms| MonotonicTime(time_ms * 1_000_000));
+            baseline = Some(batching.observe_frame(baseline, sent_at, now));
+        }
+        assert_eq!(batching.get_batch_interval(100), Duration::ZERO);
+    }
+
+    #[test]
+    fn test_standing_queue_is_not_mistaken_for_a_stopped_clock() {
+        let mut batching = Batching::new(BatchingConfig::default());
+        let mut rng = fastrand::Rng::with_seed(1);
+        let mut baseline = None;
+        for local_ms in 0..6_000 {
+            let remote_ms = if local_ms < 1_000 { local_ms } else { local_ms - rng.u64(200..400) };
+            let [sent_at, now] = [remote_ms, local_ms].map(|time_ms| MonotonicTime(time_ms * 1_000_000));
+            baseline = Some(batching.observe_frame(baseline, sent_at, now));
+        }
+        assert!(batching.get_queueing_delay() > Duration::from_millis(150));
     }
 
     #[test]

@@ -3,7 +3,7 @@
 //! Invariant: only agent messages are accepted from another cluster.
 
 use crate::groups::{IncomingRequest, Requester};
-use crate::message::{ForwardedRead, Message};
+use crate::message::{ForwardedRead, Message, Reply};
 use crate::node::Node;
 use coppicedb_network::{Deadline, NetworkEvent, ReceivedHeader, Sender};
 use coppicedb_protocol::{GroupError, GroupRequest, MonotonicTime, PeerAddress};
@@ -19,12 +19,14 @@ impl Node {
 
     pub(crate) fn handle_header(&mut self, received: ReceivedHeader) -> Sender {
         let header = received.get_header();
+        let is_from_grid = received.is_from_grid();
         let sender = self.peers.network.handle_header(received);
         let (Sender::Member(node_id) | Sender::Misdirected(node_id)) = sender else { return sender };
         self.clock.observe_timestamp(header.clock);
         self.handle_network_events();
         self.router.observe_frame(node_id);
-        if header.map_version > self.map.version {
+        // A pull would dial the sender, and the controller's leader has each version first. The relay pulls it instead.
+        if header.map_version > self.map.version && !is_from_grid {
             self.run_agent(|agent, now, _| agent.observe_map_version(now, node_id, header.map_version));
         }
         sender
@@ -37,7 +39,7 @@ impl Node {
                 Message::Request { try_id, request: GroupRequest::PollTask { task_id, payload }, .. },
             ) => {
                 let response = self.poll_task(task_id, payload);
-                self.peers.send_message(node_id, self.peers.create_reply(try_id, Ok(response)));
+                self.peers.send_message(node_id, Message::Reply(self.peers.create_reply(try_id, Ok(response))));
             }
             (Sender::Member(node_id), Message::Request { try_id, group_id, deadline, term_confirmation, request }) => {
                 let deadline = match deadline {
@@ -61,9 +63,12 @@ impl Node {
                 self.slowness.meter.count_group_request();
                 self.run_groups(|groups, context| groups.handle_request(context, group_id, incoming));
             }
-            (Sender::Member(_), Message::Reply { try_id, result, queueing_delay_us }) => {
+            (Sender::Member(_), Message::Reply(Reply { try_id, result, queueing_delay_us })) => {
                 let queueing_delay = Duration::from_micros(queueing_delay_us.into());
                 self.run_router(|router, context| router.handle_reply(context, try_id, result, queueing_delay));
+            }
+            (Sender::Member(leader_id), Message::DelegatedReply(condition, reply)) => {
+                self.delegated_replies.push_reply(leader_id, condition, reply);
             }
             (Sender::Member(node_id), Message::Slowness(report)) => {
                 if self.slowness.handle_report(self.now, node_id, &report) {
@@ -82,7 +87,7 @@ impl Node {
             }
             (Sender::Misdirected(node_id), Message::Request { try_id, group_id, .. }) => {
                 let result = Err(GroupError::NotLeader { leader: self.host.get_leader_node(group_id) });
-                self.peers.send_message(node_id, self.peers.create_reply(try_id, result));
+                self.peers.send_message(node_id, Message::Reply(self.peers.create_reply(try_id, result)));
             }
             (Sender::Misdirected(_) | Sender::Foreign, _) => {}
         }

@@ -9,12 +9,14 @@
 
 mod calls;
 mod control;
+mod delegated_replies;
 mod dispatch;
 mod groups;
 mod interface;
 mod message;
 mod node;
 mod peers;
+mod preload;
 mod queueing_delay;
 mod recreated_tables;
 mod salvage;

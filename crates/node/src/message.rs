@@ -4,7 +4,7 @@ use crate::slowness::SlownessReport;
 use bytes::Bytes;
 use coppicedb_network::{Deadline, Payload, TrafficClass};
 use coppicedb_protocol::{GroupId, GroupRequest, GroupResult, NodeId};
-use coppicedb_replica::{ReplicaMessage, TermConfirmation};
+use coppicedb_replica::{CommitCondition, ReplicaMessage, TermConfirmation};
 use coppicedb_router::{RouterMessage, TryId};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -21,6 +21,15 @@ pub(crate) struct ForwardedRead<R> {
     pub request: R,
 }
 
+/// A leader's answer to one try of a request.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Reply {
+    pub try_id: TryId,
+    pub result: GroupResult,
+    /// The queueing delay of the leader's node, by which the gateway sizes its window for the group.
+    pub queueing_delay_us: u32,
+}
+
 /// A message in a frame. `R` is a [`GroupRequest`], or a reference to one while encoding.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message<R = GroupRequest> {
@@ -31,12 +40,9 @@ pub(crate) enum Message<R = GroupRequest> {
         term_confirmation: Option<TermConfirmation>,
         request: R,
     },
-    Reply {
-        try_id: TryId,
-        result: GroupResult,
-        /// The queueing delay of the leader's node, by which the gateway sizes its window for the group.
-        queueing_delay_us: u32,
-    },
+    Reply(Reply),
+    /// A reply that is valid once the receiver's follower meets the condition.
+    DelegatedReply(CommitCondition, Reply),
     /// The first hop of a read through a follower.
     ReadThroughFollower {
         leader_id: NodeId,
@@ -83,7 +89,7 @@ impl<R: Serialize> Payload for Message<R> {
         match self {
             Self::Request { group_id: GroupId::CONTROLLER, .. } => Some(coppicedb_controller::LONG_POLL_TIMEOUT),
             Self::Request { .. } | Self::Replica(_) => Some(Duration::ZERO),
-            Self::Reply { .. } | Self::Router(_) | Self::Slowness(_) | Self::Agent(_) => None,
+            Self::Reply(_) | Self::DelegatedReply(..) | Self::Router(_) | Self::Slowness(_) | Self::Agent(_) => None,
             Self::ReadThroughFollower { .. } | Self::ReadFromFollower { .. } => None,
         }
     }

@@ -6,7 +6,8 @@
 
 use crate::calls::CallOrigin;
 use crate::control::AGENT_RECORD_KEY;
-use crate::groups::{GroupContext, LedGroups, preload_items};
+use crate::delegated_replies::DelegatedReplies;
+use crate::groups::{GroupContext, LedGroups};
 use crate::message::Message;
 use crate::peers::{Peers, RouterTransport};
 use crate::recreated_tables::{PendingWrite, RecreatedTableDeduplicator};
@@ -56,6 +57,7 @@ pub struct Node {
     pub(crate) stalls: StallMonitor,
     pub(crate) task_queue: TaskQueue,
     pub(crate) call_origins: Slab<CallOrigin>,
+    pub(crate) delegated_replies: DelegatedReplies,
     pub(crate) recreated_tables: RecreatedTableDeduplicator,
     pub(crate) unsynced_agent_record: Option<LogSequence>,
     pub(crate) admin_responses: Vec<(u64, AdminResult)>,
@@ -115,6 +117,7 @@ impl Node {
             stalls: StallMonitor::default(),
             task_queue: TaskQueue::default(),
             call_origins: Slab::new(),
+            delegated_replies: DelegatedReplies::default(),
             recreated_tables: RecreatedTableDeduplicator::default(),
             unsynced_agent_record: None,
             admin_responses: Vec::new(),
@@ -209,7 +212,9 @@ impl Node {
                 self.peers.send_message(node_id, Message::Slowness(Box::new(report)));
             }
         }
+        self.delegated_replies.release_replies(&self.host, &mut self.peers.loopback);
         self.process_local_work();
+        self.run_groups(|groups, context| groups.delegate_replies(context));
         self.check_storage()?;
         let earlier_frame_count = output.frames.len();
         self.fill_output(output);
@@ -324,7 +329,7 @@ impl Node {
         let messages = inputs
             .iter()
             .filter_map(|input| if let Input::Peer(Received::Payload(message)) = input { Some(message) } else { None });
-        preload_items(&self.host, messages);
+        self.preload_state(messages);
         for input in inputs.drain(..) {
             match input {
                 Input::Peer(Received::Header(header)) => sender = self.handle_header(header),
@@ -372,7 +377,7 @@ impl Node {
                 groups.resume_queued_requests(context);
             });
             let mut has_worked = false;
-            preload_items(&self.host, self.peers.loopback.iter());
+            self.preload_state(self.peers.loopback.iter());
             while let Some(message) = self.peers.loopback.pop_front() {
                 self.handle_message(Sender::Member(self.get_node_id()), message);
                 has_worked = true;

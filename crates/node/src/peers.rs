@@ -1,6 +1,6 @@
 //! Sends the messages of a node's components, to a peer through the network or to the node itself.
 
-use crate::message::{ForwardedRead, Message};
+use crate::message::{ForwardedRead, Message, Reply};
 use crate::queueing_delay::QueueingDelayMeter;
 use coppicedb_model::TableId;
 use coppicedb_network::{BatchingConfig, Deadline, Network};
@@ -32,9 +32,9 @@ impl Peers {
     }
 
     /// Returns the reply to a request, with this node's queueing delay.
-    pub fn create_reply(&self, try_id: TryId, result: GroupResult) -> Message {
+    pub fn create_reply(&self, try_id: TryId, result: GroupResult) -> Reply {
         let queueing_delay_us = self.queueing_delay.get_delay().as_micros().try_into().unwrap_or(u32::MAX);
-        Message::Reply { try_id, result, queueing_delay_us }
+        Reply { try_id, result, queueing_delay_us }
     }
 
     /// Queues `message`, or drops it if the node's address is unknown.

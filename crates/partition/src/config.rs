@@ -36,7 +36,7 @@ pub struct PartitionConfig {
     /// The age at which an intent is recovered. One that blocks a request or has migrated is recovered at a quarter of
     /// it.
     pub recovery_delay: Duration,
-    /// How long the read lock of a read transaction can delay writers.
+    /// How long the read lock of a read transaction can delay writers. A lock shorter than a round trip is useless.
     pub read_lock_timeout: Duration,
     /// The period over which traffic is measured before a leaf splits by heat.
     pub traffic_window: Duration,
@@ -49,6 +49,8 @@ pub struct PartitionConfig {
     pub chunk_size_bytes: usize,
     /// A migration is sealed only while the leaf records and intents of its range, which the seal logs, fit this size.
     pub max_handoff_bytes: usize,
+    /// The queueing delay above which a very hot leader suspends the requests for its migrating leaves.
+    pub suspension_queueing_delay: Duration,
     /// The size at which a change log drops its records, so that an unreachable archive stops no write.
     pub max_change_log_bytes: u64,
 }
@@ -60,12 +62,13 @@ impl Default for PartitionConfig {
             retry_record_lifetime: Duration::from_secs(300),
             ledger_lifetime: Duration::from_secs(600),
             recovery_delay: Duration::from_secs(1),
-            read_lock_timeout: Duration::from_millis(50),
+            read_lock_timeout: Duration::from_millis(250),
             traffic_window: Duration::from_millis(500),
             merge_delay: Duration::from_secs(60),
             max_queue_length: 4_096,
             chunk_size_bytes: 256 << 10,
             max_handoff_bytes: 8 << 20,
+            suspension_queueing_delay: Duration::from_millis(10),
             max_change_log_bytes: 1 << 30,
         }
     }

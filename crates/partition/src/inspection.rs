@@ -43,10 +43,14 @@ impl PartitionLeader {
             drop_version: self.drop_progress.finished_version,
             ..GroupLoad::default()
         };
-        for (_, leaf) in self.tree.leaves.iter() {
+        for (range, leaf) in self.tree.leaves.iter() {
             load.write_rate += leaf.traffic.get_write_rate();
             load.read_rate += leaf.traffic.get_read_rate();
-            load.max_leaf_load = load.max_leaf_load.max(leaf.traffic.get_load());
+            if self.migrations.overlaps(range) {
+                load.outgoing_load += leaf.traffic.get_load();
+            } else {
+                load.max_leaf_load = load.max_leaf_load.max(leaf.traffic.get_load());
+            }
             load.size_bytes += leaf.get_size_bytes();
         }
         load

@@ -137,9 +137,7 @@ impl PartitionLeader {
                 self.start_migration(context, range, destination)?;
                 Ok(format!("migrating partition_id={partition_id} to group_id={destination}"))
             }
-            GroupCommand::MoveLoad { destination, load, is_urgent } => {
-                self.move_load(context, destination, load, is_urgent)
-            }
+            GroupCommand::MoveLoad(plan) => self.move_load(context, &plan),
             GroupCommand::MoveBytes { destination, size_bytes } => self.move_bytes(context, destination, size_bytes),
         }
     }

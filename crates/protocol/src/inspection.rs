@@ -12,11 +12,45 @@ pub enum GroupCommand {
     Split { partition_id: PartitionId },
     /// Migrates a leaf.
     Migrate { partition_id: PartitionId, destination: GroupId },
-    /// Migrates leaves of the leader's choice that together carry about `load` (see [`GroupLoad::get_load`]).
-    /// A move that is not urgent copies slowly.
-    MoveLoad { destination: GroupId, load: f64, is_urgent: bool },
+    /// Migrates leaves of the leader's choice that together carry about the planned loads.
+    MoveLoad(LoadPlan),
     /// Migrates leaves of the leader's choice that together hold about `size_bytes`.
     MoveBytes { destination: GroupId, size_bytes: u64 },
+}
+
+/// How a group divides load among other groups. See [`compute_load`] for the unit.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LoadPlan {
+    /// Each destination with its load.
+    pub moves: Vec<(GroupId, f64)>,
+    /// The [`GroupLoad::get_remaining_load`] of the report on which the plan is based.
+    pub reported_load: f64,
+    /// A plan that is not urgent copies slowly.
+    pub is_urgent: bool,
+    /// Above this load of the group, a leader that is overloaded suspends the requests for its migrating leaves.
+    pub suspension_load: f64,
+}
+
+impl LoadPlan {
+    fn sum_loads_from(&self, first_index: usize) -> f64 {
+        self.moves[first_index..].iter().map(|(_, load)| load).sum()
+    }
+
+    /// Returns what a source with `initial_load` moves in all. A load that has risen since the report is divided in the
+    /// planned proportions. Any decrease counts as moved, so a plan from an outdated report moves nothing twice.
+    pub fn compute_excess(&self, initial_load: f64) -> f64 {
+        initial_load - (1.0 - self.sum_loads_from(0) / self.reported_load) * initial_load.max(self.reported_load)
+    }
+
+    /// Returns the load for the move at `index`, after the earlier ones have left `current_load`. The later moves share
+    /// what those have fallen short by, or the source would keep all of that.
+    pub fn compute_move_load(&self, index: usize, initial_load: f64, current_load: f64) -> f64 {
+        let initial_excess = self.compute_excess(initial_load);
+        let excess = initial_excess - (initial_load - current_load);
+        let (_, load) = self.moves[index];
+        let scaled_load = initial_excess * load / self.sum_loads_from(0);
+        (excess * load / self.sum_loads_from(index)).max(excess.min(scaled_load))
+    }
 }
 
 /// A summary of one data group. Rates are item operations per second over about the last second.
@@ -26,7 +60,9 @@ pub struct GroupLoad {
     pub write_rate: f64,
     /// Item reads.
     pub read_rate: f64,
-    /// The load of the busiest leaf.
+    /// The load of the leaves that are migrating to other groups.
+    pub outgoing_load: f64,
+    /// The load of the busiest other leaf.
     pub max_leaf_load: f64,
     /// The size of all owned items.
     pub size_bytes: u64,
@@ -49,6 +85,11 @@ impl GroupLoad {
     /// See [`compute_load`].
     pub fn get_load(&self) -> f64 {
         compute_load(self.write_rate, self.read_rate)
+    }
+
+    /// Returns the load that remains after the outgoing migrations.
+    pub fn get_remaining_load(&self) -> f64 {
+        (self.get_load() - self.outgoing_load).max(0.0)
     }
 }
 
@@ -77,6 +118,8 @@ pub struct PartitionCounters {
     pub deferred_seal_count: u64,
     /// Moves of load that were not urgent, and copied slowly.
     pub slowed_move_count: u64,
+    /// Times that an overloaded leader suspended the requests for its migrating leaves.
+    pub suspension_count: u64,
     /// Splits of a leaf within its limits that was too large for an urgent move of load.
     pub move_split_count: u64,
     /// Requests that waited in an item's queue.
@@ -91,6 +134,8 @@ pub struct PartitionCounters {
     pub superseded_put_count: u64,
     /// Releases of outcome markers that arrived as messages without a reply.
     pub marker_release_count: u64,
+    /// Replies that were sent before their commit, for their gateways to release.
+    pub delegated_reply_count: u64,
     /// Intents whose coordinator was told that they block an older transaction.
     pub wound_count: u64,
     /// Intents whose coordinator was told that a request waits for their commit.

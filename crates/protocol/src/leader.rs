@@ -59,6 +59,8 @@ pub struct LeaderContext<'a> {
     pub counters: &'a mut PartitionCounters,
     /// Whether the node's disk is full or backlogged, so that bulk writes must wait.
     pub is_storage_saturated: bool,
+    /// How long the node's inputs wait for a turn.
+    pub queueing_delay: std::time::Duration,
     /// Each output is executed once its barrier is passed, in any order.
     pub outputs: &'a mut Vec<(Barrier, LeaderOutput)>,
 }

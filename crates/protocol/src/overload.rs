@@ -31,6 +31,8 @@ pub enum Limit {
     RetryLookups,
     /// The writes that wait at a gateway until it can serve their new table.
     NewTableWrites,
+    /// The wait at an overloaded leader for the migrations that relieve it.
+    MigrationWait,
 }
 
 impl Limit {
@@ -49,6 +51,7 @@ impl Limit {
             Self::ItemQueue => "item_queue_length",
             Self::RetryLookups => "retry_lookup_count",
             Self::NewTableWrites => "new_table_write_count",
+            Self::MigrationWait => "migration_wait_ms",
         }
     }
 }

@@ -1,18 +1,17 @@
 //! A map from disjoint key ranges to values.
 
-use coppicedb_model::{Key, KeyRange};
-use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Included, Unbounded};
+use coppicedb_model::{Key, KeyMap, KeyRange};
+use std::ops::Bound::{Excluded, Included};
 
 /// Disjoint, non-empty key ranges, each with a value. Lookups take O(log n).
 #[derive(Clone, Debug, PartialEq)]
 pub struct RangeMap<V> {
-    entries: BTreeMap<Key, (KeyRange, V)>,
+    entries: KeyMap<(KeyRange, V)>,
 }
 
 impl<V> Default for RangeMap<V> {
     fn default() -> Self {
-        Self { entries: BTreeMap::new() }
+        Self { entries: KeyMap::default() }
     }
 }
 
@@ -29,30 +28,30 @@ impl<V> RangeMap<V> {
 
     /// Returns the entry whose range contains `key`.
     pub fn get(&self, key: &[u8]) -> Option<(&KeyRange, &V)> {
-        let (_, (range, value)) = self.entries.range::<[u8], _>((Unbounded, Included(key))).next_back()?;
+        let (range, value) = self.entries.find_last_value(Included(key))?;
         (*key < *range.end).then_some((range, value))
     }
 
     /// Returns the entry whose range contains `key`.
     pub fn get_mut(&mut self, key: &[u8]) -> Option<(&KeyRange, &mut V)> {
-        let (_, (range, value)) = self.entries.range_mut::<[u8], _>((Unbounded, Included(key))).next_back()?;
+        let (range, value) = self.entries.find_last_value_mut(Included(key))?;
         (*key < *range.end).then_some((range, value))
     }
 
     /// Returns the entry whose range contains the keys just below `boundary`.
     pub fn get_before(&self, boundary: &[u8]) -> Option<(&KeyRange, &V)> {
-        let (_, (range, value)) = self.entries.range::<[u8], _>((Unbounded, Excluded(boundary))).next_back()?;
+        let (range, value) = self.entries.find_last_value(Excluded(boundary))?;
         (*boundary <= *range.end).then_some((range, value))
     }
 
     /// Returns all entries in key order.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&KeyRange, &V)> {
-        self.entries.values().map(|(range, value)| (range, value))
+        self.entries.iter().map(|(_, (range, value))| (range, value))
     }
 
     /// Returns all entries in key order.
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (&KeyRange, &mut V)> {
-        self.entries.values_mut().map(|(range, value)| (&*range, value))
+        self.entries.iterate_values_mut().map(|(range, value)| (&*range, value))
     }
 
     /// Returns the entries that overlap `range`, in key order.
@@ -62,13 +61,13 @@ impl<V> RangeMap<V> {
     ) -> impl DoubleEndedIterator<Item = (&'a KeyRange, &'a V)> + use<'a, V> {
         let start: &[u8] = self.get(&range.start).map_or(&range.start, |(first, _)| &first.start);
         let end: &[u8] = if range.is_empty() { start } else { &range.end };
-        self.entries.range::<[u8], _>((Included(start), Excluded(end))).map(|(_, (range, value))| (range, value))
+        self.entries.iterate_range(start, Excluded(end)).map(|(_, (range, value))| (range, value))
     }
 
     /// Removes every entry that overlaps `range`, whole, and returns them in key order.
     pub fn remove_overlapping(&mut self, range: &KeyRange) -> Vec<(KeyRange, V)> {
         let starts: Vec<Key> = self.iter_overlapping(range).map(|(range, _)| range.start.clone()).collect();
-        starts.iter().filter_map(|start| self.entries.remove(start)).collect()
+        starts.iter().filter_map(|start| self.entries.find_entry(start).remove_value()).collect()
     }
 
     /// Adds an entry.
@@ -77,7 +76,7 @@ impl<V> RangeMap<V> {
     /// If `range` is empty or overlaps an entry.
     pub fn insert(&mut self, range: KeyRange, value: V) {
         assert!(!range.is_empty() && self.iter_overlapping(&range).next().is_none(), "cannot insert range={range:?}");
-        self.entries.insert(range.start.clone(), (range, value));
+        self.entries.find_entry(&range.start.clone()).set_value((range, value));
     }
 }
 

@@ -166,16 +166,18 @@ pub struct Barrier {
     pub needs_confirmation: bool,
     /// No client waits for the output, so the open batch may wait some milliseconds for further writes.
     pub is_lazy: bool,
+    /// The open batch is sent to every follower at once, and not only to a quorum.
+    pub needs_broadcast: bool,
 }
 
 impl Barrier {
     /// Returns the barrier of an answer that depends on the entries up to `index` and on still being the leader.
     pub fn confirm_after(index: LogIndex) -> Self {
-        Self { index, needs_confirmation: true, is_lazy: false }
+        Self { index, needs_confirmation: true, ..Self::default() }
     }
 
     /// Returns the barrier of an output that only needs the entries up to `index` to be committed.
-    pub fn commit_through(index: LogIndex) -> Self {
-        Self { index, needs_confirmation: false, is_lazy: false }
+    pub const fn commit_through(index: LogIndex) -> Self {
+        Self { index, needs_confirmation: false, is_lazy: false, needs_broadcast: false }
     }
 }

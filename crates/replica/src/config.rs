@@ -49,7 +49,7 @@ impl Default for ReplicaConfig {
             log_memory_bytes: 128 << 20,
             snapshot_chunk_bytes: 256 << 10,
             snapshot_bytes_per_second: 64 << 20,
-            catch_up_bytes_per_second: 10 << 20,
+            catch_up_bytes_per_second: 2 << 20,
             rejoin_timeout: None,
         }
     }

@@ -27,7 +27,7 @@ pub use checksum::ChecksumState;
 pub use config::ReplicaConfig;
 pub use host::{ReplicaEvent, ReplicaHost};
 pub use identity::ReplicaId;
-pub use leadership::{BarrierToken, LeaderStore, TermConfirmation};
+pub use leadership::{BarrierToken, CommitCondition, ConditionState, LeaderStore, TermConfirmation};
 pub use message::ReplicaMessage;
 pub use records::summarize_truncated_records;
 pub use salvage::{SalvagedReplica, SalvagedStore};

@@ -109,6 +109,12 @@ impl MemoryLog {
         self.catch_up_limit.set(limit);
     }
 
+    pub fn raise_catch_up_limit(&mut self, size_bytes: usize) {
+        if let Some(limit) = self.catch_up_limit.get_mut() {
+            limit.remaining_bytes += size_bytes;
+        }
+    }
+
     pub fn is_catch_up_limit_exhausted(&self) -> bool {
         self.catch_up_limit.get().is_some_and(|limit| limit.remaining_bytes == 0)
     }

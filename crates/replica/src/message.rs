@@ -160,6 +160,8 @@ pub(crate) struct SnapshotChunk {
     /// The copy after this chunk, unless changes remain unsent or the chunk is the last.
     pub progress: Option<CopyProgress>,
     pub is_last: bool,
+    /// The group lacks a working replica, so the transfer takes precedence over those that only move one.
+    pub is_repair: bool,
 }
 
 /// Asks for the contents of `ranges` at an applied index of at least `min_index`.
@@ -190,6 +192,8 @@ pub(crate) enum SnapshotOutcome {
     Received {
         chunk_count: u64,
         pause_ticks: u32,
+        /// The transfer would need the log after this index, if the receiver restarted now or later.
+        restart_index: Option<LogIndex>,
     },
     /// The sending replica durably has the state of a chunk, at this index.
     Installed(LogIndex),

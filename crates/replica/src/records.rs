@@ -14,16 +14,27 @@ use smallvec::SmallVec;
 use crate::identity::{CommittedState, LogPosition, ReplicaId};
 use crate::log::LogEntry;
 use crate::lost_ranges::ColumnRange;
-use crate::message::Report;
+use crate::message::{CopyProgress, Report};
 use crate::spaces::{StoreEntry, StoreId};
 
 /// The number of destroyed replicas of one group for which a node still answers queries.
 const MAX_TOMBSTONES_PER_GROUP: usize = 8;
 /// The node record with the [`StoredLostRanges`] of a checkpoint.
 pub(crate) const LOST_RANGES_RECORD_KEY: &str = "lost-ranges";
+/// The node record with the [`PartialCopy`] of each snapshot that a checkpoint holds a part of.
+pub(crate) const PARTIAL_COPIES_RECORD_KEY: &str = "partial-copies";
 
 /// The keys of each store whose values are unknown.
 pub(crate) type StoredLostRanges = BTreeMap<StoreId, Vec<ColumnRange>>;
+
+/// The staged part of a snapshot, from which its transfer continues after a restart.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PartialCopy {
+    pub group_id: GroupId,
+    pub store_id: StoreId,
+    pub state: CommittedState,
+    pub progress: CopyProgress,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct HardState {
@@ -123,6 +134,10 @@ impl NodeState {
         };
     }
 
+    pub fn list_partial_copies(&self) -> Vec<PartialCopy> {
+        self.records.get(PARTIAL_COPIES_RECORD_KEY).map(|record| decode_stored(record)).unwrap_or_default()
+    }
+
     pub fn add_tombstone(&mut self, group_id: GroupId, tombstone: Report) {
         let tombstones = self.tombstones.entry(group_id).or_default();
         if tombstones.len() == MAX_TOMBSTONES_PER_GROUP {
@@ -160,7 +175,7 @@ pub fn summarize_truncated_records(records: &[Bytes]) -> Vec<Bytes> {
     summary
 }
 
-/// Replays `recovery`, and drops the stores that no replica uses.
+/// Replays `recovery`, and drops the stores that no replica and no partial copy uses.
 pub(crate) fn recover_state(storage: &mut Storage, recovery: Recovery) -> (NodeState, ReplicaStates, StoredLostRanges) {
     let (mut node, mut replicas): (NodeState, ReplicaStates) =
         recovery.checkpoint_state.map(|state| decode_stored(&state)).unwrap_or_default();
@@ -169,8 +184,10 @@ pub(crate) fn recover_state(storage: &mut Storage, recovery: Recovery) -> (NodeS
     for record in recovery.records {
         replay_record(decode_stored(&record), &mut node, &mut replicas, &mut lost_ranges, storage);
     }
+    let mut used_store_ids: Vec<_> = replicas.values().map(|replica| replica.store_id).collect();
+    used_store_ids.extend(node.list_partial_copies().iter().map(|copy| copy.store_id));
     for store_id in storage.list_spaces().into_iter().map(StoreId::from_space) {
-        if replicas.values().all(|replica| replica.store_id != store_id) {
+        if !used_store_ids.contains(&store_id) {
             storage.drop_spaces(store_id.get_spaces());
         }
     }
@@ -211,6 +228,8 @@ fn replay_record(
             replica.is_rejoining = false;
         }
         Record::TruncateLog(positions) => {
+            // A removed record can have discarded them after damage.
+            node.records.remove(PARTIAL_COPIES_RECORD_KEY);
             for (group_id, replica) in replicas {
                 let floor = positions.get(group_id).copied().unwrap_or_default();
                 replica.vote_floors.push((replica.id.get_node_id(), floor));

@@ -63,15 +63,24 @@ impl StoreId {
 
     /// Speeds up [`Self::apply_effects`] on a leader, whose writes also replace the values in its item cache.
     pub fn preload_written_values(self, storage: &Storage, effects: &[Effect]) {
-        storage.preload_values(effects.iter().filter_map(|effect| match effect {
+        storage.preload_values(self.iterate_replaced_keys(effects));
+    }
+
+    /// Omits the keys of insertions and deletions, most of which are sequential.
+    fn iterate_replaced_keys<V>(
+        self,
+        effects: &[Effect<impl AsRef<[u8]>, V>],
+    ) -> impl Iterator<Item = (SpaceId, &[u8])> {
+        effects.iter().filter_map(move |effect| match effect {
             Effect::Put { column, key, .. } | Effect::Move { column, key, .. } => {
-                Some((self.get_space(*column), &key[..]))
+                Some((self.get_space(*column), key.as_ref()))
             }
             Effect::Insert { .. } | Effect::Delete { .. } | Effect::DeleteRange { .. } => None,
-        }));
+        })
     }
 
     pub fn apply_effects(self, storage: &mut Storage, effects: &[Effect<impl AsRef<[u8]>, impl AsRef<[u8]>>]) {
+        storage.preload_buffer_entries(self.iterate_replaced_keys(effects));
         for effect in effects {
             match effect {
                 Effect::Put { column, key, value } => {

@@ -1,7 +1,8 @@
-//! An explicit-state model of Raft with membership changes, in which a read takes a follower's term to a leader.
+//! An explicit-state model of Raft with membership changes, in which a follower can acknowledge a write, and a read
+//! takes a follower's term to a leader.
 //!
-//! An election, and a follower's append with its sync, are atomic steps. The read can be delayed for any time.
-//! Each rule is also left out once, to show that the model finds the violation that it prevents.
+//! An election, and a follower's append with its sync, are atomic steps. The messages of the read and of the write can
+//! be delayed for any time. Each rule is also left out once, to show that the model finds the violation that it prevents.
 
 use rustc_hash::FxHashSet;
 
@@ -17,6 +18,12 @@ enum Rule {
     ConfirmationTerm,
     /// The leader and the term confirmation are a majority of the leader's configuration.
     ConfirmationQuorum,
+    /// The leader has synced the entry before it lets a follower answer.
+    LeaderSync,
+    /// The follower is still in the leader's term when it answers.
+    FollowerTerm,
+    /// The leader and that follower are a majority of the leader's configuration.
+    FollowerQuorum,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -33,6 +40,8 @@ struct Replica {
     /// The term and the payload of each entry.
     log: Vec<(u8, Payload)>,
     committed_count: usize,
+    /// The last entry is the write, and a crash would lose it.
+    has_unsynced_write: bool,
 }
 
 impl Replica {
@@ -69,7 +78,10 @@ impl Replica {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct State {
     replicas: [Replica; REPLICA_COUNT],
-    is_write_proposed: bool,
+    /// The term and the index of the write's entry.
+    write: Option<(u8, usize)>,
+    /// The follower that may acknowledge the write.
+    delegate: Option<usize>,
     /// The read starts with the acknowledgment, because no earlier read can be stale.
     is_acknowledged: bool,
     /// A follower and the term that it stated.
@@ -127,7 +139,12 @@ impl Model {
             {
                 add_step(&|next| {
                     for voter in iterate_members(voters) {
-                        next.replicas[voter] = Replica { term, is_leader: false, ..next.replicas[voter].clone() };
+                        next.replicas[voter] = Replica {
+                            term,
+                            is_leader: false,
+                            has_unsynced_write: false,
+                            ..next.replicas[voter].clone()
+                        };
                     }
                     next.replicas[index].is_leader = true;
                     next.replicas[index].log.push((term, Payload::Empty));
@@ -136,6 +153,13 @@ impl Model {
         }
         if state.term_confirmation.is_none() && self.passes(Rule::FreshConfirmation, state.is_acknowledged) {
             add_step(&|next| next.term_confirmation = Some((index, replica.term)));
+        }
+        if let Some((term, write_index)) = state.write
+            && state.delegate == Some(index)
+            && replica.log.get(write_index) == Some(&(term, Payload::Write))
+            && self.passes(Rule::FollowerTerm, replica.term == term)
+        {
+            add_step(&|next| next.is_acknowledged = true);
         }
         if replica.is_leader {
             self.list_leader_steps(state, index, add_step);
@@ -146,7 +170,9 @@ impl Model {
         let leader = &state.replicas[index];
         for follower in iterate_members(self.scope.members & !(1 << index)) {
             if state.replicas[follower].term <= leader.term {
-                add_step(&|next| next.replicas[follower] = Replica { is_leader: false, ..leader.clone() });
+                add_step(&|next| {
+                    next.replicas[follower] = Replica { is_leader: false, has_unsynced_write: false, ..leader.clone() }
+                });
                 // An append can also end with the write of an earlier term.
                 if let (Some(write_index), None) = (leader.find_write(), state.replicas[follower].find_write()) {
                     let log = &leader.log[..=write_index];
@@ -157,6 +183,20 @@ impl Model {
                     });
                 }
             }
+            if state.write.is_some_and(|(term, _)| term == leader.term)
+                && state.delegate.is_none()
+                && self.passes(Rule::LeaderSync, !leader.has_unsynced_write)
+                && self.passes(Rule::FollowerQuorum, leader.is_quorum(1 << index | 1 << follower))
+            {
+                add_step(&|next| next.delegate = Some(follower));
+            }
+        }
+        if leader.has_unsynced_write {
+            add_step(&|next| next.replicas[index].has_unsynced_write = false);
+            return add_step(&|next| {
+                next.replicas[index] = Replica { is_leader: false, has_unsynced_write: false, ..leader.clone() };
+                next.replicas[index].log.pop();
+            });
         }
         let has_log =
             |&member: &usize| state.replicas[member].term == leader.term && state.replicas[member].log == leader.log;
@@ -172,9 +212,10 @@ impl Model {
         if leader.count_committed(Payload::NextConfiguration) < self.scope.configuration_change_count {
             add_step(&|next| next.replicas[index].log.push((leader.term, Payload::NextConfiguration)));
         }
-        if !state.is_write_proposed {
+        if state.write.is_none() {
             add_step(&|next| {
-                next.is_write_proposed = true;
+                next.write = Some((leader.term, leader.log.len()));
+                next.replicas[index].has_unsynced_write = true;
                 next.replicas[index].log.push((leader.term, Payload::Write));
             });
         }
@@ -216,7 +257,14 @@ fn test_read_sees_acknowledged_write_in_every_reachable_state() {
 
 #[test]
 fn test_each_rule_prevents_a_stale_read() {
-    for rule in [Rule::FreshConfirmation, Rule::ConfirmationTerm, Rule::ConfirmationQuorum] {
+    for rule in [
+        Rule::FreshConfirmation,
+        Rule::ConfirmationTerm,
+        Rule::ConfirmationQuorum,
+        Rule::LeaderSync,
+        Rule::FollowerQuorum,
+        Rule::FollowerTerm,
+    ] {
         assert!(find_violation(Some(rule)).is_some(), "rule={rule:?}");
     }
 }

@@ -12,7 +12,7 @@ use librocksdb_sys as ffi;
 use rocksdb::perf::{PerfContext, PerfMetric};
 use rocksdb::{AsRawPtr, DB};
 
-use crate::options::PREFIX_BYTES;
+use crate::options::find_shared_prefix;
 use crate::status::take_status;
 use crate::tables::limit_reads;
 
@@ -90,8 +90,7 @@ impl<'a> Cursor<'a> {
     pub fn seek_first_entry(scope: CursorScope<'a>, max_work: usize) -> Self {
         let CursorScope { database, snapshot, start, end, direction } = scope;
         // A forward scan of one hash key skips the files whose filters lack it.
-        let has_one_prefix = start.get(..PREFIX_BYTES).is_some_and(|prefix| end.starts_with(prefix));
-        let uses_filters = has_one_prefix && direction == Direction::Forward;
+        let uses_filters = find_shared_prefix(start, end).is_some() && direction == Direction::Forward;
         // SAFETY: the cursor borrows everything that `options` points to.
         let (options, iterator) = unsafe {
             let options = ffi::rocksdb_readoptions_create();

@@ -12,11 +12,12 @@ use std::time::Instant;
 use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange};
 use coppicedb_storage::{
-    BackgroundStatistics, DamageId, DamagedRange, Engine, EngineReader, EngineStatus, OpenError, ScanStep, SpaceId,
-    StorageConfig, StorageError, Visitor, WriteBuffer, WriteLoad, is_earlier_checkpoint,
+    BackgroundStatistics, DamageId, DamagedRange, Engine, EngineReader, EngineStatus, OpenError, ReadAhead, ScanStep,
+    SpaceId, StorageConfig, StorageError, Visitor, WriteBuffer, WriteLoad, is_earlier_checkpoint,
 };
 use rocksdb::{
-    DB, DEFAULT_COLUMN_FAMILY_NAME, IngestExternalFileOptions, Options, ReadOptions, SstFileWriter, properties,
+    DB, DBPinnableSlice, DEFAULT_COLUMN_FAMILY_NAME, IngestExternalFileOptions, Options, ReadOptions, SstFileWriter,
+    properties,
 };
 use smallvec::SmallVec;
 
@@ -24,6 +25,7 @@ use crate::compaction::Compactor;
 use crate::cursor::Snapshot;
 use crate::damage::{DamageReports, Scrubber, is_damage, listen_for_corruption, parse_table_name};
 use crate::file_system::{DirectoryLock, ignore_not_found};
+use crate::lookup::Lookup;
 use crate::metadata_copy::MetadataCopy;
 use crate::options::{compute_block_cache_bytes, compute_file_bytes, create_options};
 use crate::read_monitor::ReadMonitor;
@@ -150,7 +152,8 @@ impl RocksEngine {
     fn measure_memory(&self) {
         if let Ok(Some(size_bytes)) = self.database.property_int_value(properties::ESTIMATE_TABLE_READERS_MEM) {
             let cache_bytes = compute_block_cache_bytes(self.config.write_buffer_bytes, self.table_files.table_io);
-            self.memory_bytes.store(size_bytes + cache_bytes, Ordering::Relaxed);
+            let table_set_bytes = self.compactor.get_table_set().map_or(0, |tables| tables.sum_memory_bytes());
+            self.memory_bytes.store(size_bytes + cache_bytes + table_set_bytes, Ordering::Relaxed);
         }
     }
 
@@ -169,7 +172,41 @@ impl RocksEngine {
     }
 
     fn read_value(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
-        let result = self.read_monitor.time_read(|| self.database.get_pinned_opt(key, &self.get_options));
+        self.copy_value(self.read_monitor.time_read(|| self.database.get_pinned_opt(key, &self.get_options)))
+    }
+
+    fn look_up_keys(&self, keys: &[EncodedKey]) -> Vec<Lookup> {
+        match self.compactor.get_table_set() {
+            Some(tables) => self.read_monitor.time_batch(keys.len(), || tables.look_up_keys(keys)),
+            None => vec![Lookup::Undecided; keys.len()],
+        }
+    }
+
+    /// Reads at most [`MAX_READ_COUNT`] keys.
+    fn read_values(&self, keys: &[EncodedKey]) -> impl Iterator<Item = Result<Option<Bytes>, StorageError>> {
+        let outcomes = self.look_up_keys(keys);
+        let undecided_keys: Vec<_> = keys
+            .iter()
+            .zip(&outcomes)
+            .filter(|(_, outcome)| **outcome == Lookup::Undecided)
+            .map(|(key, _)| key)
+            .collect();
+        let look_up = || {
+            let family = self.database.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("the database was opened with it");
+            self.database.batched_multi_get_cf_opt(&family, &undecided_keys, false, &self.get_options)
+        };
+        let results = (!undecided_keys.is_empty()).then(|| self.read_monitor.run_lookup(undecided_keys.len(), look_up));
+        let mut results = results.into_iter().flatten();
+        outcomes.into_iter().map(move |outcome| match outcome {
+            Lookup::Decided(value) => Ok(value),
+            Lookup::Undecided => self.copy_value(results.next().expect("each undecided key has a result")),
+        })
+    }
+
+    fn copy_value(
+        &self,
+        result: Result<Option<DBPinnableSlice<'_>>, rocksdb::Error>,
+    ) -> Result<Option<Bytes>, StorageError> {
         Ok(result.map_err(|error| self.classify_error(error))?.map(|value| Bytes::copy_from_slice(&value)))
     }
 
@@ -243,19 +280,33 @@ impl Engine for RocksEngine {
     }
 
     fn get(&self, space: SpaceId, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
-        self.read_value(&encode_key(space, key))
+        let keys = [encode_key(space, key)];
+        match self.look_up_keys(&keys).pop() {
+            Some(Lookup::Decided(value)) => Ok(value),
+            _ => self.read_value(&keys[0]),
+        }
     }
 
     fn get_values(&self, keys: &[(SpaceId, &[u8])]) -> Vec<Result<Option<Bytes>, StorageError>> {
-        let family = self.database.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("the database was opened with it");
         let keys: Vec<EncodedKey> = keys.iter().map(|(space, key)| encode_key(*space, key)).collect();
-        // One call visits each file once for all keys, and overlaps the cache misses of its filter.
-        let results = keys.chunks(MAX_READ_COUNT).flat_map(|keys| {
-            let look_up = || self.database.batched_multi_get_cf_opt(&family, keys, false, &self.get_options);
-            self.read_monitor.run_lookup(keys.len(), look_up)
-        });
-        let results = results.map(|result| result.map_err(|error| self.classify_error(error)));
-        results.map(|result| Ok(result?.map(|value| Bytes::copy_from_slice(&value)))).collect()
+        keys.chunks(MAX_READ_COUNT).flat_map(|keys| self.read_values(keys)).collect()
+    }
+
+    fn read_range(
+        &self,
+        space: SpaceId,
+        range: &KeyRange,
+        size: ReadAhead,
+        visit: &mut Visitor<'_>,
+    ) -> Option<ScanStep> {
+        let tables = self.compactor.get_table_set()?;
+        let [start, end] = [&range.start, &range.end].map(|key| encode_key(space, key));
+        let read = self.read_monitor.time_batch(1, || {
+            let read = tables.read_range(&start..&end, size.max_bytes as u64, size.may_pause, visit);
+            let wait_count = read.as_ref().map_or(0, |read| read.wait_count);
+            (read, wait_count)
+        })?;
+        Some(ScanStep { pause_key: read.pause_key, ..ScanStep::default() })
     }
 
     fn write_checkpoint(&self, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), StorageError> {
@@ -269,6 +320,14 @@ impl Engine for RocksEngine {
         self.metadata_copy.commit_update()?;
         self.measure_memory();
         self.record_checkpoint(changes)
+    }
+
+    fn replace_metadata(&self, metadata: &[u8]) -> Result<(), StorageError> {
+        // Only its lack of tables shows that a store has replaced a lost one.
+        if self.get_status()?.used_bytes == 0 {
+            return self.metadata_copy.restore_copy(metadata);
+        }
+        self.write_checkpoint(&WriteBuffer::default(), metadata)
     }
 
     fn report_load(&self, load: WriteLoad) {

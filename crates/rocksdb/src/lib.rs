@@ -7,6 +7,7 @@ mod cursor;
 mod damage;
 mod engine;
 mod file_system;
+mod lookup;
 mod marker;
 mod metadata_copy;
 mod options;
@@ -14,6 +15,8 @@ mod read_monitor;
 mod scan;
 mod start_reserve;
 mod status;
+#[cfg(test)]
+mod system_call_faults;
 mod tables;
 
 use std::fs::{self, TryLockError};

@@ -8,7 +8,16 @@ use rocksdb::{BlockBasedOptions, Cache, DBCompressionType, LogLevel, Options};
 
 const MIB: u64 = 1 << 20;
 /// The filters also hold this prefix of each key, which the items of one hash key share.
-pub(crate) const PREFIX_BYTES: usize = size_of::<SpaceId>() + POSITION_BYTES;
+const PREFIX_BYTES: usize = size_of::<SpaceId>() + POSITION_BYTES;
+
+pub(crate) fn get_prefix_extractor_name() -> String {
+    format!("rocksdb.CappedPrefix.{PREFIX_BYTES}")
+}
+
+/// Returns the filtered prefix of all keys from `start` to `end`, if they have the same.
+pub(crate) fn find_shared_prefix<'a>(start: &'a [u8], end: &[u8]) -> Option<&'a [u8]> {
+    start.get(..PREFIX_BYTES).filter(|prefix| end.starts_with(prefix))
+}
 
 /// `checkpoint_bytes` is the usual size of a checkpoint.
 pub(crate) fn create_options(checkpoint_bytes: u64, table_io: TableIo) -> Options {
@@ -24,7 +33,7 @@ pub(crate) fn create_options(checkpoint_bytes: u64, table_io: TableIo) -> Option
     }
 
     // Only an iterator that asks for it uses the prefix.
-    let prefix_options = format!("prefix_extractor=rocksdb.CappedPrefix.{PREFIX_BYTES};prefix_seek_opt_in_only=true");
+    let prefix_options = format!("prefix_extractor={};prefix_seek_opt_in_only=true", get_prefix_extractor_name());
     let mut options = Options::default().get_options_from_string(prefix_options).expect("RocksDB has these options");
     options.create_if_missing(true);
     options.set_block_based_table_factory(&table_options);

@@ -37,8 +37,13 @@ impl ReadMonitor {
 
     /// Returns the result of `look_up`, for whose `key_count` keys the thread waits together.
     pub fn run_lookup<T>(&self, key_count: usize, look_up: impl Fn() -> T) -> T {
+        self.time_batch(key_count, || run_lookup(look_up))
+    }
+
+    /// Returns the result of `read_keys`, which also tells how many reads for its `key_count` keys have waited.
+    pub fn time_batch<T>(&self, key_count: usize, read_keys: impl FnOnce() -> (T, usize)) -> T {
         let started_at = Instant::now();
-        let (result, deferred_count) = run_lookup(look_up);
+        let (result, deferred_count) = read_keys();
         // A kernel that defers no read blocks instead.
         let slow_count = if is_slow_read(started_at) && deferred_count == 0 { key_count } else { deferred_count };
         (0..key_count).for_each(|index| self.record_read(index < slow_count));

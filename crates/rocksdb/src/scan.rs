@@ -20,7 +20,7 @@ pub(crate) struct Scanner<'a> {
     pub read_monitor: &'a ReadMonitor,
 }
 
-fn strip_space(encoded_key: &[u8]) -> &[u8] {
+pub(crate) fn strip_space(encoded_key: &[u8]) -> &[u8] {
     &encoded_key[size_of::<SpaceId>()..]
 }
 

@@ -264,6 +264,23 @@ fn test_truncated_manifest_is_damage_and_keeps_every_table() {
 }
 
 #[test]
+fn test_upgrade_of_a_directory_without_its_store_still_reports_every_key() {
+    let fixture = Fixture::new();
+    fs::remove_dir_all(fixture.directory.path().join("store")).unwrap();
+    let copy_path = fixture.directory.path().join("log/checkpoint");
+    let current_copy = fs::read(&copy_path).unwrap();
+    // The metadata starts with its version. It ends with a checksum, and so does the copy.
+    let mut older_copy = current_copy[..current_copy.len() - 16].to_vec();
+    older_copy[0] -= 1;
+    (0..2).for_each(|_| older_copy.extend(xxhash_rust::xxh3::xxh3_64(&older_copy).to_le_bytes()));
+    fs::write(&copy_path, older_copy).unwrap();
+    for _ in 0..2 {
+        assert_eq!(fixture.open_storage().unwrap().storage.take_damaged_ranges(), [DamagedRange::ALL]);
+        assert_eq!(fs::read(&copy_path).unwrap(), current_copy);
+    }
+}
+
+#[test]
 fn test_directory_without_its_store_keeps_the_state_and_reports_every_key_until_a_checkpoint() {
     let fixture = Fixture::new();
     fs::remove_dir_all(fixture.directory.path().join("store")).unwrap();

@@ -60,6 +60,8 @@ fn test_deleted_head_of_a_range_is_skipped_and_a_large_deletion_is_reclaimed() {
     let directories = Directories::new();
     directories.write_table_file();
     let mut opened = directories.open_storage().unwrap();
+    // No compaction removes the deleted keys while a snapshot has them.
+    let snapshot = opened.storage.create_snapshot(SpaceId::ALL);
     (900..1000u32).for_each(|key| opened.storage.put(SPACE, &key.to_be_bytes(), &[7; 10_000]));
     (0..900u32).for_each(|key| opened.storage.delete(SPACE, &key.to_be_bytes()));
     complete_checkpoint(&mut opened);
@@ -74,6 +76,7 @@ fn test_deleted_head_of_a_range_is_skipped_and_a_large_deletion_is_reclaimed() {
         assert_eq!(opened.storage.get_statistics().collapsed_range_count, 1);
     }
 
+    drop(snapshot);
     opened.storage.delete_range(SPACE, &KeyRange::ALL);
     (0..30).for_each(|_| opened.storage.handle_tick());
     assert!(opened.storage.needs_checkpoint());

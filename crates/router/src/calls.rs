@@ -30,6 +30,12 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const CHECK_RESOLUTION_NS: u64 = 10_000_000;
 /// A read through a follower is also sent straight to the leader at its first check after this many median round trips.
 const FOLLOWER_ROUND_TRIP_COUNT: u32 = 4;
+/// The timeout of a try that no client waits for grows by this many median round trips.
+const BACKGROUND_ROUND_TRIP_COUNT: u32 = 3;
+/// The link to a silent leader is probed after this delay and this many median round trips. Its own frames can hide a
+/// cut in one direction, while the lost tries keep the credits for which requests wait.
+const LINK_PROBE_DELAY: Duration = Duration::from_millis(500);
+const LINK_PROBE_ROUND_TRIP_COUNT: u32 = 16;
 const MAX_BACKOFF_EXPONENT: u32 = 6;
 /// Failures that come with new information are retried without delay this many times.
 const MAX_IMMEDIATE_RETRY_COUNT: u32 = 3;
@@ -79,6 +85,7 @@ struct Progress {
     owner: Owner,
     /// The group of a request that does not follow its keys.
     fixed_group_id: Option<GroupId>,
+    first_sent_at: Option<MonotonicTime>,
     deadline: MonotonicTime,
     last_error: GroupError,
     is_maybe_executed: bool,
@@ -162,6 +169,7 @@ impl Calls {
         let progress = Progress {
             owner,
             fixed_group_id,
+            first_sent_at: None,
             deadline,
             last_error: GroupError::Expired,
             is_maybe_executed: false,
@@ -220,11 +228,20 @@ impl Calls {
         }
     }
 
-    /// Leaves `wait` out of the try's latency. Otherwise one contended item would lengthen the timeouts for all groups.
+    /// Starts to load the call of `try_id` into the processor's cache, and returns its owner and its request.
+    pub fn preload_call(&self, try_id: TryId) -> Option<(&Owner, &GroupRequest)> {
+        let call = self.calls.get(try_id.call_index)?;
+        coppicedb_model::preload_memory(std::slice::from_ref(call));
+        Some((&call.progress.owner, &call.request))
+    }
+
+    /// Leaves `wait` out of the try's latency and the call's age. Otherwise one contended item would lengthen the
+    /// timeouts for all groups, and shrink the window of its own.
     pub fn discount_wait(&mut self, try_id: TryId, wait: Duration) {
         if let Some(current_try) = self.find_try(try_id) {
-            self.calls[try_id.call_index].current_try =
-                Some(Try { sent_at: current_try.sent_at + wait, ..current_try });
+            let call = &mut self.calls[try_id.call_index];
+            call.current_try = Some(Try { sent_at: current_try.sent_at + wait, ..current_try });
+            call.progress.first_sent_at = call.progress.first_sent_at.map(|time| time + wait);
         }
     }
 
@@ -240,7 +257,8 @@ impl Calls {
         let Try { group_id, node_id, sent_at, .. } = current_try;
         self.end_try(index);
         let call = &mut self.calls[index];
-        self.flow.observe_reply(call.charge, &result, queueing_delay, sent_at, context.now);
+        let call_age = context.now - call.progress.first_sent_at.unwrap_or(sent_at);
+        self.flow.observe_reply(call.charge, &result, queueing_delay, call_age, sent_at, context.now);
         call.progress.queueing_delay = queueing_delay;
         if call.progress.fixed_group_id.is_none() && !call.request.is_cleanup() {
             self.round_trips.record_sample(context.now - sent_at);
@@ -366,6 +384,7 @@ impl Calls {
             return self.delay_call(context, index, no_leader);
         }
         let is_executable = delivery == Delivery::Executable;
+        call.progress.first_sent_at.get_or_insert(context.now);
         call.current_try = Some(Try {
             sequence: try_id.sequence,
             group_id,
@@ -389,7 +408,10 @@ impl Calls {
     fn check_try(&mut self, context: &mut RouterContext<'_>, try_id: TryId, current_try: Try) {
         let index = try_id.call_index;
         let Try { group_id, node_id, sent_at, .. } = current_try;
-        if context.now - sent_at >= self.try_timeout {
+        let round_trip = self.round_trips.get_median();
+        let round_trip_count =
+            if is_client_request(&self.calls[index].request) { 0 } else { BACKGROUND_ROUND_TRIP_COUNT };
+        if context.now - sent_at >= self.try_timeout + round_trip * round_trip_count {
             context.transport.report_timeout(node_id);
             self.leaders.reject_node(context, group_id, node_id);
             self.outages.observe_missing_leader(context, group_id);
@@ -400,7 +422,6 @@ impl Calls {
         {
             self.abandon_try(context, index, current_try);
         } else {
-            let round_trip = self.round_trips.get_median();
             let call = &mut self.calls[index];
             let sent_at = sent_at + if call.request.is_cleanup() { 2 * MAX_CLEANUP_DELAY } else { Duration::ZERO };
             if context.now > sent_at {
@@ -416,6 +437,9 @@ impl Calls {
             let outage_duration = self.outages.get_duration(group_id, context.now);
             if self.leaders.probe_if_silent(context, group_id, node_id, sent_at, round_trip, outage_duration) {
                 self.outages.observe_missing_leader(context, group_id);
+                if context.now - sent_at >= LINK_PROBE_DELAY + round_trip * LINK_PROBE_ROUND_TRIP_COUNT {
+                    context.transport.report_timeout(node_id);
+                }
             }
             self.schedule_check(try_id, context.now);
         }

@@ -14,7 +14,7 @@ use crate::operation::{Step, Transition, convert_error};
 use crate::resolution::Resolution;
 use coppicedb_protocol::{
     AttemptId, AttemptStatus, ClientError, ClientResponse, FENCING_TRY_NUMBER, GroupError, GroupId, GroupRequest,
-    GroupResponse, GroupResult, Keys, LedgerWrite, MonotonicTime, Prepare, Timestamp, TransactionResult,
+    GroupResponse, GroupResult, ItemWrite, Keys, LedgerWrite, MonotonicTime, Prepare, Timestamp, TransactionResult,
     UNKNOWN_TRY_NUMBER, Verdict, Vote, WriteRejection, WriteTransaction,
 };
 use smallvec::SmallVec;
@@ -103,6 +103,10 @@ impl Coordinator {
             }
             _ => Transition::Respond(Err(convert_error(&GroupError::Unknown, true))),
         }
+    }
+
+    pub fn get_writes(&self) -> &[ItemWrite] {
+        &self.transaction.writes
     }
 
     pub fn get_attempt(&self) -> AttemptId {

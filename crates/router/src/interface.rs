@@ -41,9 +41,9 @@ pub struct FlowConfig {
     pub max_memory_bytes: u64,
     /// The windows that load a node shrink while its queueing delay exceeds this, and otherwise grow with the demand.
     pub target_delay: Duration,
-    /// The sum of all gateways' windows for a group before its first reply. It is also the reserved size of a window.
+    /// The sum of all gateways' windows for a group before its first reply.
     pub initial_credit_count: u32,
-    /// The least sum of all gateways' windows for a group. Pauses make up for windows that cannot shrink that far.
+    /// The least sum of all gateways' windows for a group.
     pub min_credit_count: u32,
 }
 
@@ -51,7 +51,7 @@ impl Default for FlowConfig {
     fn default() -> Self {
         Self {
             max_memory_bytes: 256 << 20,
-            target_delay: Duration::from_millis(30),
+            target_delay: Duration::from_millis(75),
             initial_credit_count: 512,
             min_credit_count: 64,
         }

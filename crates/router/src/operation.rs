@@ -14,8 +14,8 @@ use coppicedb_protocol::{
 };
 use std::time::Duration;
 
-/// How long a step that no client waits for is retried. Recovery repeats whatever is left undone.
-pub(crate) const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a step that no client waits for is retried. Recovery repeats whatever is left undone, from its first step.
+pub(crate) const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub(crate) enum Operation {
     Read(ReadTransaction),

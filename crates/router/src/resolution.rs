@@ -42,6 +42,10 @@ impl Resolution {
         }
     }
 
+    pub fn get_keys(&self) -> &[Key] {
+        &self.keys
+    }
+
     pub fn ask_ledger(&mut self, step: &mut Step<'_>, proposal: Option<Verdict>) {
         let request = GroupRequest::Decide { attempt: self.attempt, ledger_key: self.ledger_key.clone(), proposal };
         self.start_phase(step, request);

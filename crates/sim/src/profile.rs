@@ -37,6 +37,8 @@ pub(crate) struct Hardware {
     pub frame_cost: Duration,
     /// The CPU time of executing one byte of the messages in a frame.
     pub byte_cost: Duration,
+    /// The CPU time of sending or receiving one byte, bulk data included.
+    pub transfer_byte_cost: Duration,
     /// The CPU time of one client request at its gateway.
     pub request_cost: Duration,
     /// The percentage of pairs of machines whose first packet takes up to seconds.
@@ -174,6 +176,7 @@ fn generate_partition_config(rng: &mut Rng, has_frozen_clocks: bool, has_small_q
         max_queue_length: if has_small_queues && rng.bool() { 4 } else { defaults.max_queue_length },
         chunk_size_bytes: choose_magnitude(rng, 200.0..30e3) as usize,
         max_handoff_bytes: choose_magnitude(rng, 2e3..30e3) as usize,
+        suspension_queueing_delay: Duration::ZERO,
         max_change_log_bytes: if has_small_queues { 20_000 } else { defaults.max_change_log_bytes },
     }
 }

@@ -44,3 +44,20 @@ fn test_saturated_nodes_of_an_unpaced_cluster_resolve_transactions() {
     );
     assert!((2_400..4_500).contains(&served_rate), "served_rate={served_rate}");
 }
+
+/// Each surge offers several times what one machine can serve, and a round trip takes about 40 ms.
+#[test]
+fn test_viral_key_and_new_table_spread_within_ten_seconds() {
+    for surge in ["viral-key", "new-table"] {
+        let arguments = format!(
+            "scale --nodes 60 --leaves-per-node 20 --write-rate 20 --split-write-rate 500 --network-latency-us 10000 \
+            --slow-machine-percent 0 --slow-connection-percent 0 --start-seconds 2 --load-seconds 8 \
+            --surges {surge} --surge-item-bytes 400 --surge-seconds 14 \
+            --skip inspection,controller-down,partial-partition,machine-loss,overload,zone-loss,cold-start"
+        );
+        let report = run_scale(ScaleOptions::parse_from(arguments.split(' ')), |line| println!("{line}"));
+        assert_eq!(report.failure, None);
+        let hot_ms = report.counters["milliseconds until a surge was spread"];
+        assert!((1..=10_000).contains(&hot_ms), "surge={surge}, hot_ms={hot_ms}");
+    }
+}

@@ -4,8 +4,7 @@
 //! frees a few chunks instead of every value. An overwritten value stays counted until then.
 
 use bytes::{Bytes, BytesMut};
-
-use crate::cpu_cache::preload_memory;
+use coppicedb_model::preload_memory;
 
 const MAX_CHUNK_BYTES: usize = 256 << 10;
 /// A new chunk holds at most this fraction of the bytes so far, which bounds the unused memory.

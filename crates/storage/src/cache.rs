@@ -10,14 +10,13 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use coppicedb_model::{Key, KeyPosition, KeyRange};
+use coppicedb_model::{Key, KeyPosition, KeyRange, preload_memory};
 use hashbrown::HashTable;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::SpaceId;
-use crate::cpu_cache::preload_memory;
 use crate::key_list::{KeyList, RangeEntries, find_shared_position};
 use crate::popularity::Popularity;
 use crate::probation::{Candidate, Probation};
@@ -39,6 +38,9 @@ const PAGE_BYTES: usize = 4096;
 const MAX_DELETED_RANGES: usize = 32;
 /// The probation queue holds this fraction of the capacity.
 const PROBATION_DIVISOR: usize = 16;
+/// A smaller cache gives it up to this much, or a quarter. The commit of a transaction reads its items again, and would
+/// wait for the disk on the shard's thread if they had left the queue since its prepare.
+const MIN_PROBATION_BYTES: usize = 16 << 20;
 /// A candidate with this use count stays. One request can read an item twice, so two reads prove nothing.
 const MAX_USE_COUNT: u8 = 4;
 /// The extra passes of an unread candidate. The request of a prefetched value can still wait for another prefetch.
@@ -286,7 +288,11 @@ impl ItemCache {
 
     /// Returns whether `size_bytes` more fit beside a full probation queue.
     fn has_room(&self, size_bytes: usize) -> bool {
-        self.size_bytes + size_bytes < self.capacity_bytes - self.capacity_bytes / PROBATION_DIVISOR
+        self.size_bytes + size_bytes < self.capacity_bytes - self.get_probation_bytes()
+    }
+
+    fn get_probation_bytes(&self) -> usize {
+        MIN_PROBATION_BYTES.clamp(self.capacity_bytes / PROBATION_DIVISOR, self.capacity_bytes / 4)
     }
 
     /// Adds `key` to the list that covers it, or removes it. Returns whether that changed a list.
@@ -404,7 +410,7 @@ impl ItemCache {
         for _ in 0..MAX_EVICTION_COUNT {
             if self.size_bytes <= target_bytes {
                 break;
-            } else if self.probation.get_size_bytes() > self.capacity_bytes / PROBATION_DIVISOR {
+            } else if self.probation.get_size_bytes() > self.get_probation_bytes() {
                 self.end_oldest_probation();
             } else {
                 let index = self.select_victim();

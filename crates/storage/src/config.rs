@@ -29,11 +29,11 @@ pub struct StorageConfig {
 }
 
 impl StorageConfig {
-    /// Divides `budget_bytes` between the write buffers and the item cache, and leaves up to a quarter for the log's
+    /// Divides `budget_bytes` between the write buffers and the item cache, and leaves up to 3/16 for the log's
     /// buffers and the allocators.
     pub fn from_memory_budget(budget_bytes: u64) -> Self {
         let write_buffer_bytes = (budget_bytes / 7).clamp(MIB, 256 * MIB);
-        let headroom_bytes = budget_bytes / 8 + (budget_bytes / 8).min(48 * MIB);
+        let headroom_bytes = budget_bytes / 8 + (budget_bytes / 16).min(24 * MIB);
         Self {
             segment_bytes: 4 * MIB,
             write_buffer_bytes,

@@ -81,6 +81,15 @@ pub struct ScanStep {
     pub leading_deleted_count: usize,
 }
 
+/// The size of an [`Engine::read_range`].
+#[derive(Clone, Copy, Debug)]
+pub struct ReadAhead {
+    /// About this many stored bytes are read, overwritten and deleted values included.
+    pub max_bytes: usize,
+    /// Whether the first part of a larger range is read. Otherwise none of it is.
+    pub may_pause: bool,
+}
+
 /// Synchronous scans of checkpointed data.
 pub trait EngineReader: Send + Sync {
     /// Visits the entries of the non-empty `range` in order, until `visit` returns false or about `max_work` units of
@@ -128,7 +137,7 @@ pub struct EngineStatus {
     pub memory_bytes: u64,
     /// Stored bytes whose checksums were verified in the background.
     pub scrubbed_bytes: u64,
-    /// Whether background work exceeds its share of the disk, so that bulk reads and writes should slow down.
+    /// Whether background work exceeds its share of the disk, so that bulk reads should slow down.
     pub is_disk_busy: bool,
     /// The disk space that the deletion of one key is expected to free.
     pub mean_value_bytes: u64,
@@ -143,6 +152,8 @@ pub struct WriteLoad {
     pub log_bytes: u64,
     /// Prefetches for requests since the storage was opened.
     pub client_prefetch_count: u64,
+    /// Whether those prefetches queue for the disk or for a CPU.
+    pub are_reads_queueing: bool,
     /// Grows from 0 when a checkpoint begins to 1 when the next one is due.
     pub checkpoint_backlog: f64,
 }
@@ -157,12 +168,21 @@ pub trait Engine: EngineReader {
     fn get_values(&self, keys: &[(SpaceId, &[u8])]) -> Vec<Result<Option<Bytes>, StorageError>> {
         keys.iter().map(|(space, key)| self.get(*space, key)).collect()
     }
+    /// Like a forward [`EngineReader::scan_step`] that waits for the disk once, for a visitor that needs all entries.
+    /// Returns `None` if it has visited nothing and the caller must scan instead.
+    fn read_range(&self, _: SpaceId, _: &KeyRange, _: ReadAhead, _: &mut Visitor<'_>) -> Option<ScanStep> {
+        None
+    }
     /// Applies `changes` and stores `metadata`, atomically and durably. Repeating a failed call is harmless.
     fn write_checkpoint(&self, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), StorageError>;
     /// Is called on every tick. Must not block.
     fn report_load(&self, _: WriteLoad) {}
     /// Estimates the disk space of the keys from `start` to `end`. Must not block.
     fn estimate_size_bytes(&self, start: (SpaceId, &[u8]), end: (SpaceId, &[u8])) -> u64;
+    /// Durably replaces the metadata of the last checkpoint. Unlike a checkpoint, it ends no report of damage.
+    fn replace_metadata(&self, metadata: &[u8]) -> Result<(), StorageError> {
+        self.write_checkpoint(&WriteBuffer::default(), metadata)
+    }
     /// Returns a reader that no later checkpoint affects.
     fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader>;
     /// Is called once the log has shown that the last checkpoint is not missing. Until then no stored data is deleted.

@@ -7,9 +7,9 @@ use bytes::{BufMut, Bytes};
 use coppicedb_model::{Direction, Key, KeyPosition, KeyRange};
 
 /// A range with more keys is not listed, which bounds the cost of a write to it.
-const MAX_KEY_COUNT: usize = 256;
+pub(crate) const MAX_KEY_COUNT: usize = 256;
 /// A range with more bytes of values is not cached.
-const MAX_VALUE_BYTES: usize = 512 << 10;
+pub(crate) const MAX_VALUE_BYTES: usize = 512 << 10;
 
 pub(crate) type RangeEntries = Vec<(Key, Bytes)>;
 

@@ -11,7 +11,6 @@ mod arena;
 mod cache;
 mod checkpoint;
 mod config;
-mod cpu_cache;
 mod disk;
 mod engine_copy;
 mod error;
@@ -33,13 +32,13 @@ pub use checkpoint::{CheckpointId, CheckpointJob, CheckpointWorker, is_earlier_c
 pub use config::StorageConfig;
 pub use disk::{
     BLOCK_BYTES, BackgroundStatistics, Disk, DiskUsage, Engine, EngineReader, EngineStatus, File, FileSystem,
-    MarkerStore, ScanStep, WriteLoad,
+    MarkerStore, ReadAhead, ScanStep, WriteLoad,
 };
 pub use error::{OpenError, StorageError};
 pub use log::{AlignedBuffer, LogJob, LogSequence, LogWorker, MAX_RECORD_BYTES};
 pub use snapshot::{SnapshotCursor, SnapshotEntry, StoreSnapshot};
 pub use storage::{
-    DamageId, DamagedRange, Opened, PrefetchJob, PrefetchTag, Recovery, ScanExtent, Storage, StorageEvent,
-    StorageHealth, StorageStatistics,
+    DamageId, DamagedRange, Opened, PrefetchJob, PrefetchTag, Recovery, ScanExtent, ScanPriority, Storage,
+    StorageEvent, StorageHealth, StorageStatistics,
 };
 pub use write_buffer::{SpaceBuffer, SpaceId, Visitor, WriteBuffer};

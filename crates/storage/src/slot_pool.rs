@@ -33,7 +33,7 @@ impl<T> SlotPool<T> {
 
     /// Starts to load a slot into the processor's cache.
     pub fn preload_slot(&self, index: usize) {
-        crate::cpu_cache::preload_memory(&self.slots[index..=index]);
+        coppicedb_model::preload_memory(&self.slots[index..=index]);
     }
 
     /// Returns the index of `value`.

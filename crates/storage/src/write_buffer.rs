@@ -4,13 +4,13 @@
 //! drop of that space. Applying drops, then range deletions, then entries therefore reproduces the writes, and doing so
 //! twice changes nothing.
 
-use std::collections::{BTreeMap, btree_map};
+use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coppicedb_model::{Direction, Key, KeyRange};
+use coppicedb_model::{Direction, Key, KeyMap, KeyRange};
 
 use crate::arena::ValueArena;
 use crate::merge::{BaseScan, Merge};
@@ -41,7 +41,7 @@ struct Entry {
 /// The buffered changes of one space.
 #[derive(Clone, Debug, Default)]
 pub struct SpaceBuffer {
-    entries: BTreeMap<Key, Entry>,
+    entries: KeyMap<Entry>,
     /// Start to end of ranges that neither overlap nor touch.
     deleted_ranges: BTreeMap<Key, Key>,
     index_bytes: usize,
@@ -71,28 +71,30 @@ impl SpaceBuffer {
     }
 
     fn write_entry(&mut self, key: &[u8], value: Option<Bytes>, is_new: bool) {
-        match self.entries.entry(Key::copy_from_slice(key)) {
-            btree_map::Entry::Vacant(slot) => {
+        let mut slot = self.entries.find_entry(key);
+        match slot.get_mut() {
+            None => {
                 self.index_bytes += get_entry_bytes(key);
                 self.deletion_count += usize::from(value.is_none());
-                slot.insert(Entry { value, is_new });
+                slot.set_value(Entry { value, is_new });
             }
-            btree_map::Entry::Occupied(slot) if value.is_none() && slot.get().is_new => {
+            Some(entry) if value.is_none() && entry.is_new => {
                 self.index_bytes -= get_entry_bytes(key);
-                slot.remove();
+                slot.remove_value();
             }
-            btree_map::Entry::Occupied(mut slot) => slot.get_mut().value = value,
+            Some(entry) => entry.value = value,
         }
     }
 
     /// Deletes `key` and returns its value, if this buffer has one.
     fn take_value(&mut self, key: &[u8]) -> Option<Bytes> {
-        let btree_map::Entry::Occupied(mut slot) = self.entries.entry(Key::copy_from_slice(key)) else { return None };
-        if !slot.get().is_new {
-            return slot.get_mut().value.take();
+        let mut slot = self.entries.find_entry(key);
+        let entry = slot.get_mut()?;
+        if !entry.is_new {
+            return entry.value.take();
         }
         self.index_bytes -= get_entry_bytes(key);
-        slot.remove().value
+        slot.remove_value()?.value
     }
 
     fn copy_entry(&mut self, key: &[u8], value: &[u8], is_new: bool) {
@@ -101,10 +103,10 @@ impl SpaceBuffer {
     }
 
     fn delete_range(&mut self, range: &KeyRange) {
-        let keys = &range.start..&range.end;
-        for (key, _) in self.entries.extract_if(keys, |_, _| true) {
-            self.index_bytes -= get_entry_bytes(&key);
-        }
+        self.entries.remove_entries(&range.start, Excluded(&range.end), |key, _| {
+            self.index_bytes -= get_entry_bytes(key);
+            true
+        });
         let mut start = range.start.clone();
         let mut end = range.end.clone();
         while let Some((other_start, other_end)) = self.find_deleted_range(&end).filter(|other| *other.1 >= start) {
@@ -158,7 +160,7 @@ impl WriteBuffer {
     /// Returns `None` if the base decides, `Some(None)` if `key` is deleted, and otherwise its value.
     pub fn get(&self, space: SpaceId, key: &[u8]) -> Option<Option<&Bytes>> {
         if let Some(buffer) = self.spaces.get(&space) {
-            if let Some(entry) = buffer.entries.get(&Key::copy_from_slice(key)) {
+            if let Some(entry) = buffer.entries.get(key) {
                 return Some(entry.value.as_ref());
             }
             if buffer.find_deleted_range(key).is_some_and(|(_, end)| *key < **end) {
@@ -196,7 +198,7 @@ impl WriteBuffer {
             }
             Some(part)
         });
-        let entries = buffer.entries.range::<[u8], _>((Included(&range.start[..]), Excluded(&range.end[..])));
+        let entries = buffer.entries.iterate_range(&range.start, Excluded(&range.end));
         let entries = entries.map(|(key, entry)| (&key[..], entry.value.as_deref()));
         match direction {
             Direction::Forward => Merge::new(entries, direction, remaining_work, visit).run(base_parts, scan_base),
@@ -204,6 +206,11 @@ impl WriteBuffer {
                 Merge::new(entries.rev(), direction, remaining_work, visit).run(base_parts, scan_base)
             }
         }
+    }
+
+    /// Makes the next writes of `keys` faster.
+    pub(crate) fn preload_entries<'a>(&'a self, keys: impl Iterator<Item = (SpaceId, &'a [u8])>) {
+        KeyMap::preload_entries(keys.filter_map(|(space, key)| Some((&self.spaces.get(&space)?.entries, key))));
     }
 
     /// Sets `key` to `value`.
@@ -290,8 +297,8 @@ impl WriteBuffer {
 
     /// Returns the number of keys in the non-empty `range` that the buffer sets or deletes, up to `max_count`.
     pub(crate) fn count_entries(&self, space: SpaceId, range: &KeyRange, max_count: usize) -> usize {
-        let bounds = (Included(&range.start[..]), Excluded(&range.end[..]));
-        self.spaces.get(&space).map_or(0, |buffer| buffer.entries.range::<[u8], _>(bounds).take(max_count).count())
+        let Some(buffer) = self.spaces.get(&space) else { return 0 };
+        buffer.entries.iterate_range(&range.start, Excluded(&range.end)).take(max_count).count()
     }
 
     /// Returns `range` without the range deletions at its ends, or `None` if nothing remains.

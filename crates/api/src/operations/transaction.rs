@@ -105,6 +105,10 @@ impl<B: Backend> Call<'_, B> {
         let call = self.compute_identity();
         let ledger_key = match token {
             Some(token) => build_key(TableId::LEDGER, token.as_bytes(), &[]),
+            // The gateway has drawn the id, so it serves as a token and needs no record of its tries. UTF-8 has no 0xfe.
+            None if self.request.invocation_id.is_empty() => {
+                build_key(TableId::LEDGER, &Key::from_parts(&[&[0xfe], &call.id.to_le_bytes()]), &[])
+            }
             None => call.build_ledger_key(),
         };
 

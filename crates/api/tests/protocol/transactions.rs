@@ -3,6 +3,7 @@
 use crate::client::{
     Fixture, TABLE, build_key, build_table_definition, encode_request, format_sdk_headers, merge_objects, run_test,
 };
+use coppicedb_protocol::ClientRequest;
 use serde_json::{Value, json};
 
 fn build_deposit(amount: &str) -> Value {
@@ -63,6 +64,22 @@ fn test_generated_token_is_shared_by_retries_only() {
         ] {
             fixture.send_request(encode_request("TransactWriteItems", &headers, &body)).await;
             assert_eq!(get_balance(&fixture).await, expected_balance, "headers={headers:?}");
+        }
+    });
+}
+
+#[test]
+fn test_only_a_ledger_key_from_an_invocation_id_is_ambiguous() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let body = json!({ "TransactItems": [build_deposit("1")] }).to_string();
+        for (headers, is_ambiguous) in [(format_sdk_headers("id", 1), true), (String::new(), false)] {
+            fixture.send_request(encode_request("TransactWriteItems", &headers, &body)).await;
+            let request = fixture.requests.take().pop();
+            let Some(ClientRequest::Transaction(transaction)) = request else {
+                panic!("unexpected request={request:?}")
+            };
+            assert_eq!(transaction.ledger_key == transaction.call.build_ledger_key(), is_ambiguous);
         }
     });
 }

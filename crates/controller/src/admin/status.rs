@@ -118,5 +118,6 @@ pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, Nod
         blocked_moves: list_blocked_moves(map, &domains, replica_count),
         awaited_addresses: Vec::new(),
         conflicting_clusters: Vec::new(),
+        is_superseded: false,
     }
 }

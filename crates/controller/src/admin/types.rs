@@ -146,6 +146,9 @@ pub struct ClusterStatus {
     /// The peer address of one node of each other cluster that was bootstrapped with this cluster's join addresses.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub conflicting_clusters: Vec<String>,
+    /// One of `conflicting_clusters` serves instead of this cluster.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_superseded: bool,
 }
 
 /// One node of a [`ClusterStatus`].

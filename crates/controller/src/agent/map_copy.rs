@@ -5,7 +5,7 @@
 
 use super::Agent;
 use crate::AgentOutput;
-use crate::messages::{Answer, PeerMessage};
+use crate::messages::{Answer, PeerMessage, Query};
 use crate::versioned_map::{BOOTSTRAP_VERSION, MapDelta, VersionedMap};
 use coppicedb_protocol::{ClusterMap, DecodeError, MonotonicTime, NodeId, NodeState, PeerAddress, decode, encode};
 use serde::{Deserialize, Serialize};
@@ -101,6 +101,16 @@ impl Agent {
         self.copy.has_unwritten_changes = true;
         self.persist_if_due(now);
         self.publish_map(now);
+    }
+
+    /// A removal is sent to the nodes of the map. After a power loss, every stored map can lack a new node that is
+    /// already a voter of the controller, and whose rejoin waits for the removed one.
+    pub(super) fn forward_removals(&mut self, address: PeerAddress) {
+        if !self.copy.removed_nodes.is_empty() {
+            let query = Query::Remove(self.copy.removed_nodes.iter().copied().collect());
+            let call_id = self.allocate_call_id();
+            self.send_message(address, PeerMessage::Query { call_id, query });
+        }
     }
 
     pub(super) fn observe_address(&mut self, now: MonotonicTime, node_id: NodeId, address: &PeerAddress) {

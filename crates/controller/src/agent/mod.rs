@@ -185,6 +185,9 @@ impl Agent {
         }
         match body {
             PeerMessage::Hello { needs_reply } => {
+                if is_same_cluster && !self.get_map().nodes.contains_key(&sender_id) {
+                    self.forward_removals(address.clone());
+                }
                 if needs_reply && !self.can_admit(&address) {
                     self.refuse_waiting_node(address.clone());
                 } else if needs_reply && self.is_in_cluster() {

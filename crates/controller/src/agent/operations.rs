@@ -265,15 +265,20 @@ impl Agent {
             },
             Operation::AwaitReplication { .. } if self.get_health(now).is_fully_replicated => {
                 let map = self.get_map();
-                confirm_change(format!("founded cluster {:x} with {} nodes", map.cluster_id, map.count_processes()))
+                confirm_change(format!(
+                    "bootstrapped cluster {:x} with {} nodes",
+                    map.cluster_id,
+                    map.count_processes()
+                ))
             }
             Operation::AwaitReplication { deadline } if now >= deadline => Err(AdminError::Unavailable(format!(
-                "the cluster is founded, but not fully replicated after {INIT_TIMEOUT:?}; see `coppice status`"
+                "the cluster is bootstrapped, but not fully replicated after {INIT_TIMEOUT:?}; see `coppice status`"
             ))),
             Operation::AwaitReplication { .. } => Ok(Step::Wait(operation, now + LOCAL_CHECK_INTERVAL)),
             Operation::Status(descriptions) => {
                 let mut status = build_status(self.get_map(), &descriptions);
                 status.conflicting_clusters = self.conflicting_clusters.list_addresses(now);
+                status.is_superseded = self.find_preferred_cluster(now).is_some();
                 if status.unavailable_group_count > 0 {
                     status.awaited_addresses = self.list_awaited_addresses().iter().map(ToString::to_string).collect();
                 }

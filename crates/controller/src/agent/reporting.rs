@@ -1,7 +1,9 @@
 //! Reports to the controller and receives its updates.
 //!
 //! A node reports at the interval that the controller gives it, and early when one of its groups changes or its load
-//! rises. A watch is a long poll for the next version of the map. Every node of a small cluster keeps one; on a large
+//! rises. The hottest nodes report at the shortest interval.
+//!
+//! A watch is a long poll for the next version of the map. Every node of a small cluster keeps one; on a large
 //! cluster only the controller's own node does, and the map spreads from there.
 
 use super::Agent;
@@ -38,6 +40,7 @@ pub(super) struct Reporting {
     /// The groups of the last report, or `None` if it failed.
     reported_groups: Option<Vec<LedGroup>>,
     report_interval: Duration,
+    frequent_report_load: f64,
     usage: ThreadUsage,
     /// The time of the controller's last update, and whether it found the cluster fully replicated.
     last_update: Option<(MonotonicTime, bool)>,
@@ -136,6 +139,9 @@ impl Agent {
         let has_load_risen = sum_load(groups) > 1.25 * sum_load(reported_groups) + min_increase;
         let has_changes = (elapsed >= get_batch_interval(map) && !has_same_state(groups, reported_groups))
             || (elapsed >= RETRY_INTERVAL && has_load_risen);
+        if sum_load(groups).max(sum_load(reported_groups)) > reporting.frequent_report_load {
+            return has_changes || elapsed >= MIN_REPORT_INTERVAL;
+        }
         elapsed >= reporting.report_interval.max(MIN_REPORT_INTERVAL)
             || (has_changes && now >= reporting.next_early_report_at)
     }
@@ -178,6 +184,7 @@ impl Agent {
         };
         reporting.last_update = Some((now, update.is_fully_replicated));
         reporting.report_interval = update.report_interval;
+        reporting.frequent_report_load = update.frequent_report_load;
         if is_watch {
             reporting.next_poll_at = now;
         }

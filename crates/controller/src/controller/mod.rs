@@ -152,6 +152,7 @@ impl Controller {
             created_groups: self.unsent_creations.remove(&node_id).unwrap_or_default(),
             is_fully_replicated: self.is_settled(),
             report_interval,
+            frequent_report_load: self.balancer.get_frequent_report_load(),
         };
         let result = Ok(GroupResponse::Internal(encode(&ControllerResponse::Update(update))));
         context.emit_durably(LeaderOutput::Reply { request_id, result });

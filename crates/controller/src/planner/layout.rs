@@ -6,7 +6,7 @@ use crate::DiskSpace;
 use crate::failure_domains::{DomainLevel, FailureDomains};
 use coppicedb_protocol::{ClusterMap, GroupId, NodeId, NodeState};
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::{collections::BTreeSet, hash::Hash};
+use std::{collections::BTreeSet, hash::Hash, time::Duration};
 
 /// The number of other nodes with which a node should share groups at most.
 pub(super) const MAX_PEER_COUNT: usize = 12;
@@ -16,6 +16,9 @@ const FREE_PEER_COUNT: usize = 10;
 pub(super) const MAX_MOVE_COUNT: u32 = 3;
 /// A node loses its replicas after it has been degraded for this many replacement timeouts.
 const DEGRADED_TIMEOUT_FACTOR: u32 = 10;
+/// It keeps a replica one second longer for each such part of its size. A copy that outlasts the slowness only loads
+/// the cluster (journal/671-a-tenth-of-the-data.md).
+const COPY_BYTES_PER_SECOND: u64 = 16 << 20;
 const NODES_PER_EVACUATED_NODE: usize = 5;
 const CANDIDATE_ZONE_COUNT: usize = 3;
 const CANDIDATES_PER_ZONE: usize = 6;
@@ -37,8 +40,7 @@ pub(super) struct NodeSlot {
     /// Unlike other leaving nodes, it keeps each replica until there is a replacement.
     pub is_draining: bool,
     pub is_degraded: bool,
-    /// It has been degraded for so long that all its replicas should move.
-    pub is_persistently_degraded: bool,
+    pub degraded_duration: Duration,
     pub disk: DiskSpace,
     /// Below [`Layout::get_shard_count`].
     pub shard_index: usize,
@@ -94,6 +96,7 @@ pub(super) struct Layout<'a> {
     pub nodes: Vec<NodeSlot>,
     /// Few enough nodes are degraded for the others to take their replicas.
     can_replace_degraded_nodes: bool,
+    degraded_timeout: Duration,
     indexes: FxHashMap<NodeId, NodeIndex>,
     /// By shard index.
     candidates: Vec<Candidates>,
@@ -106,9 +109,8 @@ fn intern_name<T: Eq + Hash>(indexes: &mut FxHashMap<T, usize>, name: T) -> usiz
     *indexes.entry(name).or_insert(next_index)
 }
 
-fn is_persistently_degraded(map: &ClusterMap, node: &NodeObservation) -> bool {
-    let delay = map.settings.replacement_timeout * DEGRADED_TIMEOUT_FACTOR;
-    node.degraded_at.is_some_and(|time| node.reported_at - time >= delay)
+fn get_degraded_duration(node: &NodeObservation) -> Duration {
+    node.degraded_at.map_or(Duration::ZERO, |time| node.reported_at - time)
 }
 
 impl<'a> Layout<'a> {
@@ -131,7 +133,7 @@ impl<'a> Layout<'a> {
                     is_leaving,
                     is_draining: node.state == NodeState::Draining,
                     is_degraded: node.degradation.is_some(),
-                    is_persistently_degraded: observation.is_some_and(|node| is_persistently_degraded(map, node)),
+                    degraded_duration: observation.map_or(Duration::ZERO, get_degraded_duration),
                     disk: observations.get_disk(node.id),
                     shard_index: node.shard_index as usize % shard_count,
                     domains: [
@@ -153,6 +155,7 @@ impl<'a> Layout<'a> {
         let mut layout = Self {
             failure_domains: FailureDomains::new(map),
             can_replace_degraded_nodes: degraded_count * NODES_PER_EVACUATED_NODE <= up_nodes.count(),
+            degraded_timeout: map.settings.replacement_timeout * DEGRADED_TIMEOUT_FACTOR,
             nodes,
             indexes,
             candidates: vec![candidates; shard_count],
@@ -248,12 +251,20 @@ impl<'a> Layout<'a> {
     }
 
     /// Returns whether `node` is degraded and should leave the group of `members`. A handoff does not help a data group
-    /// whose every quorum has a degraded node, so such a group does not wait for them to recover.
-    pub fn should_replace_degraded_node(&self, node: NodeIndex, members: &[NodeIndex], is_data_group: bool) -> bool {
+    /// whose every quorum has a degraded node, so such a group waits only as long as a copy of `size_bytes` takes.
+    pub fn should_replace_degraded_node(
+        &self,
+        node: NodeIndex,
+        members: &[NodeIndex],
+        is_data_group: bool,
+        size_bytes: u64,
+    ) -> bool {
         let slot = &self.nodes[node];
         let degraded_count = members.iter().filter(|&&member| self.nodes[member].is_degraded).count();
         let is_urgent = is_data_group && 2 * degraded_count >= members.len();
-        self.can_replace_degraded_nodes && slot.is_degraded && (slot.is_persistently_degraded || is_urgent)
+        let copy_duration = Duration::from_secs(size_bytes / COPY_BYTES_PER_SECOND);
+        let timeout = if is_urgent { copy_duration } else { copy_duration + self.degraded_timeout };
+        self.can_replace_degraded_nodes && slot.is_degraded && slot.degraded_duration >= timeout
     }
 
     pub fn compute_cost(&self, node: NodeIndex, members: &[NodeIndex], size_bytes: u64) -> Cost {

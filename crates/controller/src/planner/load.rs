@@ -1,17 +1,18 @@
 //! Plans migrations of leaves from hot nodes and large groups.
 //!
 //! Invariant: a move of load lowers the sum of the squared node loads, and a move of bytes makes no node hot. A node
-//! takes part in no further move until its reports show the result of the last one.
+//! takes part in no further move until its reports show the result of the last one, except as an overloaded source.
+//! Leaves that are migrating no longer count for their source.
 
 use super::Observations;
 use super::capacity::CapacityWeights;
 use super::noise::NoiseMeter;
 use coppicedb_protocol::{
-    ClusterMap, GroupCommand, GroupId, GroupLoad, GroupRecord, MonotonicTime, NodeId, NodeRecord, SplitLimits,
-    compute_load,
+    ClusterMap, GroupCommand, GroupId, GroupLoad, GroupRecord, LoadPlan, MonotonicTime, NodeId, NodeRecord,
+    SplitLimits, compute_load,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::{cmp::Reverse, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 /// The weight of a write on a follower, where it is 1 on the leader. It is half of the CPU cost, or a node that follows
 /// little would be left to lead twice the mean. See `journal/240-thresholds-of-the-balancer.md`.
@@ -27,8 +28,16 @@ const URGENT_FRACTION: f64 = 0.25;
 /// The load of the parts into which a source splits a leaf that is too large for an urgent move, as a fraction of the
 /// write limit. See `journal/310-leaves-too-large-to-move.md`.
 const PART_FRACTION: f64 = 0.25;
-/// A very hot node keeps one share of its load and gives one to each of this many destinations.
-const MAX_DESTINATION_COUNT: usize = 7;
+/// A very hot node keeps one share of its load and gives one to each of this many destinations. It can be offered many
+/// times the load that it serves and reports. See `journal/640-spreading-a-viral-range.md`.
+const MAX_DESTINATION_COUNT: usize = 32;
+/// A load has more shares than this only while each is at least `PART_FRACTION` of the write limit and of the mean load.
+const MIN_SHARE_COUNT: f64 = 8.0;
+/// [`LoadPlan::suspension_load`] as a multiple of the mean led load. A cluster that is overloaded as a whole would lose
+/// more by a suspension than it gains by the move.
+const SUSPENSION_FACTOR: f64 = 5.0;
+/// At most about this many overloaded nodes report at the shortest interval by themselves.
+const MAX_FREQUENT_REPORTER_COUNT: usize = 100;
 /// The coolest nodes that are compared for one move.
 const CANDIDATE_COUNT: usize = 8;
 /// The busiest groups of a node that are compared for one move. The first ones may each have one hot item.
@@ -61,6 +70,7 @@ pub struct LoadBalancer {
     hot_periods: FxHashMap<NodeId, HotPeriod>,
     /// The latest end of the wait after the node's last move, and the time from which its reports show the result.
     settling: FxHashMap<NodeId, (MonotonicTime, MonotonicTime)>,
+    frequent_report_load: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -75,7 +85,7 @@ struct Group<'a> {
     /// Indexes of nodes, with the leader first.
     members: Vec<usize>,
     summary: &'a GroupLoad,
-    /// `summary`'s load after the planned moves.
+    /// `summary`'s remaining load after the planned moves.
     load: f64,
     can_receive: bool,
 }
@@ -89,6 +99,8 @@ struct Node {
     capacity_offset: f64,
     /// `load` without that offset and the cost of following.
     led_load: f64,
+    /// The cost of leading and following leaves that are migrating away, which `load` omits.
+    outgoing_load: f64,
     led_groups: Vec<usize>,
     is_migrating: bool,
     is_available: bool,
@@ -122,6 +134,8 @@ struct Round<'a> {
     /// A smaller excess can be noise.
     min_excess: f64,
     hot_load: f64,
+    /// A node that leads more is overloaded.
+    max_led_load: f64,
     commands: Vec<(GroupId, GroupCommand)>,
     /// Each with the longest time for which it takes part in no further move.
     moved_nodes: Vec<(usize, Duration)>,
@@ -131,6 +145,11 @@ impl LoadBalancer {
     /// Returns whether the next decision waits for a report of this node.
     pub fn is_awaiting_report(&self, node_id: NodeId) -> bool {
         self.hot_periods.contains_key(&node_id) || self.settling.contains_key(&node_id)
+    }
+
+    /// Returns the led load above which a node should report at the shortest interval.
+    pub fn get_frequent_report_load(&self) -> f64 {
+        self.frequent_report_load.unwrap_or(f64::INFINITY)
     }
 
     /// Returns the commands to send now, each with its source group.
@@ -144,9 +163,11 @@ impl LoadBalancer {
         let mut round = Round::new(map, observations, &self.weights);
         self.noise.observe_loads(now, observations, round.nodes.iter().map(|node| (node.id, node.led_load)));
         round.hot_load = round.hot_load.max(round.mean_load + NOISE_FACTOR * self.noise.get_deviation());
+        self.frequent_report_load = Some(round.compute_frequent_report_load());
+        let get_report_time = |node_id| observations.nodes.get(&node_id).map_or(now, |node| node.reported_at);
         for node in &mut round.nodes {
             if let Some((deadline, settled_at)) = self.settling.get_mut(&node.id) {
-                let reported_at = observations.nodes.get(&node.id).map_or(now, |node| node.reported_at);
+                let reported_at = get_report_time(node.id);
                 if node.is_migrating {
                     *settled_at = (*settled_at).max(reported_at + SETTLING_TIME).min(*deadline);
                 }
@@ -160,12 +181,14 @@ impl LoadBalancer {
         self.settling.retain(|node_id, _| map.nodes.contains_key(node_id));
 
         let mut order: Vec<usize> = (0..round.nodes.len()).collect();
+        // Nodes with adjacent ids often share their groups, so idle ones must not become destinations in that order.
+        fastrand::Rng::with_seed(now.0).shuffle(&mut order);
         order.sort_by(|&left, &right| round.get_ranked_load(right).total_cmp(&round.get_ranked_load(left)));
         let hot_count = order.partition_point(|&node| round.get_ranked_load(node) > round.hot_load);
         let (hot_nodes, other_nodes) = order.split_at(hot_count);
         let is_destination = |&node: &usize| {
             let node = &round.nodes[node];
-            node.is_available && node.load < round.mean_load && !node.led_groups.is_empty()
+            node.is_available && node.load + node.outgoing_load < round.mean_load && !node.led_groups.is_empty()
         };
         let mut cool_nodes: Vec<usize> = other_nodes.iter().copied().filter(is_destination).collect();
 
@@ -173,7 +196,8 @@ impl LoadBalancer {
         let planned_at = std::mem::replace(&mut self.planned_at, now);
         for &source in hot_nodes {
             let Some(payback_time) = round.compute_payback_time(map, source) else { continue };
-            let Node { id, is_available, is_migrating, .. } = round.nodes[source];
+            let Node { id, led_load, is_available, is_migrating, .. } = round.nodes[source];
+            let is_overloaded = led_load > round.max_led_load;
             let load = round.get_ranked_load(source);
             let is_urgent = load - round.mean_load > URGENT_FRACTION * round.mean_led_load;
             // A slow copy outlasts the settling time, and the same excess must not move twice.
@@ -182,12 +206,13 @@ impl LoadBalancer {
             let relative_excess = (load - round.mean_load) / (round.hot_load - round.mean_load);
             period.weighted_seconds +=
                 relative_excess * relative_excess * (now - planned_at.max(period.started_at)).as_secs_f64();
-            if is_available
+            if (is_available || is_overloaded)
+                && get_report_time(id) > period.started_at
                 && now - period.started_at >= MIN_HOT_TIME + payback_time
                 && period.weighted_seconds >= CONFIRMATION_SECONDS
             {
                 period.weighted_seconds = 0.0;
-                if payback_time > MIN_HOT_TIME {
+                if payback_time > MIN_HOT_TIME || is_overloaded {
                     period.started_at = now;
                 }
                 round.offload_node(source, is_urgent, &mut cool_nodes);
@@ -208,6 +233,15 @@ fn find_planned_leader<'a>(map: &ClusterMap, record: &'a GroupRecord) -> Option<
     let is_fit = |node_id| map.nodes.get(node_id).is_some_and(NodeRecord::is_fit_to_lead);
     let mut candidates = record.target_members.iter();
     candidates.find(|node_id| record.members.contains(node_id) && is_fit(node_id)).or(record.members.first())
+}
+
+/// Returns what one unit of a group's load costs its member at `position`, where the leader is first.
+fn compute_member_cost(summary: &GroupLoad, position: usize) -> f64 {
+    if position == 0 {
+        1.0
+    } else {
+        FOLLOWER_WRITE_COST * summary.write_rate / summary.get_load().max(f64::MIN_POSITIVE)
+    }
 }
 
 impl<'a> Round<'a> {
@@ -233,16 +267,21 @@ impl<'a> Round<'a> {
                 && record.members.iter().all(|id| map.nodes.get(id).is_some_and(NodeRecord::can_receive_replicas))
                 && record.members.iter().all(|&node_id| !observations.get_disk(node_id).is_nearly_full());
             let summary = &observation.load;
-            let load = observation.load.get_load();
-            nodes[leader].load += load;
+            let load = summary.get_remaining_load();
             nodes[leader].led_load += load;
             nodes[leader].is_migrating |= summary.migration_count > 0;
             nodes[leader].led_groups.push(groups.len());
-            members[1..].iter().for_each(|&member| nodes[member].load += FOLLOWER_WRITE_COST * summary.write_rate);
+            for (position, &member) in members.iter().enumerate() {
+                let cost = compute_member_cost(summary, position);
+                nodes[member].load += cost * load;
+                nodes[member].outgoing_load += cost * summary.outgoing_load;
+            }
             groups.push(Group { id: record.id, members, summary, load, can_receive });
         }
-        let mean_load = nodes.iter().map(|node| node.load).sum::<f64>() / nodes.len().max(1) as f64;
-        let mean_led_load = groups.iter().map(|group| group.load).sum::<f64>() / nodes.len().max(1) as f64;
+        let mean_load =
+            nodes.iter().map(|node| node.load + node.outgoing_load).sum::<f64>() / nodes.len().max(1) as f64;
+        let mean_led_load =
+            groups.iter().map(|group| group.summary.get_load()).sum::<f64>() / nodes.len().max(1) as f64;
         let mean_weight = nodes.iter().map(|node| weights.get_weight(node.id)).sum::<f64>() / nodes.len().max(1) as f64;
         for node in &mut nodes {
             node.capacity_offset = mean_load * (1.0 - weights.get_weight(node.id) / mean_weight);
@@ -260,9 +299,17 @@ impl<'a> Round<'a> {
             light_load,
             min_excess,
             hot_load,
+            max_led_load: (1.0 + URGENT_FRACTION) * mean_led_load + light_load,
             commands: Vec::new(),
             moved_nodes: Vec::new(),
         }
+    }
+
+    fn compute_frequent_report_load(&self) -> f64 {
+        let mut loads: Vec<f64> = self.nodes.iter().map(|node| node.led_load).collect();
+        loads.retain(|&load| load > self.max_led_load);
+        loads.sort_by(|left, right| right.total_cmp(left));
+        loads.get(MAX_FREQUENT_REPORTER_COUNT).copied().unwrap_or(self.max_led_load)
     }
 
     /// Returns the load by which a node is hot. It includes at least half of the mean cost of following, or a node that
@@ -293,11 +340,10 @@ impl<'a> Round<'a> {
     /// Returns the change of each node's load for one unit of load that moves between the groups.
     fn compute_changes(&self, source: usize, destination: usize) -> Vec<(usize, f64)> {
         let summary = self.groups[source].summary;
-        let follower_cost = FOLLOWER_WRITE_COST * summary.write_rate / summary.get_load().max(f64::MIN_POSITIVE);
         let mut changes: Vec<(usize, f64)> = Vec::new();
         for (group, sign) in [(source, -1.0), (destination, 1.0)] {
             for (position, &node) in self.groups[group].members.iter().enumerate() {
-                let change = sign * if position == 0 { 1.0 } else { follower_cost };
+                let change = sign * compute_member_cost(summary, position);
                 match changes.iter_mut().find(|entry| entry.0 == node) {
                     Some(entry) => entry.1 += change,
                     None => changes.push((node, change)),
@@ -307,20 +353,17 @@ impl<'a> Round<'a> {
         changes
     }
 
-    fn record_move(&mut self, source: usize, destination: usize, load: f64, command: GroupCommand) {
+    fn record_move(&mut self, source: usize, destination: usize, load: f64, max_settling_time: Duration) {
         for (node, change) in self.compute_changes(source, destination) {
             self.nodes[node].load += change * load;
         }
-        // A slow copy must not delay an urgent move.
-        let is_slow = matches!(command, GroupCommand::MoveLoad { is_urgent: false, .. });
         for (group, change) in [(source, -load), (destination, load)] {
             let leader = self.groups[group].members[0];
             self.groups[group].load += change;
             self.nodes[leader].led_load += change;
             self.nodes[leader].is_available = false;
-            self.moved_nodes.push((leader, if is_slow { SETTLING_TIME } else { MAX_SETTLING_TIME }));
+            self.moved_nodes.push((leader, max_settling_time));
         }
-        self.commands.push((self.groups[source].id, command));
     }
 
     /// Returns the load of the parts of the group's busiest leaf, if a split is worth asking for. It is not on a node
@@ -337,7 +380,8 @@ impl<'a> Round<'a> {
     /// Returns the move between two groups, if one is worth it.
     fn evaluate_move(&self, source: usize, destination: usize, share: f64, is_urgent: bool) -> Option<Move> {
         let changes = self.compute_changes(source, destination);
-        let slope: f64 = changes.iter().map(|&(node, change)| -self.nodes[node].load * change).sum();
+        // A member that is down or degraded is not among the nodes, and so counts as having the mean load.
+        let slope: f64 = changes.iter().map(|&(node, change)| (self.mean_load - self.nodes[node].load) * change).sum();
         let curvature: f64 = changes.iter().map(|&(_, change)| change * change).sum();
         let best_load = slope / curvature;
 
@@ -372,7 +416,12 @@ impl<'a> Round<'a> {
 
     /// `cool_nodes` ends with the coolest.
     fn offload_node(&mut self, node: usize, is_urgent: bool, cool_nodes: &mut Vec<usize>) {
-        let share = self.nodes[node].load / (MAX_DESTINATION_COUNT + 1) as f64;
+        let load = self.nodes[node].load;
+        let share_count = load / (PART_FRACTION * self.mean_load.max(self.limits.write_rate.into()));
+        let max_share_count = (cool_nodes.len().min(MAX_DESTINATION_COUNT) + 1) as f64;
+        let share = load / share_count.min(max_share_count).max(MIN_SHARE_COUNT);
+        let suspension_load = SUSPENSION_FACTOR * self.mean_led_load.max(self.light_load);
+        let mut plans: BTreeMap<GroupId, LoadPlan> = BTreeMap::new();
         for _ in 0..MAX_DESTINATION_COUNT {
             let mut best_move: Option<(Move, usize, usize, usize)> = None;
             let mut sources = self.nodes[node].led_groups.clone();
@@ -393,14 +442,19 @@ impl<'a> Round<'a> {
                     }
                 }
             }
-            let Some((Move { load, .. }, source, destination, position)) = best_move else { return };
+            let Some((Move { load, .. }, source, destination, position)) = best_move else { break };
             cool_nodes.remove(position);
-            let command = GroupCommand::MoveLoad { destination: self.groups[destination].id, load, is_urgent };
-            self.record_move(source, destination, load, command);
+            let Group { id, load: reported_load, .. } = self.groups[source];
+            let plan =
+                plans.entry(id).or_insert(LoadPlan { moves: Vec::new(), reported_load, is_urgent, suspension_load });
+            plan.moves.push((self.groups[destination].id, load));
+            // A slow copy must not delay an urgent move.
+            self.record_move(source, destination, load, if is_urgent { MAX_SETTLING_TIME } else { SETTLING_TIME });
             if self.nodes[node].load <= (self.mean_load + self.hot_load) / 2.0 {
-                return;
+                break;
             }
         }
+        self.commands.extend(plans.into_iter().map(|(group_id, plan)| (group_id, GroupCommand::MoveLoad(plan))));
     }
 
     fn balance_bytes(&mut self, map: &ClusterMap, observations: &Observations) {
@@ -448,7 +502,8 @@ impl<'a> Round<'a> {
             });
             if let Some((destination, size_bytes, load)) = choice {
                 let command = GroupCommand::MoveBytes { destination: self.groups[destination].id, size_bytes };
-                self.record_move(source, destination, load, command);
+                self.commands.push((self.groups[source].id, command));
+                self.record_move(source, destination, load, MAX_SETTLING_TIME);
             }
         }
     }

@@ -140,7 +140,8 @@ impl GroupPlan<'_> {
             let slot = &layout.nodes[node];
             let has_conflict = layout.has_avoidable_conflict(node, &self.target);
             let is_misaligned = is_data_group && slot.shard_index != self.shard_index;
-            let should_leave = is_misaligned || layout.should_replace_degraded_node(node, &self.target, is_data_group);
+            let should_leave = is_misaligned
+                || layout.should_replace_degraded_node(node, &self.target, is_data_group, self.size_bytes);
             let must_shed = slot.disk.is_nearly_full() && self.size_bytes > 0;
             let is_uneven =
                 is_data_group && min_replica_count.is_some_and(|min| slot.replica_count >= min + 2 || has_many_peers);

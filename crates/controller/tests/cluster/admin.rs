@@ -178,6 +178,18 @@ fn test_removal_is_durable_without_a_quorum() {
 }
 
 #[test]
+fn test_removal_without_a_quorum_reaches_a_node_that_the_map_lacks() {
+    let mut cluster = Cluster::bootstrap_nodes(4, 3);
+    let node_id = cluster.get_id(2);
+    cluster.stop_node(1);
+    cluster.stop_node(2);
+    cluster.run_admin(0, AdminRequest::RemoveNode { node_id }).unwrap();
+    cluster.wipe_node(2);
+    cluster.run_until(5 * SECOND, |cluster| cluster.get_agent(2).get_map().is_node_removed(node_id));
+    assert!(!cluster.get_agent(0).get_map().nodes.contains_key(&cluster.get_id(2)));
+}
+
+#[test]
 fn test_check_replicas_names_mismatched_and_incomplete_groups() {
     let mut cluster = Cluster::bootstrap_nodes(5, 3);
     let request = json!({"operation": "check_replicas"});

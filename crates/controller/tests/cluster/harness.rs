@@ -395,6 +395,7 @@ impl Cluster {
             rng: self.rng.as_mut().unwrap(),
             counters: &mut PartitionCounters::default(),
             is_storage_saturated: false,
+            queueing_delay: Duration::ZERO,
             outputs: &mut self.controller_outputs,
         };
         let started_at = Instant::now();

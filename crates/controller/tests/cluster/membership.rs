@@ -154,13 +154,12 @@ fn test_hot_group_gets_command_to_move_load() {
     cluster.groups.get_mut(&GroupId(1)).unwrap().load = load;
     cluster.run_until(SECOND, |cluster| !cluster.groups[&GroupId(1)].commands.is_empty());
     let commands = &cluster.groups[&GroupId(1)].commands;
-    assert!(commands.iter().all(|command| matches!(command, GroupCommand::MoveLoad { .. })), "{commands:?}");
-    assert!(commands.len() >= 2, "{commands:?}");
+    assert!(matches!(&commands[..], [GroupCommand::MoveLoad(plan)] if plan.moves.len() >= 2), "{commands:?}");
 }
 
 /// `COPPICE_TEST_NODE_COUNT=1000` and `--nocapture` give the figures of a large cluster.
 #[test]
-fn test_large_cluster_founds_spreads_a_table_and_repairs() {
+fn test_large_cluster_bootstraps_spreads_a_table_and_repairs() {
     let node_count = std::env::var("COPPICE_TEST_NODE_COUNT").map_or(100, |count| count.parse().unwrap());
     let mut cluster = Cluster::start(8, node_count);
     let run_phase = |cluster: &mut Cluster, name: &str, phase: &dyn Fn(&mut Cluster)| {

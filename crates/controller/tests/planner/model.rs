@@ -40,6 +40,17 @@ impl Leaf {
     }
 }
 
+fn iterate_rates(leaves: &[Leaf], is_migrating: bool) -> impl Iterator<Item = f64> {
+    leaves.iter().filter(move |leaf| leaf.migration.is_some() == is_migrating).map(|leaf| leaf.write_rate)
+}
+
+/// What a group is told to move to one destination.
+#[derive(Clone, Copy)]
+enum Amount {
+    Load { load: f64, is_urgent: bool },
+    Bytes(u64),
+}
+
 pub struct Model {
     pub rng: fastrand::Rng,
     pub map: ClusterMap,
@@ -190,7 +201,7 @@ impl Model {
             self.advance_leaves();
             self.report_loads();
             for (source, command) in self.balancer.plan_moves(self.now, &self.map, &self.observations) {
-                self.start_migrations(source, &command);
+                self.execute_command(source, &command);
             }
         }
     }
@@ -221,7 +232,8 @@ impl Model {
                 let error = 1.0 + self.rate_noise * (2.0 * self.rng.f64() - 1.0);
                 self.observations.groups.get_mut(&group.id).unwrap().load = GroupLoad {
                     write_rate: error * history.iter().sum::<f64>() / RATE_STEP_COUNT as f64,
-                    max_leaf_load: leaves.iter().map(|leaf| leaf.write_rate).fold(0.0, f64::max),
+                    outgoing_load: error * iterate_rates(leaves, true).sum::<f64>(),
+                    max_leaf_load: iterate_rates(leaves, false).fold(0.0, f64::max),
                     size_bytes: leaves.iter().map(|leaf| leaf.size_bytes).sum(),
                     leaf_count: leaves.len() as u32,
                     migration_count: u32::from(destinations.contains(&group.id))
@@ -235,14 +247,33 @@ impl Model {
         }
     }
 
+    fn execute_command(&mut self, source: GroupId, command: &GroupCommand) {
+        match *command {
+            GroupCommand::MoveLoad(ref plan) => {
+                let sum_load = |model: &mut Self| iterate_rates(model.leaves.entry(source).or_default(), false).sum();
+                let initial_load = sum_load(self);
+                for (index, &(destination, planned_load)) in plan.moves.iter().enumerate() {
+                    let load = plan.compute_move_load(index, initial_load, sum_load(self));
+                    if load > (OVERSHOOT_FACTOR - 1.0) * planned_load {
+                        self.start_migrations(source, destination, Amount::Load { load, is_urgent: plan.is_urgent });
+                    }
+                }
+            }
+            GroupCommand::MoveBytes { destination, size_bytes } => {
+                self.start_migrations(source, destination, Amount::Bytes(size_bytes));
+            }
+            _ => panic!("unexpected command {command:?}"),
+        }
+    }
+
     /// Takes leaves, the hottest or the coldest first, while they fit the requested amount. If too few fit an urgent
     /// move, one splits first.
-    fn start_migrations(&mut self, source: GroupId, command: &GroupCommand) {
+    fn start_migrations(&mut self, source: GroupId, destination: GroupId, amount: Amount) {
         let leaves = self.leaves.entry(source).or_default();
         let sort_leaves =
             |leaves: &mut [Leaf]| leaves.sort_by(|left, right| right.write_rate.total_cmp(&left.write_rate));
         sort_leaves(leaves);
-        if let GroupCommand::MoveLoad { load, is_urgent: true, .. } = *command {
+        if let Amount::Load { load, is_urgent: true } = amount {
             let fits = |leaf: &Leaf| leaf.write_rate <= OVERSHOOT_FACTOR * load;
             let fitting_leaves = leaves.iter().filter(|leaf| leaf.migration.is_none() && fits(leaf));
             let can_split =
@@ -255,15 +286,14 @@ impl Model {
                 sort_leaves(leaves);
             }
         }
-        let (destination, mut remainder, get_amount): (_, _, fn(&Leaf) -> f64) = match *command {
-            GroupCommand::MoveLoad { destination, load, .. } => (destination, load, |leaf| leaf.write_rate),
-            GroupCommand::MoveBytes { destination, size_bytes } => {
+        let (mut remainder, get_amount): (_, fn(&Leaf) -> f64) = match amount {
+            Amount::Load { load, .. } => (load, |leaf| leaf.write_rate),
+            Amount::Bytes(size_bytes) => {
                 leaves.reverse();
-                (destination, size_bytes as f64, |leaf| leaf.size_bytes as f64)
+                (size_bytes as f64, |leaf| leaf.size_bytes as f64)
             }
-            _ => panic!("unexpected command {command:?}"),
         };
-        let slowdown = if matches!(command, GroupCommand::MoveLoad { is_urgent: false, .. }) { 4 } else { 1 };
+        let slowdown = if matches!(amount, Amount::Load { is_urgent: false, .. }) { 4 } else { 1 };
         for leaf in leaves.iter_mut().filter(|leaf| leaf.migration.is_none()) {
             if get_amount(leaf) > 0.0 && get_amount(leaf) <= OVERSHOOT_FACTOR * remainder {
                 remainder -= get_amount(leaf);

@@ -125,6 +125,20 @@ fn test_group_of_degraded_nodes_gets_a_healthy_quorum_at_once() {
 }
 
 #[test]
+fn test_large_replicas_move_only_after_a_long_degradation() {
+    check_models(&[20], 1, |model, case| {
+        fill_groups(model, Leaf::new(0.0, 32 << 20), 50);
+        model.map.groups[&GroupId(1)].members.clone().iter().for_each(|node_id| degrade_node(model, node_id));
+        model.run_for(Duration::from_secs(90));
+        model.converge_placement();
+        assert_eq!(model.copied_replica_count, 0, "{case}");
+        model.run_for(Duration::from_secs(20));
+        model.converge_placement();
+        assert!(model.copied_replica_count >= 2, "{case}");
+    });
+}
+
+#[test]
 fn test_hot_group_of_degraded_nodes_sheds_its_load() {
     check_models(&[20], 1, |model, case| {
         model.leaves.insert(GroupId(1), vec![Leaf::new(100.0, 1 << 20); 100]);

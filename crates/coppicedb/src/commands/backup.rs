@@ -55,10 +55,9 @@ pub enum BackupCommand {
         /// A directory that every node shares, as file:///PATH, or s3://BUCKET/PREFIX
         #[arg(long, env = "COPPICE_DESTINATION", value_name = "URL")]
         destination: String,
-        /// How far back a restore can reach at least, such as 12h or 35d
-        #[arg(long, env = "COPPICE_RETENTION", value_name = "DURATION", default_value = "7d")]
-        #[arg(value_parser = humantime::parse_duration)]
-        retention: Duration,
+        /// How far back a restore can reach at least, such as 12h or 35d [default: unchanged, at first 7d]
+        #[arg(long, env = "COPPICE_RETENTION", value_name = "DURATION", value_parser = humantime::parse_duration)]
+        retention: Option<Duration>,
         #[command(flatten)]
         s3: S3Options,
     },
@@ -72,7 +71,7 @@ pub fn run_backup_command(command: BackupCommand, client: &ClientOptions) -> Res
     let request = match command {
         BackupCommand::Start { destination, retention, s3 } => Request::BackupStart {
             destination: s3.build_location(destination)?,
-            retention_seconds: retention.as_secs(),
+            retention_seconds: retention.map(|retention| retention.as_secs()),
         },
         BackupCommand::Stop => Request::BackupStop,
         BackupCommand::Status => Request::BackupStatus,

@@ -59,7 +59,7 @@ pub fn run_demo(options: &DemoOptions) -> Result<()> {
     print_heading("Starting three nodes")?;
     let shared_options = SharedOptions {
         threads: Some(1),
-        memory: Some(256 << 20),
+        memory: Some(352 << 20),
         split_size: Some(SPLIT_SIZE_BYTES),
         split_write_rate: Some(SPLIT_WRITE_RATE),
         runtime_dir: runtime_directory.as_ref().map(|directory| directory.path().join("markers")),

@@ -17,6 +17,13 @@ pub fn format_status_with_backup(status: &StatusWithBackup) -> String {
     super::format_status(&status.cluster) + &status.backup.as_ref().map(format_backup_status).unwrap_or_default()
 }
 
+/// `humantime` would print 35 days as a month and a fraction of days.
+fn format_retention(seconds: u64) -> String {
+    let mut units = [(86_400, "day"), (3_600, "hour"), (60, "minute")].into_iter();
+    let (unit_seconds, unit) = units.find(|unit| seconds.is_multiple_of(unit.0)).unwrap_or((1, "second"));
+    super::format_count(seconds / unit_seconds, unit, &format!("{unit}s"))
+}
+
 pub fn format_backup_status(status: &BackupStatus) -> String {
     let Some(destination) = &status.destination else {
         return "No backup is running; see `coppice backup start --help`.\n".into();
@@ -26,7 +33,11 @@ pub fn format_backup_status(status: &BackupStatus) -> String {
         None => "not restorable before its first scan of the tables ends".into(),
     };
     let state = if status.is_running { "running" } else { "stopped" };
-    let mut text = format!("The backup to {destination} is {state}, and {window}.\n");
+    let retention = format_retention(status.retention_seconds.unwrap_or_default());
+    let mut text = format!("The backup to {destination} is {state}, and {window}. Its retention is {retention}.\n");
+    for gap in &status.gaps {
+        text += &format!("Not restorable: {} to {}.\n", format_unix_time(*gap.start()), format_unix_time(*gap.end()));
+    }
     if let Some(problem) = status.problem.as_ref().filter(|_| status.is_running) {
         text += &format!("WARNING: the backup is not advancing: {problem}\n");
     }

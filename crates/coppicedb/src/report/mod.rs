@@ -53,6 +53,14 @@ fn describe_node_state(node: &NodeStatus) -> &'static str {
     }
 }
 
+/// Returns whether each unavailable group has a majority of its members up, whose rejoin waits for another node.
+fn can_removal_restore_service(status: &ClusterStatus) -> bool {
+    let is_up = |id| status.nodes.iter().any(|node| node.id == id && node.up);
+    status.groups.iter().filter(|group| group.health == GroupHealth::Unavailable).all(|group| {
+        !group.waiting_for.is_empty() && 2 * group.members.iter().filter(|&&id| is_up(id)).count() > group.members.len()
+    })
+}
+
 /// Returns one line for each set of groups that are in the same condition.
 fn format_unhealthy_groups(status: &ClusterStatus) -> String {
     let up_node_ids: FxHashSet<_> = status.nodes.iter().filter(|node| node.up).map(|node| node.id).collect();
@@ -121,9 +129,10 @@ pub fn format_status(status: &ClusterStatus) -> String {
     text += "\n";
     text += &format_unhealthy_groups(status);
     text.extend(status.blocked_moves.iter().map(|blocked_move| format!("{}\n", blocked_move.message)));
+    let refusing = if status.is_superseded { "this" } else { "that" };
     for address in &status.conflicting_clusters {
         text += &format!(
-            "WARNING: `coppice init` ran twice, so the node at {address} is in another cluster, and one of the two refuses \
+            "WARNING: `coppice init` ran twice, so the node at {address} is in another cluster, and {refusing} one refuses \
              requests. Stop the nodes of the cluster that you do not need, and start them with empty data directories.\n"
         );
     }
@@ -133,7 +142,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
              backup from before they joined. Start them. If they never joined, restart this node without --join.\n",
             status.awaited_addresses.join(", ")
         );
-    } else if status.unavailable_group_count > 0 {
+    } else if status.unavailable_group_count > 0 && !can_removal_restore_service(status) {
         text += &format!(
             "WARNING: requests fail for the keys of {}. A group needs a majority of its replicas, so start the nodes that \
              are down with their data; removing or emptying them restores no quorum. If their data is lost, see `coppice salvage --help`.\n",

@@ -16,6 +16,12 @@ use std::{future::poll_fn, pin::Pin, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 use tokio::time::Sleep;
 
+/// A turn whose frames are not yet written.
+struct Turn {
+    duration: Duration,
+    has_responses: bool,
+}
+
 pub struct CoreLoop {
     shard: Shard,
     shard_index: usize,
@@ -62,9 +68,16 @@ impl CoreLoop {
     pub async fn run_turns(&mut self) -> Result<(), NodeError> {
         while !self.shard.is_evacuated() {
             poll_fn(|context| self.poll_inputs(context)).await;
-            self.run_turn()?;
+            let turn = self.run_turn()?;
             // The runtime polls the sockets and runs this thread's HTTP connections before it resumes a yielded task.
-            tokio::task::yield_now().await;
+            // Under a light load, the frames beside a response are mostly acknowledgments for which no client waits.
+            if turn.has_responses && self.shared.get_shard(self.shard_index).is_load_light() {
+                tokio::task::yield_now().await;
+                self.flush_output(turn.duration);
+            } else {
+                self.flush_output(turn.duration);
+                tokio::task::yield_now().await;
+            }
         }
         Ok(())
     }
@@ -128,7 +141,11 @@ impl CoreLoop {
         }
     }
 
-    fn run_turn(&mut self) -> Result<(), NodeError> {
+    pub fn run_first_turn(&mut self) -> Result<(), NodeError> {
+        self.run_turn().map(|turn| self.flush_output(turn.duration))
+    }
+
+    fn run_turn(&mut self) -> Result<Turn, NodeError> {
         let shared = &self.shared;
         let now = shared.read_clock();
         self.shard.set_backlogged_peers(self.transport.list_backlogged_peers());
@@ -143,12 +160,19 @@ impl CoreLoop {
             shared.send_input(shard_index.into(), CoreInput::Shard(message));
         }
         state.publish_state(self.shard.get_node());
+        let has_responses = !self.output.responses.is_empty();
         for (token, result) in self.output.responses.drain(..) {
             self.responses[RequestToken(token).get_thread_index()].push((RequestToken(token), result));
         }
         for (thread, batch) in state.get_api_threads().iter().zip(&mut self.responses) {
             thread.responses.send_batch(batch);
         }
+        Ok(Turn { duration: shared.read_clock() - now, has_responses })
+    }
+
+    /// Dispatches the rest of the output of a turn that has taken `turn_duration` so far.
+    fn flush_output(&mut self, turn_duration: Duration) {
+        let started_at = self.shared.read_clock();
         for (address, payload) in self.output.frames.drain(..) {
             self.transport.send_frame(&address, &payload);
         }
@@ -160,9 +184,8 @@ impl CoreLoop {
         if let Some(reply) = self.shutdown_reply.take_if(|_| self.shard.get_node().is_shutdown_complete()) {
             reply.send(()).ok();
         }
-        let duration = shared.read_clock() - now;
+        let duration = turn_duration + (self.shared.read_clock() - started_at);
         self.turn_durations.record_duration(duration);
         self.shard.get_node_mut().record_turn_duration(duration);
-        Ok(())
     }
 }

@@ -14,16 +14,17 @@ const MAX_HEADROOM_BYTES: u64 = 96 << 20;
 const BUDGET_DIVISOR: u64 = 32;
 /// The allocator never returns memory by itself. A negative delay would also disable explicit purges.
 const PURGE_DELAY_MS: libc::c_long = libc::c_long::MAX / 1024;
+/// The allocator returns a freed block of this size at once. Its default of 32 MiB would include the block of
+/// [`prefault_free_memory`], which would then be zeroed again at every check.
+const IMMEDIATE_PURGE_KIB: libc::c_long = 1 << 30;
 /// The size of the allocator's smallest pages.
 const MIN_PURGE_KIB: libc::c_long = 64;
-/// A smaller process could exceed its limit with huge pages between two checks.
-const MIN_HUGE_PAGE_LIMIT_BYTES: u64 = 256 << 20;
 const STEP_BYTES: usize = 2 << 20;
 /// The allocator gives each size class whole chunks of this size, and takes any free one that it has used before.
 const ALLOCATOR_CHUNK_BYTES: usize = 32 << 20;
 /// RocksDB allocates from glibc, which would give each prefetch thread an arena that keeps megabytes of free memory.
 #[cfg(target_env = "gnu")]
-const MAX_LIBC_ARENA_COUNT: i32 = 4;
+const MAX_LIBC_ARENA_COUNT: i32 = 2;
 
 /// Lets any thread reuse the free blocks of a page that was full. mimalloc would keep them for the thread that filled
 /// it, but the blocks of the item cache come from other threads over time, so its memory would double. mimalloc reads
@@ -41,39 +42,47 @@ static SHARE_FREED_PAGES: extern "C" fn() = {
 /// Makes the allocator keep freed memory, which the next write buffer needs again, and starts a thread that faults in
 /// free memory while the process grows. Near `limit_bytes` of resident memory, that thread returns free memory instead.
 pub fn retain_and_prefault_memory(budget_bytes: u64, limit_bytes: u64) -> io::Result<()> {
-    // SAFETY: the option exists in the linked version, and no other thread sets options.
-    unsafe { libmimalloc_sys::mi_option_set_default(libmimalloc_sys::mi_option_purge_delay, PURGE_DELAY_MS) };
+    retain_freed_memory();
     // SAFETY: the call has no pointer argument.
     #[cfg(target_env = "gnu")]
     unsafe {
         libc::mallopt(libc::M_ARENA_MAX, MAX_LIBC_ARENA_COUNT)
     };
-    if limit_bytes < MIN_HUGE_PAGE_LIMIT_BYTES {
-        disable_huge_pages();
-    }
     let mut headroom_bytes = (budget_bytes / BUDGET_DIVISOR).min(MAX_HEADROOM_BYTES) as usize;
     if headroom_bytes >= ALLOCATOR_CHUNK_BYTES / 2 {
         headroom_bytes = headroom_bytes.next_multiple_of(ALLOCATOR_CHUNK_BYTES);
     }
-    let target_bytes = limit_bytes - limit_bytes / 16 - headroom_bytes as u64;
+    let target_bytes = limit_bytes - limit_bytes / 16;
     let run_thread = move || {
         lower_thread_priority();
         let mut previous_count = count_page_faults();
         let mut populated_end = 0;
+        // What is faulted in afterwards would only be returned again.
+        let mut has_reached_target = false;
         loop {
             thread::sleep(CHECK_INTERVAL);
             if count_page_faults() == previous_count {
                 continue;
             }
             if read_resident_bytes() > target_bytes {
+                has_reached_target = true;
                 return_free_memory(limit_bytes - limit_bytes / 20);
-            } else {
+            } else if !has_reached_target {
                 populated_end = populated_end.max(prefault_free_memory(headroom_bytes, populated_end));
             }
             previous_count = count_page_faults();
         }
     };
     thread::Builder::new().name("prefault".into()).spawn(run_thread).map(drop)
+}
+
+fn retain_freed_memory() {
+    use libmimalloc_sys::{mi_option_arena_purge_immediate_size, mi_option_purge_delay, mi_option_set_default};
+    // SAFETY: the options exist in the linked version, and no other thread sets options.
+    unsafe {
+        mi_option_set_default(mi_option_purge_delay, PURGE_DELAY_MS);
+        mi_option_set_default(mi_option_arena_purge_immediate_size, IMMEDIATE_PURGE_KIB);
+    }
 }
 
 /// Returns free huge pages to the kernel, and smaller ones too if the process then still exceeds `max_bytes`. Free
@@ -124,4 +133,21 @@ fn prefault_free_memory(size_bytes: usize, populated_end: usize) -> usize {
         unsafe { madvise(std::ptr::without_provenance_mut(start), STEP_BYTES, Advice::LinuxPopulateWrite) }.ok();
     }
     (address + size_bytes).next_multiple_of(STEP_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_freed_block_of_the_headroom_size_stays_resident() {
+        retain_freed_memory();
+        let block = std::hint::black_box(vec![1u8; MAX_HEADROOM_BYTES as usize]);
+        let page_address = (block.as_ptr().addr() + block.len() / 2).next_multiple_of(STEP_BYTES);
+        drop(block);
+        let mut page_state = 0;
+        // SAFETY: the range is within one page, so the kernel writes one byte.
+        let status = unsafe { libc::mincore(std::ptr::without_provenance_mut(page_address), 1, &raw mut page_state) };
+        assert_eq!((status, page_state & 1), (0, 1));
+    }
 }

@@ -58,7 +58,7 @@ const LISTEN_BACKLOG: u32 = 4096;
 /// Long enough for every request in progress to reach its deadline.
 const DRAIN_TIMEOUT: Duration = coppicedb_node::REQUEST_TIMEOUT.saturating_add(Duration::from_secs(1));
 const HANDOFF_TIMEOUT: Duration = Duration::from_secs(5);
-/// The part of `--memory` for the program, the threads' heaps and the buffers of compactions.
+/// The part of `--memory` for the program, its connections, the threads' heaps and the buffers of compactions.
 const FIXED_MEMORY_BYTES: u64 = 176 << 20;
 const FIXED_MEMORY_BYTES_PER_SHARD: u64 = 16 << 20;
 /// The API must be able to buffer its largest request.
@@ -79,7 +79,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     let shard_count = active_count.max(stored_count);
     let budget_bytes = options.shared.get_memory_bytes(1);
     let fixed_bytes = FIXED_MEMORY_BYTES + FIXED_MEMORY_BYTES_PER_SHARD * shard_count as u64;
-    let memory_bytes = budget_bytes - fixed_bytes.min(budget_bytes / 8 * 3);
+    let memory_bytes = budget_bytes - fixed_bytes.min(budget_bytes / 16 * 11);
     let mut server_config = ServerConfig::new(credentials.clone());
     server_config.max_buffered_bytes = (memory_bytes / 8).max(MIN_API_BUFFER_BYTES) as usize;
 

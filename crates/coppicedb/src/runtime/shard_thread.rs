@@ -103,11 +103,14 @@ impl ShardThread {
         };
         let node = shard.get_node();
         let started = StartedShard { node_id: node.get_node_id(), is_in_cluster: node.get_map().cluster_id != 0 };
-        started_sender.send(Ok(started)).ok();
-
         join_reserved_cpu(index);
         let background_tasks = self.api_threads.remove(0).spawn_tasks(node.get_node_id());
         let mut core_loop = CoreLoop::new(shard, index, Arc::clone(&shared), self.transport, self.storage_threads);
+        // The first turn applies the recovered log, which no request should wait for.
+        if let Err(error) = core_loop.run_first_turn() {
+            return drop(started_sender.send(Err(error.into())));
+        }
+        started_sender.send(Ok(started)).ok();
         match core_loop.run_turns().await {
             // Dropping the node would close the store, which only delays the exit.
             Err(error) => drop(self.failure_sender.send(error)),

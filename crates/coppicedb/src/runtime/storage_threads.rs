@@ -12,8 +12,8 @@ use std::{io, sync::Arc, thread};
 const POINT_READ_THREAD_COUNT: usize = 4;
 const MIN_SHARD_POINT_READ_THREAD_COUNT: usize = 2;
 const POINT_READ_BATCH_SIZE: usize = 16;
-/// A scan waits for the disk alone, so scans need more threads.
-const SCAN_THREADS_PER_POINT_READ_THREAD: usize = 3;
+/// A scan waits for the disk alone, so scans need more threads. Each thread keeps megabytes of free memory.
+const EXTRA_SCAN_THREAD_COUNT: usize = 2;
 
 /// A prefetch thread uses the time that a shard leaves on its CPU. At an equal priority it would delay every turn.
 fn prepare_prefetch_thread() {
@@ -64,7 +64,7 @@ impl StorageThreads {
             )?;
         }
         let run_prefetches = |jobs: &mut _, events: &mut Vec<_>| events.extend(PrefetchJob::run_batch(jobs));
-        for _ in 0..SCAN_THREADS_PER_POINT_READ_THREAD * point_read_thread_count {
+        for _ in 0..point_read_thread_count + EXTRA_SCAN_THREAD_COUNT {
             threads.spawn_worker("prefetch-scan", &threads.scan_jobs, prepare_prefetch_thread, run_prefetches)?;
         }
         for _ in 0..point_read_thread_count {
@@ -95,9 +95,11 @@ impl StorageThreads {
         thread::Builder::new().name(name.into()).spawn(move || {
             prepare_thread();
             let mut events = Vec::new();
+            let mut inputs = Vec::new();
             jobs.run_worker(|batch| {
                 run_jobs(batch, &mut events);
-                events.drain(..).for_each(|event| shared.send_input(shard_index, CoreInput::Storage(event)));
+                inputs.extend(events.drain(..).map(CoreInput::Storage));
+                shared.get_shard(shard_index).get_inputs().send_batch(&mut inputs);
             })
         })?;
         Ok(())

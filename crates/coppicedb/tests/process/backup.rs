@@ -27,6 +27,23 @@ fn wait_until_archived(cluster: &Cluster) {
 }
 
 #[test]
+fn test_repeated_start_keeps_the_retention() {
+    let cluster = Cluster::start_default();
+    let destination = format!("--destination file://{}", start_backup(&cluster).display());
+    for (command, expected_retention) in [
+        ("status".into(), "7 days"),
+        (format!("start {destination} --retention 35d"), "35 days"),
+        (format!("start {destination}"), "35 days"),
+        ("stop".into(), "35 days"),
+        (format!("start {destination}"), "35 days"),
+        (format!("start {destination} --retention 1m"), "1 minute"),
+    ] {
+        let output = cluster.sandbox.expect_success(&format!("backup {command} {}", format_endpoint(&cluster, 1)));
+        assert!(output.contains(&format!("retention is {expected_retention}.")), "command={command}: {output}");
+    }
+}
+
+#[test]
 fn test_new_cluster_restores_a_backup_that_outlasted_an_outage_and_a_crash() {
     let mut cluster = Cluster::start_default();
     let mut bank = Bank::start_load(|| cluster.create_client());
@@ -43,6 +60,7 @@ fn test_new_cluster_restores_a_backup_that_outlasted_an_outage_and_a_crash() {
     bank.wait_for_progress();
     bank.stop_load();
     wait_until_archived(&cluster);
+    assert_eq!(cluster.query_json(1, "backup status")["gaps"], json!([]));
     cluster.stop_supervisor();
 
     let mut new_cluster = Cluster::start_default();

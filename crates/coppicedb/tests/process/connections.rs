@@ -93,7 +93,7 @@ fn check_moving_connections(uses_tls: bool) {
         }
         false => ("", "--endpoint http"),
     };
-    let common = format!("node --data-dir node --listen 127.0.0.1:{port} --threads 4 --memory 256MB");
+    let common = format!("node --data-dir node --listen 127.0.0.1:{port} --threads 4 --memory 368MB");
     let mut node = sandbox.spawn_command(&format!("{common} {node_arguments}"));
     sandbox.expect_success(&format!("init {init_arguments}://localhost:{port}"));
     let mut connections: Vec<_> = (0..CONNECTION_COUNT).map(|_| Connection::open(port, tls_config.as_ref())).collect();

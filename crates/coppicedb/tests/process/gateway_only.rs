@@ -54,7 +54,7 @@ fn test_data_node_cannot_become_gateway() {
 }
 
 #[test]
-fn test_gateway_needs_join_address_and_founds_no_cluster() {
+fn test_gateway_needs_join_address_and_bootstraps_no_cluster() {
     let sandbox = Sandbox::new();
     let output = sandbox.run_command("node --data-dir unused --gateway-only");
     assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("--join"), "{output:?}");

@@ -154,7 +154,7 @@ impl Sandbox {
     pub fn spawn_node(&self, node_index: u16, arguments: &str) -> Process {
         let port = self.first_port + node_index;
         let common = format!("--data-dir node-{node_index} --listen 127.0.0.1:{port}");
-        let resources = if arguments.contains("--threads") { "" } else { "--threads 1 --memory 128MB" };
+        let resources = if arguments.contains("--threads") { "" } else { "--threads 1 --memory 256MB" };
         self.spawn_command(&format!("node {common} {resources} {arguments}"))
     }
 
@@ -213,7 +213,7 @@ impl Cluster {
         fs::remove_file(&manifest_path).ok();
         let port = self.sandbox.first_port;
         let arguments = &self.arguments;
-        let common = format!("--data-dir . --nodes {node_count} --port {port} --threads 4 --memory 256MB");
+        let common = format!("--data-dir . --nodes {node_count} --port {port} --threads 4 --memory 368MB");
         let supervisor = self.supervisor.insert(self.sandbox.spawn_command(&format!("cluster {common} {arguments}")));
         wait_until("cluster.json exists", || {
             assert_eq!(supervisor.0.try_wait().unwrap(), None, "`coppice cluster` ended");

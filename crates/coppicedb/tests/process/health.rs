@@ -67,7 +67,9 @@ fn test_second_init_with_same_join_addresses_leaves_one_serving_cluster() {
     });
     wait_for_health(&urls[1], 503, "ran twice");
     wait_for_health(&urls[0], 200, "");
-    assert!(sandbox.expect_success(&format!("status --endpoint {}", urls[0])).contains("ran twice"));
+    for (url, expected_text) in urls.iter().zip(["that one refuses", "this one refuses"]) {
+        assert!(sandbox.expect_success(&format!("status --endpoint {url}")).contains(expected_text));
+    }
 
     second_node.signal_and_wait(Signal::TERM);
     std::fs::remove_dir_all(sandbox.get_path("node-1")).unwrap();

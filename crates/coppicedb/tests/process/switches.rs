@@ -41,6 +41,8 @@ fn test_rebooted_nodes_wait_for_a_lost_peer_until_it_is_removed() {
     let status = cluster.query_json(0, "status");
     let lost_node_id = &status["nodes"].as_array().unwrap().iter().find(|node| node["up"] == false).unwrap()["id"];
     assert_eq!(status["groups"][0]["waiting_for"], json!([lost_node_id]));
+    let text = cluster.sandbox.expect_success(&format!("status --endpoint {}", cluster.nodes[0].api_url));
+    assert!(text.contains("remove-node") && !text.contains("salvage"), "{text}");
     assert!(cluster.query_json(0, &format!("admin remove-node {lost_node_id}"))["message"].is_string());
     bank.assert_balances(cluster.create_client());
 }

@@ -48,34 +48,43 @@ impl Escrow {
     ///
     /// A put, a delete, an action that fails on `current` and an `id` that is already a holder are never admitted.
     pub fn try_admit(&mut self, id: u64, action: &WriteAction, current: Option<&Item>) -> bool {
-        let update = match &action.kind {
-            WriteKind::Update(update) => Some(update),
-            WriteKind::Check => None,
-            WriteKind::Put(_) | WriteKind::Delete => return false,
-        };
-        let claims = collect_claims(update, action.condition.as_ref(), current);
-        let entries = current.map_or(&[][..], Item::get_entries);
-        if self.holders.contains_key(&id) || !claims.iter().all(|claim| self.accepts_claim(claim, entries)) {
+        let Some(holder) = self.create_holder(action, current).filter(|_| !self.holders.contains_key(&id)) else {
             return false;
-        }
-        let current_bytes = current.map_or(0, Item::get_size_bytes);
-        let growth_bytes = match action.evaluate(current) {
-            Ok(Change::Put(item)) => item.get_size_bytes().saturating_sub(current_bytes) + get_size_margin(&claims),
-            Ok(_) => 0,
-            Err(_) => return false,
         };
-        if current_bytes + self.growth_bytes + growth_bytes > MAX_ITEM_BYTES {
-            return false;
-        }
-        self.growth_bytes += growth_bytes;
-        for claim in &claims {
+        self.growth_bytes += holder.growth_bytes;
+        for claim in &holder.claims {
             match self.paths.get_mut(&claim.path[..]) {
                 Some(state) => state.count_access(claim.access, 1),
                 None => self.paths.entry(claim.path.clone()).or_default().count_access(claim.access, 1),
             }
         }
-        self.holders.insert(id, Holder { claims, growth_bytes });
+        self.holders.insert(id, holder);
         true
+    }
+
+    /// Returns whether [`Self::try_admit`] would admit `action` under a new id.
+    pub fn can_admit(&self, action: &WriteAction, current: Option<&Item>) -> bool {
+        self.create_holder(action, current).is_some()
+    }
+
+    /// Returns `None` if `action` cannot be admitted.
+    fn create_holder(&self, action: &WriteAction, current: Option<&Item>) -> Option<Holder> {
+        let update = match &action.kind {
+            WriteKind::Update(update) => Some(update),
+            WriteKind::Check => None,
+            WriteKind::Put(_) | WriteKind::Delete => return None,
+        };
+        let claims = collect_claims(update, action.condition.as_ref(), current);
+        let entries = current.map_or(&[][..], Item::get_entries);
+        if !claims.iter().all(|claim| self.accepts_claim(claim, entries)) {
+            return None;
+        }
+        let current_bytes = current.map_or(0, Item::get_size_bytes);
+        let growth_bytes = match action.evaluate(current).ok()? {
+            Change::Put(item) => item.get_size_bytes().saturating_sub(current_bytes) + get_size_margin(&claims),
+            Change::Delete | Change::Keep => 0,
+        };
+        (current_bytes + self.growth_bytes + growth_bytes <= MAX_ITEM_BYTES).then_some(Holder { claims, growth_bytes })
     }
 
     /// Removes the holder `id` after its commit or abort. An unknown `id` is ignored.

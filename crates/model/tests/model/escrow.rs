@@ -157,6 +157,7 @@ fn test_bounded_additions_are_refused_only_when_unsafe() {
             let numbers = [rng.u8(..8), rng.u8(10..30)].map(|number| number.to_string());
             let action = create_action(update, rng.choice(bounds).unwrap(), [&numbers[0], &numbers[1]]);
             let is_safe = verify_all_orders(&Vec::from_iter(holders.iter().chain([&action])), &current).is_ok();
+            assert_eq!(escrow.can_admit(&action, current.as_ref()), is_safe, "seed={seed}, id={id}");
             assert_eq!(escrow.try_admit(id, &action, current.as_ref()), is_safe, "seed={seed}, id={id}");
             if is_safe {
                 holders.push(action);

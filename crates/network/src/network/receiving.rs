@@ -28,6 +28,11 @@ impl ReceivedHeader {
     pub fn get_header(&self) -> Header {
         self.header
     }
+
+    /// Returns whether the frame came through the grid, so that there may be no connection to its sender.
+    pub fn is_from_grid(&self) -> bool {
+        self.relay.is_some_and(|relay| matches!(relay.purpose, RelayPurpose::Grid { .. }))
+    }
 }
 
 /// One part of a decoded frame.

@@ -6,6 +6,7 @@
 use coppicedb_protocol::LogIndex;
 use coppicedb_replica::BarrierToken;
 use std::collections::VecDeque;
+use std::ops::Range;
 
 /// What an output waits for. Each kind has its own queue, so that it is not delayed by the others.
 #[derive(Clone, Copy)]
@@ -39,6 +40,16 @@ impl<T> BarrierQueues<T> {
 
     pub fn pop_passed_output(&mut self, is_passed: impl Fn(BarrierToken) -> bool) -> Option<T> {
         self.queues.iter_mut().find_map(|queue| queue.pop_front_if(|entry| is_passed(entry.1))).map(|entry| entry.2)
+    }
+
+    /// Returns the outputs of [`WaitKind::Commit`] whose entries are in `indexes`.
+    pub fn iterate_commits(
+        &mut self,
+        indexes: Range<LogIndex>,
+    ) -> impl Iterator<Item = &mut (LogIndex, BarrierToken, T)> {
+        let queue = &mut self.queues[WaitKind::Commit as usize];
+        let position = queue.partition_point(|entry| entry.0 < indexes.start);
+        queue.range_mut(position..).take_while(move |entry| entry.0 < indexes.end)
     }
 
     pub fn into_outputs(self) -> impl Iterator<Item = (BarrierToken, T)> {

@@ -1,11 +1,12 @@
 //! What a leader uses of its node, and the node's rules for refusing a request and for sending a reply.
 
+use crate::message::Message;
 use crate::peers::Peers;
 use coppicedb_protocol::{
     ClusterMap, GroupError, GroupId, GroupRequest, GroupResponse, GroupResult, HybridClock, Limit, MAX_CLEANUP_DELAY,
     MonotonicTime, NodeId, Overload,
 };
-use coppicedb_replica::ReplicaHost;
+use coppicedb_replica::{BarrierToken, ReplicaHost};
 use coppicedb_router::{RouteCache, TryId};
 use std::time::Duration;
 
@@ -48,7 +49,22 @@ impl GroupContext<'_> {
             result = Err(if is_write { GroupError::Unknown } else { GroupError::Overloaded(overload) });
         }
         let max_delay = if requester.is_cleanup && result.is_ok() { MAX_CLEANUP_DELAY } else { Duration::ZERO };
-        self.peers.send_within(requester.node_id, self.peers.create_reply(requester.try_id, result), max_delay);
+        let reply = self.peers.create_reply(requester.try_id, result);
+        self.peers.send_within(requester.node_id, Message::Reply(reply), max_delay);
+    }
+
+    /// Sends the `result` of a client's write before the barrier `token` has passed, if the gateway's own follower can
+    /// tell when it does. Returns whether it was sent.
+    pub(super) fn delegate_reply(&mut self, requester: Requester, token: BarrierToken, result: &GroupResult) -> bool {
+        if let Ok(response @ (GroupResponse::Write(_) | GroupResponse::Vote(_))) = result
+            && let Some(condition) = self.host.delegate_barrier(requester.group_id, token, requester.node_id)
+            && response.count_item_bytes() <= LARGE_REPLY_BYTES
+        {
+            let reply = self.peers.create_reply(requester.try_id, result.clone());
+            self.peers.send_message(requester.node_id, Message::DelegatedReply(condition, reply));
+            return true;
+        }
+        false
     }
 
     /// Returns why `request` must not be executed. Only client writes are shed: commits, releases and recovery free

@@ -4,7 +4,7 @@ use super::barriers::{BarrierQueues, WaitKind};
 use super::context::{GroupContext, Requester};
 use crate::message::Message;
 use coppicedb_protocol::{
-    Barrier, GroupError, GroupId, GroupResult, GroupStore, LeaderContext, LeaderOutput, MonotonicTime,
+    Barrier, GroupError, GroupId, GroupResult, GroupStore, LeaderContext, LeaderOutput, LogIndex, MonotonicTime,
     PartitionCounters, RequestId, Term,
 };
 use coppicedb_router::RouterMessage;
@@ -23,7 +23,7 @@ pub(crate) struct LeadershipId {
     pub term: Term,
 }
 
-/// A request whose reply has not been sent.
+/// A request that the state machine has not answered.
 pub(super) struct OpenRequest {
     pub requester: Requester,
     pub started_at: MonotonicTime,
@@ -32,17 +32,30 @@ pub(super) struct OpenRequest {
     pub is_confirmed: bool,
 }
 
+/// An output that waits for its barrier. A reply has its requester, so that sending it needs no random access.
+enum PendingOutput {
+    Reply {
+        requester: Requester,
+        result: GroupResult,
+        /// The gateway has a copy, which it releases once it has synced this entry.
+        delegated_index: Option<LogIndex>,
+    },
+    Other(LeaderOutput),
+}
+
 /// The open requests of one leadership, and its outputs that wait for their barriers.
 pub(super) struct PendingOutputs {
     id: LeadershipId,
     /// Indexed by [`RequestId`].
     open_requests: Slab<OpenRequest>,
-    barriers: BarrierQueues<LeaderOutput>,
+    barriers: BarrierQueues<PendingOutput>,
+    /// The first entry whose replies [`Self::delegate_replies`] has not visited.
+    next_delegated_index: LogIndex,
 }
 
 impl PendingOutputs {
     pub fn new(id: LeadershipId) -> Self {
-        Self { id, open_requests: Slab::new(), barriers: BarrierQueues::new() }
+        Self { id, open_requests: Slab::new(), barriers: BarrierQueues::new(), next_delegated_index: 0 }
     }
 
     pub fn get_leadership_id(&self) -> LeadershipId {
@@ -53,9 +66,22 @@ impl PendingOutputs {
         RequestId(self.open_requests.insert(request) as u64)
     }
 
-    fn answer_request(&mut self, context: &mut GroupContext<'_>, request_id: RequestId, result: GroupResult) {
-        let request = self.open_requests.try_remove(request_id.0 as usize).expect("a request gets only one reply");
-        context.send_reply(request.requester, result);
+    fn take_request(&mut self, request_id: RequestId) -> OpenRequest {
+        self.open_requests.try_remove(request_id.0 as usize).expect("a request gets only one reply")
+    }
+
+    /// Offers the replies whose entries this node has synced since the last call to their gateways.
+    pub fn delegate_replies(&mut self, context: &mut GroupContext<'_>, counters: &mut PartitionCounters) {
+        let end_index = context.host.get_synced_index(self.id.group_id) + 1;
+        let start_index = mem::replace(&mut self.next_delegated_index, end_index);
+        for (index, token, output) in self.barriers.iterate_commits(start_index..end_index) {
+            if let PendingOutput::Reply { requester, result, delegated_index } = output
+                && context.delegate_reply(*requester, *token, result)
+            {
+                *delegated_index = Some(*index);
+                counters.delegated_reply_count += 1;
+            }
+        }
     }
 }
 
@@ -97,6 +123,7 @@ impl LeaderExecutor {
             rng: &mut self.rng,
             counters: &mut self.counters,
             is_storage_saturated: health.is_full || health.is_backlogged,
+            queueing_delay: context.peers.queueing_delay.get_delay(),
             outputs: &mut self.outputs,
         });
         if store.has_failed() {
@@ -108,9 +135,8 @@ impl LeaderExecutor {
         let mut outputs = mem::take(&mut self.outputs);
         for (mut barrier, output) in outputs.drain(..) {
             let mut kind = WaitKind::Commit;
-            if let LeaderOutput::Reply { request_id, .. } = &output {
-                let OpenRequest { requester, started_at, is_read, is_confirmed } =
-                    pending.open_requests[request_id.0 as usize];
+            let output = if let LeaderOutput::Reply { request_id, result } = output {
+                let OpenRequest { requester, started_at, is_read, is_confirmed } = pending.take_request(request_id);
                 if is_read {
                     barrier.needs_confirmation &= !is_confirmed;
                     kind = WaitKind::ReadDependency;
@@ -119,7 +145,10 @@ impl LeaderExecutor {
                     let message = RouterMessage::Waited(requester.try_id, context.now - started_at);
                     context.peers.send_message(requester.node_id, Message::Router(message));
                 }
-            }
+                PendingOutput::Reply { requester, result, delegated_index: None }
+            } else {
+                PendingOutput::Other(output)
+            };
             if barrier.index <= commit_index {
                 kind = WaitKind::Confirmation;
             }
@@ -128,7 +157,7 @@ impl LeaderExecutor {
                 .filter(|&token| !context.host.is_barrier_passed(group_id, token));
             match token {
                 Some(token) => pending.barriers.push_output(kind, barrier.index, token, output),
-                None => self.execute_output(context, pending, output),
+                None => self.execute_output(context, pending.id, output),
             }
         }
         self.outputs = outputs;
@@ -141,7 +170,7 @@ impl LeaderExecutor {
         while let Some(output) =
             pending.barriers.pop_passed_output(|token| context.host.is_barrier_passed(group_id, token))
         {
-            self.execute_output(context, pending, output);
+            self.execute_output(context, pending.id, output);
         }
     }
 
@@ -155,21 +184,26 @@ impl LeaderExecutor {
         let group_id = pending.id.group_id;
         for (token, output) in mem::replace(&mut pending.barriers, BarrierQueues::new()).into_outputs() {
             if context.host.is_barrier_passed(group_id, token) {
-                self.execute_output(context, &mut pending, output);
+                self.execute_output(context, pending.id, output);
+            } else if let PendingOutput::Reply { requester, .. } = output {
+                context.send_reply(requester, Err(GroupError::Unknown));
             }
         }
         for request_id in unexecuted_ids {
-            pending.answer_request(context, request_id, Err(context.create_not_leader_error(group_id)));
+            let requester = pending.take_request(request_id).requester;
+            context.send_reply(requester, Err(context.create_not_leader_error(group_id)));
         }
         for request in pending.open_requests.drain() {
             context.send_reply(request.requester, Err(GroupError::Unknown));
         }
     }
 
-    fn execute_output(&mut self, context: &mut GroupContext<'_>, pending: &mut PendingOutputs, output: LeaderOutput) {
+    fn execute_output(&mut self, context: &mut GroupContext<'_>, id: LeadershipId, output: PendingOutput) {
         match output {
-            LeaderOutput::Reply { request_id, result } => pending.answer_request(context, request_id, result),
-            output => self.released_outputs.push_back((pending.id, output)),
+            PendingOutput::Reply { requester, delegated_index: Some(index), .. }
+                if context.host.is_acknowledged_by(id.group_id, requester.node_id, index) => {}
+            PendingOutput::Reply { requester, result, .. } => context.send_reply(requester, result),
+            PendingOutput::Other(output) => self.released_outputs.push_back((id, output)),
         }
     }
 }

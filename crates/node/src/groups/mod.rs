@@ -10,9 +10,8 @@ mod executor;
 pub(crate) use context::{GroupContext, Requester};
 pub(crate) use executor::LeadershipId;
 
-use crate::message::Message;
 use coppicedb_controller::Controller;
-use coppicedb_partition::{ITEM_COLUMN, PartitionConfig, PartitionLeader, RecordIndexSize};
+use coppicedb_partition::{PartitionConfig, PartitionLeader, RecordIndexSize};
 use coppicedb_protocol::{
     AttemptId, ClusterMap, GroupId, GroupLeader, GroupLoad, GroupRequest, GroupResult, GroupStore, LeaderContext,
     LeaderOutput, MonotonicTime, PartitionCounters, Term,
@@ -153,6 +152,13 @@ impl LedGroups {
         }
     }
 
+    pub fn find_partition_leader(&self, group_id: GroupId) -> Option<&PartitionLeader> {
+        match &self.leaderships.get(&group_id)?.state_machine {
+            LeaderStateMachine::Controller(_) => None,
+            LeaderStateMachine::Partition(partition) => Some(partition),
+        }
+    }
+
     pub fn release_markers(&mut self, group_id: GroupId, attempt: AttemptId) {
         if let Some(Leadership { state_machine: LeaderStateMachine::Partition(partition), .. }) =
             self.leaderships.get_mut(&group_id)
@@ -190,6 +196,12 @@ impl LedGroups {
         }
     }
 
+    pub fn delegate_replies(&mut self, context: &mut GroupContext<'_>) {
+        for leadership in self.leaderships.values_mut() {
+            leadership.pending.delegate_replies(context, &mut self.executor.counters);
+        }
+    }
+
     /// Executes or refuses the held requests of groups whose leader has become ready or has changed.
     pub fn resume_queued_requests(&mut self, context: &mut GroupContext<'_>) {
         while let Some((&group_id, _)) = self.queued_requests.iter().find(|&(&group_id, &(expires_at, _))| {
@@ -216,9 +228,8 @@ impl LedGroups {
         if let Some(error) = context.find_refusal(group_id, &request, deadline) {
             return context.send_reply(requester, Err(error));
         }
-        if matches!(request, GroupRequest::Prepare(_)) {
-            // The other participants start to sync their own entries one hop later than the gateway does, so an entry
-            // would wait longer for them (journal/212-one-clients-transaction.md).
+        if request.is_client_write() {
+            // A gateway whose follower has the entry releases the reply itself.
             context.host.prefer_follower(group_id, requester.node_id);
         }
         let is_confirmed =
@@ -274,15 +285,6 @@ impl LedGroups {
             self.executor.release_outputs(context, &mut leadership.pending);
         }
     }
-}
-
-/// Overlaps the processor's cache misses for the items of all requests among `messages`, which are handled next.
-pub(crate) fn preload_items<'a>(host: &ReplicaHost, messages: impl Iterator<Item = &'a Message>) {
-    let keys = messages.filter_map(|message| match message {
-        Message::Request { group_id, request, .. } => Some(request.iterate_item_keys().map(|key| (*group_id, key))),
-        _ => None,
-    });
-    host.preload_values(ITEM_COLUMN, keys.flatten());
 }
 
 /// Gives a replica the placement in the map. Followers need it too, to order their campaigns and to rejoin.

@@ -12,11 +12,14 @@ const BYTES_PER_WORK_UNIT: f64 = 8192.0;
 /// The factor by which each window reduces the sums of work, time and requests, so that they last as long as the delays
 /// do.
 const DECAY_FACTOR: f64 = 0.75;
+/// The timers of an idle thread are late by up to this much.
+const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 
 /// A node's measurements at the end of its latest window.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Measurements {
-    /// Of the latest timer of each window. It covers pauses, other processes on the core and long turns.
+    /// Of the Euclidean norm of each window's late timers. It covers pauses, other processes on the core and long turns.
+    /// Unlike the maximum, it tells a thread that is often delayed from one that had a single short stall.
     pub timer_lateness: DelaySummary,
     /// Of the mean time of each window from the append of a record to its sync.
     pub sync_latency: DelaySummary,
@@ -50,7 +53,8 @@ impl MeanDuration {
 
 #[derive(Default)]
 struct Window {
-    max_timer_lateness: Duration,
+    /// In square seconds.
+    squared_lateness_sum: f64,
     syncs: MeanDuration,
     turns: MeanDuration,
     input_count: usize,
@@ -82,7 +86,7 @@ impl LocalMeter {
         input_count: usize,
     ) {
         self.window.input_count += input_count;
-        self.window.max_timer_lateness = self.window.max_timer_lateness.max(timer_lateness);
+        self.window.squared_lateness_sum += timer_lateness.saturating_sub(TIMER_RESOLUTION).as_secs_f64().powi(2);
         if let Some((_, appended_at)) = self.timed_record.take_if(|(sequence, _)| *sequence <= synced_sequence) {
             self.window.syncs.add_sample(now - appended_at);
         }
@@ -117,7 +121,7 @@ impl LocalMeter {
         self.recent_request_count = DECAY_FACTOR * self.recent_request_count + f64::from(window.request_count);
         let capacity = if self.recent_busy_seconds > 0.0 { self.recent_work / self.recent_busy_seconds } else { 0.0 };
         Measurements {
-            timer_lateness: self.timer_lateness.push_delay(window.max_timer_lateness),
+            timer_lateness: self.timer_lateness.push_delay(Duration::from_secs_f64(window.squared_lateness_sum.sqrt())),
             sync_latency: self.sync_latency.push_delay(window.syncs.get_mean()),
             turn_duration: self.turn_duration.push_delay(window.turns.get_mean()),
             usage: ThreadUsage { utilization: busy_seconds / window_duration.as_secs_f64(), capacity },

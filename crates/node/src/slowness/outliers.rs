@@ -7,10 +7,9 @@ use std::time::Duration;
 
 /// A delay is an outlier above this multiple of the median, plus the margin of its cause.
 const OUTLIER_FACTOR: u32 = 2;
-/// A late thread lengthens the other delays too, so it comes first. Its margin is for a maximum, the others' for a
-/// mean.
+/// A late thread lengthens the other delays too, so it comes first. Its margin is for a norm, the others' for a mean.
 const MARGINS: [(Degradation, Duration); 3] = [
-    (Degradation::Cpu, Duration::from_millis(4)),
+    (Degradation::Cpu, Duration::from_millis(15)),
     (Degradation::Disk, Duration::from_millis(3)),
     (Degradation::Network, Duration::from_millis(5)),
 ];

@@ -9,6 +9,7 @@ use std::time::Duration;
 #[derive(Clone, Copy)]
 struct Hardware {
     lateness_ms: u64,
+    late_timer_count: usize,
     sync_ms: u64,
     send_delay_ms: u64,
     turn_us: u64,
@@ -16,8 +17,15 @@ struct Hardware {
     request_count: u32,
 }
 
-const HEALTHY: Hardware =
-    Hardware { lateness_ms: 2, sync_ms: 1, send_delay_ms: 0, turn_us: 100, inputs_per_turn: 10, request_count: 5 };
+const HEALTHY: Hardware = Hardware {
+    lateness_ms: 2,
+    late_timer_count: 1,
+    sync_ms: 1,
+    send_delay_ms: 0,
+    turn_us: 100,
+    inputs_per_turn: 10,
+    request_count: 5,
+};
 const PAUSING: Hardware = Hardware { lateness_ms: 100, ..HEALTHY };
 
 struct Mesh {
@@ -39,13 +47,22 @@ impl Mesh {
         let node_count = self.monitors.len();
         for _ in 0..window_count {
             for index in 0..node_count {
-                let Hardware { lateness_ms, sync_ms, send_delay_ms, turn_us, inputs_per_turn, request_count } =
-                    hardware.get(index).copied().unwrap_or(HEALTHY);
+                let Hardware {
+                    lateness_ms,
+                    late_timer_count,
+                    sync_ms,
+                    send_delay_ms,
+                    turn_us,
+                    inputs_per_turn,
+                    request_count,
+                } = hardware.get(index).copied().unwrap_or(HEALTHY);
                 let meter = &mut self.monitors[index].meter;
                 let synced_at = self.now + Duration::from_millis(sync_ms);
                 meter.observe_unsynced_record(self.now, LogSequence(1));
-                meter.begin_turn(synced_at, Duration::from_millis(lateness_ms), LogSequence(1), inputs_per_turn);
-                meter.record_turn_duration(Duration::from_micros(turn_us));
+                for _ in 0..late_timer_count {
+                    meter.begin_turn(synced_at, Duration::from_millis(lateness_ms), LogSequence(1), inputs_per_turn);
+                    meter.record_turn_duration(Duration::from_micros(turn_us));
+                }
                 (0..request_count).for_each(|_| meter.count_group_request());
                 let arrival = self.now + Duration::from_millis(send_delay_ms);
                 for receiver in (0..node_count).filter(|&receiver| receiver != index) {
@@ -142,6 +159,20 @@ fn test_rare_pauses_degrade_no_node() {
 }
 
 #[test]
+fn test_many_short_delays_degrade_a_node_and_one_longer_stall_in_each_window_does_not() {
+    let preempted = Hardware { lateness_ms: 6, late_timer_count: 50, ..HEALTHY };
+    assert_eq!(Mesh::new(5).run_windows(7, &[preempted]), [(0, Degradation::Cpu)]);
+    assert_eq!(Mesh::new(5).run_windows(60, &[Hardware { lateness_ms: 15, ..HEALTHY }]), []);
+}
+
+#[test]
+fn test_saturated_node_with_three_times_the_lateness_of_its_saturated_peers_is_not_degraded() {
+    let mut hardware = [Hardware { lateness_ms: 20, late_timer_count: 45, ..HEALTHY }; 5];
+    hardware[0] = Hardware { lateness_ms: 60, late_timer_count: 15, ..HEALTHY };
+    assert_eq!(Mesh::new(5).run_windows(20, &hardware), []);
+}
+
+#[test]
 fn test_at_most_a_third_of_the_nodes_are_degraded() {
     assert_eq!(Mesh::new(6).run_windows(20, &[PAUSING; 3]).len(), 2);
     assert_eq!(Mesh::new(2).run_windows(20, &[PAUSING]), []);
@@ -150,7 +181,7 @@ fn test_at_most_a_third_of_the_nodes_are_degraded() {
 #[test]
 fn test_only_a_far_slower_node_displaces_a_degraded_one() {
     let mut mesh = Mesh::new(3);
-    let late = Hardware { lateness_ms: 12, ..HEALTHY };
+    let late = Hardware { lateness_ms: 25, ..HEALTHY };
     assert_eq!(mesh.run_windows(10, &[late]), [(0, Degradation::Cpu)]);
     assert_eq!(mesh.run_windows(20, &[HEALTHY, late]), [(0, Degradation::Cpu)]);
     let distant = Hardware { send_delay_ms: 40, ..HEALTHY };
@@ -160,7 +191,7 @@ fn test_only_a_far_slower_node_displaces_a_degraded_one() {
 #[test]
 fn test_smaller_delay_keeps_a_node_degraded_than_makes_it_so() {
     let mut mesh = Mesh::new(5);
-    let slightly_late = Hardware { lateness_ms: 7, ..HEALTHY };
+    let slightly_late = Hardware { lateness_ms: 15, ..HEALTHY };
     assert_eq!(mesh.run_windows(60, &[slightly_late]), []);
     mesh.run_windows(10, &[PAUSING]);
     assert_eq!(mesh.run_windows(60, &[slightly_late]), [(0, Degradation::Cpu)]);

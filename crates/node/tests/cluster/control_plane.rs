@@ -375,3 +375,21 @@ fn test_emptied_node_joins_soon_after_its_connections_stop_failing() {
         assert_ne!(cluster.get_node(2).get_map().cluster_id, 0, "failure_count={failure_count}");
     }
 }
+
+#[test]
+fn test_few_nodes_of_a_sparse_cluster_dial_the_controller_for_a_new_map() {
+    const GRID_WIDTH: usize = 7;
+    let node_count = GRID_WIDTH * GRID_WIDTH;
+    let mut cluster = Cluster::bootstrap_cluster(node_count, 63, |_, config| config.batching.max_mesh_node_count = 0);
+    let leader_index = cluster.find_leader(GroupId::CONTROLLER);
+    cluster.used_links.clear();
+    let table = Table::create_table(&mut cluster);
+    for index in 0..node_count {
+        cluster.submit_request(index, ClientRequest::Catalog(CatalogRequest::List { after: None, limit: 1 }));
+    }
+    cluster
+        .wait_until(|cluster| cluster.iterate_nodes().all(|(_, node)| node.get_map().tables.contains_key(&table.0.id)));
+    let sender_count = cluster.used_links.iter().filter(|&&(_, receiver)| receiver == leader_index).count();
+    // Its row and its column, and as many nodes that share a group or gossip with it.
+    assert!(sender_count <= 4 * GRID_WIDTH, "sender_count={sender_count}");
+}

@@ -35,13 +35,19 @@ pub struct Cluster {
     /// Frames on these links, from sender to receiver, collect in `queued_frames`.
     pub blocked_links: BTreeSet<(usize, usize)>,
     pub queued_frames: Vec<(usize, usize, Vec<u8>)>,
+    /// The links, from sender to receiver, on which a frame was sent.
+    pub used_links: BTreeSet<(usize, usize)>,
     /// The most bytes that one turn has sent.
     pub max_turn_bytes: usize,
     /// The node whose disk jobs take the given time.
     pub slow_disk: Option<(usize, Duration)>,
+    /// The bandwidth of the link into each node, whose queue is unbounded.
+    pub link_bytes_per_second: f64,
     pub failures: Vec<(usize, NodeError)>,
     pub configs: Vec<NodeConfig>,
     processes: Vec<Option<Process>>,
+    /// When each receiver's link has carried all frames so far.
+    link_idle_times: BTreeMap<usize, MonotonicTime>,
     events: BTreeMap<(MonotonicTime, u64), (usize, Event)>,
     responses: BTreeMap<u64, ClientResult>,
     admin_responses: BTreeMap<u64, AdminResult>,
@@ -74,11 +80,14 @@ impl Cluster {
             disks: (0..node_count as u64).map(|index| MemoryDisk::new(seed << 16 | index)).collect(),
             blocked_links: BTreeSet::new(),
             queued_frames: Vec::new(),
+            used_links: BTreeSet::new(),
             max_turn_bytes: 0,
             slow_disk: None,
+            link_bytes_per_second: f64::INFINITY,
             failures: Vec::new(),
             configs: (0..node_count).map(create_config).collect(),
             processes: (0..node_count).map(|_| None).collect(),
+            link_idle_times: BTreeMap::new(),
             events: BTreeMap::new(),
             responses: BTreeMap::new(),
             admin_responses: BTreeMap::new(),
@@ -153,7 +162,11 @@ impl Cluster {
 
     pub fn wait_for_response(&mut self, token: u64) -> ClientResult {
         self.wait_until(|cluster| cluster.responses.contains_key(&token));
-        self.responses.remove(&token).unwrap()
+        self.take_response(token).unwrap()
+    }
+
+    pub fn take_response(&mut self, token: u64) -> Option<ClientResult> {
+        self.responses.remove(&token)
     }
 
     pub fn execute_request(&mut self, index: usize, request: ClientRequest) -> ClientResult {
@@ -275,10 +288,15 @@ impl Cluster {
         self.max_turn_bytes = self.max_turn_bytes.max(output.frames.iter().map(|(_, frame)| frame.len()).sum());
         for (address, frame) in output.frames {
             let receiver = address.parse().unwrap();
+            self.used_links.insert((index, receiver));
             if self.blocked_links.contains(&(index, receiver)) {
                 self.queued_frames.push((index, receiver, frame));
             } else if receiver < self.processes.len() {
-                self.schedule_event(NETWORK_DELAY, receiver, Event::Frame { sender: index, frame });
+                let idle_at = self.link_idle_times.entry(receiver).or_default();
+                let transfer_time = Duration::from_secs_f64(frame.len() as f64 / self.link_bytes_per_second);
+                *idle_at = self.now.max(*idle_at) + transfer_time;
+                let delay = NETWORK_DELAY + (*idle_at - self.now);
+                self.schedule_event(delay, receiver, Event::Frame { sender: index, frame });
             }
         }
         let disk_delay =

@@ -1,5 +1,6 @@
 //! Tests of whole nodes in one process.
 
+mod bandwidth;
 mod calls;
 mod control_plane;
 mod harness;

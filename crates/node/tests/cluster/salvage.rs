@@ -73,6 +73,26 @@ fn test_salvage_takes_each_range_from_its_latest_owner() {
     assert!(!open_salvage(&[&source]).is_table_complete(&table.0));
 }
 
+#[test]
+fn test_salvage_of_one_node_has_a_migrating_leaf_at_any_moment() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 97, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    table.put_items(&mut cluster, 0, 0..20, 0);
+    let expected_items: Vec<_> = (0..20).map(|id| create_item(id, 0)).collect();
+    for _ in 0..8 {
+        cluster.advance_time(Duration::from_secs(1));
+        let partition_id = table.list_leaves(&mut cluster, 0)[0].id;
+        let request = AdminRequest::Migrate { table: TABLE_NAME.into(), partition_id, destination: None };
+        cluster.execute_admin_request(0, request).unwrap();
+        for _ in 0..25 {
+            for disk in &cluster.disks {
+                assert_items(&mut open_salvage(&[&disk.create_image()]), &table, &expected_items);
+            }
+            cluster.advance_time(Duration::from_millis(2));
+        }
+    }
+}
+
 const TRADE_COUNT: u32 = 20;
 
 /// Runs trades that each set two items from 0 to 1, and calls `check` at many moments with all three disks and the

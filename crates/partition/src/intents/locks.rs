@@ -6,13 +6,11 @@
 //! the votes is a serial order that respects real time. A put that commits supersedes the earlier ones.
 
 use crate::intents::{IntentRecord, IntentState};
-use coppicedb_model::{Direction, Escrow, Item, Key, KeyRange, WriteAction};
+use coppicedb_model::{Direction, Escrow, Item, Key, KeyRange, WriteAction, preload_memory};
 use coppicedb_protocol::{AttemptId, MonotonicTime};
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
+use std::collections::VecDeque;
 
-/// The escrow id of an action that is admitted and has no intent yet. Intents use their ordinals.
-const CANDIDATE_ID: u64 = u64::MAX;
 /// The table of locks shrinks to this spare capacity after a burst, because each scan visits all of it.
 const MIN_LOCK_CAPACITY: usize = 256;
 /// Bounds the evaluations of an ordered put's condition.
@@ -45,7 +43,8 @@ enum Sharing {
 /// Exists while an item has an intent that is not a marker. `holders` is in the order of its ordinals.
 #[derive(Default)]
 struct ItemLock {
-    holders: SmallVec<[Holder; 1]>,
+    /// A hot item has hundreds, which leave in about the order in which they came.
+    holders: VecDeque<Holder>,
     sharing: Sharing,
 }
 
@@ -70,7 +69,7 @@ impl ItemLocks {
     pub(super) fn register_intent(&mut self, record: &IntentRecord, staged_item: Option<Item>, now: MonotonicTime) {
         if !record.is_marker() {
             let lock = self.locks.entry(record.key.clone()).or_default();
-            lock.holders.push(Holder {
+            lock.holders.push_back(Holder {
                 attempt: record.attempt,
                 next_wound_at: now,
                 priority: record.priority,
@@ -89,14 +88,20 @@ impl ItemLocks {
     /// Removes `attempt` from the holders of `key`, and returns its [`Holder::staged_item`].
     pub(super) fn unlock_item(&mut self, attempt: AttemptId, key: &Key) -> Option<Item> {
         let lock = self.locks.get_mut(key).expect("an intent that is not a marker locks its item");
-        let index = lock.holders.iter().position(|holder| holder.attempt == attempt).expect("the intent has a holder");
-        let holder = lock.holders.remove(index);
+        let index = lock.holders.iter().position(|holder| holder.attempt == attempt);
+        let holder = index.and_then(|index| lock.holders.remove(index)).expect("the intent has a holder");
         if lock.holders.is_empty() {
             self.locks.remove(key);
         } else if let Sharing::Shared(escrow) = &mut lock.sharing {
             escrow.release(holder.ordinal);
         }
         holder.staged_item
+    }
+
+    pub(crate) fn preload_lock(&self, key: &[u8]) {
+        if let Some(holder) = self.locks.get(key).and_then(|lock| lock.holders.front()) {
+            preload_memory(std::slice::from_ref(holder));
+        }
     }
 
     pub(crate) fn is_locked(&self, key: &[u8]) -> bool {
@@ -126,12 +131,7 @@ impl ItemLocks {
             });
             lock.sharing = if is_shared { Sharing::Shared(escrow) } else { Sharing::Exclusive };
         }
-        let Sharing::Shared(escrow) = &mut lock.sharing else { return false };
-        let is_admitted = escrow.try_admit(CANDIDATE_ID, action, current);
-        if is_admitted {
-            escrow.release(CANDIDATE_ID);
-        }
-        is_admitted
+        matches!(&lock.sharing, Sharing::Shared(escrow) if escrow.can_admit(action, current))
     }
 
     /// Reserves escrow for the intent that is added next, after [`Self::can_share_item`] returned true.

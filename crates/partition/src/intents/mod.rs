@@ -13,7 +13,7 @@ pub(crate) use record::{IntentRecord, IntentState};
 use crate::layout::{ITEMS, STAGED_ITEMS};
 use bytes::Bytes;
 use clock::{IntentClock, IntentTime};
-use coppicedb_model::{Item, Key, KeyRange, WriteAction, WriteKind};
+use coppicedb_model::{Item, Key, KeyRange, WriteAction, WriteKind, preload_memory};
 use coppicedb_protocol::{
     AttemptId, Effect, GroupStore, Keys, LeaderContext, MonotonicTime, Timestamp, get_encoded_bytes,
 };
@@ -211,6 +211,12 @@ impl Intents {
             }
         }
         superseded_count
+    }
+
+    pub(crate) fn preload_attempt(&self, attempt: AttemptId) {
+        if let Some(intents) = self.table.0.get(&attempt) {
+            preload_memory(&intents[..]);
+        }
     }
 
     pub(crate) fn get_intent(&self, attempt: AttemptId, key: &Key) -> Option<&IntentRecord> {

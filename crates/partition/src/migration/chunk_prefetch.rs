@@ -1,5 +1,6 @@
 //! Delays a chunk until the destination can import its records without waiting for the disk.
 
+use super::copy::CHANGED_KEYS_PREFETCH_ID;
 use super::messages::{Chunk, MigrationId, Step};
 use crate::intents::clock::IntentClock;
 use crate::leader::PartitionLeader;
@@ -36,7 +37,9 @@ impl PartitionLeader {
     }
 
     pub(crate) fn resume_chunk(&mut self, context: &mut LeaderContext<'_>, request_id: RequestId) {
-        if let Some(received) = self.migrations.prefetching_chunks.remove(&request_id) {
+        if request_id == CHANGED_KEYS_PREFETCH_ID {
+            self.migrations.is_prefetching_changed_keys = false;
+        } else if let Some(received) = self.migrations.prefetching_chunks.remove(&request_id) {
             self.prefetch_or_stage_chunk(context, request_id, received);
         }
     }

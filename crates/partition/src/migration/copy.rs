@@ -14,7 +14,7 @@ use crate::leader::PartitionLeader;
 use crate::retention::ExportProgress;
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange, get_next_key};
-use coppicedb_protocol::{GroupStore, LeaderContext, LogIndex, MonotonicTime, Timestamp, get_encoded_bytes};
+use coppicedb_protocol::{GroupStore, LeaderContext, LogIndex, MonotonicTime, RequestId, Timestamp, get_encoded_bytes};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -28,10 +28,16 @@ const CHUNKS_PER_SECOND: u64 = 512;
 const MIN_CHUNK_DIVISOR: usize = 4;
 /// A chunk is at most this multiple of the configured size.
 const MAX_CHUNK_GROWTH: usize = 32;
+/// While the range's requests are suspended, round trips cost them more than chunks of this multiple of that size.
+const SUSPENDED_CHUNK_GROWTH: usize = 4;
 /// A large last chunk is sent like any other this many times, so that the handoff has only one round trip's writes.
 const MAX_DEFERRED_SEAL_COUNT: u32 = 3;
 /// A group is idle after this long without a write. One that takes 500 writes/s has many shorter gaps.
 const IDLE_DURATION: Duration = Duration::from_millis(30);
+/// One prefetch reads a changed key for each this many bytes of a chunk.
+const PREFETCHED_KEY_BYTES: usize = 1 << 10;
+/// Identifies the prefetch of changed keys. No request has it.
+pub(super) const CHANGED_KEYS_PREFETCH_ID: RequestId = RequestId(u64::MAX);
 
 #[derive(Default)]
 pub(super) struct CopyProgress {
@@ -44,6 +50,8 @@ pub(super) struct CopyProgress {
     item_cursor: Key,
     /// Keys behind the cursor that were written after they were last sent.
     changed_keys: BTreeSet<Key>,
+    /// This many of them are read before the next prefetch.
+    prefetched_key_count: usize,
     record_progress: ExportProgress,
     /// The bytes written to the range since the last chunk was read, except while the rate limit delayed the next.
     written_bytes: usize,
@@ -53,7 +61,7 @@ pub(super) struct CopyProgress {
     write_index: LogIndex,
     /// The group counts as idle from this time, unless it takes a write.
     idle_at: MonotonicTime,
-    /// The pacer allows the next step at this time.
+    /// The end of the pause after a step through the records, or after a seal that had to wait.
     resume_at: MonotonicTime,
 }
 
@@ -124,7 +132,9 @@ impl PartitionLeader {
             copy.idle_at = context.now + IDLE_DURATION;
         }
         // Records are exempt from the rate limit, so their steps are small only for the sake of the group's writes.
-        let usual_bytes = if context.now >= copy.idle_at && copy.has_sent_items(range) {
+        let usual_bytes = if self.migrations.suspension.is_active() {
+            configured_bytes * SUSPENDED_CHUNK_GROWTH
+        } else if context.now >= copy.idle_at && copy.has_sent_items(range) {
             configured_bytes
         } else {
             ((context.map.settings.migration_rate / CHUNKS_PER_SECOND) as usize)
@@ -175,7 +185,7 @@ impl PartitionLeader {
                 size_bytes < budget_bytes
             });
             budget_bytes = budget_bytes.saturating_sub(size_bytes);
-            copy.resume_at = self.migrations.pacer.pace_items(context, size_bytes.saturating_sub(grown_bytes));
+            self.migrations.pacer.pace_items(context, size_bytes.saturating_sub(grown_bytes));
             if let Some(pause_key) = pause_key {
                 copy.item_cursor = pause_key;
                 return false;
@@ -198,9 +208,16 @@ impl PartitionLeader {
             }
             return false;
         }
-        while budget_bytes > 0
-            && let Some(key) = copy.changed_keys.pop_first()
-        {
+        while budget_bytes > 0 && !self.migrations.is_prefetching_changed_keys {
+            if copy.prefetched_key_count == 0 {
+                copy.prefetched_key_count = budget_bytes.div_ceil(PREFETCHED_KEY_BYTES);
+                let keys = &mut copy.changed_keys.iter().take(copy.prefetched_key_count);
+                self.migrations.is_prefetching_changed_keys =
+                    store.prefetch_values(ITEMS, keys, CHANGED_KEYS_PREFETCH_ID);
+                continue;
+            }
+            let Some(key) = copy.changed_keys.pop_first() else { break };
+            copy.prefetched_key_count -= 1;
             let value = store.get(ITEMS, &key);
             budget_bytes = budget_bytes.saturating_sub(key.len() + value.as_ref().map_or(0, Bytes::len));
             chunk.items.push((key, value));

@@ -16,6 +16,7 @@ mod pacer;
 mod seal;
 mod selection;
 mod source;
+mod suspension;
 
 use crate::intents::IntentRecord;
 use crate::intents::clock::{IntentClock, IntentTime};
@@ -26,7 +27,7 @@ use bytes::Bytes;
 use chunk_prefetch::ReceivedChunk;
 use coppicedb_model::{Key, KeyRange};
 use coppicedb_protocol::{
-    GroupId, GroupRequest, GroupResponse, GroupResult, GroupStore, LeaderContext, LeaderOutput, MonotonicTime,
+    Barrier, GroupId, GroupRequest, GroupResponse, GroupResult, GroupStore, LeaderContext, LeaderOutput, MonotonicTime,
     RequestId, Timestamp, decode, encode,
 };
 use destination::Incoming;
@@ -34,6 +35,13 @@ use messages::{MigrationId, Reply, Step};
 use pacer::Pacer;
 use source::Outgoing;
 use std::collections::BTreeMap;
+use std::time::Duration;
+use suspension::Suspension;
+
+/// A turn has one step, so that no request waits for the steps of all migrations. An overloaded leader has few turns, so
+/// there it has up to `MAX_STEPS_PER_TURN` of those that have waited this long.
+const MAX_STEP_DELAY: Duration = Duration::from_millis(30);
+const MAX_STEPS_PER_TURN: usize = 8;
 
 pub(crate) struct Migrations {
     outgoing: BTreeMap<MigrationId, Outgoing>,
@@ -41,8 +49,11 @@ pub(crate) struct Migrations {
     /// Each migration has at most one call in flight.
     calls: BTreeMap<u64, MigrationId>,
     prefetching_chunks: BTreeMap<RequestId, ReceivedChunk>,
+    /// The outgoing copies wait for the disk to read changed keys.
+    is_prefetching_changed_keys: bool,
     next_ordinal: u64,
     pacer: Pacer,
+    suspension: Suspension,
 }
 
 /// What a group stores of a range. A greater value is a better copy.
@@ -83,8 +94,10 @@ impl Migrations {
             incoming: incoming.map(|record| Incoming::from_record(record, now)).collect(),
             calls: BTreeMap::new(),
             prefetching_chunks: BTreeMap::new(),
+            is_prefetching_changed_keys: false,
             next_ordinal: 0,
             pacer: Pacer::default(),
+            suspension: Suspension::default(),
         }
     }
 
@@ -129,8 +142,20 @@ impl Migrations {
         self.outgoing.values_mut().for_each(|migration| migration.record_change(key, size_bytes, grown_bytes));
     }
 
+    /// Returns the outgoing migration that has waited longest for a step that is due, and at least `min_delay`.
+    fn take_due_step(&mut self, now: MonotonicTime, min_delay: Duration) -> Option<MigrationId> {
+        let is_due = |migration: &Outgoing| {
+            migration.get_due_time(&self.pacer).is_some_and(|time| time <= now)
+                && migration.next_step_at.is_some_and(|time| time + min_delay <= now)
+        };
+        let due_migrations = self.outgoing.iter_mut().filter(|(_, migration)| is_due(migration));
+        let (&id, migration) = due_migrations.min_by_key(|(_, migration)| migration.next_step_at)?;
+        migration.next_step_at = None;
+        Some(id)
+    }
+
     pub(crate) fn get_next_step(&self) -> Option<MonotonicTime> {
-        let outgoing = self.outgoing.values().map(|migration| migration.next_step_at);
+        let outgoing = self.outgoing.values().map(|migration| migration.get_due_time(&self.pacer));
         outgoing.chain(self.incoming.values().map(|migration| migration.next_check_at)).flatten().min()
     }
 }
@@ -188,7 +213,10 @@ impl PartitionLeader {
             }
             Err(_) => Reply::Busy,
         };
-        context.reply_durably(request_id, Ok(GroupResponse::Internal(encode(&reply))));
+        // The source deletes the range after an activation. A node with only that deletion could not salvage the range.
+        let barrier = Barrier { needs_broadcast: true, ..Barrier::confirm_after(context.store.get_write_index()) };
+        let result = Ok(GroupResponse::Internal(encode(&reply)));
+        context.outputs.push((barrier, LeaderOutput::Reply { request_id, result }));
     }
 
     pub(crate) fn handle_migration_reply(
@@ -207,14 +235,16 @@ impl PartitionLeader {
     }
 
     pub(crate) fn advance_migrations(&mut self, context: &mut LeaderContext<'_>) {
+        self.update_suspension(context);
         let now = context.now;
         let is_due = |time: &mut Option<MonotonicTime>| time.take_if(|time| *time <= now).is_some();
-        // One step in each turn, so that no request waits for the steps of all migrations.
-        let outgoing = self.migrations.outgoing.iter_mut().filter(|(_, migration)| migration.next_step_at.is_some());
-        if let Some((&id, migration)) = outgoing.min_by_key(|(_, migration)| migration.next_step_at)
-            && is_due(&mut migration.next_step_at)
-        {
+        for step_index in 0..MAX_STEPS_PER_TURN {
+            let min_delay = if step_index == 0 { Duration::ZERO } else { MAX_STEP_DELAY };
+            let Some(id) = self.migrations.take_due_step(now, min_delay) else { break };
             self.advance_outgoing(context, id);
+            if context.store.is_batch_full() {
+                break;
+            }
         }
         let incoming = self.migrations.incoming.iter_mut();
         for id in incoming

@@ -17,7 +17,7 @@ pub(super) struct Pacer {
     /// Every outgoing migration corrects a small imbalance, which costs the requests less than a fast copy would.
     pub(super) is_slowed: bool,
     /// The items that were sent use up the rate limit until this time.
-    rate_limit_at: MonotonicTime,
+    pub(super) rate_limit_at: MonotonicTime,
 }
 
 impl Pacer {
@@ -25,12 +25,11 @@ impl Pacer {
         if self.is_slowed { SLOWDOWN_FACTOR } else { 1 }
     }
 
-    /// Returns the time of the next step of a migration that has read `size_bytes` of items.
-    pub(super) fn pace_items(&mut self, context: &LeaderContext<'_>, size_bytes: usize) -> MonotonicTime {
+    /// Accounts for a step that has read `size_bytes` of items. The time that it waited for a late turn is not lost.
+    pub(super) fn pace_items(&mut self, context: &LeaderContext<'_>, size_bytes: usize) {
         let seconds = size_bytes as f64 / context.map.settings.migration_rate.max(1) as f64;
-        self.rate_limit_at =
-            self.rate_limit_at.max(context.now) + Duration::from_secs_f64(seconds) * self.get_slowdown();
-        self.rate_limit_at
+        let due_at = MonotonicTime(context.now.0.saturating_sub(context.queueing_delay.as_nanos() as u64));
+        self.rate_limit_at = self.rate_limit_at.max(due_at) + Duration::from_secs_f64(seconds) * self.get_slowdown();
     }
 
     /// Returns the pause between two steps through the retry records, all of which each migration reads.

@@ -5,7 +5,7 @@
 use crate::leader::PartitionLeader;
 use crate::tree::Leaf;
 use coppicedb_model::KeyRange;
-use coppicedb_protocol::{GroupId, LeaderContext, get_encoded_bytes};
+use coppicedb_protocol::{GroupId, LeaderContext, LoadPlan, get_encoded_bytes};
 use std::time::Duration;
 
 const MAX_RUN_COUNT: usize = 6;
@@ -15,9 +15,9 @@ const MAX_RUN_BYTES: u64 = 64 << 20;
 const HANDOFF_DIVISOR: usize = 4;
 /// No further run starts while this much is migrating, so that copying leaves room for requests.
 const MAX_MIGRATING_BYTES: u64 = 128 << 20;
-/// A leaf is chosen if it exceeds the remaining amount by at most this factor.
-const OVERSHOOT_FACTOR: f64 = 1.3;
-/// The splits for one move. The first can be a promotion, which leaves the load in one leaf.
+/// A move may miss its amount by this fraction. More precision would cost a migration of cold leaves for each remainder.
+const TOLERANCE: f64 = 0.3;
+/// The successive splits for one plan. The first can be a promotion, which leaves the load in one leaf.
 const MAX_SPLIT_COUNT: usize = 2;
 /// A leaf is similar to the first of a run if it has this fraction of its score.
 const SIMILAR_FRACTION: f64 = 0.5;
@@ -26,21 +26,31 @@ const MIN_RESIDENCE: Duration = Duration::from_millis(600);
 /// The fixed cost of a migration, expressed as bytes to copy.
 const OVERHEAD_BYTES: f64 = (4 << 20) as f64;
 
+fn get_leaf_load(leaf: &Leaf) -> f64 {
+    leaf.traffic.get_load()
+}
+
+fn compute_load_per_byte(leaf: &Leaf) -> f64 {
+    get_leaf_load(leaf) / (leaf.get_size_bytes() as f64 + OVERHEAD_BYTES)
+}
+
 impl PartitionLeader {
-    pub(crate) fn move_load(
-        &mut self,
-        context: &mut LeaderContext<'_>,
-        destination: GroupId,
-        load: f64,
-        is_urgent: bool,
-    ) -> Result<String, String> {
-        let is_slowed = !is_urgent && (self.migrations.pacer.is_slowed || self.migrations.outgoing.is_empty());
-        if is_urgent {
-            self.split_until_leaves_fit(context, load);
+    pub(crate) fn move_load(&mut self, context: &mut LeaderContext<'_>, plan: &LoadPlan) -> Result<String, String> {
+        let is_slowed = !plan.is_urgent && (self.migrations.pacer.is_slowed || self.migrations.outgoing.is_empty());
+        let initial_load = self.get_load(context.now).get_remaining_load();
+        let mut result = Err(format!("group_id={} has only load={initial_load:.0} left", self.group_id));
+        if plan.is_urgent {
+            self.split_until_leaves_fit(context, plan.compute_excess(initial_load), plan.moves.len());
         }
-        let get_score = |leaf: &Leaf| leaf.traffic.get_load() / (leaf.get_size_bytes() as f64 + OVERHEAD_BYTES);
-        let result = self.migrate_runs(context, destination, load, |leaf| leaf.traffic.get_load(), get_score);
+        for (index, &(destination, load)) in plan.moves.iter().enumerate() {
+            let amount = plan.compute_move_load(index, initial_load, self.get_load(context.now).get_remaining_load());
+            if amount > TOLERANCE * load {
+                result =
+                    result.or(self.migrate_runs(context, destination, amount, get_leaf_load, compute_load_per_byte));
+            }
+        }
         self.migrations.pacer.is_slowed = is_slowed;
+        self.migrations.suspension.min_load = Some(plan.suspension_load);
         context.counters.slowed_move_count += u64::from(is_slowed && result.is_ok());
         result
     }
@@ -61,19 +71,22 @@ impl PartitionLeader {
             && !context.map.is_table_dropped(leaf.get_table_id())
     }
 
-    /// Splits the busiest leaf that can split, while the leaves that fit `load` have less than half of it. The
-    /// controller knows only a group's busiest leaf, and would repeat its request for ever.
-    fn split_until_leaves_fit(&mut self, context: &mut LeaderContext<'_>, load: f64) {
+    /// Splits the best leaves for moving `total_load` where they are too large for one of `destination_count` equal
+    /// parts. Otherwise cold leaves would move in their place, or the controller would repeat its request for ever.
+    fn split_until_leaves_fit(&mut self, context: &mut LeaderContext<'_>, total_load: f64, destination_count: usize) {
+        let max_load = (1.0 + TOLERANCE) * total_load / destination_count as f64;
         for _ in 0..MAX_SPLIT_COUNT {
             let leaves = self.tree.leaves.iter().filter(|(_, leaf)| self.can_migrate(context, leaf));
-            let (fitting, mut large): (Vec<_>, Vec<_>) = leaves
-                .map(|(range, leaf)| (leaf.traffic.get_load(), range.clone()))
-                .partition(|(leaf_load, _)| *leaf_load <= load * OVERSHOOT_FACTOR);
-            large.sort_by(|left, right| right.0.total_cmp(&left.0));
-            if fitting.iter().map(|(leaf_load, _)| leaf_load).sum::<f64>() >= load / 2.0
-                || !large.iter().any(|(_, range)| self.tree.split_for_move(context, range, self.config.traffic_window))
+            let mut leaves: Vec<_> =
+                leaves.map(|(range, leaf)| (compute_load_per_byte(leaf), get_leaf_load(leaf), range.clone())).collect();
+            leaves.sort_by(|left, right| left.0.total_cmp(&right.0));
+            let mut movable_load = 0.0;
+            while movable_load < (1.0 - TOLERANCE / destination_count as f64) * total_load
+                && let Some((_, load, range)) = leaves.pop()
             {
-                return;
+                if load <= max_load || self.tree.split_for_move(context, &range, self.config.traffic_window) {
+                    movable_load += load;
+                }
             }
         }
     }
@@ -90,11 +103,12 @@ impl PartitionLeader {
         let mut remaining = amount;
         for later_run_count in (0..MAX_RUN_COUNT).rev() {
             let migrating = self.migrations.list_ranges().flat_map(|range| self.tree.leaves.iter_overlapping(range));
-            if migrating.map(|(_, leaf)| leaf.get_size_bytes()).sum::<u64>() >= MAX_MIGRATING_BYTES {
+            let migrating_bytes: u64 = migrating.map(|(_, leaf)| leaf.get_size_bytes()).sum();
+            if remaining <= TOLERANCE * amount || migrating_bytes >= MAX_MIGRATING_BYTES {
                 break;
             }
             let is_movable = |leaf: &Leaf, remaining: f64| {
-                get_weight(leaf) <= remaining * OVERSHOOT_FACTOR && self.can_migrate(context, leaf)
+                get_weight(leaf) <= remaining + remaining.min(TOLERANCE * amount) && self.can_migrate(context, leaf)
             };
             let leaves = self.tree.leaves.iter().map(|entry| entry.1);
             let seeds = leaves.filter(|leaf| get_weight(leaf) > 0.0 && is_movable(leaf, remaining));

@@ -2,6 +2,7 @@
 
 use super::copy::{ChunkState, CopyProgress};
 use super::messages::{Chunk, MigrationId, Reply, Step};
+use super::pacer::Pacer;
 use super::seal::SealedRecord;
 use crate::layout::{ITEMS, RecordKind};
 use crate::leader::{BACKGROUND_STEP_INTERVAL, PartitionLeader};
@@ -9,7 +10,8 @@ use coppicedb_model::{Key, KeyRange, TableId};
 use coppicedb_protocol::{Effect, GroupId, LeaderContext, LeaderOutput, MonotonicTime, Route, Timestamp, encode};
 use std::time::Duration;
 
-const MAX_OUTGOING_COUNT: usize = 16;
+/// Two for each destination of the controller's widest plan.
+const MAX_OUTGOING_COUNT: usize = 64;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// An unsealed migration is aborted when the destination has accepted no step, or no handoff has fit, for this long.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -63,6 +65,13 @@ impl Outgoing {
                 .filter_map(|(record, _)| record.get_resolved_bound())
                 .fold(handoff.high_water, Ord::min),
         )
+    }
+
+    /// Returns when the next step can run. One that reads items also waits for the rate limit.
+    pub(super) fn get_due_time(&self, pacer: &Pacer) -> Option<MonotonicTime> {
+        let reads_items = self.pending_step.is_none()
+            && matches!(&self.phase, Phase::Copying(copy) if !copy.has_sent_items(&self.range));
+        self.next_step_at.map(|time| if reads_items { time.max(pacer.rate_limit_at) } else { time })
     }
 
     pub(super) fn is_sealed(&self) -> bool {
@@ -198,7 +207,7 @@ impl PartitionLeader {
         let has_timed_out = outgoing.pending_since.is_some_and(|time| context.now - time >= STEP_TIMEOUT);
         match (&outgoing.phase, reply) {
             (Phase::Copying(copy), Some(Reply::Accepted)) => {
-                outgoing.next_step_at = Some(copy.get_resume_time());
+                outgoing.next_step_at = Some(copy.get_resume_time().max(context.now));
                 outgoing.pending_step = None;
                 outgoing.pending_since = None;
             }
@@ -220,7 +229,11 @@ impl PartitionLeader {
                 context.counters.migration_count += 1;
                 let route = Route { range: range.clone(), group_id: destination, generation };
                 context.emit_now(LeaderOutput::PublishRoute(route));
-                self.retry_waiters_in(context, &range);
+                // A redirect returns a credit, which its gateway would use for the leaves that are still migrating.
+                if !self.migrations.suspension.is_active() {
+                    self.retry_waiters_in(context, &range);
+                }
+                self.update_suspension(context);
             }
             (Phase::Copying(_), reply) if reply == Some(Reply::Refused) || has_timed_out => {
                 self.abort_migration(context, id, destination);

@@ -13,7 +13,7 @@ mod write;
 use crate::layout::ITEMS;
 use crate::leader::PartitionLeader;
 use crate::retention::RetainedRecords;
-use crate::tree::Usage;
+use crate::tree::{Leaf, Usage};
 use coppicedb_model::{Change, Item, Key, TableId};
 use coppicedb_protocol::{
     Barrier, Effect, GroupError, GroupRequest, GroupResponse, GroupStore, Keys, LeaderContext, LogIndex, MonotonicTime,
@@ -69,7 +69,7 @@ impl Operation {
 enum BlockReason {
     /// These items have an intent, a read lock or an older waiter.
     Items(Keys),
-    /// A key's migration is sealed, and its destination is about to take over.
+    /// A key's migration is sealed or its requests are suspended, and its destination is about to take over.
     Migration,
     /// A scan has read enough for one turn.
     StepLimit,
@@ -174,6 +174,9 @@ impl PartitionLeader {
             if !is_served && context.map.is_table_dropped(table_id) {
                 return Err(BlockReason::Refusal(GroupError::TableDropped));
             }
+            if purpose == Purpose::Access && self.migrations.is_suspended(key) {
+                return Err(BlockReason::Migration);
+            }
             if self.tree.leaves.get(key).is_some() || self.tree.create_root(context, table_id) {
                 continue;
             }
@@ -229,9 +232,15 @@ impl PartitionLeader {
         self.size_splitter.record_change(leaf.record.id, key, usage_change);
     }
 
-    fn record_access(&mut self, context: &mut LeaderContext<'_>, key: &Key, access: crate::shape::Access) {
-        if let Some((_, leaf)) = self.tree.leaves.get_mut(key) {
-            leaf.traffic.record_access(key, access, context.now, context.rng);
-        }
+    /// Returns the leaf of `key`.
+    fn record_access(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        key: &Key,
+        access: crate::shape::Access,
+    ) -> Option<&Leaf> {
+        let (_, leaf) = self.tree.leaves.get_mut(key)?;
+        leaf.traffic.record_access(key, access, context.now, context.rng);
+        Some(leaf)
     }
 }

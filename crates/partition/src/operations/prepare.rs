@@ -16,8 +16,7 @@ use coppicedb_protocol::{
 };
 use smallvec::SmallVec;
 
-const CONFLICT: (GroupResponse, Barrier) =
-    (GroupResponse::Vote(Vote::Conflict), Barrier { index: 0, needs_confirmation: false, is_lazy: false });
+const CONFLICT: (GroupResponse, Barrier) = (GroupResponse::Vote(Vote::Conflict), Barrier::commit_through(0));
 
 /// The most bytes of items in one vote.
 const MAX_RETURNED_BYTES: usize = 32 << 20;

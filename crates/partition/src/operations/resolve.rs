@@ -19,6 +19,12 @@ use std::time::Duration;
 const BLOCKING_DELAY_DIVISOR: u32 = 4;
 
 impl PartitionLeader {
+    /// Starts to load the intents of `attempt` and the locks of `keys` into the processor's cache.
+    pub fn preload_intents(&self, attempt: AttemptId, keys: &[Key]) {
+        self.intents.preload_attempt(attempt);
+        keys.iter().for_each(|key| self.intents.locks.preload_lock(key));
+    }
+
     pub(super) fn try_commit(
         &mut self,
         context: &mut LeaderContext<'_>,

@@ -115,7 +115,7 @@ impl PartitionLeader {
         has_younger_holder
     }
 
-    pub(super) fn refuse_waiter(&mut self, context: &mut LeaderContext<'_>, request_id: RequestId, error: GroupError) {
+    pub(crate) fn refuse_waiter(&mut self, context: &mut LeaderContext<'_>, request_id: RequestId, error: GroupError) {
         let Some(operation) = self.queues.take_operation(request_id) else {
             return;
         };

@@ -51,7 +51,8 @@ impl PartitionLeader {
             return Err(BlockReason::Items([key.clone()].into()));
         }
         context.counters.shared_write_count += u64::from(is_locked);
-        self.record_access(context, key, Access::Write);
+        let leaf = self.record_access(context, key, Access::Write);
+        let is_range_leaf = leaf.is_some_and(|leaf| leaf.record.shape.is_range_leaf);
 
         let current = read_item(context.store, key);
         let result = evaluate_write(write, current.as_ref()).map(|change| {
@@ -70,6 +71,9 @@ impl PartitionLeader {
                 .select_paths(returned_paths.as_ref())
         });
         let mut records = self.records.open_write_records(context.store, elapsed_ms, position, None);
+        if is_range_leaf {
+            records.bind_to_key(key);
+        }
         records.record_result(new_call, result.clone());
         if call.try_number > 1 {
             self.retried_writes.insert_call(context.store, elapsed_ms, key, call.id);

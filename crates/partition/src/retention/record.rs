@@ -51,6 +51,8 @@ pub(crate) enum Retained {
     TransactionCall(CallRecord<u128>),
     /// Content that has replaced a record with the same id. Lookups return only the content.
     Replacement(Revision, Box<Retained>),
+    /// The result of a plain write to a range leaf. Its key starts with the record's position and then `key_suffix`.
+    RangeWrite { record: CallRecord<WriteResult>, key_suffix: Key },
 }
 
 /// Orders the records of one id, so that an import can skip those that the log has already replaced.
@@ -67,9 +69,20 @@ impl Retained {
         match self {
             Self::Fence { attempt } | Self::Token { attempt, .. } => attempt.time,
             Self::Replacement(_, content) => content.get_floor(),
-            Self::Version3Write(_) | Self::Write(_) | Self::TransactionCall(_) | Self::LatestTry { .. } => {
-                Timestamp::default()
-            }
+            Self::Version3Write(_)
+            | Self::Write(_)
+            | Self::RangeWrite { .. }
+            | Self::TransactionCall(_)
+            | Self::LatestTry { .. } => Timestamp::default(),
+        }
+    }
+
+    /// Returns what is known of the record's key after its position.
+    pub(super) fn get_key_suffix(&self) -> &[u8] {
+        match self {
+            Self::RangeWrite { key_suffix, .. } => key_suffix,
+            Self::Replacement(_, content) => content.get_key_suffix(),
+            _ => &[],
         }
     }
 

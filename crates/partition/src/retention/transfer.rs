@@ -2,7 +2,7 @@
 
 use super::record::{Record, RecordHeader, RecordId, Retained, build_range_from, decode_bundle, decode_sequence};
 use super::{RetainedRecords, RetentionLog};
-use coppicedb_model::{Direction, KeyPosition, KeyRange};
+use coppicedb_model::{Direction, Key, KeyPosition, KeyRange};
 use coppicedb_protocol::{GroupStore, Timestamp, get_encoded_bytes};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
@@ -36,9 +36,16 @@ impl ExportCursor {
     }
 }
 
+/// Returns whether `range` has a key that starts with `position`, which it overlaps, and `key_suffix`.
+fn can_contain_key(range: &KeyRange, position: KeyPosition, key_suffix: &[u8]) -> bool {
+    key_suffix.is_empty()
+        || KeyRange::from_prefix(&Key::from_parts(&[&position.to_bytes(), key_suffix])).overlaps(range)
+}
+
 impl RetentionLog {
     /// Returns the next live records of `range`, and subtracts the bytes that it read from `budget_bytes`. The export
-    /// is complete if some budget remains. Where `range` is part of a hash key, it gets all records of that hash key.
+    /// is complete if some budget remains. Where `range` is part of a hash key, it gets those records of that hash key
+    /// too that have no key suffix.
     fn export_records(
         &self,
         store: &mut dyn GroupStore,
@@ -51,29 +58,42 @@ impl RetentionLog {
         let last = KeyPosition::from_key(&range.end);
         let is_last_included = last.to_boundary() < range.end;
         let mut records = Vec::new();
-        let unread = build_range_from(cursor.next_sequence);
-        if *budget_bytes == 0 || !store.prepare_scan_step(self.column, &unread, *budget_bytes * SKIPPED_RECORD_FACTOR) {
-            *budget_bytes = 0;
-            return records;
-        }
-        store.scan(self.column, &unread, Direction::Forward, &mut |key, value| {
-            for (_, (header, content)) in decode_bundle(key, value, cursor.next_sequence) {
-                let RecordHeader { position, expiry_ms, .. } = header;
-                let mut size_bytes = SKIPPED_RECORD_BYTES;
-                if (first..last).contains(&position) || (position == last && is_last_included) {
-                    size_bytes = get_encoded_bytes(&(&header, &content));
-                    match expiry_ms.checked_sub(elapsed_ms) {
-                        Some(_) if !cursor.register_record(&header, &content) => {}
-                        Some(expiry_ms) => records.push((RecordHeader { expiry_ms, ..header }, content)),
-                        None => cursor.floor = cursor.floor.max(content.get_floor()),
-                    }
-                }
-                *budget_bytes = budget_bytes.saturating_sub(size_bytes);
+        let mut unread = build_range_from(cursor.next_sequence);
+        let mut prepared_sequence = None;
+        loop {
+            // A step that has passed only deleted keys has not moved the cursor, so a later call would repeat it.
+            let has_advanced = prepared_sequence.replace(cursor.next_sequence) != Some(cursor.next_sequence);
+            let step_bytes = *budget_bytes * SKIPPED_RECORD_FACTOR;
+            if step_bytes == 0
+                || (has_advanced
+                    && !store.prepare_scan_step(self.column, &build_range_from(cursor.next_sequence), step_bytes))
+            {
+                *budget_bytes = 0;
+                return records;
             }
-            cursor.next_sequence = decode_sequence(key) + 1;
-            *budget_bytes > 0
-        });
-        records
+            let pause_key = store.scan_step(self.column, &unread, Direction::Forward, &mut |key, value| {
+                for (_, (header, content)) in decode_bundle(key, value, cursor.next_sequence) {
+                    let RecordHeader { position, expiry_ms, .. } = header;
+                    let mut size_bytes = SKIPPED_RECORD_BYTES;
+                    let is_position_included =
+                        (first..last).contains(&position) || (position == last && is_last_included);
+                    if is_position_included && can_contain_key(range, position, content.get_key_suffix()) {
+                        size_bytes = get_encoded_bytes(&(&header, &content));
+                        match expiry_ms.checked_sub(elapsed_ms) {
+                            Some(_) if !cursor.register_record(&header, &content) => {}
+                            Some(expiry_ms) => records.push((RecordHeader { expiry_ms, ..header }, content)),
+                            None => cursor.floor = cursor.floor.max(content.get_floor()),
+                        }
+                    }
+                    *budget_bytes = budget_bytes.saturating_sub(size_bytes);
+                }
+                cursor.next_sequence = decode_sequence(key) + 1;
+                *budget_bytes > 0
+            });
+            // A step pauses at the end of what was prefetched.
+            let Some(pause_key) = pause_key else { return records };
+            unread.start = pause_key;
+        }
     }
 
     /// Skips the records that the log still has from an earlier stay of their range. Otherwise their number would grow

@@ -2,14 +2,27 @@
 
 use super::record::{RecordId, Retained};
 use super::{RecordWriter, RetainedRecords};
-use coppicedb_model::{KeyPosition, Projection, TableId};
+use coppicedb_model::{Key, KeyPosition, Projection, TableId};
 use coppicedb_protocol::{CallIdentity, CallRecord, CallRecords, GroupStore, TryHistory, WriteResult};
+
+/// The most bytes of a key that a record stores after its position.
+const MAX_KEY_SUFFIX_BYTES: usize = 160;
 
 /// The retry records of one plain write.
 pub(crate) struct WriteRecords<'a> {
     writer: RecordWriter<'a>,
     /// See [`coppicedb_protocol::ItemWrite::get_returned_paths`].
     returned_paths: Option<&'a Projection>,
+    key_suffix: Option<Key>,
+}
+
+impl WriteRecords<'_> {
+    /// Makes new records migrate with `key` only. Otherwise every part of a hash key takes the records of all others
+    /// along, and those of a viral one reach every group.
+    pub(crate) fn bind_to_key(&mut self, key: &[u8]) {
+        let suffix = &key[self.writer.position.to_bytes().len()..];
+        self.key_suffix = Some(Key::copy_from_slice(&suffix[..suffix.len().min(MAX_KEY_SUFFIX_BYTES)]));
+    }
 }
 
 impl CallRecords for WriteRecords<'_> {
@@ -17,7 +30,7 @@ impl CallRecords for WriteRecords<'_> {
 
     fn read_record(&mut self, id: u128) -> Option<CallRecord<WriteResult>> {
         match self.writer.find_record(RecordId::from_write_call(id))? {
-            Retained::Write(record) => Some(record),
+            Retained::Write(record) | Retained::RangeWrite { record, .. } => Some(record),
             Retained::Version3Write(result) => {
                 let result = result.map(|receipt| receipt.select_paths(self.returned_paths));
                 Some(CallRecord { result, tries: TryHistory::default() })
@@ -27,7 +40,11 @@ impl CallRecords for WriteRecords<'_> {
     }
 
     fn write_record(&mut self, id: u128, record: CallRecord<WriteResult>, is_replacement: bool) {
-        self.writer.write_record(RecordId::from_write_call(id), Retained::Write(record), is_replacement);
+        let content = match self.key_suffix.clone() {
+            Some(key_suffix) => Retained::RangeWrite { record, key_suffix },
+            None => Retained::Write(record),
+        };
+        self.writer.write_record(RecordId::from_write_call(id), content, is_replacement);
     }
 }
 
@@ -39,7 +56,7 @@ impl RetainedRecords {
         position: KeyPosition,
         returned_paths: Option<&'a Projection>,
     ) -> WriteRecords<'a> {
-        WriteRecords { writer: self.retries.open_writer(store, elapsed_ms, position), returned_paths }
+        WriteRecords { writer: self.retries.open_writer(store, elapsed_ms, position), returned_paths, key_suffix: None }
     }
 
     /// Returns the result of `call` if it was executed on a deleted table that `table_id` has replaced.
@@ -78,7 +95,7 @@ mod tests {
         log.insert_record(&mut store, 0, RecordId::from_write_call(7), b"key", content);
         let paths = Projection::parse("slots[1]").unwrap();
         let writer = log.open_writer(&mut store, 0, KeyPosition::from_key(b"key"));
-        let mut records = WriteRecords { writer, returned_paths: Some(&paths) };
+        let mut records = WriteRecords { writer, returned_paths: Some(&paths), key_suffix: None };
         for try_number in [2, 3] {
             assert_eq!(records.answer_try(CallIdentity::new(7, try_number)).ok(), Some(create_result(r#"{"N":"2"}"#)));
         }

@@ -4,6 +4,7 @@ use super::{heat, merge};
 use crate::tree::{LeafShape, Tree, Usage};
 use coppicedb_model::{Key, KeyPosition, KeyRange, get_next_key};
 use coppicedb_protocol::LeaderContext;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// A split for a move divides the rate limits by this. Its children have a fifth of a limit, so they are not cold.
@@ -56,7 +57,7 @@ impl ChildPlan {
 impl Tree {
     /// Closes each leaf's traffic window, whose length is `window`, and splits the leaves that exceed a rate limit.
     pub(super) fn split_hot_leaves(&mut self, context: &mut LeaderContext<'_>, window: Duration) {
-        let mut splits = Vec::new();
+        let mut splits = VecDeque::new();
         for (range, leaf) in self.leaves.iter_mut() {
             if !leaf.traffic.close_window(context.now, window) {
                 continue;
@@ -70,11 +71,15 @@ impl Tree {
                 u64::from(children.is_some() && !leaf.traffic.writes.exceeds_limit(limits.write_rate));
             splits.extend(children.map(|children| (range.clone(), children)));
         }
-        for (range, children) in splits {
-            if context.store.is_batch_full() {
-                break;
-            }
+        while let Some((range, children)) = splits.pop_front().filter(|_| !context.store.is_batch_full()) {
+            let is_hash_leaf = self.leaves.get(&range.start).is_some_and(|(_, leaf)| !leaf.record.shape.is_range_leaf);
             self.split_leaf(context, &range, children);
+            // A promoted hash key has all its load in one leaf, which the same samples can divide.
+            let children = self.leaves.iter_overlapping(&range);
+            for (range, leaf) in children.filter(|(_, leaf)| is_hash_leaf && leaf.record.shape.is_range_leaf) {
+                let children = heat::plan_heat_split(leaf, context.map.get_split_limits(leaf.get_table_id()), window);
+                splits.extend(children.map(|children| (range.clone(), children)));
+            }
         }
     }
 

@@ -26,6 +26,7 @@ impl RouteSource for Routes {
 pub struct Cluster {
     pub map: ClusterMap,
     pub now: MonotonicTime,
+    pub queueing_delay: Duration,
     pub counters: PartitionCounters,
     /// The most bytes that one call of a leader has written.
     pub largest_entry_bytes: usize,
@@ -109,6 +110,7 @@ impl Cluster {
             map,
             now: MonotonicTime(0),
             counters: PartitionCounters::default(),
+            queueing_delay: Duration::ZERO,
             largest_entry_bytes: 0,
             last_reply_barrier: Barrier::default(),
             recoveries: Vec::new(),
@@ -144,6 +146,7 @@ impl Cluster {
             rng: &mut self.rng,
             counters: &mut self.counters,
             is_storage_saturated: false,
+            queueing_delay: self.queueing_delay,
             outputs: &mut outputs,
         };
         let leader = leader.get_or_insert_with(|| PartitionLeader::load(&mut context, group_id, self.config.clone()));

@@ -99,6 +99,17 @@ fn test_delayed_steps_of_finished_migration_change_nothing() {
     assert_eq!([ROOT, OTHER].map(|group_id| cluster.count_stored_items(group_id)), [50, 0]);
 }
 
+/// Tells the root group to move each of `loads` to the other group, by a report of its present load.
+fn create_load_plan(cluster: &mut Cluster, loads: &[f64], is_urgent: bool) -> GroupCommand {
+    let reported_load = cluster.call_leader(ROOT, |leader, context| leader.get_load(context.now).get_remaining_load());
+    GroupCommand::MoveLoad(LoadPlan {
+        moves: loads.iter().map(|&load| (OTHER, load)).collect(),
+        reported_load,
+        is_urgent,
+        suspension_load: 2_000.0,
+    })
+}
+
 #[test]
 fn test_move_load_migrates_requested_share() {
     let mut cluster = Cluster::new();
@@ -109,10 +120,93 @@ fn test_move_load_migrates_requested_share() {
         }
     };
     (0..3).for_each(|_| write_for_one_second(&mut cluster));
-    cluster.send_command(ROOT, GroupCommand::MoveLoad { destination: OTHER, load: 2_000.0, is_urgent: true });
+    let command = create_load_plan(&mut cluster, &[2_000.0], true);
+    cluster.send_command(ROOT, command);
     (0..3).for_each(|_| write_for_one_second(&mut cluster));
     let moved_load = cluster.call_leader(OTHER, |leader, context| leader.get_load(context.now).get_load());
     assert!((1_600.0..2_400.0).contains(&moved_load), "moved_load={moved_load}");
+}
+
+/// Returns a cluster whose root group has many cold leaves and a hash key with 3,000 writes/s, and a plan that moves
+/// nearly all of those in 24 parts.
+fn create_viral_cluster() -> (Cluster, GroupCommand) {
+    let mut cluster = create_filled_cluster(0);
+    let mut rng = fastrand::Rng::with_seed(1);
+    let create_cold_put = |index: u32| create_put(&create_key(&index.to_string(), 0), 0);
+    let size_bytes = std::mem::replace(&mut cluster.map.settings.split_limits.size_bytes, 1);
+    (0..100).for_each(|index| cluster.write_item(create_cold_put(index)));
+    cluster.run_for(Duration::from_secs(3));
+    cluster.map.settings.split_limits.size_bytes = size_bytes;
+    for step in 0..300 {
+        cluster.write_item(create_cold_put(step % 100));
+        (0..30).for_each(|_| cluster.write_item(create_put(&create_key("guild", rng.u32(..)), 0)));
+        cluster.run_for(Duration::from_millis(10));
+    }
+    let command = create_load_plan(&mut cluster, &[120.0; 24], true);
+    (cluster, command)
+}
+
+#[test]
+fn test_wide_plan_takes_about_one_migration_for_each_part_and_is_not_repeated() {
+    let (mut cluster, command) = create_viral_cluster();
+    cluster.send_command(ROOT, command.clone());
+    let repeated_reply = cluster.execute_request(ROOT, GroupRequest::Command(command));
+    assert!(matches!(repeated_reply, Ok(GroupResponse::Command(Err(_)))), "repeated_reply={repeated_reply:?}");
+    let load = cluster.call_leader(ROOT, |leader, context| leader.get_load(context.now));
+    assert!((20..=36).contains(&load.migration_count) && load.get_remaining_load() < 350.0, "load={load:?}");
+    let leaves = cluster.list_leaves(ROOT, TABLE);
+    assert!(leaves.iter().all(|leaf| leaf.migrating_to.is_none() || leaf.kind == PartitionKind::Range));
+}
+
+fn count_steps_of_turn(cluster: &mut Cluster, delay_ms: u64) -> usize {
+    cluster.now = cluster.now + Duration::from_millis(delay_ms);
+    cluster.call_leader(ROOT, |leader, context| leader.handle_tick(context));
+    std::mem::take(&mut cluster.calls).len()
+}
+
+#[test]
+fn test_only_a_late_turn_has_steps_of_several_migrations() {
+    let (mut cluster, command) = create_viral_cluster();
+    cluster.send_command(ROOT, command);
+    let step_counts = [1, 1, 100].map(|delay_ms| count_steps_of_turn(&mut cluster, delay_ms));
+    assert_eq!(step_counts, [1, 1, 8]);
+
+    let (mut cluster, command) = create_viral_cluster();
+    cluster.send_command(ROOT, command);
+    cluster.advance_time(Duration::from_millis(1));
+    while cluster.deliver_call().is_some() {}
+    // The rate limit allows eight small chunks in this time.
+    cluster.queueing_delay = Duration::from_millis(9);
+    assert_eq!([1, 100].map(|delay_ms| count_steps_of_turn(&mut cluster, delay_ms)), [1, 8]);
+}
+
+#[test]
+fn test_overloaded_source_suspends_requests_for_migrating_leaves_for_a_limited_time() {
+    for (delay_ms, is_destination_reachable) in [(0, false), (50, false), (50, true)] {
+        let (mut cluster, command) = create_viral_cluster();
+        cluster.queueing_delay = Duration::from_millis(delay_ms);
+        cluster.send_command(ROOT, command);
+        cluster.advance_time(Duration::from_millis(1));
+        let leaves = cluster.list_leaves(ROOT, TABLE);
+        let key = &leaves.iter().rfind(|leaf| leaf.migrating_to.is_some()).unwrap().range.start;
+        let mut write = cluster.submit_write(create_put(key, 1));
+        cluster.write_item(create_put(&create_key("0", 0), 1));
+        if delay_ms > 0 {
+            assert_eq!(cluster.take_reply(write), None);
+        }
+        if is_destination_reachable {
+            cluster.run_for(Duration::from_millis(500));
+            assert!(matches!(cluster.take_reply(write), Some(Err(GroupError::Redirect(_)))));
+        } else {
+            if delay_ms > 0 {
+                cluster.advance_time(Duration::from_millis(2_200));
+                assert!(matches!(cluster.take_reply(write), Some(Err(GroupError::Overloaded(_)))));
+                cluster.advance_time(Duration::from_secs(3));
+                write = cluster.submit_write(create_put(key, 1));
+            }
+            assert!(matches!(cluster.take_reply(write), Some(Ok(_))), "delay_ms={delay_ms}");
+        }
+    }
 }
 
 #[test]
@@ -137,7 +231,7 @@ fn test_urgent_move_splits_leaf_that_is_too_large() {
         };
         write_for_two_seconds(&mut cluster);
         let load = f64::from(writes_per_step * 50);
-        let command = GroupCommand::MoveLoad { destination: OTHER, load, is_urgent };
+        let command = create_load_plan(&mut cluster, &[load], is_urgent);
         cluster.execute_request(ROOT, GroupRequest::Command(command)).unwrap();
         write_for_two_seconds(&mut cluster);
         let moved_load = cluster.call_leader(OTHER, |leader, context| leader.get_load(context.now).get_load());
@@ -167,11 +261,11 @@ fn create_cluster_with_four_leaves() -> Cluster {
     cluster
 }
 
-/// Sends the commands to the root group, and returns the number of items that the other group stores 0.5 s later.
-fn count_copied_items(build_commands: impl Fn(&[PartitionView]) -> Vec<GroupCommand>) -> usize {
+/// Calls `send_commands`, and returns the number of items that the other group stores 0.5 s later.
+fn count_copied_items(send_commands: impl Fn(&mut Cluster, &[PartitionView])) -> usize {
     let mut cluster = create_cluster_with_four_leaves();
     let leaves = cluster.list_leaves(ROOT, TABLE);
-    build_commands(&leaves).into_iter().for_each(|command| cluster.send_command(ROOT, command));
+    send_commands(&mut cluster, &leaves);
     cluster.run_for(Duration::from_millis(500));
     cluster.count_stored_items(OTHER)
 }
@@ -179,18 +273,24 @@ fn count_copied_items(build_commands: impl Fn(&[PartitionView]) -> Vec<GroupComm
 #[test]
 fn test_migrations_of_a_group_share_the_rate_limit() {
     let build_command = |leaf: &PartitionView| GroupCommand::Migrate { partition_id: leaf.id, destination: OTHER };
-    let item_count = count_copied_items(|leaves| leaves.iter().map(build_command).collect());
-    let single_item_count =
-        count_copied_items(|_| vec![GroupCommand::MoveBytes { destination: OTHER, size_bytes: 1 << 20 }]);
+    let item_count = count_copied_items(|cluster, leaves| {
+        leaves.iter().for_each(|leaf| cluster.send_command(ROOT, build_command(leaf)))
+    });
+    let single_item_count = count_copied_items(|cluster, _| {
+        cluster.send_command(ROOT, GroupCommand::MoveBytes { destination: OTHER, size_bytes: 1 << 20 })
+    });
     assert!(item_count < single_item_count * 3 / 2, "item_count={item_count}, single_item_count={single_item_count}");
 }
 
 #[test]
 fn test_move_copies_slowly_until_one_is_urgent() {
     let [slow_count, urgent_count, mixed_count] = [&[false][..], &[true], &[false, true, false]].map(|urgencies| {
-        count_copied_items(|leaves| {
+        count_copied_items(|cluster, leaves| {
             let load = leaves.iter().map(|leaf| leaf.write_rate).fold(0.0, f64::max);
-            urgencies.iter().map(|&is_urgent| GroupCommand::MoveLoad { destination: OTHER, load, is_urgent }).collect()
+            for &is_urgent in urgencies {
+                let command = create_load_plan(cluster, &[load], is_urgent);
+                cluster.send_command(ROOT, command);
+            }
         })
     });
     assert!(2 * slow_count < urgent_count, "slow_count={slow_count}, urgent_count={urgent_count}");
@@ -211,16 +311,44 @@ fn test_records_do_not_multiply_when_range_moves_back_and_forth() {
 }
 
 #[test]
-fn test_waiting_scan_does_not_pass_intent_that_migration_brings() {
-    let mut cluster = create_filled_cluster(50);
-    let [first_key, last_key] = [0, 49].map(|index| create_key("player", index));
-    // The first split promotes the hash key, and the second divides it.
+fn test_part_of_a_hash_key_migrates_with_only_its_own_records() {
+    // A record keeps too little of the longer key to tell its leaf.
+    for (hash_key, are_records_filtered) in [("guild".to_owned(), true), ("g".repeat(200), false)] {
+        let mut cluster = Cluster::new();
+        let [kept_key, moved_key] = [0, 1].map(|index| create_key(&hash_key, index));
+        for key in [&kept_key, &moved_key] {
+            cluster.write_item(create_put(key, 0));
+        }
+        divide_hash_key(&mut cluster, &kept_key);
+        (0..2_000).for_each(|_| cluster.write_item(create_put(&kept_key, 0)));
+        let increment = GroupRequest::Write { write: create_add(&moved_key, 1), call: CallIdentity::new(u128::MAX, 1) };
+        let receipt = cluster.execute_request(ROOT, increment.clone());
+        cluster.start_migration(&moved_key);
+        let steps = cluster.run_for(Duration::from_millis(200));
+
+        assert_eq!([&kept_key, &moved_key].map(|key| cluster.find_owner(key)), [ROOT, OTHER]);
+        assert_eq!(cluster.execute_request(OTHER, increment), receipt);
+        assert_eq!(cluster.read_item(&moved_key), Some(create_item(1)));
+        let sent_bytes: usize = steps.iter().map(|(_, request)| encode(request).len()).sum();
+        assert_eq!(sent_bytes < 10_000, are_records_filtered, "sent_bytes={sent_bytes}");
+    }
+}
+
+/// The first split promotes the hash key of `key`, and the second divides it.
+fn divide_hash_key(cluster: &mut Cluster, key: &[u8]) {
     for _ in 0..2 {
         let leaves = cluster.list_leaves(ROOT, TABLE);
-        let partition_id = leaves.iter().find(|leaf| leaf.range.contains(&first_key)).unwrap().id;
+        let partition_id = leaves.iter().find(|leaf| leaf.range.contains(key)).unwrap().id;
         cluster.send_command(ROOT, GroupCommand::Split { partition_id });
         cluster.run_for(Duration::from_millis(100));
     }
+}
+
+#[test]
+fn test_waiting_scan_does_not_pass_intent_that_migration_brings() {
+    let mut cluster = create_filled_cluster(50);
+    let [first_key, last_key] = [0, 49].map(|index| create_key("player", index));
+    divide_hash_key(&mut cluster, &first_key);
     cluster.start_migration(&last_key);
     cluster.run_for(Duration::from_millis(100));
     let [first_attempt, last_attempt] = [&first_key, &last_key].map(|key| cluster.prepare_write(create_put(key, 7)));

@@ -58,6 +58,18 @@ fn test_viral_hash_key_splits_within_three_seconds_and_merges_when_cold() {
 }
 
 #[test]
+fn test_viral_hash_key_is_promoted_and_divided_in_one_window() {
+    let mut cluster = Cluster::new();
+    let mut rng = fastrand::Rng::with_seed(2);
+    while cluster.counters.promotion_count == 0 {
+        (0..30).for_each(|_| cluster.write_item(create_put(&create_key("guild", rng.u32(..)), 0)));
+        cluster.run_for(Duration::from_millis(10));
+    }
+    let max_rate = list_all_leaves(&mut cluster).iter().map(|leaf| leaf.write_rate).fold(0.0, f64::max);
+    assert!(max_rate <= 500.0, "max_rate={max_rate}");
+}
+
+#[test]
 fn test_bulk_fill_promotes_no_hash_key() {
     let mut cluster = Cluster::new();
     let mut write_count = 0;

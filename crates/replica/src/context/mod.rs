@@ -46,6 +46,14 @@ pub(crate) struct PendingSync {
     pub last: LogPosition,
 }
 
+/// An outgoing snapshot of more than one chunk, as of the last tick.
+pub(crate) struct LargeSnapshot {
+    pub receiver: NodeId,
+    pub is_repair: bool,
+    /// Its receiver has asked for a pause.
+    pub is_paused: bool,
+}
+
 pub(crate) struct Context {
     pub node_id: NodeId,
     pub config: ReplicaConfig,
@@ -71,8 +79,7 @@ pub(crate) struct Context {
     pub events: VecDeque<ReplicaEvent>,
     pub statistics: ReplicaStatistics,
 
-    /// Outgoing snapshots of more than one chunk.
-    pub large_snapshot_count: usize,
+    pub large_snapshots: Vec<LargeSnapshot>,
     pub snapshot_budget_bytes: i64,
     pub optional_transfer_budget: u32,
     pub catch_up: CatchUpLimiter,
@@ -103,7 +110,7 @@ impl Context {
             pending_syncs: VecDeque::new(),
             events: VecDeque::new(),
             statistics: ReplicaStatistics::default(),
-            large_snapshot_count: 0,
+            large_snapshots: Vec::new(),
             snapshot_budget_bytes: 0,
             optional_transfer_budget: 0,
             catch_up: CatchUpLimiter::default(),

@@ -8,15 +8,14 @@ use coppicedb_protocol::{Barrier, Column, GroupId, LogIndex, NodeId, RequestId};
 use super::ReplicaHost;
 use crate::leadership::Leadership;
 use crate::log::Payload;
-use crate::{BarrierToken, LeaderStore, TermConfirmation};
+use crate::{BarrierToken, CommitCondition, ConditionState, LeaderStore, TermConfirmation};
 
 impl ReplicaHost {
-    /// Makes the replica on `node_id`, if the group has one there, the first to get the open batch of an otherwise idle
-    /// group. It affects only latency.
+    /// Makes the replica on `node_id`, if the group has one there, get the open batch at once. It affects only latency.
     pub fn prefer_follower(&mut self, group_id: GroupId, node_id: NodeId) {
         if let Some(leadership) = self.replicas.touch_replica(group_id).and_then(|replica| replica.leadership.as_mut())
         {
-            leadership.preferred_node_id = Some(node_id);
+            leadership.prefer_follower(node_id);
         }
     }
 
@@ -74,6 +73,30 @@ impl ReplicaHost {
     /// [`crate::ReplicaEvent::BarriersPassed`] and [`crate::ReplicaEvent::LeadershipLost`] of its group.
     pub fn is_barrier_passed(&self, group_id: GroupId, token: BarrierToken) -> bool {
         self.replicas.get_replica(group_id).is_some_and(|replica| replica.barrier_progress.is_passed(token))
+    }
+
+    /// Returns the last entry that the local replica has synced.
+    pub fn get_synced_index(&self, group_id: GroupId) -> LogIndex {
+        self.replicas.get_replica(group_id).map_or(0, |replica| replica.core.raft.raft_log.persisted)
+    }
+
+    /// Returns the condition under which the follower on `node_id` knows that the barrier passes, if it was sent the
+    /// barrier's entry and its sync is all that the commit still needs.
+    pub fn delegate_barrier(&self, group_id: GroupId, token: BarrierToken, node_id: NodeId) -> Option<CommitCondition> {
+        let replica = self.replicas.get_replica(group_id)?;
+        replica.get_serving_leadership()?.delegate_barrier(&replica.core, &self.context, token, node_id)
+    }
+
+    /// Returns whether the local replica meets the `condition` that the node `leader_id` has sent.
+    pub fn check_condition(&self, leader_id: NodeId, condition: CommitCondition) -> ConditionState {
+        let replica = self.replicas.get_replica(condition.group_id);
+        replica.map_or(ConditionState::Invalid, |replica| condition.check_replica(replica, &self.context, leader_id))
+    }
+
+    /// Returns whether this node leads the group, and the follower on `node_id` has acknowledged the entry `index`.
+    pub fn is_acknowledged_by(&self, group_id: GroupId, node_id: NodeId, index: LogIndex) -> bool {
+        let Some(replica) = self.replicas.get_replica(group_id) else { return false };
+        replica.get_serving_leadership().is_some_and(|state| state.is_acknowledged_by(&replica.core, node_id, index))
     }
 
     /// Returns the local voter's statement of its term. A gateway takes it after the client's request has arrived.

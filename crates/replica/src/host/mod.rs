@@ -130,6 +130,7 @@ impl ReplicaHost {
             next_tick: now,
         };
         host.load_generations();
+        host.load_partial_copies();
         host.handle_damage();
         if !is_current {
             host.begin_node_rejoin();
@@ -357,6 +358,7 @@ impl ReplicaHost {
             return None;
         }
         self.store_lost_ranges();
+        self.store_partial_copies();
         let states: ReplicaStates =
             self.replicas.by_group.iter().map(|(&group_id, replica)| (group_id, replica.export_state())).collect();
         self.context.storage.begin_checkpoint(encode(&(&self.node_state, states)))
@@ -377,15 +379,17 @@ impl ReplicaHost {
         let context = &mut self.context;
         context.handle_tick();
         let mut log_bytes = 0;
-        let mut large_snapshot_count = 0;
+        let mut large_snapshots = Vec::new();
         context.statistics.incomplete_replica_count = 0;
         self.replicas.touch_all(|replica| {
             replica.handle_tick(context);
             context.statistics.incomplete_replica_count += u64::from(!replica.core.is_intact());
             log_bytes += replica.core.get_log().get_size_bytes();
-            large_snapshot_count += replica.leadership.as_ref().map_or(0, |state| state.count_large_snapshots());
+            if let Some(leadership) = &replica.leadership {
+                large_snapshots.extend(leadership.iterate_large_snapshots());
+            }
         });
-        context.large_snapshot_count = large_snapshot_count;
+        context.large_snapshots = large_snapshots;
         context.statistics.log_bytes = log_bytes as u64;
         context.storage.set_raft_log_bytes(log_bytes as u64);
         if log_bytes > context.config.log_memory_bytes {

@@ -2,20 +2,25 @@
 //!
 //! Invariant: a snapshot is staged in spaces that no replica uses, and one log record switches to it. Its data is
 //! either in that record or in a checkpoint that was durable before. Until then an existing replica is unchanged.
+//!
+//! Each checkpoint records the progress of the incomplete snapshots that it holds, so that they outlast a restart.
 
-use coppicedb_protocol::{Effect, GroupId};
+use coppicedb_protocol::{Effect, GroupId, LogIndex, encode};
 use coppicedb_storage::CheckpointId;
 
 use super::ReplicaHost;
 use crate::context::{Address, NO_RECORD};
-use crate::identity::CommittedState;
+use crate::identity::{CommittedState, ReplicaId};
 use crate::message::{Body, CopyProgress, SnapshotChunk, SnapshotOutcome};
-use crate::records::{Record, ReplicaState};
+use crate::records::{PARTIAL_COPIES_RECORD_KEY, PartialCopy, Record, ReplicaState};
 use crate::replica::Replica;
 use crate::spaces::{StoreEntry, StoreId};
 
 /// A transfer that sends nothing for this many election timeouts is discarded.
 const IDLE_TIMEOUTS: u32 = 30;
+/// While the node sheds client writes, it takes one window of chunks in this many ticks, and so does a move beside a
+/// repair. At one in each tick, snapshots outran the compaction of a slow machine (journal/671-a-tenth-of-the-data.md).
+const LONG_PAUSE_TICKS: u32 = 10;
 
 pub(super) struct StagedSnapshot {
     address: Address,
@@ -26,9 +31,30 @@ pub(super) struct StagedSnapshot {
     /// The keys that later entries write can have newer values. A resumed transfer sends all of those again.
     progress: Option<CopyProgress>,
     is_complete: bool,
+    is_repair: bool,
     /// The checkpoint that began after the last chunk.
     checkpoint_id: Option<CheckpointId>,
+    /// The indexes of `progress` when the last two checkpoints began. The later one can still be running.
+    checkpointed_indexes: [Option<LogIndex>; 2],
     idle_ticks: u32,
+}
+
+impl StagedSnapshot {
+    fn new(address: Address, transfer_id: u64, state: CommittedState, store_id: StoreId) -> Self {
+        Self {
+            address,
+            transfer_id,
+            state,
+            store_id,
+            chunk_count: 0,
+            progress: None,
+            is_complete: false,
+            is_repair: false,
+            checkpoint_id: None,
+            checkpointed_indexes: [None; 2],
+            idle_ticks: 0,
+        }
+    }
 }
 
 fn count_value_bytes(changes: &[Effect]) -> usize {
@@ -41,19 +67,28 @@ impl ReplicaHost {
     }
 
     pub(super) fn handle_snapshot_chunk(&mut self, address: Address, chunk: SnapshotChunk) {
-        let SnapshotChunk { transfer_id, sequence, state, changes, entries, resumed_progress, progress, is_last } =
-            chunk;
+        let SnapshotChunk {
+            transfer_id,
+            sequence,
+            state,
+            changes,
+            entries,
+            resumed_progress,
+            progress,
+            is_last,
+            is_repair,
+        } = chunk;
         let group_id = address.group_id;
         if self.replicas.get_replica(group_id).is_some_and(|replica| replica.installed_transfer_id == Some(transfer_id))
         {
             return self.send_outcome(address, transfer_id, SnapshotOutcome::Installed(state.position.index));
         }
+        let is_disk_full = !is_last && self.context.storage.get_health().is_full;
         let staged = self.staged_snapshots.get(&group_id);
         if staged.is_none_or(|staged| staged.transfer_id != transfer_id) {
             let is_superseded = staged.is_some_and(|staged| staged.state.position > state.position);
             let is_resumed = resumed_progress.is_some();
             let lacks_start = sequence > 0 || (is_resumed && self.get_staged_progress(group_id) != resumed_progress);
-            let is_disk_full = !is_last && self.context.storage.get_health().is_full;
             let outcome = if lacks_start || is_superseded || is_disk_full {
                 Some(SnapshotOutcome::Refused)
             } else {
@@ -69,15 +104,8 @@ impl ReplicaHost {
                 self.node_state.allocate_store_id()
             };
             let staged = StagedSnapshot {
-                address,
-                transfer_id,
-                state: state.clone(),
                 progress: resumed_progress,
-                store_id,
-                chunk_count: 0,
-                is_complete: false,
-                checkpoint_id: None,
-                idle_ticks: 0,
+                ..StagedSnapshot::new(address, transfer_id, state.clone(), store_id)
             };
             if is_last && !is_resumed {
                 return self.install_snapshot(staged, entries);
@@ -87,8 +115,13 @@ impl ReplicaHost {
 
         let Some(staged) = self.staged_snapshots.get_mut(&group_id) else { return };
         staged.idle_ticks = 0;
+        staged.is_repair = is_repair;
         let size_bytes = entries.iter().map(StoreEntry::get_size_bytes).sum::<usize>() + count_value_bytes(&changes);
-        if sequence == staged.chunk_count && !staged.is_complete && self.context.admit_bytes(size_bytes) {
+        if sequence == staged.chunk_count
+            && !staged.is_complete
+            && !is_disk_full
+            && self.context.admit_bytes(size_bytes)
+        {
             staged.store_id.apply_effects(&mut self.context.storage, &changes);
             staged.store_id.insert_entries(&mut self.context.storage, entries);
             if progress.is_some() || is_last {
@@ -98,10 +131,47 @@ impl ReplicaHost {
             staged.is_complete = is_last;
             staged.state = state;
         }
-        let chunk_count = staged.chunk_count;
-        // All senders together then send about one window in a tick.
-        let pause_ticks = if self.context.storage.is_near_backlog() { self.staged_snapshots.len() as u32 } else { 0 };
-        self.send_outcome(address, transfer_id, SnapshotOutcome::Received { chunk_count, pause_ticks });
+        let StagedSnapshot { chunk_count, checkpointed_indexes: [previous_index, last_index], .. } = *staged;
+        let pause_ticks = self.compute_pause_ticks(is_repair);
+        let restart_index = previous_index.filter(|_| self.context.storage.is_checkpoint_running()).or(last_index);
+        self.send_outcome(address, transfer_id, SnapshotOutcome::Received { chunk_count, pause_ticks, restart_index });
+    }
+
+    fn compute_pause_ticks(&self, is_repair: bool) -> u32 {
+        let storage = &self.context.storage;
+        let is_running_repair =
+            |staged: &StagedSnapshot| staged.is_repair && staged.idle_ticks < self.context.election_ticks;
+        let yields_to_repair = !is_repair && self.staged_snapshots.values().any(is_running_repair);
+        let ticks_per_window = if storage.get_health().is_backlogged || yields_to_repair {
+            LONG_PAUSE_TICKS
+        } else {
+            u32::from(storage.is_near_backlog())
+        };
+        ticks_per_window * self.staged_snapshots.len() as u32
+    }
+
+    /// Puts the incomplete snapshots into the node state, for the checkpoint that begins now.
+    pub(super) fn store_partial_copies(&mut self) {
+        let mut copies = Vec::new();
+        for (&group_id, staged) in &mut self.staged_snapshots {
+            let Some(progress) = staged.progress.clone() else { continue };
+            staged.checkpointed_indexes = [staged.checkpointed_indexes[1], Some(progress.position.index)];
+            copies.push(PartialCopy { group_id, store_id: staged.store_id, state: staged.state.clone(), progress });
+        }
+        self.node_state.set_record(PARTIAL_COPIES_RECORD_KEY.to_owned(), (!copies.is_empty()).then(|| encode(&copies)));
+    }
+
+    pub(super) fn load_partial_copies(&mut self) {
+        for PartialCopy { group_id, store_id, state, progress } in self.node_state.list_partial_copies() {
+            let is_installed =
+                self.replicas.get_replica(group_id).is_some_and(|replica| replica.core.store_id == store_id);
+            assert!(!is_installed, "the partial copy of group_id={group_id} is the store of its replica");
+            // The transfer that continues the copy replaces its address and its id.
+            let local = ReplicaId::from_node(self.context.node_id);
+            let address = Address { group_id, local, remote: local };
+            let staged = StagedSnapshot::new(address, self.context.rng.u64(..), state, store_id);
+            self.staged_snapshots.insert(group_id, StagedSnapshot { progress: Some(progress), ..staged });
+        }
     }
 
     fn send_outcome(&mut self, mut address: Address, transfer_id: u64, outcome: SnapshotOutcome) {
@@ -215,7 +285,9 @@ impl ReplicaHost {
         });
     }
 
+    /// Also logs that a restart must not use the checkpointed copies, since a damaged one can be among them.
     pub(super) fn discard_staged_snapshots(&mut self, is_damaged: impl Fn(StoreId) -> bool) {
+        self.set_node_record(PARTIAL_COPIES_RECORD_KEY, None);
         for (_, staged) in self.staged_snapshots.extract_if(.., |_, staged| is_damaged(staged.store_id)) {
             self.context.storage.drop_spaces(staged.store_id.get_spaces());
         }

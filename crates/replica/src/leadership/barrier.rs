@@ -24,6 +24,11 @@ pub struct BarrierToken {
 impl BarrierToken {
     pub(crate) const NEVER_PASSED: Self = Self { term: Term::MAX, index: 0, round: 0, confirming_index: 0 };
     const ALWAYS_PASSED: Self = Self { term: 0, ..Self::NEVER_PASSED };
+
+    /// Returns the index of the entry of `term` whose commit alone passes the barrier.
+    pub(super) fn get_sufficient_index(self, term: Term) -> Option<LogIndex> {
+        (self.term == term && self.round == 0).then_some(self.index)
+    }
 }
 
 /// A replica's statement of its term at some time after a client's request arrived.
@@ -69,6 +74,9 @@ impl Leadership {
             barrier.needs_confirmation && !waits_for_open_batch && core.get_configuration().voters.len() > 1;
         self.is_batch_urgent |= waits_for_open_batch && !barrier.is_lazy;
         self.is_round_needed |= needs_round;
+        if waits_for_open_batch && barrier.needs_broadcast {
+            self.request_broadcast();
+        }
         let round = if needs_round { self.round + 1 } else { 0 };
         BarrierToken { term: self.term, index: barrier.index, round, confirming_index }
     }

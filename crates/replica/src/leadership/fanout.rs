@@ -1,14 +1,14 @@
 //! Chooses the followers that get an entry or a confirmation round at once.
 //!
 //! A message costs far more than its content, so a leader sends first to just enough voters for a quorum: those that
-//! answered last. The others get the entries with the next heartbeat, and when many bytes have accumulated.
-//! If the quorum is late, the leader sends to every member, and the voters that answer
-//! become its first choice. Only latency depends on these choices (journal/005-messages-per-operation.md).
+//! answered last, and those on the gateways of the entry's writes. The others get the entries with the next heartbeat,
+//! and when many bytes have accumulated. If the quorum is late, the leader sends to every member, and the voters that
+//! answer become its first choice. Only latency depends on these choices (journal/005-messages-per-operation.md).
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use coppicedb_protocol::MonotonicTime;
+use coppicedb_protocol::{MonotonicTime, NodeId};
 use raft::ProgressState;
 use smallvec::SmallVec;
 
@@ -77,15 +77,14 @@ impl Leadership {
         voters.iter().map(|member| member.id).collect()
     }
 
-    /// Returns the member on the preferred node, unless it lags or is degraded, or earlier entries are uncommitted.
-    pub(super) fn find_preferred_follower(&self, core: &Core) -> Option<ReplicaId> {
-        let raft_log = &core.raft.raft_log;
-        let node_id = self.preferred_node_id.filter(|_| raft_log.committed + 1 == raft_log.last_index())?;
-        self.members
-            .iter()
-            .filter(|member| !member.is_degraded)
-            .map(|member| member.id)
-            .find(|&id| id.get_node_id() == node_id && self.is_caught_up(core, id))
+    pub fn prefer_follower(&mut self, node_id: NodeId) {
+        self.members.iter_mut().for_each(|member| member.is_preferred |= member.id.get_node_id() == node_id);
+    }
+
+    /// Returns the preferred members that neither lag nor are degraded.
+    pub(super) fn list_preferred_followers(&self, core: &Core) -> Recipients {
+        let members = self.members.iter().filter(|member| member.is_preferred && !member.is_degraded);
+        members.map(|member| member.id).filter(|&id| self.is_caught_up(core, id)).collect()
     }
 
     fn needs_every_member(&self, core: &Core) -> bool {
@@ -107,6 +106,11 @@ impl Leadership {
             })
     }
 
+    /// Makes the next [`Self::send_entries`] reach every member.
+    pub(super) fn request_broadcast(&mut self) {
+        self.withheld_bytes = MAX_WITHHELD_BYTES;
+    }
+
     pub(super) fn send_entries(&mut self, core: &mut Core, is_for_all: bool) {
         let is_for_all = is_for_all || self.withheld_bytes >= MAX_WITHHELD_BYTES;
         if is_for_all || self.needs_every_member(core) {
@@ -123,11 +127,15 @@ impl Leadership {
                 }
             }
         } else {
-            let preferred_id = self.find_preferred_follower(core);
+            let mut recipients = self.list_preferred_followers(core);
+            // In a busy group the quorum stays with the follower that has the earlier entries.
+            let is_idle = core.raft.raft_log.committed + 1 == core.raft.raft_log.last_index();
             let get_progress = |member: &Member| {
-                if preferred_id == Some(member.id) { u64::MAX } else { get_matched_index(core, member.id) }
+                if is_idle && recipients.contains(&member.id) { u64::MAX } else { get_matched_index(core, member.id) }
             };
-            for id in self.select_voters(core, false, get_progress) {
+            let quorum = self.select_voters(core, false, get_progress);
+            recipients.retain(|id| !quorum.contains(id));
+            for id in quorum.into_iter().chain(recipients) {
                 core.raft.send_append(id.0);
             }
         }

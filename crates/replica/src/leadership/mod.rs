@@ -5,6 +5,7 @@
 
 mod barrier;
 mod catch_up;
+mod delegation;
 mod fanout;
 mod membership;
 mod overlay;
@@ -18,6 +19,8 @@ use raft::ProgressState;
 
 pub(crate) use self::barrier::BarrierProgress;
 pub use self::barrier::{BarrierToken, TermConfirmation};
+use self::catch_up::CatchUpBudget;
+pub use self::delegation::{CommitCondition, ConditionState};
 pub use self::overlay::LeaderStore;
 use self::{fanout::QuorumTimer, overlay::Overlay, snapshot::SnapshotSender, transfer::Transfer};
 use crate::ReplicaEvent;
@@ -39,6 +42,8 @@ struct Member {
     is_intact: bool,
     /// Its node was far slower than its peers at the last tick.
     is_degraded: bool,
+    /// It should get the open batch at once; see [`crate::ReplicaHost::prefer_follower`].
+    is_preferred: bool,
     /// The ticks for which it has been live and willing to lead, or `None` if it is not.
     eligible_ticks: Option<u32>,
     confirmed_round: u64,
@@ -65,8 +70,6 @@ pub(crate) struct Leadership {
     batch_deadline: Option<MonotonicTime>,
     /// Until then, a batch that is not full waits for the commit of the previous one.
     next_entry_at: MonotonicTime,
-    /// The node that should get the open batch first; see [`crate::ReplicaHost::prefer_follower`].
-    pub preferred_node_id: Option<NodeId>,
     /// The last confirmation round that was sent.
     round: u64,
     is_round_needed: bool,
@@ -79,6 +82,7 @@ pub(crate) struct Leadership {
 
     pub needs_reconciliation: bool,
     transfer: Option<Transfer>,
+    catch_up_budget: CatchUpBudget,
     snapshots: Vec<SnapshotSender>,
     /// The log is not compacted for this many ticks, in which the previous leader's snapshots resume.
     log_retention_ticks: u32,
@@ -95,7 +99,6 @@ impl Leadership {
             is_batch_urgent: false,
             batch_deadline: None,
             next_entry_at: context.now,
-            preferred_node_id: None,
             round: 0,
             is_round_needed: false,
             withheld_bytes: 0,
@@ -104,6 +107,7 @@ impl Leadership {
             round_timer: QuorumTimer::default(),
             needs_reconciliation: true,
             transfer: None,
+            catch_up_budget: CatchUpBudget::default(),
             snapshots: Vec::new(),
             log_retention_ticks: context.election_ticks / 2,
         };
@@ -124,6 +128,7 @@ impl Leadership {
                     is_missing: false,
                     is_intact: false,
                     is_degraded: false,
+                    is_preferred: false,
                     eligible_ticks: None,
                     confirmed_round: 0,
                 };
@@ -135,6 +140,10 @@ impl Leadership {
 
     fn find_member(&self, id: ReplicaId) -> Option<&Member> {
         self.members.iter().find(|member| member.id == id)
+    }
+
+    fn find_member_on_node(&self, node_id: NodeId) -> Option<&Member> {
+        self.members.iter().find(|member| member.id.get_node_id() == node_id)
     }
 
     fn find_member_mut(&mut self, id: ReplicaId) -> Option<&mut Member> {
@@ -253,7 +262,7 @@ impl Leadership {
         member_indexes.chain(snapshot_indexes).chain(resume_indexes).fold(core.raft.raft_log.applied, LogIndex::min)
     }
 
-    /// Returns the time at which the open batch is due or a quorum is late.
+    /// Returns the time at which the open batch or paced data is due, or a quorum is late.
     pub fn finish_turn(&mut self, core: &mut Core, context: &mut Context) -> Option<MonotonicTime> {
         // A leader that does not serve yet still runs the rest: its first commit can need a snapshot or another leader.
         if !self.is_serving && core.raft.apply_to_current_term() && core.is_intact() {
@@ -276,10 +285,12 @@ impl Leadership {
         }
         self.advance_transfer(core, context);
         self.send_snapshot_chunks(core, context);
+        let catch_up_deadline = self.advance_catch_up(core, context);
         let quorum_deadline = self.advance_fanout(core, context);
         // An overdue batch waits for a commit or for the end of a transfer, each of which starts a turn.
         let batch_deadlines = self.batch_deadline.into_iter().flat_map(|deadline| [deadline, self.next_entry_at]);
-        batch_deadlines.filter(|&deadline| deadline > context.now).chain(quorum_deadline).min()
+        let deadlines = batch_deadlines.chain(catch_up_deadline).chain(self.iterate_chunk_times());
+        deadlines.filter(|&deadline| deadline > context.now).chain(quorum_deadline).min()
     }
 
     pub fn is_batch_full(&self, context: &Context) -> bool {
@@ -298,11 +309,11 @@ impl Leadership {
             self.withheld_bytes += entry.data.len();
             self.next_entry_at = context.now + context.entry_interval;
             append_entry(core, context, entry);
-            context.statistics.preferred_follower_count += u64::from(self.find_preferred_follower(core).is_some());
+            context.statistics.preferred_follower_count += self.list_preferred_followers(core).len() as u64;
             self.send_entries(core, false);
             self.is_batch_urgent = false;
             self.batch_deadline = None;
-            self.preferred_node_id = None;
+            self.members.iter_mut().for_each(|member| member.is_preferred = false);
         }
     }
 

@@ -3,14 +3,14 @@
 //! Invariant: a key's overlay entry is newer than every range deletion in the overlay that covers the key, and it is
 //! removed in the turn in which the log entry that last wrote it is applied.
 
-use std::collections::{BTreeMap, VecDeque, btree_map};
+use std::collections::VecDeque;
 use std::mem;
-use std::ops::Bound::{Excluded, Included};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use bytes::Bytes;
-use coppicedb_model::{Direction, Key, KeyRange};
+use coppicedb_model::{Direction, Key, KeyMap, KeyMapRange, KeyRange};
 use coppicedb_protocol::{Column, Effect, GroupId, GroupStore, LogIndex, MonotonicTime, RequestId, ScanRequest, Term};
-use coppicedb_storage::{ScanExtent, SpaceId, Storage, Visitor};
+use coppicedb_storage::{ScanExtent, ScanPriority, SpaceId, Storage, Visitor};
 use raft::eraftpb::Entry;
 
 use crate::log::Payload;
@@ -30,7 +30,7 @@ struct Version {
 
 #[derive(Default)]
 struct ColumnOverlay {
-    versions: BTreeMap<Key, Version>,
+    versions: KeyMap<Version>,
     /// In ascending order of index.
     deleted_ranges: Vec<(KeyRange, LogIndex)>,
     /// The bundle that takes further records. It is empty, or part of the open batch and not yet among its effects.
@@ -39,6 +39,10 @@ struct ColumnOverlay {
 }
 
 impl ColumnOverlay {
+    fn is_empty(&self) -> bool {
+        self.versions.is_empty() && self.deleted_ranges.is_empty()
+    }
+
     fn find_range_deletion(&self, key: &[u8]) -> Option<&(KeyRange, LogIndex)> {
         self.deleted_ranges.iter().rfind(|(range, _)| range.contains(key))
     }
@@ -95,8 +99,8 @@ impl Overlay {
 
     /// Removes what the entries up to `applied_index` wrote. Visits the writes of all entries.
     pub fn remove_applied(&mut self, applied_index: LogIndex) {
-        for column in &mut self.columns {
-            column.versions.retain(|_, version| version.index > applied_index);
+        for column in self.columns.iter_mut().filter(|column| !column.is_empty()) {
+            column.versions.remove_entries(&[], Unbounded, |_, version| version.index <= applied_index);
             column.deleted_ranges.retain(|(_, index)| *index > applied_index);
         }
     }
@@ -109,7 +113,7 @@ impl Overlay {
             let value = Bytes::copy_from_slice(bundle_value);
             bundle_value.clear();
             bundle_value.shrink_to(2 * MAX_BUNDLE_BYTES);
-            versions.insert(key.clone(), Version { value: Some(value.clone()), index });
+            versions.find_entry(&key).set_value(Version { value: Some(value.clone()), index });
             self.open_batch.effects.push(Effect::Insert { column, key, value });
         }
     }
@@ -198,7 +202,7 @@ impl<'a> LeaderStore<'a> {
 
     fn set_version(&mut self, column: Column, key: &Key, value: Option<Bytes>) {
         self.close_bundle_at(column, key);
-        self.overlay.get_column(column).versions.insert(key.clone(), Version { value, index: self.open_index });
+        self.overlay.get_column(column).versions.find_entry(key).set_value(Version { value, index: self.open_index });
     }
 }
 
@@ -276,11 +280,11 @@ impl GroupStore for LeaderStore<'_> {
     }
 
     fn prepare_scan_step(&mut self, column: Column, range: &KeyRange, step_bytes: usize) -> bool {
-        self.storage.prepare_scan_step(self.store_id.get_space(column), range, step_bytes)
+        self.storage.prepare_scan_step(self.store_id.get_space(column), range, step_bytes, ScanPriority::Background)
     }
 
     fn prepare_urgent_scan_step(&mut self, column: Column, range: &KeyRange, step_bytes: usize) -> bool {
-        self.storage.prepare_urgent_scan_step(self.store_id.get_space(column), range, step_bytes)
+        self.storage.prepare_scan_step(self.store_id.get_space(column), range, step_bytes, ScanPriority::Urgent)
     }
 
     fn write(&mut self, effect: Effect) {
@@ -292,7 +296,7 @@ impl GroupStore for LeaderStore<'_> {
             Effect::DeleteRange { column, range } => {
                 self.overlay.close_bundle(*column, self.open_index);
                 let overlay = self.overlay.get_column(*column);
-                overlay.versions.retain(|key, _| !range.contains(key));
+                overlay.versions.remove_entries(&range.start, Excluded(&range.end), |_, _| true);
                 overlay.deleted_ranges.push((range.clone(), self.open_index));
             }
             Effect::Move { source_column, source_key, column, key } => {
@@ -355,7 +359,7 @@ impl GroupStore for LeaderStore<'_> {
 
 /// Interleaves the overlay's versions with the keys of a storage scan.
 struct Merge<'a, 'b> {
-    versions: btree_map::Range<'a, Key, Version>,
+    versions: KeyMapRange<'a, Version>,
     next_version: Option<(&'a Key, &'a Version)>,
     direction: Direction,
     visitor: &'a mut Visitor<'b>,
@@ -367,7 +371,7 @@ struct Merge<'a, 'b> {
 
 impl<'a, 'b> Merge<'a, 'b> {
     fn new(overlay: &'a ColumnOverlay, range: &KeyRange, direction: Direction, visitor: &'a mut Visitor<'b>) -> Self {
-        let versions = overlay.versions.range::<[u8], _>((Included(&range.start[..]), Excluded(&range.end[..])));
+        let versions = overlay.versions.iterate_range(&range.start, Excluded(&range.end));
         let is_stopped = false;
         let is_shadowed = false;
         let mut merge =

@@ -3,18 +3,18 @@
 //! Invariant: the log after a snapshot's last chunk is retained until the receiver is a member with a progress of its
 //! own. If the memory limit removes those entries anyway, the transfer starts again.
 //!
-//! All members also retain the log after the last acknowledged chunk, while memory permits. After an election or a
-//! silence, the receiver reports what it has staged, and the transfer continues from there. See
+//! All members also retain the log after the receiver's last checkpoint, while memory permits. After an election, a
+//! silence or its restart, the receiver reports what it has staged, and the transfer continues from there. See
 //! `journal/425-large-nodes.md`.
 
 use std::collections::VecDeque;
 
-use coppicedb_protocol::LogIndex;
+use coppicedb_protocol::{LogIndex, MonotonicTime};
 
 use super::snapshot_pacer::SnapshotPacer;
 use super::store_copy::{CopyChunk, StoreCopy};
 use super::{Leadership, reset_progress};
-use crate::context::{Context, NO_RECORD};
+use crate::context::{Context, LargeSnapshot, NO_RECORD};
 use crate::identity::ReplicaId;
 use crate::message::{Body, CopyProgress, SnapshotChunk, SnapshotOutcome};
 use crate::replica::Core;
@@ -22,7 +22,8 @@ use crate::spaces::StoreEntry;
 
 const WINDOW_CHUNKS: usize = 4;
 const RETRANSMIT_TICKS: u32 = 3;
-/// More concurrent transfers would share the same rate, and each would finish later.
+/// More concurrent transfers would share the same rate, and each would finish later. One receiver gets one at a time,
+/// so that it can soon lead the first group. A repair counts only other repairs.
 const MAX_LARGE_SNAPSHOTS: usize = 2;
 /// A store whose disk space exceeds this many chunks counts as large without a read of its first chunk.
 const MAX_SMALL_STORE_CHUNKS: u64 = 64;
@@ -31,8 +32,10 @@ pub(super) struct SnapshotSender {
     /// The lagging member, or the address of the node that needs a new replica.
     target: ReplicaId,
     phase: Phase,
-    /// The index of the last [`CopyProgress`] that the receiver has acknowledged.
+    /// The index of the oldest [`CopyProgress`] that the receiver can still report.
     resume_index: Option<LogIndex>,
+    /// See [`SnapshotChunk::is_repair`].
+    is_repair: bool,
 }
 
 enum Phase {
@@ -79,11 +82,13 @@ impl Stream {
         }
     }
 
-    fn read_chunk(&mut self, core: &Core, context: &mut Context) -> Option<SnapshotChunk> {
+    fn read_chunk(&mut self, core: &Core, context: &mut Context, is_repair: bool) -> Option<SnapshotChunk> {
         let max_bytes = context.config.snapshot_chunk_bytes.max(1);
-        let max_entry_bytes = self.pacer.get_chunk_bytes(context.now);
+        // The first chunk is full, so that a small store needs no other.
+        let max_entry_bytes = if self.next_sequence == 0 { max_bytes } else { self.pacer.get_chunk_bytes(context.now) };
         let may_advance = self.next_sequence == 0
             || (self.pause_ticks == 0
+                && (is_repair || context.large_snapshots.iter().all(|other| !other.is_repair || other.is_paused))
                 && context.snapshot_budget_bytes > 0
                 && self.copy.prepare_chunk(&mut context.storage, max_bytes));
         let CopyChunk { changes, entries, is_last } =
@@ -95,17 +100,29 @@ impl Stream {
         let state = core.get_applied_state();
         let resumed_progress = self.resumed_progress.take();
         let progress = self.copy.get_progress(core);
-        let chunk =
-            SnapshotChunk { transfer_id, sequence, state, changes, entries, resumed_progress, progress, is_last };
+        let chunk = SnapshotChunk {
+            transfer_id,
+            sequence,
+            state,
+            changes,
+            entries,
+            resumed_progress,
+            progress,
+            is_last,
+            is_repair,
+        };
         self.next_sequence += 1;
         self.unacknowledged.push_back(chunk.clone());
         Some(chunk)
     }
 
+    fn is_accepted(&self) -> bool {
+        self.unacknowledged.front().is_none_or(|chunk| chunk.sequence > 0)
+    }
+
     /// The first chunk travels alone, since the receiver may refuse.
     fn is_window_open(&self) -> bool {
-        let is_accepted = self.unacknowledged.front().is_none_or(|chunk| chunk.sequence > 0);
-        is_accepted && !self.is_exhausted && self.unacknowledged.len() < WINDOW_CHUNKS
+        self.is_accepted() && !self.is_exhausted && self.unacknowledged.len() < WINDOW_CHUNKS
     }
 
     fn is_large(&self) -> bool {
@@ -131,18 +148,30 @@ impl SnapshotSender {
         let disk_bytes = context.storage.estimate_disk_bytes(&core.store_id.get_spaces());
         let mut stream = Box::new(Stream::new(core, context, staged_progress, disk_bytes));
         self.resume_index = stream.resumed_progress.as_ref().map(|progress| progress.position.index);
+        let competitors = context.large_snapshots.iter().filter(|other| other.is_repair || !self.is_repair);
+        let receivers: Vec<_> = competitors.map(|other| other.receiver).collect();
+        let has_capacity = receivers.len() < MAX_LARGE_SNAPSHOTS && !receivers.contains(&self.target.get_node_id());
         // A copy that waited would lose the log from which it resumes.
-        let may_be_large = context.large_snapshot_count < MAX_LARGE_SNAPSHOTS || self.resume_index.is_some();
+        let may_be_large = has_capacity || self.resume_index.is_some();
         let may_be_small = disk_bytes <= MAX_SMALL_STORE_CHUNKS * context.config.snapshot_chunk_bytes as u64;
-        let chunk = if may_be_large || may_be_small { stream.read_chunk(core, context) } else { None };
+        let chunk = if may_be_large || may_be_small { stream.read_chunk(core, context, self.is_repair) } else { None };
         self.phase = match chunk.filter(|chunk| chunk.is_last || may_be_large) {
             Some(chunk) => {
-                context.large_snapshot_count += usize::from(stream.is_large());
                 send_chunk(core, context, self.target, chunk);
                 Phase::Streaming(stream)
             }
             None => Phase::Backoff(context.election_ticks / 2),
         };
+        context.large_snapshots.extend(self.describe_large_snapshot());
+    }
+
+    fn describe_large_snapshot(&self) -> Option<LargeSnapshot> {
+        let Phase::Streaming(stream) = &self.phase else { return None };
+        stream.is_large().then(|| LargeSnapshot {
+            receiver: self.target.get_node_id(),
+            is_repair: self.is_repair,
+            is_paused: stream.pause_ticks > 0,
+        })
     }
 
     /// Returns the index after which an interrupted transfer would need the log.
@@ -161,10 +190,8 @@ impl SnapshotSender {
 }
 
 impl Leadership {
-    pub fn count_large_snapshots(&self) -> usize {
-        let is_large =
-            |sender: &&SnapshotSender| matches!(&sender.phase, Phase::Streaming(stream) if stream.is_large());
-        self.snapshots.iter().filter(is_large).count()
+    pub fn iterate_large_snapshots(&self) -> impl Iterator<Item = LargeSnapshot> {
+        self.snapshots.iter().filter_map(SnapshotSender::describe_large_snapshot)
     }
 
     pub(super) fn iterate_installed_replicas(&self) -> impl Iterator<Item = ReplicaId> {
@@ -193,11 +220,15 @@ impl Leadership {
                 && !matches!(sender.phase, Phase::Backoff(0))
                 && sender.get_pinned_index().is_none_or(|index| index >= base_index)
         });
+        let voters = core.get_configuration().voters.iter();
+        let working_count = voters.filter(|&&id| self.is_live(core, id) && (id == core.id || !is_lagging(id))).count();
+        let is_repair = working_count < context.cluster.get_placement(core.group_id).len();
+        self.snapshots.iter_mut().for_each(|sender| sender.is_repair = is_repair);
         for target in targets {
             let is_reachable = target.is_node_address() || self.is_live(core, target);
             if is_reachable && self.snapshots.iter().all(|sender| sender.target != target) {
                 send_probe(core, context, target);
-                self.snapshots.push(SnapshotSender { target, phase: Phase::Probing, resume_index: None });
+                self.snapshots.push(SnapshotSender { target, phase: Phase::Probing, resume_index: None, is_repair });
             }
         }
     }
@@ -215,11 +246,19 @@ impl Leadership {
         }
     }
 
+    pub(super) fn iterate_chunk_times(&self) -> impl Iterator<Item = MonotonicTime> {
+        self.snapshots.iter().filter_map(|sender| match &sender.phase {
+            Phase::Streaming(stream) if stream.is_window_open() => Some(stream.pacer.get_next_chunk_time()),
+            _ => None,
+        })
+    }
+
     pub(super) fn send_snapshot_chunks(&mut self, core: &Core, context: &mut Context) {
         for sender in &mut self.snapshots {
             let Phase::Streaming(stream) = &mut sender.phase else { continue };
             while stream.is_window_open()
-                && let Some(chunk) = stream.read_chunk(core, context)
+                && stream.pacer.get_next_chunk_time() <= context.now
+                && let Some(chunk) = stream.read_chunk(core, context, sender.is_repair)
             {
                 send_chunk(core, context, sender.target, chunk);
             }
@@ -244,7 +283,7 @@ impl Leadership {
             return;
         }
         match outcome {
-            SnapshotOutcome::Received { chunk_count, pause_ticks } => {
+            SnapshotOutcome::Received { chunk_count, pause_ticks, restart_index } => {
                 stream.pause_ticks = pause_ticks;
                 stream.silent_ticks = 0;
                 stream.pacer.observe_acknowledgment(chunk_count, context.now);
@@ -255,7 +294,13 @@ impl Leadership {
                         chunk.progress.map(|progress| progress.position.index).or(sender.resume_index);
                     stream.ticks_without_progress = 0;
                 }
+                if let Some(index) = restart_index {
+                    // If the log has lost that index, its remaining entries serve the receiver's next checkpoint.
+                    sender.resume_index = Some(index.max(core.get_log().get_base_index()));
+                }
             }
+            // A receiver that has restarted no longer knows the transfer, but can have a part of its copy.
+            SnapshotOutcome::Refused if stream.is_accepted() => sender.phase = Phase::Probing,
             SnapshotOutcome::Installed(index) if sender.target == from => {
                 sender.phase = Phase::Backoff(0);
                 reset_progress(core, from, index);

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use coppicedb_model::Key;
 use coppicedb_protocol::{Column, Effect, LogIndex};
-use coppicedb_storage::{SnapshotCursor, Storage};
+use coppicedb_storage::{ScanPriority, SnapshotCursor, Storage};
 
 use crate::log::Payload;
 use crate::message::CopyProgress;
@@ -78,7 +78,7 @@ impl StoreCopy {
     /// Returns false while the next chunk is being prefetched.
     pub fn prepare_chunk(&self, storage: &mut Storage, max_bytes: usize) -> bool {
         let (space, range) = self.cursor.get_unread_range();
-        storage.prepare_scan_step(space, &range, max_bytes)
+        storage.prepare_scan_step(space, &range, max_bytes, ScanPriority::Snapshot)
     }
 
     /// The chunk has only changes unless `max_entry_bytes` is given. Returns `None` if it would be empty, if the log has

@@ -8,6 +8,7 @@
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
 use coppicedb_protocol::{Column, LogIndex};
+use coppicedb_storage::ScanPriority;
 
 use super::Core;
 use crate::context::{Context, NO_RECORD};
@@ -151,7 +152,9 @@ fn read_chunk(core: &Core, context: &mut Context, request: &RepairRequest) -> Op
     for (column, range) in &request.ranges {
         let Some(range) = core.lost_ranges.find_intact_range(*column, range) else { continue };
         let space = core.store_id.get_space(*column);
-        if chunk.ranges.is_empty() && !context.storage.prepare_scan_step(space, &range, remaining_bytes) {
+        if chunk.ranges.is_empty()
+            && !context.storage.prepare_scan_step(space, &range, remaining_bytes, ScanPriority::Background)
+        {
             return None;
         }
         let Some(contents) = read_range(core, context, (*column, &range), &mut remaining_bytes) else { continue };

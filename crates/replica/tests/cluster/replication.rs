@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppicedb_protocol::{ClusterMap, GroupId, NodeRecord};
-use coppicedb_replica::{ReplicaConfig, Role};
+use coppicedb_protocol::{Barrier, ClusterMap, GroupId, NodeRecord};
+use coppicedb_replica::{CommitCondition, ConditionState, ReplicaConfig, Role};
 
 use crate::harness::{Cluster, GROUP, MILLISECOND, Operation, SECOND};
 
@@ -74,6 +74,53 @@ fn test_entry_goes_first_to_the_preferred_follower() {
         assert!(get_last_index(&cluster, other) < entry_index, "preferred={preferred}");
         cluster.run_for(SECOND);
     }
+}
+
+/// Proposes a write on machine 0, and returns the condition that machine 1 gets for it 50 ms later.
+fn delegate_write(cluster: &mut Cluster) -> Option<CommitCondition> {
+    let follower_id = cluster.get_host(1).get_node_id();
+    let barrier = Barrier::commit_through(cluster.get_status(0, GROUP).unwrap().last_index + 1);
+    cluster.submit_operation(0, GROUP, Operation::Write).unwrap();
+    cluster.get_host(0).prefer_follower(GROUP, follower_id);
+    let token = cluster.get_host(0).register_barrier(GROUP, barrier);
+    cluster.run_for(50 * MILLISECOND);
+    cluster.get_host(0).delegate_barrier(GROUP, token, follower_id)
+}
+
+fn check_condition(cluster: &mut Cluster, condition: CommitCondition) -> ConditionState {
+    let leader_id = cluster.get_host(0).get_node_id();
+    cluster.get_host(1).check_condition(leader_id, condition)
+}
+
+#[test]
+fn test_commit_condition_needs_the_syncs_of_leader_and_follower() {
+    let mut cluster = create_cluster();
+    cluster.machines[0].stalled_until = cluster.now + 100 * MILLISECOND;
+    assert!(delegate_write(&mut cluster).is_none());
+
+    let mut cluster = create_cluster();
+    cluster.machines[1].stalled_until = cluster.now + 100 * MILLISECOND;
+    let condition = delegate_write(&mut cluster).unwrap();
+    assert_eq!(check_condition(&mut cluster, condition), ConditionState::Pending);
+    cluster.run_for(100 * MILLISECOND);
+    assert_eq!(check_condition(&mut cluster, condition), ConditionState::Met);
+}
+
+#[test]
+fn test_commit_condition_is_invalid_in_a_later_term() {
+    let mut cluster = create_cluster();
+    cluster.network.cut_links.extend([(0, 1), (0, 2)]);
+    let condition = delegate_write(&mut cluster).unwrap();
+    cluster.write_durably(GROUP);
+    assert_eq!(check_condition(&mut cluster, condition), ConditionState::Invalid);
+}
+
+#[test]
+fn test_follower_gets_no_commit_condition_among_four_voters() {
+    let mut cluster = Cluster::with_group(4, ReplicaConfig::default());
+    cluster.set_placement(GROUP, vec![0, 1, 2, 3]);
+    cluster.verify_groups();
+    assert!(delegate_write(&mut cluster).is_none());
 }
 
 #[test]
@@ -173,6 +220,21 @@ fn test_lagging_follower_needs_snapshot_only_beyond_log_memory() {
     }
 }
 
+#[test]
+fn test_snapshot_slows_while_its_receiver_sheds_writes() {
+    let mut cluster = Cluster::with_group(4, ReplicaConfig { snapshot_chunk_bytes: 32, ..Default::default() });
+    write_many(&mut cluster, 100);
+    cluster.machines[3].disk.set_backlogged(true);
+    cluster.run_for(SECOND);
+    cluster.set_placement(GROUP, vec![0, 1, 3]);
+    cluster.run_for(3 * SECOND);
+    assert!(!cluster.get_host(3).has_replica(GROUP));
+    cluster.machines[3].disk.set_backlogged(false);
+    cluster.run_for(3 * SECOND);
+    assert!(cluster.get_host(3).has_replica(GROUP));
+    cluster.verify_groups();
+}
+
 /// Returns a cluster with a small log, whose group is about to be copied slowly to machine 3.
 fn start_slow_snapshot() -> Cluster {
     let config = ReplicaConfig {
@@ -242,6 +304,64 @@ fn test_snapshot_resumes_after_a_transfer_an_election_and_a_silence() {
             "isolated_index={isolated_index:?}, later_bytes={later_bytes}, store_bytes={store_bytes}"
         );
     }
+}
+
+#[test]
+fn test_snapshot_resumes_from_the_checkpoint_of_a_restarted_receiver() {
+    let get_sent_bytes = |cluster: &mut Cluster| cluster.get_host(0).get_statistics().sent_snapshot_bytes;
+    let mut cluster = start_slow_snapshot();
+    cluster.wait_for_convergence();
+    let store_bytes = get_sent_bytes(&mut cluster);
+    for stop_machine in [Cluster::kill_process, Cluster::cut_power] {
+        let mut cluster = start_slow_snapshot();
+        cluster.wait_until(|cluster| get_sent_bytes(cluster) > store_bytes * 2 / 3);
+        cluster.wait_until(|cluster| cluster.get_host(3).begin_checkpoint().is_some());
+        write_many(&mut cluster, 2);
+        cluster.run_for(SECOND);
+        stop_machine(&mut cluster, 3);
+        write_many(&mut cluster, 2);
+        let earlier_bytes = get_sent_bytes(&mut cluster);
+        cluster.start_machine(3);
+        cluster.verify_groups();
+        let later_bytes = get_sent_bytes(&mut cluster) - earlier_bytes;
+        assert!(
+            (1..store_bytes * 2 / 3).contains(&later_bytes),
+            "later_bytes={later_bytes}, store_bytes={store_bytes}"
+        );
+    }
+}
+
+#[test]
+fn test_snapshot_waits_while_the_disk_of_its_receiver_is_full() {
+    let mut cluster = start_slow_snapshot();
+    cluster.run_for(SECOND);
+    let disk = cluster.machines[3].disk.clone();
+    disk.set_capacity(disk.get_used_bytes() * 17 / 16);
+    cluster.run_for(60 * SECOND);
+    assert!(!cluster.get_host(3).has_replica(GROUP));
+    disk.set_capacity(1 << 40);
+    // The retransmissions have used the test's low rate for this long.
+    cluster.run_for(200 * SECOND);
+    cluster.verify_groups();
+}
+
+#[test]
+fn test_repair_finishes_before_an_earlier_move_of_the_same_sender() {
+    const REPAIRED_GROUP: GroupId = GroupId(77);
+    let config = ReplicaConfig { snapshot_chunk_bytes: 128, snapshot_bytes_per_second: 200, ..Default::default() };
+    let mut cluster = Cluster::with_group(5, config);
+    cluster.create_group(REPAIRED_GROUP, vec![0, 1, 4]);
+    cluster.wait_for_convergence();
+    write_many(&mut cluster, 100);
+    (0..100).for_each(|_| _ = cluster.write_durably(REPAIRED_GROUP));
+    cluster.kill_process(4);
+    cluster.set_placement(GROUP, vec![0, 1, 3]);
+    cluster.run_for(2 * SECOND);
+    cluster.set_placement(REPAIRED_GROUP, vec![0, 1, 3]);
+    cluster.wait_until(|cluster| cluster.get_host(3).has_replica(REPAIRED_GROUP));
+    assert!(!cluster.get_host(3).has_replica(GROUP));
+    cluster.start_machine(4);
+    cluster.verify_groups();
 }
 
 #[test]

@@ -66,3 +66,43 @@ pub(super) fn run_job(database: &DB, job: &Job, boundaries: Boundaries, max_file
         take_status(status)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::thread;
+
+    use super::*;
+    use crate::TableIo;
+    use crate::compaction::build_layout;
+    use crate::damage::{DamageReports, listen_for_corruption};
+    use crate::options::create_options;
+    use crate::system_call_faults::inject_error;
+    use crate::tables::{TableFiles, create_env};
+
+    /// A failing `statfs` stands for free space that never again exceeds RocksDB's reservations for moved files.
+    #[test]
+    fn test_compaction_runs_after_an_earlier_one_has_found_the_disk_full() {
+        let directory = tempfile::tempdir().unwrap();
+        let files = TableFiles::open(directory.path(), 1 << 20, 0, TableIo::Buffered, Arc::default()).unwrap();
+        let mut options = create_options(1 << 20, TableIo::Buffered);
+        options.set_env(&create_env(files));
+        listen_for_corruption(&mut options, Arc::new(DamageReports::new(directory.path().into())));
+        let database = DB::open(&options, directory.path()).unwrap();
+        database.put("key", "value").unwrap();
+        database.flush().unwrap();
+        let file_numbers = vec![build_layout(database.live_files().unwrap()).get_files()[0].number];
+        let job = Job { kind: JobKind::Merge, file_numbers, output_level: 2, max_output_bytes: 0 };
+        let run_failing_job = |call_numbers: &[libc::c_long]| {
+            let run_thread = || {
+                call_numbers.iter().for_each(|&call_number| inject_error(call_number, libc::ENOSPC));
+                run_job(&database, &job, Boundaries::default(), 1 << 20)
+            };
+            thread::scope(|scope| scope.spawn(run_thread).join().unwrap())
+        };
+        let status = run_failing_job(&[libc::SYS_statfs, libc::SYS_pwrite64]).unwrap_err();
+        assert!(status.contains("No space left on device"), "status={status}");
+        assert_eq!(run_failing_job(&[libc::SYS_statfs]), Ok(()));
+        assert_eq!(database.live_files().unwrap()[0].level, 2);
+    }
+}

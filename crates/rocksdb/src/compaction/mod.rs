@@ -26,9 +26,10 @@ pub(crate) use layout::LEVEL_COUNT;
 use layout::{Layout, STAGING_LEVEL, compute_mean_value_bytes, sum_bytes};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use policy::{Job, JobKind, Policy};
-use rocksdb::{DB, WriteOptions};
+use rocksdb::{DB, LiveFile, WriteOptions};
 
 use crate::engine::METADATA_KEY;
+use crate::lookup::TableSet;
 use crate::options::compute_file_bytes;
 use crate::tables::{TableFiles, WorkKind};
 
@@ -67,6 +68,8 @@ struct Scheduler {
     table_files: Arc<TableFiles>,
     checkpoint_bytes: u64,
     state: Mutex<State>,
+    /// `None` until the threads have started, so that it does not delay the start of the node.
+    table_set: Mutex<Option<Arc<TableSet>>>,
     has_changed: Condvar,
     /// Orders the readings of the layout.
     refresh_lock: Mutex<()>,
@@ -82,14 +85,14 @@ pub(crate) struct Compactor {
     threads: Vec<JoinHandle<()>>,
 }
 
-fn read_layout(database: &DB) -> Result<Layout, rocksdb::Error> {
-    Ok(Layout::new(database.live_files()?.into_iter().map(Into::into).collect()))
+fn build_layout(files: Vec<LiveFile>) -> Arc<Layout> {
+    Arc::new(Layout::new(files.into_iter().map(Into::into).collect()))
 }
 
 impl Compactor {
     /// `checkpoint_bytes` is the usual size of a checkpoint.
     pub fn open(database: Arc<DB>, table_files: Arc<TableFiles>, checkpoint_bytes: u64) -> Result<Self, String> {
-        let layout = Arc::new(read_layout(&database)?);
+        let layout = build_layout(database.live_files()?);
         let state = Mutex::new(State {
             boundaries: Boundaries::from_slices(&layout.list_slices(STAGING_LEVEL + 1)),
             layout,
@@ -100,12 +103,13 @@ impl Compactor {
             is_enabled: false,
             is_stopped: false,
         });
-        let (has_changed, refresh_lock, upper_levels_lock, slices_lock) = Default::default();
+        let (table_set, has_changed, refresh_lock, upper_levels_lock, slices_lock) = Default::default();
         let scheduler = Scheduler {
             database,
             table_files,
             checkpoint_bytes,
             state,
+            table_set,
             has_changed,
             refresh_lock,
             upper_levels_lock,
@@ -126,6 +130,11 @@ impl Compactor {
 
     pub fn get_status(&self) -> CompactionStatus {
         self.scheduler.state.lock().status
+    }
+
+    /// Returns files that hold every checkpoint for which [`Self::record_checkpoint`] has returned.
+    pub fn get_table_set(&self) -> Option<Arc<TableSet>> {
+        self.scheduler.table_set.lock().clone()
     }
 
     /// Makes the next checkpoint enter level 0. In another level, its file would join all slices.
@@ -177,6 +186,8 @@ impl Scheduler {
     /// `run_job` returns whether it had work.
     fn run_jobs(&self, run_job: fn(&Self) -> Result<bool, String>) {
         self.has_changed.wait_while(&mut self.state.lock(), |state| !state.is_enabled && !state.is_stopped);
+        // This opens the table set. The first job meets an error again.
+        self.refresh_layout().ok();
         let mut has_failed = false;
         loop {
             let layout = self.get_layout();
@@ -273,7 +284,13 @@ impl Scheduler {
     /// Reads the files after a change, and wakes both threads.
     fn refresh_layout(&self) -> Result<Arc<Layout>, String> {
         let _guard = self.refresh_lock.lock();
-        let layout = Arc::new(read_layout(&self.database)?);
+        let files = self.database.live_files()?;
+        if self.state.lock().is_enabled {
+            let previous_set = self.table_set.lock().clone().unwrap_or_default();
+            let table_set = previous_set.replace_files(self.database.path(), &files, self.table_files.table_io);
+            *self.table_set.lock() = Some(Arc::new(table_set));
+        }
+        let layout = build_layout(files);
         let policy = self.create_policy(&layout)?;
         let status = CompactionStatus {
             checkpoint_backlog: policy.measure_checkpoint_backlog(),

@@ -2,8 +2,18 @@
 //!
 //! Invariant: no read is in flight when a function of this module returns.
 
+use std::cell::RefCell;
 use std::os::fd::{AsRawFd, BorrowedFd};
+use std::sync::Once;
 use std::{io, ptr};
+
+/// The most reads that a thread has in flight.
+pub(crate) const MAX_READ_COUNT: usize = 32;
+
+thread_local! {
+    /// `None` if the kernel refused.
+    static CONTEXT: RefCell<Option<AsyncContext>> = RefCell::new(create_context());
+}
 
 /// `struct iocb` of `linux/aio_abi.h`. The opcode 0 is `IOCB_CMD_PREAD`.
 #[repr(C)]
@@ -34,13 +44,33 @@ pub(super) struct ReadRequest<'a> {
     pub offset: u64,
     pub buffer: &'a mut [u8],
     /// The number of bytes read, once the request has succeeded.
-    pub read_bytes: &'a mut Option<usize>,
+    pub read_bytes: Option<usize>,
 }
 
-pub(super) struct AsyncContext(libc::c_ulong);
+/// Returns whether [`run_requests`] can run any read.
+pub(super) fn is_supported() -> bool {
+    CONTEXT.with_borrow(Option::is_some)
+}
+
+/// Runs `requests` together. The caller repeats those that have not succeeded.
+pub(super) fn run_requests(requests: &mut [ReadRequest<'_>]) {
+    for requests in requests.chunks_mut(MAX_READ_COUNT) {
+        CONTEXT.with_borrow_mut(|context| context.as_mut().map(|context| context.read_all(requests)));
+    }
+}
+
+fn create_context() -> Option<AsyncContext> {
+    static WARNING: Once = Once::new();
+    let warn = |error: &io::Error| {
+        WARNING.call_once(|| tracing::warn!("reads of the disk are slower, because io_setup failed: {error}"));
+    };
+    AsyncContext::create(MAX_READ_COUNT).inspect_err(warn).ok()
+}
+
+struct AsyncContext(libc::c_ulong);
 
 impl AsyncContext {
-    pub fn create(max_request_count: usize) -> io::Result<Self> {
+    fn create(max_request_count: usize) -> io::Result<Self> {
         let mut id: libc::c_ulong = 0;
         // SAFETY: the kernel writes only `id`.
         let status = unsafe { libc::syscall(libc::SYS_io_setup, max_request_count, &raw mut id) };
@@ -48,7 +78,7 @@ impl AsyncContext {
     }
 
     /// Submits `requests` in one system call, and sleeps until all that the kernel accepted have ended.
-    pub fn read_all(&mut self, requests: &mut [ReadRequest<'_>]) {
+    fn read_all(&mut self, requests: &mut [ReadRequest<'_>]) {
         let mut blocks: Vec<_> = (0..)
             .zip(&mut *requests)
             .map(|(user_data, request)| ControlBlock {
@@ -81,7 +111,7 @@ impl AsyncContext {
             }
         }
         for Completion { user_data, result, .. } in completions {
-            *requests[user_data as usize].read_bytes = usize::try_from(result).ok();
+            requests[user_data as usize].read_bytes = usize::try_from(result).ok();
         }
     }
 }

@@ -5,6 +5,7 @@
 
 mod adapter;
 mod async_io;
+mod extents;
 mod pacing;
 mod reader;
 mod spares;
@@ -18,8 +19,10 @@ use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 pub(crate) use adapter::create_env;
+pub(crate) use async_io::MAX_READ_COUNT;
+pub(crate) use extents::{Extent, read_extents};
 use pacing::Pacing;
-pub(crate) use reader::{MAX_READ_COUNT, limit_reads, run_lookup};
+pub(crate) use reader::{TableReader, limit_reads, run_lookup};
 use spares::SpareFiles;
 
 use crate::file_system::read_volume_usage;

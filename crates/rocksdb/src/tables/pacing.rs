@@ -28,6 +28,8 @@ const DELETION_BYTES_PER_SECOND: f64 = 256.0 * MIB;
 const MAX_DEFERRABLE_PAUSE: Duration = Duration::from_millis(50);
 /// Compactions write at this multiple of the log's rate, since every read consults their inputs until they end.
 const COMPACTION_RATE_FACTOR: f64 = 2.0;
+/// While requests queue for their reads, the merge of a slice without lag runs at this fraction of its rate.
+const YIELDING_RATE_FACTOR: f64 = 0.125;
 /// The rate grows by this factor for each unit of lag.
 const LAG_FACTOR: f64 = 16.0;
 const MAX_LAG: f64 = 2.0;
@@ -85,7 +87,10 @@ impl State {
         }
         let min_rate = if kind == WorkKind::Reclaim { RECLAIM_BYTES_PER_SECOND } else { MIN_BYTES_PER_SECOND };
         let factor = if kind == WorkKind::Checkpoint { 1.0 } else { COMPACTION_RATE_FACTOR };
-        (factor * self.recent_rate).max(min_rate / self.store_count) * LAG_FACTOR.powf(self.compute_lag(kind))
+        let rate = (factor * self.recent_rate).max(min_rate / self.store_count);
+        let lag = self.compute_lag(kind);
+        let is_yielding = kind == WorkKind::SliceMerge && lag == 0.0 && self.load.are_reads_queueing;
+        rate * if is_yielding { YIELDING_RATE_FACTOR } else { LAG_FACTOR.powf(lag) }
     }
 
     fn compute_step_time(&self, kind: WorkKind, size_bytes: u64) -> Duration {
@@ -249,6 +254,20 @@ mod tests {
         assert_eq!(measure_rates(40, [0.75, 1.5, 2.0]), [160.0, 80.0, 320.0]);
         assert_eq!(measure_rates(40, [1.0, 2.5, 1.0]), [640.0, 1280.0, 80.0]);
         assert_eq!(measure_rates(0, [0.0, 1.0, 1.0]), [f64::INFINITY; 3]);
+    }
+
+    #[test]
+    fn test_slice_merge_yields_to_queueing_reads_until_it_lags() {
+        let pacing = Pacing::new(Arc::default());
+        for (are_reads_queueing, slice_backlog, expected_mib) in
+            [(false, 1.0, 16.0), (true, 1.5, 2.0), (true, 1.75, 32.0)]
+        {
+            let load = WriteLoad { are_reads_queueing, ..WriteLoad::default() };
+            pacing.update_rates(Instant::now(), load, 0.0, slice_backlog);
+            let mut state = pacing.state.lock();
+            state.recent_rate = MIB;
+            assert_eq!(state.compute_rate(WorkKind::SliceMerge), expected_mib * MIB, "slice_backlog={slice_backlog}");
+        }
     }
 
     /// Returns how many of 1,000 writes of 1 MiB are admitted while compaction reads `compacted_mib` beside each.

@@ -15,24 +15,24 @@ use std::num::NonZeroU64;
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::{Arc, Once};
+use std::sync::Arc;
 use std::{fs, mem};
 
 use coppicedb_storage::{AlignedBuffer, BLOCK_BYTES};
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, AtFlags, StatxFlags, fadvise, statx};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
-use super::async_io::{AsyncContext, ReadRequest};
+use super::async_io::{self, MAX_READ_COUNT, ReadRequest};
 use super::pace_read;
 
-/// The most direct reads that one call of [`run_lookup`] defers. Further ones block.
-pub(crate) const MAX_READ_COUNT: usize = 32;
 /// A thread's buffer grows up to this size. A direct read that does not fit in it blocks.
 const BUFFER_BYTES: usize = 1 << 20;
 
-pub(super) struct TableReader {
-    file: fs::File,
-    is_direct: bool,
+pub(crate) struct TableReader {
+    pub(super) file: fs::File,
+    pub(super) is_direct: bool,
+    /// Of the offset and the size of a read.
+    pub(super) alignment_bytes: u64,
 }
 
 /// A direct read of the first pass.
@@ -53,8 +53,6 @@ struct ReadBatch {
     deferred_count: usize,
     reads: Vec<DeferredRead>,
     buffer: AlignedBuffer,
-    /// Created for the first direct read. The inner value is `None` if the kernel refused.
-    context: Option<Option<AsyncContext>>,
 }
 
 thread_local!(static BATCH: RefCell<ReadBatch> = RefCell::default());
@@ -67,9 +65,8 @@ impl ReadBatch {
     /// Returns whether the read was recorded.
     fn defer_direct_read(&mut self, reader: &Arc<TableReader>, offset: u64, size_bytes: usize) -> bool {
         let buffer_offset = self.count_buffer_bytes();
-        let can_defer = self.reads.len() < MAX_READ_COUNT
-            && buffer_offset + size_bytes <= BUFFER_BYTES
-            && self.context.get_or_insert_with(create_context).is_some();
+        let can_defer =
+            self.reads.len() < MAX_READ_COUNT && buffer_offset + size_bytes <= BUFFER_BYTES && async_io::is_supported();
         if can_defer {
             let reader = Arc::clone(reader);
             self.reads.push(DeferredRead { reader, offset, size_bytes, buffer_offset, read_bytes: None });
@@ -79,15 +76,16 @@ impl ReadBatch {
 
     fn run_reads(&mut self) {
         let buffer_bytes = self.count_buffer_bytes();
-        let Some(Some(context)) = self.context.as_mut().filter(|_| !self.reads.is_empty()) else { return };
         let mut free_buffer = self.buffer.get_blocks(buffer_bytes);
         let mut requests = Vec::with_capacity(self.reads.len());
-        for DeferredRead { reader, offset, size_bytes, read_bytes, .. } in &mut self.reads {
+        for DeferredRead { reader, offset, size_bytes, .. } in &self.reads {
             let blocks = free_buffer.split_off_mut(..size_bytes.next_multiple_of(BLOCK_BYTES)).expect("the read fits");
             let buffer = &mut blocks[..*size_bytes];
-            requests.push(ReadRequest { file: reader.file.as_fd(), offset: *offset, buffer, read_bytes });
+            requests.push(ReadRequest { file: reader.file.as_fd(), offset: *offset, buffer, read_bytes: None });
         }
-        context.read_all(&mut requests);
+        async_io::run_requests(&mut requests);
+        let results: Vec<_> = requests.iter().map(|request| request.read_bytes).collect();
+        self.reads.iter_mut().zip(results).for_each(|(read, read_bytes)| read.read_bytes = read_bytes);
     }
 
     /// Returns false unless the batch has fetched all of `output`. A short or failed read is repeated by the caller.
@@ -99,14 +97,6 @@ impl ReadBatch {
         output.copy_from_slice(&self.buffer.get_blocks(read.buffer_offset + output.len())[read.buffer_offset..]);
         true
     }
-}
-
-fn create_context() -> Option<AsyncContext> {
-    static WARNING: Once = Once::new();
-    let warn = |error: &io::Error| {
-        WARNING.call_once(|| tracing::warn!("reads of the disk are slower, because io_setup failed: {error}"));
-    };
-    AsyncContext::create(MAX_READ_COUNT).inspect_err(warn).ok()
 }
 
 /// Returns the result of `look_up`, and the number of its reads that waited for the disk together.
@@ -150,7 +140,14 @@ impl TableReader {
         let file = fs::File::options().read(true).custom_flags(flags).open(path)?;
         // RocksDB reads ahead itself.
         fadvise(&file, 0, None, Advice::Random).ok();
-        Ok(Arc::new(Self { file, is_direct }))
+        // Linux before 6.1 reports no alignment.
+        let status = is_direct.then(|| statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN));
+        let alignment_bytes = match status {
+            None => 1,
+            Some(Ok(status)) if status.stx_dio_offset_align > 0 => status.stx_dio_offset_align.into(),
+            Some(_) => BLOCK_BYTES as u64,
+        };
+        Ok(Arc::new(Self { file, is_direct, alignment_bytes }))
     }
 
     /// Fills `output` unless the file ends, and returns the number of bytes read. A deferred read fails with `EAGAIN`.
@@ -189,18 +186,25 @@ impl TableReader {
         }
         if self.is_direct {
             batch.defer_direct_read(self, offset, output.len()).then_some(())?;
-        } else {
-            match preadv2(&self.file, &mut [IoSliceMut::new(output)], offset, ReadWriteFlags::NOWAIT) {
-                Ok(read_bytes) if read_bytes == output.len() => return Some(Ok(read_bytes)),
-                Ok(_) | Err(Errno::AGAIN) => self.start_readahead(offset, output.len()),
-                Err(_) => return None,
-            }
+        } else if self.read_cached(offset, output)? {
+            return Some(Ok(output.len()));
         }
         batch.deferred_count += 1;
         Some(Err(Errno::AGAIN.into()))
     }
 
-    fn read_blocking(&self, offset: u64, output: &mut [u8]) -> io::Result<usize> {
+    /// Returns whether the page cache has filled `output`, and otherwise starts a readahead. Returns `None` if the kernel
+    /// cannot tell.
+    pub(super) fn read_cached(&self, offset: u64, output: &mut [u8]) -> Option<bool> {
+        match preadv2(&self.file, &mut [IoSliceMut::new(output)], offset, ReadWriteFlags::NOWAIT) {
+            Ok(read_bytes) if read_bytes == output.len() => return Some(true),
+            Ok(_) | Err(Errno::AGAIN) => self.start_readahead(offset, output.len()),
+            Err(_) => return None,
+        }
+        Some(false)
+    }
+
+    pub(super) fn read_blocking(&self, offset: u64, output: &mut [u8]) -> io::Result<usize> {
         let mut read_bytes = 0;
         // A direct read ends within a sector only at the end of the file, and cannot continue there.
         while read_bytes < output.len() && (!self.is_direct || read_bytes.is_multiple_of(512)) {
@@ -266,6 +270,6 @@ mod tests {
         let pass_index = Cell::new(0);
         let (actual, deferred_count) = run_lookup(|| read_part(&tables[pass_index.replace(1)].0, 0, BLOCK_BYTES));
         assert!(actual == tables[deferred_count].1[..BLOCK_BYTES]);
-        assert_eq!(deferred_count == 1, AsyncContext::create(1).is_ok());
+        assert_eq!(deferred_count == 1, async_io::is_supported());
     }
 }

@@ -123,23 +123,6 @@ mod tests {
         }
     }
 
-    /// Makes `sync_file_range` fail with `error_number` on the calling thread.
-    fn inject_range_sync_error(error_number: i32) {
-        let build_instruction = |code: u32, k, jf| libc::sock_filter { code: code as u16, jt: 0, jf, k };
-        let mut filter = [
-            build_instruction(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0),
-            build_instruction(libc::BPF_JMP | libc::BPF_JEQ, libc::SYS_sync_file_range as u32, 1),
-            build_instruction(libc::BPF_RET, libc::SECCOMP_RET_ERRNO | error_number as u32, 0),
-            build_instruction(libc::BPF_RET, libc::SECCOMP_RET_ALLOW, 0),
-        ];
-        let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
-        // SAFETY: the kernel copies `program`, whose length is that of `filter`.
-        unsafe {
-            assert_eq!(libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1usize, 0usize, 0usize, 0usize), 0);
-            assert_eq!(libc::prctl(libc::PR_SET_SECCOMP, libc::SECCOMP_MODE_FILTER as usize, &raw const program), 0);
-        }
-    }
-
     #[test]
     fn test_missing_range_sync_is_tolerated_and_its_write_errors_are_not() {
         for (error_number, expected_error) in [(libc::ENOSYS, None), (libc::EIO, Some(libc::EIO))] {
@@ -147,7 +130,7 @@ mod tests {
             let files = TableFiles::open(directory.path(), 8 << 20, 0, TableIo::Buffered, Arc::default()).unwrap();
             let mut writer = TableWriter::create(files, &directory.path().join("1.sst")).unwrap();
             let write_table = move || {
-                inject_range_sync_error(error_number);
+                crate::system_call_faults::inject_error(libc::SYS_sync_file_range, error_number);
                 writer.append_data(&vec![1; STEP_BYTES + 1]).and_then(|()| writer.finish_file())
             };
             let result = std::thread::spawn(write_table).join().unwrap();

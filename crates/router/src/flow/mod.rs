@@ -28,10 +28,21 @@ use window::{Sample, Window, WindowSettings};
 
 /// The charge for a request beside its encoded size: its state here and in the API.
 const REQUEST_OVERHEAD_BYTES: u64 = 2 << 10;
+/// A call takes one credit, and one more for each such part of its encoded size.
+const CREDIT_BYTES: u64 = 8 << 10;
+/// The target for the age of calls that carry many bytes. A longer queue on a link would make Raft's heartbeats late.
+const TARGET_CALL_AGE: Duration = Duration::from_millis(250);
 /// No window has fewer credits, however many gateways share the group.
 const MIN_WINDOW_SIZE: f64 = 4.0;
-/// A request is refused after this wait for credits. One that starts just before still has time until its deadline.
-const MAX_WAIT: Duration = Duration::from_secs(2);
+/// A gateway keeps this many credits up to twice the target delay, since its groups can cause that delay by themselves.
+/// The reserve shrinks with longer delays and round trips, so that it keeps no transaction in doubt.
+const GATEWAY_RESERVE: f64 = 64.0;
+/// A leader can answer the frames of this many gateways in each round trip. With more, their waiting requests pause.
+const MAX_UNPAUSED_GATEWAY_COUNT: f64 = 64.0;
+/// A request is refused after this wait for credits, so the backlog of an overload outlasts it by no more.
+const MAX_WAIT: Duration = Duration::from_secs(1);
+/// Up to this many waiting requests are no backlog, and wait twice as long. A few contended calls can hold the credits.
+const MAX_SHORT_QUEUE_LENGTH: usize = 16;
 /// The gateway's window is adjusted at this interval, and waiting requests are checked for timeouts and new routes.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -39,36 +50,58 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 struct Flow {
     window: Window,
     queue: RequestQueue,
-    call_count: u32,
+    credit_count: u32,
     client_call_count: u32,
     call_bytes: u64,
+    /// The part of `call_bytes` that crosses the network.
+    payload_bytes: u64,
 }
 
 impl Flow {
     fn new(settings: WindowSettings) -> Self {
         let window = Window::new(settings);
         let queue = RequestQueue::default();
-        Self { window, queue, call_count: 0, client_call_count: 0, call_bytes: 0 }
+        Self { window, queue, credit_count: 0, client_call_count: 0, call_bytes: 0, payload_bytes: 0 }
     }
 
     fn has_credit(&self) -> bool {
-        self.window.has_credit(self.call_count)
+        self.window.has_credit(self.credit_count)
     }
 
-    fn create_sample(&self, queueing_delay: Duration, sent_at: MonotonicTime, reply_count: u32) -> Sample {
-        let call_count = self.call_count;
+    fn add_charge(&mut self, charge: &Charge) {
+        self.credit_count += charge.count_credits();
+        self.client_call_count += u32::from(charge.is_client_call);
+        self.call_bytes += REQUEST_OVERHEAD_BYTES + charge.payload_bytes;
+        self.payload_bytes += charge.payload_bytes;
+    }
+
+    fn remove_charge(&mut self, charge: &Charge) {
+        self.credit_count -= charge.count_credits();
+        self.client_call_count -= u32::from(charge.is_client_call);
+        self.call_bytes -= REQUEST_OVERHEAD_BYTES + charge.payload_bytes;
+        self.payload_bytes -= charge.payload_bytes;
+    }
+
+    fn create_sample(&self, queueing_delay: Duration, sent_at: MonotonicTime, returned_count: u32) -> Sample {
+        let credit_count = self.credit_count;
         let has_waiting_requests = !self.queue.is_empty();
-        Sample { queueing_delay, sent_at, reply_count, call_count, has_waiting_requests }
+        Sample { queueing_delay, sent_at, returned_count, credit_count, has_waiting_requests }
     }
 }
 
 /// The memory and the credits that one call holds.
 #[derive(Clone, Copy)]
 pub(crate) struct Charge {
-    size_bytes: u64,
+    payload_bytes: u64,
     is_client_call: bool,
     /// `None` while the call waits for its first try or for the map.
     group_id: Option<GroupId>,
+}
+
+impl Charge {
+    fn count_credits(&self) -> u32 {
+        1 + (self.payload_bytes / CREDIT_BYTES) as u32
+    }
 }
 
 /// What becomes of a request.
@@ -205,16 +238,19 @@ impl FlowControl {
         }
         self.next_tick_at = now + TICK_INTERVAL;
         let sample = self.gateway.create_sample(queueing_delay, now, u32::MAX);
-        // The reserve must not lengthen the round trips until tries time out, which would keep transactions in doubt.
         let mut settings = self.gateway_settings;
-        settings.reserved_size *= 1.0 - round_trip.div_duration_f64(MAX_ROUND_TRIP);
+        let excess = queueing_delay.div_duration_f64(2 * settings.target_delay).max(1.0);
+        let reserve = GATEWAY_RESERVE / excess.powi(3) * (1.0 - round_trip.div_duration_f64(MAX_ROUND_TRIP));
+        settings.min_size = settings.min_size.max(reserve);
         self.decrease_count += u64::from(self.gateway.window.apply_sample(settings, sample, now));
 
+        let max_wait = if self.waiting_count <= MAX_SHORT_QUEUE_LENGTH { 2 * MAX_WAIT } else { MAX_WAIT };
         let mut scan_queue = |queue: &mut RequestQueue, group_id: Option<GroupId>| {
             let has_moved = |request: &_| group_id.is_some_and(|id| !resolver.list_groups(request).contains(&id));
-            let is_stale = |pending: &PendingRequest| now >= pending.get_expiry() || has_moved(&pending.request);
+            let is_stale =
+                |pending: &PendingRequest| now >= pending.get_expiry(max_wait) || has_moved(&pending.request);
             for pending in queue.extract_requests(is_stale) {
-                let overload = pending.find_timeout(group_id, now);
+                let overload = pending.find_timeout(group_id, max_wait, now);
                 self.waiting_count -= 1;
                 self.waiting_bytes -= pending.size_bytes;
                 removed_requests.push((pending, overload));
@@ -243,11 +279,13 @@ impl FlowControl {
     }
 
     /// Adjusts the window of a call that was sent at `sent_at` to the `queueing_delay` that its reply reports.
+    /// `call_age` counts from its first try.
     pub fn observe_reply(
         &mut self,
         charge: Charge,
         result: &GroupResult,
         mut queueing_delay: Duration,
+        call_age: Duration,
         sent_at: MonotonicTime,
         now: MonotonicTime,
     ) {
@@ -258,13 +296,19 @@ impl FlowControl {
         if matches!(result, Err(GroupError::Overloaded(overload)) if overload.limit == Limit::ReplyBacklog) {
             queueing_delay = queueing_delay.max(2 * self.config.target_delay);
         }
-        let sample = flow.create_sample(queueing_delay, sent_at, 1);
+        // No node's timers show a full link. A call's age does, unless the bytes in flight are too few to explain it.
+        let reply_bytes = result.as_ref().map_or(0, |response| response.count_item_bytes() as u64);
+        let size_bytes = flow.payload_bytes + reply_bytes * u64::from(flow.client_call_count);
+        let byte_load = size_bytes as f64 / (self.group_settings.min_size * CREDIT_BYTES as f64);
+        let link_load = call_age.div_duration_f64(TARGET_CALL_AGE).min(byte_load);
+        queueing_delay = queueing_delay.max(self.config.target_delay.mul_f64(link_load));
+        let sample = flow.create_sample(queueing_delay, sent_at, charge.count_credits());
         self.decrease_count += u64::from(flow.window.apply_sample(self.group_settings, sample, now));
     }
 
-    /// Returns whether the window for `group_id` is larger than `call_count`.
-    pub fn is_within_window(&self, group_id: GroupId, call_count: u32) -> bool {
-        self.groups.get(&group_id).is_none_or(|flow| flow.window.has_credit(call_count))
+    /// Returns whether the window for `group_id` is larger than `credit_count`.
+    pub fn is_within_window(&self, group_id: GroupId, credit_count: u32) -> bool {
+        self.groups.get(&group_id).is_none_or(|flow| flow.window.has_credit(credit_count))
     }
 
     /// Returns the number of calls to `group_id` that a client waits for.
@@ -311,31 +355,25 @@ impl FlowControl {
     }
 
     pub fn create_charge(&mut self, request: &GroupRequest) -> Charge {
-        let size_bytes = if request.is_client_write() { measure_request(request) } else { REQUEST_OVERHEAD_BYTES };
-        self.gateway.call_count += 1;
-        self.gateway.call_bytes += size_bytes;
-        Charge { size_bytes, is_client_call: is_client_request(request), group_id: None }
+        let payload_bytes = if request.is_client_write() { get_encoded_bytes(request) as u64 } else { 0 };
+        let charge = Charge { payload_bytes, is_client_call: is_client_request(request), group_id: None };
+        self.gateway.add_charge(&charge);
+        charge
     }
 
     pub fn move_charge(&mut self, charge: &mut Charge, group_id: Option<GroupId>) {
         if let Some(flow) = charge.group_id.and_then(|group_id| self.groups.get_mut(&group_id)) {
-            flow.call_count -= 1;
-            flow.client_call_count -= u32::from(charge.is_client_call);
-            flow.call_bytes -= charge.size_bytes;
+            flow.remove_charge(charge);
         }
         charge.group_id = group_id;
         if let Some(group_id) = charge.group_id {
-            let flow = self.groups.entry(group_id).or_insert_with(|| Flow::new(self.group_settings));
-            flow.call_count += 1;
-            flow.client_call_count += u32::from(charge.is_client_call);
-            flow.call_bytes += charge.size_bytes;
+            self.groups.entry(group_id).or_insert_with(|| Flow::new(self.group_settings)).add_charge(charge);
         }
     }
 
     pub fn release_charge(&mut self, mut charge: Charge) {
         self.move_charge(&mut charge, None);
-        self.gateway.call_count -= 1;
-        self.gateway.call_bytes -= charge.size_bytes;
+        self.gateway.remove_charge(&charge);
     }
 }
 
@@ -345,13 +383,11 @@ fn derive_settings(config: FlowConfig, gateway_count: usize) -> (WindowSettings,
     let group_settings = WindowSettings {
         initial_size: compute_share(config.initial_credit_count).max(MIN_WINDOW_SIZE),
         min_size: compute_share(config.min_credit_count).max(MIN_WINDOW_SIZE),
-        reserved_size: compute_share(config.initial_credit_count),
         target_delay: config.target_delay,
-        pause_factor: (MIN_WINDOW_SIZE / compute_share(config.min_credit_count) - 1.0).max(0.0),
+        pause_factor: (gateway_count as f64 / MAX_UNPAUSED_GATEWAY_COUNT - 1.0).max(0.0),
     };
-    let max_call_count = (config.max_memory_bytes / REQUEST_OVERHEAD_BYTES) as f64;
-    let reserved_size = f64::from(config.initial_credit_count);
-    (WindowSettings { initial_size: max_call_count, reserved_size, ..group_settings }, group_settings)
+    let max_credit_count = (config.max_memory_bytes / REQUEST_OVERHEAD_BYTES) as f64;
+    (WindowSettings { initial_size: max_credit_count, ..group_settings }, group_settings)
 }
 
 /// Returns the memory that is charged for a request with `content`.

@@ -4,6 +4,7 @@ use super::MAX_WAIT;
 use coppicedb_protocol::{ClientRequest, GroupId, Limit, MonotonicTime, Overload, get_retry_rank};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// A client's request that has not started. It holds no intent and no credit.
 pub(crate) struct PendingRequest {
@@ -22,15 +23,21 @@ impl PendingRequest {
         Self { token, request, deadline, arrived_at: now, granted_group_ids: SmallVec::new(), size_bytes: 0 }
     }
 
-    pub(super) fn get_expiry(&self) -> MonotonicTime {
-        self.deadline.min(self.arrived_at + MAX_WAIT)
+    pub(super) fn get_expiry(&self, max_wait: Duration) -> MonotonicTime {
+        self.deadline.min(self.arrived_at + max_wait)
     }
 
     /// Returns the limit if the request has waited too long, in the queue for `group_id` or else the gateway's.
-    pub(super) fn find_timeout(&self, group_id: Option<GroupId>, now: MonotonicTime) -> Option<Overload> {
+    pub(super) fn find_timeout(
+        &self,
+        group_id: Option<GroupId>,
+        max_wait: Duration,
+        now: MonotonicTime,
+    ) -> Option<Overload> {
         let limit = if group_id.is_some() { Limit::GroupCredit } else { Limit::GatewayCredit };
-        let [wait_ms, max_wait_ms] = [now, self.get_expiry()].map(|time| (time - self.arrived_at).as_millis() as u64);
-        (now >= self.get_expiry()).then(|| Overload::new(limit, group_id, wait_ms, max_wait_ms))
+        let [wait_ms, max_wait_ms] =
+            [now, self.get_expiry(max_wait)].map(|time| (time - self.arrived_at).as_millis() as u64);
+        (now >= self.get_expiry(max_wait)).then(|| Overload::new(limit, group_id, wait_ms, max_wait_ms))
     }
 }
 

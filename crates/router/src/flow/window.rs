@@ -7,15 +7,12 @@ use std::time::Duration;
 /// A queueing delay above this fraction of the target pauses the waiting requests.
 const MIN_PAUSE_LOAD: f64 = 1.0 / 3.0;
 
-/// The sizes of a window, in calls, and its target.
+/// The sizes of a window, in credits, and its target.
 #[derive(Clone, Copy)]
 pub(super) struct WindowSettings {
     /// The window returns to this size even without demand.
     pub initial_size: f64,
     pub min_size: f64,
-    /// The window also stays above this size times (target / delay)^3. Other work can keep a node's delay above the
-    /// target however small the window is, and would otherwise starve the window's requests.
-    pub reserved_size: f64,
     pub target_delay: Duration,
     /// Waiting requests pause for this multiple of the queueing delay after a reply, and then share one frame. A node
     /// pays more for a frame than for the calls in it, and even the least windows of many gateways are too many frames.
@@ -28,9 +25,9 @@ pub(super) struct Sample {
     pub queueing_delay: Duration,
     /// When the call that brought the reading was sent.
     pub sent_at: MonotonicTime,
-    /// The number of replies for which the reading stands.
-    pub reply_count: u32,
-    pub call_count: u32,
+    /// The credits of the replies for which the reading stands.
+    pub returned_count: u32,
+    pub credit_count: u32,
     pub has_waiting_requests: bool,
 }
 
@@ -46,8 +43,8 @@ impl Window {
         Self { size: settings.initial_size, settled_at: MonotonicTime(0), paused_until: MonotonicTime(0) }
     }
 
-    pub fn has_credit(&self, call_count: u32) -> bool {
-        f64::from(call_count) < self.size.round()
+    pub fn has_credit(&self, credit_count: u32) -> bool {
+        f64::from(credit_count) < self.size.round()
     }
 
     /// Returns the time before which no waiting request starts.
@@ -61,11 +58,10 @@ impl Window {
         let previous_size = self.size;
         let load = sample.queueing_delay.div_duration_f64(settings.target_delay);
         if load <= 1.0 && (sample.has_waiting_requests || self.size < settings.initial_size) {
-            self.size += (1.0 - load) * f64::from(sample.reply_count).min(self.size);
+            self.size += (1.0 - load) * f64::from(sample.returned_count).min(self.size);
         } else if load > 1.0 && sample.sent_at >= self.settled_at {
-            let used_size = self.size.min(f64::from(sample.call_count));
-            let reserved_size = settings.reserved_size / load.powi(3);
-            self.size = (used_size / load).max(reserved_size).max(settings.min_size);
+            let used_size = self.size.min(f64::from(sample.credit_count));
+            self.size = (used_size / load).max(settings.min_size);
             self.settled_at = now + sample.queueing_delay.min(MAX_WAIT);
         }
         self.paused_until = now;

@@ -5,6 +5,7 @@
 
 mod admission;
 mod operations;
+mod preload;
 
 use crate::attempt_checks::AttemptChecks;
 use crate::calls::{Calls, Owner};

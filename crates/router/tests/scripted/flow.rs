@@ -1,8 +1,9 @@
 //! Windows, queues and the memory budget of one gateway.
 
 use crate::fixture::*;
+use coppicedb_model::{Item, WriteKind};
 use coppicedb_protocol::*;
-use coppicedb_router::{FlowConfig, RouterConfig};
+use coppicedb_router::{FlowConfig, RouterConfig, RouterMessage};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -85,7 +86,10 @@ fn run_leaders<const N: usize>(rate_per_ms: usize, leaders: [(usize, u64); N]) -
 #[test]
 fn test_goodput_holds_at_five_times_the_capacity() {
     let [(rate, max_delay_ms)] = run_leaders(20, [(4, 1)]);
-    assert!(rate == 4.0 && max_delay_ms <= 60, "rate={rate}, max_delay_ms={max_delay_ms}");
+    assert!(
+        rate == 4.0 && max_delay_ms <= 2 * FlowConfig::default().target_delay.as_millis() as u64,
+        "rate={rate}, max_delay_ms={max_delay_ms}"
+    );
 }
 
 #[test]
@@ -126,6 +130,16 @@ fn test_silent_group_gets_one_window_and_the_refusal_names_the_limit() {
 }
 
 #[test]
+fn test_long_backlog_is_refused_after_one_second() {
+    let mut fixture = create_fixture(1_000);
+    submit_writes(&mut fixture, 1, MIN_WINDOW_SIZE + 100);
+    fixture.advance_time(999);
+    assert_eq!(fixture.router.get_waiting_count(), 100);
+    fixture.advance_time(2);
+    assert_eq!(fixture.router.get_counters().get_refusal_count(Limit::GroupCredit), 100);
+}
+
+#[test]
 fn test_waiting_requests_follow_a_new_route() {
     let mut fixture = create_fixture(1_000);
     submit_writes(&mut fixture, 1, MIN_WINDOW_SIZE + 1);
@@ -137,19 +151,41 @@ fn test_waiting_requests_follow_a_new_route() {
 
 #[test]
 fn test_window_doubles_without_a_queue_and_shrinks_and_pauses_with_one() {
-    let mut fixture = create_fixture(176);
+    let mut fixture = create_fixture(256);
     submit_writes(&mut fixture, 1, 1_000);
     assert_eq!([(); 3].map(|_| answer_all(&mut fixture, &WRITTEN)), [8, 16, 32]);
     fixture.leader_delay = 2 * FlowConfig::default().target_delay;
     assert_eq!(answer_all(&mut fixture, &WRITTEN), 0);
-    fixture.advance_time(598);
+    fixture.advance_time(448);
     fixture.assert_no_request();
     fixture.advance_time(2);
     assert_eq!(
         fixture.transport.requests.len(),
         16,
-        "half the window leaves after 60 ms for every 16 gateways beyond 16"
+        "half the window leaves after 150 ms for every 64 gateways beyond 64"
     );
+}
+
+#[test]
+fn test_age_of_large_writes_shrinks_the_window_unless_they_waited_for_their_item() {
+    let item = Item::from_json(&format!(r#"{{"padding":{{"S":"{}"}}}}"#, "x".repeat(7_000))).unwrap();
+    let mut write = create_write(create_key(1, 0));
+    write.action.kind = WriteKind::Put(item);
+    let submit_puts = |fixture: &mut Fixture| {
+        (0..100).for_each(|_| fixture.submit_request(ClientRequest::Write(write.clone(), CallIdentity::new(1, 1))));
+    };
+    for (wait_ms, expected_has_waiting_requests) in [(0, true), (900, false)] {
+        let mut fixture = create_fixture(3);
+        submit_puts(&mut fixture);
+        fixture.advance_time(900);
+        for sent in std::mem::take(&mut fixture.transport.requests) {
+            let message = RouterMessage::Waited(sent.try_id, Duration::from_millis(wait_ms));
+            fixture.run_router(|router, context| router.handle_message(context, sent.node_id, message));
+            fixture.deliver_reply(&sent, WRITTEN);
+        }
+        submit_puts(&mut fixture);
+        assert_eq!(fixture.router.get_waiting_count() > 0, expected_has_waiting_requests, "wait_ms={wait_ms}");
+    }
 }
 
 #[test]
@@ -168,7 +204,7 @@ fn test_few_clients_of_a_small_cluster_never_wait() {
 #[test]
 fn test_commits_of_a_busy_gateway_take_its_credits_and_never_wait() {
     let mut fixture = create_fixture(3);
-    fixture.gateway_delay = Duration::from_millis(100);
+    fixture.gateway_delay = 3 * FlowConfig::default().target_delay;
     fixture.advance_time(1);
     fixture.submit_background_calls(2 * MIN_CREDIT_COUNT as u64);
     submit_writes(&mut fixture, 2, 1);
@@ -202,7 +238,7 @@ fn test_withheld_reply_shrinks_the_window_and_a_refused_write_does_not() {
 
 #[test]
 fn test_retries_start_first_and_then_the_oldest_unless_the_queue_is_long() {
-    for (wait_ms, expected_tokens) in [(900, [13, 12, 10, 11]), (1_100, [13, 12, 11, 10])] {
+    for (wait_ms, expected_tokens) in [(400, [13, 12, 10, 11]), (600, [13, 12, 11, 10])] {
         let mut fixture = create_fixture(1_000);
         (0..MIN_WINDOW_SIZE).for_each(|_| submit_read(&mut fixture, 0, 1));
         for (token, try_number) in [(10, 1), (11, 1), (12, 2), (13, 4)] {
@@ -275,7 +311,7 @@ fn test_pause_of_the_gateway_does_not_prolong_a_limit() {
 
 #[test]
 fn test_standing_backlog_is_served_in_arrival_order_without_a_refusal() {
-    for backlog_count in [500, 900] {
+    for backlog_count in [250, 500] {
         let mut fixture = create_fixture(3);
         for token in 0..5_000 {
             submit_read(&mut fixture, token, 1);

@@ -61,7 +61,7 @@ fn test_abort_proposal_obeys_earlier_commit() {
 #[test]
 fn test_failed_probe_decides_nothing() {
     let mut fixture = start_probing();
-    fixture.advance_time(6_000);
+    fixture.advance_time(16_000);
     assert!(fixture.transport.requests.iter().all(|sent| matches!(sent.request, GroupRequest::Probe { .. })));
     recover_key(&mut fixture, create_key(1, 0));
     assert_eq!(fixture.router.get_counters().recovery_count, 2);

@@ -80,3 +80,17 @@ fn test_late_reply_completes_a_step_of_recovery_and_no_later_call() {
     assert_eq!(fixture.router.get_call_count(), 1, "the release is in flight");
     assert_eq!(fixture.take_released_keys(), [create_key(1, 0)]);
 }
+
+#[test]
+fn test_recovery_on_a_slow_cluster_waits_for_a_slower_group() {
+    let mut fixture = create_large_fixture();
+    run_slow_reads(&mut fixture, 1_000);
+    fixture.advance_time(6_000);
+    fixture.transport.requests.clear();
+    recover_attempt(&mut fixture);
+    let first_try = fixture.take_request(LEDGER_GROUP);
+    fixture.advance_time(5_300);
+    fixture.assert_no_request();
+    fixture.deliver_reply(&first_try, Ok(GroupResponse::Status(AttemptStatus::Committed(Timestamp(40)))));
+    assert_eq!(fixture.take_released_keys(), [create_key(1, 0)]);
+}

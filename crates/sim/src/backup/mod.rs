@@ -58,7 +58,11 @@ impl BackupCheck {
     }
 
     async fn start_backup(&self, retention_seconds: u64) -> Result<()> {
-        self.execute_request(Request::BackupStart { destination: build_location(), retention_seconds }).await?;
+        self.execute_request(Request::BackupStart {
+            destination: build_location(),
+            retention_seconds: Some(retention_seconds),
+        })
+        .await?;
         Ok(())
     }
 
@@ -95,13 +99,22 @@ impl BackupCheck {
         }
     }
 
+    /// Checks that the status reports `time`, which a restore has refused, as a part of a gap.
+    async fn check_gap(&self, time: u64) -> Result<()> {
+        let gaps = self.wait_for_backup(|_| true).await?.gaps;
+        ensure!(gaps.iter().any(|gap| gap.contains(&time)), "time={time} is refused, and is not in gaps={gaps:?}");
+        self.simulation.count_branch("gap reported");
+        Ok(())
+    }
+
     /// Checks a restore of the first restorable second from `time` on.
     async fn check_restore(&self, mut time: u64, table_suffix: &str) -> Result<()> {
         let job = loop {
             match self.restore_tables(Some(time), table_suffix).await? {
                 Some(job) => break job,
-                None => time += 1,
+                None => self.check_gap(time).await?,
             }
+            time += 1;
         };
         ensure!(job.time == Some(time), "a restore of time={time} gave restored_time={:?}", job.time);
         let name = format!("{TABLE_NAME}{table_suffix}");

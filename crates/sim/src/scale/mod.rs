@@ -4,6 +4,7 @@
 
 mod disturbances;
 mod monitor;
+mod surge;
 mod traffic;
 
 use std::rc::Rc;
@@ -21,6 +22,7 @@ use fastrand::Rng;
 
 use self::disturbances::Disturbance;
 use self::monitor::{Monitor, RESOLUTION_TIMEOUT, count_in_doubt_transactions};
+use self::surge::Surge;
 use self::traffic::{SMALL_LEAF_TABLE_NAME, Traffic};
 use crate::SeedReport;
 use crate::operator::POLL_INTERVAL;
@@ -38,6 +40,14 @@ const PHASE_TIMEOUT: Duration = Duration::from_secs(150);
 const OVERLOAD_LEAD_DURATION: Duration = Duration::from_secs(10);
 /// The duration of a fault, and of the observation after it.
 const FAULT_DURATION: Duration = Duration::from_secs(15);
+/// The item caches of all nodes, which reserve most of their memory at the start.
+const MAX_TOTAL_CACHE_BYTES: u64 = 2 << 30;
+/// The size of the items for which those of a surge stand.
+const REAL_ITEM_BYTES: u16 = 2_000;
+/// The CPU time of sending or receiving such an item. A leader does that three times, so it serves 6,000 writes/s.
+const ITEM_TRANSFER_COST: Duration = Duration::from_micros(40);
+/// The bytes that a write takes in a frame beside its item's padding.
+const WRITE_OVERHEAD_BYTES: u32 = 200;
 
 /// A phase that can be left out. Phases run in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -97,7 +107,7 @@ pub struct ScaleOptions {
     /// The percentage of pairs of machines whose first packet takes 0.5 to 4 s.
     #[arg(long, default_value_t = 10)]
     pub slow_connection_percent: u8,
-    /// Also cuts the links from 2% of the machines to half of the others before the cluster is founded.
+    /// Also cuts the links from 2% of the machines to half of the others before the cluster is bootstrapped.
     #[arg(long)]
     pub partition_at_start: bool,
     /// The phases to leave out.
@@ -109,6 +119,25 @@ pub struct ScaleOptions {
     /// Seconds for which each disturbance lasts.
     #[arg(long, default_value_t = 10)]
     pub disturbance_seconds: u16,
+    /// The surges of writes to offer before the disturbances, one after another.
+    #[arg(long, value_delimiter = ',')]
+    pub surges: Vec<Surge>,
+    /// Seconds for which each surge lasts.
+    #[arg(long, default_value_t = 20)]
+    pub surge_seconds: u16,
+    /// Writes per second of a surge for each machine.
+    #[arg(long, default_value_t = 125)]
+    pub surge_write_rate: u16,
+    /// Gives a surge items of this size, and charges CPU time for every byte sent or received. An item stands for one
+    /// of 2 KB, to save memory: the cost of a byte, the migration rate, chunks and the log are in proportion.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub surge_item_bytes: Option<u16>,
+    /// Microseconds that a frame typically takes between two machines.
+    #[arg(long, default_value_t = 500)]
+    pub network_latency_us: u32,
+    /// Seconds between two lines of measurements.
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(1..))]
+    pub report_seconds: u16,
     /// Determines the run.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -120,7 +149,8 @@ pub fn run_scale(options: ScaleOptions, print_line: impl Fn(&str) + 'static) -> 
     let profile = build_profile(&options, &mut rng);
     run_simulation(profile, rng, |simulation| async move {
         let monitor = Rc::new(Monitor::new(simulation.clone(), Box::new(print_line)));
-        let _reports = simulation.spawn_task(Rc::clone(&monitor).print_periodically());
+        let report_interval = Duration::from_secs(options.report_seconds.into());
+        let _reports = simulation.spawn_task(Rc::clone(&monitor).print_periodically(report_interval));
         let _checks = simulation.spawn_task(Rc::clone(&monitor).check_intent_ages());
         Scenario { simulation, monitor, options }.run_phases().await
     })
@@ -130,29 +160,42 @@ fn build_profile(options: &ScaleOptions, rng: &mut Rng) -> Profile {
     let mut settings = ClusterSettings::default();
     settings.split_limits.write_rate = options.split_write_rate.unwrap_or(2 * u32::from(options.write_rate));
     settings.split_limits.read_rate = 3 * settings.split_limits.write_rate;
+    let mut partition = PartitionConfig::default();
+    let mut storage = StorageConfig::from_memory_budget(64 << 20);
+    let mut hardware = Hardware {
+        frame_cost: Duration::from_micros(options.frame_cost_us.into()),
+        byte_cost: Duration::from_nanos(300),
+        transfer_byte_cost: Duration::ZERO,
+        request_cost: Duration::from_micros(100),
+        slow_connection_percent: options.slow_connection_percent,
+    };
+    if let Some(item_bytes) = options.surge_item_bytes {
+        let scale_size = |size_bytes: u64| size_bytes * u64::from(item_bytes) / u64::from(REAL_ITEM_BYTES);
+        settings.migration_rate = scale_size(settings.migration_rate);
+        partition.chunk_size_bytes = scale_size(partition.chunk_size_bytes as u64) as usize;
+        storage.checkpoint_log_bytes = scale_size(storage.checkpoint_log_bytes);
+        hardware.byte_cost = Duration::ZERO;
+        hardware.transfer_byte_cost = ITEM_TRANSFER_COST / (u32::from(item_bytes) + WRITE_OVERHEAD_BYTES);
+    }
+    let cache_bytes = storage.cache_bytes.min(MAX_TOTAL_CACHE_BYTES / u64::from(options.nodes));
     Profile {
         machine_count: options.nodes.into(),
         gateway_only_count: 0,
         max_shard_count: 1,
         max_join_address_count: JOIN_ADDRESS_COUNT,
-        hardware: Hardware {
-            frame_cost: Duration::from_micros(options.frame_cost_us.into()),
-            byte_cost: Duration::from_nanos(300),
-            request_cost: Duration::from_micros(100),
-            slow_connection_percent: options.slow_connection_percent,
-        },
+        hardware,
         topology: Topology::with_separate_hosts(ZONE_COUNT),
-        network_latency: Duration::from_micros(500),
+        network_latency: Duration::from_micros(options.network_latency_us.into()),
         disk_latency: Duration::from_millis(1),
         turn_delay: Duration::ZERO,
         has_clock_skew: false,
         retry_percent: 0,
         settings,
-        partition: PartitionConfig::default(),
+        partition,
         replica: ReplicaConfig::default(),
         router: RouterConfig::default(),
         batching: BatchingConfig::default(),
-        storage: StorageConfig { segment_bytes: 256 << 10, ..StorageConfig::from_memory_budget(64 << 20) },
+        storage: StorageConfig { segment_bytes: 256 << 10, cache_bytes, ..storage },
         ..Profile::generate(rng)
     }
 }
@@ -172,6 +215,9 @@ impl Scenario {
         let traffic = Traffic::create_tables(simulation.clone(), Rc::clone(&self.monitor), &self.options).await?;
         let requests = simulation.spawn_task(Rc::clone(&traffic).send_requests());
         self.observe_cluster("cold tables", Duration::from_secs(self.options.load_seconds.into())).await;
+        for &surge in &self.options.surges {
+            self.run_surge(surge, &traffic).await?;
+        }
         for &disturbance in &self.options.disturbances {
             self.run_disturbance(disturbance, &traffic).await?;
         }

@@ -13,7 +13,6 @@ use coppicedb_protocol::{GroupId, MonotonicTime, NodeState};
 use crate::simulation::Simulation;
 use crate::world::{Usage, World};
 
-const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// The promised limit of the time for which a transaction is in doubt.
 pub(super) const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(30);
 const AGE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -44,6 +43,21 @@ fn format_spread(values: impl Iterator<Item = f64>) -> String {
 
 pub(super) fn iterate_nodes(world: &World) -> impl Iterator<Item = &Node> {
     world.machines.iter().filter_map(|machine| Some(machine.process.as_ref()?.get_node()))
+}
+
+fn list_led_write_rates(world: &World) -> Vec<f64> {
+    let sum_write_rates = |node: &Node| -> f64 {
+        node.iterate_partition_leaders().map(|(_, _, leader)| leader.get_load(MonotonicTime(0)).write_rate).sum()
+    };
+    iterate_nodes(world).map(sum_write_rates).collect()
+}
+
+/// Counts the nodes that lead more writes than 1.5 times the mean plus one leaf's limit, as the load test does.
+pub(super) fn count_hot_nodes(world: &World) -> usize {
+    let rates = list_led_write_rates(world);
+    let mean_rate = rates.iter().sum::<f64>() / rates.len() as f64;
+    let max_rate = 1.5 * mean_rate + f64::from(world.profile.settings.split_limits.write_rate);
+    rates.iter().filter(|&&rate| rate > max_rate).count()
 }
 
 /// Counts a transaction once for each group that holds it in doubt.
@@ -79,11 +93,11 @@ impl Monitor {
     }
 
     /// Runs until it is canceled.
-    pub async fn print_periodically(self: Rc<Self>) {
+    pub async fn print_periodically(self: Rc<Self>, report_interval: Duration) {
         loop {
-            let due = self.interval.borrow().started_at + REPORT_INTERVAL;
+            let due = self.interval.borrow().started_at + report_interval;
             self.simulation.sleep_until(due).await;
-            if self.interval.borrow().started_at + REPORT_INTERVAL == due {
+            if self.interval.borrow().started_at + report_interval == due {
                 self.print_report();
             }
         }
@@ -146,7 +160,8 @@ fn format_state(world: &World) -> String {
     let leaf_counts: Vec<u32> = iterate_nodes(world).map(count_leaves).collect();
     format!(
         "version={} nodes={} down={down_count} groups={}/{} elections={} transfers={} snapshots={} leaves={} \
-         nodes_with_leaves={} migrations={} routes={} connections={} detours={} in_doubt={}",
+         nodes_with_leaves={} led_writes/s={} hot_nodes={} migrations={} routes={} connections={} detours={} \
+         in_doubt={}",
         map.version,
         map.nodes.len(),
         map.groups.values().filter(|group| group.is_active).count(),
@@ -156,6 +171,8 @@ fn format_state(world: &World) -> String {
         sum_metric(|metrics| metrics.replica.installed_snapshot_count),
         leaf_counts.iter().sum::<u32>(),
         leaf_counts.iter().filter(|&&count| count > 0).count(),
+        format_spread(list_led_write_rates(world).into_iter()),
+        count_hot_nodes(world),
         sum_metric(|metrics| metrics.partition.migration_count),
         format_spread(metrics.iter().map(|metrics| metrics.route_count as f64)),
         format_spread((0..world.machines.len()).map(|index| world.network.count_connections(index) as f64)),

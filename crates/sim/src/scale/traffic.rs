@@ -46,6 +46,7 @@ pub(super) struct Traffic {
     /// Their clients keep sending requests, which the latency percentiles omit.
     slow_gateways: RefCell<Vec<MachineIndex>>,
     served_count: Cell<u64>,
+    failure_count: Cell<u64>,
     acknowledged_keys: RefCell<BTreeSet<Key>>,
 }
 
@@ -72,6 +73,7 @@ impl Traffic {
             has_large_requests: Cell::new(false),
             slow_gateways: RefCell::default(),
             served_count: Cell::new(0),
+            failure_count: Cell::new(0),
             acknowledged_keys: RefCell::default(),
         }))
     }
@@ -92,16 +94,38 @@ impl Traffic {
         self.served_count.get()
     }
 
+    pub fn get_failure_count(&self) -> u64 {
+        self.failure_count.get()
+    }
+
+    pub fn get_default_table_id(&self) -> TableId {
+        self.table_ids[0]
+    }
+
+    pub fn get_time(&self) -> Duration {
+        self.simulation.get_time()
+    }
+
     /// Runs until it is canceled.
     pub async fn send_requests(self: Rc<Self>) {
+        let get_rate = |traffic: &Self| traffic.request_rate * f64::from(traffic.rate_factor.get());
+        self.send_open_loop(get_rate, Self::build_request).await
+    }
+
+    /// Sends `get_rate` requests a second through random gateways, until it is canceled.
+    pub async fn send_open_loop(
+        self: Rc<Self>,
+        get_rate: impl Fn(&Self) -> f64,
+        build_request: impl Fn(&Self, &mut Rng) -> ClientRequest,
+    ) {
         let mut rng = self.simulation.fork_rng();
         let mut due_count = 0.0;
         loop {
-            due_count += self.request_rate * f64::from(self.rate_factor.get()) * BURST_INTERVAL.as_secs_f64();
+            due_count += get_rate(&self) * BURST_INTERVAL.as_secs_f64();
             while due_count >= 1.0 {
                 due_count -= 1.0;
                 let traffic = Rc::clone(&self);
-                let request = self.build_request(&mut rng);
+                let request = build_request(&self, &mut rng);
                 let machine = self.choose_running_machine(&mut rng);
                 self.simulation.spawn_task(async move { traffic.execute_request(machine, request).await }).forget();
             }
@@ -152,6 +176,7 @@ impl Traffic {
         let started_at = self.simulation.get_time();
         let write_count = written_keys.len();
         if !matches!(self.send_request(machine, request).await, Some(Ok(_))) {
+            self.failure_count.update(|count| count + 1);
             return self.monitor.record_failure();
         }
         let is_timed = !self.slow_gateways.borrow().contains(&machine);

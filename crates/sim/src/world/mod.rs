@@ -59,7 +59,7 @@ pub(crate) struct World {
     pub lost_node_ids: BTreeSet<NodeId>,
     /// The run ends when this count reaches zero.
     pub running_check_count: usize,
-    profile: Rc<Profile>,
+    pub profile: Rc<Profile>,
     events: BTreeMap<(Duration, u64), Event>,
     last_id: u64,
     /// The highest term in which each data group has served.

@@ -34,6 +34,7 @@ pub(crate) struct Usage {
 struct Turn {
     started_at: Instant,
     received_count: u32,
+    received_bytes: u32,
     charged_bytes: u32,
     request_count: u32,
 }
@@ -47,10 +48,11 @@ impl Usage {
     pub(super) fn begin_turn(&mut self, inputs: &[Input]) {
         let received_count = inputs.iter().filter(|input| matches!(input, Input::Frame(..))).count() as u32;
         let request_count = inputs.iter().filter(|input| matches!(input, Input::Request { .. })).count() as u32;
-        let get_size =
-            |input: &Input| if let Input::Frame(_, bytes) = input { bytes.len().min(MAX_CHARGED_BYTES) } else { 0 };
-        let charged_bytes = inputs.iter().map(get_size).sum::<usize>() as u32;
-        self.turn = Some(Turn { started_at: Instant::now(), charged_bytes, received_count, request_count });
+        let sizes = inputs.iter().map(|input| if let Input::Frame(_, bytes) = input { bytes.len() } else { 0 });
+        let received_bytes = sizes.clone().sum::<usize>() as u32;
+        let charged_bytes = sizes.map(|size_bytes| size_bytes.min(MAX_CHARGED_BYTES)).sum::<usize>() as u32;
+        self.turn =
+            Some(Turn { started_at: Instant::now(), received_bytes, charged_bytes, received_count, request_count });
     }
 
     /// Returns the modelled duration of the turn.
@@ -61,16 +63,18 @@ impl Usage {
         hardware: &Hardware,
         slowdown: u32,
     ) -> Duration {
-        let Turn { started_at, charged_bytes, received_count, request_count } =
+        let Turn { started_at, received_bytes, charged_bytes, received_count, request_count } =
             self.turn.take().expect("the turn has begun");
         let host_time = started_at.elapsed();
         self.host_time += host_time;
         self.max_host_turn_time = self.max_host_turn_time.max(host_time);
         self.frame_count += u64::from(received_count) + output.frames.len() as u64;
-        self.sent_bytes += output.frames.iter().map(|(_, frame)| frame.len() as u64).sum::<u64>();
+        let sent_bytes = output.frames.iter().map(|(_, frame)| frame.len() as u32).sum::<u32>();
+        self.sent_bytes += u64::from(sent_bytes);
         let frame_time = hardware.frame_cost * (received_count + output.frames.len() as u32);
-        let duration =
-            (frame_time + hardware.byte_cost * charged_bytes + hardware.request_cost * request_count) * slowdown;
+        let byte_time =
+            hardware.byte_cost * charged_bytes + hardware.transfer_byte_cost * (received_bytes + sent_bytes);
+        let duration = (frame_time + byte_time + hardware.request_cost * request_count) * slowdown;
         self.busy_time += duration;
         self.busy_until = now + duration;
         duration

@@ -188,6 +188,11 @@ impl Engine for MemoryDisk {
 
     fn get_status(&self) -> Result<EngineStatus, StorageError> {
         let state = self.0.lock();
-        Ok(EngineStatus { used_bytes: state.image.engine.size_bytes, is_cold: state.is_cold, ..Default::default() })
+        Ok(EngineStatus {
+            used_bytes: state.image.engine.size_bytes,
+            is_cold: state.is_cold,
+            is_backlogged: state.is_backlogged,
+            ..Default::default()
+        })
     }
 }

@@ -32,6 +32,7 @@ struct DiskState {
     rng: fastrand::Rng,
     capacity_bytes: u64,
     is_cold: bool,
+    is_backlogged: bool,
     /// Writes and syncs that succeed before all of them fail.
     remaining_operation_count: Option<u64>,
 }
@@ -67,6 +68,7 @@ impl MemoryDisk {
             rng: fastrand::Rng::with_seed(seed),
             capacity_bytes: 1 << 40,
             is_cold: false,
+            is_backlogged: false,
             remaining_operation_count: None,
         })))
     }
@@ -122,6 +124,11 @@ impl MemoryDisk {
     /// Sets whether the engine reports that its reads wait for the disk. The owner must then run the prefetch jobs.
     pub fn set_cold(&self, is_cold: bool) {
         self.0.lock().is_cold = is_cold;
+    }
+
+    /// Sets whether the engine reports that its compaction is behind.
+    pub fn set_backlogged(&self, is_backlogged: bool) {
+        self.0.lock().is_backlogged = is_backlogged;
     }
 
     /// Returns the space that the log and the engine occupy.

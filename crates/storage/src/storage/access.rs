@@ -35,6 +35,11 @@ impl Storage {
         self.cache.preload_entries(keys);
     }
 
+    /// Makes the next writes of `keys` to the write buffer faster. It changes nothing.
+    pub fn preload_buffer_entries<'a>(&'a self, keys: impl Iterator<Item = (SpaceId, &'a [u8])>) {
+        self.layers.active.preload_entries(keys);
+    }
+
     /// Like [`Self::get`], for a value that is read once. It does not make `space` a cached one.
     pub fn get_uncached(&mut self, space: SpaceId, key: &[u8]) -> Option<Bytes> {
         let buffered = self.layers.get_buffered(space, key).map(Option::<&Bytes>::cloned);

@@ -1,7 +1,7 @@
 //! Back-pressure and statistics.
 
 use crate::config::compute_usual_buffer_bytes;
-use crate::{BackgroundStatistics, Storage, StorageError};
+use crate::{BackgroundStatistics, ScanPriority, Storage, StorageError};
 
 /// The item cache keeps this fraction of its capacity, since a prefetched value must stay until its request runs.
 const MIN_CACHE_DIVISOR: u64 = 16;
@@ -9,6 +9,8 @@ const MIN_CACHE_DIVISOR: u64 = 16;
 const BUSY_DISK_TICK_PERIOD: u64 = 6;
 /// With more unfinished prefetches at a tick, requests queue for the disk or for a CPU, and bulk work yields.
 const MAX_UNQUEUED_PREFETCH_COUNT: usize = 32;
+/// A snapshot yields only above this many, since a node that leads a lost node's groups stays busy until it has ended.
+const MAX_PREFETCH_COUNT_BESIDE_SNAPSHOT: usize = 96;
 
 /// Whether the node should admit client writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -97,12 +99,20 @@ impl Storage {
         let is_buffer_filling = self.layers.active.get_size_bytes() as u64 > self.config.write_buffer_bytes / 4 * 3;
         (self.pending_checkpoint.is_some() && is_buffer_filling)
             || self.engine_status.is_near_backlog
-            || self.is_disk_busy()
+            || self.should_yield(ScanPriority::Snapshot)
     }
 
-    pub(super) fn is_disk_busy(&self) -> bool {
-        (self.engine_status.is_disk_busy || self.prefetches.is_queueing)
-            && !self.uncheckpointed_tick_count.is_multiple_of(BUSY_DISK_TICK_PERIOD)
+    pub(super) fn are_reads_queueing(&self) -> bool {
+        self.prefetches.sampled_job_count > MAX_UNQUEUED_PREFETCH_COUNT
+    }
+
+    pub(super) fn should_yield(&self, priority: ScanPriority) -> bool {
+        let is_busy = match priority {
+            ScanPriority::Background => self.engine_status.is_disk_busy || self.are_reads_queueing(),
+            ScanPriority::Snapshot => self.prefetches.sampled_job_count > MAX_PREFETCH_COUNT_BESIDE_SNAPSHOT,
+            ScanPriority::Urgent => false,
+        };
+        is_busy && !self.uncheckpointed_tick_count.is_multiple_of(BUSY_DISK_TICK_PERIOD)
     }
 
     /// Returns the counters and current sizes. Disk figures are as of the last tick.
@@ -150,7 +160,7 @@ impl Storage {
     }
 
     pub(super) fn sample_waits(&mut self) {
-        self.prefetches.is_queueing = self.prefetches.pending_job_count > MAX_UNQUEUED_PREFETCH_COUNT;
+        self.prefetches.sampled_job_count = self.prefetches.pending_job_count;
         self.counters.prefetch_tick_count += self.prefetches.pending_job_count as u64;
         self.counters.log_stall_tick_count += u64::from(self.is_log_behind());
         self.counters.checkpoint_stall_tick_count += u64::from(self.is_checkpoint_behind());

@@ -17,7 +17,7 @@ use bytes::Bytes;
 pub use damage::{DamageId, DamagedRange};
 pub use health::{StorageHealth, StorageStatistics};
 pub use open::{Opened, Recovery};
-pub use prefetch::{PrefetchJob, PrefetchTag, ScanExtent};
+pub use prefetch::{PrefetchJob, PrefetchTag, ScanExtent, ScanPriority};
 
 use crate::cache::ItemCache;
 use crate::checkpoint::{CheckpointMetadata, CheckpointTask};
@@ -265,6 +265,7 @@ impl Storage {
         self.engine.report_load(WriteLoad {
             log_bytes: self.log_progress.written_bytes,
             client_prefetch_count: self.prefetches.tagged_job_count,
+            are_reads_queueing: self.are_reads_queueing(),
             checkpoint_backlog,
         });
         self.refresh_status();

@@ -66,7 +66,7 @@ impl Storage {
                 let checkpoint = CheckpointMetadata::decode(metadata.clone())?;
                 // Log records have no version, so an older release must refuse the disk before the first new one.
                 if !CheckpointMetadata::has_current_format(&metadata) {
-                    engine.write_checkpoint(&WriteBuffer::default(), &checkpoint.encode())?;
+                    engine.replace_metadata(&checkpoint.encode())?;
                 }
                 checkpoint
             }

@@ -14,13 +14,11 @@ use smallvec::SmallVec;
 
 use super::EventKind;
 use crate::engine_copy::EngineCopy;
-use crate::key_list::{RangeCollector, RangeEntries};
-use crate::{Engine, SpaceId, Storage, StorageError, StorageEvent, Visitor};
+use crate::key_list::{MAX_KEY_COUNT, MAX_VALUE_BYTES, RangeCollector, RangeEntries, find_shared_position};
+use crate::{Engine, ReadAhead, SpaceId, Storage, StorageError, StorageEvent, Visitor};
 
 /// With this many jobs outstanding, callers read for themselves.
 const MAX_PENDING_JOB_COUNT: usize = 4_096;
-/// A long scan is prefetched in windows of this many of its steps.
-const WINDOW_STEP_COUNT: usize = 8;
 const MAX_WINDOW_COUNT: usize = 32;
 /// The copies of windows take at most this much memory, or half a write buffer.
 const MAX_COPIED_BYTES: u64 = 32 << 20;
@@ -40,6 +38,17 @@ pub struct ScanExtent {
     pub direction: Direction,
     pub max_entry_count: usize,
     pub max_size_bytes: usize,
+}
+
+/// When a long scan yields to requests.
+#[derive(Clone, Copy, Debug)]
+pub enum ScanPriority {
+    /// While their reads queue, or background work exceeds its share of the disk.
+    Background,
+    /// Only while many of their reads queue.
+    Snapshot,
+    /// Never.
+    Urgent,
 }
 
 enum Target {
@@ -94,34 +103,41 @@ impl PrefetchJob {
                     .retain_mut(|(_, value)| results.next().and_then(Result::ok).map(|found| *value = found).is_some());
             }
             Target::Range(extent, entries) => {
-                let mut collector = RangeCollector::new(&extent.range);
-                let mut entry_count = 0;
-                let mut size_bytes = 0;
-                let mut visit = |key: &[u8], value: &[u8]| {
-                    entry_count += 1;
-                    size_bytes += value.len();
-                    let is_complete = entry_count >= extent.max_entry_count || size_bytes >= extent.max_size_bytes;
-                    collector.add_entry(key, value, !is_complete)
-                };
-                // The caller's step reads no file, so it gets further with the same work.
-                let max_work = self.max_step_work.saturating_mul(2);
-                let result = self.engine.scan_step(self.space, &extent.range, extent.direction, max_work, &mut visit);
-                let is_complete = result.is_ok_and(|step| step.pause_key.is_none());
-                *entries = collector.into_entries(extent.direction).filter(|_| is_complete);
+                *entries = read_short_range(&*self.engine, self.space, extent)
+                    .or_else(|| scan_extent(&*self.engine, self.space, extent, self.max_step_work));
             }
             Target::Window(range, step_bytes, copy) => {
-                let engine = &*self.engine;
-                let step_work = self.max_step_work;
-                let [max_bytes, max_work] =
-                    [*step_bytes, step_work].map(|limit| limit.saturating_mul(WINDOW_STEP_COUNT));
                 let copy = copy.insert(EngineCopy::new(self.space, &range.start));
-                let last_key = copy.read_ahead(engine, &range.end, max_bytes, max_work);
-                copy.read_ahead(engine, &range.end, *step_bytes, step_work);
-                range.end = last_key;
+                range.end = copy.read_window(&*self.engine, &range.end, *step_bytes, self.max_step_work);
             }
         }
         StorageEvent(EventKind::Prefetched(Box::new(self)))
     }
+}
+
+/// Returns the entries of `extent` from one read, if its scan will need all of them and they can be cached.
+fn read_short_range(engine: &dyn Engine, space: SpaceId, extent: &ScanExtent) -> Option<RangeEntries> {
+    find_shared_position(&extent.range).filter(|_| extent.max_entry_count > MAX_KEY_COUNT)?;
+    let mut collector = RangeCollector::new(&extent.range);
+    let size = ReadAhead { max_bytes: 2 * extent.max_size_bytes.min(MAX_VALUE_BYTES), may_pause: false };
+    engine.read_range(space, &extent.range, size, &mut |key, value| collector.add_entry(key, value, true))?;
+    collector.into_entries(Direction::Forward)
+}
+
+/// Brings the blocks of `extent` into the engine's cache. Returns the entries of its range if they can be cached.
+fn scan_extent(engine: &dyn Engine, space: SpaceId, extent: &ScanExtent, max_step_work: usize) -> Option<RangeEntries> {
+    let mut collector = RangeCollector::new(&extent.range);
+    let mut entry_count = 0;
+    let mut size_bytes = 0;
+    let mut visit = |key: &[u8], value: &[u8]| {
+        entry_count += 1;
+        size_bytes += value.len();
+        let is_complete = entry_count >= extent.max_entry_count || size_bytes >= extent.max_size_bytes;
+        collector.add_entry(key, value, !is_complete)
+    };
+    // The caller's step reads no file, so it gets further with the same work.
+    let step = engine.scan_step(space, &extent.range, extent.direction, max_step_work.saturating_mul(2), &mut visit);
+    collector.into_entries(extent.direction).filter(|_| step.is_ok_and(|step| step.pause_key.is_none()))
 }
 
 /// A part of a long scan.
@@ -132,16 +148,14 @@ struct Window {
     last_key: Option<Key>,
     /// A step has run in it.
     is_used: bool,
-    /// Its copy is discarded by the next checkpoint.
-    checkpoint_count: u64,
 }
 
 #[derive(Default)]
 pub(super) struct Prefetches {
     new_jobs: Vec<PrefetchJob>,
     pub pending_job_count: usize,
-    /// Many jobs were pending at the last tick.
-    pub is_queueing: bool,
+    /// The pending jobs at the last tick.
+    pub sampled_job_count: usize,
     /// The jobs so far for which a request waited.
     pub tagged_job_count: u64,
     finished_tags: VecDeque<PrefetchTag>,
@@ -193,23 +207,20 @@ impl Storage {
 
     /// Returns whether the next step of a long forward scan, about `step_bytes` from the start of `range`, should run
     /// now. If not, that step is being prefetched or the disk is busy, and the caller asks again later.
-    pub fn prepare_scan_step(&mut self, space: SpaceId, range: &KeyRange, step_bytes: usize) -> bool {
-        self.prepare_window(space, range, step_bytes, self.is_disk_busy())
-    }
-
-    /// Like [`Self::prepare_scan_step`], for a scan that does not yield to a busy disk.
-    pub fn prepare_urgent_scan_step(&mut self, space: SpaceId, range: &KeyRange, step_bytes: usize) -> bool {
-        self.prepare_window(space, range, step_bytes, false)
-    }
-
-    fn prepare_window(&mut self, space: SpaceId, range: &KeyRange, step_bytes: usize, should_yield: bool) -> bool {
+    pub fn prepare_scan_step(
+        &mut self,
+        space: SpaceId,
+        range: &KeyRange,
+        step_bytes: usize,
+        priority: ScanPriority,
+    ) -> bool {
         if !self.should_prefetch() || range.is_empty() {
             return true;
         }
+        let should_yield = self.should_yield(priority);
         let windows = &mut self.prefetches.windows;
-        let checkpoint_count = self.counters.checkpoint_count;
         // A window without its copy still permits one step, so that frequent checkpoints cannot stop a scan.
-        windows.retain(|window| !window.is_used || window.checkpoint_count == checkpoint_count);
+        windows.retain(|window| !window.is_used || self.layers.copies.find_copy(window.space, &window.start).is_some());
         let is_covering = |window: &&mut Window| {
             window.space == space
                 && (&window.start..=window.last_key.as_ref().unwrap_or(&window.start)).contains(&&range.start)
@@ -229,13 +240,7 @@ impl Storage {
         {
             return true;
         }
-        windows.push_back(Window {
-            space,
-            start: range.start.clone(),
-            last_key: None,
-            is_used: false,
-            checkpoint_count,
-        });
+        windows.push_back(Window { space, start: range.start.clone(), last_key: None, is_used: false });
         self.add_prefetch_job(space, Target::Window(range.clone(), step_bytes, None), None);
         false
     }
@@ -263,7 +268,6 @@ impl Storage {
                 let is_match = |window: &&mut Window| window.space == job.space && window.start == range.start;
                 for window in self.prefetches.windows.iter_mut().filter(is_match) {
                     window.last_key = Some(range.end.clone());
-                    window.checkpoint_count = job.checkpoint_count;
                 }
                 if let Some(copy) = copy.filter(|_| !is_outdated) {
                     self.layers

@@ -63,5 +63,5 @@ fn test_cache_shrinks_over_several_ticks_and_keeps_a_minimum() {
         storage.handle_tick();
         storage.get_statistics().cache_bytes as f64 / LARGE_CACHE_BYTES as f64
     });
-    assert!(shares[0] > 0.8 && (0.06..=0.0625).contains(&shares[29]), "shares={shares:?}");
+    assert!(shares[0] > 0.7 && (0.06..=0.0625).contains(&shares[29]), "shares={shares:?}");
 }

@@ -3,7 +3,7 @@
 use coppicedb_model::{Direction, Key, KeyRange};
 use coppicedb_storage::memory::MemoryDisk;
 use coppicedb_storage::model_check::{StoreModel, generate_range};
-use coppicedb_storage::{Opened, PrefetchJob, ScanExtent, SpaceId, Storage, StorageConfig};
+use coppicedb_storage::{Opened, PrefetchJob, ScanExtent, ScanPriority, SpaceId, Storage, StorageConfig};
 
 use crate::{complete_checkpoint, create_config};
 
@@ -54,10 +54,14 @@ fn test_long_scan_waits_once_for_each_window() {
         let range = KeyRange { start: vec![index].into(), ..KeyRange::ALL };
         let is_window_start = index % 8 == 0;
         for _ in 0..2 {
-            assert_eq!(opened.storage.prepare_scan_step(SpaceId(1), &range, 100), !is_window_start, "index={index}");
+            assert_eq!(
+                opened.storage.prepare_scan_step(SpaceId(1), &range, 100, ScanPriority::Background),
+                !is_window_start,
+                "index={index}"
+            );
         }
         assert_eq!(run_prefetch_jobs(&mut opened.storage), usize::from(is_window_start));
-        assert!(opened.storage.prepare_scan_step(SpaceId(1), &range, 100));
+        assert!(opened.storage.prepare_scan_step(SpaceId(1), &range, 100, ScanPriority::Background));
     }
 }
 
@@ -67,7 +71,7 @@ fn test_scans_that_outnumber_the_windows_all_run() {
     let mut waiting_spaces: Vec<_> = (1..=100).map(SpaceId).collect();
     for _ in 0..10 {
         waiting_spaces.retain(|&space| {
-            let can_run = opened.storage.prepare_scan_step(space, &KeyRange::ALL, 100);
+            let can_run = opened.storage.prepare_scan_step(space, &KeyRange::ALL, 100, ScanPriority::Background);
             run_prefetch_jobs(&mut opened.storage);
             !can_run
         });
@@ -205,7 +209,12 @@ fn test_windows_change_no_result_across_writes_and_checkpoints() {
             2 => model.check_contents(storage),
             3..6 => events.drain(..).for_each(|event| storage.handle_event(event)),
             _ => {
-                storage.prepare_scan_step(SpaceId(rng.u64(..4)), &generate_range(&mut rng), rng.usize(1..20));
+                storage.prepare_scan_step(
+                    SpaceId(rng.u64(..4)),
+                    &generate_range(&mut rng),
+                    rng.usize(1..20),
+                    ScanPriority::Background,
+                );
                 events.extend(storage.take_prefetch_jobs().map(|job| job.run()));
             }
         }
@@ -217,8 +226,25 @@ fn test_step_within_a_window_reads_its_copy_and_pauses_at_its_end() {
     let mut opened = open_cold_storage();
     (0..32u8).for_each(|index| opened.storage.put(SpaceId(1), &[index], &[0; 100]));
     complete_checkpoint(&mut opened, "state");
-    assert!(!opened.storage.prepare_scan_step(SpaceId(1), &KeyRange::ALL, 100));
+    assert!(!opened.storage.prepare_scan_step(SpaceId(1), &KeyRange::ALL, 100, ScanPriority::Background));
     run_prefetch_jobs(&mut opened.storage);
     let pause_key = opened.storage.scan_step(SpaceId(1), &KeyRange::ALL, Direction::Forward, &mut |_, _| true);
     assert_eq!(pause_key.as_deref(), Some(&[8, 0][..]));
+}
+
+#[test]
+fn test_scans_yield_to_queueing_reads_in_the_order_of_their_priority() {
+    for (pending_count, expected_job_count) in [(8, 3), (64, 2), (200, 1)] {
+        let mut opened = open_cold_storage();
+        let storage = &mut opened.storage;
+        for index in 0..pending_count {
+            assert!(storage.prefetch_values(SpaceId(1), &mut [&Key::copy_from_slice(&[index])].into_iter(), (0, 0)));
+        }
+        storage.take_prefetch_jobs().for_each(drop);
+        storage.handle_tick();
+        for (space, priority) in (1..).zip([ScanPriority::Background, ScanPriority::Snapshot, ScanPriority::Urgent]) {
+            assert!(!storage.prepare_scan_step(SpaceId(space), &KeyRange::ALL, 100, priority));
+        }
+        assert_eq!(storage.take_prefetch_jobs().count(), expected_job_count, "pending_count={pending_count}");
+    }
 }

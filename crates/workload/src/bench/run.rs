@@ -78,6 +78,11 @@ impl Bench<'_> {
         let earliest_schedule = build_schedule(arguments)?;
         let run_id = earliest_schedule.start_unix_seconds;
         ensure!(Instant::now() < earliest_schedule.get_end(), "the run with --start-at={run_id} has already ended");
+        if let Some(table) = arguments.get_history_table() {
+            let request = serde_json::json!({"TableName": table});
+            run_task(async || Client::new(context).call_with_json("DescribeTable", &request).await)
+                .with_context(|| format!("cannot find table={table}; the create phase needs --history too"))?;
+        }
         let write_deadline = compute_write_deadline(arguments, &earliest_schedule);
         let shards =
             manifest.map_or(Ok(Vec::new()), |manifest| self.prepare_shards(manifest, run_id, write_deadline))?;

@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
+use super::batch_order::order_batches;
 use super::inventory::Inventory;
 use super::key::{Holder, Key};
 use super::population::{Population, Shard};
@@ -79,12 +80,12 @@ pub(super) async fn read_all_records(
     get_key: impl Fn(usize) -> Key,
     check_record: impl Fn(usize, Key, Option<&Record>) -> Result<()>,
 ) -> Result<()> {
-    let read_batch = async |first_index: usize| {
-        let keys: Vec<Key> = (first_index..key_count).take(KEYS_PER_READ).map(&get_key).collect();
-        read_records(client, population, &keys, |index, record| check_record(first_index + index, keys[index], record))
-            .await
+    let read_batch = async |indexes: &[usize]| {
+        let keys: Vec<Key> = indexes.iter().copied().map(&get_key).collect();
+        read_records(client, population, &keys, |index, record| check_record(indexes[index], keys[index], record)).await
     };
-    let batches = stream::iter((0..key_count).step_by(KEYS_PER_READ));
+    let indexes = order_batches(population, key_count, KEYS_PER_READ, &get_key);
+    let batches = stream::iter(indexes.chunks(KEYS_PER_READ));
     batches.map(read_batch).buffer_unordered(CONCURRENT_BATCH_COUNT).try_collect().await
 }
 

@@ -3,6 +3,7 @@
 //! Slots are divided among the generator threads of all processes (`population`), and each thread knows the exact state
 //! of its own (`inventory`). Accounts are shared by all threads and change only through transfers.
 
+mod batch_order;
 mod bulk;
 pub(crate) mod checkpoint;
 mod inventory;

@@ -14,6 +14,7 @@ use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::batch_order::order_batches;
 use super::inventory::Inventory;
 use super::key::{Holder, Key};
 use super::mix::Action;
@@ -113,7 +114,7 @@ pub(crate) struct Planner {
     /// The players' slots that are empty and have no pending write, oldest first. A fill lists only its failed writes.
     empty_slots: VecDeque<usize>,
     /// The slots that the bulk fill has yet to write.
-    unfilled_slots: std::ops::Range<usize>,
+    unfilled_slots: std::vec::IntoIter<usize>,
     batch_size: usize,
     mode: WriteMode,
 }
@@ -123,8 +124,12 @@ impl Planner {
     pub fn new(inventory: Inventory, popularity: Popularity, mode: WriteMode, batch_size: u8) -> Self {
         let all_slots = 0..inventory.player_slot_count;
         let (empty_slots, unfilled_slots) = match mode {
-            WriteMode::Fill | WriteMode::Load => (VecDeque::new(), all_slots),
-            _ => (all_slots.filter(|&index| inventory.get_state(index).is_empty()).collect(), 0..0),
+            WriteMode::Fill => {
+                let get_key = |slot_index| inventory.get_key(slot_index);
+                (VecDeque::new(), order_batches(&inventory.population, all_slots.len(), batch_size.into(), get_key))
+            }
+            WriteMode::Load => (VecDeque::new(), all_slots.collect()),
+            _ => (all_slots.filter(|&index| inventory.get_state(index).is_empty()).collect(), Vec::new()),
         };
         Self {
             inventory,
@@ -132,7 +137,7 @@ impl Planner {
             rng: Rng::new(),
             excluded_slots: FxHashSet::default(),
             empty_slots,
-            unfilled_slots,
+            unfilled_slots: unfilled_slots.into_iter(),
             batch_size: batch_size.into(),
             mode,
         }

@@ -53,11 +53,15 @@ pub(crate) struct Population {
 }
 
 impl Population {
-    /// Holders alternate between the tables, so that the tables get about equal traffic.
     pub fn get_table(&self, holder: Holder) -> &str {
+        &self.tables[self.get_table_index(holder)]
+    }
+
+    /// Holders alternate between the tables, so that the tables get about equal traffic.
+    pub fn get_table_index(&self, holder: Holder) -> usize {
         match holder {
-            Holder::Player(number) | Holder::Guild(number) => &self.tables[number as usize % self.tables.len()],
-            Holder::Market | Holder::ViralGuild(_) => &self.tables[0],
+            Holder::Player(number) | Holder::Guild(number) => number as usize % self.tables.len(),
+            Holder::Market | Holder::ViralGuild(_) => 0,
         }
     }
 

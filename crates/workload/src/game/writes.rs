@@ -124,18 +124,22 @@ impl GameTraffic {
         self.in_doubt_count.update(|count| count + 1);
         let traffic = self.clone();
         tokio::task::spawn_local(async move {
-            tokio::time::sleep(delay).await;
-            traffic.resolve_write(plan).await;
+            let mut unresolved_plan = Some(plan);
+            while let Some(plan) = unresolved_plan {
+                tokio::time::sleep(delay).await;
+                unresolved_plan = traffic.resolve_write(plan).await;
+            }
             traffic.in_doubt_count.update(|count| count - 1);
         });
     }
 
-    /// If the slots cannot be read, they stay pending, and the verification accepts either state.
-    async fn resolve_write(&self, plan: WritePlan) {
+    /// Returns `plan` if its slots should be read again. After the resolution deadline they stay pending, and their shard
+    /// stores no digest.
+    async fn resolve_write(&self, plan: WritePlan) -> Option<WritePlan> {
         let context = &self.client.context;
         let _permit = self.resolver_permits.acquire().await;
         if self.resolution_deadline.get().is_some_and(|deadline| Instant::now() > deadline) {
-            return;
+            return None;
         }
         let writes: Vec<SlotWrite> = plan.list_item_writes().collect();
         let keys: Vec<Key> = writes.iter().map(|write| write.key).collect();
@@ -149,14 +153,15 @@ impl GameTraffic {
             // A fill may overwrite unknown content.
             if plan.is_fill { Ok(()) } else { self.planner.borrow_mut().inventory.check_read(starts[index], observed) }
         });
-        if result.await.is_ok() {
-            if !plan.is_fill && applied_flags.contains(&true) && applied_flags.contains(&false) {
-                context.report_violation(format!("partial transaction: keys={keys:?}, applied={applied_flags:?}"));
-            }
-            let is_applied =
-                |write: &SlotWrite| keys.iter().zip(&applied_flags).any(|entry| entry == (&write.key, &true));
-            self.end_writes(plan, is_applied);
+        if result.await.is_err() {
+            return Some(plan);
         }
+        if !plan.is_fill && applied_flags.contains(&true) && applied_flags.contains(&false) {
+            context.report_violation(format!("partial transaction: keys={keys:?}, applied={applied_flags:?}"));
+        }
+        let is_applied = |write: &SlotWrite| keys.iter().zip(&applied_flags).any(|entry| entry == (&write.key, &true));
+        self.end_writes(plan, is_applied);
+        None
     }
 }
 

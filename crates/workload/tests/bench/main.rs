@@ -3,7 +3,9 @@
 mod lost_generators;
 mod mock;
 
-use std::time::SystemTime;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant, SystemTime};
 
 use clap::Parser;
 use coppicedb_model::Item;
@@ -202,11 +204,35 @@ fn test_verification_alone_finds_extra_and_lost_new_key() {
 }
 
 #[test]
+fn test_unknown_outcome_is_resolved_after_its_first_read_times_out() {
+    let server = MockServer::start_server(Fault::None);
+    let dropped_at = OnceLock::<Instant>::new();
+    let url = server.add_gateway(move |_, request| match dropped_at.get() {
+        Some(time) => request.get("RequestItems").is_none() || time.elapsed() > Duration::from_secs(6),
+        None => {
+            request.get("Item").is_none()
+                || request["Item"]["sk"]["S"] == "generator"
+                || dropped_at.set(Instant::now()).is_err()
+        }
+    });
+    let flags =
+        "--players 10 --threads 1 --rate 100 --duration 7 --max-attempts 1 --in-doubt-delay 0.2 --setup-timeout 3";
+    assert_verified(&try_command_at(&url, &format!("purlane {flags}")).unwrap());
+}
+
+#[test]
 fn test_unknown_outcomes_are_resolved() {
     let directory = tempfile::tempdir().unwrap();
     let history_path = directory.path().join("history.json");
     let server = MockServer::start_server(Fault::Unreliable);
-    let summary = run_small_bench(&server, &format!("viral --max-attempts 1 --history {}", history_path.display()));
+    // The random faults can miss every transfer of so short a run, so the first one is always dropped.
+    let has_dropped = AtomicBool::new(false);
+    let url = server.add_gateway(move |_, request| {
+        let is_transfer = request.get("ClientRequestToken").is_some() && request.to_string().contains("wallet");
+        !is_transfer || has_dropped.swap(true, Ordering::Relaxed)
+    });
+    let command = format!("viral --max-attempts 1 --history {} {SMALL_RUN}", history_path.display());
+    let summary = try_command_at(&url, &command).unwrap();
     assert_verified(&summary);
     let verification = summary.verification.unwrap();
     assert!(verification.max_update_count.unwrap() > verification.min_update_count);

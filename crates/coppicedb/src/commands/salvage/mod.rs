@@ -49,10 +49,15 @@ pub fn run_salvage(options: &SalvageOptions) -> Result<()> {
         Salvage::new(directories::open_nodes(&options.data_dir)?, || thread::sleep(DAMAGE_POLL_INTERVAL))?;
     let mut report = SalvageReport::new(&salvage);
     let SalvageReport { incomplete_tables, missing_groups, .. } = &report;
+    let group_remark = if missing_groups.is_empty() {
+        String::new()
+    } else {
+        format!(", and every replica of groups={missing_groups:?}")
+    };
     ensure!(
         options.allow_missing_ranges || (incomplete_tables.is_empty() && missing_groups.is_empty()),
-        "the directories have no replica of groups={missing_groups:?}, and lack key ranges of \
-         tables={incomplete_tables:?}; add another --data-dir, or pass --allow-missing-ranges"
+        "the directories lack key ranges of tables={incomplete_tables:?}{group_remark}; \
+         add another --data-dir, or pass --allow-missing-ranges"
     );
 
     let client = AdminClient::from_options(&options.client)?;

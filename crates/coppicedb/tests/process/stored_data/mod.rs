@@ -54,7 +54,7 @@ impl Server {
     fn start_shards(sandbox: Sandbox, shard_count: usize) -> Self {
         // Without splits by heat, the tree does not depend on the speed of the machine.
         let limits = format!("--split-size {SPLIT_SIZE_BYTES} --split-write-rate 1000000 --split-read-rate 1000000");
-        let process = sandbox.spawn_node(0, &format!("{limits} --memory 256MB --threads {}", 2 * shard_count));
+        let process = sandbox.spawn_node(0, &format!("{limits} --memory 368MB --threads {}", 2 * shard_count));
         wait_until("the node listens", || send_get(&sandbox.get_url(0), "/health").is_some());
         Self { process, client: Client::new(vec![sandbox.get_url(0)]), sandbox }
     }
