@@ -8,7 +8,7 @@ use coppicedb_protocol::{
     PeerAddress, decode, encode,
 };
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 /// A node's state. Its first report registers it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -122,6 +122,10 @@ pub(crate) enum PeerMessage {
         nonce: u64,
         address: PeerAddress,
     },
+    /// Ends the reservations of an `init` request that has failed.
+    Release {
+        cluster_id: u64,
+    },
     /// The sender is a cluster of one node, whose join addresses name no other.
     Standalone,
     /// The sender is in another cluster than the receiver.
@@ -134,8 +138,8 @@ pub(crate) enum PeerMessage {
 /// A part of an admin request, for one node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Query {
-    /// Asks a waiting node to take part in no other bootstrap for a while.
-    Reserve,
+    /// Asks a waiting node to take part in no bootstrap of another cluster for a while.
+    Reserve { cluster_id: u64 },
     /// Answered by `Description`.
     Describe,
     /// Starts a checksum in each of these groups that the node leads. Answered by `Description`.
@@ -148,10 +152,11 @@ pub(crate) enum Query {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Answer {
-    /// The node is reserved for the sender. `addresses` are the other nodes that it knows of.
+    /// The node is reserved for the sender. `addresses` are the nodes that have contacted it.
     Reserved {
         node: NodeRecord,
         addresses: Vec<PeerAddress>,
+        join_addresses: BTreeSet<PeerAddress>,
     },
     /// The node is reserved for the initiator at this address.
     ReservedElsewhere(PeerAddress),

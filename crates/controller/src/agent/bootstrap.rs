@@ -1,10 +1,14 @@
 //! Bootstraps a cluster from waiting nodes. The node that has received the `init` request is the *initiator*.
 //!
-//! Invariant: no cluster is bootstrapped while a reachable node is in one, or is reserved by another initiator. The
-//! initiator stores a first map, creates the controller group alone, and then invites the reserved nodes.
+//! Invariant: no cluster is bootstrapped while a reachable node is in one, or is reserved by another initiator, or
+//! unless a majority of each reserved node's join addresses is reserved too. The initiator stores a first map, creates
+//! the controller group alone, and then invites the reserved nodes.
+//!
+//! Of two initiators that meet, the one with the lower address waits, and the other fails and releases its nodes.
 
 use super::Agent;
 use super::gossip::PING_INTERVAL;
+use super::operations::{Operation, Step};
 use super::tasks::{Reply, Target};
 use crate::messages::{Answer, PeerMessage, Query};
 use crate::versioned_map::{BOOTSTRAP_VERSION, VersionedMap, list_record_keys};
@@ -18,6 +22,9 @@ const STARTUP_PING_INTERVAL: Duration = Duration::from_millis(100);
 const STARTUP_TIME: Duration = Duration::from_secs(5);
 /// How long a reservation, or the contact of a cluster's member, blocks a bootstrap.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a discovery is repeated. It outlasts the reservations of an initiator that has crashed.
+const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(12);
+const DISCOVERY_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_CONTACT_COUNT: usize = 10_000;
 /// A join address that more waiting nodes ping asks each to pause, so that it gets 100 pings a second in all.
 const MAX_UNDELAYED_CONTACT_COUNT: usize = 32;
@@ -34,18 +41,35 @@ pub(super) struct Bootstrap {
     member: Option<(PeerAddress, MonotonicTime)>,
     /// The initiator that has reserved this node, with an expiry time.
     initiator: Option<(PeerAddress, MonotonicTime)>,
+    /// The id of the cluster for which this node was last reserved, or 0 after a release.
+    pub reserved_cluster_id: u64,
+    /// An `init` request of this node is searching for waiting nodes.
+    is_discovering: bool,
     /// The node has yet to invite its children in the tree of invitations.
     must_invite: bool,
     is_initiator: bool,
 }
 
 /// The search of an `init` request for waiting nodes.
-#[derive(Default)]
 pub(super) struct Discovery {
+    cluster_id: u64,
+    deadline: MonotonicTime,
+    /// The addresses that any attempt has asked.
+    queried_addresses: BTreeSet<PeerAddress>,
+    attempt: DiscoveryAttempt,
+}
+
+/// One pass over all nodes. Each pass renews the reservations.
+#[derive(Default)]
+struct DiscoveryAttempt {
     nodes: BTreeMap<NodeId, NodeRecord>,
     known_addresses: BTreeSet<PeerAddress>,
     asked_addresses: BTreeSet<PeerAddress>,
-    refusal: Option<AdminError>,
+    reserved_addresses: BTreeSet<PeerAddress>,
+    /// The distinct `--join` lists of the reserved nodes, except the empty one.
+    join_lists: BTreeSet<BTreeSet<PeerAddress>>,
+    other_initiators: BTreeSet<PeerAddress>,
+    member_address: Option<PeerAddress>,
 }
 
 fn create_membership_error(address: &str) -> AdminError {
@@ -63,6 +87,8 @@ impl Bootstrap {
             contacts: BTreeSet::new(),
             member: None,
             initiator: None,
+            reserved_cluster_id: 0,
+            is_discovering: false,
             must_invite: is_waiting,
             is_initiator: false,
         }
@@ -78,7 +104,7 @@ impl Bootstrap {
     }
 
     /// Returns the time by which members of an existing cluster, and nodes that have just started, have pinged.
-    pub fn get_discovery_time(&self, now: MonotonicTime) -> MonotonicTime {
+    fn get_discovery_time(&self, now: MonotonicTime) -> MonotonicTime {
         (now + 3 * STARTUP_PING_INTERVAL).max(self.started_at + 2 * PING_INTERVAL + STARTUP_PING_INTERVAL)
     }
 
@@ -89,22 +115,50 @@ impl Bootstrap {
             self.contacts.insert(address.clone());
         }
     }
+
+    pub fn release_reservation(&mut self, cluster_id: u64) {
+        if self.reserved_cluster_id == cluster_id {
+            self.reserved_cluster_id = 0;
+            self.initiator = None;
+        }
+    }
+}
+
+fn create_concurrency_error(initiator: &str) -> AdminError {
+    AdminError::Unavailable(format!("another init is in progress at {initiator}"))
 }
 
 impl Discovery {
     pub fn add_reply(&mut self, target: &Target, reply: Reply) {
         let (Target::Node(address, _), Reply::Node(answer)) = (target, reply) else { return };
+        let attempt = &mut self.attempt;
         match answer {
-            Answer::Reserved { node, addresses } => {
-                self.nodes.insert(node.id, node);
-                self.known_addresses.extend(addresses);
+            Answer::Reserved { node, addresses, join_addresses } => {
+                attempt.nodes.insert(node.id, node);
+                attempt.reserved_addresses.insert(address.clone());
+                attempt.known_addresses.extend(addresses.into_iter().chain(join_addresses.iter().cloned()));
+                attempt.join_lists.extend((!join_addresses.is_empty()).then_some(join_addresses));
             }
-            Answer::ReservedElsewhere(initiator) => {
-                let message = format!("another init is in progress at {initiator}; retry in {RESERVATION_TIMEOUT:?}");
-                self.refusal.get_or_insert(AdminError::Unavailable(message));
-            }
-            _ => self.refusal = Some(create_membership_error(address)),
+            Answer::ReservedElsewhere(initiator) => drop(attempt.other_initiators.insert(initiator)),
+            _ => attempt.member_address = Some(address.clone()),
         }
+    }
+}
+
+impl DiscoveryAttempt {
+    /// A join address that does not answer can be a member of a cluster, or be reserved by another initiator.
+    fn check_join_lists(&self) -> Result<(), AdminError> {
+        for addresses in &self.join_lists {
+            let silent_addresses: Vec<_> = addresses.difference(&self.reserved_addresses).map(|a| &**a).collect();
+            if 2 * silent_addresses.len() >= addresses.len() {
+                return Err(AdminError::Unavailable(format!(
+                    "init needs a majority of the --join addresses, but {} did not answer; start those nodes, and if \
+                     they are in a cluster, this node joins it without init",
+                    silent_addresses.join(", ")
+                )));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -115,7 +169,12 @@ impl Agent {
         }
     }
 
-    pub(super) fn answer_reservation(&mut self, now: MonotonicTime, initiator: &PeerAddress) -> Answer {
+    pub(super) fn answer_reservation(
+        &mut self,
+        now: MonotonicTime,
+        initiator: &PeerAddress,
+        cluster_id: u64,
+    ) -> Answer {
         if self.is_in_cluster() {
             return Answer::InCluster;
         }
@@ -123,12 +182,16 @@ impl Agent {
             return Answer::ReservedElsewhere(other.clone());
         }
         self.bootstrap.initiator = Some((initiator.clone(), now + RESERVATION_TIMEOUT));
+        self.bootstrap.reserved_cluster_id = cluster_id;
         let member = get_unexpired(&self.bootstrap.member, now);
-        let addresses = self.bootstrap.contacts.iter().chain(&self.config.join_addresses).chain(member);
-        Answer::Reserved { node: self.config.node.clone(), addresses: addresses.cloned().collect() }
+        Answer::Reserved {
+            node: self.config.node.clone(),
+            addresses: self.bootstrap.contacts.iter().chain(member).cloned().collect(),
+            join_addresses: self.config.join_addresses.iter().cloned().collect(),
+        }
     }
 
-    pub(super) fn check_waiting(&self, now: MonotonicTime) -> Result<(), AdminError> {
+    fn check_waiting(&self, now: MonotonicTime) -> Result<(), AdminError> {
         let own_address = self.is_in_cluster().then_some(&self.config.node.peer_address);
         match own_address.or(get_unexpired(&self.bootstrap.member, now)) {
             Some(address) => Err(create_membership_error(address)),
@@ -136,30 +199,68 @@ impl Agent {
         }
     }
 
-    /// Returns the nodes to ask next. If there are none, it has bootstrapped the cluster.
+    pub(super) fn start_discovery(&mut self, now: MonotonicTime) -> Result<Step, AdminError> {
+        self.check_waiting(now)?;
+        if std::mem::replace(&mut self.bootstrap.is_discovering, true) {
+            return Err(create_concurrency_error(&self.config.node.peer_address));
+        }
+        let starts_at = self.bootstrap.get_discovery_time(now);
+        let discovery = Discovery {
+            cluster_id: self.rng.u64(1..),
+            deadline: starts_at + DISCOVERY_TIMEOUT,
+            queried_addresses: BTreeSet::new(),
+            attempt: DiscoveryAttempt::default(),
+        };
+        Ok(Step::Wait(Operation::Discover(Box::new(discovery)), starts_at))
+    }
+
+    /// Returns the next step, or `None` once it has bootstrapped the cluster.
     pub(super) fn advance_discovery(
         &mut self,
         now: MonotonicTime,
-        discovery: &mut Discovery,
-    ) -> Result<Vec<Target>, AdminError> {
-        discovery.refusal.take().map_or_else(|| self.check_waiting(now), Err)?;
-        discovery.known_addresses.insert(self.config.node.peer_address.clone());
-        let addresses: Vec<_> = discovery.known_addresses.difference(&discovery.asked_addresses).cloned().collect();
-        discovery.asked_addresses.extend(addresses.iter().cloned());
-        if addresses.is_empty() {
-            self.bootstrap_cluster(now, std::mem::take(&mut discovery.nodes));
+        mut discovery: Box<Discovery>,
+    ) -> Result<Option<Step>, AdminError> {
+        let cluster_id = discovery.cluster_id;
+        let attempt = &mut discovery.attempt;
+        let own_address = self.config.node.peer_address.clone();
+        attempt.known_addresses.insert(own_address.clone());
+        let addresses: Vec<_> = attempt.known_addresses.difference(&attempt.asked_addresses).cloned().collect();
+        let membership_error = attempt.member_address.as_deref().map(create_membership_error);
+        let (error, can_retry) = if let Some(error) = membership_error.or(self.check_waiting(now).err()) {
+            (error, false)
+        } else if let Some(initiator) = attempt.other_initiators.first() {
+            (create_concurrency_error(initiator), own_address < *initiator)
+        } else if !addresses.is_empty() {
+            attempt.asked_addresses.extend(addresses.iter().cloned());
+            discovery.queried_addresses.extend(addresses.iter().cloned());
+            let targets = addresses.into_iter().map(|address| Target::Node(address, Query::Reserve { cluster_id }));
+            return Ok(Some(Step::Call(Operation::Discover(discovery), targets.collect())));
+        } else if let Err(error) = attempt.check_join_lists() {
+            (error, true)
+        } else {
+            self.bootstrap.is_discovering = false;
+            self.bootstrap_cluster(now, cluster_id, discovery.attempt.nodes);
+            return Ok(None);
+        };
+        if can_retry && now < discovery.deadline {
+            discovery.attempt = DiscoveryAttempt::default();
+            return Ok(Some(Step::Wait(Operation::Discover(discovery), now + DISCOVERY_RETRY_INTERVAL)));
         }
-        Ok(addresses.into_iter().map(|address| Target::Node(address, Query::Reserve)).collect())
+        self.bootstrap.is_discovering = false;
+        for address in discovery.queried_addresses {
+            self.send_message(address, PeerMessage::Release { cluster_id });
+        }
+        Err(error)
     }
 
-    fn bootstrap_cluster(&mut self, now: MonotonicTime, mut nodes: BTreeMap<NodeId, NodeRecord>) {
+    fn bootstrap_cluster(&mut self, now: MonotonicTime, cluster_id: u64, mut nodes: BTreeMap<NodeId, NodeRecord>) {
         let own = &self.config.node;
         self.bootstrap.is_initiator = true;
         nodes.insert(own.id, own.clone());
         let id = GroupId::CONTROLLER;
         let members = vec![own.id];
         let map = ClusterMap {
-            cluster_id: self.rng.u64(1..),
+            cluster_id,
             version: BOOTSTRAP_VERSION,
             settings: self.config.cluster_settings.clone(),
             nodes,

@@ -204,6 +204,7 @@ impl Agent {
                 self.handle_probe_reply(&address, map_version, nonce, probed_address);
             }
             PeerMessage::OtherCluster { .. } => {}
+            PeerMessage::Release { cluster_id } => self.bootstrap.release_reservation(cluster_id),
             PeerMessage::Standalone => self.log_refusal(&address),
             PeerMessage::PullMap { known_version } => self.serve_map(address.clone(), known_version),
             PeerMessage::Map(delta) => {
@@ -212,7 +213,7 @@ impl Agent {
             }
             PeerMessage::Query { call_id, query } => {
                 let answer = match query {
-                    Query::Reserve => Some(self.answer_reservation(now, &address)),
+                    Query::Reserve { cluster_id } => Some(self.answer_reservation(now, &address, cluster_id)),
                     _ if !is_same_cluster => None,
                     Query::Describe => Some(self.describe_node(node)),
                     Query::StartChecksums(group_ids) => {

@@ -28,7 +28,7 @@ type Descriptions = BTreeMap<NodeId, NodeDescription>;
 
 /// The state of an admin request, into which the replies of a round are collected.
 pub(super) enum Operation {
-    Discover(Discovery),
+    Discover(Box<Discovery>),
     AwaitReplication {
         deadline: MonotonicTime,
     },
@@ -195,10 +195,7 @@ impl Agent {
             AdminRequest::Init if self.config.node.is_gateway_only => {
                 Err(AdminError::Refused("this node has --gateway-only; send init to a node that stores data".into()))
             }
-            AdminRequest::Init => {
-                self.check_waiting(now)?;
-                Ok(Step::Wait(Operation::Discover(Discovery::default()), self.bootstrap.get_discovery_time(now)))
-            }
+            AdminRequest::Init => self.start_discovery(now),
             AdminRequest::Health => Ok(Step::Done(AdminResponse::Health(self.get_health(now)))),
             AdminRequest::Status => self.query_members(Operation::Status(Descriptions::new()), Query::Describe),
             AdminRequest::Tree { table } => self.inspect_table(&table, InspectionPurpose::Tree),
@@ -257,12 +254,9 @@ impl Agent {
     /// Takes the step after a round or a wait.
     pub(super) fn advance_operation(&mut self, now: MonotonicTime, operation: Operation) -> StepResult {
         match operation {
-            Operation::Discover(mut discovery) => match self.advance_discovery(now, &mut discovery)? {
-                targets if targets.is_empty() => {
-                    Ok(Step::Wait(Operation::AwaitReplication { deadline: now + INIT_TIMEOUT }, now))
-                }
-                targets => Ok(Step::Call(Operation::Discover(discovery), targets)),
-            },
+            Operation::Discover(discovery) => Ok(self
+                .advance_discovery(now, discovery)?
+                .unwrap_or(Step::Wait(Operation::AwaitReplication { deadline: now + INIT_TIMEOUT }, now))),
             Operation::AwaitReplication { .. } if self.get_health(now).is_fully_replicated => {
                 let map = self.get_map();
                 confirm_change(format!(

@@ -4,6 +4,7 @@ mod admin;
 mod catalog;
 mod failure_domains;
 mod harness;
+mod init;
 mod membership;
 
 use coppicedb_controller::*;

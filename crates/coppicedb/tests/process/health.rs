@@ -53,12 +53,15 @@ fn test_second_init_with_same_join_addresses_leaves_one_serving_cluster() {
     let join = format!("--join 127.0.0.1:{peer_port},127.0.0.1:{}", peer_port + 1);
     let urls = [0, 1].map(|index| sandbox.get_url(index));
     let mut clients = urls.clone().map(|url| Client::new(vec![url]));
-    let mut first_node = sandbox.spawn_node(0, &join);
+    // With the join addresses, `init` would be refused while the other node is down.
+    let mut first_node = sandbox.spawn_node(0, "");
     sandbox.expect_success(&format!("init --endpoint {}", urls[0]));
     clients[0].create_table("items");
     first_node.signal_and_wait(Signal::TERM);
-    let mut second_node = sandbox.spawn_node(1, &join);
+    let mut second_node = sandbox.spawn_node(1, "");
     sandbox.expect_success(&format!("init --endpoint {}", urls[1]));
+    second_node.signal_and_wait(Signal::TERM);
+    second_node = sandbox.spawn_node(1, &join);
 
     let _first_node = sandbox.spawn_node(0, &join);
     wait_until("only the cluster with the table serves", || {

@@ -106,9 +106,10 @@ fn test_delayed_table_deletion_is_not_applied_after_timeout() {
 /// Bootstraps a cluster of one node, whose join addresses name the first `address_count` nodes, and writes 0 to eight
 /// items.
 fn bootstrap_one_node_cluster(seed: u64, address_count: usize) -> (Cluster, Table) {
-    let mut cluster = Cluster::bootstrap_cluster(1, seed, |_, config| {
-        config.join_addresses = (0..address_count).map(create_address).collect();
-    });
+    let mut cluster = Cluster::bootstrap_cluster(1, seed, |_, _| {});
+    cluster.crash_node(0);
+    cluster.configs[0].join_addresses = (0..address_count).map(create_address).collect();
+    cluster.start_node(0);
     let table = Table::create_table(&mut cluster);
     table.put_items(&mut cluster, 0, 0..8, 0);
     cluster.advance_time(Duration::from_secs(1));

@@ -1,0 +1,73 @@
+//! `init` requests that are concurrent, or that cannot reach every join address.
+
+use crate::harness::format_address;
+use crate::*;
+
+/// Starts nodes that all have the first three as their join addresses.
+pub fn start_with_three_join_addresses(seed: u64, node_count: usize) -> Cluster {
+    let mut cluster = Cluster::start(seed, node_count);
+    for index in 0..node_count {
+        cluster.nodes[index].config.join_addresses = (0..3).map(format_address).collect();
+        cluster.wipe_node(index);
+    }
+    cluster
+}
+
+#[test]
+fn test_exactly_one_of_concurrent_inits_succeeds() {
+    for (node_count, delay_ms) in [(3, 0), (3, 5), (3, 10), (3, 15), (3, 25), (5, 0), (5, 5), (5, 10)] {
+        for is_reversed in [false, true] {
+            let mut cluster = start_with_three_join_addresses(delay_ms, node_count);
+            cluster.run_for(2 * SECOND);
+            let mut request_ids = Vec::new();
+            for position in 0..node_count {
+                let index = if is_reversed { node_count - 1 - position } else { position };
+                request_ids.push(cluster.submit_admin(index, AdminRequest::Init));
+                cluster.run_for(Duration::from_millis(delay_ms));
+            }
+            let results: Vec<_> = request_ids.into_iter().map(|request_id| cluster.await_admin(request_id)).collect();
+            let success_count = results.iter().filter(|result| result.is_ok()).count();
+            assert_eq!(success_count, 1, "delay_ms={delay_ms}, results={results:?}");
+            wait_until_replicated(&mut cluster, node_count, 5 * SECOND);
+        }
+    }
+}
+
+#[test]
+fn test_init_outlasts_the_reservations_of_a_crashed_initiator() {
+    let mut cluster = start_with_three_join_addresses(1, 4);
+    cluster.run_for(2 * SECOND);
+    cluster.submit_admin(3, AdminRequest::Init);
+    cluster.run_for(Duration::from_millis(315));
+    cluster.wipe_node(3);
+    cluster.run_admin(0, AdminRequest::Init).unwrap();
+    wait_until_replicated(&mut cluster, 4, 5 * SECOND);
+}
+
+#[test]
+fn test_emptied_node_refuses_init_while_its_peers_are_down() {
+    let mut cluster = start_with_three_join_addresses(2, 3);
+    cluster.run_admin(0, AdminRequest::Init).unwrap();
+    create_table(&mut cluster, "inventory");
+    cluster.run_for(SECOND);
+    (1..3).for_each(|index| cluster.stop_node(index));
+    cluster.wipe_node(0);
+    let result = cluster.run_admin(0, AdminRequest::Init);
+    assert!(matches!(&result, Err(error) if error.to_string().contains("host1:7000, host2:7000")), "{result:?}");
+
+    (1..3).for_each(|index| cluster.start_node(index));
+    wait_until_replicated(&mut cluster, 3, 10 * SECOND);
+    assert_eq!(get_status(&mut cluster, 0).tables, ["inventory"]);
+}
+
+#[test]
+fn test_only_the_side_with_most_join_addresses_bootstraps() {
+    let mut cluster = start_with_three_join_addresses(3, 5);
+    (0..2).for_each(|index| cluster.stop_node(index));
+    assert!(matches!(cluster.run_admin(3, AdminRequest::Init), Err(AdminError::Unavailable(_))));
+
+    // The failed request has released its nodes, so that an initiator with a higher address succeeds at once.
+    cluster.start_node(1);
+    cluster.run_admin(4, AdminRequest::Init).unwrap();
+    wait_until_replicated(&mut cluster, 4, 5 * SECOND);
+}
