@@ -306,11 +306,15 @@ class Checker:
             self.verdicts["P12"].violations.append(f"dependency cycle: {cycle}")
 
     def check_repeated_ids(self) -> None:
+        """Only the first of the equal requests may be acknowledged, and only it may apply."""
         for call in self.history.calls:
-            if call.expected_count and call.get_outcome() == "acknowledged":
-                count = int(call.get_result().response["Attributes"]["increments"]["N"])
-                detail = f"count={count}, expected={call.expected_count}, {call.format_name()}"
-                self.assert_promise("P8", "calls that share an invocation id", count == call.expected_count, detail)
+            if call.copy_index:
+                is_held = call.get_outcome() != "acknowledged"
+                self.assert_promise("P8", "requests that repeat an id and a number", is_held, call.format_name())
+            for item in get_returned_items(call) if call.has_pages() else []:
+                if get_key_kind(key := get_item_key(item)) == "counter":
+                    count = int(item["increments"]["N"])
+                    self.assert_promise("P8", "counters of repeated requests", count == 1, f"count={count}, key={key}")
 
     def check_responses(self) -> None:
         for call in self.history.calls:

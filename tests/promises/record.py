@@ -74,8 +74,8 @@ class Call:
     is_final: bool = False
     # This Scan read a table that was restored to this Unix time.
     restore_time: int | None = None
-    # This is the n-th acknowledged increment of a private counter, and all have one invocation id and one body.
-    expected_count: int | None = None
+    # The index among the increments of a private counter, which have one invocation id, attempt number and body.
+    copy_index: int | None = None
     client: str = ""
     # The wall clock at the start. Only the check of restores uses it.
     unix_time: float = 0

@@ -149,12 +149,12 @@ class Sdk:
     def send_with_retries(self, call: Call, request: Json, max_attempts: int, abandons_first: bool) -> None:
         invocation_id = str(uuid.uuid4())
         header_format = self.rng.choices(list(HEADER_FORMAT_WEIGHTS), list(HEADER_FORMAT_WEIGHTS.values()))[0]
-        if call.expected_count:
+        if call.copy_index is not None:
             invocation_id, header_format = self.repeated_invocation_id, "standard"
         host = None
         for number in range(1, max_attempts + 1):
             headers = {}
-            if max_attempts > 1 or call.expected_count or self.rng.random() < 0.5:
+            if max_attempts > 1 or call.copy_index is not None or self.rng.random() < 0.5:
                 headers = build_attempt_headers(header_format, invocation_id, number)
             host = self.endpoints.acquire_host(self.rng, host)
             attempt = Attempt(host, 0, "unsent", request, headers=headers)

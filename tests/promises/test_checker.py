@@ -323,9 +323,12 @@ class CheckerTest(unittest.TestCase):
         self.assert_violated({"P11"})
 
     def test_dropped_call_with_repeated_id_violates_p8(self) -> None:
-        for count in (1, 2):
-            self.add_call(Call("UpdateItem", expected_count=count), response={"Attributes": {"increments": {"N": "1"}}})
+        for index in (0, 1):
+            self.add_call(Call("UpdateItem", copy_index=index), response={"Attributes": {"increments": {"N": "1"}}})
         self.assert_violated({"P8"})
+
+    def test_resent_request_that_applies_twice_violates_p8(self) -> None:
+        self.assert_violated({"P8"}, {**encode_key("e0-0/counter-1"), "increments": {"N": "2"}})
 
     def add_restore(self, restore_time: int, *items: Json) -> None:
         scan = Call("Scan", key_prefix="", restore_time=restore_time)

@@ -7,7 +7,7 @@
 - A *slot* is deleted and created again and again, by one thread at a time. The slots of all clients share a few hash
   keys, the *inventories*, which last for a minute and are queried all the time.
 - A *register* is overwritten by concurrent transactions, which put two registers and create an object.
-- A *counter* is incremented by a few calls of one thread, which all have the same invocation id and body.
+- A *counter* gets a few increments from one thread, which all have the same invocation id, attempt number and body.
 
 The other keys change every few seconds, which bounds the size of the items.
 """
@@ -351,7 +351,7 @@ class Worker:
             self.write_transaction([*writes, self.build_creation(write_id)])
 
     def increment_with_repeated_id(self) -> None:
-        """Some SDKs repeat their ids after a fork. The sleep lets a migration or an election separate the calls."""
+        """As a proxy or a forked SDK sends them. The sleep lets a migration or an election separate the requests."""
         request = {
             "TableName": self.table,
             "Key": encode_key(f"{self.choose_hash_key()}/counter-{self.create_write_id()}"),
@@ -359,9 +359,9 @@ class Worker:
             "ExpressionAttributeValues": {":one": {"N": "1"}},
             "ReturnValues": "UPDATED_NEW",
         }
-        for count in range(1, BURST_SIZE + 1):
-            call = self.sdk.execute_call(Call("UpdateItem", expected_count=count), request, max_attempts=1)
-            if call.get_outcome() != "acknowledged":
+        for copy_index in range(BURST_SIZE):
+            call = self.sdk.execute_call(Call("UpdateItem", copy_index=copy_index), request, max_attempts=1)
+            if copy_index == 0 and call.get_outcome() != "acknowledged":
                 return
             time.sleep(self.rng.uniform(0, 0.1))
 

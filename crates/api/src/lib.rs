@@ -15,6 +15,7 @@ mod large_requests;
 mod message;
 mod operations;
 mod role;
+mod sdk;
 mod server;
 mod sigv4;
 mod table_cache;

@@ -4,6 +4,7 @@
 //! front of the server cannot disagree about where a request ends.
 
 use crate::error::{ApiError, ApiResult, ErrorKind};
+use crate::sdk::{Numbering, SdkProfile};
 use coppicedb_protocol::{FENCING_TRY_NUMBER, TryNumber, UNKNOWN_TRY_NUMBER};
 use httparse::{Header, Status};
 use std::{mem::MaybeUninit, sync::Arc};
@@ -14,10 +15,6 @@ pub(crate) const MAX_HEADER_COUNT: usize = 64;
 pub(crate) const JSON_CONTENT_TYPE: &str = "application/x-amz-json-1.0";
 /// Space before a response body, into which the head is written once the length of the body is known.
 const RESERVED_HEAD_BYTES: usize = 256;
-/// The `User-Agent` prefixes of SDKs whose invocation ids are unique, and whose attempt numbers are unreliable. Some
-/// releases for Ruby count from 0. For PHP, libcurl repeats a request whose reused connection closes without a
-/// response.
-const UNNUMBERED_USER_AGENTS: [&[u8]; 2] = [b"aws-sdk-ruby", b"aws-sdk-php"];
 
 /// A request. An absent header is empty or `None`.
 pub(crate) struct Request<'a> {
@@ -163,20 +160,30 @@ impl<'a> Request<'a> {
     }
 
     /// Returns the attempt number in `amz-sdk-request: attempt=2; max=4`, from 1. A legacy header has the form
-    /// `RETRY_COUNT/DELAY`. A request without a number and without an invocation id is a call of its own.
+    /// `RETRY_COUNT/DELAY`. A request without a number and without an invocation id is a call of its own. The
+    /// numbers of an SDK that resends requests start at 2.
     pub fn get_try_number(&self) -> TryNumber {
-        if !self.invocation_id.is_empty() && UNNUMBERED_USER_AGENTS.iter().any(|name| self.user_agent.starts_with(name))
-        {
+        let numbering = match self.invocation_id {
+            [] => Numbering::Exact,
+            _ => SdkProfile::from_user_agent(self.user_agent).numbering,
+        };
+        if numbering == Numbering::Ignored {
             return UNKNOWN_TRY_NUMBER;
         }
+        let offset = TryNumber::from(numbering == Numbering::Resending);
         let mut fields = self.retry_state.split(|&byte| byte == b';');
         let attempt = fields.find_map(|field| parse_decimal(field.trim_ascii().strip_prefix(b"attempt=")?));
         let retry_count = || parse_decimal(self.legacy_retry_state.split(|&byte| byte == b'/').next()?);
         match attempt.or_else(|| Some(retry_count()?.saturating_add(1))) {
-            Some(attempt) => attempt.clamp(1, FENCING_TRY_NUMBER as usize - 1) as TryNumber,
+            Some(attempt) => attempt.clamp(1, FENCING_TRY_NUMBER as usize - 2) as TryNumber + offset,
             None if self.invocation_id.is_empty() => 1,
             None => UNKNOWN_TRY_NUMBER,
         }
+    }
+
+    /// Returns whether no other call can have the identity of this one.
+    pub fn has_unique_id(&self) -> bool {
+        self.invocation_id.is_empty() || SdkProfile::from_user_agent(self.user_agent).has_unique_ids
     }
 
     /// Returns whether the SDK may have sent an earlier try of the call.

@@ -7,8 +7,9 @@ use crate::node::Node;
 use crate::stalls::StallMonitor;
 use coppicedb_controller::{Agent, AgentOutput, DiskSpace, HostedReplica, LedGroup, LocalNode, encode_catalog_request};
 use coppicedb_protocol::{
-    CallIdentity, CatalogRequest, ClientError, ClientRequest, ClientResponse, ClientResult, ClusterMap, DecodeError,
-    GroupError, GroupId, GroupResult, Limit, MonotonicTime, NodeState, decode, encode,
+    AMBIGUOUS_CALL_REASON, CallIdentity, CatalogRequest, CatalogResponse, ClientError, ClientRequest, ClientResponse,
+    ClientResult, ClusterMap, DecodeError, GroupError, GroupId, GroupResult, Limit, MonotonicTime, NodeState, decode,
+    encode,
 };
 use coppicedb_replica::ReplicaHost;
 use std::sync::Arc;
@@ -140,6 +141,9 @@ impl Node {
         self.run_agent(|agent, now, _| {
             response = result.ok().and_then(|response| agent.handle_catalog_response(now, response));
         });
+        if response == Some(CatalogResponse::AmbiguousCall) {
+            return self.respond(token, Err(ClientError::Unknown(AMBIGUOUS_CALL_REASON.into())));
+        }
         let error =
             if is_maybe_applied { ClientError::Unknown(REASON.into()) } else { ClientError::Refused(REASON.into()) };
         self.respond(token, response.map(ClientResponse::Catalog).ok_or(error));

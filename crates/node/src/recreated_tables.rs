@@ -10,8 +10,9 @@ use crate::calls::CallOrigin;
 use crate::node::Node;
 use coppicedb_model::{Key, TableId};
 use coppicedb_protocol::{
-    CallFingerprint, CallIdentity, ClientRequest, ClientResponse, ClusterMap, FailureCause, GroupId, GroupRequest,
-    GroupResponse, GroupResult, ItemWrite, Limit, MonotonicTime, Overload, WriteResult,
+    AMBIGUOUS_CALL_REASON, CallFingerprint, CallIdentity, ClientError, ClientRequest, ClientResponse, ClientResult,
+    ClusterMap, FailureCause, GroupId, GroupRequest, GroupResponse, GroupResult, ItemWrite, Limit, MonotonicTime,
+    Overload,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use slab::Slab;
@@ -58,7 +59,7 @@ struct Lookup {
     pending: PendingWrite,
     unanswered_count: usize,
     has_failed: bool,
-    recorded_result: Option<WriteResult>,
+    recorded_result: Option<ClientResult>,
 }
 
 impl RecreatedTableDeduplicator {
@@ -192,7 +193,10 @@ impl Node {
     pub(crate) fn finish_lookup_call(&mut self, index: usize, result: GroupResult) {
         let lookup = &mut self.recreated_tables.lookups[index];
         match result {
-            Ok(GroupResponse::Write(result)) => lookup.recorded_result = Some(result),
+            Ok(GroupResponse::Write(result)) => lookup.recorded_result = Some(Ok(ClientResponse::Write(result))),
+            Ok(GroupResponse::AmbiguousCall) => {
+                lookup.recorded_result = Some(Err(ClientError::Unknown(AMBIGUOUS_CALL_REASON.into())));
+            }
             Ok(GroupResponse::Done) => {}
             _ => lookup.has_failed = true,
         }
@@ -202,7 +206,7 @@ impl Node {
         }
         let Lookup { pending, has_failed, recorded_result, .. } = self.recreated_tables.lookups.remove(index);
         match recorded_result {
-            Some(result) => self.respond(pending.token, Ok(ClientResponse::Write(result))),
+            Some(result) => self.respond(pending.token, result),
             None if has_failed => {
                 self.refuse_write(pending, "a replica group that may hold another try is unavailable")
             }

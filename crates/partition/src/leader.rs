@@ -165,7 +165,7 @@ impl GroupLeader for PartitionLeader {
                 let elapsed_ms = self.state.get_elapsed_ms(context.now);
                 let paths = returned_paths.as_ref();
                 let result = self.records.answer_from_earlier_table(context.store, elapsed_ms, call, table_id, paths);
-                context.reply_durably(request_id, Ok(result.map_or(GroupResponse::Done, GroupResponse::Write)));
+                context.reply_durably(request_id, Ok(result.unwrap_or(GroupResponse::Done)));
             }
             GroupRequest::ListRetriedWrites { table_ids, cursor } => {
                 let elapsed_ms = self.state.get_elapsed_ms(context.now);

@@ -1,14 +1,13 @@
-//! Tells the tries of one SDK call from another call with the same id.
+//! Answers the tries of one SDK call from one record.
 //!
-//! An SDK sends each try number once, so a second HTTP request with that number belongs to another call.
+//! A second HTTP request with one id and try number is a copy of the first, or belongs to another call whose SDK has
+//! repeated the id. The two are the same bytes, so such a request is neither executed nor acknowledged.
 //!
-//! Invariant: the executions under one id never exceed the greatest count of HTTP requests that share a try number, so
-//! they never exceed the count of calls.
+//! Invariant: while an id has a record, nothing more is executed under it.
 
 use coppicedb_model::{Key, TableId, build_key};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 /// The attempt number of the `amz-sdk-request` header, from 1, or one of the two constants below.
 pub type TryNumber = u32;
@@ -18,6 +17,13 @@ pub const UNKNOWN_TRY_NUMBER: TryNumber = 0;
 
 /// Above the number of every client's try. A prepare with it fences all tries of its call, and never commits.
 pub const FENCING_TRY_NUMBER: TryNumber = TryNumber::MAX;
+
+/// The nonce of every try of a call whose id no other call can have.
+pub const UNIQUE_ID_NONCE: u32 = 0;
+
+/// Why the outcome is unknown after [`TryStatus::Ambiguous`].
+pub const AMBIGUOUS_CALL_REASON: &str = "an earlier request had the same invocation id and body, and this one can be a \
+    copy of it or another call, so it was not executed";
 
 /// The rank of the fourth and all later tries.
 pub const MAX_RETRY_RANK: usize = 3;
@@ -40,7 +46,7 @@ pub struct CallIdentity {
     pub id: u128,
     /// See [`Self::is_possible_retry`].
     pub try_number: TryNumber,
-    /// Random for each HTTP request, and constant over the router's own retries of it.
+    /// [`UNIQUE_ID_NONCE`], or else random for each HTTP request and constant over the router's own retries of it.
     #[serde(with = "postcard::fixint::le")]
     pub nonce: u32,
 }
@@ -48,17 +54,12 @@ pub struct CallIdentity {
 impl CallIdentity {
     /// Returns a try of a call whose `id` no other call has.
     pub fn new(id: u128, try_number: TryNumber) -> Self {
-        Self { id, try_number, nonce: try_number }
+        Self { id, try_number, nonce: UNIQUE_ID_NONCE }
     }
 
     /// Returns whether an earlier try may have been applied, or may still be in flight.
     pub fn is_possible_retry(&self) -> bool {
         self.try_number != 1
-    }
-
-    /// Returns an id that no other HTTP request has.
-    pub fn derive_request_id(&self) -> u128 {
-        xxh3_128_with_seed(&self.id.to_be_bytes(), self.nonce.into())
     }
 
     /// Returns the ledger key of a transaction without a `ClientRequestToken`.
@@ -70,42 +71,58 @@ impl CallIdentity {
     }
 }
 
-/// The numbered HTTP requests that were answered under one call id. The default describes one call with unknown tries.
+/// The numbered HTTP requests under an id that can repeat. The default describes one call with unknown tries.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TryHistory {
     #[serde(with = "postcard::fixint::le")]
-    latest_nonce: u32,
-    request_counts: SmallVec<[(TryNumber, u32); 2]>,
+    first_nonce: u32,
+    /// Each request's try number, and its nonce XOR `first_nonce`, so that the first takes two bytes. Only the last can
+    /// repeat a number. Version 4 stored a count in place of the nonce, which likewise matches no later request.
+    requests: SmallVec<[(TryNumber, u32); 2]>,
 }
 
 impl TryHistory {
-    fn get_latest_nonce(&self) -> Option<u32> {
-        (!self.request_counts.is_empty()).then_some(self.latest_nonce)
+    /// Returns a history that makes every request with the id of `call` ambiguous, unless that id is unique.
+    pub fn create_ambiguous(call: CallIdentity) -> Self {
+        Self { first_nonce: UNIQUE_ID_NONCE, requests: SmallVec::from_elem((call.try_number, 0), 2) }
     }
 
-    fn get_request_count(&self, try_number: TryNumber) -> u32 {
-        self.request_counts.iter().find(|entry| entry.0 == try_number).map_or(0, |entry| entry.1)
+    fn find_nonce(&self, try_number: TryNumber) -> Option<u32> {
+        self.requests.iter().find(|request| request.0 == try_number).map(|request| request.1 ^ self.first_nonce)
     }
 
-    fn count_calls(&self) -> u32 {
-        self.request_counts.iter().map(|entry| entry.1).max().unwrap_or(1)
+    fn has_repeated_number(&self) -> bool {
+        self.requests.split_last().is_some_and(|(last, earlier)| earlier.iter().any(|request| request.0 == last.0))
     }
 
-    fn can_count(&self, try_number: TryNumber) -> bool {
-        try_number != UNKNOWN_TRY_NUMBER
-            && (self.request_counts.len() < MAX_TRY_NUMBER_COUNT || self.get_request_count(try_number) > 0)
-    }
-
-    fn add_request(&mut self, call: CallIdentity) {
-        self.latest_nonce = call.nonce;
-        match self.request_counts.iter_mut().find(|entry| entry.0 == call.try_number) {
-            Some((_, request_count)) => *request_count = request_count.saturating_add(1),
-            None => self.request_counts.push((call.try_number, 1)),
+    /// Notes the request of `call`, and returns whether it counts as a try of the recorded call.
+    fn add_request(&mut self, call: CallIdentity) -> bool {
+        let earlier_nonce = self.find_nonce(call.try_number);
+        if call.nonce == UNIQUE_ID_NONCE || earlier_nonce == Some(call.nonce) {
+            return true;
         }
+        if self.has_repeated_number() {
+            return false;
+        }
+        if call.try_number == UNKNOWN_TRY_NUMBER {
+            return true;
+        }
+        // An overtaken try, whose client no longer waits for it, or the try of another call. The latter's retries reach
+        // a recorded number, and the retries of the recorded call must still succeed.
+        if earlier_nonce.is_none() && self.requests.iter().any(|request| request.0 > call.try_number) {
+            return false;
+        }
+        if self.requests.is_empty() {
+            self.first_nonce = call.nonce;
+        }
+        if earlier_nonce.is_some() || self.requests.len() < MAX_TRY_NUMBER_COUNT {
+            self.requests.push((call.try_number, call.nonce ^ self.first_nonce));
+        }
+        earlier_nonce.is_none()
     }
 }
 
-/// The result of the latest call with one id, and the tries of all calls with that id.
+/// The result of the call that was executed under one id, and the requests with that id.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct CallRecord<R> {
@@ -113,20 +130,18 @@ pub struct CallRecord<R> {
     pub tries: TryHistory,
 }
 
-/// A try that [`CallRecords::answer_try`] could not answer, so that its call must be executed.
-pub struct NewCall<R> {
-    call: CallIdentity,
-    previous_record: Option<CallRecord<R>>,
+/// What the records say about a try.
+#[derive(Clone, Debug, PartialEq)]
+pub enum TryStatus<R> {
+    /// Its id has no record, so its call must be executed.
+    New,
+    /// Its call was executed with this result.
+    Executed(R),
+    /// It can belong to the executed call or to another. It must not be executed, and its outcome is unknown.
+    Ambiguous,
 }
 
-impl<R> NewCall<R> {
-    /// Returns whether an earlier call had the same id.
-    pub fn is_id_reused(&self) -> bool {
-        self.previous_record.is_some()
-    }
-}
-
-/// Replicated storage of [`CallRecord`]s. Each try costs at most two reads and two writes, however often an id is used.
+/// Replicated storage of [`CallRecord`]s.
 pub trait CallRecords {
     /// What every try of a call is answered with.
     type CallResult: Clone;
@@ -137,105 +152,93 @@ pub trait CallRecords {
     /// Keeps `record` for a whole lifetime from now. `is_replacement` tells whether `id` has a record.
     fn write_record(&mut self, id: u128, record: CallRecord<Self::CallResult>, is_replacement: bool);
 
-    /// Returns the result of the executed call that `call` is a try of, and renews its record.
-    fn answer_try(&mut self, call: CallIdentity) -> Result<Self::CallResult, NewCall<Self::CallResult>> {
-        let Some(record) = self.read_record(call.id) else { return Err(NewCall { call, previous_record: None }) };
-        if record.tries.can_count(call.try_number) {
-            if record.tries.get_latest_nonce() == Some(call.nonce) {
-                return Ok(record.result);
-            }
-            if let Some(request_record) = self.read_record(call.derive_request_id()) {
-                return Ok(request_record.result);
-            }
-            if record.tries.get_request_count(call.try_number) == record.tries.count_calls() {
-                return Err(NewCall { call, previous_record: Some(record) });
-            }
-        }
-        let result = record.result.clone();
-        self.record_result(NewCall { call, previous_record: Some(record) }, result.clone());
-        Ok(result)
+    /// Looks up the record of `call`, and renews it.
+    fn answer_try(&mut self, call: CallIdentity) -> TryStatus<Self::CallResult> {
+        let Some(mut record) = self.read_record(call.id) else { return TryStatus::New };
+        let is_same_call = record.tries.add_request(call);
+        let status = if is_same_call { TryStatus::Executed(record.result.clone()) } else { TryStatus::Ambiguous };
+        self.write_record(call.id, record, true);
+        status
     }
 
-    /// Makes `result` the answer to the further tries of a call. No record may have changed since `answer_try`.
-    fn record_result(&mut self, new_call: NewCall<Self::CallResult>, result: Self::CallResult) {
-        let is_replacement = new_call.is_id_reused();
-        let NewCall { call, previous_record } = new_call;
-        let mut tries = previous_record.as_ref().map(|record| record.tries.clone()).unwrap_or_default();
-        if tries.can_count(call.try_number) {
-            // The router can still send the request whose nonce is replaced, so that request gets a record of its own.
-            if let Some((record, nonce)) = previous_record.zip(tries.get_latest_nonce()) {
-                let request_record = CallRecord { result: record.result, tries: TryHistory::default() };
-                self.write_record(CallIdentity { nonce, ..call }.derive_request_id(), request_record, false);
-            }
-            tries.add_request(call);
-        }
-        self.write_record(call.id, CallRecord { result, tries }, is_replacement);
+    /// Makes `result` the answer to the further tries of `call`, whose status is [`TryStatus::New`].
+    fn record_result(&mut self, call: CallIdentity, result: Self::CallResult) {
+        let mut tries = TryHistory::default();
+        tries.add_request(call);
+        self.write_record(call.id, CallRecord { result, tries }, false);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::TryStatus::{Ambiguous, Executed, New};
     use super::*;
     use std::collections::BTreeMap;
 
-    /// The result of a call is the count of executions up to it.
     #[derive(Default)]
-    struct Counter {
-        records: BTreeMap<u128, CallRecord<u32>>,
-        execution_count: u32,
-    }
+    struct MemoryRecords(BTreeMap<u128, CallRecord<()>>);
 
-    impl CallRecords for Counter {
-        type CallResult = u32;
+    impl CallRecords for MemoryRecords {
+        type CallResult = ();
 
-        fn read_record(&mut self, id: u128) -> Option<CallRecord<u32>> {
-            self.records.get(&id).cloned()
+        fn read_record(&mut self, id: u128) -> Option<CallRecord<()>> {
+            self.0.get(&id).cloned()
         }
 
-        fn write_record(&mut self, id: u128, record: CallRecord<u32>, is_replacement: bool) {
-            assert_eq!(self.records.insert(id, record).is_some(), is_replacement);
+        fn write_record(&mut self, id: u128, record: CallRecord<()>, is_replacement: bool) {
+            assert_eq!(self.0.insert(id, record).is_some(), is_replacement);
         }
     }
 
-    impl Counter {
-        fn send_try(&mut self, try_number: TryNumber, nonce: u32) -> u32 {
-            self.answer_try(CallIdentity { id: 7, try_number, nonce }).unwrap_or_else(|new_call| {
-                self.execution_count += 1;
-                self.record_result(new_call, self.execution_count);
-                self.execution_count
-            })
-        }
-    }
-
-    #[test]
-    fn test_tries_in_any_order_execute_each_call_once() {
-        for seed in 0..500 {
-            let mut rng = fastrand::Rng::with_seed(seed);
-            let call_count = rng.u32(1..5);
-            let try_numbers: Vec<_> = (0..call_count).flat_map(|_| 1..=rng.u32(1..5)).collect();
-            let mut sendings = try_numbers.into_iter().zip(0..).collect::<Vec<(TryNumber, u32)>>().repeat(3);
-            rng.shuffle(&mut sendings);
-            let mut counter = Counter::default();
-            let mut first_results = BTreeMap::new();
-            for (try_number, nonce) in sendings {
-                let result = counter.send_try(try_number, nonce);
-                assert_eq!(*first_results.entry(nonce).or_insert(result), result, "seed={seed}");
+    impl MemoryRecords {
+        fn send_try(&mut self, (try_number, nonce): (TryNumber, u32)) -> TryStatus<()> {
+            let call = CallIdentity { id: 7, try_number, nonce };
+            let status = self.answer_try(call);
+            if status == New {
+                self.record_result(call, ());
             }
-            assert_eq!(counter.execution_count, call_count, "seed={seed}");
+            status
+        }
+    }
+
+    fn send_tries<const N: usize>(tries: [(TryNumber, u32); N]) -> [TryStatus<()>; N] {
+        let mut records = MemoryRecords::default();
+        tries.map(|request| records.send_try(request))
+    }
+
+    #[test]
+    fn test_repeated_number_is_ambiguous_and_so_is_every_later_request() {
+        let statuses = send_tries([(1, 10), (2, 11), (1, 12), (1, 12), (3, 13), (UNKNOWN_TRY_NUMBER, 14), (2, 11)]);
+        assert_eq!(statuses, [New, Executed(()), Ambiguous, Ambiguous, Ambiguous, Ambiguous, Executed(())]);
+    }
+
+    #[test]
+    fn test_overtaken_try_is_not_acknowledged_and_fails_no_retry() {
+        let statuses = send_tries([(2, 10), (1, 11), (1, 11), (3, 12), (2, 13)]);
+        assert_eq!(statuses, [New, Ambiguous, Ambiguous, Executed(()), Ambiguous]);
+    }
+
+    #[test]
+    fn test_unique_id_and_unnumbered_try_always_get_the_result() {
+        let unique_tries = [2, 2, 1].map(|try_number| (try_number, UNIQUE_ID_NONCE));
+        for tries in [unique_tries, [10, 11, 12].map(|nonce| (UNKNOWN_TRY_NUMBER, nonce))] {
+            assert_eq!(send_tries(tries), [New, Executed(()), Executed(())]);
         }
     }
 
     #[test]
-    fn test_unnumbered_try_is_never_a_new_call() {
-        let mut counter = Counter::default();
-        assert_eq!([0, 1, 2].map(|nonce| counter.send_try(UNKNOWN_TRY_NUMBER, nonce)), [1, 1, 1]);
+    fn test_version_4_history_answers_a_retry_and_not_a_copy() {
+        let tries: TryHistory = crate::decode_stored(&[10, 0, 0, 0, 1, 1, 1]);
+        let mut records = MemoryRecords([(7, CallRecord { result: (), tries })].into());
+        assert_eq!([(2, 20), (1, 21)].map(|request| records.send_try(request)), [Executed(()), Ambiguous]);
     }
 
     #[test]
-    fn test_record_size_is_bounded_for_any_count_of_calls_and_tries() {
-        let mut counter = Counter::default();
-        (1..=1_000).for_each(|nonce| assert_eq!(counter.send_try(1, nonce), nonce));
-        (2..1_000).for_each(|try_number| assert_eq!(counter.send_try(try_number, 1_000 + try_number), 1_000));
-        assert!(counter.records.values().all(|record| crate::get_encoded_bytes(record) < 100));
+    fn test_record_size_is_bounded_for_any_count_of_requests() {
+        let mut records = MemoryRecords::default();
+        assert_eq!(records.send_try((1, 1)), New);
+        (2..1_000).for_each(|try_number| assert_eq!(records.send_try((try_number, try_number)), Executed(())));
+        (1_000..2_000).for_each(|nonce| assert_eq!(records.send_try((1, nonce)), Ambiguous));
+        assert!(records.0.values().all(|record| crate::get_encoded_bytes(record) < 100));
     }
 }

@@ -220,6 +220,8 @@ pub enum CatalogResponse {
     InUse,
     /// The request is not allowed, for the given reason.
     Invalid(String),
+    /// See [`crate::TryStatus::Ambiguous`]. The node reports it as [`ClientError::Unknown`].
+    AmbiguousCall,
 }
 
 /// An operation that a node executes for a client.

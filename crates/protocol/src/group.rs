@@ -63,7 +63,7 @@ pub struct LedgerWrite {
     pub digest: u128,
     /// A yes vote for a try above 1 also fences the earlier tries of the call.
     pub call: CallIdentity,
-    /// The ledger key is derived from `call.id`, so it can belong to another call. See [`Vote::OtherCallId`].
+    /// The ledger key is derived from `call.id`, so it can belong to another call. See [`Vote::AmbiguousCall`].
     pub is_key_ambiguous: bool,
     /// Every data key of the transaction, in all groups.
     pub keys: Vec<Key>,
@@ -100,8 +100,8 @@ pub enum Vote {
     TokenMismatch,
     /// A later try of the call has taken over, so the outcome of the call is unknown to this try.
     Superseded,
-    /// The ledger key belongs to an earlier call with the same id. The coordinator starts again with this call id.
-    OtherCallId(u128),
+    /// See [`crate::TryStatus::Ambiguous`].
+    AmbiguousCall,
 }
 
 /// The outcome of an attempt.
@@ -239,6 +239,8 @@ pub enum GroupResponse {
         remainder: Option<KeyRange>,
     },
     Write(WriteResult),
+    /// Answers a plain write in place of `Write`. See [`crate::TryStatus::Ambiguous`].
+    AmbiguousCall,
     Vote(Vote),
     Done,
     /// The highest vote of the keys, or `None` if the attempt is now fenced.

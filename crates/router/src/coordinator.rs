@@ -13,9 +13,9 @@ use crate::addressing::find_key_indices;
 use crate::operation::{Step, Transition, convert_error};
 use crate::resolution::Resolution;
 use coppicedb_protocol::{
-    AttemptId, AttemptStatus, ClientError, ClientResponse, FENCING_TRY_NUMBER, GroupError, GroupId, GroupRequest,
-    GroupResponse, GroupResult, ItemWrite, Keys, LedgerWrite, MonotonicTime, Prepare, Timestamp, TransactionResult,
-    UNKNOWN_TRY_NUMBER, Verdict, Vote, WriteRejection, WriteTransaction,
+    AMBIGUOUS_CALL_REASON, AttemptId, AttemptStatus, ClientError, ClientResponse, FENCING_TRY_NUMBER, GroupError,
+    GroupId, GroupRequest, GroupResponse, GroupResult, ItemWrite, Keys, LedgerWrite, MonotonicTime, Prepare, Timestamp,
+    TransactionResult, UNKNOWN_TRY_NUMBER, Verdict, Vote, WriteRejection, WriteTransaction,
 };
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -215,12 +215,8 @@ impl Coordinator {
                 return self
                     .finish_with_error(step, ClientError::Unknown("a later try of the call has taken over".into()));
             }
-            Vote::OtherCallId(call_id) => {
-                self.record_result(prepare, KeyState::Released);
-                return self.restart_transaction(step, |transaction| {
-                    transaction.call.id = call_id;
-                    transaction.ledger_key = transaction.call.build_ledger_key();
-                });
+            Vote::AmbiguousCall => {
+                return self.finish_with_error(step, ClientError::Unknown(AMBIGUOUS_CALL_REASON.into()));
             }
         }
         self.has_ledger_voted |= prepare.ledger_write.is_some();

@@ -11,7 +11,8 @@ use coppicedb_model::{Direction, Item, Key, KeyRange, TableId, build_key};
 use coppicedb_node::REQUEST_TIMEOUT;
 use coppicedb_protocol::{
     CallIdentity, CatalogRequest, ClientError, ClientRequest, ClientResponse, ClientResult, ItemWrite, Page,
-    ScanRequest, Timestamp, TransactionResult, TryNumber, UNKNOWN_TRY_NUMBER, WriteRejection, WriteTransaction,
+    ScanRequest, Timestamp, TransactionResult, TryNumber, UNIQUE_ID_NONCE, UNKNOWN_TRY_NUMBER, WriteRejection,
+    WriteTransaction,
 };
 use futures::FutureExt;
 use futures::channel::oneshot;
@@ -48,7 +49,7 @@ pub(crate) enum WriteOutcome {
 pub(crate) enum CallHeaders {
     Numbered,
     Unnumbered,
-    /// Numbered, with the id of other calls, whose results its retries can get.
+    /// Numbered, with the id of other calls.
     ReusedId,
 }
 
@@ -98,7 +99,7 @@ impl Simulation {
             | CatalogRequest::Delete { call, .. },
         ) = request
         {
-            *call = CallIdentity { id: call.id, try_number, nonce: self.fork_rng().u32(..) };
+            *call = CallIdentity { id: call.id, try_number, nonce: self.fork_rng().u32(UNIQUE_ID_NONCE + 1..) };
         }
     }
 

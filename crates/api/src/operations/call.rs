@@ -9,7 +9,9 @@ use crate::message::Request;
 use crate::table_cache::{Table, parse_table_name};
 use crate::{Backend, Server};
 use coppicedb_model::{Item, Key, TableId};
-use coppicedb_protocol::{CallIdentity, CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, TableRecord};
+use coppicedb_protocol::{
+    CallIdentity, CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, TableRecord, UNIQUE_ID_NONCE,
+};
 use smallvec::SmallVec;
 use std::{cell::OnceCell, rc::Rc, sync::Arc, time::Duration};
 use tokio::time::Instant;
@@ -99,7 +101,9 @@ impl<'a, B: Backend> Call<'a, B> {
             let digests = [invocation_id, target, body].map(|part| xxh3_128(part).to_le_bytes());
             xxh3_128(digests.as_flattened())
         };
-        let nonce = *self.nonce.get_or_init(|| self.server.generate_unique_id() as u32);
+        let generate_nonce = || (self.server.generate_unique_id() as u32).max(UNIQUE_ID_NONCE + 1);
+        let nonce =
+            if self.request.has_unique_id() { UNIQUE_ID_NONCE } else { *self.nonce.get_or_init(generate_nonce) };
         CallIdentity { id, try_number: self.request.get_try_number(), nonce }
     }
 

@@ -2,7 +2,7 @@
 
 use crate::client::{Fixture, TABLE, build_key, encode_request, format_sdk_headers, merge_objects, run_test};
 use coppicedb_api::Operation;
-use coppicedb_protocol::{ClientError, ClientRequest, UNKNOWN_TRY_NUMBER};
+use coppicedb_protocol::{ClientError, ClientRequest, UNIQUE_ID_NONCE, UNKNOWN_TRY_NUMBER};
 use serde_json::{Value, json};
 
 #[test]
@@ -121,6 +121,9 @@ fn test_only_tries_of_one_call_share_an_identity() {
             ("DeleteItem", "amz-sdk-invocation-id: first\r\n".into(), 1),
             ("DeleteItem", format_sdk_headers("first", 1) + "User-Agent: aws-sdk-ruby3/3.190.0 ua/2.0\r\n", 1),
             ("DeleteItem", format_sdk_headers("first", 1) + "User-Agent: aws-sdk-php/3.300.0\r\n", 1),
+            ("DeleteItem", format_sdk_headers("first", 1) + "User-Agent: aws-sdk-dotnet-coreclr/4.0.9\r\n", 1),
+            ("DeleteItem", format_sdk_headers("first", 1) + "User-Agent: aws-sdk-cpp/1.11.500\r\n", 1),
+            ("DeleteItem", format_sdk_headers("first", 1) + "User-Agent: Boto3/1.45.13\r\n", 1),
         ] {
             let body = json!({ "TableName": TABLE, "Key": build_key("a", sort_key) }).to_string();
             fixture.send_request(encode_request(operation, &headers, body)).await;
@@ -132,8 +135,25 @@ fn test_only_tries_of_one_call_share_an_identity() {
         let identities: Vec<_> = identities.collect();
         assert_eq!(
             identities.iter().map(|identity| identity.try_number).collect::<Vec<_>>(),
-            [1, 3, 1, 1, 1, 1, 1, 1, UNKNOWN_TRY_NUMBER, UNKNOWN_TRY_NUMBER, UNKNOWN_TRY_NUMBER]
+            [
+                1,
+                3,
+                1,
+                1,
+                1,
+                1,
+                1,
+                1,
+                UNKNOWN_TRY_NUMBER,
+                UNKNOWN_TRY_NUMBER,
+                UNKNOWN_TRY_NUMBER,
+                UNKNOWN_TRY_NUMBER,
+                2,
+                1
+            ]
         );
+        let unique_indices = (0..identities.len()).filter(|&index| identities[index].nonce == UNIQUE_ID_NONCE);
+        assert_eq!(unique_indices.collect::<Vec<_>>(), [5, 6, 9, 10, 11, 13]);
         assert_eq!(identities[0].id, identities[1].id);
         assert_ne!(identities[0].nonce, identities[7].nonce);
         assert_eq!(identities.iter().map(|identity| identity.id).collect::<std::collections::BTreeSet<_>>().len(), 6);

@@ -60,7 +60,7 @@ impl CallRecords for CatalogRecords<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use coppicedb_protocol::{CallIdentity, MemoryGroupStore};
+    use coppicedb_protocol::{CallIdentity, MemoryGroupStore, TryStatus};
 
     #[test]
     fn test_version_3_record_answers_its_retry_which_renews_it() {
@@ -73,10 +73,10 @@ mod tests {
         write_records(&mut records, 0..10);
         let value = encode(&CatalogResponse::InUse);
         records.0.write(Effect::Put { column: RESPONSE_COLUMN, key: build_call_key(0), value });
-        assert_eq!(records.answer_try(CallIdentity::new(0, 2)).ok(), Some(CatalogResponse::InUse));
+        assert_eq!(records.answer_try(CallIdentity::new(0, 2)), TryStatus::Executed(CatalogResponse::InUse));
 
         write_records(&mut records, 10..RING_SLOT_COUNT + 5);
-        assert_eq!(records.answer_try(CallIdentity::new(0, 3)).ok(), Some(CatalogResponse::InUse));
+        assert_eq!(records.answer_try(CallIdentity::new(0, 3)), TryStatus::Executed(CatalogResponse::InUse));
         assert_eq!(records.read_record(1), None);
     }
 }

@@ -12,7 +12,7 @@ use crate::versioned_map::{Record, RecordKey};
 use coppicedb_model::{KeyAttribute, KeySchema, KeyType, TableId};
 use coppicedb_protocol::{
     CallRecords, CatalogRequest, CatalogResponse, GroupError, GroupId, LeaderContext, MAX_TAG_COUNT, MonotonicTime,
-    NodeId, RequestId, TableChange, TableRecord, TableSettings, get_encoded_bytes, is_valid_table_name,
+    NodeId, RequestId, TableChange, TableRecord, TableSettings, TryStatus, get_encoded_bytes, is_valid_table_name,
 };
 use std::{ops::Bound, sync::Arc, time::Duration};
 
@@ -96,11 +96,14 @@ impl Controller {
         request_id: RequestId,
         request: CatalogRequest,
     ) {
-        let new_call = match request.get_call().map(|call| CatalogRecords(context.store).answer_try(call)) {
-            Some(Ok(response)) => return self.reply_catalog(context, request_id, response),
-            Some(Err(new_call)) => Some(new_call),
-            None => None,
-        };
+        let call = request.get_call();
+        match call.map(|call| CatalogRecords(context.store).answer_try(call)) {
+            Some(TryStatus::Executed(response)) => return self.reply_catalog(context, request_id, response),
+            Some(TryStatus::Ambiguous) => {
+                return self.reply_catalog(context, request_id, CatalogResponse::AmbiguousCall);
+            }
+            Some(TryStatus::New) | None => {}
+        }
         let is_deletion = matches!(request, CatalogRequest::Delete { .. });
         let response = match request {
             CatalogRequest::Create { name, key_schema, settings, created_unix_ms, .. } => {
@@ -139,8 +142,8 @@ impl Controller {
                 ),
             },
         };
-        if let Some(new_call) = new_call {
-            CatalogRecords(context.store).record_result(new_call, response.clone());
+        if let Some(call) = call {
+            CatalogRecords(context.store).record_result(call, response.clone());
         }
         match response {
             CatalogResponse::Table(table) if is_deletion => {

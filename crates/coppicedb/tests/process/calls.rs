@@ -3,20 +3,13 @@
 use crate::client::{Client, build_table_definition};
 use crate::harness::Cluster;
 use rustix::process::Signal;
-use serde_json::{Value, json};
+use serde_json::json;
 use std::{thread, time::Duration};
 
 const CALL_ID: u128 = 7;
 
-/// Sends a call with `CALL_ID` until a first try succeeds. A retry could be mistaken for one of the previous call.
-fn send_call_with_reused_id(client: &Client, operation: &str, body: &Value) {
-    crate::harness::wait_until("a first try is acknowledged", || {
-        client.send_try(operation, body, CALL_ID, 1).is_some_and(|(status, _)| status == 200)
-    });
-}
-
 #[test]
-fn test_calls_with_one_invocation_id_all_apply() {
+fn test_resent_request_never_applies_twice() {
     let cluster = Cluster::start_default();
     let mut client = Client::new(vec![cluster.nodes[0].api_url.clone()]);
     client.create_table("items");
@@ -31,13 +24,20 @@ fn test_calls_with_one_invocation_id_all_apply() {
     ];
     let mut deletion = key;
     deletion["ReturnValues"] = json!("ALL_OLD");
-    for (operation, body) in calls.iter().chain(&calls) {
-        send_call_with_reused_id(&client, operation, body);
-        assert_ne!(client.call_operation("DeleteItem", &deletion), Ok(json!({})), "operation={operation} was lost");
-    }
-    for (operation, body) in &calls {
-        client.send_tries(operation, body, CALL_ID, 2).unwrap();
-        assert_eq!(client.call_operation("DeleteItem", &deletion), Ok(json!({})), "operation={operation} ran again");
+    for (user_agent, expected_status) in [("Boto3/1.45.13", 200), ("aws-sdk-cpp/1.11.500", 500), ("other", 500)] {
+        client.user_agent = user_agent;
+        for (operation, body) in &calls {
+            let context = format!("user_agent={user_agent}, operation={operation}");
+            let call_id = fastrand::u128(..);
+            client.send_tries(operation, body, call_id, 1).unwrap();
+            assert_ne!(client.call_operation("DeleteItem", &deletion), Ok(json!({})), "{context} was lost");
+            // Copies of every try that the call above sent, and then a higher number.
+            for try_number in 1..=client.retried_errors.len() as u32 + 2 {
+                let (status, response) = client.send_try(operation, body, call_id, try_number).unwrap();
+                assert_eq!(status, expected_status, "{context}, try_number={try_number}, response={response}");
+            }
+            assert_eq!(client.call_operation("DeleteItem", &deletion), Ok(json!({})), "{context} ran again");
+        }
     }
 }
 

@@ -36,6 +36,7 @@ pub struct Client {
     url_index: usize,
     agent: ureq::Agent,
     pub access_key: Option<AccessKey>,
+    pub user_agent: &'static str,
     /// The retryable errors that a server answered with. A failed connection is not one.
     pub retried_errors: Vec<Value>,
 }
@@ -44,7 +45,14 @@ impl Client {
     /// Creates a client that uses one URL until it fails, and then the next.
     pub fn new(urls: Vec<String>) -> Self {
         let url_index = fastrand::usize(..urls.len());
-        Self { urls, url_index, agent: create_agent(), access_key: None, retried_errors: Vec::new() }
+        Self {
+            urls,
+            url_index,
+            agent: create_agent(),
+            access_key: None,
+            user_agent: "test",
+            retried_errors: Vec::new(),
+        }
     }
 
     /// Sends one try. Returns the status and the body, or `None` if the connection failed.
@@ -57,6 +65,7 @@ impl Client {
             .post(url)
             .content_type("application/x-amz-json-1.0")
             .header("x-amz-target", &target)
+            .header("user-agent", self.user_agent)
             .header("amz-sdk-invocation-id", format!("{call_id:032x}"))
             .header("amz-sdk-request", format!("attempt={try_number}"));
         if let Some(access_key) = &self.access_key {

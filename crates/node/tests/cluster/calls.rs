@@ -3,8 +3,8 @@
 use crate::harness::{Cluster, TABLE_NAME, Table};
 use coppicedb_model::{Condition, TableId, Update, WriteKind, build_key};
 use coppicedb_protocol::{
-    CallIdentity, CatalogRequest, CatalogResponse, ClientError, ClientRequest, ClientResponse, ClientResult, ItemWrite,
-    TransactionResult, TryNumber, UNKNOWN_TRY_NUMBER, WriteTransaction,
+    AMBIGUOUS_CALL_REASON, CallIdentity, CatalogRequest, CatalogResponse, ClientError, ClientRequest, ClientResponse,
+    ClientResult, ItemWrite, TransactionResult, TryNumber, UNKNOWN_TRY_NUMBER, WriteTransaction,
 };
 use std::time::Duration;
 
@@ -56,18 +56,35 @@ fn send_deletion(cluster: &mut Cluster, try_number: TryNumber) -> ClientResult {
 }
 
 #[test]
-fn test_equal_try_number_is_a_new_call_unless_the_nonce_or_a_token_is_equal() {
+fn test_equal_try_number_applies_nothing_and_is_acknowledged_only_with_a_token() {
     let mut cluster = Cluster::bootstrap_cluster(3, 430, |_, _| {});
     let table = Table::create_table(&mut cluster);
+    let ambiguous_result = Err(ClientError::Unknown(AMBIGUOUS_CALL_REASON.into()));
     for kind in CALL_KINDS {
-        let try_numbers = [1, 1, 2, 2, 3, 1];
+        let try_numbers = [1, 2, 1, 2, 3, 1];
         let requests =
             try_numbers.map(|number| create_request(&mut cluster, kind, create_increment(&table, kind), number));
-        let responses = requests.clone().map(|request| cluster.execute_request(0, request).unwrap());
-        assert_eq!(requests.map(|request| cluster.execute_request(1, request).unwrap()), responses, "kind={kind:?}");
-        let expected = if kind == CallKind::TransactionWithToken { 1 } else { 3 };
-        assert_eq!(read_counter(&mut cluster, &table, kind), Some(expected), "kind={kind:?}");
+        let results = requests.clone().map(|request| cluster.execute_request(0, request));
+        assert_eq!(requests.map(|request| cluster.execute_request(1, request)), results, "kind={kind:?}");
+        assert!(results[0].is_ok(), "kind={kind:?}, results={results:?}");
+        for (index, result) in results.iter().enumerate() {
+            let is_ambiguous = index >= 2 && kind != CallKind::TransactionWithToken;
+            assert_eq!(result, if is_ambiguous { &ambiguous_result } else { &results[0] }, "kind={kind:?}");
+        }
+        assert_eq!(read_counter(&mut cluster, &table, kind), Some(1), "kind={kind:?}");
     }
+}
+
+/// The second call's second try is byte for byte the retry of the first call.
+#[test]
+#[should_panic(expected = "known issue 2")]
+fn test_second_call_with_one_id_applies_or_fails_although_its_first_try_is_lost() {
+    let mut cluster = Cluster::bootstrap_cluster(1, 435, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    let kind = CallKind::PlainWrite;
+    let results = [1, 2].map(|try_number| send_try(&mut cluster, kind, create_increment(&table, kind), try_number));
+    let count = read_counter(&mut cluster, &table, kind).unwrap();
+    assert!(count >= results.iter().flatten().count() as i64, "known issue 2: an acknowledged call did not apply");
 }
 
 #[test]
@@ -122,7 +139,7 @@ fn test_possible_retry_is_not_refused_without_a_quorum() {
 }
 
 #[test]
-fn test_deletion_with_a_reused_id_deletes_the_new_table_and_a_retry_does_not() {
+fn test_neither_retry_nor_copy_of_a_deletion_deletes_the_new_table() {
     let mut cluster = Cluster::bootstrap_cluster(3, 434, |_, _| {});
     let delete_table = |cluster: &mut Cluster, try_number| match send_deletion(cluster, try_number) {
         Ok(ClientResponse::Catalog(CatalogResponse::Table(table))) => table.id,
@@ -133,5 +150,6 @@ fn test_deletion_with_a_reused_id_deletes_the_new_table_and_a_retry_does_not() {
     cluster.advance_time(Duration::from_secs(1));
     let new_table = Table::create_table(&mut cluster);
     assert_eq!(delete_table(&mut cluster, 2), old_table.0.id);
-    assert_eq!(delete_table(&mut cluster, 1), new_table.0.id);
+    assert_eq!(send_deletion(&mut cluster, 1), Err(ClientError::Unknown(AMBIGUOUS_CALL_REASON.into())));
+    new_table.put_items(&mut cluster, 0, 0..1, 0);
 }

@@ -36,13 +36,10 @@ impl PartitionLeader {
         let returned_paths = write.get_returned_paths();
         let elapsed_ms = self.state.get_elapsed_ms(context.now);
         let mut records = self.records.open_write_records(context.store, elapsed_ms, position, returned_paths.as_ref());
-        let new_call = match records.answer_try(call) {
-            Ok(result) => {
-                context.counters.repeated_write_count += 1;
-                return Ok((GroupResponse::Write(result), get_durable_barrier(context)));
-            }
-            Err(new_call) => new_call,
-        };
+        if let Some(response) = records.answer_write(call) {
+            context.counters.repeated_write_count += 1;
+            return Ok((response, get_durable_barrier(context)));
+        }
         let is_locked = self.intents.locks.is_locked(key);
         let returns_item = returned_items.old || returned_items.new;
         if self.queues.is_read_locked(key)
@@ -74,7 +71,7 @@ impl PartitionLeader {
         if is_range_leaf {
             records.bind_to_key(key);
         }
-        records.record_result(new_call, result.clone());
+        records.record_result(call, result.clone());
         if call.try_number > 1 {
             self.retried_writes.insert_call(context.store, elapsed_ms, key, call.id);
         }

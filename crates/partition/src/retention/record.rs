@@ -47,7 +47,7 @@ pub(crate) enum Retained {
     },
     /// The result of a plain write.
     Write(CallRecord<WriteResult>),
-    /// The id of the ledger key under which a transaction without a token runs.
+    /// The tries of a transaction without a token, and the id of its ledger key.
     TransactionCall(CallRecord<u128>),
     /// Content that has replaced a record with the same id. Lookups return only the content.
     Replacement(Revision, Box<Retained>),

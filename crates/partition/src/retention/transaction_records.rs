@@ -5,10 +5,12 @@ use super::{RecordWriter, RetainedRecords, RetentionLog};
 use crate::intents::ItemLocks;
 use coppicedb_model::{Key, KeyPosition};
 use coppicedb_protocol::{
-    AttemptId, CallIdentity, CallRecord, CallRecords, GroupStore, LedgerWrite, Prepare, Timestamp, Vote,
+    AttemptId, CallIdentity, CallRecord, CallRecords, GroupStore, LedgerWrite, Prepare, Timestamp, TryHistory,
+    TryStatus, UNIQUE_ID_NONCE, Vote,
 };
 
-/// Assigns each try of a transaction without a token to a call. The result is the id of that call's ledger key.
+/// The tries of a transaction without a token. The result is the id of its ledger key, which only version 4 could make
+/// differ from the call id.
 struct TransactionRecords<'a>(RecordWriter<'a>);
 
 impl CallRecords for TransactionRecords<'_> {
@@ -26,16 +28,23 @@ impl CallRecords for TransactionRecords<'_> {
     }
 }
 
-/// Returns the id under which the call of a try without a token runs. `is_key_used` tells whether the ledger key of
-/// `call.id` has a token or an intent.
-fn resolve_call_id(records: &mut TransactionRecords<'_>, call: CallIdentity, is_key_used: bool) -> u128 {
-    records.answer_try(call).unwrap_or_else(|new_call| {
-        // Both can outlive the record of their tries, but no first try arrives that late.
-        let is_id_taken = new_call.is_id_reused() || (is_key_used && !call.is_possible_retry());
-        let call_id = if is_id_taken { call.derive_request_id() } else { call.id };
-        records.record_result(new_call, call_id);
-        call_id
-    })
+/// Notes a try of a transaction without a token, and returns whether it is [`TryStatus::Ambiguous`]. `is_key_used` tells
+/// whether its ledger key has a token or an intent.
+fn is_try_ambiguous(records: &mut TransactionRecords<'_>, call: CallIdentity, is_key_used: bool) -> bool {
+    match records.answer_try(call) {
+        // Both can outlive the record of their tries, but no first try of their call arrives that late.
+        TryStatus::New if is_key_used && !call.is_possible_retry() && call.nonce != UNIQUE_ID_NONCE => {
+            let record = CallRecord { result: call.id, tries: TryHistory::create_ambiguous(call) };
+            records.write_record(call.id, record, false);
+            true
+        }
+        TryStatus::New => {
+            records.record_result(call, call.id);
+            false
+        }
+        TryStatus::Executed(ledger_id) => ledger_id != call.id,
+        TryStatus::Ambiguous => true,
+    }
 }
 
 impl RetentionLog {
@@ -54,7 +63,7 @@ impl RetentionLog {
 }
 
 impl RetainedRecords {
-    /// Returns the vote of a ledger write whose key belongs to another call or is committed, or whose try is fenced.
+    /// Returns the vote of a ledger write whose key can belong to another call or is committed, or whose try is fenced.
     pub(crate) fn check_ledger_write(
         &mut self,
         store: &mut dyn GroupStore,
@@ -69,9 +78,8 @@ impl RetainedRecords {
         let token_id = RecordId::from_ledger_key(&prepare.ledger_key);
         let token = records.0.find_record(token_id);
         if *is_key_ambiguous {
-            let call_id = resolve_call_id(&mut records, call, token.is_some() || locks.is_locked(&prepare.ledger_key));
-            if call_id != call.id {
-                return Some(Vote::OtherCallId(call_id));
+            if is_try_ambiguous(&mut records, call, token.is_some() || locks.is_locked(&prepare.ledger_key)) {
+                return Some(Vote::AmbiguousCall);
             }
             // A prepare that waits for an item is tried again, and would read its own record from the store each time.
             *is_key_ambiguous = false;

@@ -3,7 +3,9 @@
 use super::record::{RecordId, Retained};
 use super::{RecordWriter, RetainedRecords};
 use coppicedb_model::{Key, KeyPosition, Projection, TableId};
-use coppicedb_protocol::{CallIdentity, CallRecord, CallRecords, GroupStore, TryHistory, WriteResult};
+use coppicedb_protocol::{
+    CallIdentity, CallRecord, CallRecords, GroupResponse, GroupStore, TryHistory, TryStatus, WriteResult,
+};
 
 /// The most bytes of a key that a record stores after its position.
 const MAX_KEY_SUFFIX_BYTES: usize = 160;
@@ -17,6 +19,15 @@ pub(crate) struct WriteRecords<'a> {
 }
 
 impl WriteRecords<'_> {
+    /// Returns the response to `call`, unless it must be executed.
+    pub(crate) fn answer_write(&mut self, call: CallIdentity) -> Option<GroupResponse> {
+        match self.answer_try(call) {
+            TryStatus::New => None,
+            TryStatus::Executed(result) => Some(GroupResponse::Write(result)),
+            TryStatus::Ambiguous => Some(GroupResponse::AmbiguousCall),
+        }
+    }
+
     /// Makes new records migrate with `key` only. Otherwise every part of a hash key takes the records of all others
     /// along, and those of a viral one reach every group.
     pub(crate) fn bind_to_key(&mut self, key: &[u8]) {
@@ -59,7 +70,7 @@ impl RetainedRecords {
         WriteRecords { writer: self.retries.open_writer(store, elapsed_ms, position), returned_paths, key_suffix: None }
     }
 
-    /// Returns the result of `call` if it was executed on a deleted table that `table_id` has replaced.
+    /// Returns the response to `call` if it was executed on a deleted table that `table_id` has replaced.
     pub(crate) fn answer_from_earlier_table(
         &mut self,
         store: &mut dyn GroupStore,
@@ -67,10 +78,10 @@ impl RetainedRecords {
         call: CallIdentity,
         table_id: TableId,
         returned_paths: Option<&Projection>,
-    ) -> Option<WriteResult> {
+    ) -> Option<GroupResponse> {
         let position = self.retries.find_position(store, RecordId::from_write_call(call.id));
         let position = position.filter(|position| position.table_id < table_id)?;
-        self.open_write_records(store, elapsed_ms, position, returned_paths).answer_try(call).ok()
+        self.open_write_records(store, elapsed_ms, position, returned_paths).answer_write(call)
     }
 }
 
@@ -97,7 +108,10 @@ mod tests {
         let writer = log.open_writer(&mut store, 0, KeyPosition::from_key(b"key"));
         let mut records = WriteRecords { writer, returned_paths: Some(&paths), key_suffix: None };
         for try_number in [2, 3] {
-            assert_eq!(records.answer_try(CallIdentity::new(7, try_number)).ok(), Some(create_result(r#"{"N":"2"}"#)));
+            assert_eq!(
+                records.answer_try(CallIdentity::new(7, try_number)),
+                TryStatus::Executed(create_result(r#"{"N":"2"}"#))
+            );
         }
     }
 }

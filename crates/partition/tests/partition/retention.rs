@@ -58,7 +58,7 @@ fn test_renewed_records_survive_migrations_without_multiplying() {
 }
 
 #[test]
-fn test_first_try_is_a_new_call_while_a_ledger_intent_outlives_the_record_of_its_tries() {
+fn test_first_try_is_ambiguous_while_a_ledger_intent_outlives_the_record_of_its_tries() {
     let mut cluster = Cluster::new();
     let send_first_try = |cluster: &mut Cluster, call: CallIdentity| {
         let attempt = cluster.issue_attempt_id();
@@ -71,5 +71,9 @@ fn test_first_try_is_a_new_call_while_a_ledger_intent_outlives_the_record_of_its
     let [first_call, second_call] = [1, 2].map(|nonce| CallIdentity { id: 7, try_number: 1, nonce });
     assert!(matches!(send_first_try(&mut cluster, first_call), Some(Vote::Yes(_))));
     cluster.advance_time(Duration::from_secs(700));
-    assert_eq!(send_first_try(&mut cluster, second_call), Some(Vote::OtherCallId(second_call.derive_request_id())));
+    assert_eq!(send_first_try(&mut cluster, second_call), Some(Vote::AmbiguousCall));
+    assert_eq!(
+        send_first_try(&mut cluster, CallIdentity { id: 7, try_number: 2, nonce: 3 }),
+        Some(Vote::AmbiguousCall)
+    );
 }

@@ -7,7 +7,10 @@ use crate::coordinator::Coordinator;
 use crate::operation::{Operation, Step, Transition, convert_error};
 use crate::resolution::Resolution;
 use crate::{RouterContext, RouterMessage};
-use coppicedb_protocol::{AttemptId, ClientResponse, GroupError, GroupRequest, GroupResponse, Keys, TransactionResult};
+use coppicedb_protocol::{
+    AMBIGUOUS_CALL_REASON, AttemptId, ClientError, ClientResponse, GroupError, GroupRequest, GroupResponse, Keys,
+    TransactionResult,
+};
 use smallvec::SmallVec;
 use std::time::Duration;
 
@@ -158,6 +161,7 @@ impl Router {
                 let result = match result {
                     Ok(GroupResponse::Items { items, .. }) => Ok(ClientResponse::Items(items)),
                     Ok(GroupResponse::Write(result)) => Ok(ClientResponse::Write(result)),
+                    Ok(GroupResponse::AmbiguousCall) => Err(ClientError::Unknown(AMBIGUOUS_CALL_REASON.into())),
                     result => {
                         let error = result.err().unwrap_or(GroupError::Unknown);
                         let is_maybe_applied = request.is_client_write() && error == GroupError::Unknown;

@@ -1,7 +1,7 @@
-//! Several calls with one id and one body, as a forked SDK sends them. Each adds 1 to a counter.
+//! Several calls with one id and one body, as a forked SDK or a repeating proxy sends them. Each adds 1 to a counter.
 //!
-//! A retry cannot tell which of the calls it belongs to. So the counter is checked against two bounds: no call applies
-//! twice, and each call whose first try was acknowledged has applied.
+//! They can be copies of one call, so at most one applies. They can be distinct calls, so at most one first try is
+//! acknowledged.
 
 use anyhow::{Result, ensure};
 use coppicedb_model::TableId;
@@ -27,19 +27,20 @@ pub(super) async fn check_reused_ids(simulation: &Simulation, table_id: TableId)
             ClientRequest::Transaction(WriteTransaction { ledger_key, digest: 0, call, writes: vec![write] })
         };
         let call_count = rng.i64(2..=4);
+        let record_expires_at = simulation.compute_expiry(simulation.profile.partition.retry_record_lifetime);
         let mut acknowledged_count = 0;
-        for call_index in 0..call_count {
+        for _ in 0..call_count {
             let (_, is_first_try_applied) = simulation.send_tries(request.clone(), CallHeaders::ReusedId).await?;
-            // A first try that follows an unacknowledged one can be mistaken for it.
-            acknowledged_count += i64::from(is_first_try_applied && acknowledged_count == call_index);
+            acknowledged_count += i64::from(is_first_try_applied);
         }
         if let Some(items) = simulation.read_items([address.build_key()]).await {
             let value = items[0].as_ref().and_then(|item| get_number(item, "n")).unwrap_or(0);
+            let has_record = simulation.get_time() < record_expires_at;
             ensure!(
-                (acknowledged_count..=call_count).contains(&value),
+                (acknowledged_count..=if has_record { 1 } else { call_count }).contains(&value),
                 "call_count={call_count} calls with one id added value={value}, acknowledged_count={acknowledged_count}"
             );
-            if acknowledged_count > 1 {
+            if has_record && acknowledged_count > 0 {
                 simulation.count_branch("call id reused");
             }
         }
