@@ -6,6 +6,7 @@ pub(crate) mod clock;
 mod locks;
 pub(crate) mod log;
 mod record;
+mod unlocks;
 
 pub(crate) use locks::ItemLocks;
 pub(crate) use record::{IntentRecord, IntentState};
@@ -21,6 +22,7 @@ use log::{Event, IntentLog, Pin, Slot};
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
+use unlocks::UnlockIndexes;
 
 /// Old intents are saved again once the log has this many more bundles than intents.
 const MAX_EXCESS_BUNDLE_COUNT: usize = 32;
@@ -96,6 +98,7 @@ pub(crate) struct Intents {
     log: IntentLog,
     clock: IntentClock,
     pub(crate) locks: ItemLocks,
+    pub(crate) unlocks: UnlockIndexes,
 }
 
 impl Intents {
@@ -252,7 +255,7 @@ impl Intents {
         intent.checked_at = context.now;
         context.counters.intent_lifetimes.record_duration(self.clock.measure_age(intent.prepared_at, context.now));
         self.log.append_event(context.store, Event::Committed(slot));
-        let item = self.locks.unlock_item(attempt, key);
+        let item = self.unlock_item(context.store, attempt, key);
         Some((state, StagedItem { slot, item }))
     }
 
@@ -275,9 +278,15 @@ impl Intents {
             store.write(Effect::Delete { column: STAGED_ITEMS, key: intent.slot.to_key() });
         }
         if !intent.record.is_marker() {
-            self.locks.unlock_item(attempt, key);
+            self.unlock_item(store, attempt, key);
         }
         Some(intent)
+    }
+
+    /// The only way to end a lock. The caller has just logged the event that ends the intent.
+    fn unlock_item(&mut self, store: &dyn GroupStore, attempt: AttemptId, key: &Key) -> Option<Item> {
+        self.unlocks.record_unlock(store, key);
+        self.locks.unlock_item(attempt, key)
     }
 
     /// Drops every marker of an attempt whose ledger key is committed. It writes nothing.

@@ -1,7 +1,7 @@
 //! Point reads, read transactions and scans.
 //!
 //! Invariant: no read passes an intent that was logged before the read arrived, because its transaction may already
-//! be acknowledged.
+//! be acknowledged. Its barrier includes the entry that ended the intent.
 
 use super::{BlockReason, Purpose, TryResult, read_item};
 use crate::layout::ITEMS;
@@ -26,6 +26,12 @@ fn stop_before_key(range: &mut KeyRange, key: Option<&Key>, direction: Direction
 }
 
 impl PartitionLeader {
+    /// Returns the entry that must be committed before the items that were just read can leave: the latest that has
+    /// written them, unlocked them (`unlock_index`) or made the group their owner.
+    fn take_read_dependency(&self, context: &mut LeaderContext<'_>, unlock_index: LogIndex) -> LogIndex {
+        context.store.take_read_dependency().max(self.ownership_index).max(unlock_index)
+    }
+
     pub(super) fn try_read(
         &mut self,
         context: &mut LeaderContext<'_>,
@@ -51,11 +57,13 @@ impl PartitionLeader {
                 self.queues.add_read_lock(key, priority, context.now + self.config.read_lock_timeout);
             }
         }
+        let dependency_index = self.take_read_dependency(context, self.intents.unlocks.get_index_of_keys(keys));
+        self.intents.unlocks.audit_read(dependency_index, |key| keys.contains(key));
         let version = ReadVersion {
             group_id: self.group_id,
             term: context.store.get_term(),
             change_count: self.changes.get_change_count(),
-            dependency_index: context.store.take_read_dependency().max(self.ownership_index),
+            dependency_index,
         };
         // The validation of a tentative read confirms the same term and commits what it has read.
         let barrier = match mode {
@@ -156,7 +164,9 @@ impl PartitionLeader {
             if let Some(key) = first_key.as_ref().or(is_empty_query.then_some(&readable.start)) {
                 self.record_access(context, key, Access::Read);
             }
-            *read_dependency = context.store.take_read_dependency().max(*read_dependency);
+            let unlock_index = self.intents.unlocks.get_index_of_range(&readable);
+            *read_dependency = self.take_read_dependency(context, unlock_index).max(*read_dependency);
+            self.intents.unlocks.audit_read(*read_dependency, |key| readable.contains(key));
             match request.direction {
                 Direction::Forward => request.range.start = readable.end,
                 Direction::Backward => request.range.end = readable.start,

@@ -8,6 +8,7 @@ mod intent_ages;
 mod migration;
 mod ordered_puts;
 mod queues;
+mod read_barriers;
 mod retention;
 mod shape;
 mod transactions;
