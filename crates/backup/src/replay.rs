@@ -15,7 +15,7 @@ use crate::sorting::{LogSort, SortTask, is_superseding};
 use crate::task::Task;
 use crate::{Archive, BackupError, Host, Location, Result};
 use bytes::Bytes;
-use coppicedb_model::{Change, Item, Key, KeyRange, TableId, WriteAction, WriteKind};
+use coppicedb_model::{Change, Item, Key, KeyRange, TableId, WriteKind};
 use coppicedb_protocol::{BasePage, ChangeRecord, Timestamp, iterate_stored};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -47,7 +47,7 @@ fn replay_changes(mut item: Option<Item>, records: Vec<ChangeRecord>, timestamp:
             continue;
         }
         let is_checked = !has_skipped && matches!(record.kind, WriteKind::Update(_));
-        item = match (WriteAction { kind: record.kind, condition: None }).evaluate(item.as_ref()) {
+        item = match record.kind.apply(item.as_ref()) {
             Ok(Change::Put(item)) if !is_checked || ChangeRecord::compute_checksum(&item) == record.checksum => {
                 Some(item)
             }
@@ -164,5 +164,14 @@ mod tests {
         });
         assert!(replay_changes(None, records.to_vec(), Timestamp(2)).is_err());
         assert!(matches!(replay_changes(None, records.to_vec(), Timestamp(3)), Ok(None)));
+    }
+
+    #[test]
+    fn test_archived_removal_that_created_its_item_is_restored() {
+        let item = Item::from_json(r#"{"pk":{"S":"a"}}"#).unwrap();
+        let kind = WriteKind::Update(Update::parse("REMOVE equipped", &item.to_json(), "").unwrap());
+        let (key, checksum) = (Key::from_parts(&[b"a"]), ChangeRecord::compute_checksum(&item));
+        let record = ChangeRecord { sequence: Timestamp(1), timestamp: Timestamp(1), key, kind, checksum };
+        assert_eq!(replay_changes(None, vec![record], Timestamp(1)).unwrap(), Some(item));
     }
 }

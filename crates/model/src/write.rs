@@ -10,7 +10,7 @@ use crate::item::{Item, validate_item_size};
 pub enum WriteKind {
     /// Creates or replaces the item.
     Put(Item),
-    /// Changes attributes, and creates the item if it is missing.
+    /// Changes attributes, and creates a missing item unless it only removes.
     Update(Update),
     /// Deletes the item.
     Delete,
@@ -34,7 +34,7 @@ pub enum Change {
     Put(Item),
     /// Delete the existing item.
     Delete,
-    /// Nothing changes: a check, or the deletion of a missing item.
+    /// Nothing changes: a check, or a deletion or removal on a missing item.
     Keep,
 }
 
@@ -49,18 +49,32 @@ pub enum WriteFailure {
     Invalid(String),
 }
 
+impl WriteKind {
+    /// Returns the effect of a write that is already decided: that of a stored intent, or of an archived change. An update
+    /// then always stores its item, since one that changes nothing is neither prepared as an update nor archived.
+    pub fn apply(&self, current: Option<&Item>) -> Result<Change, WriteFailure> {
+        let new_item = match self {
+            Self::Put(item) => validate_item_size(item.get_size_bytes()).map(|()| item.clone()),
+            Self::Update(update) => update.apply(current),
+            Self::Delete if current.is_some() => return Ok(Change::Delete),
+            Self::Delete | Self::Check => return Ok(Change::Keep),
+        };
+        new_item.map(Change::Put).map_err(|error| WriteFailure::Invalid(error.to_string()))
+    }
+}
+
 impl WriteAction {
-    /// Returns the effect of the action on `current`, which is `None` for a missing item.
+    /// Decides the effect of a client's action on `current`, which is `None` for a missing item.
     pub fn evaluate(&self, current: Option<&Item>) -> Result<Change, WriteFailure> {
         if self.condition.as_ref().is_some_and(|condition| !condition.evaluate(current)) {
             return Err(WriteFailure::ConditionFailed);
         }
-        let new_item = match &self.kind {
-            WriteKind::Put(item) => validate_item_size(item.get_size_bytes()).map(|()| item.clone()),
-            WriteKind::Update(update) => update.apply(current),
-            WriteKind::Delete if current.is_some() => return Ok(Change::Delete),
-            WriteKind::Delete | WriteKind::Check => return Ok(Change::Keep),
-        };
-        new_item.map(Change::Put).map_err(|error| WriteFailure::Invalid(error.to_string()))
+        if self.is_removal_from_missing_item(current) { Ok(Change::Keep) } else { self.kind.apply(current) }
+    }
+
+    /// Returns whether the action is an update with only `REMOVE` and `DELETE` actions, and `current` is missing. Such an
+    /// update stores nothing.
+    pub fn is_removal_from_missing_item(&self, current: Option<&Item>) -> bool {
+        current.is_none() && matches!(&self.kind, WriteKind::Update(update) if update.is_removal())
     }
 }

@@ -39,11 +39,8 @@ pub(crate) async fn execute_operation<B: Backend>(
         result => return result,
     }
     Box::pin(async {
-        let (body, error_mapping) = legacy::translate_request(operation, request.body)?;
-        let body = Arc::new(body);
-        let result =
-            execute_call(Call::new(server, &request.replace_body(&body), received_at), operation, output).await;
-        result.or_else(|error| error_mapping.map_error(error))
+        let body = Arc::new(legacy::translate_request(operation, request.body)?);
+        execute_call(Call::new(server, &request.replace_body(&body), received_at), operation, output).await
     })
     .await
 }

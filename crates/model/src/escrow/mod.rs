@@ -46,7 +46,8 @@ impl Escrow {
     /// Admits `action` as the holder `id` if it commutes with all holders and succeeds whichever of them commit.
     /// `current` is the committed item. On false nothing changes.
     ///
-    /// A put, a delete, an action that fails on `current` and an `id` that is already a holder are never admitted.
+    /// A put, a delete, a removal from a missing item, an action that fails on `current` and an `id` that is already
+    /// a holder are never admitted.
     pub fn try_admit(&mut self, id: u64, action: &WriteAction, current: Option<&Item>) -> bool {
         let Some(holder) = self.create_holder(action, current).filter(|_| !self.holders.contains_key(&id)) else {
             return false;
@@ -70,6 +71,8 @@ impl Escrow {
     /// Returns `None` if `action` cannot be admitted.
     fn create_holder(&self, action: &WriteAction, current: Option<&Item>) -> Option<Holder> {
         let update = match &action.kind {
+            // Its effect depends on whether another holder creates the item.
+            WriteKind::Update(_) if action.is_removal_from_missing_item(current) => return None,
             WriteKind::Update(update) => Some(update),
             WriteKind::Check => None,
             WriteKind::Put(_) | WriteKind::Delete => return None,

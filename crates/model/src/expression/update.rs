@@ -43,6 +43,12 @@ impl Update {
         Projection(paths.into())
     }
 
+    /// Returns whether the update has actions, and all are `REMOVE` or `DELETE`.
+    pub(crate) fn is_removal(&self) -> bool {
+        let actions = self.split_key().1;
+        !actions.is_empty() && iterate_nodes(actions).all(|action| matches!(action.tag, tag::REMOVE | tag::DELETE))
+    }
+
     /// Returns the updated item. A missing item starts with only its key attributes.
     pub fn apply(&self, current: Option<&Item>) -> Result<Item> {
         let (key_entries, actions) = self.split_key();

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) enum IntentState {
     /// A put. Its item is staged, so that the commit does not log it again.
     StagedPut { old: Usage, new: Usage },
-    /// An update, a delete or a check, which the commit evaluates on the item of that time.
+    /// An update, a delete or a check, which the commit applies to the item of that time.
     Action(WriteAction),
     /// The ledger entry. `verdict` is a logged decision to commit.
     Ledger { digest: u128, keys: Vec<Key>, verdict: Option<Timestamp> },

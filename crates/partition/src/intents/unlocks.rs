@@ -54,7 +54,10 @@ impl UnlockIndexes {
     /// a violation reaches a client only in a rare order of faults.
     pub(crate) fn audit_read(&self, dependency_index: LogIndex, is_read: impl Fn(&Key) -> bool) {
         for (index, key) in self.audited_unlocks.iter().rev().take_while(|(index, _)| *index > dependency_index) {
-            assert!(!is_read(key), "a read with dependency_index={dependency_index} omits index={index}, which unlocked key={key:?}");
+            assert!(
+                !is_read(key),
+                "a read with dependency_index={dependency_index} omits index={index}, which unlocked key={key:?}"
+            );
         }
     }
 }

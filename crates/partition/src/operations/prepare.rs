@@ -9,7 +9,7 @@ use crate::intents::{IntentRecord, IntentState};
 use crate::leader::PartitionLeader;
 use crate::shape::Access;
 use crate::tree::Usage;
-use coppicedb_model::{Item, Key, WriteFailure, WriteKind};
+use coppicedb_model::{Item, Key, WriteAction, WriteFailure, WriteKind};
 use coppicedb_protocol::{
     AttemptId, Barrier, FENCING_TRY_NUMBER, GroupRequest, GroupResponse, GroupStore, ItemWrite, Keys, LeaderContext,
     LeaderOutput, LedgerWrite, Prepare, RequestId, Timestamp, Vote, WriteRejection,
@@ -175,6 +175,10 @@ impl PartitionLeader {
                     let state =
                         if is_locked { IntentState::OrderedPut { new } } else { IntentState::StagedPut { old, new } };
                     (state, Some(item.into_bytes()))
+                }
+                // The commit would store the item of an update. A delete keeps the item missing, and shares it with nobody.
+                _ if action.is_removal_from_missing_item(current.as_ref()) => {
+                    (IntentState::Action(WriteAction { kind: WriteKind::Delete, condition: None }), None)
                 }
                 _ => {
                     if is_locked {

@@ -67,7 +67,12 @@ impl PartitionLeader {
             }
             IntentState::Action(action) => {
                 let current = read_item(context.store, key);
-                match action.evaluate(current.as_ref()) {
+                debug_assert!(
+                    action.condition.iter().all(|condition| condition.evaluate(current.as_ref()))
+                        || context.store.has_failed(),
+                    "the prepared condition on key={key:?} is false at its commit"
+                );
+                match action.kind.apply(current.as_ref()) {
                     Ok(change) => {
                         self.apply_change(context, key, current.as_ref(), &change);
                         self.log_change(context, key, timestamp, &action.kind, &change);

@@ -176,7 +176,7 @@ impl<'a> Resolver<'a, '_> {
 
     fn apply_intent(&mut self, StoredIntent { record, staged_item, .. }: StoredIntent) {
         let item = match record.state {
-            IntentState::Action(action) => match action.evaluate(self.read_item(&record.key).as_ref()) {
+            IntentState::Action(action) => match action.kind.apply(self.read_item(&record.key).as_ref()) {
                 Ok(Change::Put(item)) => Some(item),
                 Ok(Change::Delete) => None,
                 // A prepared action fails only on an item that no replica can read, which the caller reports.

@@ -9,6 +9,7 @@ mod migration;
 mod ordered_puts;
 mod queues;
 mod read_barriers;
+mod removals;
 mod retention;
 mod shape;
 mod transactions;
