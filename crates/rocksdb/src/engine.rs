@@ -3,14 +3,14 @@
 //! Invariant: a checkpoint is the ingestion of one table file that holds its changes and its metadata. RocksDB syncs
 //! the file and its directory, and then adds it in one synced manifest record, so power loss keeps all of it or none.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
+use std::{fs, io};
 
 use bytes::Bytes;
-use coppicedb_model::{Direction, KeyRange};
+use coppicedb_model::{Direction, Key, KeyRange};
 use coppicedb_storage::{
     BackgroundStatistics, DamageId, DamagedRange, Engine, EngineReader, EngineStatus, OpenError, ReadAhead, ScanStep,
     SpaceId, StorageConfig, StorageError, Visitor, WriteBuffer, WriteLoad, is_earlier_checkpoint,
@@ -23,7 +23,7 @@ use smallvec::SmallVec;
 
 use crate::compaction::Compactor;
 use crate::cursor::Snapshot;
-use crate::damage::{DamageReports, Scrubber, is_damage, listen_for_corruption, parse_table_name};
+use crate::damage::{DamageReports, Scrubber, is_damage, listen_for_corruption};
 use crate::file_system::{DirectoryLock, ignore_not_found};
 use crate::lookup::Lookup;
 use crate::metadata_copy::MetadataCopy;
@@ -42,6 +42,14 @@ pub(crate) fn encode_key(space: SpaceId, key: &[u8]) -> EncodedKey {
     let mut encoded = SmallVec::from_slice(&space.0.to_be_bytes());
     encoded.extend_from_slice(key);
     encoded
+}
+
+/// Returns the lowest space and key that encode to at least `bound`.
+pub(crate) fn decode_bound(bound: &[u8]) -> (SpaceId, Key) {
+    let (prefix, key) = bound.split_at(bound.len().min(size_of::<SpaceId>()));
+    let mut space = [0; size_of::<SpaceId>()];
+    space[..prefix.len()].copy_from_slice(prefix);
+    (SpaceId(u64::from_be_bytes(space)), Key::copy_from_slice(key))
 }
 
 /// Returns the start and end of every dropped range of spaces and every deleted range of keys.
@@ -80,15 +88,15 @@ impl RocksEngine {
         budget: Arc<DiskBudget>,
         lock: Arc<DirectoryLock>,
     ) -> Result<Self, OpenError> {
-        let had_tables = fs::read_dir(&directory)
-            .into_iter()
-            .flatten()
-            .flatten()
-            .any(|entry| entry.path().extension().is_some_and(|extension| extension == "sst"));
+        let describe_error =
+            |error| OpenError::Io(format!("cannot open store_directory={}: {error}", directory.display()));
+        let entries = fs::read_dir(&directory).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+        let is_table = |entry: &fs::DirEntry| entry.path().extension().is_some_and(|extension| extension == "sst");
+        let had_tables = entries.map_err(describe_error)?.iter().any(is_table);
         let mut options = create_options(config.write_buffer_bytes, table_io);
         let file_bytes = compute_file_bytes(config.write_buffer_bytes);
         let table_files = TableFiles::open(&directory, file_bytes, config.reserved_disk_bytes, table_io, budget)
-            .map_err(|error| OpenError::Io(format!("cannot open store_directory={}: {error}", directory.display())))?;
+            .map_err(describe_error)?;
         options.set_env(&create_env(Arc::clone(&table_files)));
         let damage_reports = Arc::new(DamageReports::new(directory.clone()));
         listen_for_corruption(&mut options, Arc::clone(&damage_reports));
@@ -103,8 +111,13 @@ impl RocksEngine {
                 }
             })?;
         let database = Arc::new(database);
-        let compactor = Compactor::open(Arc::clone(&database), Arc::clone(&table_files), config.write_buffer_bytes)
-            .map_err(|error| OpenError::Io(format!("cannot start compaction: {error}")))?;
+        let compactor = Compactor::open(
+            Arc::clone(&database),
+            Arc::clone(&table_files),
+            Arc::clone(&damage_reports),
+            config.write_buffer_bytes,
+        )
+        .map_err(|error| OpenError::Io(format!("cannot start compaction: {error}")))?;
         let scrubber = Scrubber::start(Arc::clone(&database), Arc::clone(&damage_reports), Arc::clone(&table_files))
             .map_err(|error| OpenError::Io(format!("cannot start the scrubber: {error}")))?;
         let mut get_options = ReadOptions::default();
@@ -133,12 +146,12 @@ impl RocksEngine {
     /// Fails unless the store holds the checkpoint of the metadata copy, or a later one. A store that had no table file
     /// before it was opened replaces a damaged one, and reports all keys as damaged.
     fn verify_metadata(&self, had_tables: bool) -> Result<(), StorageError> {
-        let Some(copy) = self.metadata_copy.read_metadata() else { return Ok(()) };
+        let Some(copy) = self.metadata_copy.read_metadata()? else { return Ok(()) };
         if !had_tables {
             self.damage_reports.report_range(DamagedRange::ALL);
             return Ok(());
         }
-        let is_update_pending = self.metadata_copy.is_update_pending();
+        let is_update_pending = self.metadata_copy.is_update_pending()?;
         let is_valid = match self.read_value(&METADATA_KEY) {
             Ok(Some(metadata)) => metadata == copy || (is_update_pending && !is_earlier_checkpoint(&metadata, &copy)),
             // The block of the metadata is damaged, or was discarded.
@@ -160,8 +173,7 @@ impl RocksEngine {
     /// RocksDB's C interface reports a status only as text.
     fn classify_error(&self, status: impl AsRef<str>) -> StorageError {
         let message = format!("store_directory={}: {}", self.directory.display(), status.as_ref());
-        let is_unreadable_table = message.contains("Input/output error") && parse_table_name(status.as_ref()).is_some();
-        if status.as_ref().starts_with("Corruption") || is_unreadable_table {
+        if is_damage(status.as_ref()) {
             self.damage_reports.report_error(status.as_ref());
             StorageError::Damaged(message)
         } else if message.contains("No space left on device") || message.contains("Disk quota exceeded") {
@@ -235,7 +247,7 @@ impl RocksEngine {
         self.compactor.prepare_checkpoint()?;
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
-        self.database.ingest_external_file_opts(&options, vec![path])
+        self.table_files.run_ingestion(|| self.database.ingest_external_file_opts(&options, vec![path]))
     }
 
     fn record_checkpoint(&self, changes: &WriteBuffer) -> Result<(), StorageError> {
@@ -273,7 +285,7 @@ impl Engine for RocksEngine {
     fn read_metadata(&self) -> Result<Option<Bytes>, StorageError> {
         match self.read_value(&METADATA_KEY) {
             result @ (Ok(None) | Err(StorageError::Damaged(_))) => {
-                self.metadata_copy.read_metadata().map_or(result, |copy| Ok(Some(copy)))
+                self.metadata_copy.read_metadata()?.map_or(result, |copy| Ok(Some(copy)))
             }
             result => result,
         }
@@ -344,7 +356,7 @@ impl Engine for RocksEngine {
     }
 
     fn confirm_recovery(&self) -> Result<(), StorageError> {
-        if (self.metadata_copy.is_update_pending() || self.metadata_copy.read_metadata().is_none())
+        if (self.metadata_copy.is_update_pending()? || self.metadata_copy.read_metadata()?.is_none())
             && let Some(metadata) = self.read_metadata()?
         {
             self.metadata_copy.restore_copy(&metadata)?;

@@ -11,6 +11,7 @@ mod lookup;
 mod marker;
 mod metadata_copy;
 mod options;
+mod read_confirmation;
 mod read_monitor;
 mod scan;
 mod start_reserve;
@@ -26,7 +27,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub use budget::DiskBudget;
-use coppicedb_storage::{Disk, OpenError, StorageConfig};
+use coppicedb_storage::{Disk, OpenError, StorageConfig, StorageError};
 pub use marker::get_default_runtime_directory;
 
 use crate::engine::RocksEngine;
@@ -80,24 +81,32 @@ pub fn open_disk(
     }
     let usage = read_volume_usage(&lock.0, &budget).map_err(describe_error)?;
     let config = StorageConfig::from_memory_budget(memory_budget_bytes).limit_to_volume(usage.total_bytes);
-    let metadata_copy = MetadataCopy::new(&log_directory);
+    let engine = damage::open_with_repair(&store_directory, || {
+        let metadata_copy = MetadataCopy::new(&log_directory);
+        RocksEngine::open(
+            store_directory.clone(),
+            metadata_copy,
+            config.clone(),
+            table_io,
+            Arc::clone(&budget),
+            Arc::clone(&lock),
+        )
+    })?;
     Ok(Disk {
-        file_system: Box::new(
-            LogDirectory::open(log_directory, Arc::clone(&lock), Arc::clone(&budget)).map_err(describe_error)?,
-        ),
-        engine: Arc::new(RocksEngine::open(store_directory, metadata_copy, config, table_io, budget, lock)?),
+        file_system: Box::new(LogDirectory::open(log_directory, lock, budget).map_err(describe_error)?),
+        engine: Arc::new(engine),
         marker: Box::new(MarkerDirectory::open(runtime_directory)),
     })
 }
 
-/// Returns the cause if an earlier process has stopped on damage to the store that is not confined to a range.
+/// Returns the cause if two earlier processes have stopped on the same damage to the store, outside of any table file.
 pub fn find_recorded_damage(data_directory: &Path) -> Option<String> {
-    damage::read_damage_marker(&data_directory.join(STORE_DIRECTORY_NAME))
+    damage::find_repeated_damage(&data_directory.join(STORE_DIRECTORY_NAME))
 }
 
 /// Returns whether `data_directory` still opens without its store, with every key reported as damaged.
-pub fn can_replace_store(data_directory: &Path) -> bool {
-    MetadataCopy::new(&data_directory.join(LOG_DIRECTORY_NAME)).read_metadata().is_some()
+pub fn can_replace_store(data_directory: &Path) -> Result<bool, StorageError> {
+    Ok(MetadataCopy::new(&data_directory.join(LOG_DIRECTORY_NAME)).read_metadata()?.is_some())
 }
 
 /// Creates the absolute `path` and its ancestors for the owner only, and syncs the entry of each new directory.

@@ -12,6 +12,8 @@ use bytes::Bytes;
 use coppicedb_storage::StorageError;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::read_confirmation::{DeviceFile, confirm_unreadable, is_invalid, is_unreadable};
+
 const FILE_NAME: &str = "checkpoint";
 const PENDING_FILE_NAME: &str = "checkpoint.pending";
 
@@ -24,16 +26,33 @@ impl MetadataCopy {
         Self { log_directory: log_directory.to_owned() }
     }
 
-    /// Returns `None` if the copy is absent or fails its checksum.
-    pub fn read_metadata(&self) -> Option<Bytes> {
-        let contents = fs::read(self.log_directory.join(FILE_NAME)).ok()?;
-        let (metadata, checksum) = contents.split_last_chunk()?;
-        (xxh3_64(metadata).to_le_bytes() == *checksum).then(|| Bytes::copy_from_slice(metadata))
+    /// Returns `None` if the copy is absent, or if repeated reads show that it is damaged.
+    pub fn read_metadata(&self) -> Result<Option<Bytes>, StorageError> {
+        let read_copy = || {
+            let file = DeviceFile::open(&self.log_directory.join(FILE_NAME))?;
+            match file.read_bytes(0..file.size_bytes)?.split_last_chunk() {
+                Some((metadata, checksum)) if xxh3_64(metadata).to_le_bytes() == *checksum => {
+                    Ok(Bytes::copy_from_slice(metadata))
+                }
+                _ => Err(io::ErrorKind::InvalidData.into()),
+            }
+        };
+        match confirm_unreadable(&self.log_directory, read_copy) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound || is_invalid(&error) || is_unreadable(&error) => {
+                Ok(None)
+            }
+            result => result.map(Some).map_err(|error| self.describe_read_error(&error)),
+        }
     }
 
     /// Returns whether the store can hold a later checkpoint than the copy.
-    pub fn is_update_pending(&self) -> bool {
-        self.log_directory.join(PENDING_FILE_NAME).exists()
+    pub fn is_update_pending(&self) -> Result<bool, StorageError> {
+        self.log_directory.join(PENDING_FILE_NAME).try_exists().map_err(|error| self.describe_read_error(&error))
+    }
+
+    fn describe_read_error(&self, error: &io::Error) -> StorageError {
+        let directory = self.log_directory.display();
+        StorageError::Io(format!("cannot read the checkpoint metadata in log_directory={directory}: {error}"))
     }
 
     /// Is called before `metadata` is written to the store.
@@ -55,7 +74,7 @@ impl MetadataCopy {
 
     /// Makes the copy equal the store's `metadata`. After a failed checkpoint, as on a full disk, that needs no space.
     pub fn restore_copy(&self, metadata: &[u8]) -> Result<(), StorageError> {
-        if self.read_metadata().as_deref() == Some(metadata) {
+        if self.read_metadata()?.as_deref() == Some(metadata) {
             return self.change_directory(|| fs::remove_file(self.log_directory.join(PENDING_FILE_NAME)));
         }
         self.begin_update(metadata)?;

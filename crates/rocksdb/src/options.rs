@@ -7,6 +7,10 @@ use coppicedb_storage::SpaceId;
 use rocksdb::{BlockBasedOptions, Cache, DBCompressionType, LogLevel, Options};
 
 const MIB: u64 = 1 << 20;
+/// The entries between two restart points of a data block.
+pub(crate) const DATA_RESTART_INTERVAL: usize = 16;
+/// Likewise in an index.
+pub(crate) const INDEX_RESTART_INTERVAL: usize = 8;
 /// The filters also hold this prefix of each key, which the items of one hash key share.
 const PREFIX_BYTES: usize = size_of::<SpaceId>() + POSITION_BYTES;
 
@@ -24,7 +28,8 @@ pub(crate) fn create_options(checkpoint_bytes: u64, table_io: TableIo) -> Option
     let mut table_options = BlockBasedOptions::default();
     table_options.set_block_size(8 << 10);
     // Keys of an index share prefixes only between restart points.
-    table_options.set_index_block_restart_interval(8);
+    table_options.set_index_block_restart_interval(INDEX_RESTART_INTERVAL as i32);
+    table_options.set_block_restart_interval(DATA_RESTART_INTERVAL as i32);
     table_options.set_bloom_filter(14.0, false);
     // Indexes and filters stay in memory, and the item cache shrinks to make room for them and for the block cache.
     match compute_block_cache_bytes(checkpoint_bytes, table_io) {

@@ -86,7 +86,8 @@ impl Scanner<'_> {
         let end = &METADATA_KEY;
         let direction = Direction::Forward;
         let scope = CursorScope { database: self.database, snapshot: self.snapshot, start, end, direction };
-        let decode_space = |key: &[u8]| key.first_chunk().map(|prefix| SpaceId(u64::from_be_bytes(*prefix)));
+        // The key of a discarded block can be shorter than a space id.
+        let decode_space = |key: &[u8]| Some(crate::engine::decode_bound(key).0);
         let mut max_work = 4 * SEEK_WORK;
         loop {
             let cursor = Cursor::seek_first_entry(scope, max_work);

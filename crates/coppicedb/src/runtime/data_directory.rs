@@ -32,15 +32,15 @@ pub fn open_storage(
             lower_thread_priority();
             coppicedb_rocksdb::open_disk(data_directory, runtime_directory, memory_bytes, table_io, Arc::clone(budget))
         };
-        match find_recorded_damage(data_directory).filter(|_| can_replace_store(data_directory)) {
-            Some(cause) => Err(OpenError::Damaged(cause)),
-            None => thread::scope(|scope| scope.spawn(open).join().expect("a panic ends the process")),
+        match find_recorded_damage(data_directory) {
+            Some(cause) if can_replace_store(data_directory)? => Err(OpenError::Damaged(cause)),
+            _ => thread::scope(|scope| scope.spawn(open).join().expect("a panic ends the process")),
         }
     };
     let directory = data_directory.display();
     let describe_move_error = || format!("cannot move the damaged data in {directory}");
     let disk = match open_disk() {
-        Err(OpenError::Damaged(cause)) if can_replace_store(data_directory) => {
+        Err(OpenError::Damaged(cause)) if can_replace_store(data_directory)? => {
             tracing::error!(cause, "the store is damaged; copying its contents from other replicas");
             quarantine_data(data_directory, copy_log).with_context(describe_move_error)?;
             open_disk()

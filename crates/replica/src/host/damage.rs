@@ -11,8 +11,9 @@ use crate::records::{LOST_RANGES_RECORD_KEY, Record, StoredLostRanges};
 use crate::spaces::StoreId;
 
 fn list_damaged_ranges(damage: &DamagedRange, store_id: StoreId) -> Vec<ColumnRange> {
-    let intersect_column = |column| Some((column, damage.intersect_space(store_id.get_space(column))?));
-    (0..Column::COUNT).map(Column).filter_map(intersect_column).collect()
+    let list_ranges =
+        |column| damage.list_lost_ranges(store_id.get_space(column)).into_iter().map(move |range| (column, range));
+    (0..Column::COUNT).map(Column).flat_map(list_ranges).collect()
 }
 
 impl ReplicaHost {

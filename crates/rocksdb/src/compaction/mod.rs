@@ -28,6 +28,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use policy::{Job, JobKind, Policy};
 use rocksdb::{DB, LiveFile, WriteOptions};
 
+use crate::damage::{DamageReports, is_count_mismatch};
 use crate::engine::METADATA_KEY;
 use crate::lookup::TableSet;
 use crate::options::compute_file_bytes;
@@ -66,6 +67,7 @@ struct State {
 struct Scheduler {
     database: Arc<DB>,
     table_files: Arc<TableFiles>,
+    damage_reports: Arc<DamageReports>,
     checkpoint_bytes: u64,
     state: Mutex<State>,
     /// `None` until the threads have started, so that it does not delay the start of the node.
@@ -91,7 +93,12 @@ fn build_layout(files: Vec<LiveFile>) -> Arc<Layout> {
 
 impl Compactor {
     /// `checkpoint_bytes` is the usual size of a checkpoint.
-    pub fn open(database: Arc<DB>, table_files: Arc<TableFiles>, checkpoint_bytes: u64) -> Result<Self, String> {
+    pub fn open(
+        database: Arc<DB>,
+        table_files: Arc<TableFiles>,
+        damage_reports: Arc<DamageReports>,
+        checkpoint_bytes: u64,
+    ) -> Result<Self, String> {
         let layout = build_layout(database.live_files()?);
         let state = Mutex::new(State {
             boundaries: Boundaries::from_slices(&layout.list_slices(STAGING_LEVEL + 1)),
@@ -107,6 +114,7 @@ impl Compactor {
         let scheduler = Scheduler {
             database,
             table_files,
+            damage_reports,
             checkpoint_bytes,
             state,
             table_set,
@@ -248,6 +256,11 @@ impl Scheduler {
         self.state.lock().reserved_bytes += job.max_output_bytes;
         let result = self.table_files.run_work(kind, || adapter::run_job(&self.database, job, boundaries, file_bytes));
         self.state.lock().reserved_bytes -= job.max_output_bytes;
+        if result.as_ref().is_err_and(|status| is_count_mismatch(status)) {
+            for number in &job.file_numbers {
+                self.damage_reports.request_inspection(&format!("{number:06}.sst"));
+            }
+        }
         self.refresh_layout()?;
         result
     }

@@ -1,10 +1,10 @@
-// What `adapter.rs` needs and RocksDB's C interface lacks: reads of one table file, the compaction of one file, and
-// compactions that fail without stopping the database. A `char*` result is null or a status text for `rocksdb_free`.
+// What `adapter.rs` needs and RocksDB's C interface lacks: a checksum of each table file's keys, the compaction of one
+// file, and compactions that fail without stopping the database. A `char*` result is null or a status text for
+// `rocksdb_free`.
 
 #include <rocksdb/db.h>
 #include <rocksdb/listener.h>
-#include <rocksdb/sst_file_reader.h>
-#include <rocksdb/table.h>
+#include <rocksdb/table_properties.h>
 
 #include <cstring>
 
@@ -18,94 +18,72 @@ struct rocksdb_options_t {
     Options rep;
 };
 
-struct TableCursor {
-    SstFileReader reader;
-    ReadOptions read_options;
-    std::unique_ptr<Iterator> iterator;
-};
+extern "C" uint64_t coppicedb_hash_filter_key(const char* key, size_t size_bytes);
 
 namespace {
 
-constexpr size_t READAHEAD_BYTES = 256 << 10;
-
 char* copy_status(const Status& status) { return status.ok() ? nullptr : strdup(status.ToString().c_str()); }
 
-using ReportError = void (*)(const void* context, const char* message);
+// Returns whether the error is handled, so that RocksDB accepts further checkpoints and compactions.
+using HandleError = bool (*)(const void* context, bool is_compaction, const char* message);
 using ReleaseContext = void (*)(const void* context);
 
-class CorruptionListener final : public EventListener {
+class ErrorListener final : public EventListener {
   public:
-    CorruptionListener(const void* context, ReportError report_error, ReleaseContext release_context)
-        : context_(context), report_error_(report_error), release_context_(release_context) {}
-    ~CorruptionListener() override { release_context_(context_); }
+    ErrorListener(const void* context, HandleError handle_error, ReleaseContext release_context)
+        : context_(context), handle_error_(handle_error), release_context_(release_context) {}
+    ~ErrorListener() override { release_context_(context_); }
 
-    // With the status cleared, RocksDB accepts further checkpoints and retries the compaction after a second.
     void OnBackgroundError(BackgroundErrorReason reason, Status* status) override {
-        if (reason != BackgroundErrorReason::kCompaction) return;
-        // After `NoSpace`, RocksDB refuses compactions until the free space exceeds its reservations, and it never
-        // releases that of a moved file. A failed write of the manifest still needs its recovery.
-        if (status->IsNoSpace() && status->ToString().find(".sst:") != std::string::npos) *status = Status::OK();
-        if (!status->IsCorruption()) return;
-        report_error_(context_, status->ToString().c_str());
-        *status = Status::OK();
+        const bool is_compaction = reason == BackgroundErrorReason::kCompaction;
+        if (handle_error_(context_, is_compaction, status->ToString().c_str())) *status = Status::OK();
     }
 
   private:
     const void* context_;
-    ReportError report_error_;
+    HandleError handle_error_;
     ReleaseContext release_context_;
+};
+
+// Writes `Properties::key_checksum` of `table.rs`, as a variable-length integer.
+class KeyChecksumCollector final : public TablePropertiesCollector {
+  public:
+    const char* Name() const override { return "KeyChecksumCollector"; }
+    Status AddUserKey(const Slice& key, const Slice&, EntryType type, SequenceNumber, uint64_t) override {
+        if (type != kEntryRangeDeletion) checksum_ += coppicedb_hash_filter_key(key.data(), key.size());
+        return Status::OK();
+    }
+    Status Finish(UserCollectedProperties* properties) override {
+        std::string encoded;
+        uint64_t rest = checksum_;
+        for (; rest >= 0x80; rest >>= 7) encoded.push_back(static_cast<char>(rest | 0x80));
+        encoded.push_back(static_cast<char>(rest));
+        (*properties)["coppicedb.key.checksum"] = encoded;
+        return Status::OK();
+    }
+    UserCollectedProperties GetReadableProperties() const override { return {}; }
+
+  private:
+    uint64_t checksum_ = 0;
+};
+
+class KeyChecksumCollectorFactory final : public TablePropertiesCollectorFactory {
+  public:
+    const char* Name() const override { return "KeyChecksumCollectorFactory"; }
+    TablePropertiesCollector* CreateTablePropertiesCollector(Context) override { return new KeyChecksumCollector; }
 };
 
 }  // namespace
 
 extern "C" {
 
-void coppicedb_listen_for_corruption(rocksdb_options_t* options, const void* context, ReportError report_error,
+void coppicedb_listen_for_corruption(rocksdb_options_t* options, const void* context, HandleError handle_error,
                                      ReleaseContext release_context) {
-    options->rep.listeners.push_back(std::make_shared<CorruptionListener>(context, report_error, release_context));
-    // A table with a discarded block has fewer entries than its properties state.
-    options->rep.compaction_verify_record_count = false;
+    options->rep.listeners.push_back(std::make_shared<ErrorListener>(context, handle_error, release_context));
+    options->rep.table_properties_collector_factories.push_back(std::make_shared<KeyChecksumCollectorFactory>());
 }
 
 char* coppicedb_compact_table(rocksdb_t* database, const char* name, int level) {
     return copy_status(database->rep->CompactFiles(CompactionOptions(), {name}, level));
 }
-
-char* coppicedb_open_table(const char* path, bool is_direct, bool is_sequential, TableCursor** output) {
-    BlockBasedTableOptions table_options;
-    table_options.no_block_cache = true;
-    Options options;
-    options.use_direct_reads = is_direct;
-    options.table_factory.reset(NewBlockBasedTableFactory(table_options));
-    std::unique_ptr<TableCursor> cursor(new TableCursor{SstFileReader(options), ReadOptions(), nullptr});
-    const Status status = cursor->reader.Open(path);
-    if (!status.ok()) return copy_status(status);
-    ReadOptions& read_options = cursor->read_options;
-    read_options.total_order_seek = true;
-    read_options.allow_unprepared_value = true;
-    read_options.readahead_size = is_sequential ? READAHEAD_BYTES : 0;
-    *output = cursor.release();
-    return nullptr;
-}
-
-// Seeks `target`, or the next entry if that is null. At the end of the table, `key` is left unchanged.
-char* coppicedb_move_table_cursor(TableCursor* cursor, const char* target, size_t target_bytes, const char** key,
-                                  size_t* key_bytes, size_t* value_bytes) {
-    // An iterator that has failed can repeat that error for a seek to another block.
-    if (target != nullptr) cursor->iterator.reset(cursor->reader.NewIterator(cursor->read_options));
-    Iterator& iterator = *cursor->iterator;
-    if (target == nullptr) {
-        iterator.Next();
-    } else {
-        iterator.Seek(Slice(target, target_bytes));
-    }
-    if (iterator.Valid()) {
-        *key = iterator.key().data();
-        *key_bytes = iterator.key().size();
-        *value_bytes = iterator.value().size();
-    }
-    return copy_status(iterator.status());
-}
-
-void coppicedb_close_table(TableCursor* cursor) { delete cursor; }
 }

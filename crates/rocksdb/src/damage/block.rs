@@ -1,35 +1,30 @@
-//! A data block that fails its checksum: its position, its keys, and the valid block that replaces it.
+//! A data block that fails its checksum: its keys, and the valid block that replaces it.
 
-use std::os::unix::fs::FileExt;
+use std::io;
 use std::path::Path;
-use std::{fs, io};
 
-use xxhash_rust::xxh3::xxh3_64;
+use super::table::{DeviceTable, Inspection};
+use crate::lookup::block::{BlockHandle, visit_versions};
+use crate::lookup::hash_key;
 
-use super::adapter::TableCursor;
-
-/// RocksDB's number of the XXH3 checksum, which is its default.
-const CHECKSUM_TYPE: u64 = 4;
 /// The sequence number 0 and the entry type of a deletion.
 const DELETION_SUFFIX: [u8; 8] = [0; 8];
 /// One restart point at offset 0, and the number of restart points.
 const RESTART_ARRAY: [u8; 8] = [0, 0, 0, 0, 1, 0, 0, 0];
+/// Only the last value of a block extends beyond this many bytes.
+const MAX_KEY_OFFSET: usize = 12 << 10;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct DamagedBlock {
-    pub offset: u64,
-    size_bytes: u64,
-    /// The stored checksum, less the term that RocksDB derives from the file and the offset.
-    checksum_without_context: u32,
-}
-
-/// Returns the number after the last `label` of `message`.
-fn parse_field(message: &str, label: &str) -> Option<u64> {
-    message.rsplit_once(label)?.1.split(|character: char| !character.is_ascii_digit()).next()?.parse().ok()
+#[derive(Clone)]
+pub(super) struct DataBlock {
+    pub handle: BlockHandle,
+    /// At or below each of its keys, and empty in the first block of a file.
+    pub lower_bound: Vec<u8>,
+    /// At or above each of its keys, and at or below those of the next block.
+    pub index_key: Vec<u8>,
 }
 
 /// Appends `value` as a variable-length integer that is as long as that of `max_value`.
-fn append_varint(output: &mut Vec<u8>, value: usize, max_value: usize) {
+pub(super) fn append_varint(output: &mut Vec<u8>, value: usize, max_value: usize) {
     let byte_count = max_value.max(1).ilog2() / 7 + 1;
     for index in 0..byte_count {
         let continuation_bit = if index + 1 < byte_count { 0x80 } else { 0 };
@@ -37,62 +32,87 @@ fn append_varint(output: &mut Vec<u8>, value: usize, max_value: usize) {
     }
 }
 
-impl DamagedBlock {
-    /// Returns `None` unless `message` is RocksDB's text for a checksum mismatch in a data block.
-    pub fn parse_error(message: &str) -> Option<Self> {
-        let (checksums, location) = message.strip_suffix(", block_type = Data")?.split_once("  in ")?;
-        let block = Self {
-            offset: parse_field(location, " offset ")?,
-            size_bytes: parse_field(location, " size ")?,
-            checksum_without_context: parse_field(checksums.split_once(", computed")?.0, " = ")? as u32,
-        };
-        (parse_field(checksums, "type = ")? == CHECKSUM_TYPE).then_some(block)
-    }
+/// Flips the one bit within the first `max_bytes` of `data` with which `is_valid` holds. Returns whether there is one.
+pub(super) fn correct_bit(data: &mut [u8], max_bytes: usize, is_valid: impl Fn(&[u8]) -> bool) -> bool {
+    (0..8 * data.len().min(max_bytes)).any(|bit_index| {
+        data[bit_index / 8] ^= 1 << (bit_index % 8);
+        let is_corrected = is_valid(data);
+        data[bit_index / 8] ^= u8::from(!is_corrected) << (bit_index % 8);
+        is_corrected
+    })
+}
 
-    /// Returns the block's key in the index, which is at or above each of its keys and below those of the next block.
-    /// A scan that has passed `lower_bound` must fail at this block.
-    ///
-    /// RocksDB does not expose the index, so this searches byte by byte for the highest key whose seek reads the block.
-    pub fn find_index_key(&self, cursor: &mut TableCursor, lower_bound: &[u8]) -> Vec<u8> {
-        let mut is_at_most_index_key = |key: &[u8]| {
-            let is_this_block = |message: String| Self::parse_error(&message) == Some(*self);
-            key <= lower_bound || cursor.scan_entries(key, |_| false).is_err_and(is_this_block)
-        };
-        let bytes = Vec::from_iter(0..=u8::MAX);
-        let mut key = Vec::new();
-        loop {
-            match bytes.partition_point(|&byte| is_at_most_index_key(&[&key[..], &[byte]].concat())) {
-                0 => return key,
-                count => key.push(bytes[count - 1]),
-            }
-        }
+/// Returns the keys of the only damaged block of `inspection`, if the damage has changed at most one bit outside of its
+/// values. The file's checksum of all keys proves them.
+pub(super) fn recover_keys(table: &DeviceTable, inspection: &Inspection) -> Option<Vec<Vec<u8>>> {
+    let [DataBlock { handle, .. }] = inspection.damaged_blocks[..] else { return None };
+    let expected_checksum = table.properties.key_checksum?.wrapping_sub(inspection.key_checksum);
+    let mut contents = table.file.read_bytes(handle.offset..handle.offset + handle.size_bytes).ok()?;
+    let has_expected_keys = |contents: &[u8]| {
+        let mut checksum = 0u64;
+        visit_versions(contents, |key, _| checksum = checksum.wrapping_add(hash_key(key)));
+        checksum == expected_checksum
+    };
+    if !has_expected_keys(&contents) && !correct_bit(&mut contents, MAX_KEY_OFFSET, has_expected_keys) {
+        return None;
     }
+    // The entries that are visited before a failure are those that the checksum has counted.
+    let mut keys = Vec::new();
+    visit_versions(&contents, |key, _| keys.push(key.to_vec()));
+    keys.dedup();
+    Some(keys).filter(|keys| !keys.is_empty())
+}
 
-    /// Durably replaces the block with a valid one of the same size, whose only entry deletes `index_key`.
-    /// RocksDB's format has no empty block of an arbitrary size.
-    pub fn overwrite_block(&self, path: &Path, index_key: &[u8]) -> io::Result<()> {
-        let key = [index_key, &DELETION_SUFFIX].concat();
-        let entry_bytes = self.size_bytes as usize - RESTART_ARRAY.len();
-        // The entry shares no prefix with a previous key.
-        let mut block = vec![0];
-        append_varint(&mut block, key.len(), key.len());
-        let max_value_bytes = entry_bytes.checked_sub(block.len() + 1 + key.len()).ok_or_else(|| {
-            io::Error::other(format!("key_bytes={} exceeds block size_bytes={}", key.len(), self.size_bytes))
-        })?;
-        append_varint(&mut block, max_value_bytes - (max_value_bytes.max(1).ilog2() / 7) as usize, max_value_bytes);
-        block.extend(key);
-        block.resize(entry_bytes, 0);
-        block.extend(RESTART_ARRAY);
+/// Returns a block of `size_bytes` whose `entry_count` entries all delete `key`. RocksDB's format has no empty block of
+/// an arbitrary size, and a compaction compares the number of its input's entries with the files' properties.
+fn encode_deletions(key: &[u8], entry_count: u64, size_bytes: usize) -> Option<Vec<u8>> {
+    let key = [key, &DELETION_SUFFIX].concat();
+    // A further entry shares the whole key, and has no value.
+    let mut repetition = Vec::new();
+    append_varint(&mut repetition, key.len(), key.len());
+    repetition.extend([0, 0]);
+    let suffix = [&repetition.repeat(entry_count.checked_sub(1)? as usize)[..], &RESTART_ARRAY].concat();
+    let entry_bytes = size_bytes.checked_sub(suffix.len())?;
+    // The first entry shares no prefix, and its value is the padding.
+    let mut block = vec![0];
+    append_varint(&mut block, key.len(), key.len());
+    let max_value_bytes = entry_bytes.checked_sub(block.len() + 1 + key.len())?;
+    append_varint(&mut block, max_value_bytes - (max_value_bytes.max(1).ilog2() / 7) as usize, max_value_bytes);
+    block.extend(key);
+    block.resize(entry_bytes, 0);
+    block.extend(suffix);
+    Some(block)
+}
 
-        let file = fs::File::options().read(true).write(true).open(path)?;
-        let mut stored_checksum = [0; 4];
-        file.read_exact_at(&mut stored_checksum, self.offset + self.size_bytes + 1)?;
-        let context = u32::from_le_bytes(stored_checksum).wrapping_sub(self.checksum_without_context);
-        let checksum = (xxh3_64(&block) as u32).wrapping_add(context);
-        // The compression type "none", which does not change the checksum.
-        block.push(0);
-        block.extend(checksum.to_le_bytes());
-        file.write_all_at(&block, self.offset)?;
-        file.sync_data()
-    }
+/// Durably replaces the block `handle` of `table`, which is at `path`, with `entry_count` deletions of `key`.
+pub(super) fn overwrite_block(
+    (table, path): (&DeviceTable, &Path),
+    handle: BlockHandle,
+    key: &[u8],
+    entry_count: u64,
+) -> io::Result<()> {
+    let block = encode_deletions(key, entry_count, handle.size_bytes as usize).ok_or_else(|| {
+        let size_bytes = handle.size_bytes;
+        io::Error::other(format!(
+            "entry_count={entry_count} of key_bytes={} exceeds size_bytes={size_bytes}",
+            key.len()
+        ))
+    })?;
+    super::write_durably(path, handle.offset, &handle.append_trailer(block, table.footer.checksum_context))
+}
+
+/// Divides the entries that the valid blocks lack among the damaged ones, in proportion to their sizes.
+pub(super) fn divide_missing_entries(table: &DeviceTable, inspection: &Inspection) -> Vec<(BlockHandle, u64)> {
+    let blocks = &inspection.damaged_blocks;
+    let missing_count = table.properties.entry_count.saturating_sub(inspection.entry_count);
+    // Each block has at least one entry.
+    let mut remaining_count = missing_count.saturating_sub(blocks.len() as u64);
+    let mut remaining_bytes: u64 = blocks.iter().map(|block| block.handle.size_bytes).sum();
+    let take_share = |&DataBlock { handle, .. }: &DataBlock| {
+        let share = remaining_count * handle.size_bytes / remaining_bytes;
+        remaining_count -= share;
+        remaining_bytes -= handle.size_bytes;
+        (handle, 1 + share)
+    };
+    blocks.iter().map(take_share).collect()
 }

@@ -7,25 +7,49 @@
 
 mod adapter;
 mod block;
+mod index;
+mod marker;
 mod scrubber;
+mod startup;
+mod table;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
-use std::{fs, mem};
+use std::{fs, io, mem};
 
 pub(crate) use adapter::listen_for_corruption;
 use coppicedb_storage::{DamageId, DamagedRange, StorageError};
+pub(crate) use marker::find_repeated_damage;
 use parking_lot::{Condvar, Mutex};
-pub(crate) use scrubber::{Scrubber, is_damage};
+pub(crate) use scrubber::Scrubber;
+pub(crate) use startup::open_with_repair;
 
-/// Records damage that cannot be confined to blocks, so that the next start replaces the store.
-const MARKER_FILE_NAME: &str = "DAMAGED";
 const TABLE_SUFFIX: &str = ".sst";
 
-/// Returns the cause if an earlier process has found `store_directory` damaged beyond single blocks.
-pub(crate) fn read_damage_marker(store_directory: &Path) -> Option<String> {
-    fs::read_to_string(store_directory.join(MARKER_FILE_NAME)).ok()
+/// Returns whether RocksDB's status text `message` is about a read that the device has failed.
+fn is_failed_read(message: &str) -> bool {
+    message.contains("Input/output error") && (message.contains("While pread") || message.contains("While reading"))
+}
+
+/// Returns whether the status text `message` is about the stored data, and not a write or a lack of resources.
+pub(crate) fn is_damage(message: &str) -> bool {
+    message.starts_with("Corruption") || is_failed_read(message)
+}
+
+/// Returns whether the status text `message` is that of a compaction whose files lack entries. It names none of them.
+pub(crate) fn is_count_mismatch(message: &str) -> bool {
+    message.starts_with("Corruption: Compaction number of input keys does not match")
+}
+
+/// Overwrites a part of the table file `path`.
+fn write_durably(path: &Path, offset: u64, data: &[u8]) -> io::Result<()> {
+    // The write of part of a page would otherwise store the rest of a page that is damaged in the cache.
+    crate::read_confirmation::evict_cached_pages(path)?;
+    let file = fs::File::options().write(true).open(path)?;
+    file.write_all_at(data, offset)?;
+    file.sync_data()
 }
 
 /// Returns the name of the table file that RocksDB's status text `message` is about.
@@ -37,7 +61,7 @@ pub(crate) fn parse_table_name(message: &str) -> Option<&str> {
 /// Work that the scrubber does at once.
 enum Task {
     InspectTable(String),
-    DiscardBlock(DamageId),
+    DiscardBlocks(Vec<DamageId>),
     Stop,
 }
 
@@ -45,8 +69,8 @@ enum Task {
 struct ReportState {
     suspected_tables: BTreeSet<String>,
     new_ranges: Vec<DamagedRange>,
-    discarded_ids: VecDeque<DamageId>,
-    failure: Option<String>,
+    discarded_ids: Vec<DamageId>,
+    failure: Option<StorageError>,
     scrubbed_bytes: u64,
     is_stopped: bool,
 }
@@ -66,8 +90,30 @@ impl DamageReports {
     /// Notes the status text of a read that has met damage.
     pub fn report_error(&self, message: &str) {
         match parse_table_name(message) {
-            Some(name) => self.add_task(|state| _ = state.suspected_tables.insert(name.to_owned())),
+            Some(name) => self.request_inspection(name),
             None => self.report_store_failure(message),
+        }
+    }
+
+    pub fn request_inspection(&self, table_name: &str) {
+        self.add_task(|state| _ = state.suspected_tables.insert(table_name.to_owned()));
+    }
+
+    /// Returns whether RocksDB should forget the error with the status text `message`, so that its job can be retried.
+    /// It refuses every later checkpoint after any other error but a lack of space, so that one stops the node.
+    fn handle_background_error(&self, is_compaction: bool, message: &str) -> bool {
+        if is_compaction && is_damage(message) {
+            if !is_count_mismatch(message) {
+                self.report_error(message);
+            }
+            true
+        } else if message.contains("No space left on device") {
+            // After `NoSpace`, RocksDB refuses compactions until the free space exceeds its reservations, and it never
+            // releases that of a moved file. A failed write of the manifest still needs its recovery.
+            is_compaction && parse_table_name(message).is_some()
+        } else {
+            self.report_io_failure(message);
+            false
         }
     }
 
@@ -80,20 +126,29 @@ impl DamageReports {
     }
 
     pub fn discard_range(&self, id: DamageId) {
-        self.add_task(|state| state.discarded_ids.push_back(id));
+        self.add_task(|state| state.discarded_ids.push(id));
     }
 
-    /// Returns the bytes that the scrubber has verified, or damage that cannot be confined to blocks.
+    /// Returns the bytes that the scrubber has verified, or the error that must stop the node.
     pub fn get_scrubbed_bytes(&self) -> Result<u64, StorageError> {
         let state = self.state.lock();
-        state.failure.clone().map_or(Ok(state.scrubbed_bytes), |message| Err(StorageError::Damaged(message)))
+        state.failure.clone().map_or(Ok(state.scrubbed_bytes), Err)
     }
 
+    /// Stops the node, and records `message` for the next start.
     fn report_store_failure(&self, message: &str) {
-        if let Err(error) = fs::write(self.store_directory.join(MARKER_FILE_NAME), message) {
+        let failure = &mut self.state.lock().failure;
+        if failure.is_none()
+            && let Err(error) = marker::append_cause(&self.store_directory, message)
+        {
             tracing::warn!("cannot record the damage in store_directory={}: {error}", self.store_directory.display());
         }
-        self.state.lock().failure.get_or_insert_with(|| message.to_owned());
+        failure.get_or_insert_with(|| StorageError::Damaged(message.to_owned()));
+    }
+
+    fn report_io_failure(&self, message: &str) {
+        let message = format!("store_directory={}: {message}", self.store_directory.display());
+        self.state.lock().failure.get_or_insert(StorageError::Io(message));
     }
 
     fn add_task(&self, update: impl FnOnce(&mut ReportState)) {
@@ -107,8 +162,8 @@ impl DamageReports {
         loop {
             if state.is_stopped {
                 return Some(Task::Stop);
-            } else if let Some(id) = state.discarded_ids.pop_front() {
-                return Some(Task::DiscardBlock(id));
+            } else if !state.discarded_ids.is_empty() {
+                return Some(Task::DiscardBlocks(mem::take(&mut state.discarded_ids)));
             } else if let Some(name) = state.suspected_tables.pop_first() {
                 return Some(Task::InspectTable(name));
             } else if self.has_task.wait_until(&mut state, deadline).timed_out() {

@@ -11,13 +11,16 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use coppicedb_model::Key;
-use coppicedb_storage::{DamageId, DamagedRange, SpaceId};
+use coppicedb_storage::{DamageId, DamagedRange};
 use rocksdb::{DB, LiveFile};
 
-use super::adapter::{TableCursor, compact_table};
-use super::block::DamagedBlock;
+use super::adapter::compact_table;
+use super::block::{DataBlock, divide_missing_entries, overwrite_block, recover_keys};
+use super::table::{DeviceTable, Inspection};
 use super::{DamageReports, Task};
+use crate::engine::decode_bound;
+use crate::lookup::block::BlockHandle;
+use crate::read_confirmation::{evict_cached_pages, is_invalid, is_unreadable};
 use crate::tables::TableFiles;
 
 /// The time in which the whole store is verified, unless the minimum rate is faster.
@@ -25,10 +28,8 @@ const SCRUB_PERIOD: Duration = Duration::from_secs(24 * 3600);
 const MIN_BYTES_PER_SECOND: f64 = (2 << 20) as f64;
 /// The pause after the last file of the store.
 const PASS_INTERVAL: Duration = Duration::from_secs(600);
-/// The bytes between two pauses.
-const STEP_BYTES: usize = 256 << 10;
-/// With more damaged blocks in one file, the store is replaced as a whole.
-const MAX_DAMAGED_BLOCKS_PER_FILE: usize = 256;
+/// The node stops once this many inspections of a file, each after a failed read, have found no damage.
+const MAX_CLEAN_INSPECTION_COUNT: u32 = 100;
 const LINK_EXTENSION: &str = "scrub";
 
 /// Dropping it stops the thread.
@@ -51,6 +52,7 @@ impl Scrubber {
             table_files,
             step_started_at: Instant::now(),
             reported_blocks: BTreeMap::new(),
+            clean_inspection_counts: BTreeMap::new(),
             last_number: 0,
             bytes_per_second: MIN_BYTES_PER_SECOND,
             is_stopped: false,
@@ -81,8 +83,9 @@ impl Drop for TableLink {
 /// A block whose range the owner has yet to discard.
 struct ReportedBlock {
     table_name: String,
-    block: DamagedBlock,
-    index_key: Vec<u8>,
+    handle: BlockHandle,
+    /// A reported key, which the replacement of the block deletes.
+    deleted_key: Vec<u8>,
 }
 
 struct Worker {
@@ -92,6 +95,7 @@ struct Worker {
     /// When the thread last stopped waiting.
     step_started_at: Instant,
     reported_blocks: BTreeMap<DamageId, ReportedBlock>,
+    clean_inspection_counts: BTreeMap<String, u32>,
     /// Numbers both links and damaged ranges.
     last_number: u64,
     bytes_per_second: f64,
@@ -100,24 +104,6 @@ struct Worker {
 
 fn get_table_name(file: &LiveFile) -> &str {
     file.name.trim_start_matches('/')
-}
-
-/// Returns the lowest space and key that encode to at least `bound`.
-fn decode_bound(bound: &[u8]) -> (SpaceId, Key) {
-    let (prefix, key) = bound.split_at(bound.len().min(size_of::<SpaceId>()));
-    let mut space = [0; size_of::<SpaceId>()];
-    space[..prefix.len()].copy_from_slice(prefix);
-    (SpaceId(u64::from_be_bytes(space)), Key::copy_from_slice(key))
-}
-
-/// Returns whether the status text `message` of a read is about the data, and not a lack of resources.
-pub(crate) fn is_damage(message: &str) -> bool {
-    message.starts_with("Corruption") || (message.contains("Input/output error") && message.contains("read"))
-}
-
-/// Makes the next reads of `path` see what the device holds.
-fn evict_cached_pages(path: &Path) -> io::Result<()> {
-    Ok(rustix::fs::fadvise(fs::File::open(path)?, 0, None, rustix::fs::Advice::DontNeed)?)
 }
 
 impl Worker {
@@ -136,8 +122,8 @@ impl Worker {
     }
 
     /// Waits until the disk budget and the rate permit another `size_bytes` of reads.
-    fn pace_read(&mut self, size_bytes: usize) {
-        self.reports.state.lock().scrubbed_bytes += size_bytes as u64;
+    fn pace_read(&mut self, size_bytes: u64) {
+        self.reports.state.lock().scrubbed_bytes += size_bytes;
         self.table_files.pacing.wait_after_deferrable_step(self.step_started_at);
         self.run_tasks(Duration::from_secs_f64(size_bytes as f64 / self.bytes_per_second));
     }
@@ -149,11 +135,7 @@ impl Worker {
         {
             match task {
                 Task::Stop => self.is_stopped = true,
-                Task::DiscardBlock(id) => {
-                    if let Err(error) = self.discard_block(id) {
-                        self.fail_store(&format!("cannot overwrite a damaged block: {error}"));
-                    }
-                }
+                Task::DiscardBlocks(ids) => self.discard_blocks(&ids),
                 Task::InspectTable(name) => {
                     if let Some(file) = self.find_live_file(&name) {
                         self.verify_table(&file, false);
@@ -168,8 +150,10 @@ impl Worker {
         self.database.live_files().ok()?.into_iter().find(|file| get_table_name(file) == name)
     }
 
-    fn fail_store(&mut self, message: &str) {
-        self.reports.report_store_failure(message);
+    /// Stops the node. The next start replaces the table with a copy.
+    fn fail_store(&mut self, table_name: &str, error: &io::Error) {
+        let path = self.reports.store_directory.join(table_name);
+        self.reports.report_store_failure(&format!("cannot repair path={} while it is open: {error}", path.display()));
         self.is_stopped = true;
     }
 
@@ -177,7 +161,11 @@ impl Worker {
     fn link_table(&mut self, name: &str) -> Option<TableLink> {
         self.last_number += 1;
         let path = self.reports.store_directory.join(format!("{}.{LINK_EXTENSION}", self.last_number));
-        fs::hard_link(self.reports.store_directory.join(name), &path).ok().map(|()| TableLink(path))
+        let result = fs::hard_link(self.reports.store_directory.join(name), &path);
+        if let Some(error) = result.as_ref().err().filter(|error| error.kind() != io::ErrorKind::NotFound) {
+            tracing::warn!(table_name = name, "cannot link a table file to verify it: {error}");
+        }
+        result.ok().map(|()| TableLink(path))
     }
 
     fn verify_table(&mut self, file: &LiveFile, is_paced: bool) {
@@ -189,85 +177,113 @@ impl Worker {
         if !is_paced {
             // The damage can be in the page cache alone.
             evict_cached_pages(&link.0).ok();
+            *self.clean_inspection_counts.entry(name.to_owned()).or_default() += 1;
         }
-        let result = match TableCursor::open(&link.0, true) {
-            Ok(cursor) => self.verify_blocks(file, &link, cursor, is_paced),
-            Err(message) if is_damage(&message) => self.rewrite_table(name, &message),
-            Err(message) => Err(message),
-        };
-        match result {
+        match self.verify_blocks(file, &link, is_paced) {
             Ok(()) => {}
-            Err(message) if is_damage(&message) && self.find_live_file(name).is_some() => self.fail_store(&message),
-            Err(message) => tracing::warn!(table_name = name, "cannot verify a table file: {message}"),
+            Err(_) if self.is_stopped || self.find_live_file(name).is_none() => {}
+            Err(error) if is_invalid(&error) || is_unreadable(&error) => self.fail_store(name, &error),
+            Err(error) => tracing::warn!(table_name = name, "cannot verify a table file: {error}"),
+        }
+        if self.clean_inspection_counts.get(name) >= Some(&MAX_CLEAN_INSPECTION_COUNT) {
+            let message = format!("reads of table_name={name} keep failing, although its checksums pass");
+            self.reports.report_io_failure(&message);
         }
     }
 
-    /// Replaces a table that the next start could not open. RocksDB has all of it but the data blocks in memory.
-    fn rewrite_table(&self, name: &str, cause: &str) -> Result<(), String> {
-        let Some(file) = self.find_live_file(name) else { return Ok(()) };
-        tracing::error!(cause, "the index or the footer of a table file is damaged; rewriting the file");
-        // Any other error is transient, such as a running compaction of the file. The next pass retries.
-        compact_table(&self.database, name, file.level)
-            .or_else(|message| if message.starts_with("Corruption") { Err(message) } else { Ok(()) })
-    }
-
-    fn verify_blocks(
-        &mut self,
-        file: &LiveFile,
-        link: &TableLink,
-        mut cursor: TableCursor,
-        is_paced: bool,
-    ) -> Result<(), String> {
-        let mut lower_bound = file.start_key.clone().unwrap_or_default();
-        let mut step_bytes = 0;
-        for _ in 0..=MAX_DAMAGED_BLOCKS_PER_FILE {
-            let result = cursor.scan_entries(&lower_bound.clone(), |(key, value_bytes)| {
-                key.clone_into(&mut lower_bound);
-                step_bytes += key.len() + value_bytes;
-                if is_paced && step_bytes >= STEP_BYTES {
-                    self.pace_read(std::mem::take(&mut step_bytes));
-                }
-                !self.is_stopped
-            });
-            let Err(message) = result else {
-                if is_paced {
-                    self.pace_read(step_bytes);
-                }
-                return Ok(());
-            };
-            let Some(block) = DamagedBlock::parse_error(&message) else { return Err(message) };
-            let index_key = block.find_index_key(&mut TableCursor::open(&link.0, false)?, &lower_bound);
-            let upper_bound = [&index_key[..], &[0]].concat();
-            let table_name = get_table_name(file).to_owned();
-            self.report_block(ReportedBlock { table_name, block, index_key }, &lower_bound, &upper_bound);
-            lower_bound = upper_bound;
+    /// Replaces a table whose metadata is damaged. RocksDB has all of it but the data blocks in memory.
+    fn rewrite_table(&self, name: &str, cause: io::Error) -> io::Result<()> {
+        let Some(file) = self.find_live_file(name).filter(|_| is_invalid(&cause) || is_unreadable(&cause)) else {
+            return Err(cause);
+        };
+        tracing::error!(table_name = name, %cause, "the metadata of a table file is damaged; rewriting the file");
+        match compact_table(&self.database, name, file.level) {
+            Err(message) if super::is_damage(&message) => Err(cause),
+            // Any other error is transient, such as a running compaction of the file. The next pass retries.
+            _ => Ok(()),
         }
-        Err(format!("table_name={} has over {MAX_DAMAGED_BLOCKS_PER_FILE} damaged blocks", get_table_name(file)))
     }
 
-    fn report_block(&mut self, reported: ReportedBlock, start: &[u8], end: &[u8]) {
-        let ReportedBlock { table_name, block, .. } = &reported;
-        if self.reported_blocks.values().any(|other| (&other.table_name, &other.block) == (table_name, block)) {
-            return;
+    fn verify_blocks(&mut self, file: &LiveFile, link: &TableLink, is_paced: bool) -> io::Result<()> {
+        let name = get_table_name(file);
+        let (index, table) = match DeviceTable::open(&link.0).and_then(|table| Ok((table.read_index()?, table))) {
+            Ok(parts) => parts,
+            Err(error) => return self.rewrite_table(name, error),
+        };
+        let inspection = table.inspect_blocks(&index, |size_bytes| {
+            if is_paced {
+                self.pace_read(size_bytes);
+            }
+            !self.is_stopped
+        })?;
+        if inspection.damaged_blocks.is_empty() {
+            self.correct_entry_count(&table, link, &inspection)?;
+            // A failure is damage of another input of that compaction, which reports it. The next pass retries.
+            table.verify_metadata_blocks().or_else(|error| self.rewrite_table(name, error)).ok();
+            return Ok(());
         }
-        tracing::error!(table_name, offset = block.offset, "a block of a table file fails its checksum");
-        self.last_number += 1;
-        let id = DamageId(self.last_number);
-        self.reported_blocks.insert(id, reported);
-        self.reports.report_range(DamagedRange { id, start: decode_bound(start), end: decode_bound(end) });
+        self.clean_inspection_counts.remove(name);
+        for block in &inspection.damaged_blocks {
+            if !self.reported_blocks.values().any(|other| other.handle == block.handle && other.table_name == name) {
+                self.report_block(file, block, recover_keys(&table, &inspection));
+            }
+        }
+        Ok(())
     }
 
-    fn discard_block(&mut self, id: DamageId) -> io::Result<()> {
-        let Some(ReportedBlock { table_name, block, index_key }) = self.reported_blocks.remove(&id) else {
+    /// Gives a discarded block the number of entries that the file lacks. Format version 4 left only one in each.
+    fn correct_entry_count(&self, table: &DeviceTable, link: &TableLink, inspection: &Inspection) -> io::Result<()> {
+        let missing_count = table.properties.entry_count.saturating_sub(inspection.entry_count);
+        let Some((block, entry_count)) = inspection.discarded_block.as_ref().filter(|_| missing_count > 0) else {
             return Ok(());
         };
-        let Some(link) = self.link_table(&table_name) else { return Ok(()) };
+        overwrite_block((table, &link.0), block.handle, &block.index_key, entry_count + missing_count)
+    }
+
+    fn report_block(&mut self, file: &LiveFile, block: &DataBlock, keys: Option<Vec<Vec<u8>>>) {
+        let table_name = get_table_name(file).to_owned();
+        tracing::error!(table_name, offset = block.handle.offset, "a block of a table file fails its checksum");
+        self.last_number += 1;
+        let id = DamageId(self.last_number);
+        let deleted_key = keys.iter().flatten().last().unwrap_or(&block.index_key).clone();
+        self.reported_blocks.insert(id, ReportedBlock { table_name, handle: block.handle, deleted_key });
+        self.reports.report_range(DamagedRange {
+            id,
+            start: decode_bound(block.lower_bound.as_slice().max(file.start_key.as_deref().unwrap_or_default())),
+            end: decode_bound(&[&block.index_key[..], &[0]].concat()),
+            keys: keys.map(|keys| keys.iter().map(|key| decode_bound(key)).collect()),
+        });
+    }
+
+    fn discard_blocks(&mut self, ids: &[DamageId]) {
+        let mut blocks_by_table = BTreeMap::<_, Vec<_>>::new();
+        for block in ids.iter().filter_map(|id| self.reported_blocks.remove(id)) {
+            blocks_by_table.entry(block.table_name.clone()).or_default().push(block);
+        }
+        for (table_name, blocks) in blocks_by_table {
+            if let Some(link) = self.link_table(&table_name)
+                && let Err(error) = self.overwrite_blocks(&link, &blocks)
+            {
+                self.fail_store(&table_name, &error);
+            }
+        }
+    }
+
+    /// Reads the file once more, and overwrites those of `blocks` that still fail their checksums.
+    fn overwrite_blocks(&self, link: &TableLink, blocks: &[ReportedBlock]) -> io::Result<()> {
         // A copy of the directory by hard links would lose the block without a record of that in its log.
         if has_foreign_link(&link.0, &self.reports.store_directory)? {
-            return Err(io::Error::other(format!("table_name={table_name} has a hard link in another directory")));
+            return Err(io::Error::other("it has a hard link in another directory"));
         }
-        evict_cached_pages(&link.0)?;
-        block.overwrite_block(&link.0, &index_key)
+        let table = DeviceTable::open(&link.0)?;
+        let inspection = table.inspect_blocks(&table.read_index()?, |_| true)?;
+        for (handle, entry_count) in divide_missing_entries(&table, &inspection) {
+            if let Some(block) = blocks.iter().find(|block| block.handle == handle) {
+                overwrite_block((&table, &link.0), handle, &block.deleted_key, entry_count)?;
+            }
+        }
+        // A reader can have cached the wrong bytes of a block that passes now.
+        evict_cached_pages(&link.0)
     }
 }
 

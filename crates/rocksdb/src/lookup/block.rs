@@ -7,20 +7,20 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::engine::EncodedKey;
 
 /// The compression type and the checksum.
-pub(super) const TRAILER_BYTES: usize = 5;
+pub(crate) const TRAILER_BYTES: usize = 5;
 /// The entry type and the sequence number, which follow the user key in an internal key.
-pub(super) const KEY_SUFFIX_BYTES: usize = 8;
-const DELETION_TYPE: u8 = 0;
+pub(crate) const KEY_SUFFIX_BYTES: usize = 8;
+pub(crate) const DELETION_TYPE: u8 = 0;
 const VALUE_TYPE: u8 = 1;
 
 /// The position of a block in its file. The size excludes the trailer.
-#[derive(Clone, Copy, Default)]
-pub(super) struct BlockHandle {
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct BlockHandle {
     pub offset: u64,
     pub size_bytes: u64,
 }
 
-pub(super) fn take_varint(input: &mut &[u8]) -> Option<u64> {
+pub(crate) fn take_varint(input: &mut &[u8]) -> Option<u64> {
     let mut value = 0;
     for shift in (0..u64::BITS).step_by(7) {
         let byte = *input.split_off_first()?;
@@ -46,9 +46,22 @@ impl BlockHandle {
         let data = data.get(self.offset.checked_sub(data_offset)? as usize..)?;
         let (block, trailer) = data.split_at_checked(self.size_bytes as usize)?;
         let [0, checksum @ ..] = *trailer.first_chunk::<TRAILER_BYTES>()? else { return None };
-        let modifier = checksum_context ^ (self.offset as u32).wrapping_add((self.offset >> 32) as u32);
-        (u32::from_le_bytes(checksum) == (xxh3_64(block) as u32).wrapping_add(modifier)).then_some(block)
+        (u32::from_le_bytes(checksum) == compute_checksum(block, 0, self.offset, checksum_context)).then_some(block)
     }
+
+    /// Returns `block` with the compression type "none" and its checksum.
+    pub fn append_trailer(self, mut block: Vec<u8>, checksum_context: u32) -> Vec<u8> {
+        let checksum = compute_checksum(&block, 0, self.offset, checksum_context);
+        block.push(0);
+        block.extend(checksum.to_le_bytes());
+        block
+    }
+}
+
+/// Returns the checksum of `data` at `offset` of a file. `last_byte_term` is zero if a zero byte follows `data`.
+pub(crate) fn compute_checksum(data: &[u8], last_byte_term: u32, offset: u64, checksum_context: u32) -> u32 {
+    let modifier = checksum_context ^ (offset as u32).wrapping_add((offset >> 32) as u32);
+    (xxh3_64(data) as u32 ^ last_byte_term).wrapping_add(modifier)
 }
 
 /// Returns the entries and the offsets of the restart points, whose keys share no prefix with the previous one.
@@ -60,21 +73,27 @@ fn split_block(block: &[u8]) -> Option<(&[u8], &[[u8; 4]])> {
 }
 
 /// Passes the key and the value of each entry of `block` to `visit`.
-pub(super) fn visit_entries<'a>(block: &'a [u8], mut visit: impl FnMut(&[u8], &'a [u8]) -> Option<()>) -> Option<()> {
+pub(crate) fn visit_entries<'a>(block: &'a [u8], mut visit: impl FnMut(&[u8], &'a [u8]) -> Option<()>) -> Option<()> {
     let mut input = split_block(block)?.0;
     let mut key = EncodedKey::new();
     while !input.is_empty() {
-        key.truncate(take_varint(&mut input)? as usize);
-        let unshared_bytes = take_varint(&mut input)? as usize;
-        let value_bytes = take_varint(&mut input)? as usize;
-        key.extend_from_slice(input.split_off(..unshared_bytes)?);
-        visit(&key, input.split_off(..value_bytes)?)?;
+        let value = take_entry(&mut input, &mut key)?;
+        visit(&key, value)?;
     }
     Some(())
 }
 
+/// Removes the first entry of `input`, replaces the previous entry's `key` with its own, and returns its value.
+pub(crate) fn take_entry<'a>(input: &mut &'a [u8], key: &mut EncodedKey) -> Option<&'a [u8]> {
+    key.truncate(take_varint(input)? as usize);
+    let unshared_bytes = take_varint(input)? as usize;
+    let value_bytes = take_varint(input)? as usize;
+    key.extend_from_slice(input.split_off(..unshared_bytes)?);
+    input.split_off(..value_bytes)
+}
+
 /// Passes each user key of a data block to `visit`, with `None` for a deletion. A key's newest version comes first.
-pub(super) fn visit_versions<'a>(block: &'a [u8], mut visit: impl FnMut(&[u8], Option<&'a [u8]>)) -> Option<()> {
+pub(crate) fn visit_versions<'a>(block: &'a [u8], mut visit: impl FnMut(&[u8], Option<&'a [u8]>)) -> Option<()> {
     visit_entries(block, |key, value| {
         let (key, &[entry_type, ..]) = key.split_last_chunk::<KEY_SUFFIX_BYTES>()?;
         matches!(entry_type, VALUE_TYPE | DELETION_TYPE)
@@ -83,7 +102,7 @@ pub(super) fn visit_versions<'a>(block: &'a [u8], mut visit: impl FnMut(&[u8], O
 }
 
 /// A position in an index block whose handles are delta-encoded.
-pub(super) struct IndexCursor<'a> {
+pub(crate) struct IndexCursor<'a> {
     input: &'a [u8],
     key: EncodedKey,
     key_suffix_bytes: usize,

@@ -9,7 +9,7 @@ unsafe extern "C" {
     fn coppicedb_hash_filter_key(key: *const u8, size_bytes: usize) -> u64;
 }
 
-pub(super) fn hash_key(key: &[u8]) -> u64 {
+pub(crate) fn hash_key(key: &[u8]) -> u64 {
     // SAFETY: the function only reads the slice.
     unsafe { coppicedb_hash_filter_key(key.as_ptr(), key.len()) }
 }

@@ -7,8 +7,9 @@
 //! deletion, an unknown format or a failed read. That includes a file that was reused since, because a block's checksum
 //! depends on its file.
 
-mod block;
+pub(crate) mod block;
 mod filter;
+pub(crate) mod footer;
 mod table;
 
 use std::collections::HashMap;
@@ -20,7 +21,7 @@ use block::{BlockHandle, IndexCursor, visit_versions};
 use bytes::Bytes;
 use coppicedb_model::{Key, get_next_key};
 use coppicedb_storage::Visitor;
-use filter::hash_key;
+pub(crate) use filter::hash_key;
 use rocksdb::LiveFile;
 use smallvec::SmallVec;
 use table::Table;

@@ -1,23 +1,19 @@
-//! The index, the filter and the range deletions of one table file. RocksDB's `table/format.cc` describes the footer.
+//! The index, the filter and the range deletions of one table file.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 
-use super::block::{BlockHandle, IndexCursor, KEY_SUFFIX_BYTES, TRAILER_BYTES, visit_entries};
+use super::block::{IndexCursor, KEY_SUFFIX_BYTES, visit_entries};
 use super::filter::BloomFilter;
+use super::footer::{Footer, INDEX_BLOCK_NAME, PROPERTIES_BLOCK_NAME, collect_entries, decode_handles};
 use crate::TableIo;
 use crate::options::get_prefix_extractor_name;
 use crate::tables::{Extent, TableReader, read_extents};
 
-const FOOTER_BYTES: u64 = 53;
-/// The checksum type XXH3, and the extended magic number.
-const FOOTER_PREFIX: [u8; 5] = [4, 0x3e, 0, 0x7a, 0];
-/// The format version 7, and the magic number of a block-based table.
-const FOOTER_SUFFIX: [u8; 12] = [7, 0, 0, 0, 0xf7, 0xcf, 0xf4, 0x85, 0xb7, 0x41, 0xe2, 0x88];
 /// The end of a file that holds its footer and its list of metadata blocks.
 const FIRST_READ_BYTES: u64 = 1_024;
 
@@ -34,15 +30,6 @@ pub(super) struct Table {
     index_key_suffix_bytes: usize,
 }
 
-fn collect_entries(block: &[u8]) -> Option<BTreeMap<String, &[u8]>> {
-    let mut entries = BTreeMap::new();
-    visit_entries(block, |name, value| {
-        entries.insert(str::from_utf8(name).ok()?.to_owned(), value);
-        Some(())
-    })?;
-    Some(entries)
-}
-
 impl Table {
     /// Returns `None` if the file is obsolete, unreadable, damaged or of another format.
     pub fn open(path: &Path, size_bytes: u64, table_io: TableIo) -> Option<Self> {
@@ -53,17 +40,8 @@ impl Table {
         };
         let tail_offset = size_bytes.saturating_sub(FIRST_READ_BYTES);
         let tail = read_tail(tail_offset)?;
-        let footer = tail.last_chunk::<{ FOOTER_BYTES as usize }>()?;
-        let mut fields = footer.strip_prefix(&FOOTER_PREFIX)?.strip_suffix(&FOOTER_SUFFIX)?;
-        // The checksum of the block that the other two fields describe verifies them.
-        let [_footer_checksum, checksum_context, list_bytes] = [(); 3].map(|()| fields.get_u32_le());
-        let list_offset = size_bytes.checked_sub(FOOTER_BYTES + TRAILER_BYTES as u64 + u64::from(list_bytes))?;
-        let list_handle = BlockHandle { offset: list_offset, size_bytes: list_bytes.into() };
-        let handles: BTreeMap<_, _> =
-            collect_entries(list_handle.verify_block(&tail, tail_offset, checksum_context)?)?
-                .into_iter()
-                .map(|(name, mut handle)| Some((name, BlockHandle::decode_handle(&mut handle)?)))
-                .collect::<Option<_>>()?;
+        let Footer { checksum_context, list_handle } = Footer::decode_footer(&tail, size_bytes)?;
+        let handles = decode_handles(list_handle.verify_block(&tail, tail_offset, checksum_context)?)?;
 
         let metadata_offset = handles.values().map(|handle| handle.offset).min()?;
         let metadata = read_tail(metadata_offset)?;
@@ -80,8 +58,8 @@ impl Table {
             })?;
         }
         let filter = blocks.remove("fullfilter.rocksdb.BuiltinBloomFilter").map(BloomFilter::from_block);
-        let index = blocks.remove("rocksdb.index")?;
-        let properties = collect_entries(blocks.get("rocksdb.properties")?)?;
+        let index = blocks.remove(INDEX_BLOCK_NAME)?;
+        let properties = collect_entries(blocks.get(PROPERTIES_BLOCK_NAME)?)?;
         let has_property = |name, value: &[u8]| properties.get(name) == Some(&value);
         // A file loses its name before it is reused.
         (has_property("rocksdb.index.value.is.delta.encoded", &[1]) && path.exists()).then(|| Self {

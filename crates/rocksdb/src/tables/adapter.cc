@@ -40,7 +40,7 @@ IOStatus convert_error(int error_number, const std::string& path) {
     if (error_number == EAGAIN) return IOStatus::IOError();
     const std::string message = std::generic_category().message(error_number);
     if (error_number == ENOENT) return IOStatus::PathNotFound(path, message);
-    if (error_number != ENOSPC) return IOStatus::IOError(path, message);
+    if (error_number != ENOSPC && error_number != EDQUOT) return IOStatus::IOError(path, message);
     IOStatus status = IOStatus::NoSpace(path, message);
     status.SetRetryable(true);
     return status;
@@ -87,7 +87,8 @@ class TableReader final : public FSRandomAccessFile {
                   IODebugContext*) const override {
         const int error_number = size_bytes == 0 ? 0 : callbacks_.read_data(reader_, offset, data, &size_bytes);
         *result = Slice(data, error_number == 0 ? size_bytes : 0);
-        return convert_error(error_number, path_);
+        // As in RocksDB's own reader, the text tells a failed read from a failed write.
+        return error_number == EIO ? convert_error(EIO, "While reading " + path_) : convert_error(error_number, path_);
     }
     IOStatus Prefetch(uint64_t offset, size_t size_bytes, const IOOptions&, IODebugContext*) override {
         callbacks_.start_readahead(reader_, offset, size_bytes);

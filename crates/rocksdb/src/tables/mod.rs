@@ -126,6 +126,12 @@ impl TableFiles {
         self.spares.allow_deletions()
     }
 
+    /// Runs `ingest`, and keeps its table for as long as the manifest can name it.
+    pub fn run_ingestion(&self, ingest: impl FnOnce() -> Result<(), rocksdb::Error>) -> Result<(), rocksdb::Error> {
+        // Only an error about a table precedes the write of the manifest for certain.
+        self.spares.run_ingestion(ingest, |error| crate::damage::parse_table_name(error.as_ref()).is_none())
+    }
+
     /// Runs `work`, and paces its reads and writes of table files as `kind`.
     pub fn run_work<T>(self: &Arc<Self>, kind: WorkKind, work: impl FnOnce() -> T) -> T {
         RUNNING_WORK.set(Some((Arc::clone(self), kind)));

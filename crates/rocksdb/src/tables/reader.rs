@@ -167,6 +167,13 @@ impl TableReader {
         result.ok().flatten().unwrap_or_else(|| pace_read(|| self.read_blocking(offset, output)))
     }
 
+    /// Makes the next reads see what the device holds.
+    pub fn evict_cached_pages(&self) {
+        if !self.is_direct {
+            fadvise(&self.file, 0, None, Advice::DontNeed).ok();
+        }
+    }
+
     /// Starts to read a part of the file into the page cache.
     pub fn start_readahead(&self, offset: u64, size_bytes: usize) {
         if let Some(size_bytes) = NonZeroU64::new(size_bytes as u64).filter(|_| !self.is_direct) {

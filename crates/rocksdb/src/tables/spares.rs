@@ -6,6 +6,7 @@
 //! Invariant: a spare has one name, and RocksDB had made it obsolete in a synced manifest. A name that power loss
 //! restores is therefore deleted at the next start, whatever the file then holds.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -22,6 +23,11 @@ const SPARE_SUFFIX: &str = ".spare";
 /// Freeing this much stalls a disk for about a millisecond.
 const SHRINK_STEP_BYTES: u64 = 4 << 20;
 
+thread_local! {
+    /// The tables that RocksDB has deleted during [`SpareFiles::run_ingestion`].
+    static INGESTION_DELETIONS: RefCell<Option<Vec<PathBuf>>> = const { RefCell::new(None) };
+}
+
 pub(super) struct SpareFiles {
     /// The size and path of each spare, oldest first.
     files: Mutex<VecDeque<(u64, PathBuf)>>,
@@ -29,6 +35,8 @@ pub(super) struct SpareFiles {
     /// The tables that RocksDB has deleted before [`Self::allow_deletions`]. They are needed if its manifest is
     /// truncated.
     deferred_paths: Mutex<Option<Vec<PathBuf>>>,
+    /// The tables of failed ingestions, which the manifest can name until an ingestion succeeds.
+    uncertain_paths: Mutex<Vec<PathBuf>>,
 }
 
 impl SpareFiles {
@@ -48,6 +56,7 @@ impl SpareFiles {
             files: Mutex::new(files),
             last_number: AtomicU64::new(last_number),
             deferred_paths: Mutex::new(Some(Vec::new())),
+            uncertain_paths: Mutex::default(),
         })
     }
 
@@ -57,8 +66,38 @@ impl SpareFiles {
         paths.iter().try_for_each(|path| ignore_not_found(self.retire_file(path)))
     }
 
+    /// Runs `ingest`. RocksDB deletes the table of a failed ingestion even if its record has reached the manifest, so
+    /// that table is kept if `may_be_recorded` holds for the error. The next start removes it if no manifest names it.
+    pub fn run_ingestion<E>(
+        &self,
+        ingest: impl FnOnce() -> Result<(), E>,
+        may_be_recorded: impl FnOnce(&E) -> bool,
+    ) -> Result<(), E> {
+        INGESTION_DELETIONS.set(Some(Vec::new()));
+        let result = ingest();
+        let mut paths = INGESTION_DELETIONS.take().unwrap_or_default();
+        match &result {
+            // After a failed write of the manifest, RocksDB has started a new one.
+            Ok(()) => paths.append(&mut self.uncertain_paths.lock()),
+            Err(error) if may_be_recorded(error) => self.uncertain_paths.lock().append(&mut paths),
+            Err(_) => {}
+        }
+        for path in paths {
+            if let Err(error) = ignore_not_found(self.retire_file(&path)) {
+                tracing::warn!("cannot remove the obsolete table path={}: {error}", path.display());
+            }
+        }
+        result
+    }
+
     /// Removes the name `path`, and keeps a large file as a spare.
     pub fn retire_file(&self, path: &Path) -> io::Result<()> {
+        // The next checkpoint reuses the name of this one.
+        let defer_deletion =
+            |paths: &RefCell<Option<Vec<_>>>| paths.borrow_mut().as_mut().map(|paths| paths.push(path.to_owned()));
+        if !path.ends_with(super::PARTIAL_FILE_NAME) && INGESTION_DELETIONS.try_with(defer_deletion) == Ok(Some(())) {
+            return Ok(());
+        }
         if let Some(paths) = &mut *self.deferred_paths.lock() {
             paths.push(path.to_owned());
             return Ok(());

@@ -43,7 +43,7 @@ impl MemoryDisk {
         let last = keys.take_while(|(space, key)| *space == start.0 && is_eligible(*space, key)).last();
         let end = (start.0, get_next_key(&last.unwrap_or(&start).1));
         contents.delete_range(start.clone()..end.clone());
-        contents.damaged_ranges.push(DamagedRange { id: DamageId(state.rng.u64(1..)), start, end });
+        contents.damaged_ranges.push(DamagedRange { id: DamageId(state.rng.u64(1..)), start, end, keys: None });
         true
     }
 

@@ -21,18 +21,30 @@ pub struct DamagedRange {
     pub start: (SpaceId, Key),
     /// Exclusive upper bound.
     pub end: (SpaceId, Key),
+    /// The lost keys, if the engine knows them. Reads of the others also fail until the range is discarded.
+    pub keys: Option<Vec<(SpaceId, Key)>>,
 }
 
 impl DamagedRange {
     /// The report of an engine that has lost everything but its metadata.
-    pub const ALL: Self =
-        Self { id: DamageId(0), start: (SpaceId::ALL.start, Key::EMPTY), end: (SpaceId::ALL.end, Key::EMPTY) };
+    pub const ALL: Self = Self {
+        id: DamageId(0),
+        start: (SpaceId::ALL.start, Key::EMPTY),
+        end: (SpaceId::ALL.end, Key::EMPTY),
+        keys: None,
+    };
 
     /// Returns the damaged keys of `space`, or `None` if it has none.
     pub fn intersect_space(&self, space: SpaceId) -> Option<KeyRange> {
         let start = (space, KeyRange::ALL.start).max(self.start.clone());
         let end = (space, KeyRange::ALL.end).min(self.end.clone());
         (start < end).then_some(KeyRange { start: start.1, end: end.1 })
+    }
+
+    /// Returns the keys of `space` whose values are unknown once the range is discarded.
+    pub fn list_lost_ranges(&self, space: SpaceId) -> Vec<KeyRange> {
+        let Some(keys) = &self.keys else { return Vec::from_iter(self.intersect_space(space)) };
+        keys.iter().filter(|(key_space, _)| *key_space == space).map(|(_, key)| KeyRange::from_key(key)).collect()
     }
 }
 

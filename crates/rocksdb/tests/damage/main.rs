@@ -1,5 +1,9 @@
 //! Flipped bits and truncated files in a real store.
 
+mod interception;
+mod io_errors;
+mod table_repair;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -136,7 +140,10 @@ impl Fixture {
         for damage in storage.take_damaged_ranges() {
             storage.discard_damaged_range(damage.id);
             let key_count = key_count.get_or_insert(0);
-            for (space, range) in SPACES.into_iter().filter_map(|space| Some((space, damage.intersect_space(space)?))) {
+            for (space, range) in SPACES
+                .into_iter()
+                .flat_map(|space| damage.list_lost_ranges(space).into_iter().map(move |range| (space, range)))
+            {
                 storage.delete_range(space, &range);
                 for ((_, key), value) in self.expected.range((space, range.start)..(space, range.end)) {
                     storage.put(space, key, value);
@@ -144,6 +151,16 @@ impl Fixture {
                 }
             }
         }
+        key_count
+    }
+
+    /// Repairs the reported ranges until every read succeeds. Returns the number of keys that it has written anew.
+    fn repair_until_readable(&self, opened: &mut Opened) -> usize {
+        let mut key_count = 0;
+        wait_until(opened, |opened| {
+            key_count += self.repair_ranges(&mut opened.storage).unwrap_or(0);
+            self.verify_contents(&mut opened.storage)
+        });
         key_count
     }
 }
@@ -162,11 +179,7 @@ fn test_flipped_bit_costs_the_keys_of_its_block_or_fails_the_open_and_never_chan
             result => result.unwrap_or_else(|error| panic!("offset={offset}: {error:?}")),
         };
         assert_eq!(opened.recovery.checkpoint_state, Some(STATE));
-        let mut key_count = 0;
-        wait_until(&mut opened, |opened| {
-            key_count += fixture.repair_ranges(&mut opened.storage).unwrap_or(0);
-            fixture.verify_contents(&mut opened.storage)
-        });
+        let key_count = fixture.repair_until_readable(&mut opened);
         assert!(key_count < 40 && (key_count > 0 || offset >= tail_offset), "offset={offset}, key_count={key_count}");
         complete_checkpoint(&mut opened);
         drop(opened);
@@ -241,6 +254,8 @@ fn test_block_of_a_file_that_a_backup_links_to_is_not_overwritten() {
     let mut opened = fixture.open_storage().unwrap();
     wait_until(&mut opened, |opened| fixture.repair_ranges(&mut opened.storage).is_some());
     wait_until(&mut opened, |opened| matches!(opened.storage.get_failure(), Some(StorageError::Damaged(_))));
+    drop(opened);
+    assert!(fixture.repair_until_readable(&mut fixture.open_storage().unwrap()) < 40);
     assert!(fs::read(backup_path).unwrap() == expected);
 }
 
@@ -284,7 +299,7 @@ fn test_upgrade_of_a_directory_without_its_store_still_reports_every_key() {
 fn test_directory_without_its_store_keeps_the_state_and_reports_every_key_until_a_checkpoint() {
     let fixture = Fixture::new();
     fs::remove_dir_all(fixture.directory.path().join("store")).unwrap();
-    assert!(can_replace_store(fixture.directory.path()));
+    assert!(can_replace_store(fixture.directory.path()).unwrap());
     for should_checkpoint in [false, true] {
         let mut opened = fixture.open_storage().unwrap();
         assert_eq!(opened.recovery.checkpoint_state, Some(STATE));

@@ -1,0 +1,158 @@
+//! Repairs what keeps a store from opening, and what has stopped the previous process.
+//!
+//! Invariant: a store is reported as damaged only after several attempts to open it, between which the device has
+//! answered other reads. No readable byte of a data block changes here.
+
+use std::collections::BTreeSet;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::{fs, io, thread};
+
+use coppicedb_storage::{BLOCK_BYTES, OpenError};
+
+use super::block::correct_bit;
+use super::index::build_index;
+use super::table::{DeviceTable, describe_damage, read_block, read_footer, read_metadata_handles};
+use super::{marker, parse_table_name, write_durably};
+use crate::lookup::block::BlockHandle;
+use crate::lookup::footer::{FOOTER_BYTES, Footer, PROPERTIES_BLOCK_NAME};
+use crate::read_confirmation::{
+    DeviceFile, UNREADABLE_DATA_DELAYS, evict_cached_pages, is_invalid, is_unreadable, probe_device,
+};
+
+const COPY_FILE_NAME: &str = "table.copy";
+/// Names the original of a table file whose copy lacks sectors.
+const UNREADABLE_EXTENSION: &str = "unreadable";
+/// The attempts to open a store that has failed its checksums. One that is unreadable has [`UNREADABLE_DATA_DELAYS`].
+const MAX_ATTEMPT_COUNT: usize = 2;
+
+/// Returns the first result of `open` that is not a confirmed or repairable [`OpenError::Damaged`].
+pub(crate) fn open_with_repair<T>(directory: &Path, open: impl Fn() -> Result<T, OpenError>) -> Result<T, OpenError> {
+    let describe_error =
+        |error| OpenError::Io(format!("cannot repair store_directory={}: {error}", directory.display()));
+    if let Some(name) = marker::read_marked_table(directory) {
+        match copy_table(directory, &name) {
+            // The node stops again only if the damage is real.
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                tracing::warn!(table_name = name, "cannot copy a table file: {error}");
+            }
+            result => result.map_err(describe_error)?,
+        }
+        marker::remove_marker(directory).map_err(describe_error)?;
+    }
+    let mut repaired_names = BTreeSet::new();
+    let mut failure_count = 0;
+    loop {
+        let cause = match open() {
+            Err(OpenError::Damaged(cause)) => cause,
+            result => return result,
+        };
+        tracing::warn!(cause, "the store does not open; reading it again");
+        probe_device(directory).map_err(describe_error)?;
+        let is_unreadable_file = super::is_failed_read(&cause);
+        if let Some(name) = parse_table_name(&cause).filter(|name| repaired_names.insert((*name).to_owned())) {
+            if is_unreadable_file {
+                copy_table(directory, name).map_err(describe_error)?;
+            }
+            match repair_metadata(&directory.join(name)) {
+                Err(error) if is_invalid(&error) || error.kind() == io::ErrorKind::NotFound => {}
+                result => result.map_err(describe_error)?,
+            }
+        } else {
+            failure_count += 1;
+            match UNREADABLE_DATA_DELAYS.get(failure_count - 1) {
+                Some(&delay) if is_unreadable_file => thread::sleep(delay),
+                _ if failure_count < MAX_ATTEMPT_COUNT => {}
+                _ => return Err(OpenError::Damaged(cause)),
+            }
+        }
+        // The damage can be in the page cache alone.
+        for entry in fs::read_dir(directory).map_err(describe_error)? {
+            entry.and_then(|entry| evict_cached_pages(&entry.path())).ok();
+        }
+    }
+}
+
+/// Replaces the table file `name` with a copy that has no other link, and zeros for each unreadable sector. Those then
+/// fail their checksums like any other damage, and the original is kept.
+fn copy_table(directory: &Path, name: &str) -> io::Result<()> {
+    let path = directory.join(name);
+    let source = match DeviceFile::open(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        result => result?,
+    };
+    let copy_path = directory.join(COPY_FILE_NAME);
+    let result = fs::File::create(&copy_path).and_then(|copy| copy_sectors(directory, &source, &copy));
+    let unreadable_count = result.inspect_err(|_| _ = fs::remove_file(&copy_path))?;
+    if unreadable_count > 0 {
+        let original_path = path.with_extension(UNREADABLE_EXTENSION);
+        tracing::error!(unreadable_count, original_path = %original_path.display(), "a table file has unreadable sectors");
+        if !original_path.try_exists()? {
+            fs::hard_link(&path, original_path)?;
+        }
+    }
+    fs::rename(copy_path, path)?;
+    fs::File::open(directory)?.sync_all()
+}
+
+/// Returns the number of sectors that stay unreadable.
+fn copy_sectors(directory: &Path, source: &DeviceFile, copy: &fs::File) -> io::Result<usize> {
+    copy.set_len(source.size_bytes)?;
+    let mut offsets = Vec::from_iter((0..source.size_bytes).step_by(BLOCK_BYTES));
+    let mut delays = UNREADABLE_DATA_DELAYS.into_iter();
+    loop {
+        for offset in std::mem::take(&mut offsets) {
+            match source.read_bytes(offset..source.size_bytes.min(offset + BLOCK_BYTES as u64)) {
+                Err(error) if is_unreadable(&error) => offsets.push(offset),
+                result => copy.write_all_at(&result?, offset)?,
+            }
+        }
+        let Some(delay) = delays.next().filter(|_| !offsets.is_empty()) else { break };
+        thread::sleep(delay);
+        probe_device(directory)?;
+    }
+    copy.sync_all().map(|()| offsets.len())
+}
+
+/// Corrects one flipped bit in each of the footer, the list of metadata blocks and the properties, and rebuilds a
+/// damaged index. Fails with `InvalidData` at any other damage to those.
+fn repair_metadata(path: &Path) -> io::Result<()> {
+    let file = DeviceFile::open(path)?;
+    let correct_part = |offset, end, is_valid: &dyn Fn(&[u8]) -> bool| {
+        let mut data = file.read_bytes(offset..end)?;
+        if !correct_bit(&mut data, usize::MAX, is_valid) {
+            return Err(describe_damage("metadata", offset));
+        }
+        tracing::error!(path = %path.display(), offset, "corrected a flipped bit in the metadata of a table file");
+        write_durably(path, offset, &data)
+    };
+    if has_damage(read_footer(&file))? {
+        let offset = file.size_bytes.saturating_sub(FOOTER_BYTES as u64);
+        correct_part(offset, file.size_bytes, &|data| Footer::decode_footer(data, file.size_bytes).is_some())?;
+    }
+    let footer = read_footer(&file)?;
+    let repair_block = |handle: BlockHandle| {
+        if !has_damage(read_block(&file, footer, handle))? {
+            return Ok(());
+        }
+        let is_valid = |data: &[u8]| handle.verify_block(data, handle.offset, footer.checksum_context).is_some();
+        correct_part(handle.offset, handle.get_end_offset(), &is_valid)
+    };
+    repair_block(footer.list_handle)?;
+    repair_block(read_metadata_handles(&file, footer)?[PROPERTIES_BLOCK_NAME])?;
+    let table = DeviceTable::open(path)?;
+    let handle = table.index_handle;
+    if !has_damage(table.read_block(handle))? {
+        return Ok(());
+    }
+    let index = build_index(&table)?;
+    if index.len() as u64 != handle.size_bytes {
+        return Err(describe_damage("rebuilt index", handle.offset));
+    }
+    tracing::error!(path = %path.display(), "rebuilt the damaged index of a table file from its data blocks");
+    write_durably(path, handle.offset, &handle.append_trailer(index, footer.checksum_context))
+}
+
+fn has_damage<T>(result: io::Result<T>) -> io::Result<bool> {
+    result.map(|_| false).or_else(|error| if is_invalid(&error) { Ok(true) } else { Err(error) })
+}

@@ -1,0 +1,77 @@
+//! Changes the results of single system calls, through seccomp's notifications.
+
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::path::PathBuf;
+use std::sync::mpsc;
+use std::{fs, mem, thread};
+
+/// A system call on a file, which waits for its handler.
+pub struct Call {
+    pub thread_name: String,
+    pub path: PathBuf,
+    pub arguments: [u64; 6],
+}
+
+/// Runs `test` on a new thread. Each system call `call_number` of that thread, and of those that it spawns, is passed
+/// to `handle_call`. That returns the call's result or negative error number, or `None` to execute it.
+pub fn intercept_calls(
+    call_number: libc::c_long,
+    mut handle_call: impl FnMut(&Call) -> Option<i64> + Send + 'static,
+    test: impl FnOnce() + Send,
+) {
+    let (sender, receiver) = mpsc::channel();
+    thread::spawn(move || {
+        let listener: OwnedFd = receiver.recv().unwrap();
+        while answer_call(&listener, &mut handle_call) {}
+    });
+    let run_test = move || {
+        sender.send(install_filter(call_number)).unwrap();
+        test();
+    };
+    thread::scope(|scope| scope.spawn(run_test).join().unwrap());
+}
+
+fn install_filter(call_number: libc::c_long) -> OwnedFd {
+    let build_instruction = |code: u32, k, jf| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+    let mut filter = [
+        build_instruction(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0),
+        build_instruction(libc::BPF_JMP | libc::BPF_JEQ, call_number as u32, 1),
+        build_instruction(libc::BPF_RET, libc::SECCOMP_RET_USER_NOTIF, 0),
+        build_instruction(libc::BPF_RET, libc::SECCOMP_RET_ALLOW, 0),
+    ];
+    let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
+    // SAFETY: the kernel copies `program`, whose length is that of `filter`, and returns a new descriptor.
+    unsafe {
+        assert_eq!(libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1usize, 0usize, 0usize, 0usize), 0);
+        let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER;
+        let descriptor = libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &raw const program);
+        assert!(descriptor >= 0, "cannot install a seccomp filter: {}", std::io::Error::last_os_error());
+        OwnedFd::from_raw_fd(descriptor as i32)
+    }
+}
+
+/// Returns false once no thread has the filter.
+fn answer_call(listener: &OwnedFd, handle_call: &mut impl FnMut(&Call) -> Option<i64>) -> bool {
+    let mut event = libc::pollfd { fd: listener.as_raw_fd(), events: libc::POLLIN, revents: 0 };
+    // SAFETY: each call receives the structure that it expects, and zeros are a valid notification.
+    unsafe {
+        let mut request: libc::seccomp_notif = mem::zeroed();
+        libc::poll(&raw mut event, 1, -1);
+        if event.revents & libc::POLLIN == 0
+            || libc::ioctl(event.fd, libc::SECCOMP_IOCTL_NOTIF_RECV, &raw mut request) != 0
+        {
+            return event.revents & libc::POLLHUP == 0;
+        }
+        let arguments = request.data.args;
+        let thread_name = fs::read_to_string(format!("/proc/self/task/{}/comm", request.pid)).unwrap_or_default();
+        let path = fs::read_link(format!("/proc/self/fd/{}", arguments[0])).unwrap_or_default();
+        let mut response = libc::seccomp_notif_resp { id: request.id, val: 0, error: 0, flags: 0 };
+        match handle_call(&Call { thread_name: thread_name.trim().to_owned(), path, arguments }) {
+            None => response.flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32,
+            Some(error @ ..0) => response.error = error as i32,
+            Some(value) => response.val = value,
+        }
+        libc::ioctl(event.fd, libc::SECCOMP_IOCTL_NOTIF_SEND, &raw mut response);
+    }
+    true
+}

@@ -1,0 +1,202 @@
+//! System calls that fail, or return wrong bytes, on a store whose files are intact.
+
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::{fs, slice};
+
+use coppicedb_rocksdb::{can_replace_store, find_recorded_damage};
+use coppicedb_storage::{OpenError, Opened, StorageError};
+
+use crate::interception::{Call, intercept_calls};
+use crate::{Fixture, SPACES, STATE, complete_checkpoint, flip_bit, wait_until};
+
+const IO_ERROR: i64 = -libc::EIO as i64;
+
+fn is_scrubber_read(call: &Call) -> bool {
+    call.thread_name == "scrub"
+}
+
+/// Executes a `pread64`, and flips a bit in the middle of its result.
+fn read_wrong_bytes(call: &Call) -> i64 {
+    let [_, address, size_bytes, offset, ..] = call.arguments;
+    // SAFETY: the calling thread is blocked, and has passed this buffer to be written.
+    let buffer = unsafe { slice::from_raw_parts_mut(address as *mut u8, size_bytes as usize) };
+    let read_bytes = fs::File::open(&call.path).unwrap().read_at(buffer, offset).unwrap();
+    buffer[read_bytes / 2] ^= 1;
+    read_bytes as i64
+}
+
+/// Waits for the end of the scrubber's pass. It fails the test on a report of damage.
+fn wait_for_clean_pass(fixture: &Fixture, opened: &mut Opened) {
+    let data_bytes: usize = fixture.expected.values().map(Vec::len).sum();
+    wait_until(opened, |opened| {
+        assert_eq!(opened.storage.take_damaged_ranges(), []);
+        opened.storage.get_statistics().scrubbed_bytes > 2 * data_bytes as u64
+    });
+    assert!(fixture.verify_contents(&mut opened.storage));
+}
+
+/// Returns the error that stops the node.
+fn wait_for_failure(opened: &mut Opened) -> StorageError {
+    wait_until(opened, |opened| opened.storage.get_failure().is_some());
+    opened.storage.get_failure().unwrap().clone()
+}
+
+#[test]
+fn test_one_wrong_or_failed_read_of_the_scrubber_is_no_damage() {
+    for (failing_index, is_error) in (0..10).flat_map(|index| [(index, false), (index, true)]) {
+        let fixture = Fixture::new();
+        let mut indexes = 0..;
+        let handle_call = move |call: &Call| {
+            let should_fail = is_scrubber_read(call) && indexes.next() == Some(failing_index);
+            should_fail.then(|| if is_error { IO_ERROR } else { read_wrong_bytes(call) })
+        };
+        intercept_calls(libc::SYS_pread64, handle_call, || {
+            wait_for_clean_pass(&fixture, &mut fixture.open_storage().unwrap());
+        });
+    }
+}
+
+#[test]
+fn test_block_that_passes_its_checksum_again_is_not_overwritten() {
+    let fixture = Fixture::new();
+    let path = fixture.get_newest_table();
+    let expected = fs::read(&path).unwrap();
+    let offsets = [10_000, 50_000];
+    offsets.into_iter().for_each(|offset| flip_bit(&path, offset));
+    let mut opened = fixture.open_storage().unwrap();
+    let mut ranges = Vec::new();
+    wait_until(&mut opened, |opened| {
+        ranges.extend(opened.storage.take_damaged_ranges());
+        ranges.len() == 2
+    });
+    flip_bit(&path, offsets[0]);
+    ranges.iter().for_each(|range| opened.storage.discard_damaged_range(range.id));
+    wait_until(&mut opened, |_| fs::read(&path).unwrap()[50_001..50_400] != expected[50_001..50_400]);
+    assert!(fs::read(&path).unwrap()[..30_000] == expected[..30_000]);
+}
+
+#[test]
+fn test_outage_of_the_device_stops_the_node_and_keeps_the_store() {
+    let fixture = Fixture::new();
+    let is_total_outage = Arc::new(AtomicBool::new(false));
+    let flag = Arc::clone(&is_total_outage);
+    // The metadata of the files is readable, so the scrubber does not rewrite them.
+    let handle_call = move |call: &Call| {
+        let is_data_read = is_scrubber_read(call) && call.arguments[2] > 8_000 && call.arguments[3] < 100_000;
+        (is_data_read || flag.load(Ordering::SeqCst)).then_some(IO_ERROR)
+    };
+    intercept_calls(libc::SYS_pread64, handle_call, || {
+        wait_for_failure(&mut fixture.open_storage().unwrap());
+        is_total_outage.store(true, Ordering::SeqCst);
+        let error = fixture.open_storage().err();
+        assert!(matches!(error, Some(OpenError::Io(_))), "error={error:?}");
+        assert!(can_replace_store(fixture.directory.path()).is_err());
+        is_total_outage.store(false, Ordering::SeqCst);
+    });
+    assert_eq!(find_recorded_damage(fixture.directory.path()), None);
+    wait_for_clean_pass(&fixture, &mut fixture.open_storage().unwrap());
+    assert!(fixture.list_files("DAMAGED").is_empty() && fixture.list_files(".unreadable").is_empty());
+}
+
+#[test]
+fn test_one_wrong_or_failed_read_does_not_make_a_start_report_damage() {
+    for (failing_index, is_error) in (0..12).flat_map(|index| [(index, false), (index, true)]) {
+        let fixture = Fixture::new();
+        let mut indexes = 0..;
+        let handle_call = move |call: &Call| {
+            let is_segment = call.path.extension().is_some_and(|extension| extension == "segment");
+            let should_fail = !is_segment && !is_scrubber_read(call) && indexes.next() == Some(failing_index);
+            should_fail.then(|| if is_error { IO_ERROR } else { read_wrong_bytes(call) })
+        };
+        intercept_calls(libc::SYS_pread64, handle_call, || {
+            let mut opened = fixture.open_storage().unwrap_or_else(|error| panic!("index={failing_index}: {error}"));
+            assert_eq!(opened.recovery.checkpoint_state, Some(STATE));
+            wait_until(&mut opened, |opened| fixture.verify_contents(&mut opened.storage));
+            assert_eq!(opened.storage.take_damaged_ranges(), []);
+        });
+    }
+}
+
+#[test]
+fn test_unreadable_sector_costs_the_keys_of_its_blocks() {
+    let fixture = Fixture::new();
+    let inode = fixture.get_newest_table().metadata().unwrap().ino();
+    let handle_call = move |call: &Call| {
+        let [_, _, size_bytes, offset, ..] = call.arguments;
+        let is_table = call.path.metadata().is_ok_and(|metadata| metadata.ino() == inode);
+        (is_table && offset < 24_576 && offset + size_bytes > 20_480).then_some(IO_ERROR)
+    };
+    intercept_calls(libc::SYS_pread64, handle_call, || {
+        wait_for_failure(&mut fixture.open_storage().unwrap());
+        let mut opened = fixture.open_storage().unwrap();
+        let key_count = fixture.repair_until_readable(&mut opened);
+        assert!((1..80).contains(&key_count), "key_count={key_count}");
+        assert_eq!(fixture.list_files(".unreadable")[0].metadata().unwrap().ino(), inode);
+    });
+}
+
+#[test]
+fn test_failed_sync_of_the_manifest_leaves_a_store_that_opens() {
+    // A checkpoint syncs the manifest to reserve a file number, and to add the file.
+    for failing_index in 0..2 {
+        let fixture = Fixture::new();
+        let is_armed = Arc::new(AtomicBool::new(false));
+        let flag = Arc::clone(&is_armed);
+        let mut indexes = 0..;
+        let handle_call = move |call: &Call| {
+            let is_manifest = call.path.to_string_lossy().contains("MANIFEST");
+            (is_manifest && flag.load(Ordering::SeqCst) && indexes.next() == Some(failing_index)).then_some(IO_ERROR)
+        };
+        intercept_calls(libc::SYS_fdatasync, handle_call, || {
+            let mut opened = fixture.open_storage().unwrap();
+            is_armed.store(true, Ordering::SeqCst);
+            opened.storage.begin_checkpoint(STATE).unwrap();
+            assert!(matches!(wait_for_failure(&mut opened), StorageError::Io(_)));
+        });
+        assert!(fixture.verify_contents(&mut fixture.open_storage().unwrap().storage));
+    }
+}
+
+/// Fails one call of a compaction, and writes checkpoints until one has merged the first files or the node stops.
+fn fail_compaction_call(call_number: libc::c_long, error_number: i32) -> Option<StorageError> {
+    let mut fixture = Fixture::new();
+    let table_path = fixture.get_newest_table();
+    let call_count = Arc::new(AtomicUsize::new(0));
+    let counter = Arc::clone(&call_count);
+    let handle_call = move |call: &Call| {
+        // The table set reads only the ends of the files.
+        let is_compaction =
+            call.thread_name.starts_with("compact") && call.arguments[3] == 0 && call.arguments[2] > 4_096;
+        (is_compaction && counter.fetch_add(1, Ordering::SeqCst) == 0).then_some(-i64::from(error_number))
+    };
+    let mut failure = None;
+    intercept_calls(call_number, handle_call, || {
+        let mut opened = fixture.open_storage().unwrap();
+        let mut numbers = 0..15;
+        wait_until(&mut opened, |opened| {
+            if !opened.storage.is_checkpoint_running()
+                && let Some(number) = numbers.next()
+            {
+                fixture.put_value(opened, SPACES[0], number, vec![9]);
+                opened.storage.begin_checkpoint(STATE);
+            }
+            failure = opened.storage.get_failure().cloned();
+            failure.is_some() || (!table_path.exists() && !opened.storage.is_checkpoint_running())
+        });
+        if failure.is_none() {
+            complete_checkpoint(&mut opened);
+            assert!(fixture.verify_contents(&mut opened.storage));
+        }
+    });
+    assert!(call_count.load(Ordering::SeqCst) > 0);
+    failure
+}
+
+#[test]
+fn test_failed_call_of_a_compaction_is_retried_or_stops_the_node() {
+    assert_eq!(fail_compaction_call(libc::SYS_pread64, libc::EIO), None);
+    assert_eq!(fail_compaction_call(libc::SYS_pwrite64, libc::EDQUOT), None);
+    assert!(matches!(fail_compaction_call(libc::SYS_pwrite64, libc::EIO), Some(StorageError::Io(_))));
+}
