@@ -30,8 +30,10 @@ pub struct LedGroup {
     pub term: Term,
     /// The nodes of the voters, in any order.
     pub voters: Vec<NodeId>,
-    /// The voters, the leader included, that are reachable, have rejoined and receive the log without a snapshot.
+    /// The voters, the leader included, that are reachable, have rejoined, have no lost key and hold the recent entries.
     pub healthy_voters: Vec<NodeId>,
+    /// The voters whose disks are full. They serve reads, and do not count towards full replication.
+    pub full_voters: Vec<NodeId>,
     /// The default for the controller group.
     pub load: GroupLoad,
 }

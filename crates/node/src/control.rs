@@ -11,7 +11,7 @@ use coppicedb_protocol::{
     ClientResult, ClusterMap, DecodeError, GroupError, GroupId, GroupResult, Limit, MonotonicTime, NodeState, decode,
     encode,
 };
-use coppicedb_replica::ReplicaHost;
+use coppicedb_replica::{GroupStatus, ReplicaHost};
 use std::sync::Arc;
 
 /// The node record under which the agent's state is stored.
@@ -29,7 +29,8 @@ impl LocalNode for LocalView<'_> {
     fn list_led_groups(&self) -> Vec<LedGroup> {
         let describe_group = |(id, load)| {
             let status = self.host.get_status(id).filter(|_| self.host.is_leader(id))?;
-            Some(LedGroup { id, term: status.term, voters: status.voters, healthy_voters: status.intact_voters, load })
+            let GroupStatus { term, voters, intact_voters, full_voters, .. } = status;
+            Some(LedGroup { id, term, voters, healthy_voters: intact_voters, full_voters, load })
         };
         let mut groups: Vec<_> = self.groups.iterate_loads(self.now).filter_map(describe_group).collect();
         groups.sort_unstable_by_key(|group| group.id);

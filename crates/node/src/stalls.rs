@@ -82,6 +82,7 @@ mod tests {
                 learners: Vec::new(),
                 live_voters: Vec::new(),
                 intact_voters: Vec::new(),
+                full_voters: Vec::new(),
                 caught_up_voters: Vec::new(),
                 last_index,
                 commit_index,

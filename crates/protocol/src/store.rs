@@ -72,7 +72,7 @@ pub trait GroupStore {
         false
     }
 
-    /// Returns whether the node's disk is full.
+    /// Returns whether a commit would need a full disk.
     fn is_disk_full(&self) -> bool {
         false
     }

@@ -58,7 +58,7 @@ pub(crate) enum Body {
         /// The position that the sender's log had reached before damage truncated it.
         truncation_floor: Option<LogPosition>,
         /// What the sender's node has of an unfinished snapshot.
-        staged_progress: Option<Box<CopyProgress>>,
+        staged_copy: Option<Box<StagedCopy>>,
     },
     NoSuchReplica,
     SnapshotChunk(Box<SnapshotChunk>),
@@ -103,9 +103,12 @@ pub(crate) enum RaftBody {
         compactable_index: LogIndex,
     },
     HeartbeatResponse {
+        /// The sender is a suitable leader, except possibly for `is_full`.
         can_lead: bool,
         /// The sender's store has no lost key.
         is_intact: bool,
+        /// The sender's disk is full.
+        is_full: bool,
     },
     Vote {
         kind: VoteKind,
@@ -144,6 +147,14 @@ pub(crate) struct CopyProgress {
     pub position: LogPosition,
     pub column: Column,
     pub key: Key,
+}
+
+/// An unfinished snapshot at its receiver.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StagedCopy {
+    /// The committed position of its last chunk. The receiver refuses a transfer from an earlier position.
+    pub position: LogPosition,
+    pub progress: Option<CopyProgress>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -217,7 +228,9 @@ impl RaftBody {
                 index: message.index,
                 rejection_hint: message.reject.then_some(LogPosition { index: message.reject_hint, ..position }),
             },
-            MessageType::MsgHeartbeatResponse => Self::HeartbeatResponse { can_lead: false, is_intact: false },
+            MessageType::MsgHeartbeatResponse => {
+                Self::HeartbeatResponse { can_lead: false, is_intact: false, is_full: false }
+            }
             MessageType::MsgRequestPreVote => create_vote(VoteKind::PreVote),
             MessageType::MsgRequestVote if message.context == CAMPAIGN_TRANSFER => create_vote(VoteKind::Transfer),
             MessageType::MsgRequestVote => create_vote(VoteKind::Election),

@@ -34,8 +34,10 @@ pub struct GroupStatus {
     pub learners: Vec<NodeId>,
     /// The voters that answer the leader, itself included. Empty on other replicas.
     pub live_voters: Vec<NodeId>,
-    /// The live voters whose stores have no lost key. Empty on other replicas.
+    /// The live voters that have no lost key and lag by at most an election timeout. Empty on other replicas.
     pub intact_voters: Vec<NodeId>,
+    /// The live voters whose disks are full. Empty on other replicas.
+    pub full_voters: Vec<NodeId>,
     /// The live voters that lag by at most two heartbeat intervals. Empty on other replicas.
     pub caught_up_voters: Vec<NodeId>,
     /// The highest index in the local log.

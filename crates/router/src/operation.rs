@@ -106,7 +106,7 @@ pub(crate) fn convert_error(error: &GroupError, has_earlier_try: bool) -> Client
         GroupError::Expired | GroupError::Unknown => "the deadline passed without an answer from a replica group",
         GroupError::Overloaded(overload) => return create_error(FailureCause::Overload(*overload)),
         GroupError::NotReady => "the leader of a replica group is waiting for the cluster map",
-        GroupError::DiskFull => "the disk of a replica group's leader is full",
+        GroupError::DiskFull => "a disk is full that the replica group needs for its majority",
         GroupError::Contended => "other transactions held an item until the deadline",
     };
     create_error(reason.into())

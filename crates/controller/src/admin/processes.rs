@@ -49,7 +49,13 @@ pub(crate) fn combine_shards(status: &mut ClusterStatus, map: &ClusterMap) {
     };
     let mut named_ids = BTreeSet::new();
     for group in &mut status.groups {
-        let lists = [&mut group.members, &mut group.healthy_members, &mut group.target_members, &mut group.waiting_for];
+        let lists = [
+            &mut group.members,
+            &mut group.healthy_members,
+            &mut group.full_members,
+            &mut group.target_members,
+            &mut group.waiting_for,
+        ];
         for node_id in lists.into_iter().flatten().chain(&mut group.leader) {
             *node_id = get_visible_id(*node_id);
             named_ids.insert(*node_id);

@@ -49,10 +49,13 @@ pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, Nod
         let members = group.map_or(&record.members, |group| &group.voters).clone();
         let mut healthy_members = group.map(|group| group.healthy_voters.clone()).unwrap_or_default();
         healthy_members.retain(|node_id| descriptions.contains_key(node_id));
+        let has_quorum = healthy_members.len() * 2 > members.len();
+        let full_members = group.map(|group| group.full_voters.clone()).unwrap_or_default();
+        healthy_members.retain(|node_id| !full_members.contains(node_id));
         let mut leader_replicas =
             leader.and_then(|id| descriptions.get(&id)).into_iter().flat_map(|node| &node.replicas);
         let is_stalled = leader_replicas.any(|replica| replica.group_id == record.id && replica.is_stalled);
-        let health = if record.is_active && (is_stalled || healthy_members.len() * 2 <= members.len()) {
+        let health = if record.is_active && (is_stalled || !has_quorum) {
             GroupHealth::Unavailable
         } else if healthy_members.len() < replica_count {
             GroupHealth::UnderReplicated
@@ -82,6 +85,7 @@ pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, Nod
             leader,
             members,
             healthy_members,
+            full_members,
             target_members: record.target_members.clone(),
             waiting_for: awaited_nodes.remove(&record.id).into_iter().flatten().collect(),
             leaf_count: leaf_count.into(),

@@ -210,7 +210,10 @@ pub struct GroupStatus {
     pub health: GroupHealth,
     pub leader: Option<NodeId>,
     pub members: Vec<NodeId>,
+    /// The members that hold the recent entries and can store more.
     pub healthy_members: Vec<NodeId>,
+    /// The members whose disks are full.
+    pub full_members: Vec<NodeId>,
     pub target_members: Vec<NodeId>,
     /// The nodes that must answer a restarted replica before it votes. Start them, or remove them.
     pub waiting_for: Vec<NodeId>,

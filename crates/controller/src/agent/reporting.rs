@@ -58,8 +58,8 @@ impl Reporting {
 }
 
 fn has_same_state(left: &[LedGroup], right: &[LedGroup]) -> bool {
-    fn get_state(group: &LedGroup) -> (GroupId, Term, &[NodeId], &[NodeId], u64) {
-        (group.id, group.term, &group.voters, &group.healthy_voters, group.load.drop_version)
+    fn get_state(group: &LedGroup) -> (GroupId, Term, [&[NodeId]; 3], u64) {
+        (group.id, group.term, [&group.voters, &group.healthy_voters, &group.full_voters], group.load.drop_version)
     }
     left.iter().map(get_state).eq(right.iter().map(get_state))
 }
@@ -98,7 +98,9 @@ impl Agent {
         let mut groups = node.list_led_groups();
         groups.sort_by_key(|group| group.id);
         // A node has two voters while its damaged replica is being replaced.
-        for node_ids in groups.iter_mut().flat_map(|group| [&mut group.voters, &mut group.healthy_voters]) {
+        for node_ids in
+            groups.iter_mut().flat_map(|group| [&mut group.voters, &mut group.healthy_voters, &mut group.full_voters])
+        {
             node_ids.sort();
             node_ids.dedup();
         }

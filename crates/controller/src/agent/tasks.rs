@@ -1,7 +1,7 @@
 //! Runs admin requests as rounds of calls to many nodes or groups.
 //!
-//! Invariant: every round ends. A task has a bounded number of calls in flight, each call has a timeout, and a call
-//! without a reply only makes the task's answer partial.
+//! Invariant: every round calls each of its targets, and ends. Each call has a timeout, and a call without a reply only
+//! makes the task's answer partial.
 
 use super::Agent;
 use super::operations::{Operation, Step};
@@ -12,13 +12,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 const MAX_TASK_COUNT: usize = 256;
-const MAX_CALLS_IN_FLIGHT: usize = 64;
+const INITIAL_CALLS_IN_FLIGHT: usize = 64;
+/// Each call without a reply allows this many more, so that a round over N silent nodes takes O(log N) timeouts.
+const ADDED_CALLS_PER_FAILURE: usize = 3;
 const NODE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Long enough for an election after a silent failure.
 pub(super) const GROUP_TIMEOUT: Duration = Duration::from_secs(3);
 const CONNECTION_TIMEOUT_PER_NODE: Duration = Duration::from_millis(5);
-/// No further call of a round starts after this time.
-const ROUND_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(super) enum Target {
     Node(PeerAddress, Query),
@@ -34,7 +34,7 @@ struct Task {
     operation: Operation,
     queued_targets: VecDeque<Target>,
     call_count: usize,
-    round_ends_at: MonotonicTime,
+    max_call_count: usize,
     /// The end of a wait between two rounds.
     resumes_at: Option<MonotonicTime>,
 }
@@ -99,8 +99,9 @@ impl Agent {
         let Some(call) = self.tasks.calls.remove(&call_id) else { return };
         let Some(task) = self.tasks.by_request_id.get_mut(&call.request_id) else { return };
         task.call_count -= 1;
-        if let Some(reply) = reply {
-            task.operation.add_reply(&call.target, reply);
+        match reply {
+            Some(reply) => task.operation.add_reply(&call.target, reply),
+            None => task.max_call_count += ADDED_CALLS_PER_FAILURE,
         }
         self.run_task(now, call.request_id);
     }
@@ -115,8 +116,8 @@ impl Agent {
             Err(error) => return self.outputs.push(AgentOutput::AdminResponse { request_id, result: Err(error) }),
         };
         let queued_targets = targets.into();
-        let round_ends_at = now + ROUND_TIMEOUT;
-        let task = Task { operation, queued_targets, call_count: 0, round_ends_at, resumes_at };
+        let task =
+            Task { operation, queued_targets, call_count: 0, max_call_count: INITIAL_CALLS_IN_FLIGHT, resumes_at };
         self.tasks.by_request_id.insert(request_id, task);
         if resumes_at.is_none() {
             self.run_task(now, request_id);
@@ -126,8 +127,7 @@ impl Agent {
     /// Starts queued calls, or takes the next step if the round is over.
     fn run_task(&mut self, now: MonotonicTime, request_id: u64) {
         let Some(mut task) = self.tasks.by_request_id.remove(&request_id) else { return };
-        while task.call_count < MAX_CALLS_IN_FLIGHT
-            && now < task.round_ends_at
+        while task.call_count < task.max_call_count
             && let Some(target) = task.queued_targets.pop_front()
         {
             task.call_count += 1;

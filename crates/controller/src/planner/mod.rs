@@ -49,6 +49,8 @@ pub struct GroupObservation {
     pub load: GroupLoad,
     /// Every voter is healthy.
     pub is_healthy: bool,
+    /// The voters whose disks are full. A group with one is not healthy.
+    pub full_voters: Vec<NodeId>,
 }
 
 impl Observations {

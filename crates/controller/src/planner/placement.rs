@@ -35,6 +35,7 @@ struct GroupPlan<'a> {
     size_bytes: u64,
     /// Its members are its target, and all of them are up and healthy.
     is_settled: bool,
+    full_voters: &'a [NodeId],
 }
 
 impl GroupPlan<'_> {
@@ -97,6 +98,13 @@ impl GroupPlan<'_> {
         true
     }
 
+    /// Returns whether `node` keeps the group from full replication, as a full voter or as a copy that cannot finish.
+    fn is_out_of_space(&self, layout: &Layout<'_>, node: NodeIndex) -> bool {
+        let slot = &layout.nodes[node];
+        let is_arriving = !self.record.members.contains(&slot.id);
+        slot.disk.is_nearly_full() && self.size_bytes > 0 && (is_arriving || self.full_voters.contains(&slot.id))
+    }
+
     fn repair_members(&mut self, layout: &mut Layout<'_>, replica_count: usize) {
         for node in self.target.clone() {
             let slot = &layout.nodes[node];
@@ -104,6 +112,13 @@ impl GroupPlan<'_> {
                 self.remove_member(layout, node);
             } else if slot.must_evacuate {
                 self.replace_member(layout, Some(node), |_, _| true);
+            } else if self.is_out_of_space(layout, node) {
+                let has_room = |new: &Cost, old: Option<&Cost>| {
+                    !new.lacks_space && old.is_some_and(|old| new.conflicts <= old.conflicts)
+                };
+                if self.replace_member(layout, Some(node), has_room) {
+                    layout.nodes[node].disk.free_bytes += self.size_bytes;
+                }
             }
         }
         while self.target.len() < replica_count && self.replace_member(layout, None, |_, _| true) {}
@@ -191,7 +206,15 @@ pub fn plan_placement(map: &ClusterMap, observations: &Observations) -> Vec<Plac
         for node in layout.find_indexes(&record.members).into_iter().filter(|node| !target.contains(node)) {
             layout.nodes[node].disk.free_bytes += size_bytes;
         }
-        plans.push(GroupPlan { record, target, leader, shard_index: 0, size_bytes, is_settled });
+        plans.push(GroupPlan {
+            record,
+            target,
+            leader,
+            shard_index: 0,
+            size_bytes,
+            is_settled,
+            full_voters: &observation.full_voters,
+        });
     }
     choose_shard_indexes(&mut plans, map, &layout);
 

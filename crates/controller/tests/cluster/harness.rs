@@ -108,7 +108,14 @@ impl LocalNode for NodeView<'_> {
         let describe = |&id| {
             let Group { term, voters, load, .. } = &self.groups[&id];
             let healthy_voters = voters.iter().copied().filter(|voter| self.live_nodes.contains_key(voter)).collect();
-            LedGroup { id, term: *term, voters: voters.clone(), healthy_voters, load: load.clone() }
+            LedGroup {
+                id,
+                term: *term,
+                voters: voters.clone(),
+                healthy_voters,
+                full_voters: Vec::new(),
+                load: load.clone(),
+            }
         };
         self.led_groups.get(&self.node_id).into_iter().flatten().map(describe).collect()
     }

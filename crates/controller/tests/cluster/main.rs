@@ -6,6 +6,7 @@ mod failure_domains;
 mod harness;
 mod init;
 mod membership;
+mod silent_nodes;
 
 use coppicedb_controller::*;
 use coppicedb_model::{KeyAttribute, KeySchema, KeyType};

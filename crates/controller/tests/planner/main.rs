@@ -1,6 +1,7 @@
 //! Runs the planner against seeded models of 3 to 1,000 nodes. `--nocapture` prints the figures.
 
 mod failure_domains;
+mod full_disks;
 mod model;
 mod shards;
 mod slow_nodes;

@@ -6,7 +6,7 @@ mod tree;
 pub use backup::{StatusWithBackup, format_backup_status, format_status_with_backup};
 use comfy_table::{Table, presets};
 use coppicedb_controller::{ClusterStatus, GroupHealth, HotKeys, KeyRate, NodeStatus, ReplicaCheck};
-use coppicedb_protocol::{GroupId, NodeState};
+use coppicedb_protocol::{GroupId, NodeId, NodeState};
 use rustc_hash::FxHashSet;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
@@ -61,6 +61,10 @@ fn can_removal_restore_service(status: &ClusterStatus) -> bool {
     })
 }
 
+fn sort_node_ids(node_ids: &[NodeId]) -> Vec<NodeId> {
+    Vec::from_iter(BTreeSet::from_iter(node_ids.iter().copied()))
+}
+
 /// Returns one line for each set of groups that are in the same condition.
 fn format_unhealthy_groups(status: &ClusterStatus) -> String {
     let up_node_ids: FxHashSet<_> = status.nodes.iter().filter(|node| node.up).map(|node| node.id).collect();
@@ -77,6 +81,16 @@ fn format_unhealthy_groups(status: &ClusterStatus) -> String {
         let down_members: BTreeSet<_> = group.members.iter().filter(|id| !up_node_ids.contains(id)).collect();
         if !down_members.is_empty() {
             condition += &format!(", lacking node {}", join_values(&Vec::from_iter(down_members)));
+        }
+        if !group.full_members.is_empty() {
+            condition += &format!(", with a FULL DISK on node {}", join_values(&sort_node_ids(&group.full_members)));
+        }
+        let mut lagging_members = sort_node_ids(&group.members);
+        lagging_members.retain(|id| {
+            up_node_ids.contains(id) && !group.healthy_members.contains(id) && !group.full_members.contains(id)
+        });
+        if group.leader.is_some() && !lagging_members.is_empty() {
+            condition += &format!(", until node {} has caught up", join_values(&lagging_members));
         }
         if !group.waiting_for.is_empty() {
             condition += &format!(", waiting for node {}", join_values(&group.waiting_for));
@@ -148,6 +162,9 @@ pub fn format_status(status: &ClusterStatus) -> String {
              are down with their data; removing or emptying them restores no quorum. If their data is lost, see `coppice salvage --help`.\n",
             format_count(status.unavailable_group_count, "unavailable group", "unavailable groups")
         );
+    }
+    if status.groups.iter().any(|group| !group.full_members.is_empty()) {
+        text += "WARNING: a group refuses writes while its majority needs a full disk. Enlarge the volumes, add nodes or delete tables.\n";
     }
     if status.groups.iter().any(|group| !group.waiting_for.is_empty()) {
         text += "Start the awaited nodes, or declare one permanently lost with `coppice admin remove-node ID`.\n";

@@ -81,11 +81,10 @@ impl GroupContext<'_> {
         if !request.is_client_write() {
             return None;
         }
-        let health = self.host.get_storage().get_health();
-        if health.is_full {
+        if self.host.lacks_space(group_id) {
             return Some(GroupError::DiskFull);
         }
-        let limit = if health.is_backlogged {
+        let limit = if self.host.get_storage().get_health().is_backlogged {
             Limit::StorageBacklog
         } else if self.host.is_backlogged(group_id) {
             Limit::ReplicationBacklog

@@ -112,7 +112,8 @@ impl LeaderExecutor {
         action: impl FnOnce(&mut LeaderContext<'_>) -> T,
     ) -> Option<T> {
         let LeadershipId { group_id, term } = pending.id;
-        let health = context.host.get_storage().get_health();
+        let is_storage_saturated =
+            context.host.lacks_space(group_id) || context.host.get_storage().get_health().is_backlogged;
         let mut store = context.host.get_leader_store(group_id).filter(|store| store.get_term() == term)?;
         let value = action(&mut LeaderContext {
             store: &mut store,
@@ -122,7 +123,7 @@ impl LeaderExecutor {
             routes: context.routes,
             rng: &mut self.rng,
             counters: &mut self.counters,
-            is_storage_saturated: health.is_full || health.is_backlogged,
+            is_storage_saturated,
             queueing_delay: context.peers.queueing_delay.get_delay(),
             outputs: &mut self.outputs,
         });

@@ -166,9 +166,14 @@ impl Context {
 
     /// Returns whether this node is a suitable leader. An unsuitable one leads only groups that have no better voter.
     pub fn can_lead(&self) -> bool {
+        self.can_accept_handoff() && !self.storage.get_health().is_full
+    }
+
+    /// Like [`Self::can_lead`], but a full disk suffices while its log has space.
+    pub fn can_accept_handoff(&self) -> bool {
         !self.is_shutting_down
             && !self.disk.was_recently_slow()
-            && !self.storage.get_health().is_full
+            && !self.storage.get_health().is_log_blocked
             && !self.cluster.removed_nodes.contains(&self.node_id)
     }
 

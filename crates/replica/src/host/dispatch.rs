@@ -71,8 +71,8 @@ impl ReplicaHost {
         };
         let truncation_floor = self.replicas.get_replica(group_id).and_then(Replica::get_truncation_floor);
         let report = report.map(Box::new);
-        let staged_progress = self.get_staged_progress(group_id).map(Box::new);
-        self.context.send_durably(address, Body::QueryResponse { nonce, report, truncation_floor, staged_progress });
+        let staged_copy = self.describe_staged_copy(group_id).map(Box::new);
+        self.context.send_durably(address, Body::QueryResponse { nonce, report, truncation_floor, staged_copy });
     }
 
     /// Leaves a tombstone, which answers the rejoin of a member whose log still names this replica.

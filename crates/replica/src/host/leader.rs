@@ -43,7 +43,14 @@ impl ReplicaHost {
         }
         let leadership = replica.leadership.as_mut().filter(|leadership| leadership.is_serving)?;
         let max_batch_bytes = self.context.config.max_batch_bytes;
-        Some(LeaderStore::new(&replica.core, &mut leadership.overlay, &mut self.context.storage, max_batch_bytes))
+        let lacks_space = leadership.lacks_space(&replica.core, &self.context);
+        Some(LeaderStore::new(
+            &replica.core,
+            &mut leadership.overlay,
+            &mut self.context.storage,
+            max_batch_bytes,
+            lacks_space,
+        ))
     }
 
     /// See [`coppicedb_storage::Storage::preload_values`].
@@ -120,6 +127,12 @@ impl ReplicaHost {
     pub fn is_backlogged(&self, group_id: GroupId) -> bool {
         let limit_bytes = self.context.config.max_uncommitted_bytes;
         self.get_leadership(group_id).is_some_and(|leadership| leadership.overlay.get_size_bytes() > limit_bytes)
+    }
+
+    /// Returns whether this node leads the group, and a commit would need a full disk, so that it must add no data.
+    pub fn lacks_space(&self, group_id: GroupId) -> bool {
+        let Some(replica) = self.replicas.get_replica(group_id) else { return false };
+        replica.get_serving_leadership().is_some_and(|state| state.lacks_space(&replica.core, &self.context))
     }
 
     /// Returns the node to which the leadership is being handed. New writes are not proposed meanwhile and are lost if

@@ -11,7 +11,7 @@ use coppicedb_storage::CheckpointId;
 use super::ReplicaHost;
 use crate::context::{Address, NO_RECORD};
 use crate::identity::{CommittedState, ReplicaId};
-use crate::message::{Body, CopyProgress, SnapshotChunk, SnapshotOutcome};
+use crate::message::{Body, CopyProgress, SnapshotChunk, SnapshotOutcome, StagedCopy};
 use crate::records::{PARTIAL_COPIES_RECORD_KEY, PartialCopy, Record, ReplicaState};
 use crate::replica::Replica;
 use crate::spaces::{StoreEntry, StoreId};
@@ -62,8 +62,9 @@ fn count_value_bytes(changes: &[Effect]) -> usize {
 }
 
 impl ReplicaHost {
-    pub(super) fn get_staged_progress(&self, group_id: GroupId) -> Option<CopyProgress> {
-        self.staged_snapshots.get(&group_id)?.progress.clone()
+    pub(super) fn describe_staged_copy(&self, group_id: GroupId) -> Option<StagedCopy> {
+        let staged = self.staged_snapshots.get(&group_id)?;
+        Some(StagedCopy { position: staged.state.position, progress: staged.progress.clone() })
     }
 
     pub(super) fn handle_snapshot_chunk(&mut self, address: Address, chunk: SnapshotChunk) {
@@ -88,7 +89,8 @@ impl ReplicaHost {
         if staged.is_none_or(|staged| staged.transfer_id != transfer_id) {
             let is_superseded = staged.is_some_and(|staged| staged.state.position > state.position);
             let is_resumed = resumed_progress.is_some();
-            let lacks_start = sequence > 0 || (is_resumed && self.get_staged_progress(group_id) != resumed_progress);
+            let lacks_start =
+                sequence > 0 || (is_resumed && staged.is_none_or(|staged| staged.progress != resumed_progress));
             let outcome = if lacks_start || is_superseded || is_disk_full {
                 Some(SnapshotOutcome::Refused)
             } else {

@@ -52,7 +52,7 @@ impl Leadership {
                 || context.cluster.is_removed(member.id)
                 || (is_incoming(member.id) && is_surplus(member.id))
         });
-        let ready_learners = current.learners.iter().filter(|&&id| self.is_caught_up(core, id));
+        let ready_learners = current.learners.iter().filter(|&&id| self.is_promotable(core, id));
         // With two moves under way, another choice can leave two voters on one machine.
         let promote_learner = |&id: &ReplicaId| {
             let surplus_ids = current.voters.iter().copied().filter(|&voter_id| is_surplus(voter_id));

@@ -14,6 +14,8 @@ mod snapshot_pacer;
 mod store_copy;
 mod transfer;
 
+use std::collections::VecDeque;
+
 use coppicedb_protocol::{LogIndex, MonotonicTime, NodeId, Term};
 use raft::ProgressState;
 
@@ -40,6 +42,8 @@ struct Member {
     is_missing: bool,
     /// Its last heartbeat response showed a store without lost keys.
     is_intact: bool,
+    /// Its last heartbeat response showed a full disk.
+    is_full: bool,
     /// Its node was far slower than its peers at the last tick.
     is_degraded: bool,
     /// It should get the open batch at once; see [`crate::ReplicaHost::prefer_follower`].
@@ -64,6 +68,8 @@ pub(crate) struct Leadership {
     members: Vec<Member>,
     /// The commit index at the last two ticks, older first.
     commit_samples: [LogIndex; 2],
+    /// The commit index at each tick of the last election timeout, oldest first.
+    commit_history: VecDeque<LogIndex>,
 
     /// A barrier that is not lazy waits on the open batch.
     is_batch_urgent: bool,
@@ -96,6 +102,7 @@ impl Leadership {
             overlay: Overlay::default(),
             members: Vec::new(),
             commit_samples: [core.raft.raft_log.last_index(); 2],
+            commit_history: vec![core.raft.raft_log.last_index(); context.election_ticks as usize].into(),
             is_batch_urgent: false,
             batch_deadline: None,
             next_entry_at: context.now,
@@ -127,6 +134,7 @@ impl Leadership {
                     is_live: false,
                     is_missing: false,
                     is_intact: false,
+                    is_full: false,
                     is_degraded: false,
                     is_preferred: false,
                     eligible_ticks: None,
@@ -158,10 +166,41 @@ impl Leadership {
         self.find_member(id).map_or(core.is_intact(), |member| member.is_intact)
     }
 
-    /// A member that is caught up also holds the entry of the current configuration.
+    /// Returns whether `id` lags by at most two ticks, so that a commit or a handoff need not wait for it. It then also
+    /// holds the entry of the current configuration.
     pub fn is_caught_up(&self, core: &Core, id: ReplicaId) -> bool {
-        let required_index = self.commit_samples[0].max(core.get_configuration().index);
-        id == core.id || (self.is_live(core, id) && get_matched_index(core, id) >= required_index)
+        self.has_entry(core, id, self.commit_samples[0].max(core.get_configuration().index))
+    }
+
+    /// Returns whether `id` lags by at most an election timeout, and so counts as a copy. A distant member does,
+    /// although it is never caught up while the group writes.
+    pub fn is_in_sync(&self, core: &Core, id: ReplicaId) -> bool {
+        self.has_entry(core, id, self.commit_history[0].max(core.get_log().get_base_index()))
+    }
+
+    /// Returns whether the learner `id` is in sync, and holds the entry of the current configuration.
+    fn is_promotable(&self, core: &Core, id: ReplicaId) -> bool {
+        self.is_in_sync(core, id) && self.has_entry(core, id, core.get_configuration().index)
+    }
+
+    fn has_entry(&self, core: &Core, id: ReplicaId, index: LogIndex) -> bool {
+        id == core.id || (self.is_live(core, id) && get_matched_index(core, id) >= index)
+    }
+
+    /// Returns whether `id` is live and its disk is full.
+    pub fn is_full(&self, core: &Core, context: &Context, id: ReplicaId) -> bool {
+        if id == core.id {
+            return context.storage.get_health().is_full;
+        }
+        self.find_member(id).is_some_and(|member| member.is_live && member.is_full)
+    }
+
+    /// Returns whether a commit would need a full disk. The reserve of such a disk is for votes and deletions.
+    pub fn lacks_space(&self, core: &Core, context: &Context) -> bool {
+        let has_space = |id| self.is_in_sync(core, id) && !self.is_full(core, context, id);
+        self.is_full(core, context, core.id)
+            || (self.members.iter().any(|member| member.is_live && member.is_full)
+                && !core.get_configuration().has_quorum(has_space))
     }
 
     pub fn has_recent_quorum(&self, core: &Core, context: &Context) -> bool {
@@ -173,8 +212,9 @@ impl Leadership {
     pub fn observe_message(&mut self, core: &Core, from: ReplicaId, body: &RaftBody) {
         let Some(member) = self.find_member_mut(from) else { return };
         match *body {
-            RaftBody::HeartbeatResponse { can_lead, is_intact } => {
+            RaftBody::HeartbeatResponse { can_lead, is_intact, is_full } => {
                 member.is_intact = is_intact;
+                member.is_full = is_full;
                 member.eligible_ticks = can_lead.then(|| member.eligible_ticks.unwrap_or(0));
             }
             RaftBody::AppendResponse { .. } => {}
@@ -200,8 +240,8 @@ impl Leadership {
                     self.needs_reconciliation = true;
                 }
             }
-            Body::QueryResponse { staged_progress, .. } => {
-                self.handle_probe_response(core, context, from, staged_progress.map(|progress| *progress));
+            Body::QueryResponse { staged_copy, .. } => {
+                self.handle_probe_response(core, context, from, staged_copy.map(|copy| *copy));
             }
             Body::SnapshotResponse { transfer_id, outcome } => {
                 self.handle_snapshot_response(core, context, from, transfer_id, outcome);
@@ -228,6 +268,8 @@ impl Leadership {
     /// Sends heartbeats, and returns the index up to which no member needs log entries.
     pub fn handle_tick(&mut self, core: &mut Core, context: &mut Context) -> LogIndex {
         self.commit_samples = [self.commit_samples[1], core.raft.raft_log.committed];
+        self.commit_history.pop_front();
+        self.commit_history.push_back(core.raft.raft_log.committed);
         self.log_retention_ticks = self.log_retention_ticks.saturating_sub(1);
         let compactable_index = if self.log_retention_ticks > 0 { 0 } else { self.get_compactable_index(core, false) };
         for member in &mut self.members {

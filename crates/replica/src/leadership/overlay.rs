@@ -152,10 +152,17 @@ pub struct LeaderStore<'a> {
     max_batch_bytes: usize,
     last_entry_time: Option<MonotonicTime>,
     initial_damaged_read_count: u64,
+    lacks_space: bool,
 }
 
 impl<'a> LeaderStore<'a> {
-    pub(crate) fn new(core: &Core, overlay: &'a mut Overlay, storage: &'a mut Storage, max_batch_bytes: usize) -> Self {
+    pub(crate) fn new(
+        core: &Core,
+        overlay: &'a mut Overlay,
+        storage: &'a mut Storage,
+        max_batch_bytes: usize,
+        lacks_space: bool,
+    ) -> Self {
         let term = core.raft.term;
         let commit_index = core.raft.raft_log.committed;
         let open_index = core.raft.raft_log.last_index() + 1;
@@ -172,6 +179,7 @@ impl<'a> LeaderStore<'a> {
             max_batch_bytes,
             last_entry_time,
             initial_damaged_read_count,
+            lacks_space,
         }
     }
 
@@ -208,7 +216,7 @@ impl<'a> LeaderStore<'a> {
 
 impl GroupStore for LeaderStore<'_> {
     fn is_disk_full(&self) -> bool {
-        self.storage.get_health().is_full
+        self.lacks_space
     }
 
     fn has_failed(&self) -> bool {

@@ -16,7 +16,7 @@ use super::store_copy::{CopyChunk, StoreCopy};
 use super::{Leadership, reset_progress};
 use crate::context::{Context, LargeSnapshot, NO_RECORD};
 use crate::identity::ReplicaId;
-use crate::message::{Body, CopyProgress, SnapshotChunk, SnapshotOutcome};
+use crate::message::{Body, CopyProgress, SnapshotChunk, SnapshotOutcome, StagedCopy};
 use crate::replica::Core;
 use crate::spaces::StoreEntry;
 
@@ -235,15 +235,23 @@ impl Leadership {
 
     pub(super) fn handle_probe_response(
         &mut self,
-        core: &Core,
+        core: &mut Core,
         context: &mut Context,
         from: ReplicaId,
-        staged_progress: Option<CopyProgress>,
+        staged_copy: Option<StagedCopy>,
     ) {
         let is_probed = |sender: &&mut SnapshotSender| sender.target == from && matches!(sender.phase, Phase::Probing);
-        if let Some(sender) = self.snapshots.iter_mut().find(is_probed) {
-            sender.start_stream(core, context, staged_progress);
+        let Some(sender) = self.snapshots.iter_mut().find(is_probed) else { return };
+        if let Some(StagedCopy { position, .. }) = staged_copy {
+            // An earlier leader had applied that entry. This one may be unable to commit it without the receiver.
+            let log = &mut core.raft.raft_log;
+            log.maybe_commit(position.index, position.term);
+            if (log.applied + 1..=log.committed).contains(&position.index) {
+                // The probe of the next tick finds it applied.
+                return;
+            }
         }
+        sender.start_stream(core, context, staged_copy.and_then(|copy| copy.progress));
     }
 
     pub(super) fn iterate_chunk_times(&self) -> impl Iterator<Item = MonotonicTime> {

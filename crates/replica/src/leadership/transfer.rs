@@ -49,7 +49,7 @@ impl Leadership {
         self.members.iter().filter(|member| member.eligible_ticks.is_some() && configuration.is_voter(member.id))
     }
 
-    /// Returns whether another voter is live and willing to lead.
+    /// Returns whether another voter is live and willing to lead, if need be with a full disk.
     pub fn has_successor(&self, core: &Core) -> bool {
         self.iterate_successors(core).next().is_some()
     }
@@ -65,11 +65,13 @@ impl Leadership {
         {
             return false;
         }
-        let successors = self.iterate_successors(core).filter(|member| self.is_caught_up(core, member.id));
-        let Some(successor) = successors.min_by_key(|member| context.cluster.get_leader_rank(core.group_id, member.id))
-        else {
-            return false;
-        };
+        // A leader with a full disk still serves reads, and removes this replica, which frees its space.
+        let placement = context.cluster.get_placement(core.group_id);
+        let must_leave = context.is_shutting_down
+            || (!placement.contains(&context.node_id) && has_replacement(core.get_configuration(), placement, core.id));
+        let is_ready = |member: &&Member| self.is_caught_up(core, member.id) && (must_leave || !member.is_full);
+        let get_rank = |member: &&Member| (member.is_full, context.cluster.get_leader_rank(core.group_id, member.id));
+        let Some(successor) = self.iterate_successors(core).filter(is_ready).min_by_key(get_rank) else { return false };
         let target = successor.id;
         if core.can_lead(context) {
             if !is_better_leader(core, context, successor) || context.optional_transfer_budget == 0 {
@@ -87,7 +89,8 @@ impl Leadership {
 
     /// Tells the successor with the longest log to campaign, for a leader that cannot wait for a transfer.
     pub fn request_campaign(&self, core: &Core, context: &mut Context) {
-        if let Some(successor) = self.iterate_successors(core).max_by_key(|member| get_matched_index(core, member.id)) {
+        let get_rank = |member: &&Member| (get_matched_index(core, member.id), !member.is_full);
+        if let Some(successor) = self.iterate_successors(core).max_by_key(get_rank) {
             let body = Body::Raft { term: self.term, body: RaftBody::TimeoutNow };
             context.send_message(core.get_address(successor.id), body, NO_RECORD);
         }

@@ -65,6 +65,11 @@ impl Core {
         context.can_lead() && self.is_intact()
     }
 
+    /// See [`Context::can_accept_handoff`].
+    pub fn can_accept_handoff(&self, context: &Context) -> bool {
+        context.can_accept_handoff() && self.is_intact()
+    }
+
     pub fn get_log(&self) -> &MemoryLog {
         self.raft.store()
     }
@@ -234,10 +239,11 @@ impl Replica {
             let required = match &mut body {
                 // A sole voter leads before its term is synced.
                 RaftBody::Append { .. } => self.core.term_sequence,
-                RaftBody::HeartbeatResponse { can_lead, is_intact } => {
+                RaftBody::HeartbeatResponse { can_lead, is_intact, is_full } => {
+                    *is_full = context.storage.get_health().is_full;
                     *is_intact = self.core.is_durably_intact(context);
-                    *can_lead =
-                        self.core.can_lead(context) && self.is_log_electable(context, self.core.get_last_position());
+                    *can_lead = self.core.can_accept_handoff(context)
+                        && self.is_log_electable(context, self.core.get_last_position());
                     NO_RECORD
                 }
                 body if body.is_promise() => context.storage.get_appended_sequence(),
@@ -387,8 +393,9 @@ impl Replica {
             leader: self.get_leader_node(),
             live_voters: select_voters(&|leadership, id| leadership.is_live(&self.core, id)),
             intact_voters: select_voters(&|leadership, id| {
-                leadership.is_live(&self.core, id) && leadership.is_intact(&self.core, id)
+                leadership.is_in_sync(&self.core, id) && leadership.is_intact(&self.core, id)
             }),
+            full_voters: select_voters(&|leadership, id| leadership.is_full(&self.core, context, id)),
             caught_up_voters: select_voters(&|leadership, id| leadership.is_caught_up(&self.core, id)),
             voters: voters.iter().map(|id| id.get_node_id()).collect(),
             learners: configuration.learners.iter().map(|id| id.get_node_id()).collect(),

@@ -1,0 +1,43 @@
+//! Repairs and moves around full disks.
+
+use crate::*;
+
+const FULL_DISK: DiskSpace = DiskSpace { capacity_bytes: 20 << 30, free_bytes: 1 << 20 };
+
+fn create_filled_model() -> Model {
+    let mut model = Model::new(1, 6, 1);
+    model.converge_placement();
+    model.observations.groups.values_mut().for_each(|group| group.load.size_bytes = LEAF_BYTES);
+    model
+}
+
+fn find_new_target(model: &Model, id: GroupId) -> Option<Vec<NodeId>> {
+    plan_placement(&model.map, &model.observations).into_iter().find_map(|planned| match planned {
+        PlacementMove::SetTarget { group_id, target_members } if group_id == id => Some(target_members),
+        _ => None,
+    })
+}
+
+#[test]
+fn test_copy_to_a_disk_that_fills_gets_another_destination() {
+    let mut model = create_filled_model();
+    let group = model.map.groups.get_mut(&GroupId(1)).unwrap();
+    let destination = group.members.pop().unwrap();
+    model.observations.nodes.get_mut(&destination).unwrap().disk = FULL_DISK;
+    let target = find_new_target(&model, GroupId(1)).expect("the group has a new target");
+    assert!(target.len() == 3 && !target.contains(&destination), "target={target:?}");
+
+    model.observations.nodes.values_mut().for_each(|node| node.disk = FULL_DISK);
+    assert!(find_new_target(&model, GroupId(1)).is_none_or(|target| target.contains(&destination)));
+}
+
+#[test]
+fn test_full_voter_is_replaced_although_its_group_is_not_healthy() {
+    let mut model = create_filled_model();
+    let full_node = model.map.groups[&GroupId(1)].members[1];
+    model.observations.nodes.get_mut(&full_node).unwrap().disk = FULL_DISK;
+    let observation = model.observations.groups.get_mut(&GroupId(1)).unwrap();
+    (observation.is_healthy, observation.full_voters) = (false, vec![full_node]);
+    let target = find_new_target(&model, GroupId(1)).expect("the group has a new target");
+    assert!(target.len() == 3 && !target.contains(&full_node), "target={target:?}");
+}

@@ -1,0 +1,115 @@
+//! Members that lag or whose disks are full: what the leader reports, admits and hands off. All times are virtual.
+
+use coppicedb_replica::ReplicaConfig;
+
+use crate::harness::{Cluster, GROUP, MILLISECOND, SECOND};
+
+fn fill_disk(cluster: &mut Cluster, index: usize) {
+    // A full node frees what it can.
+    for _ in 0..3 {
+        let disk = &cluster.machines[index].disk;
+        disk.set_capacity(disk.get_used_bytes() * 17 / 16);
+        cluster.run_for(SECOND);
+    }
+    assert!(cluster.get_host(index).get_storage().get_health().is_full);
+}
+
+/// Returns a group whose machine 2 has returned, and is receiving a snapshot that takes many seconds.
+fn start_lagging_voter() -> Cluster {
+    let config = ReplicaConfig {
+        log_memory_bytes: 16 << 10,
+        snapshot_chunk_bytes: 128,
+        snapshot_bytes_per_second: 200,
+        ..Default::default()
+    };
+    let mut cluster = Cluster::with_group(3, config);
+    cluster.kill_process(2);
+    (0..1_000).for_each(|_| _ = cluster.write_durably(GROUP));
+    cluster.run_for(SECOND);
+    cluster.start_machine(2);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.get_status(0, GROUP).unwrap().live_voters.len(), 3);
+    assert!(cluster.get_host(0).get_statistics().sent_snapshot_bytes > 0 && !cluster.is_replicated());
+    cluster
+}
+
+#[test]
+fn test_voter_counts_as_a_copy_only_once_it_has_the_data() {
+    let mut cluster = start_lagging_voter();
+    let installed_count = cluster.get_host(2).get_statistics().installed_snapshot_count;
+    cluster.wait_until(|cluster| cluster.get_status(0, GROUP).unwrap().intact_voters.len() == 3);
+    assert!(cluster.get_host(2).get_statistics().installed_snapshot_count > installed_count);
+}
+
+#[test]
+fn test_snapshot_continues_under_a_leader_that_lacks_the_commit_index() {
+    let mut cluster = start_lagging_voter();
+    // Machine 1 gets the entry, and never its commit index.
+    cluster.network.queue_filter = Some(|from, to, text| (from, to) == (0, 1) && text.contains("Heartbeat"));
+    cluster.write_durably(GROUP);
+    cluster.network.cut_links.insert((0, 1));
+    let sent_bytes = cluster.get_host(0).get_statistics().sent_snapshot_bytes;
+    cluster.wait_until(|cluster| cluster.get_host(0).get_statistics().sent_snapshot_bytes > sent_bytes);
+    cluster.run_for(10 * MILLISECOND);
+    cluster.kill_process(0);
+    let status = cluster.get_status(1, GROUP).unwrap();
+    assert!(status.commit_index < status.last_index, "status={status:?}");
+    let outage = cluster.write_durably(GROUP);
+    assert!(outage < 25 * SECOND, "outage={outage:?} includes the expiry of the staged copy");
+    cluster.network.cut_links.clear();
+    cluster.release_messages();
+    cluster.start_machine(0);
+    cluster.verify_groups();
+}
+
+#[test]
+fn test_distant_learner_is_promoted_while_the_group_writes() {
+    let mut cluster = Cluster::with_group(4, ReplicaConfig::default());
+    cluster.set_placement(GROUP, vec![0, 1, 3]);
+    let node_id = cluster.machines[3].node_id;
+    // The messages of machine 3 take 350 ms.
+    cluster.network.queue_filter = Some(|from, _, _| from == 3);
+    let mut delayed_messages = std::collections::VecDeque::new();
+    let started_at = cluster.now;
+    while !cluster.get_status(0, GROUP).unwrap().voters.contains(&node_id) {
+        assert!(cluster.now - started_at < 20 * SECOND, "the learner is never promoted");
+        cluster.write_durably(GROUP);
+        let due_at = cluster.now + 350 * MILLISECOND;
+        delayed_messages.extend(cluster.network.queued_messages.drain(..).map(|message| (due_at, message)));
+        let (filter, now) = (cluster.network.queue_filter.take(), cluster.now);
+        while let Some((_, (sender, to, message))) = delayed_messages.pop_front_if(|(due_at, _)| *due_at <= now) {
+            cluster.send_message(sender, to, &message);
+        }
+        cluster.network.queue_filter = filter;
+    }
+}
+
+#[test]
+fn test_group_lacks_space_once_its_majority_needs_a_full_disk() {
+    let mut cluster = Cluster::with_group(3, ReplicaConfig::default());
+    fill_disk(&mut cluster, 2);
+    assert_eq!(cluster.get_status(0, GROUP).unwrap().full_voters, [cluster.machines[2].node_id]);
+    assert!(!cluster.get_host(0).lacks_space(GROUP));
+
+    cluster.kill_process(1);
+    cluster.run_for(SECOND);
+    assert!(cluster.get_host(0).lacks_space(GROUP));
+    cluster.start_machine(1);
+    cluster.wait_until(|cluster| !cluster.get_host(0).lacks_space(GROUP));
+
+    fill_disk(&mut cluster, 1);
+    assert!(cluster.get_host(0).lacks_space(GROUP));
+    cluster.machines[2].disk.set_capacity(1 << 40);
+    cluster.wait_until(|cluster| !cluster.get_host(0).lacks_space(GROUP));
+}
+
+#[test]
+fn test_replaced_leader_hands_off_to_a_voter_with_a_full_disk() {
+    let mut cluster = Cluster::new(1, 2, ReplicaConfig::default());
+    cluster.create_group(GROUP, vec![0]);
+    cluster.write_durably(GROUP);
+    fill_disk(&mut cluster, 0);
+    fill_disk(&mut cluster, 1);
+    cluster.set_placement(GROUP, vec![1]);
+    cluster.wait_until(|cluster| cluster.is_converged() && !cluster.get_host(0).has_replica(GROUP));
+}
