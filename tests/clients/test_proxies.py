@@ -3,6 +3,7 @@
 import socket
 import subprocess
 import threading
+import time
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -85,6 +86,26 @@ def test_sent_request_is_not_resent_and_restarted_nodes_are_used(program, tmp_pa
                     client.put_item(TableName="inventory", Item=build_item("a", 1))
             assert len(bodies) == crash_count
             client.put_item(TableName="inventory", Item=build_item("a", 1))
+        server.shutdown()
+
+
+def test_nginx_avoids_a_node_that_fails_its_calls(cluster, tmp_path):
+    class FailingNode(BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["content-length"]))
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), FailingNode) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        addresses = [f"127.0.0.1:{server.server_port}", *list_addresses(cluster)[1:]]
+        with start_proxy("nginx", tmp_path, addresses) as client:
+            started_at, failure_count = time.monotonic(), 0
+            for _ in range(30):
+                try:
+                    client.list_tables()
+                except ClientError:
+                    failure_count += 1
+            # nginx tries the node again every 10 s.
+            assert 1 <= failure_count <= 1 + (time.monotonic() - started_at) // 10
         server.shutdown()
 
 

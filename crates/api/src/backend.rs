@@ -46,6 +46,9 @@ pub trait Backend: 'static {
     /// Serves every request other than `POST /`. A `GET` must have no side effect.
     fn serve_other(&self, request: OtherRequest<'_>) -> impl Future<Output = OtherResponse>;
 
+    /// Notes that the request which the calling task serves has a valid signature, or needs none.
+    fn record_authentication(&self) {}
+
     /// Records a completed DynamoDB request. `error_name` is the error type, such as `ThrottlingException`.
     fn record_request(&self, operation: Operation, error_name: Option<&'static str>, duration: Duration);
 }

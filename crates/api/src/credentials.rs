@@ -9,6 +9,7 @@ use std::{fmt, fs, io};
 const ID_SETTING: &str = "aws_access_key_id";
 const SECRET_SETTING: &str = "aws_secret_access_key";
 const ROLE_SETTING: &str = "role";
+const QUOTES: [char; 2] = ['"', '\''];
 
 /// An access key id with its secret.
 #[derive(Clone, PartialEq, Eq)]
@@ -35,7 +36,7 @@ pub enum CredentialsError {
     Invalid { path: PathBuf, reason: String },
 }
 
-/// The access keys of all profiles of a file, in file order. There is at least one.
+/// The access keys of all profiles of a file, in file order. A usable file has at least one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Credentials {
     profiles: Vec<Profile>,
@@ -59,9 +60,23 @@ struct Section<'a> {
 impl Credentials {
     /// Reads a credentials file. Settings other than the key id, the secret and the role are skipped.
     pub fn load(path: &Path) -> Result<Self, CredentialsError> {
-        let content = fs::read(path).map_err(|cause| CredentialsError::Read { path: path.into(), cause })?;
-        let (text, ..) = encoding_rs::UTF_8.decode(&content);
-        Self::parse(&text).map_err(|reason| CredentialsError::Invalid { path: path.into(), reason })
+        Self::parse_file(path, &read_text(path)?)
+    }
+
+    fn parse_file(path: &Path, text: &str) -> Result<Self, CredentialsError> {
+        Self::parse(text).map_err(|reason| CredentialsError::Invalid { path: path.into(), reason })
+    }
+
+    /// Returns the keys whose id and secret the unusable `text` still has outside its comments.
+    fn retain_mentioned_keys(&self, text: &str) -> Self {
+        let is_mentioned = |value: &str| {
+            iterate_lines(text).any(|line| {
+                let prefix = line.trim_end_matches(QUOTES).strip_suffix(value);
+                prefix.is_some_and(|prefix| !prefix.ends_with(|character: char| character.is_ascii_alphanumeric()))
+            })
+        };
+        let is_retained = |profile: &&Profile| is_mentioned(&profile.key.id) && is_mentioned(&profile.key.secret);
+        Self { profiles: self.profiles.iter().filter(is_retained).cloned().collect() }
     }
 
     fn parse(text: &str) -> Result<Self, String> {
@@ -102,16 +117,25 @@ impl Credentials {
     }
 }
 
+fn read_text(path: &Path) -> Result<String, CredentialsError> {
+    let content = fs::read(path).map_err(|cause| CredentialsError::Read { path: path.into(), cause })?;
+    Ok(encoding_rs::UTF_8.decode(&content).0.into_owned())
+}
+
+/// Returns each line without its comment and its surrounding whitespace.
+fn iterate_lines(text: &str) -> impl Iterator<Item = &str> {
+    text.lines().flat_map(|line| line.split('\r')).map(|line| strip_comment(line).trim())
+}
+
 fn parse_sections(text: &str) -> Result<Vec<Section<'_>>, String> {
     let mut sections = Vec::new();
     let mut section = Section { name: "default", ..Section::default() };
-    for (line, line_number) in text.lines().flat_map(|line| line.split('\r')).zip(1..) {
-        let line = strip_comment(line).trim();
+    for (line, line_number) in iterate_lines(text).zip(1..) {
         if let Some(header) = line.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')) {
             let name = header.trim().trim_start_matches("profile ").trim();
             sections.push(std::mem::replace(&mut section, Section { name, ..Section::default() }));
         } else if let Some((setting, value)) = line.split_once(['=', ':']) {
-            let value = value.trim().trim_matches(['"', '\'']);
+            let value = value.trim().trim_matches(QUOTES);
             let (setting, target) = match setting.trim().to_ascii_lowercase().as_str() {
                 ID_SETTING => (ID_SETTING, &mut section.id),
                 SECRET_SETTING => (SECRET_SETTING, &mut section.secret),
@@ -148,6 +172,8 @@ fn strip_comment(line: &str) -> &str {
 pub struct CredentialStore {
     path: PathBuf,
     current: Mutex<Arc<Credentials>>,
+    /// The hash of the file's text at the last reload, if it was unusable.
+    unusable_text_hash: Mutex<Option<u64>>,
     /// Changes after `current` does, so that threads discard their cached signing keys.
     version: AtomicU64,
 }
@@ -156,19 +182,32 @@ impl CredentialStore {
     /// Loads the file at `path`.
     pub fn open(path: &Path) -> Result<Self, CredentialsError> {
         let current = Mutex::new(Arc::new(Credentials::load(path)?));
-        Ok(Self { path: path.into(), current, version: AtomicU64::new(0) })
+        Ok(Self { path: path.into(), current, unusable_text_hash: Mutex::default(), version: AtomicU64::new(0) })
     }
 
-    /// Reads the file again and returns whether its keys changed. After an error the previous keys remain valid.
+    /// Reads the file again and returns whether its keys changed.
+    ///
+    /// An unusable file adds no key. It revokes the keys that it lacks once two reloads in a row have read the same
+    /// text, since a single one can read a file that is being rewritten.
     pub fn reload_file(&self) -> Result<bool, CredentialsError> {
-        let credentials = Credentials::load(&self.path)?;
+        let text = read_text(&self.path)?;
+        let result = Credentials::parse_file(&self.path, &text);
+        let text_hash = result.is_err().then(|| xxhash_rust::xxh3::xxh3_64(text.as_bytes()));
+        let mut previous_hash = self.unusable_text_hash.lock().unwrap_or_else(PoisonError::into_inner);
+        if std::mem::replace(&mut *previous_hash, text_hash) == text_hash && result.is_err() {
+            self.replace_credentials(self.get_credentials().retain_mentioned_keys(&text));
+        }
+        Ok(self.replace_credentials(result?))
+    }
+
+    fn replace_credentials(&self, credentials: Credentials) -> bool {
         let mut current = self.current.lock().unwrap_or_else(PoisonError::into_inner);
         let is_changed = **current != credentials;
         if is_changed {
             *current = Arc::new(credentials);
             self.version.fetch_add(1, Ordering::Release);
         }
-        Ok(is_changed)
+        is_changed
     }
 
     /// Returns the current keys.
@@ -208,6 +247,31 @@ mod tests {
         let expected_key = AccessKey { id: "AKID".into(), secret: "a/b+c#=".into() };
         for variant in variants {
             assert_eq!(load_content(&variant).unwrap().get_default_key(), &expected_key, "variant={variant:?}");
+        }
+    }
+
+    #[test]
+    fn test_unusable_file_revokes_the_keys_that_it_lacks() {
+        let format_profile = |id: &str| format!("[{id}]\n{ID_SETTING} = {id}\n{SECRET_SETTING} = secret{id}\n");
+        let [first, second] = ["KEY1", "KEY"].map(format_profile);
+        for (content, expected_ids) in [
+            (format!("{first}{second}a stray line"), &["KEY1", "KEY"][..]),
+            (format!("{first}{}", second.replace('=', "")), &["KEY1", "KEY"]),
+            (format!("{first}a stray line"), &["KEY1"]),
+            (format!("{first}a stray line\n# {}", second.replace('\n', "\n# ")), &["KEY1"]),
+            (format!("{first}{}a stray line", second.replace("secretKEY", "rotated")), &["KEY1"]),
+            (String::new(), &[]),
+        ] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            fs::write(file.path(), format!("{first}{second}")).unwrap();
+            let store = CredentialStore::open(file.path()).unwrap();
+            let list_ids =
+                || Vec::from_iter(store.get_credentials().profiles.iter().map(|profile| profile.key.id.clone()));
+            fs::write(file.path(), &content).unwrap();
+            assert!(store.reload_file().is_err());
+            assert_eq!(list_ids(), ["KEY1", "KEY"]);
+            assert!(store.reload_file().is_err());
+            assert_eq!(list_ids(), expected_ids, "content={content:?}");
         }
     }
 

@@ -205,10 +205,14 @@ impl<B: Backend> Server<B> {
     }
 
     async fn verify_signature(&self, request: &Request<'_>) -> ApiResult<Role> {
-        let Some(verifier) = &self.verifier else { return Ok(Role::Admin) };
-        let authorization = Authorization::from_request(request, SystemTime::now())?;
-        let body_digest = self.process_body(request, compute_digest).await;
-        verifier.borrow_mut().verify_request(request, authorization, body_digest)
+        let mut role = Role::Admin;
+        if let Some(verifier) = &self.verifier {
+            let authorization = Authorization::from_request(request, SystemTime::now())?;
+            let body_digest = self.process_body(request, compute_digest).await;
+            role = verifier.borrow_mut().verify_request(request, authorization, body_digest)?;
+        }
+        self.backend.record_authentication();
+        Ok(role)
     }
 
     async fn handle_other_request(&self, request: &Request<'_>, response: &mut ResponseBuffer) {

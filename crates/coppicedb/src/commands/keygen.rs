@@ -18,13 +18,16 @@ pub struct KeygenOptions {
     /// Write no cluster key, as for the rotation of an access key
     #[arg(long, env = "COPPICE_ACCESS_KEY_ONLY")]
     access_key_only: bool,
-    /// What the access key may do: admin, read-write or read-only
-    #[arg(long, env = "COPPICE_ROLE", value_name = "ROLE", default_value = "admin")]
-    role: Role,
+    /// What the access key may do: admin, read-write or read-only. Required with --access-key-only [default: admin]
+    #[arg(long, env = "COPPICE_ROLE", value_name = "ROLE")]
+    role: Option<Role>,
 }
 
 pub fn write_key_files(options: &KeygenOptions) -> Result<()> {
     let KeygenOptions { credentials_file, cluster_key_file, access_key_only, role } = options;
+    let role = role.or((!access_key_only).then_some(Role::Admin)).context(
+        "--access-key-only requires --role admin, read-write or read-only; for a rotation, give the role of the old key",
+    )?;
     let cluster_key_file = (!access_key_only).then_some(cluster_key_file);
     for path in std::iter::once(credentials_file).chain(cluster_key_file) {
         ensure!(!path.exists(), "{} exists, and a key is never overwritten; choose another path", path.display());
@@ -33,9 +36,9 @@ pub fn write_key_files(options: &KeygenOptions) -> Result<()> {
     getrandom::fill(&mut random_bytes)?;
     let key_id = hex::encode_upper(&random_bytes[..8]);
     let secret = hex::encode(&random_bytes[8..]);
-    let role_line = if *role == Role::Admin { String::new() } else { format!("role = {role}\n") };
+    // The role comes first, because a profile that is cut off before its role would be an admin's.
     let credentials =
-        format!("[default]\naws_access_key_id = COPP{key_id}\naws_secret_access_key = {secret}\n{role_line}");
+        format!("[default]\nrole = {role}\naws_access_key_id = COPP{key_id}\naws_secret_access_key = {secret}\n");
     write_private_file(credentials_file, &credentials)?;
     println!("Wrote {}: the access key for clients and nodes (--credentials-file)", credentials_file.display());
     if let Some(path) = cluster_key_file {

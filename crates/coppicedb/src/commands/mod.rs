@@ -44,7 +44,7 @@ pub enum Command {
     /// Write the credentials file and the cluster key that nodes need beyond loopback
     #[command(after_help = "Examples:
   coppice keygen
-  coppice keygen --access-key-only --credentials-file new-credentials
+  coppice keygen --access-key-only --role read-write --credentials-file new-credentials
   coppice keygen --credentials-file /etc/coppice/credentials --cluster-key-file /etc/coppice/cluster.key")]
     Keygen(keygen::KeygenOptions),
     /// Show the nodes and the health of replication

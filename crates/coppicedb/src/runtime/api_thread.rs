@@ -4,6 +4,7 @@ use super::backend::NodeBackend;
 use super::backup::BackupHost;
 use super::balancer::{BALANCE_INTERVAL, Balancer};
 use super::shared::SharedState;
+use super::unauthenticated::{MAX_CONNECTION_BYTES, Ticket, UnauthenticatedConnections, serve_until_eviction};
 use crate::process::get_open_file_limit;
 use coppicedb_api::{Server, ServerConfig};
 use coppicedb_protocol::NodeId;
@@ -35,6 +36,8 @@ pub struct ClientConnection {
     shard_index: usize,
     /// Its share of the connection limit.
     permit: OwnedSemaphorePermit,
+    /// Present until it has sent a signed request.
+    ticket: Option<Ticket>,
     /// Returns the connection to the [`Acceptor`].
     release_sender: mpsc::UnboundedSender<Self>,
 }
@@ -71,27 +74,28 @@ impl ApiThread {
             background_tasks.spawn_local(async move { server.run_expiry().await });
         }
         spawn_local(async move {
-            while let Some(ClientConnection { stream, shard_index, permit, release_sender }) =
+            while let Some(ClientConnection { stream, shard_index, permit, ticket, release_sender }) =
                 self.connections.recv().await
             {
                 let server = Rc::clone(&server);
                 let tls_acceptor = self.tls_acceptor.clone();
                 spawn_local(async move {
-                    let result = serve_stream(&server, stream, tls_acceptor).await;
+                    let result = serve_until_eviction(ticket, serve_stream(&server, stream, tls_acceptor)).await;
                     let thread = server.get_backend().get_thread_state();
                     thread.connection_count.fetch_sub(1, Ordering::Relaxed);
                     match result {
-                        Ok(None) => {}
-                        Ok(Some(stream)) => {
+                        None | Some((Ok(None), _)) => {}
+                        Some((Ok(Some(stream)), ticket)) => {
                             thread.moved_connection_count.fetch_add(1, Ordering::Relaxed);
                             drop(release_sender.clone().send(ClientConnection {
                                 stream,
                                 shard_index,
                                 permit,
+                                ticket,
                                 release_sender,
                             }))
                         }
-                        Err(error) => tracing::debug!(%error, "cannot set up an API connection"),
+                        Some((Err(error), _)) => tracing::debug!(%error, "cannot set up an API connection"),
                     }
                 });
             }
@@ -156,19 +160,24 @@ pub struct Acceptor {
     senders: Vec<Vec<mpsc::UnboundedSender<ClientConnection>>>,
     permits: Arc<Semaphore>,
     max_connection_count: u32,
+    max_unauthenticated_count: usize,
 }
 
 impl Acceptor {
-    /// `senders` has one entry for each thread of each active shard.
+    /// `senders` has one entry for each thread of each active shard. Connections without a signed request take at most
+    /// `max_buffered_bytes`.
     pub fn new(
         listener: TcpListener,
         shared: Arc<SharedState>,
         senders: Vec<Vec<mpsc::UnboundedSender<ClientConnection>>>,
+        max_buffered_bytes: usize,
     ) -> Self {
         // The other quarter of the file descriptors is for the store and for peers.
         let max_connection_count = (get_open_file_limit() / 4 * 3).min(MAX_CONNECTION_COUNT) as u32;
         let permits = Arc::new(Semaphore::new(max_connection_count as usize));
-        Self { listener, shared, senders, permits, max_connection_count }
+        let max_unauthenticated_count =
+            (max_buffered_bytes / MAX_CONNECTION_BYTES).min(max_connection_count.div_ceil(4) as usize);
+        Self { listener, shared, senders, permits, max_connection_count, max_unauthenticated_count }
     }
 
     /// Accepts connections, and balances them between each shard's threads, indefinitely.
@@ -198,15 +207,17 @@ impl Acceptor {
 
     /// At the connection limit, further connections wait in the listen backlog.
     async fn accept_sockets(&self, release_sender: mpsc::UnboundedSender<ClientConnection>) {
+        let mut unauthenticated_connections = UnauthenticatedConnections::new(self.max_unauthenticated_count);
         while let Ok(permit) = Arc::clone(&self.permits).acquire_owned().await {
             match self.listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
                 Ok(socket) => {
+                    let ticket = Some(unauthenticated_connections.issue_ticket().await);
                     let stream = ClientStream::Accepted(socket);
                     let release_sender = release_sender.clone();
                     let (shard_index, thread_index) = self.choose_thread();
                     self.send_connection(
                         thread_index,
-                        ClientConnection { stream, shard_index, permit, release_sender },
+                        ClientConnection { stream, shard_index, permit, ticket, release_sender },
                     );
                 }
                 Err(error) => {

@@ -158,6 +158,10 @@ impl Backend for NodeBackend {
         Box::pin(routes::serve_request(&self.shared, &BackupHost(self), request)).await
     }
 
+    fn record_authentication(&self) {
+        super::unauthenticated::return_ticket();
+    }
+
     fn record_request(&self, operation: Operation, error_name: Option<&'static str>, duration: Duration) {
         let mut metrics = self.get_thread_state().metrics.lock().expect("a panic ends the process");
         metrics.record_request(operation, error_name, duration);

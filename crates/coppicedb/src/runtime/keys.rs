@@ -37,7 +37,7 @@ pub fn load_tls_acceptor(certificate_path: &Path, key_path: &Path) -> Result<Tls
     Ok(Arc::new(config.context("--tls-cert-file and --tls-key-file are not a certificate and its key")?).into())
 }
 
-/// Rereads the credentials file indefinitely. While it is unusable, the previous keys stay valid.
+/// Rereads the credentials file indefinitely. While it is unusable, the previous keys that it still has stay valid.
 pub async fn reload_credentials(store: Arc<CredentialStore>) {
     let mut has_failed = false;
     loop {
@@ -45,7 +45,9 @@ pub async fn reload_credentials(store: Arc<CredentialStore>) {
         let result = store.reload_file();
         match &result {
             Ok(true) => tracing::info!("reloaded --credentials-file"),
-            Err(error) if !has_failed => tracing::warn!(%error, "kept the previous access keys"),
+            Err(error) if !has_failed => {
+                tracing::warn!(%error, "no access key is added or changed until the file is corrected")
+            }
             _ => {}
         }
         has_failed = result.is_err();

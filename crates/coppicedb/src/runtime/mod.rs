@@ -28,6 +28,7 @@ mod shard_directories;
 mod shard_thread;
 mod shared;
 mod storage_threads;
+mod unauthenticated;
 mod waits;
 
 use crate::affinity::{leave_reserved_cpu, reserve_cpus};
@@ -134,8 +135,12 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     create_runtime()?.block_on(async {
         let first_shard = start_shards(threads).await?;
         tokio::spawn(peer_acceptor.accept_peers(listen_on_socket("--peer-listen", peer_socket)?)?);
-        let acceptor =
-            Acceptor::new(listen_on_socket("--listen", api_socket)?, Arc::clone(&shared), connection_senders);
+        let acceptor = Acceptor::new(
+            listen_on_socket("--listen", api_socket)?,
+            Arc::clone(&shared),
+            connection_senders,
+            server_config.max_buffered_bytes,
+        );
         tracing::info!(
             version = env!("CARGO_PKG_VERSION"),
             node_id = first_shard.node_id.0,

@@ -1,6 +1,6 @@
-//! Client connections that move between the threads of a node.
+//! Client connections that move between the threads of a node, or that it closes at their limit.
 
-use crate::harness::{Sandbox, TIMEOUT, find_metric, wait_until};
+use crate::harness::{Process, Sandbox, TIMEOUT, find_metric, wait_until};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Read, Write};
@@ -11,6 +11,9 @@ const CONNECTION_COUNT: usize = 8;
 
 trait Stream: Read + Write {}
 impl<T: Read + Write> Stream for T {}
+
+/// More than a node with 256 MB admits without a signature.
+const EXCESS_CONNECTION_COUNT: usize = 300;
 
 /// One socket. Unlike an HTTP client, it cannot hide a closed connection by opening another.
 struct Connection(BufReader<Box<dyn Stream>>);
@@ -42,9 +45,13 @@ impl Connection {
         body
     }
 
-    fn fetch_metric(&mut self, name: &str) -> f64 {
+    fn fetch_metrics(&mut self) -> String {
         self.send_text("GET /metrics HTTP/1.1\r\nhost: localhost\r\n\r\n");
-        find_metric(&self.read_body(), name)
+        self.read_body()
+    }
+
+    fn fetch_metric(&mut self, name: &str) -> f64 {
+        find_metric(&self.fetch_metrics(), name)
     }
 
     /// Adds 3 to the counter of the item `id`. The second of the three requests overlaps the first response.
@@ -129,4 +136,33 @@ fn test_moved_connections_answer_each_request_once() {
 #[test]
 fn test_moved_tls_connections_answer_each_request_once() {
     check_moving_connections(true);
+}
+
+/// Starts a node, and opens connections that have each got the response to one unsigned request.
+fn open_idle_connections(sandbox: &Sandbox, arguments: &str) -> (Process, Vec<Connection>) {
+    let node = sandbox.spawn_node(0, arguments);
+    wait_until("the node listens", || TcpStream::connect(("127.0.0.1", sandbox.first_port)).is_ok());
+    let open_connection = |_| {
+        let mut connection = Connection::open(sandbox.first_port, None);
+        connection.fetch_metrics();
+        connection
+    };
+    (node, (0..EXCESS_CONNECTION_COUNT).map(open_connection).collect())
+}
+
+#[test]
+fn test_new_connection_replaces_the_oldest_one_without_a_signature() {
+    let sandbox = Sandbox::new();
+    sandbox.expect_success("keygen");
+    let (_node, mut connections) =
+        open_idle_connections(&sandbox, "--credentials-file credentials --cluster-key-file cluster.key");
+    assert_eq!(connections[0].0.read(&mut [0]).ok(), Some(0), "the oldest connection is open");
+    connections.last_mut().unwrap().fetch_metrics();
+}
+
+#[test]
+fn test_connections_whose_requests_were_accepted_are_not_replaced() {
+    let sandbox = Sandbox::new();
+    let (_node, mut connections) = open_idle_connections(&sandbox, "");
+    connections.iter_mut().for_each(|connection| _ = connection.fetch_metrics());
 }

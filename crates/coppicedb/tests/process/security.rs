@@ -2,7 +2,7 @@
 
 use crate::client::{Client, send_get};
 use crate::harness::{Cluster, PEER_PORT_OFFSET, Sandbox, wait_until};
-use coppicedb_api::{AccessKey, Credentials};
+use coppicedb_api::{AccessKey, Credentials, Role};
 use serde_json::json;
 use std::{fs, os::unix::fs::PermissionsExt};
 
@@ -22,8 +22,27 @@ fn test_keygen_writes_private_files_once() {
         assert_eq!(fs::metadata(sandbox.get_path(name)).unwrap().permissions().mode() & 0o777, 0o600);
     }
     sandbox.expect_failure("keygen", "never overwritten");
-    sandbox.expect_success("keygen --access-key-only --credentials-file new-credentials");
+    sandbox.expect_success("keygen --access-key-only --role admin --credentials-file new-credentials");
     Credentials::load(&sandbox.get_path("new-credentials")).unwrap();
+}
+
+#[test]
+fn test_keygen_makes_no_admin_key_unless_asked() {
+    let sandbox = Sandbox::new();
+    sandbox.expect_failure("keygen --access-key-only", "requires --role");
+    sandbox.expect_success("keygen --access-key-only --role read-only");
+    let path = sandbox.get_path("credentials");
+    let text = fs::read_to_string(&path).unwrap();
+    for length in 0..=text.len() {
+        fs::write(&path, &text[..length]).unwrap();
+        match Credentials::load(&path) {
+            Ok(credentials) => {
+                let (_, role) = credentials.find_key(&credentials.get_default_key().id).unwrap();
+                assert_eq!(role, Role::ReadOnly, "length={length}");
+            }
+            Err(error) => assert!(length < text.len(), "error={error}"),
+        }
+    }
 }
 
 #[test]
@@ -52,7 +71,7 @@ fn test_node_with_credentials_requires_cluster_key() {
 #[test]
 fn test_node_without_credentials_cannot_join_cluster_with_credentials() {
     let sandbox = Sandbox::new();
-    sandbox.expect_success("keygen --access-key-only");
+    sandbox.expect_success("keygen --access-key-only --role admin");
     let mut cluster = Cluster::start_in(sandbox, "--credentials-file credentials");
     let sandbox = &cluster.sandbox;
     let join = format!("--join 127.0.0.1:{}", sandbox.first_port + PEER_PORT_OFFSET);
