@@ -48,7 +48,9 @@ impl Backend for ConstantBackend {
         tokio::task::yield_now().await;
         let timestamp = Timestamp(1);
         Ok(match request {
-            ClientRequest::Job(_) => unreachable!("the API sends no job request"),
+            ClientRequest::Job(_) | ClientRequest::FindWrites { .. } => {
+                unreachable!("no benchmark causes this request")
+            }
             ClientRequest::Read(keys, _) => {
                 ClientResponse::Items(keys.iter().map(|_| Some(self.item.clone())).collect())
             }

@@ -3,6 +3,7 @@
 //! Either `Content-Length` or `Transfer-Encoding: chunked` frames a request. Any ambiguity is an error, so a proxy in
 //! front of the server cannot disagree about where a request ends.
 
+use crate::Operation;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::sdk::{Numbering, SdkProfile};
 use coppicedb_protocol::{FENCING_TRY_NUMBER, TryNumber, UNKNOWN_TRY_NUMBER};
@@ -171,14 +172,32 @@ impl<'a> Request<'a> {
             return UNKNOWN_TRY_NUMBER;
         }
         let offset = TryNumber::from(numbering == Numbering::Resending);
-        let mut fields = self.retry_state.split(|&byte| byte == b';');
-        let attempt = fields.find_map(|field| parse_decimal(field.trim_ascii().strip_prefix(b"attempt=")?));
-        let retry_count = || parse_decimal(self.legacy_retry_state.split(|&byte| byte == b'/').next()?);
-        match attempt.or_else(|| Some(retry_count()?.saturating_add(1))) {
+        match self.parse_attempt_number() {
             Some(attempt) => attempt.clamp(1, FENCING_TRY_NUMBER as usize - 2) as TryNumber + offset,
             None if self.invocation_id.is_empty() => 1,
             None => UNKNOWN_TRY_NUMBER,
         }
+    }
+
+    fn parse_attempt_number(&self) -> Option<usize> {
+        let mut fields = self.retry_state.split(|&byte| byte == b';');
+        let attempt = fields.find_map(|field| parse_decimal(field.trim_ascii().strip_prefix(b"attempt=")?));
+        let retry_count = || parse_decimal(self.legacy_retry_state.split(|&byte| byte == b'/').next()?);
+        attempt.or_else(|| Some(retry_count()?.saturating_add(1)))
+    }
+
+    /// Returns whether the headers state that the SDK has made an earlier attempt.
+    pub fn is_declared_retry(&self) -> bool {
+        self.parse_attempt_number() > Some(1)
+    }
+
+    /// Turns an authentication `error` into an unknown outcome if an earlier attempt, which could still be
+    /// authenticated, can have changed something.
+    pub fn account_for_authenticated_try(&self, error: ApiError) -> ApiError {
+        let is_mutation = || Operation::from_target(self.target).is_ok_and(Operation::is_mutation);
+        let can_be_new =
+            matches!(error.kind, ErrorKind::UnrecognizedClient | ErrorKind::InvalidSignature | ErrorKind::AccessDenied);
+        if can_be_new && self.is_declared_retry() && is_mutation() { error.into_unknown_outcome() } else { error }
     }
 
     /// Returns whether no other call can have the identity of this one.

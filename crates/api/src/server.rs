@@ -158,7 +158,7 @@ impl<B: Backend> Server<B> {
                 .await
             }
             Ok(()) => execute_operation(self, operation, request, received_at, response.start_body()).await,
-            refusal => refusal,
+            Err(error) => Err(request.account_for_authenticated_try(error)),
         };
         let error_name = match result {
             Ok(()) => {
@@ -199,7 +199,10 @@ impl<B: Backend> Server<B> {
     /// Checks all that can be checked without the body, which decides whether a large one is buffered.
     pub(crate) fn check_request_head(&self, request: &Request<'_>) -> ApiResult {
         match &self.verifier {
-            Some(verifier) => verifier.borrow().check_head(request, SystemTime::now()),
+            Some(verifier) => {
+                let result = verifier.borrow().check_head(request, SystemTime::now());
+                result.map_err(|error| request.account_for_authenticated_try(error))
+            }
             None => check_local_origin(request),
         }
     }

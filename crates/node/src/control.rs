@@ -134,14 +134,20 @@ impl Node {
         self.start_call(origin, GroupId::CONTROLLER, encode_catalog_request(request), Some(deadline));
     }
 
-    pub(crate) fn finish_catalog_request(&mut self, token: u64, call: Option<CallIdentity>, result: GroupResult) {
-        const REASON: &str = "the controller did not answer before the deadline";
-        let is_maybe_executed = matches!(result, Ok(_) | Err(GroupError::Unknown));
-        let is_maybe_applied = call.is_some_and(|call| is_maybe_executed || call.is_possible_retry());
+    /// Returns the controller's response, or `None` after an error.
+    pub(crate) fn decode_catalog_result(&mut self, result: GroupResult) -> Option<CatalogResponse> {
         let mut response = None;
         self.run_agent(|agent, now, _| {
             response = result.ok().and_then(|response| agent.handle_catalog_response(now, response));
         });
+        response
+    }
+
+    pub(crate) fn finish_catalog_request(&mut self, token: u64, call: Option<CallIdentity>, result: GroupResult) {
+        const REASON: &str = "the controller did not answer before the deadline";
+        let is_maybe_executed = matches!(result, Ok(_) | Err(GroupError::Unknown));
+        let is_maybe_applied = call.is_some_and(|call| is_maybe_executed || call.is_possible_retry());
+        let response = self.decode_catalog_result(result);
         if response == Some(CatalogResponse::AmbiguousCall) {
             return self.respond(token, Err(ClientError::Unknown(AMBIGUOUS_CALL_REASON.into())));
         }

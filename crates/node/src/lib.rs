@@ -24,6 +24,7 @@ mod shard;
 mod slowness;
 mod stalls;
 mod tasks;
+mod write_lookups;
 
 pub use coppicedb_network::ShardMessage;
 pub use coppicedb_network::{BatchingConfig, PeerCounters};

@@ -14,6 +14,7 @@ use crate::recreated_tables::{PendingWrite, RecreatedTableDeduplicator};
 use crate::slowness::SlownessMonitor;
 use crate::stalls::StallMonitor;
 use crate::tasks::TaskQueue;
+use crate::write_lookups::{LookupOwner, WriteLookup};
 use crate::{NodeConfig, NodeError, NodeMetrics, Output};
 use coppicedb_controller::{AdminRequest, AdminResult, Agent, AgentConfig};
 use coppicedb_network::{Received, Sender};
@@ -59,6 +60,7 @@ pub struct Node {
     pub(crate) call_origins: Slab<CallOrigin>,
     pub(crate) delegated_replies: DelegatedReplies,
     pub(crate) recreated_tables: RecreatedTableDeduplicator,
+    pub(crate) write_lookups: Slab<WriteLookup>,
     pub(crate) unsynced_agent_record: Option<LogSequence>,
     pub(crate) admin_responses: Vec<(u64, AdminResult)>,
     pub(crate) clock: HybridClock,
@@ -119,6 +121,7 @@ impl Node {
             call_origins: Slab::new(),
             delegated_replies: DelegatedReplies::default(),
             recreated_tables: RecreatedTableDeduplicator::default(),
+            write_lookups: Slab::new(),
             unsynced_agent_record: None,
             admin_responses: Vec::new(),
             clock: HybridClock::new(unix_time, now),
@@ -359,6 +362,9 @@ impl Node {
             match request {
                 ClientRequest::Catalog(request) => self.start_catalog_request(token, request, deadline),
                 ClientRequest::Write(write, call) => self.start_write(PendingWrite { token, write, call, deadline }),
+                ClientRequest::FindWrites { table_name, calls } => {
+                    self.start_lookup(LookupOwner::Query { token, calls, deadline }, table_name.into());
+                }
                 ClientRequest::Job(request) => self.start_job_request(token, *request, deadline),
                 request => self.route_request(token, request, deadline),
             }

@@ -8,14 +8,13 @@
 
 use crate::calls::CallOrigin;
 use crate::node::Node;
+use crate::write_lookups::{LookupOwner, UNAVAILABLE_GROUP_REASON};
 use coppicedb_model::{Key, TableId};
 use coppicedb_protocol::{
-    AMBIGUOUS_CALL_REASON, CallFingerprint, CallIdentity, ClientError, ClientRequest, ClientResponse, ClientResult,
-    ClusterMap, FailureCause, GroupId, GroupRequest, GroupResponse, GroupResult, ItemWrite, Limit, MonotonicTime,
-    Overload,
+    CallFingerprint, CallIdentity, ClientRequest, ClusterMap, FailureCause, GroupId, GroupRequest, GroupResponse,
+    GroupResult, ItemWrite, Limit, MonotonicTime, Overload,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
-use slab::Slab;
 use std::{mem, time::Duration};
 
 const MAX_QUEUED_WRITE_COUNT: u64 = 65_536;
@@ -25,7 +24,6 @@ const EXPIRY_DELAY: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(crate) struct RecreatedTableDeduplicator {
     tables: FxHashMap<TableId, RecreatedTable>,
-    lookups: Slab<Lookup>,
     /// Writes that wait for a cluster map with their table, or for its listing.
     queued_writes: Vec<PendingWrite>,
     /// The time at which the queued writes are examined again.
@@ -52,14 +50,6 @@ pub(crate) struct PendingWrite {
     pub write: ItemWrite,
     pub call: CallIdentity,
     pub deadline: MonotonicTime,
-}
-
-/// A write that waits for the groups' answers.
-struct Lookup {
-    pending: PendingWrite,
-    unanswered_count: usize,
-    has_failed: bool,
-    recorded_result: Option<ClientResult>,
 }
 
 impl RecreatedTableDeduplicator {
@@ -99,12 +89,12 @@ impl Node {
         if pending.call.is_possible_retry()
             || table.retried_calls.contains(&CallFingerprint::from_call_id(pending.call.id))
         {
-            self.start_lookup(pending);
+            self.start_lookup(LookupOwner::Write(pending), self.map.tables[&table_id].name.clone());
         } else if table.unlisted_groups.as_ref().is_some_and(Vec::is_empty) {
             self.route_write(pending);
         } else {
             self.request_listings(table_id);
-            self.enqueue_write(pending, "a replica group that may hold another try is unavailable");
+            self.enqueue_write(pending, UNAVAILABLE_GROUP_REASON);
         }
     }
 
@@ -116,11 +106,15 @@ impl Node {
         }
     }
 
-    fn route_write(&mut self, PendingWrite { token, write, call, deadline }: PendingWrite) {
+    pub(crate) fn route_write(&mut self, PendingWrite { token, write, call, deadline }: PendingWrite) {
         self.route_request(token, ClientRequest::Write(write, call), deadline);
     }
 
-    fn refuse_write(&mut self, PendingWrite { token, write, call, .. }: PendingWrite, cause: impl Into<FailureCause>) {
+    pub(crate) fn refuse_write(
+        &mut self,
+        PendingWrite { token, write, call, .. }: PendingWrite,
+        cause: impl Into<FailureCause>,
+    ) {
         self.router.refuse_request(token, &ClientRequest::Write(write, call), cause);
     }
 
@@ -172,45 +166,6 @@ impl Node {
         }
         if listings.iter().all(|listing| !listing.is_in_flight) {
             self.recreated_tables.schedule_resumption(self.now);
-        }
-    }
-
-    fn start_lookup(&mut self, pending: PendingWrite) {
-        if let Err(overload) = self.check_call_count(Limit::RetryLookups) {
-            return self.refuse_write(pending, overload);
-        }
-        let group_ids: Vec<_> = self.map.iterate_active_data_groups().map(|group| group.id).collect();
-        let PendingWrite { ref write, call, deadline, .. } = pending;
-        let table_id = TableId::from_key(&write.key);
-        let request = GroupRequest::FindWrite { call, table_id, returned_paths: write.get_returned_paths() };
-        let lookup = Lookup { pending, unanswered_count: group_ids.len(), has_failed: false, recorded_result: None };
-        let index = self.recreated_tables.lookups.insert(lookup);
-        for group_id in group_ids {
-            self.start_call(CallOrigin::RetryLookup { index }, group_id, request.clone(), Some(deadline));
-        }
-    }
-
-    pub(crate) fn finish_lookup_call(&mut self, index: usize, result: GroupResult) {
-        let lookup = &mut self.recreated_tables.lookups[index];
-        match result {
-            Ok(GroupResponse::Write(result)) => lookup.recorded_result = Some(Ok(ClientResponse::Write(result))),
-            Ok(GroupResponse::AmbiguousCall) => {
-                lookup.recorded_result = Some(Err(ClientError::Unknown(AMBIGUOUS_CALL_REASON.into())));
-            }
-            Ok(GroupResponse::Done) => {}
-            _ => lookup.has_failed = true,
-        }
-        lookup.unanswered_count -= 1;
-        if lookup.unanswered_count > 0 {
-            return;
-        }
-        let Lookup { pending, has_failed, recorded_result, .. } = self.recreated_tables.lookups.remove(index);
-        match recorded_result {
-            Some(result) => self.respond(pending.token, result),
-            None if has_failed => {
-                self.refuse_write(pending, "a replica group that may hold another try is unavailable")
-            }
-            None => self.route_write(pending),
         }
     }
 }

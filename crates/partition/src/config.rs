@@ -1,5 +1,6 @@
 //! Timeouts and bounds of a data group's leader.
 
+use coppicedb_protocol::{RETRY_RECORD_LIFETIME, TOKEN_LIFETIME};
 use std::time::Duration;
 
 /// How a prepare is treated when it meets another transaction on an item.
@@ -59,8 +60,8 @@ impl Default for PartitionConfig {
     fn default() -> Self {
         Self {
             conflict_rule: ConflictRule::DEFAULT,
-            retry_record_lifetime: Duration::from_secs(300),
-            ledger_lifetime: Duration::from_secs(600),
+            retry_record_lifetime: RETRY_RECORD_LIFETIME,
+            ledger_lifetime: TOKEN_LIFETIME,
             recovery_delay: Duration::from_secs(1),
             read_lock_timeout: Duration::from_millis(250),
             traffic_window: Duration::from_millis(500),

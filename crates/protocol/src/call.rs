@@ -8,6 +8,7 @@
 use coppicedb_model::{Key, TableId, build_key};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::time::Duration;
 
 /// The attempt number of the `amz-sdk-request` header, from 1, or one of the two constants below.
 pub type TryNumber = u32;
@@ -24,6 +25,16 @@ pub const UNIQUE_ID_NONCE: u32 = 0;
 /// Why the outcome is unknown after [`TryStatus::Ambiguous`].
 pub const AMBIGUOUS_CALL_REASON: &str = "an earlier request had the same invocation id and body, and this one can be a \
     copy of it or another call, so it was not executed";
+
+/// The promised periods run from one answer to the next arrival, and a record's lifetime from one execution to the
+/// next. An execution can be 6 s from either, and a clock can gain 5 s in ten minutes.
+const LIFETIME_MARGIN: Duration = Duration::from_secs(20);
+
+/// How long everything is kept that answers a try within five minutes of the previous one.
+pub const RETRY_RECORD_LIFETIME: Duration = Duration::from_secs(300).saturating_add(LIFETIME_MARGIN);
+
+/// How long a `ClientRequestToken` is kept, so that it answers a request within ten minutes of the previous one.
+pub const TOKEN_LIFETIME: Duration = Duration::from_secs(600).saturating_add(LIFETIME_MARGIN);
 
 /// The rank of the fourth and all later tries.
 pub const MAX_RETRY_RANK: usize = 3;

@@ -1,6 +1,6 @@
 //! Validated client operations: the interface between the API and a node's router.
 
-use crate::{CallIdentity, FailureCause, SplitLimits, TableRecord, Timestamp, TryNumber};
+use crate::{CallIdentity, FENCING_TRY_NUMBER, FailureCause, GroupId, SplitLimits, TableRecord, Timestamp, TryNumber};
 use coppicedb_model::{Direction, Item, Key, KeyRange, KeySchema, Projection, WriteAction, WriteFailure, WriteKind};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
@@ -108,12 +108,24 @@ pub struct WriteTransaction {
     pub writes: Vec<ItemWrite>,
 }
 
+impl WriteTransaction {
+    /// Returns a transaction without actions. It is canceled if no try of `call` has committed, and none then can.
+    pub fn create_fence(ledger_key: Key, call: CallIdentity) -> Self {
+        Self {
+            ledger_key,
+            digest: 0,
+            call: CallIdentity { try_number: FENCING_TRY_NUMBER, ..call },
+            writes: Vec::new(),
+        }
+    }
+}
+
 /// The final result of a write transaction.
 #[derive(Clone, Debug, PartialEq)]
 pub enum TransactionResult {
     /// Applied, by this request or by an earlier one with the same token.
     Committed(Timestamp),
-    /// Not applied. There is one entry for each action, and at least one is `Some`.
+    /// Not applied. There is one entry for each action, and at least one is `Some` unless there is no action.
     Canceled(Vec<Option<WriteRejection>>),
     /// Not applied: the token belongs to a committed transaction with another digest.
     TokenMismatch,
@@ -195,6 +207,11 @@ pub enum CatalogRequest {
     Update { name: String, changes: Vec<TableChange>, call: CallIdentity },
     /// Starts the deletion. The name stays in use until every group has logged it.
     Delete { name: String, call: CallIdentity },
+    /// Asks whether a retry can have been executed on a deleted table with this name. Answered by `DataGroups` if so,
+    /// by `InUse` during a deletion, and otherwise by `NotFound`.
+    FindDeleted { name: String },
+    /// Like `FindDeleted`, and keeps the name for as long as a retry record that has just been renewed.
+    RenewDeleted { name: String },
 }
 
 impl CatalogRequest {
@@ -202,7 +219,7 @@ impl CatalogRequest {
     pub fn get_call(&self) -> Option<CallIdentity> {
         match *self {
             Self::Create { call, .. } | Self::Update { call, .. } | Self::Delete { call, .. } => Some(call),
-            Self::Describe { .. } | Self::List { .. } => None,
+            Self::Describe { .. } | Self::List { .. } | Self::FindDeleted { .. } | Self::RenewDeleted { .. } => None,
         }
     }
 }
@@ -222,6 +239,8 @@ pub enum CatalogResponse {
     Invalid(String),
     /// See [`crate::TryStatus::Ambiguous`]. The node reports it as [`ClientError::Unknown`].
     AmbiguousCall,
+    /// The groups that can hold the retry records of a deleted table.
+    DataGroups(Vec<GroupId>),
 }
 
 /// An operation that a node executes for a client.
@@ -239,13 +258,17 @@ pub enum ClientRequest {
     Catalog(CatalogRequest),
     /// Answered by [`ClientResponse::Job`].
     Job(Box<crate::JobRequest>),
+    /// Asks whether a try of plain writes was executed on a deleted table called `table_name`. Without `calls`, any
+    /// recent deletion counts. The result is [`ClientError::TableDropped`] if none was, and otherwise another error.
+    #[allow(missing_docs)]
+    FindWrites { table_name: Box<str>, calls: Vec<CallIdentity> },
 }
 
 impl ClientRequest {
     /// Returns the call of a request that changes something, or `None` for a read.
     pub fn get_call(&self) -> Option<CallIdentity> {
         match self {
-            Self::Read(..) | Self::Scan(..) | Self::Job(_) => None,
+            Self::Read(..) | Self::Scan(..) | Self::Job(_) | Self::FindWrites { .. } => None,
             Self::Write(_, call) | Self::Transaction(WriteTransaction { call, .. }) => Some(*call),
             Self::Catalog(request) => request.get_call(),
         }

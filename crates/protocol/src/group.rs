@@ -65,6 +65,8 @@ pub struct LedgerWrite {
     pub call: CallIdentity,
     /// The ledger key is derived from `call.id`, so it can belong to another call. See [`Vote::AmbiguousCall`].
     pub is_key_ambiguous: bool,
+    /// The reasons for the later tries of a call that this write fences with [`crate::FENCING_TRY_NUMBER`], if any.
+    pub cancellation: Vec<Option<WriteRejection>>,
     /// Every data key of the transaction, in all groups.
     pub keys: Vec<Key>,
 }
@@ -96,6 +98,8 @@ pub enum Vote {
     Conflict,
     /// The token belongs to a committed transaction with the same digest.
     AlreadyCommitted(Timestamp),
+    /// Another try of the call was canceled for these reasons, one for each action, and has fenced all tries.
+    AlreadyCanceled(Vec<Option<WriteRejection>>),
     /// The token belongs to a committed transaction with another digest.
     TokenMismatch,
     /// A later try of the call has taken over, so the outcome of the call is unknown to this try.
@@ -280,7 +284,7 @@ impl GroupResponse {
             Self::Page { items, .. } => sum_sizes(items),
             Self::Write(Ok(receipt)) => sum_sizes(receipt.old_item.iter().chain(&receipt.new_item)),
             Self::Write(Err(rejection)) => sum_sizes(&rejection.item),
-            Self::Vote(Vote::No(rejections)) => {
+            Self::Vote(Vote::No(rejections) | Vote::AlreadyCanceled(rejections)) => {
                 sum_sizes(rejections.iter().flatten().flat_map(|rejection| &rejection.item))
             }
             _ => 0,

@@ -51,7 +51,7 @@ impl Resolver<'_> {
             ClientRequest::Transaction(transaction) => {
                 (std::slice::from_ref(&transaction.ledger_key), &transaction.writes, None)
             }
-            ClientRequest::Catalog(_) | ClientRequest::Job(_) => (&[], &[], None),
+            ClientRequest::Catalog(_) | ClientRequest::Job(_) | ClientRequest::FindWrites { .. } => (&[], &[], None),
         };
         let keys = keys.iter().chain(writes.iter().map(|write| &write.key));
         let scan_target = scan.into_iter().map(|scan| self.resolve_scan(scan));

@@ -15,7 +15,7 @@ use crate::resolution::Resolution;
 use coppicedb_protocol::{
     AMBIGUOUS_CALL_REASON, AttemptId, AttemptStatus, ClientError, ClientResponse, FENCING_TRY_NUMBER, GroupError,
     GroupId, GroupRequest, GroupResponse, GroupResult, ItemWrite, Keys, LedgerWrite, MonotonicTime, Prepare, Timestamp,
-    TransactionResult, UNKNOWN_TRY_NUMBER, Verdict, Vote, WriteRejection, WriteTransaction,
+    TransactionResult, UNKNOWN_TRY_NUMBER, Verdict, Vote, WriteRejection, WriteTransaction, get_encoded_bytes,
 };
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -24,6 +24,8 @@ use std::time::Duration;
 const MIN_DECISION_TIMEOUT: Duration = Duration::from_millis(250);
 /// The transaction fails after this many attempts that an overloaded group refused.
 const MAX_REFUSAL_COUNT: u32 = 2;
+/// Larger reasons are not stored with the fence of a canceled call, so its later tries get an unknown outcome.
+const MAX_STORED_CANCELLATION_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum KeyState {
@@ -64,10 +66,11 @@ pub(crate) struct Coordinator {
 impl Coordinator {
     pub fn start(step: &mut Step<'_>, transaction: WriteTransaction, deadline: MonotonicTime) -> Self {
         let priority = step.issue_attempt_id();
+        let is_fence = transaction.call.try_number == FENCING_TRY_NUMBER;
         let mut coordinator = Self {
             are_earlier_tries_fenced: !transaction.call.is_possible_retry(),
-            is_key_ambiguous: transaction.ledger_key == transaction.call.build_ledger_key(),
-            deferred_rejections: None,
+            is_key_ambiguous: !is_fence && transaction.ledger_key == transaction.call.build_ledger_key(),
+            deferred_rejections: is_fence.then(Vec::new),
             transaction,
             deadline,
             priority,
@@ -170,6 +173,8 @@ impl Coordinator {
         self.rejections.clear();
         self.vote_queries.clear();
         let keys = writes.iter().map(|write| write.key.clone()).collect();
+        let cancellation = self.deferred_rejections.as_ref();
+        let cancellation = cancellation.filter(|reasons| get_encoded_bytes(reasons) <= MAX_STORED_CANCELLATION_BYTES);
         let prepare = Prepare {
             attempt,
             priority: self.priority,
@@ -178,6 +183,7 @@ impl Coordinator {
                 digest: *digest,
                 call: *call,
                 is_key_ambiguous: self.is_key_ambiguous,
+                cancellation: cancellation.cloned().unwrap_or_default(),
                 keys,
             }),
             writes: writes.clone(),
@@ -209,6 +215,9 @@ impl Coordinator {
             Vote::Conflict => return self.handle_failure(step, prepare, GroupError::Contended),
             Vote::AlreadyCommitted(timestamp) => {
                 return self.finish_with_result(step, TransactionResult::Committed(timestamp));
+            }
+            Vote::AlreadyCanceled(rejections) => {
+                return self.finish_with_result(step, TransactionResult::Canceled(rejections));
             }
             Vote::TokenMismatch => return self.finish_with_result(step, TransactionResult::TokenMismatch),
             Vote::Superseded => {

@@ -20,6 +20,7 @@ use futures::future::join_all;
 
 use crate::profile::{MAX_CLOCK_DRIFT, choose_duration};
 use crate::simulation::Simulation;
+use crate::workloads::SCRATCH_TABLE_NAME;
 use crate::world::Input;
 
 const MAX_TRY_COUNT: u32 = 4;
@@ -60,7 +61,7 @@ pub(crate) struct AcknowledgedTry {
     record_expires_at: Duration,
 }
 
-fn convert_result(result: Option<ClientResult>, try_number: u32) -> Result<WriteOutcome> {
+fn convert_result(result: Option<ClientResult>) -> Result<WriteOutcome> {
     Ok(match result {
         Some(Ok(ClientResponse::Write(Ok(receipt)))) => {
             let old_item = receipt.old_item;
@@ -76,10 +77,8 @@ fn convert_result(result: Option<ClientResult>, try_number: u32) -> Result<Write
             WriteOutcome::Rejected(rejections)
         }
         Some(Ok(response)) => bail!("a write got response={response:?}"),
-        Some(Err(ClientError::Refused(_))) => WriteOutcome::Refused,
-        // A missing table says nothing about a try that ran before its deletion.
-        Some(Err(ClientError::TableDropped)) if try_number == 1 => WriteOutcome::Refused,
-        Some(Err(ClientError::TableDropped | ClientError::Unknown(_))) | None => WriteOutcome::TimedOut,
+        Some(Err(ClientError::Refused(_) | ClientError::TableDropped)) => WriteOutcome::Refused,
+        Some(Err(ClientError::Unknown(_))) | None => WriteOutcome::TimedOut,
     })
 }
 
@@ -262,6 +261,30 @@ impl Simulation {
         Ok(self.send_tries(request, headers).await?.0)
     }
 
+    /// Like the API, reports a missing table to a possible retry only after asking about the call's other tries.
+    async fn send_try(&self, request: ClientRequest, deadline: Duration) -> Option<ClientResult> {
+        let check = match &request {
+            ClientRequest::Write(_, call) => {
+                ClientRequest::FindWrites { table_name: SCRATCH_TABLE_NAME.into(), calls: vec![*call] }
+            }
+            ClientRequest::Transaction(WriteTransaction { ledger_key, call, .. }) => {
+                ClientRequest::Transaction(WriteTransaction::create_fence(ledger_key.clone(), *call))
+            }
+            _ => unreachable!("request={request:?} is not a write"),
+        };
+        let is_possible_retry = request.get_call().is_some_and(|call| call.is_possible_retry());
+        let result = self.send_request(request, deadline).await?;
+        if !(is_possible_retry && result == Err(ClientError::TableDropped)) {
+            return Some(result);
+        }
+        Some(Err(match self.send_request(check, deadline).await? {
+            Err(ClientError::TableDropped) | Ok(ClientResponse::Transaction(TransactionResult::Canceled(_))) => {
+                ClientError::TableDropped
+            }
+            _ => ClientError::Unknown("another try may have been applied".into()),
+        }))
+    }
+
     /// Returns the outcome of the call, and whether its first try is known to have been acknowledged.
     pub async fn send_tries(&self, mut request: ClientRequest, headers: CallHeaders) -> Result<(WriteOutcome, bool)> {
         let mut rng = self.fork_rng();
@@ -280,13 +303,13 @@ impl Simulation {
             );
             let simulation = self.clone();
             let request = request.clone();
-            let result = self.spawn_task(async move { simulation.send_request(request, deadline).await }).shared();
+            let result = self.spawn_task(async move { simulation.send_try(request, deadline).await }).shared();
             tries.push((result.clone(), deadline));
             let is_retry_injected = self.is_fault_phase() && rng.u8(..100) < self.profile.retry_percent;
             let is_abandoned = is_retry_injected && rng.bool();
             let timeout = if is_abandoned { choose_duration(&mut rng, 0.1..300.0) } else { 2 * REQUEST_TIMEOUT };
             let received = self.await_until(self.get_time() + timeout, result).await.flatten();
-            if matches!(convert_result(received.clone(), try_number)?, WriteOutcome::Applied { .. }) {
+            if matches!(convert_result(received.clone())?, WriteOutcome::Applied { .. }) {
                 is_first_try_applied |= try_number == 1;
                 records_expire_at = renewed_expiry;
             }
@@ -299,7 +322,7 @@ impl Simulation {
             }
         }
         let try_count = tries.len() as u32;
-        let outcome = convert_result(tries[tries.len() - 1].0.clone().await, try_count)?;
+        let outcome = convert_result(tries[tries.len() - 1].0.clone().await)?;
         self.count_branch(match outcome {
             WriteOutcome::Applied { .. } if try_count > 1 => "write acknowledged to a retry",
             WriteOutcome::Applied { .. } => "write acknowledged",
@@ -322,7 +345,7 @@ impl Simulation {
         self.spawn_check(async move {
             for (result, try_number) in join_all(tries.into_iter().map(|(result, _)| result)).await.into_iter().zip(1..)
             {
-                let earlier = convert_result(result, try_number)?;
+                let earlier = convert_result(result)?;
                 // A canceled transaction leaves no record, so its retry is evaluated again.
                 let is_recorded = matches!(earlier, WriteOutcome::Applied { .. })
                     || (matches!(earlier, WriteOutcome::Rejected(_)) && !is_transaction);

@@ -205,12 +205,16 @@ impl<B: Backend> Call<'_, B> {
         let input: BatchWriteItemInput = self.server.process_body(self.request, |body| decode_input(body)).await?;
         let tables = input.request_items.0.into_elements("RequestItems", 1)?;
         require_distinct_tables(&tables)?;
-        self.writes_several_tables = tables.len() > 1;
+        let has_one_table = tables.len() == 1;
         let mut batches = Vec::new();
         let mut writes = Vec::new();
         for (reference, requests) in tables {
             let elements = requests.into_elements("the write requests of a table", 1)?;
             require_range("number of writes in RequestItems", writes.len() + elements.len(), 1..=MAX_WRITE_COUNT)?;
+            let call_count = if has_one_table { elements.len() } else { 0 };
+            self.plan_write_lookup(&reference, |batch| {
+                (0..call_count).map(|index| derive_identity(batch, index)).collect()
+            });
             let table = self.resolve_table(&reference).await?;
             for request in &elements {
                 let (key, kind) = match (&request.put_request, &request.delete_request) {
@@ -224,13 +228,20 @@ impl<B: Backend> Call<'_, B> {
                 let action = WriteAction { kind, condition: None };
                 writes.push(ItemWrite { key, action, returned_items: ReturnedItems::default() });
             }
+            require_distinct_keys(writes.iter().map(|write| &write.key), DUPLICATE_KEY_MESSAGE)?;
             batches.push(TableBatch { reference, table_id: table.id, elements });
         }
-        require_distinct_keys(writes.iter().map(|write| &write.key), DUPLICATE_KEY_MESSAGE)?;
 
         let identity = self.compute_identity();
         let submit_write = |(index, write)| self.submit_write(write, derive_identity(identity, index));
         let results = join_all(writes.into_iter().enumerate().map(submit_write)).await;
+        // An earlier try can have applied such a write. If all are dropped, the whole batch runs again.
+        let is_dropped = |error: &&ApiError| error.kind == ErrorKind::TableDropped;
+        let dropped_errors: Vec<_> =
+            results.iter().filter_map(|result| result.as_ref().err()).filter(is_dropped).collect();
+        if identity.is_possible_retry() && (1..results.len()).contains(&dropped_errors.len()) {
+            return Err(dropped_errors[0].clone().into_unknown_outcome());
+        }
         // After a write to another table, a dropped table cannot fail the batch: that would claim that nothing applied.
         check_results(&results, |kind| matches!(kind, ErrorKind::Refused | ErrorKind::TableDropped))?;
         let mut results = results.into_iter();

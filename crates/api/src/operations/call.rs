@@ -54,8 +54,8 @@ pub(super) struct Call<'a, B> {
     pub server: &'a Server<B>,
     pub request: &'a Request<'a>,
     pub received_at: Instant,
-    /// Deleting one table of such a write leaves its effects on the others.
-    pub writes_several_tables: bool,
+    /// See [`Self::account_for_earlier_tries`].
+    pub earlier_try_check: Option<Box<ClientRequest>>,
     /// See [`CallIdentity::nonce`]. Every execution of the request has the same one.
     nonce: OnceCell<u32>,
     is_cache_bypassed: bool,
@@ -68,21 +68,10 @@ impl<'a, B: Backend> Call<'a, B> {
             server,
             request,
             received_at,
-            writes_several_tables: false,
+            earlier_try_check: None,
             nonce: OnceCell::new(),
             is_cache_bypassed: false,
             used_tables: SmallVec::new(),
-        }
-    }
-
-    /// A table can be deleted or replaced after an earlier try was applied, so a retry cannot claim that none was.
-    pub fn account_for_deleted_table(&self, error: ApiError) -> ApiError {
-        let is_about_table =
-            matches!(error.kind, ErrorKind::ResourceNotFound | ErrorKind::TableDropped | ErrorKind::SchemaMismatch);
-        if is_about_table && self.writes_several_tables && self.request.is_possible_retry() {
-            error.into_unknown_outcome()
-        } else {
-            error
         }
     }
 
@@ -232,11 +221,15 @@ pub(super) fn derive_identity(batch: CallIdentity, index: usize) -> CallIdentity
     CallIdentity { id: xxh3_128_with_seed(&batch.id.to_le_bytes(), index as u64), ..batch }
 }
 
-/// Fails with `message` if two of `keys` are equal.
+/// Fails with `message` if two of `keys` are equal, which depends on the key schema.
 pub(super) fn require_distinct_keys<'a>(keys: impl Iterator<Item = &'a Key>, message: &str) -> ApiResult {
     let mut keys: SmallVec<[&Key; 8]> = keys.collect();
     keys.sort_unstable();
-    if keys.is_sorted_by(|left, right| left < right) { Ok(()) } else { Err(ApiError::from_invalid_input(message)) }
+    if keys.is_sorted_by(|left, right| left < right) {
+        Ok(())
+    } else {
+        Err(ApiError::new(ErrorKind::SchemaMismatch, message))
+    }
 }
 
 fn create_not_found_error(name: &str) -> ApiError {

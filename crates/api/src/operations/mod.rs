@@ -7,6 +7,7 @@ mod batch;
 mod call;
 mod decoding;
 mod description;
+mod earlier_tries;
 mod encoding;
 mod legacy;
 mod page;
@@ -59,9 +60,14 @@ async fn execute_call<B: Backend>(mut call: Call<'_, B>, operation: Operation, o
             _ => Box::pin(execute_large_operation(&mut call, operation, output)).await,
         };
         output.push(b'}');
-        let is_stale = |kind| matches!(kind, ErrorKind::TableDropped | ErrorKind::SchemaMismatch);
-        if !(result.as_ref().is_err_and(|error| is_stale(error.kind)) && call.bypass_table_cache()) {
-            return result.map_err(|error| call.account_for_deleted_table(error));
+        let Err(error) = result else { return Ok(()) };
+        // A transaction's digest covers its keys, as the cached schema encodes them.
+        let is_stale = matches!(
+            error.kind,
+            ErrorKind::TableDropped | ErrorKind::SchemaMismatch | ErrorKind::IdempotentParameterMismatch
+        );
+        if !(is_stale && call.bypass_table_cache()) {
+            return Err(Box::pin(call.account_for_earlier_tries(error)).await);
         }
         output.truncate(output_start);
     }

@@ -100,8 +100,6 @@ impl<B: Backend> Call<'_, B> {
         let input: TransactWriteItemsInput<'_> = decode_input(self.request.body)?;
         let token = input.client_request_token.as_deref();
         token.map_or(Ok(()), |token| require_length("ClientRequestToken", token, 1..=MAX_TOKEN_LENGTH))?;
-        let (writes, digest) =
-            self.build_actions(input.transact_items.into_elements("TransactItems", 1)?, output).await?;
         let call = self.compute_identity();
         let ledger_key = match token {
             Some(token) => build_key(TableId::LEDGER, token.as_bytes(), &[]),
@@ -111,6 +109,9 @@ impl<B: Backend> Call<'_, B> {
             }
             None => call.build_ledger_key(),
         };
+        self.plan_transaction_fence(&ledger_key, call);
+        let (writes, digest) =
+            self.build_actions(input.transact_items.into_elements("TransactItems", 1)?, output).await?;
 
         let transaction = WriteTransaction { ledger_key, digest, call, writes };
         match self.execute_write(self.request.body.len(), ClientRequest::Transaction(transaction)).await? {
@@ -139,7 +140,6 @@ impl<B: Backend> Call<'_, B> {
         buffer: &mut Vec<u8>,
     ) -> ApiResult<(Vec<ItemWrite>, u128)> {
         let actions = actions.into_iter().map(TransactWriteItem::bind_action).collect::<ApiResult<Vec<_>>>()?;
-        self.writes_several_tables = actions.iter().any(|(table_name, _)| **table_name != *actions[0].0);
         let digest_start = buffer.len();
         let mut writes = Vec::with_capacity(actions.len());
         let mut total_bytes = 0;

@@ -202,6 +202,7 @@ impl<B: Backend> Call<'_, B> {
         let mut input: WriteInput<'_> = decode_input(self.request.body)?;
         let capacity_mode = input.return_consumed_capacity;
         let write = input.bind_action(action_type)?;
+        self.plan_write_lookup(&input.table_name, |call| vec![call]);
         let table = self.resolve_table(&input.table_name).await?;
         let write = write.into_item_write(&table)?;
         let receipt = self.submit_write(write, self.compute_identity()).await?;

@@ -21,6 +21,8 @@ pub struct MemoryBackend {
     pub completions: RefCell<Vec<(Operation, Option<&'static str>)>>,
     pub interceptor: RefCell<Option<Interceptor>>,
     pub is_overloaded: Cell<bool>,
+    /// A transaction with a committed token is answered even if it names a deleted table.
+    pub checks_token_first: Cell<bool>,
     pub latency: Cell<Duration>,
     pub agreed_unix_seconds: Cell<Option<u64>>,
     pub expiry_range: RefCell<Option<RangeInclusive<u64>>>,
@@ -30,6 +32,11 @@ impl MemoryBackend {
     /// Stops the node's map from following the catalog.
     pub fn freeze_map(&self) {
         self.stale_map.replace(Some(self.catalog.borrow().clone()));
+    }
+
+    /// Gives the frozen map a new version with the same tables, which empties the server's cache.
+    pub fn advance_stale_map(&self) {
+        self.stale_map.borrow_mut().as_mut().unwrap().version += 1;
     }
 
     pub fn set_interceptor(&self, interceptor: impl FnMut(&Self, &ClientRequest) -> Option<ClientError> + 'static) {
@@ -94,7 +101,7 @@ impl MemoryBackend {
             };
         }
         let results: Vec<_> = transaction.writes.iter().map(|write| self.evaluate_write(write)).collect();
-        if results.iter().any(Result::is_err) {
+        if results.is_empty() || results.iter().any(Result::is_err) {
             return TransactionResult::Canceled(results.into_iter().map(Result::err).collect());
         }
         for (write, change) in transaction.writes.iter().zip(results.into_iter().flatten()) {
@@ -131,6 +138,7 @@ impl MemoryBackend {
                 }
                 Some(TableRecord { settings, ..(*table).clone() })
             }
+            CatalogRequest::FindDeleted { .. } | CatalogRequest::RenewDeleted { .. } => unreachable!("a node sends it"),
             CatalogRequest::Delete { name, .. } => {
                 find_table(&name).map(|table| TableRecord { is_deleting: true, ..(*table).clone() })
             }
@@ -166,6 +174,7 @@ impl Backend for MemoryBackend {
         }
         Ok(match request {
             ClientRequest::Job(_) => unreachable!("the API sends no job request"),
+            ClientRequest::FindWrites { .. } => return Err(ClientError::TableDropped),
             ClientRequest::Read(keys, _) => {
                 keys.iter().try_for_each(|key| self.check_table(key))?;
                 ClientResponse::Items(keys.iter().map(|key| self.items.borrow().get(key).cloned()).collect())
@@ -179,7 +188,9 @@ impl Backend for MemoryBackend {
                 ClientResponse::Write(self.evaluate_write(&write).map(|change| self.apply_change(&write, change)))
             }
             ClientRequest::Transaction(transaction) => {
-                transaction.writes.iter().try_for_each(|write| self.check_table(&write.key))?;
+                if !(self.checks_token_first.get() && self.ledger.borrow().contains_key(&transaction.ledger_key)) {
+                    transaction.writes.iter().try_for_each(|write| self.check_table(&write.key))?;
+                }
                 ClientResponse::Transaction(self.execute_transaction(transaction))
             }
             ClientRequest::Catalog(request) => ClientResponse::Catalog(self.execute_catalog_request(request)),

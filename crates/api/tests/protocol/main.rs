@@ -11,5 +11,6 @@ mod fuzz;
 mod items;
 mod pages;
 mod refusals;
+mod replaced_tables;
 mod tables;
 mod transactions;

@@ -141,7 +141,8 @@ fn test_invalid_transactions_are_not_submitted() {
         }
         let input = json!({ "TransactItems": [build_deposit("1")], "ClientRequestToken": "t".repeat(37) });
         fixture.call_operation("TransactWriteItems", input).await.assert_error("ValidationException", "Token=37");
-        assert_eq!(fixture.requests.take(), []);
+        // Keys that are equal under a cached schema are checked against the catalog.
+        assert_eq!(fixture.requests.take(), [ClientRequest::Catalog(CatalogRequest::Describe { name: TABLE.into() })]);
         fixture.call_successfully("TransactWriteItems", json!({ "TransactItems": build_puts(100, 1) })).await;
     });
 }

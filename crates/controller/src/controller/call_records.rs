@@ -1,18 +1,48 @@
-//! The responses to recent catalog changes. A ring of call ids drops the record that was written longest ago.
+//! The responses to recent catalog changes, and a queue of their call ids by which they expire.
+//!
+//! Invariant: a record is dropped only after one leader has seen it for [`RETRY_RECORD_LIFETIME`].
 
 use coppicedb_model::Key;
 use coppicedb_protocol::{
-    CallRecord, CallRecords, CatalogResponse, Column, Effect, GroupStore, TryHistory, decode_stored, encode,
-    take_stored,
+    CallRecord, CallRecords, CatalogResponse, Column, Effect, GroupStore, Limit, MonotonicTime, Overload,
+    RETRY_RECORD_LIFETIME, TryHistory, decode_stored, encode, take_stored,
 };
+use std::collections::VecDeque;
 
-/// Each [`CallRecord`] and the ring position of its last write, by call id. Version 3 stored only the response.
+/// Each [`CallRecord`] and the queue position of its last write, by call id. Version 3 stored only the response.
 const RESPONSE_COLUMN: Column = Column(2);
-/// The keys of those records in a ring, and the number of records ever written under `WRITE_COUNT_KEY`.
-const CALL_RING_COLUMN: Column = Column(3);
+/// The keys of those records by position. Version 4 took each position modulo 65,536, which can only make it smaller.
+const QUEUE_COLUMN: Column = Column(3);
+/// The end of the queue.
 const WRITE_COUNT_KEY: Key = Key::from_short_slice(b"count");
-/// More than the changes that the largest catalog sees within the five minutes between an SDK's retries.
-const RING_SLOT_COUNT: u64 = 65_536;
+/// The start of the queue.
+const DROP_COUNT_KEY: Key = Key::from_short_slice(b"dropped");
+/// New calls are refused while the queue has this length.
+const MAX_QUEUE_LENGTH: u64 = 1 << 20;
+/// The most positions that expire in one round.
+const MAX_EXPIRY_COUNT: u64 = 1_024;
+
+/// Times the records for one leader.
+#[derive(Default)]
+pub(super) struct RecordExpiry {
+    /// The end of the queue at each time, oldest first.
+    write_counts: VecDeque<(MonotonicTime, u64)>,
+    expired_count: u64,
+}
+
+impl RecordExpiry {
+    pub(super) fn expire_records(&mut self, store: &mut dyn GroupStore, now: MonotonicTime) {
+        let mut records = CatalogRecords(store);
+        let write_count = records.read_count(&WRITE_COUNT_KEY);
+        if write_count > self.write_counts.back().map_or(self.expired_count, |&(_, count)| count) {
+            self.write_counts.push_back((now, write_count));
+        }
+        while let Some((_, count)) = self.write_counts.pop_front_if(|(time, _)| now - *time >= RETRY_RECORD_LIFETIME) {
+            self.expired_count = count;
+        }
+        records.drop_records(self.expired_count);
+    }
+}
 
 pub(super) struct CatalogRecords<'a>(pub(super) &'a mut dyn GroupStore);
 
@@ -21,7 +51,40 @@ fn build_call_key(call_id: u128) -> Key {
     Key::from_parts(&[&[0], &call_id.to_be_bytes()])
 }
 
+fn build_position_key(position: u64) -> Key {
+    Key::copy_from_slice(&encode(&position))
+}
+
 impl CatalogRecords<'_> {
+    /// Returns an overload if the record of a new call does not fit.
+    pub(super) fn check_capacity(&mut self) -> Result<(), Overload> {
+        match self.read_count(&WRITE_COUNT_KEY).saturating_sub(self.read_count(&DROP_COUNT_KEY)) {
+            0..MAX_QUEUE_LENGTH => Ok(()),
+            length => Err(Overload::new(Limit::TableOperations, None, length, MAX_QUEUE_LENGTH)),
+        }
+    }
+
+    fn read_count(&mut self, key: &Key) -> u64 {
+        self.0.get(QUEUE_COLUMN, key).map_or(0, |value| decode_stored(&value))
+    }
+
+    /// Drops some of the records that were last written below `end_position`.
+    fn drop_records(&mut self, end_position: u64) {
+        let first_position = self.read_count(&DROP_COUNT_KEY);
+        let positions = first_position..end_position.min(first_position + MAX_EXPIRY_COUNT);
+        if positions.is_empty() {
+            return;
+        }
+        self.0.write(Effect::Put { column: QUEUE_COLUMN, key: DROP_COUNT_KEY, value: encode(&positions.end) });
+        for position_key in positions.map(build_position_key) {
+            let Some(key) = self.0.get(QUEUE_COLUMN, &position_key) else { continue };
+            if self.read_entry(&key).is_some_and(|(_, position)| position < Some(end_position)) {
+                self.0.write(Effect::Delete { column: RESPONSE_COLUMN, key: Key::copy_from_slice(&key) });
+            }
+            self.0.write(Effect::Delete { column: QUEUE_COLUMN, key: position_key });
+        }
+    }
+
     fn read_entry(&mut self, key: &[u8]) -> Option<(CallRecord<CatalogResponse>, Option<u64>)> {
         let value = self.0.get(RESPONSE_COLUMN, key)?;
         let mut bytes = &value[..];
@@ -42,18 +105,15 @@ impl CallRecords for CatalogRecords<'_> {
     }
 
     fn write_record(&mut self, id: u128, record: CallRecord<CatalogResponse>, _is_replacement: bool) {
-        let position: u64 = self.0.get(CALL_RING_COLUMN, &WRITE_COUNT_KEY).map_or(0, |value| decode_stored(&value));
-        let slot = Key::copy_from_slice(&encode(&(position % RING_SLOT_COUNT)));
-        if let Some(oldest_key) = self.0.get(CALL_RING_COLUMN, &slot)
-            && let Some((_, last_position)) = self.read_entry(&oldest_key)
-            && last_position.is_none_or(|last_position| last_position + RING_SLOT_COUNT == position)
-        {
-            self.0.write(Effect::Delete { column: RESPONSE_COLUMN, key: Key::copy_from_slice(&oldest_key) });
-        }
+        let position = self.read_count(&WRITE_COUNT_KEY);
         let key = build_call_key(id);
         self.0.write(Effect::Put { column: RESPONSE_COLUMN, key: key.clone(), value: encode(&(record, position)) });
-        self.0.write(Effect::Put { column: CALL_RING_COLUMN, key: slot, value: key.to_vec().into() });
-        self.0.write(Effect::Put { column: CALL_RING_COLUMN, key: WRITE_COUNT_KEY, value: encode(&(position + 1)) });
+        self.0.write(Effect::Put {
+            column: QUEUE_COLUMN,
+            key: build_position_key(position),
+            value: key.to_vec().into(),
+        });
+        self.0.write(Effect::Put { column: QUEUE_COLUMN, key: WRITE_COUNT_KEY, value: encode(&(position + 1)) });
     }
 }
 
@@ -61,22 +121,57 @@ impl CallRecords for CatalogRecords<'_> {
 mod tests {
     use super::*;
     use coppicedb_protocol::{CallIdentity, MemoryGroupStore, TryStatus};
+    use std::time::Duration;
+
+    fn write_records(store: &mut MemoryGroupStore, ids: std::ops::Range<u128>) {
+        ids.for_each(|id| CatalogRecords(store).record_result(CallIdentity::new(id, 1), CatalogResponse::NotFound));
+    }
+
+    fn run_rounds(expiry: &mut RecordExpiry, store: &mut MemoryGroupStore, seconds: u64) {
+        (0..100).for_each(|_| expiry.expire_records(store, MonotonicTime::default() + Duration::from_secs(seconds)));
+    }
 
     #[test]
-    fn test_version_3_record_answers_its_retry_which_renews_it() {
+    fn test_records_expire_by_age_whatever_their_count() {
         let mut store = MemoryGroupStore::default();
-        let mut records = CatalogRecords(&mut store);
-        let write_records = |records: &mut CatalogRecords<'_>, ids: std::ops::Range<u64>| {
-            let record = CallRecord { result: CatalogResponse::NotFound, tries: TryHistory::default() };
-            ids.for_each(|id| records.write_record(id.into(), record.clone(), false));
-        };
-        write_records(&mut records, 0..10);
-        let value = encode(&CatalogResponse::InUse);
-        records.0.write(Effect::Put { column: RESPONSE_COLUMN, key: build_call_key(0), value });
-        assert_eq!(records.answer_try(CallIdentity::new(0, 2)), TryStatus::Executed(CatalogResponse::InUse));
+        let mut expiry = RecordExpiry::default();
+        write_records(&mut store, 0..70_000);
+        [0, 319].into_iter().for_each(|seconds| run_rounds(&mut expiry, &mut store, seconds));
+        let status = CatalogRecords(&mut store).answer_try(CallIdentity::new(0, 2));
+        assert_eq!(status, TryStatus::Executed(CatalogResponse::NotFound));
 
-        write_records(&mut records, 10..RING_SLOT_COUNT + 5);
-        assert_eq!(records.answer_try(CallIdentity::new(0, 3)), TryStatus::Executed(CatalogResponse::InUse));
-        assert_eq!(records.read_record(1), None);
+        run_rounds(&mut expiry, &mut store, 320);
+        assert_eq!([0, 1, 69_999].map(|id| CatalogRecords(&mut store).read_record(id).is_some()), [true, false, false]);
+        run_rounds(&mut expiry, &mut store, 640);
+        assert_eq!(CatalogRecords(&mut store).read_record(0), None);
+    }
+
+    #[test]
+    fn test_full_queue_refuses_until_records_expire() {
+        let mut store = MemoryGroupStore::default();
+        store.write(Effect::Put { column: QUEUE_COLUMN, key: WRITE_COUNT_KEY, value: encode(&MAX_QUEUE_LENGTH) });
+        let mut expiry = RecordExpiry::default();
+        for (seconds, expected_capacity) in [(0, false), (320, true)] {
+            run_rounds(&mut expiry, &mut store, seconds);
+            assert_eq!(CatalogRecords(&mut store).check_capacity().is_ok(), expected_capacity);
+        }
+    }
+
+    #[test]
+    fn test_records_of_versions_3_and_4_answer_their_retries_and_expire() {
+        let mut store = MemoryGroupStore::default();
+        let record = CallRecord { result: CatalogResponse::InUse, tries: TryHistory::default() };
+        for (id, value) in [(0, encode(&record.result)), (1, encode(&(&record, 65_537_u64)))] {
+            let key = build_call_key(id);
+            let position_key = build_position_key(id as u64);
+            store.write(Effect::Put { column: QUEUE_COLUMN, key: position_key, value: key.to_vec().into() });
+            store.write(Effect::Put { column: RESPONSE_COLUMN, key, value });
+        }
+        store.write(Effect::Put { column: QUEUE_COLUMN, key: WRITE_COUNT_KEY, value: encode(&65_538_u64) });
+        let mut expiry = RecordExpiry::default();
+        for (seconds, expected) in [(0, Some(record.clone())), (319, Some(record)), (320, None)] {
+            run_rounds(&mut expiry, &mut store, seconds);
+            (0..2).for_each(|id| assert_eq!(CatalogRecords(&mut store).read_record(id), expected, "id={id}"));
+        }
     }
 }

@@ -12,9 +12,10 @@ use crate::versioned_map::{Record, RecordKey};
 use coppicedb_model::{KeyAttribute, KeySchema, KeyType, TableId};
 use coppicedb_protocol::{
     CallRecords, CatalogRequest, CatalogResponse, GroupError, GroupId, LeaderContext, MAX_TAG_COUNT, MonotonicTime,
-    NodeId, RequestId, TableChange, TableRecord, TableSettings, TryStatus, get_encoded_bytes, is_valid_table_name,
+    NodeId, RETRY_RECORD_LIFETIME, RequestId, TableChange, TableRecord, TableSettings, TryStatus, get_encoded_bytes,
+    is_valid_table_name,
 };
-use std::{ops::Bound, sync::Arc, time::Duration};
+use std::{ops::Bound, sync::Arc};
 
 /// The name of [`TableId::LEDGER`] in admin requests. It is not a valid name for a user's table.
 pub const LEDGER_TABLE_NAME: &str = "system:ledger";
@@ -23,9 +24,6 @@ pub const LEDGER_TABLE_NAME: &str = "system:ledger";
 const MAX_TABLE_COUNT: usize = 10_000;
 /// A node can receive the whole catalog in one message. Only tags can make it this large.
 const MAX_CATALOG_BYTES: usize = 24 << 20;
-
-/// The five minutes of an SDK's retries, with a margin for a request's deadline and for the drift of clocks.
-const DELETED_NAME_LIFETIME: Duration = Duration::from_secs(310);
 
 /// An executed `Delete` whose reply waits briefly for the name to become free.
 pub(super) struct PendingDeletion {
@@ -102,7 +100,12 @@ impl Controller {
             Some(TryStatus::Ambiguous) => {
                 return self.reply_catalog(context, request_id, CatalogResponse::AmbiguousCall);
             }
-            Some(TryStatus::New) | None => {}
+            Some(TryStatus::New) => {
+                if let Err(overload) = CatalogRecords(context.store).check_capacity() {
+                    return context.reply_now(request_id, Err(GroupError::Overloaded(overload)));
+                }
+            }
+            None => {}
         }
         let is_deletion = matches!(request, CatalogRequest::Delete { .. });
         let response = match request {
@@ -129,6 +132,11 @@ impl Controller {
                         .take(limit as usize)
                         .collect(),
                 )
+            }
+            CatalogRequest::FindDeleted { name } => self.find_deleted_name(&name),
+            CatalogRequest::RenewDeleted { name } => {
+                self.renew_deleted_name(context.now, &name);
+                self.find_deleted_name(&name)
             }
             CatalogRequest::Update { name, changes, .. } => self.update_table(context, &name, changes),
             CatalogRequest::Delete { name, .. } => match self.find_table(&name) {
@@ -237,9 +245,28 @@ impl Controller {
         }
     }
 
+    fn find_deleted_name(&self, name: &str) -> CatalogResponse {
+        let map = self.state.get_map();
+        if self.find_table(name).is_some_and(|table| table.is_deleting) {
+            CatalogResponse::InUse
+        } else if map.deleted_tables.values().any(|deleted_name| **deleted_name == *name) {
+            CatalogResponse::DataGroups(map.iterate_active_data_groups().map(|group| group.id).collect())
+        } else {
+            CatalogResponse::NotFound
+        }
+    }
+
+    /// Nothing is logged, because a new leader starts every lifetime again.
+    fn renew_deleted_name(&mut self, now: MonotonicTime, name: &str) {
+        let deleted_tables = &self.state.get_map().deleted_tables;
+        let has_name = |table_id| deleted_tables.get(&table_id).is_some_and(|deleted_name| **deleted_name == *name);
+        self.deletion_times.iter_mut().filter(|(_, table_id)| has_name(*table_id)).for_each(|(time, _)| *time = now);
+        self.deletion_times.make_contiguous().sort();
+    }
+
     pub(super) fn expire_deleted_names(&mut self, now: MonotonicTime) {
         while let Some((_, table_id)) =
-            self.deletion_times.pop_front_if(|(time, _)| now - *time >= DELETED_NAME_LIFETIME)
+            self.deletion_times.pop_front_if(|(time, _)| now - *time >= RETRY_RECORD_LIFETIME)
         {
             self.state.put_record(Record::DeletedTable(table_id, None));
         }

@@ -42,7 +42,8 @@ pub struct Controller {
     awaited_nodes: FxHashSet<NodeId>,
     watches: VecDeque<(MonotonicTime, RequestId, Watch)>,
     deletions: Vec<catalog::PendingDeletion>,
-    /// When this leader first saw each of the map's deleted tables, oldest first.
+    record_expiry: call_records::RecordExpiry,
+    /// When this leader first saw or last renewed each of the map's deleted tables, oldest first.
     deletion_times: VecDeque<(MonotonicTime, TableId)>,
     is_fully_replicated: bool,
     /// Something has changed that can affect placement or a deletion.
@@ -66,6 +67,7 @@ impl Controller {
             awaited_nodes: FxHashSet::default(),
             watches: VecDeque::new(),
             deletions: Vec::new(),
+            record_expiry: call_records::RecordExpiry::default(),
             is_fully_replicated: false,
             has_changed: true,
             last_round_at: context.now,
@@ -86,6 +88,7 @@ impl Controller {
         self.create_ledger_if_due();
         self.finish_deletions(now);
         self.expire_deleted_names(now);
+        self.record_expiry.expire_records(context.store, now);
 
         let has_changed = std::mem::take(&mut self.has_changed) || self.state.has_pending_changes();
         if has_changed || now - self.last_placement_at >= IDLE_PLACEMENT_INTERVAL {

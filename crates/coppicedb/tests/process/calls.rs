@@ -1,9 +1,9 @@
 //! Calls and their tries, as they arrive over HTTP.
 
 use crate::client::{Client, build_table_definition};
-use crate::harness::Cluster;
+use crate::harness::{Cluster, wait_until};
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 use std::{thread, time::Duration};
 
 const CALL_ID: u128 = 7;
@@ -39,6 +39,79 @@ fn test_resent_request_never_applies_twice() {
             assert_eq!(client.call_operation("DeleteItem", &deletion), Ok(json!({})), "{context} ran again");
         }
     }
+}
+
+/// Returns requests that put `item` into each of `tables`.
+fn build_puts(tables: &[&str], item: &Value) -> Vec<(&'static str, Value)> {
+    let puts: Vec<_> = tables.iter().map(|table| json!({"TableName": table, "Item": item})).collect();
+    let batch: serde_json::Map<_, _> =
+        tables.iter().map(|&table| (table.into(), json!([{"PutRequest": {"Item": item}}]))).collect();
+    let actions: Vec<_> = puts.iter().map(|put| json!({"Put": put})).collect();
+    vec![
+        ("PutItem", puts[0].clone()),
+        ("BatchWriteItem", json!({"RequestItems": batch})),
+        ("TransactWriteItems", json!({"TransactItems": actions})),
+    ]
+}
+
+#[test]
+fn test_table_error_is_reported_only_if_no_try_applies() {
+    let cluster = Cluster::start_default();
+    let mut client = Client::new(vec![cluster.nodes[0].api_url.clone()]);
+    ["deleted", "kept", "other"].into_iter().for_each(|name| client.create_table(name));
+    let item = json!({"id": {"N": "1"}});
+    let requests = [build_puts(&["deleted"], &item), build_puts(&["deleted", "kept"], &item)];
+    for (call_id, requests) in (0..).zip(&requests) {
+        requests.iter().for_each(|(operation, body)| drop(client.send_tries(operation, body, call_id, 1).unwrap()));
+    }
+    client.call_operation("DeleteTable", &json!({"TableName": "deleted"})).unwrap();
+
+    // Each first attempt of this SDK is a possible retry. Only a slow machine can give it 500 in place of `expected`.
+    client.user_agent = "aws-sdk-ruby3";
+    let expect_error = |requests: &[(&str, Value)], expected: &str| {
+        for (operation, body) in requests {
+            wait_until(&format!("operation={operation} gets {expected}"), || {
+                client.send_try(operation, body, fastrand::u128(..), 1).unwrap().1.to_string().contains(expected)
+            });
+        }
+    };
+    expect_error(&requests[0], "ResourceNotFoundException");
+    expect_error(&build_puts(&["absent", "kept"], &item), "ResourceNotFoundException");
+    expect_error(&build_puts(&["kept", "other"], &json!({"id": {"S": "1"}})), "ValidationException");
+    for (call_id, requests) in (0..).zip(&requests) {
+        for (operation, body) in requests {
+            assert_eq!(client.send_try(operation, body, call_id, 1).unwrap().0, 500, "operation={operation}, {body}");
+        }
+    }
+}
+
+#[test]
+fn test_delayed_try_does_not_apply_after_its_retry_reported_a_missing_table() {
+    let cluster = Cluster::start_default();
+    let mut client = Client::new(vec![cluster.nodes[0].api_url.clone()]);
+    for (index, table) in ["first", "second", "third"].into_iter().enumerate() {
+        let (operation, body) = &build_puts(&[table], &json!({"id": {"N": "1"}}))[index];
+        let (retry_status, _) = client.send_try(operation, body, CALL_ID, 2).unwrap();
+        client.create_table(table);
+        client.send_try(operation, body, CALL_ID, 1).unwrap();
+        let page = client.call_operation("Scan", &json!({"TableName": table})).unwrap();
+        assert!(retry_status == 500 || page["Count"] == 0, "operation={operation}, retry_status={retry_status}");
+    }
+}
+
+/// Without an attempt number, the retry cannot be told from a first attempt, which must learn of a missing table.
+#[test]
+#[should_panic(expected = "known issue 4")]
+fn test_delayed_unnumbered_try_does_not_apply_to_a_table_that_was_created_after_its_retry() {
+    let cluster = Cluster::start_default();
+    let mut client = Client::new(vec![cluster.nodes[0].api_url.clone()]);
+    client.user_agent = "aws-sdk-ruby3";
+    let put = json!({"TableName": "items", "Item": {"id": {"N": "1"}}});
+    wait_until("the table is reported missing", || client.send_try("PutItem", &put, CALL_ID, 1).unwrap().0 == 400);
+    client.create_table("items");
+    client.send_tries("PutItem", &put, CALL_ID, 1).ok();
+    let page = client.call_operation("Scan", &json!({"TableName": "items"})).unwrap();
+    assert_eq!(page["Count"], 0, "known issue 4: a try applied after its call was refused");
 }
 
 #[test]

@@ -8,6 +8,9 @@ use coppicedb_protocol::{
 };
 use std::time::Duration;
 
+/// A short lifetime of records.
+const LIFETIME: Duration = Duration::from_secs(10);
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum CallKind {
     PlainWrite,
@@ -89,7 +92,6 @@ fn test_second_call_with_one_id_applies_or_fails_although_its_first_try_is_lost(
 
 #[test]
 fn test_each_retry_renews_its_record() {
-    const LIFETIME: Duration = Duration::from_secs(10);
     for is_numbered in [true, false] {
         let mut cluster = Cluster::bootstrap_cluster(1, 431, |_, config| {
             config.partition.retry_record_lifetime = LIFETIME;
@@ -107,6 +109,64 @@ fn test_each_retry_renews_its_record() {
 }
 
 #[test]
+fn test_each_call_with_a_token_renews_it() {
+    let mut cluster = Cluster::bootstrap_cluster(1, 436, |_, config| config.partition.ledger_lifetime = LIFETIME);
+    let table = Table::create_table(&mut cluster);
+    let kind = CallKind::TransactionWithToken;
+    for _ in 0..4 {
+        send_try(&mut cluster, kind, create_increment(&table, kind), 1).unwrap();
+        cluster.advance_time(LIFETIME * 9 / 10);
+    }
+    assert_eq!(read_counter(&mut cluster, &table, kind), Some(1));
+}
+
+#[test]
+fn test_records_outlive_their_promised_periods_by_a_deadline_on_each_side() {
+    for (kind, period_seconds) in [(CallKind::PlainWrite, 300), (CallKind::TransactionWithToken, 600)] {
+        let mut cluster = Cluster::bootstrap_cluster(1, 437, |_, _| {});
+        let table = Table::create_table(&mut cluster);
+        send_try(&mut cluster, kind, create_increment(&table, kind), 1).unwrap();
+        cluster.advance_time(Duration::from_secs(period_seconds + 12));
+        send_try(&mut cluster, kind, create_increment(&table, kind), 2).unwrap();
+        assert_eq!(read_counter(&mut cluster, &table, kind), Some(1), "kind={kind:?}");
+    }
+}
+
+/// Applies the first try of a plain write, and returns the next table with the same name.
+fn write_and_recreate_table(cluster: &mut Cluster) -> Table {
+    let old_table = Table::create_table(cluster);
+    send_try(cluster, CallKind::PlainWrite, create_increment(&old_table, CallKind::PlainWrite), 1).unwrap();
+    send_deletion(cluster, 1).unwrap();
+    cluster.advance_time(Duration::from_secs(1));
+    Table::create_table(cluster)
+}
+
+#[test]
+fn test_renewed_retry_never_applies_to_a_table_that_was_created_again() {
+    let mut cluster = Cluster::bootstrap_cluster(1, 438, |_, _| {});
+    let table = write_and_recreate_table(&mut cluster);
+    let kind = CallKind::PlainWrite;
+    for try_number in 2..5 {
+        cluster.advance_time(Duration::from_secs(200));
+        send_try(&mut cluster, kind, create_increment(&table, kind), try_number).unwrap();
+        assert_eq!(read_counter(&mut cluster, &table, kind), None, "try_number={try_number}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 127")]
+fn test_retry_after_the_lifetime_of_its_record_applies_once() {
+    let mut cluster = Cluster::bootstrap_cluster(1, 439, |_, config| config.partition.retry_record_lifetime = LIFETIME);
+    let table = Table::create_table(&mut cluster);
+    let kind = CallKind::PlainWrite;
+    for try_number in [1, 2] {
+        send_try(&mut cluster, kind, create_increment(&table, kind), try_number).unwrap();
+        cluster.advance_time(2 * LIFETIME);
+    }
+    assert_eq!(read_counter(&mut cluster, &table, kind), Some(1), "known issue 127: the retry applied again");
+}
+
+#[test]
 fn test_unnumbered_try_reports_a_cancellation_only_after_fencing_the_other_tries() {
     let mut cluster = Cluster::bootstrap_cluster(3, 432, |_, _| {});
     let table = Table::create_table(&mut cluster);
@@ -118,7 +178,7 @@ fn test_unnumbered_try_reports_a_cancellation_only_after_fencing_the_other_tries
 
         table.put_items(&mut cluster, 0, kind as u32..kind as u32 + 1, 0);
         let delayed_result = send_try(&mut cluster, kind, write, UNKNOWN_TRY_NUMBER);
-        assert!(matches!(delayed_result, Err(ClientError::Unknown(_))), "delayed_result={delayed_result:?}");
+        assert_eq!(delayed_result, result);
         assert_eq!(read_counter(&mut cluster, &table, kind), None);
     }
 }

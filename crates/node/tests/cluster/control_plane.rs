@@ -285,7 +285,7 @@ fn test_retry_does_not_apply_again_to_a_table_that_was_created_again() {
     // The first try of this call never arrived.
     send_try(&mut cluster, &table, 8, 2);
     table.assert_values(&mut cluster, 0, 8..9, 7);
-    cluster.advance_time(Duration::from_secs(30));
+    cluster.advance_time(coppicedb_protocol::RETRY_RECORD_LIFETIME + Duration::from_secs(1));
     assert!(cluster.get_node(1).get_map().deleted_tables.is_empty());
 }
 

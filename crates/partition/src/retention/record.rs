@@ -1,7 +1,7 @@
 //! The stored form of retained records and of their bundles.
 
 use coppicedb_model::{Key, KeyPosition, KeyRange};
-use coppicedb_protocol::{AttemptId, CallRecord, Timestamp, WriteResult, encode, iterate_stored};
+use coppicedb_protocol::{AttemptId, CallRecord, Timestamp, WriteRejection, WriteResult, encode, iterate_stored};
 use serde::{Deserialize, Serialize};
 
 /// Identifies a record. The constructors keep the kinds apart.
@@ -53,6 +53,8 @@ pub(crate) enum Retained {
     Replacement(Revision, Box<Retained>),
     /// The result of a plain write to a range leaf. Its key starts with the record's position and then `key_suffix`.
     RangeWrite { record: CallRecord<WriteResult>, key_suffix: Key },
+    /// No try of a transaction's call can prepare any more, and each is answered with these reasons.
+    Cancellation(Vec<Option<WriteRejection>>),
 }
 
 /// Orders the records of one id, so that an import can skip those that the log has already replaced.
@@ -73,6 +75,7 @@ impl Retained {
             | Self::Write(_)
             | Self::RangeWrite { .. }
             | Self::TransactionCall(_)
+            | Self::Cancellation(_)
             | Self::LatestTry { .. } => Timestamp::default(),
         }
     }

@@ -5,8 +5,8 @@ use super::{RecordWriter, RetainedRecords, RetentionLog};
 use crate::intents::ItemLocks;
 use coppicedb_model::{Key, KeyPosition};
 use coppicedb_protocol::{
-    AttemptId, CallIdentity, CallRecord, CallRecords, GroupStore, LedgerWrite, Prepare, Timestamp, TryHistory,
-    TryStatus, UNIQUE_ID_NONCE, Vote,
+    AttemptId, CallIdentity, CallRecord, CallRecords, FENCING_TRY_NUMBER, GroupStore, LedgerWrite, Prepare, Timestamp,
+    TryHistory, TryStatus, UNIQUE_ID_NONCE, Vote,
 };
 
 /// The tries of a transaction without a token. The result is the id of its ledger key, which only version 4 could make
@@ -88,23 +88,31 @@ impl RetainedRecords {
             if digest != expected_digest {
                 return Some(Vote::TokenMismatch);
             }
-            if call.is_possible_retry() {
-                records.0.write_record(token_id, token, true);
-            }
+            records.0.write_record(token_id, token, true);
             return Some(Vote::AlreadyCommitted(timestamp));
         }
-        let latest_try = self.retries.find_record(store, RecordId::from_transaction_call(call.id));
-        matches!(latest_try, Some(Retained::LatestTry { try_number }) if try_number > call.try_number)
-            .then_some(Vote::Superseded)
+        let fence_id = RecordId::from_transaction_call(call.id);
+        let mut writer = self.retries.open_writer(store, elapsed_ms, position);
+        match writer.find_record(fence_id)? {
+            Retained::Cancellation(rejections) if call.try_number != FENCING_TRY_NUMBER => {
+                writer.write_record(fence_id, Retained::Cancellation(rejections.clone()), true);
+                Some(Vote::AlreadyCanceled(rejections))
+            }
+            Retained::LatestTry { try_number } if try_number > call.try_number => Some(Vote::Superseded),
+            _ => None,
+        }
     }
 
     /// Lets a retry report a refusal: no earlier try of its call has committed, and none can from now on.
     pub(crate) fn fence_earlier_tries(&mut self, store: &mut dyn GroupStore, elapsed_ms: u64, prepare: &Prepare) {
-        if let Some(LedgerWrite { call, .. }) = &prepare.ledger_write
+        if let Some(LedgerWrite { call, cancellation, .. }) = &prepare.ledger_write
             && call.try_number > 1
         {
             let position = KeyPosition::from_key(&prepare.ledger_key);
-            let content = Retained::LatestTry { try_number: call.try_number };
+            let content = match cancellation.as_slice() {
+                [] => Retained::LatestTry { try_number: call.try_number },
+                rejections => Retained::Cancellation(rejections.to_vec()),
+            };
             let mut writer = self.retries.open_writer(store, elapsed_ms, position);
             writer.write_record(RecordId::from_transaction_call(call.id), content, true);
         }

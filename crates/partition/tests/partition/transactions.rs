@@ -6,8 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 fn prepare_token(cluster: &mut Cluster, attempt: AttemptId, digest: u128, try_number: u32) -> Option<Vote> {
-    let ledger_write =
-        Some(LedgerWrite { digest, call: CallIdentity::new(7, try_number), is_key_ambiguous: false, keys: vec![] });
+    let ledger_write = Some(LedgerWrite {
+        digest,
+        call: CallIdentity::new(7, try_number),
+        is_key_ambiguous: false,
+        cancellation: Vec::new(),
+        keys: vec![],
+    });
     let ledger_key = create_ledger_key("token");
     let owner = cluster.find_owner(&ledger_key);
     let prepare = Prepare { attempt, priority: attempt, ledger_key, ledger_write, writes: vec![] };
@@ -186,7 +191,8 @@ fn test_token_lasts_ten_minutes_across_migration_and_then_reports_expiry() {
     assert_eq!(prepare_token(&mut cluster, repeat, 2, 1), Some(Vote::TokenMismatch));
     assert!(matches!(decide_attempt(&mut cluster, attempt, Some(Verdict::Abort)), AttemptStatus::Committed(_)));
 
-    cluster.advance_time(Duration::from_secs(70));
+    // The repetition has renewed the token.
+    cluster.advance_time(TOKEN_LIFETIME + Duration::from_secs(70));
     assert_eq!(decide_attempt(&mut cluster, attempt, Some(Verdict::Abort)), AttemptStatus::Expired);
     let reuse = cluster.issue_attempt_id();
     assert!(matches!(prepare_token(&mut cluster, reuse, 2, 1), Some(Vote::Yes(_))));

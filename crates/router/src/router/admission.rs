@@ -97,7 +97,7 @@ impl Router {
                     |step: &mut Step<'_>| Operation::Transaction(Coordinator::start(step, transaction, deadline));
                 self.start_operation(context, token, start);
             }
-            ClientRequest::Catalog(_) | ClientRequest::Job(_) => {
+            ClientRequest::Catalog(_) | ClientRequest::Job(_) | ClientRequest::FindWrites { .. } => {
                 self.refuse_request(token, &request, "the request has no keys to route")
             }
         }

@@ -26,6 +26,7 @@ use self::overwrites::Overwrites;
 use self::queues::Queues;
 pub(crate) use self::receipts::Receipts;
 use self::registers::Registers;
+pub(crate) use self::registers::SCRATCH_TABLE_NAME;
 use self::reused_ids::check_reused_ids;
 use self::trades::Trades;
 use crate::simulation::Simulation;

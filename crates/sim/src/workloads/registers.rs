@@ -18,7 +18,7 @@ use crate::client::WriteOutcome;
 use crate::profile::choose_magnitude;
 use crate::simulation::Simulation;
 
-const SCRATCH_TABLE_NAME: &str = "scratch";
+pub(crate) const SCRATCH_TABLE_NAME: &str = "scratch";
 
 pub(super) struct Registers {
     simulation: Simulation,
