@@ -188,3 +188,23 @@ fn test_server_without_credentials_refuses_other_origins() {
         }
     });
 }
+
+#[test]
+fn test_retry_of_a_write_that_fails_authentication_has_an_unknown_outcome() {
+    run_test(async {
+        let (fixture, _file, _) = start_server();
+        for (operation, attempt, expected_name) in [
+            ("PutItem", "attempt=1", "UnrecognizedClientException"),
+            ("PutItem", "attempt=2", "InternalServerError"),
+            ("GetItem", "attempt=2", "UnrecognizedClientException"),
+        ] {
+            let target = format!("DynamoDB_20120810.{operation}");
+            let headers = [("amz-sdk-request", attempt), HOST, ("x-amz-target", &target)];
+            let request = encode_signed(create_signer("DELETED", "secret"), "POST", "/", &headers, SystemTime::now());
+            // A large body is refused on its head.
+            for request in [request.replace("Length: 3", "Length: 1000000"), request] {
+                fixture.send_request(request).await.assert_error(expected_name, "DELETED");
+            }
+        }
+    });
+}

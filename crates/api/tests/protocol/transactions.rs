@@ -3,7 +3,7 @@
 use crate::client::{
     Fixture, TABLE, build_key, build_table_definition, encode_request, format_sdk_headers, merge_objects, run_test,
 };
-use coppicedb_protocol::ClientRequest;
+use coppicedb_protocol::{CatalogRequest, ClientRequest};
 use serde_json::{Value, json};
 
 fn build_deposit(amount: &str) -> Value {
