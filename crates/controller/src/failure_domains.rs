@@ -2,9 +2,8 @@
 //!
 //! Invariant: a change of a group's target members never lowers its number of domains of any level while the cluster
 //! has another domain of that level. A domain counts until all its nodes are removed, also while they are down or
-//! draining.
+//! draining, or another node has their address. Only a removal lowers the number of replicas.
 
-use crate::topology::find_superseded_nodes;
 use coppicedb_protocol::{ClusterMap, NodeId, NodeRecord, NodeState};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -53,24 +52,26 @@ pub(crate) fn count_possible_replicas<'a>(nodes: impl Iterator<Item = &'a NodeRe
     DomainLevel::Process.sample_domains(nodes).len()
 }
 
-/// Returns the nodes that are not gateway-only or superseded, the removed ones included.
-fn iterate_storage_nodes<'a>(
-    map: &'a ClusterMap,
-    superseded_nodes: &BTreeSet<NodeId>,
-) -> impl Iterator<Item = &'a NodeRecord> + Clone {
-    map.nodes.values().filter(|node| !node.is_gateway_only && !superseded_nodes.contains(&node.id))
+/// Returns the nodes that are not gateway-only, the removed ones included.
+fn iterate_storage_nodes(map: &ClusterMap) -> impl Iterator<Item = &NodeRecord> + Clone {
+    map.nodes.values().filter(|node| !node.is_gateway_only)
 }
 
 /// Returns the number of replicas that the planner gives each group.
 pub(crate) fn get_planned_replica_count(map: &ClusterMap) -> usize {
-    let superseded_nodes = find_superseded_nodes(map);
-    let nodes = iterate_storage_nodes(map, &superseded_nodes);
-    count_possible_replicas(nodes.filter(|node| node.state != NodeState::Removed)).max(1)
+    let full_count = get_full_replica_count(map);
+    let mut process_ids = BTreeSet::new();
+    for node in iterate_storage_nodes(map).filter(|node| node.state != NodeState::Removed) {
+        if process_ids.insert(node.process_id) && process_ids.len() == full_count {
+            break;
+        }
+    }
+    process_ids.len().max(1)
 }
 
-/// Returns the number of replicas of a fully replicated group. The removal of a node does not lower it.
+/// Returns the number of replicas of a fully replicated group. It never falls.
 pub(crate) fn get_full_replica_count(map: &ClusterMap) -> usize {
-    count_possible_replicas(iterate_storage_nodes(map, &find_superseded_nodes(map))).max(1)
+    count_possible_replicas(iterate_storage_nodes(map)).max(map.replica_count.into()).max(1)
 }
 
 /// The domains of a cluster, by level.
@@ -84,8 +85,7 @@ pub(crate) struct FailureDomains<'a> {
 
 impl<'a> FailureDomains<'a> {
     pub fn new(map: &'a ClusterMap) -> Self {
-        let superseded_nodes = find_superseded_nodes(map);
-        let nodes = iterate_storage_nodes(map, &superseded_nodes);
+        let nodes = iterate_storage_nodes(map);
         let existing_nodes = nodes.clone().filter(|node| node.state != NodeState::Removed);
         let available_nodes = nodes.filter(|node| node.can_receive_replicas());
         Self {

@@ -1,7 +1,7 @@
 //! Facts that the controller, the planner and the agents all derive from the map.
 
 use coppicedb_protocol::{ClusterMap, GroupRecord, NodeId, NodeState};
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use std::{collections::BTreeSet, time::Duration};
 
 /// The report interval on a small cluster, and of a node whose load is being moved.
@@ -27,14 +27,17 @@ pub(crate) fn get_batch_interval(map: &ClusterMap) -> Duration {
     Duration::from_millis(5).max(Duration::from_micros(300 * map.nodes.len() as u64))
 }
 
-/// Returns the nodes that are down and whose peer address belongs to a node that is up.
+/// Returns the nodes that are down and whose peer address belongs to a node that is up and can take their role. Their
+/// disks were probably emptied, but they may also return at another address, so this only makes their repair start early.
 pub(crate) fn find_superseded_nodes(map: &ClusterMap) -> BTreeSet<NodeId> {
     let filter_nodes = |state| map.nodes.values().filter(move |node| node.state == state);
     if filter_nodes(NodeState::Down).next().is_none() {
         return BTreeSet::new();
     }
-    let used_addresses: FxHashSet<&str> = filter_nodes(NodeState::Up).map(|node| &*node.peer_address).collect();
-    let superseded = filter_nodes(NodeState::Down).filter(|node| used_addresses.contains(&*node.peer_address));
+    let up_nodes: FxHashMap<_, _> = filter_nodes(NodeState::Up).map(|node| (&node.peer_address, node)).collect();
+    let superseded = filter_nodes(NodeState::Down).filter(|node| {
+        up_nodes.get(&node.peer_address).is_some_and(|successor| node.is_gateway_only || !successor.is_gateway_only)
+    });
     superseded.map(|node| node.id).collect()
 }
 

@@ -22,6 +22,7 @@ pub(crate) enum RecordKey {
     Group(GroupId),
     Table(TableId),
     DeletedTable(TableId),
+    ReplicaCount,
 }
 
 /// A record, or its tombstone if the value is `None`.
@@ -33,6 +34,7 @@ pub(crate) enum Record {
     Table(TableId, Option<Arc<TableRecord>>),
     DeletedTable(TableId, Option<Arc<str>>),
     Node(NodeId, Option<NodeRecord>),
+    ReplicaCount(u8),
 }
 
 /// A node as data directories up to version 3 store it. Such a node is a process of its own.
@@ -73,6 +75,7 @@ impl Record {
             RecordKey::Group(id) => Self::Group(id, map.groups.get(&id).cloned()),
             RecordKey::Table(id) => Self::Table(id, map.tables.get(&id).cloned()),
             RecordKey::DeletedTable(id) => Self::DeletedTable(id, map.deleted_tables.get(&id).cloned()),
+            RecordKey::ReplicaCount => Self::ReplicaCount(map.replica_count),
         }
     }
 
@@ -82,6 +85,7 @@ impl Record {
             Self::Group(id, _) => RecordKey::Group(*id),
             Self::Table(id, _) => RecordKey::Table(*id),
             Self::DeletedTable(id, _) => RecordKey::DeletedTable(*id),
+            Self::ReplicaCount(_) => RecordKey::ReplicaCount,
         }
     }
 
@@ -101,6 +105,10 @@ impl Record {
             Self::Group(id, group) => write_entry(&mut map.groups, id, group),
             Self::Table(id, table) => write_entry(&mut map.tables, id, table),
             Self::DeletedTable(id, name) => write_entry(&mut map.deleted_tables, id, name),
+            Self::ReplicaCount(count) => {
+                map.replica_count = count;
+                false
+            }
         }
     }
 }
@@ -109,7 +117,8 @@ pub(crate) fn list_record_keys(map: &ClusterMap) -> impl Iterator<Item = RecordK
     let nodes = map.nodes.keys().copied().map(RecordKey::Node);
     let groups = map.groups.keys().copied().map(RecordKey::Group);
     let tables = map.tables.keys().copied().map(RecordKey::Table);
-    nodes.chain(groups).chain(tables).chain(map.deleted_tables.keys().copied().map(RecordKey::DeletedTable))
+    let deleted_tables = map.deleted_tables.keys().copied().map(RecordKey::DeletedTable);
+    nodes.chain(groups).chain(tables).chain(deleted_tables).chain([RecordKey::ReplicaCount])
 }
 
 /// The fields of the map that are not records. Every delta has them.

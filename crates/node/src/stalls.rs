@@ -79,6 +79,7 @@ mod tests {
                 term: 1,
                 leader: Some(NodeId(1)),
                 voters: Vec::new(),
+                exchanged_voters: None,
                 learners: Vec::new(),
                 live_voters: Vec::new(),
                 intact_voters: Vec::new(),

@@ -184,6 +184,8 @@ pub struct ClusterMap {
     pub next_table_id: TableId,
     /// Settings of the whole cluster.
     pub settings: ClusterSettings,
+    /// The most replicas that the cluster's nodes have ever allowed a group, or 0 until the controller has stored that.
+    pub replica_count: u8,
     /// All nodes.
     pub nodes: BTreeMap<NodeId, NodeRecord>,
     /// All groups, the controller included.

@@ -30,6 +30,8 @@ pub struct GroupStatus {
     pub leader: Option<NodeId>,
     /// The nodes of the voters, with the leader first.
     pub voters: Vec<NodeId>,
+    /// The outgoing and the incoming voter of a joint consensus. A quorum is then a majority without each of them.
+    pub exchanged_voters: Option<[NodeId; 2]>,
     /// The nodes of the learners.
     pub learners: Vec<NodeId>,
     /// The voters that answer the leader, itself included. Empty on other replicas.

@@ -5,6 +5,7 @@
 //! gap, the sender gets [`Event::Disconnected`].
 
 mod acceptor;
+mod address_check;
 mod connection;
 mod frame;
 mod handshake;
@@ -12,6 +13,7 @@ mod tls;
 mod transport;
 
 pub use acceptor::PeerAcceptor;
+pub use address_check::AddressCheck;
 pub use frame::MAX_FRAME_SIZE_BYTES;
 pub use tls::{ClusterKey, ClusterKeyError, create_crypto_provider};
 pub use transport::{Event, Transport, TransportCounters};

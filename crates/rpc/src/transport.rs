@@ -6,6 +6,7 @@
 //! Invariant: any failure ends the whole session, closes all its connections and is reported before a frame of the next
 //! session. Frames therefore never overtake each other, and none is lost silently.
 
+use crate::AddressCheck;
 use crate::connection::Connection;
 use crate::frame::{Checksum, MAX_FRAME_SIZE_BYTES, append_frame};
 use crate::handshake::{Handshake, Hello, SessionId, dial_peer};
@@ -142,6 +143,11 @@ impl Transport {
 
     pub(crate) fn get_handshake_sender(&self) -> mpsc::UnboundedSender<HandshakeResult> {
         self.handshake_sender.clone()
+    }
+
+    /// Returns the check of this transport's address.
+    pub fn create_address_check(&self) -> AddressCheck {
+        AddressCheck { address: self.address.clone(), incarnation: self.incarnation, tls: self.tls.clone() }
     }
 
     /// Returns the traffic totals.
@@ -296,7 +302,9 @@ impl Transport {
                     return tracing::warn!(peer = %hello.source, %error, "cannot take over a peer connection");
                 }
                 let index = self.get_or_insert_peer(&hello.source);
-                if hello.destination != self.address {
+                let claims_own_address =
+                    hello.source == self.address && hello.session_id.incarnation != self.incarnation;
+                if hello.destination != self.address || claims_own_address {
                     // The reply names the advertised address, which the dialer uses from then on.
                     let reply = self.create_hello(index);
                     tokio::spawn(async move { reply.write_to(&mut *stream).await });

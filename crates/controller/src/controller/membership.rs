@@ -11,7 +11,7 @@ use crate::failure_domains::{
 };
 use crate::messages::Report;
 use crate::planner::{GroupObservation, NodeObservation};
-use crate::topology::{find_superseded_nodes, get_down_timeout, has_same_nodes, list_named_nodes};
+use crate::topology::{find_superseded_nodes, get_down_timeout, get_report_interval, has_same_nodes, list_named_nodes};
 use crate::versioned_map::Record;
 use coppicedb_model::TableId;
 use coppicedb_protocol::{ClusterMap, GroupRecord, MonotonicTime, NodeId, NodeRecord, NodeState, format_shard_address};
@@ -47,12 +47,17 @@ impl Controller {
         };
         let node = NodeRecord { state, ..report.node };
         if previous != Some(&node) {
+            if let Some(holder_id) = self.find_address_holder(now, &node) {
+                tracing::debug!(%node_id, %holder_id, address = &*node.peer_address, "registration delayed");
+                return;
+            }
             tracing::info!(%node_id, address = &*node.peer_address, ?state, degradation = ?node.degradation, "node registered");
             let others = self.state.get_map().nodes.values();
             let others = others.filter(|other| other.peer_address == node.peer_address && other.id != node_id);
             for other_id in others.filter(|other| other.state != NodeState::Removed).map(|n| n.id).collect::<Vec<_>>() {
                 self.state.set_node_state(other_id, NodeState::Down);
             }
+            self.store_replica_count();
             self.relocate_shards(&node);
             self.state.put_node(node);
         }
@@ -66,6 +71,31 @@ impl Controller {
         }
         for group in report.groups {
             self.apply_group_report(now, node_id, group);
+        }
+    }
+
+    /// Returns a node of another process that still reports from the address that `node` claims.
+    fn find_address_holder(&self, now: MonotonicTime, node: &NodeRecord) -> Option<NodeId> {
+        let map = self.state.get_map();
+        let is_running = |node: &NodeRecord| matches!(node.state, NodeState::Up | NodeState::Draining);
+        if map.nodes.get(&node.id).is_some_and(|own| is_running(own) && own.peer_address == node.peer_address) {
+            return None;
+        }
+        let max_silence = get_report_interval(map) * 5 / 2;
+        let is_reporting = |id| self.observations.nodes.get(id).is_none_or(|node| now - node.reported_at < max_silence);
+        let holders = map.nodes.values().filter(|other| {
+            other.id != node.id
+                && other.process_id != node.process_id
+                && other.get_process_address() == node.get_process_address()
+        });
+        holders.filter(|other| is_running(other)).find(|other| is_reporting(&other.id)).map(|other| other.id)
+    }
+
+    /// Keeps the full replica count from falling when nodes change their addresses or leave the map.
+    fn store_replica_count(&mut self) {
+        let count = get_full_replica_count(self.state.get_map()) as u8;
+        if count > self.state.get_map().replica_count {
+            self.state.put_record(Record::ReplicaCount(count));
         }
     }
 
@@ -121,6 +151,7 @@ impl Controller {
             let group_times = self.group_reports.values_mut().map(|(_, reported_at)| reported_at);
             node_times.chain(group_times).for_each(|reported_at| *reported_at = now.min(*reported_at + delay));
         }
+        self.store_replica_count();
         self.detect_node_failures(now);
         self.detect_group_failures(now);
     }

@@ -1,5 +1,6 @@
 //! Tests the controller and the agents together.
 
+mod addresses;
 mod admin;
 mod catalog;
 mod failure_domains;

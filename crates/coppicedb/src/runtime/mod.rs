@@ -11,6 +11,7 @@
 //! | `prefetch`, `prefetch-scan` | Several threads that wait for reads from the disk, while the data exceeds the page cache |
 //! | main | Accepts and balances connections, reloads credentials and handles signals |
 
+mod advertised_address;
 mod api_thread;
 mod backend;
 mod backup;
@@ -96,6 +97,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
 
     let shared = Arc::new(SharedState::new(shard_count, active_count, thread_count));
     let (peer_acceptor, transports) = PeerAcceptor::new(&addresses.advertise, cluster_key.as_ref(), shard_count);
+    let address_check = transports[0].create_address_check();
     let (failure_sender, mut failures) = mpsc::unbounded_channel();
     let mut threads = Vec::new();
     let mut connection_senders = Vec::new();
@@ -133,6 +135,8 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     }
 
     create_runtime()?.block_on(async {
+        advertised_address::check_address(&address_check, &addresses.advertise, advertised_address::STARTUP_TIMEOUT)
+            .await?;
         let first_shard = start_shards(threads).await?;
         tokio::spawn(peer_acceptor.accept_peers(listen_on_socket("--peer-listen", peer_socket)?)?);
         let acceptor = Acceptor::new(
@@ -163,6 +167,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
         }
         tokio::select! {
             result = serve_until_signal(acceptor, &shared) => result,
+            error = advertised_address::monitor_address(&address_check, &addresses.advertise) => Err(error),
             Some(error) = failures.recv() => {
                 Err(error).context("the node failed; started again, it recovers from its log or its peers")
             }

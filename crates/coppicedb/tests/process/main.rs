@@ -7,6 +7,7 @@ mod client;
 mod commands;
 mod connections;
 mod damage;
+mod duplicate_address;
 mod failure_domains;
 mod failures;
 mod gateway_only;

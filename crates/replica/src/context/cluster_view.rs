@@ -1,10 +1,17 @@
 //! What the control plane has told the replicas about the cluster. None of it is stored.
 
-use crate::identity::ReplicaId;
-use coppicedb_protocol::{ClusterMap, GroupId, NodeId};
+use crate::identity::{Configuration, ReplicaId};
+use coppicedb_protocol::{ClusterMap, GroupId, NodeId, NodeRecord};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+
+/// For each kind of failure domain, whether two nodes share one.
+const DOMAIN_PREDICATES: [fn(&NodeRecord, &NodeRecord) -> bool; 3] = [
+    |left, right| left.process_id == right.process_id,
+    |left, right| left.machine == right.machine,
+    |left, right| left.zone == right.zone,
+];
 
 /// Orders the voters of a group by how much each should lead. The least is the best.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,12 +42,32 @@ impl ClusterView {
         self.removed_nodes.contains(&id.get_node_id())
     }
 
-    /// Returns in how many of process, machine and zone the nodes of `ids` differ. An unknown node differs in all.
-    pub fn measure_distance(&self, ids: [ReplicaId; 2]) -> u8 {
-        let [Some(left), Some(right)] = ids.map(|id| self.map.nodes.get(&id.get_node_id())) else { return 3 };
-        u8::from(left.process_id != right.process_id)
-            + u8::from(left.machine != right.machine)
-            + u8::from(left.zone != right.zone)
+    /// Returns whether the nodes of `ids` share their process, machine and zone. An unknown node shares none.
+    fn compare_domains(&self, ids: [ReplicaId; 2]) -> [bool; 3] {
+        let [Some(left), Some(right)] = ids.map(|id| self.map.nodes.get(&id.get_node_id())) else { return [false; 3] };
+        DOMAIN_PREDICATES.map(|is_shared| is_shared(left, right))
+    }
+
+    /// Returns in how many of process, machine and zone the nodes of `ids` differ.
+    pub fn measure_distance(&self, ids: [ReplicaId; 2]) -> usize {
+        self.compare_domains(ids).into_iter().filter(|is_shared| !is_shared).count()
+    }
+
+    /// Returns whether `next` keeps a quorum after the loss of any one failure domain, for each kind of domain for
+    /// which `current` does. The voters that satisfy `is_lost` count in no quorum.
+    pub fn keeps_fault_tolerance(
+        &self,
+        current: &Configuration,
+        next: &Configuration,
+        is_lost: impl Fn(ReplicaId) -> bool,
+    ) -> bool {
+        let tolerates_loss = |configuration: &Configuration, level: usize| {
+            configuration.voters.iter().all(|&failed_id| {
+                configuration
+                    .has_quorum(|id| id != failed_id && !is_lost(id) && !self.compare_domains([id, failed_id])[level])
+            })
+        };
+        (0..DOMAIN_PREDICATES.len()).all(|level| !tolerates_loss(current, level) || tolerates_loss(next, level))
     }
 
     pub fn get_leader_rank(&self, group_id: GroupId, id: ReplicaId) -> LeaderRank {

@@ -1,7 +1,8 @@
 //! Moves a group's configuration towards its placement, one member at a time.
 //!
 //! Invariant: a new member is a committed learner that holds the entry which added it before it becomes a voter, and a
-//! working voter is removed only after its replacement is a voter. A leader never removes itself.
+//! working voter is removed only after its replacement is a voter. A leader never removes itself. A group that survives
+//! the loss of any one process, machine or zone still does after each change, unless its placement does not allow that.
 
 use coppicedb_protocol::NodeId;
 
@@ -11,12 +12,10 @@ use crate::identity::{Configuration, ReplicaId};
 use crate::log::Payload;
 use crate::replica::Core;
 
-/// Returns whether `surplus_id` is being exchanged for a voter of `placement`, or every node of a known placement hosts
-/// a voter.
+/// Returns whether `surplus_id` is one end of an exchange, or every node of a known placement hosts a voter.
 pub(super) fn has_replacement(configuration: &Configuration, placement: &[NodeId], surplus_id: ReplicaId) -> bool {
-    let exchange = configuration.exchange.filter(|exchange| exchange.outgoing == surplus_id);
     let has_voter = |&node_id: &NodeId| configuration.find_member(node_id).is_some_and(|id| configuration.is_voter(id));
-    exchange.is_some_and(|exchange| placement.contains(&exchange.incoming.get_node_id()))
+    configuration.exchange.is_some_and(|exchange| [exchange.outgoing, exchange.incoming].contains(&surplus_id))
         || (!placement.is_empty() && placement.iter().all(has_voter))
 }
 
@@ -47,11 +46,12 @@ impl Leadership {
         let is_incoming =
             |id| !current.is_voter(id) || current.exchange.is_some_and(|exchange| exchange.incoming == id);
 
-        let useless_members = self.members.iter().filter(|member| {
-            member.is_missing
-                || context.cluster.is_removed(member.id)
-                || (is_incoming(member.id) && is_surplus(member.id))
-        });
+        let is_lost =
+            |id| context.cluster.is_removed(id) || self.find_member(id).is_some_and(|member| member.is_missing);
+        let useless_members = self
+            .members
+            .iter()
+            .filter(|member| is_lost(member.id) || (is_incoming(member.id) && is_surplus(member.id)));
         let ready_learners = current.learners.iter().filter(|&&id| self.is_promotable(core, id));
         // With two moves under way, another choice can leave two voters on one machine.
         let promote_learner = |&id: &ReplicaId| {
@@ -67,12 +67,24 @@ impl Leadership {
             self.members.iter().filter(move |member| member.is_live == is_live && is_replaced(member.id))
         });
 
-        (useless_members.map(|member| current.clone().remove_member(member.id)))
+        let mut steps = (useless_members.map(|member| current.clone().remove_member(member.id)))
             .chain(outgoing_voter.filter(|&id| id != core.id).map(|id| current.clone().remove_member(id)))
             .chain(self.iterate_installed_replicas().map(|id| current.clone().add_learner(id)))
             .chain(ready_learners.map(promote_learner))
             .chain(surplus_voters.map(|member| current.clone().remove_member(member.id)))
             .map(|configuration| current.step_towards(configuration))
-            .find(|configuration| configuration.has_quorum(|id| self.is_live(core, id)))
+            .filter(|configuration| configuration.has_quorum(|id| self.is_live(core, id)));
+
+        let is_safe = |next: &Configuration| context.cluster.keeps_fault_tolerance(current, next, is_lost);
+        // Such a removal only waits for a leader transfer, or for the other voters to be live and intact.
+        let is_safe_removal_pending = || {
+            let ids = current.voters.iter().filter(|&&id| is_surplus(id) && has_replacement(current, placement, id));
+            ids.map(|&id| current.step_towards(current.clone().remove_member(id))).any(|next| is_safe(&next))
+        };
+        let first_step = steps.next()?;
+        if is_safe(&first_step) {
+            return Some(first_step);
+        }
+        steps.find(is_safe).or_else(|| (!is_safe_removal_pending()).then_some(first_step))
     }
 }

@@ -398,6 +398,8 @@ impl Replica {
             full_voters: select_voters(&|leadership, id| leadership.is_full(&self.core, context, id)),
             caught_up_voters: select_voters(&|leadership, id| leadership.is_caught_up(&self.core, id)),
             voters: voters.iter().map(|id| id.get_node_id()).collect(),
+            exchanged_voters: (configuration.exchange)
+                .map(|exchange| [exchange.outgoing, exchange.incoming].map(ReplicaId::get_node_id)),
             learners: configuration.learners.iter().map(|id| id.get_node_id()).collect(),
             last_index: raft.raft_log.last_index(),
             commit_index: raft.raft_log.committed,

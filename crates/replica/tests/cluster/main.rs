@@ -1,5 +1,6 @@
 //! Tests of several hosts on a simulated network and simulated disks.
 
+mod concurrent_moves;
 mod harness;
 mod member_health;
 mod random_faults;

@@ -2,6 +2,7 @@
 //!
 //! Invariant: events run in the order of their time and then of their creation, and all randomness comes from `rng`.
 
+mod configurations;
 mod machine;
 mod network;
 mod ownership;
@@ -19,6 +20,7 @@ use fastrand::Rng;
 use futures::channel::oneshot;
 use xxhash_rust::xxh3::Xxh3Default;
 
+use self::configurations::ConfigurationMonitor;
 pub(crate) use self::machine::{Machine, MachineIndex, Termination};
 use self::network::{Frame, Network};
 pub(crate) use self::process::Input;
@@ -64,6 +66,7 @@ pub(crate) struct World {
     last_id: u64,
     /// The highest term in which each data group has served.
     highest_terms: BTreeMap<GroupId, Term>,
+    configuration_monitor: ConfigurationMonitor,
     /// An event has completed a future that a task may be waiting for.
     has_wakeup: bool,
     failure: Option<String>,
@@ -86,6 +89,7 @@ impl World {
             events: BTreeMap::new(),
             last_id: 0,
             highest_terms: BTreeMap::new(),
+            configuration_monitor: ConfigurationMonitor::default(),
             has_wakeup: false,
             failure: None,
             digest: Xxh3Default::new(),

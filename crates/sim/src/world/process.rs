@@ -327,6 +327,9 @@ impl World {
             let highest_term = self.highest_terms.entry(group_id).or_default();
             *highest_term = term.max(*highest_term);
         }
+        if let Err(error) = self.configuration_monitor.check_node(thread.shard.get_node()) {
+            self.failure.get_or_insert(format!("at time={:?}: {error}", self.now));
+        }
         self.has_wakeup |= !output.responses.is_empty() || !output.admin_responses.is_empty();
         // A send fails only if its task has stopped waiting.
         for (token, result) in output.responses {

@@ -1,0 +1,73 @@
+//! Several moves in one group, whose ends share machines.
+
+use crate::harness::{Cluster, GROUP, SECOND};
+use coppicedb_protocol::{ClusterMap, NodeRecord};
+use coppicedb_replica::ReplicaConfig;
+
+const NODE_COUNT: usize = 6;
+const MACHINE_COUNT: usize = 3;
+
+/// Returns a cluster in which node `index` is on machine `index % MACHINE_COUNT`.
+fn create_cluster() -> Cluster {
+    let mut cluster = Cluster::with_group(NODE_COUNT, ReplicaConfig::default());
+    let mut map = ClusterMap::default();
+    for (index, node) in cluster.machines.iter().enumerate() {
+        let record = NodeRecord { machine: (index % MACHINE_COUNT).to_string(), ..NodeRecord::from_id(node.node_id) };
+        map.nodes.insert(node.node_id, record);
+    }
+    (0..NODE_COUNT).for_each(|index| cluster.get_host(index).set_locations(map.clone().into()));
+    cluster
+}
+
+/// Asserts that the leader's configuration has a quorum without any one machine.
+fn assert_fault_tolerance(cluster: &Cluster) {
+    let Some(status) = cluster.find_leader(GROUP).and_then(|index| cluster.get_status(index, GROUP)) else { return };
+    let get_machine = |id| cluster.machines.iter().position(|node| node.node_id == id).unwrap() % MACHINE_COUNT;
+    for excluded_id in status.exchanged_voters.map_or([None; 2], |ids| ids.map(Some)) {
+        let voters = status.voters.iter().filter(|&&id| Some(id) != excluded_id);
+        for machine in 0..MACHINE_COUNT {
+            let remaining_count = voters.clone().filter(|&&id| get_machine(id) != machine).count();
+            assert!(2 * remaining_count > voters.clone().count(), "machine={machine}, status={status:?}");
+        }
+    }
+}
+
+#[test]
+fn test_group_tolerates_the_loss_of_any_machine_while_several_replicas_move() {
+    for placement in [vec![3, 4, 5], vec![4, 3, 2], vec![5, 1, 3], vec![0, 4, 5]] {
+        let mut cluster = create_cluster();
+        cluster.set_placement(GROUP, placement);
+        cluster.wait_until(|cluster| {
+            assert_fault_tolerance(cluster);
+            cluster.is_converged()
+        });
+        cluster.verify_groups();
+    }
+}
+
+#[test]
+fn test_group_tolerates_the_loss_of_any_machine_while_its_placement_changes_at_random() {
+    let mut cluster = create_cluster();
+    for _ in 0..150 {
+        let mut placement: Vec<_> =
+            (0..MACHINE_COUNT).map(|machine| machine + MACHINE_COUNT * cluster.rng.usize(..2)).collect();
+        cluster.rng.shuffle(&mut placement);
+        cluster.set_placement(GROUP, placement);
+        let must_converge = cluster.rng.u8(..4) == 0;
+        let timeout = if must_converge { 60 * SECOND } else { SECOND.mul_f64(cluster.rng.f64()) };
+        let elapsed = cluster.run_until(timeout, |cluster| {
+            assert_fault_tolerance(cluster);
+            cluster.is_converged()
+        });
+        assert!(elapsed.is_some() || !must_converge, "placements={:?}", cluster.placements);
+    }
+}
+
+#[test]
+fn test_group_reaches_a_placement_on_fewer_machines() {
+    let mut cluster = create_cluster();
+    for placement in [vec![3, 0, 1], vec![4, 1, 5], vec![2, 3, 4]] {
+        cluster.set_placement(GROUP, placement);
+        cluster.wait_for_convergence();
+    }
+}
