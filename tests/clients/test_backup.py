@@ -110,6 +110,13 @@ def test_import_reads_a_file_that_an_editor_saved(fixture):
     assert fixture.scan_items("edited") == items
 
 
+def test_import_reads_an_item_whose_numbers_have_no_exponent(fixture):
+    """An export writes each of these numbers of 2 bytes as 122 characters."""
+    values = [{"N": "0." + "0" * 119 + "1"}] * 80_000
+    fixture.import_export("long", format_lines([build_item("a", 1) | {"values": {"L": values}}]), 1)
+    assert len(fixture.scan_items("long")[0]["values"]["L"]) == len(values)
+
+
 def test_invalid_export_creates_no_table(fixture):
     text = format_lines([build_item("a", 1)])
     for name, arguments, expected_message in [

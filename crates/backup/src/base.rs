@@ -3,13 +3,14 @@
 
 use crate::block::{Block, RangeBlock};
 use crate::cluster::{call_archive, call_group, create_response_error, list_data_groups};
+use crate::loading::parse_job_id;
 use crate::manifest::{Base, ObjectNames};
 use crate::task::{Task, retry_task};
 use crate::{Archive, Host, Location, Result};
 use coppicedb_model::{Key, KeyRange, TableId};
 use coppicedb_protocol::{
     ArchiveRequest, ArchiveResponse, BasePage, ClusterMap, GroupId, GroupRequest, GroupResponse, InspectionRequest,
-    Timestamp, encode, encode_into,
+    TableRecord, Timestamp, encode, encode_into,
 };
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -101,16 +102,22 @@ async fn plan_ranges(
     Ok(ranges)
 }
 
-/// Scans the users' tables of `map`. The manifest of `names` must not have been started.
+/// Returns the users' tables, and those that a job is loading for them.
+fn iterate_scanned_tables(map: &ClusterMap) -> impl Iterator<Item = &Arc<TableRecord>> {
+    let hidden_tables = map.tables.values().filter(|table| parse_job_id(table).is_some() && !table.is_deleting);
+    map.iterate_user_tables().chain(hidden_tables)
+}
+
+/// Scans the tables of `map`. The manifest of `names` must not have been started.
 pub(crate) async fn scan_base(
     host: &impl Host,
     location: Location,
     names: ObjectNames,
     epoch: TableId,
     map: Arc<ClusterMap>,
+    started_unix_seconds: u64,
 ) -> Result<Base> {
-    let started_unix_seconds = host.read_wall_clock().as_secs();
-    let mut table_ids = map.iterate_user_tables().map(|table| table.id).collect();
+    let mut table_ids = iterate_scanned_tables(&map).map(|table| table.id).collect();
     let scan_group = async |(group_id, ranges): (GroupId, Vec<KeyRange>)| {
         let mut results: Vec<ScanResult> = Vec::new();
         for range in ranges {

@@ -5,7 +5,7 @@ use coppicedb_model::{KeyAttribute, KeySchema, KeyType};
 use coppicedb_protocol::{
     ArchiveRequest, ArchiveResponse, CallIdentity, CatalogRequest, CatalogResponse, ClientError, ClientRequest,
     ClientResponse, ClusterMap, GroupError, GroupId, GroupRequest, GroupResponse, JobRequest, JobResponse, TableRecord,
-    TableSettings,
+    TableSettings, Timestamp,
 };
 use std::{sync::Arc, time::Duration};
 
@@ -79,7 +79,7 @@ pub(crate) async fn call_archive(
     }
 }
 
-pub(crate) async fn call_catalog(
+async fn call_catalog(
     host: &impl Host,
     create_request: impl Fn(CallIdentity) -> CatalogRequest,
 ) -> Result<CatalogResponse> {
@@ -125,6 +125,22 @@ pub(crate) async fn create_system_table(host: &impl Host, name: &str) -> Result<
 
 pub(crate) async fn delete_table(host: &impl Host, name: &str) -> Result<()> {
     call_catalog(host, |call| CatalogRequest::Delete { name: name.into(), call }).await.map(drop)
+}
+
+/// Returns a map with every change of the catalog that was acknowledged before the call.
+pub(crate) async fn fetch_current_map(host: &impl Host) -> Result<Arc<ClusterMap>> {
+    match call_archive(host, Some(GroupId::CONTROLLER), ArchiveRequest::Ping).await? {
+        Some(ArchiveResponse::Done { map_version }) => wait_for_map(host, |map| map.version >= map_version).await,
+        _ => Err(create_response_error()),
+    }
+}
+
+/// Returns the node's hybrid clock.
+pub(crate) async fn read_timestamp(host: &impl Host) -> Result<Timestamp> {
+    match execute_call(host, |_| ClientRequest::Job(Box::new(JobRequest::ReadClock))).await? {
+        ClientResponse::Job(JobResponse::Clock(timestamp)) => Ok(timestamp),
+        _ => Err(create_response_error()),
+    }
 }
 
 pub(crate) async fn wait_for_map(host: &impl Host, condition: impl Fn(&ClusterMap) -> bool) -> Result<Arc<ClusterMap>> {

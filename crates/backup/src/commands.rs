@@ -1,23 +1,29 @@
 //! An operator's requests, which any node executes. Their JSON forms are part of the admin API.
 
-use crate::cluster::{create_system_table, delete_table, fetch_table, list_data_groups, wait_for_map};
+use crate::backup_state::{BACKUP_STATE_NAME, Backup, SETTINGS_STATE_NAME, Settings};
+use crate::cluster::{create_system_table, delete_table, fetch_table, list_data_groups, read_timestamp, wait_for_map};
 use crate::dynamodb_format::list_data_files;
+use crate::gaps::{Gap, GapCause};
+use crate::history::{create_marker, list_own_markers, list_peer_addresses};
 use crate::job::{JOB_STATE_NAME, Job, JobKind};
-use crate::loading::NewTable;
-use crate::manifest::{MARKER_DIRECTORY, Manifest, find_point};
+use crate::loading::{NewTable, create_existence_error};
+use crate::manifest::{Manifest, find_point};
 use crate::replay::ArchivedPoint;
-use crate::rounds::{BACKUP_STATE_NAME, Backup};
-use crate::state::{StoredState, find_state_table, open_state_table};
+use crate::state::{StoredState, load_state, open_state_table};
 use crate::task::{Task, run_task};
-use crate::{Archive, BackupError, Host, Location, Result};
+use crate::{BackupError, Host, Location, Result};
 use coppicedb_model::{KeySchema, TableId};
 use coppicedb_protocol::{BACKUP_TABLE_NAME, TableSettings, Timestamp, is_valid_table_name};
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use std::ops::RangeInclusive;
+use std::time::Duration;
 
-/// Each try fails on a node that is slower than a round.
+/// A try fails if another command, or the last round of a stopped backup, changes the state meanwhile.
 const MAX_START_TRY_COUNT: u32 = 3;
+/// A backup that advances is less than half of this behind.
+const STALL_AGE: Duration = Duration::from_secs(15);
+/// The names of more tables would not fit the job's state.
+const MAX_OMITTED_NAME_COUNT: usize = 100;
 const DEFAULT_RETENTION_SECONDS: u64 = 7 * 24 * 3_600;
 
 /// In JSON, `operation` holds the variant's name in snake case. Times are Unix seconds.
@@ -80,9 +86,11 @@ pub struct BackupStatus {
     pub latest_restorable_time: Option<u64>,
     /// The latest ranges of seconds between those two times that are not restorable.
     #[serde(default)]
-    pub gaps: Vec<RangeInclusive<u64>>,
+    pub gaps: Vec<Gap>,
     /// Why `latest_restorable_time` is not advancing.
     pub problem: Option<String>,
+    /// Why the objects before the retention period are not being deleted.
+    pub deletion_problem: Option<String>,
 }
 
 /// The state of the latest job.
@@ -96,8 +104,11 @@ pub struct JobStatus {
     pub timestamp: Option<Timestamp>,
     /// The number of tables that the job creates.
     pub table_count: u64,
-    /// The tables that existed at `time` and are not restored, because no scan of the backup had read them yet.
+    /// The first of the tables that existed at `time` and are not restored, because no scan of the backup had read them.
     pub omitted_tables: Vec<String>,
+    /// The number of all such tables.
+    #[serde(default)]
+    pub omitted_table_count: u64,
     /// The directory of an export, below its destination.
     pub directory: Option<String>,
     pub phase: String,
@@ -117,7 +128,9 @@ pub async fn execute_request(host: &impl Host, request: Request) -> Result<Respo
                     return describe_backup(host).await;
                 }
             }
-            return Err(BackupError::Transient("the backup's state changed during each try; use another node".into()));
+            return Err(BackupError::Transient(
+                "the backup's state changed during each try; repeat the command".into(),
+            ));
         }
         Request::BackupStop => {
             if let Some(table) = fetch_table(host, BACKUP_TABLE_NAME).await? {
@@ -127,7 +140,11 @@ pub async fn execute_request(host: &impl Host, request: Request) -> Result<Respo
             return describe_backup(host).await;
         }
         Request::BackupStatus => return describe_backup(host).await,
-        Request::JobStatus => return Ok(Response::Job(load_job(host).await?.value.status)),
+        Request::JobStatus => {
+            // A read-only key may ask, so this creates no table.
+            let job: Job = load_state(host, JOB_STATE_NAME).await?;
+            return Ok(Response::Job(job.status));
+        }
         Request::Restore { source, time, table_suffix } => {
             let (point, manifest) = select_point(host, source, time).await?;
             let (_, uncovered_tables) = manifest.list_tables(point.point);
@@ -146,69 +163,82 @@ pub async fn execute_request(host: &impl Host, request: Request) -> Result<Respo
 }
 
 async fn load_backup(host: &impl Host) -> Result<Option<Backup>> {
-    match find_state_table(host) {
-        Some(table_id) => Ok(StoredState::load(host, table_id, BACKUP_STATE_NAME).await?.value),
-        None => Ok(None),
+    let mut backup: Option<Backup> = load_state(host, BACKUP_STATE_NAME).await?;
+    if let Some(backup) = &mut backup {
+        backup.load_settings(host).await?;
     }
+    Ok(backup)
 }
 
-async fn load_job(host: &impl Host) -> Result<StoredState<Job>> {
-    StoredState::load(host, open_state_table(host).await?, JOB_STATE_NAME).await
+/// Explains a backup that is behind at `now` although no round has failed. A coordinator that hangs, or that cannot save
+/// its state, reports nothing itself.
+fn explain_stall(backup: &Backup, now: Timestamp) -> Option<String> {
+    let measure_stall = |timestamp: Timestamp| {
+        Some(Duration::from_nanos(now.0.saturating_sub(timestamp.0))).filter(|age| *age > STALL_AGE)
+    };
+    if let Some(age) = backup.round_timestamp.and_then(measure_stall) {
+        let causes = "the destination or a group is slow or blocked, or a disk is full";
+        return Some(format!("no round has ended for seconds={}; {causes}", age.as_secs()));
+    }
+    if backup.has_dropped_changes {
+        return Some(format!("{}, and the new scan of the tables has not ended", GapCause::DroppedChanges));
+    }
+    let age = measure_stall(backup.latest_point?.timestamp)?;
+    Some(format!("it is behind by seconds={}; a transaction is in doubt, or the uploads are slow", age.as_secs()))
 }
 
 async fn describe_backup(host: &impl Host) -> Result<Response> {
     let Some(backup) = load_backup(host).await? else { return Ok(Response::Backup(BackupStatus::default())) };
+    let is_running = backup.is_running(&host.get_map());
+    let stall = explain_stall(&backup, read_timestamp(host).await?).filter(|_| is_running);
     let earliest_restorable_time = backup.bases.first().map(|base| base.first_unix_seconds);
     Ok(Response::Backup(BackupStatus {
-        is_running: backup.is_running(&host.get_map()),
+        is_running,
         earliest_restorable_time,
         latest_restorable_time: backup.latest_point.map(|point| point.unix_seconds),
-        gaps: backup.gaps.into_iter().filter(|gap| Some(*gap.start()) > earliest_restorable_time).collect(),
+        gaps: backup.gaps.into_iter().filter(|gap| Some(gap.start) > earliest_restorable_time).collect(),
         destination: Some(backup.destination.url),
         retention_seconds: Some(backup.retention_seconds),
-        problem: backup.problem,
+        problem: backup.problem.or(stall),
+        deletion_problem: backup.deletion_problem,
     }))
 }
 
 /// Starting a running backup again changes its retention and its credentials. Returns false if the state has changed
-/// meanwhile, as it does with every round.
+/// meanwhile.
 async fn try_start_backup(host: &impl Host, destination: Location, retention_seconds: Option<u64>) -> Result<bool> {
     let archive = host.open_archive(&destination)?;
+    list_own_markers(host, &archive, &destination.url).await?;
     let map = host.get_map();
-    let cluster_name = format!("{:016x}", map.cluster_id);
-    if archive.list_objects(MARKER_DIRECTORY).await?.iter().any(|marker| !marker.name.contains(&cluster_name)) {
-        let message = format!("{} holds the backup of another cluster; choose another destination", destination.url);
-        return Err(BackupError::Permanent(message));
+    let table_id = open_state_table(host).await?;
+    let mut settings = StoredState::<Option<Settings>>::load(host, table_id, SETTINGS_STATE_NAME).await?;
+    let mut state = StoredState::<Option<Backup>>::load(host, table_id, BACKUP_STATE_NAME).await?;
+    if let Some(backup) = &mut state.value {
+        backup.load_settings(host).await?;
     }
-    let mut state = StoredState::<Option<Backup>>::load(host, open_state_table(host).await?, BACKUP_STATE_NAME).await?;
     let epoch = fetch_table(host, BACKUP_TABLE_NAME).await?.filter(|table| !table.is_deleting).map(|table| table.id);
     let previous = state.value.as_ref().filter(|backup| backup.destination.url == destination.url);
     let retention_seconds =
         retention_seconds.or(previous.map(|backup| backup.retention_seconds)).unwrap_or(DEFAULT_RETENTION_SECONDS);
-    if let Some(backup) = state.value.as_mut().filter(|backup| Some(backup.epoch) == epoch) {
+    if let Some(backup) = state.value.as_ref().filter(|backup| Some(backup.epoch) == epoch) {
         if backup.destination.url != destination.url {
             let message = format!("a backup to {} is running; stop it first", backup.destination.url);
             return Err(BackupError::Permanent(message));
         }
-        backup.destination = destination;
-        backup.retention_seconds = retention_seconds;
-        return state.try_save(host).await;
+        let start_id = host.generate_id();
+        settings.value = Some(Settings { epoch: backup.epoch, start_id, destination, retention_seconds });
+        return settings.try_save(host).await;
     }
-    let previous_epoch = state.value.as_ref().map_or(0, |backup| backup.epoch.0);
     let backup = state.value.insert(Backup {
-        name: format!("{cluster_name}-{previous_epoch:08x}-{:016x}", host.generate_id()),
-        epoch: TableId::default(),
+        name: create_marker(host, &archive, &destination.url).await?,
         destination,
         retention_seconds,
-        manifest_name: None,
-        bases: Vec::new(),
-        latest_point: None,
-        gaps: Vec::new(),
-        problem: None,
+        peer_addresses: list_peer_addresses(host),
+        first_logged_table_id: Some(TableId::default()),
+        round_timestamp: Some(read_timestamp(host).await?),
+        ..Backup::default()
     });
-    let marker_name = backup.get_names(0).get_marker_name();
-    archive.put_object(&marker_name, "CoppiceDB backup\n".into()).await?;
-    let probe = Task::Probe(marker_name);
+    let probe = Task::Probe(backup.get_names(0).get_marker_name());
     let probes = list_data_groups(&map).into_iter().map(|id| run_task::<()>(host, &backup.destination, id, &probe));
     try_join_all(probes).await.map_err(|error| match error {
         BackupError::Permanent(message) => {
@@ -246,7 +276,7 @@ async fn plan_export(
 }
 
 async fn start_job(host: &impl Host, kind: JobKind, omitted_tables: Vec<String>) -> Result<JobStatus> {
-    let mut state = load_job(host).await?;
+    let mut state = StoredState::<Job>::load(host, open_state_table(host).await?, JOB_STATE_NAME).await?;
     if state.value.kind.is_some() {
         return Err(BackupError::Transient("another restore, import or export is running".into()));
     }
@@ -257,7 +287,7 @@ async fn start_job(host: &impl Host, kind: JobKind, omitted_tables: Vec<String>)
             return Err(BackupError::Permanent(message));
         }
         if fetch_table(host, &table.name).await?.is_some() {
-            return Err(table.create_existence_error());
+            return Err(create_existence_error(&table.name));
         }
     }
     let (point, directory) = match &kind {
@@ -270,11 +300,15 @@ async fn start_job(host: &impl Host, kind: JobKind, omitted_tables: Vec<String>)
         time: point.map(|point| point.unix_seconds),
         timestamp: point.map(|point| point.timestamp),
         table_count: tables.len() as u64,
-        omitted_tables,
+        omitted_table_count: omitted_tables.len() as u64,
+        omitted_tables: omitted_tables.into_iter().take(MAX_OMITTED_NAME_COUNT).collect(),
         directory,
         phase: "starting".into(),
         ..JobStatus::default()
     };
+    if let Some(point) = kind.get_point() {
+        point.write_lease(host).await?;
+    }
     state.value = Job { kind: Some(kind), status, ..Job::default() };
     state.save(host).await?;
     Ok(state.value.status)

@@ -1,8 +1,9 @@
 //! Runs the coordinators on the node that leads the controller, and the workers on every node.
 
+use crate::backup_state::BACKUP_STATE_NAME;
 use crate::job::{JOB_STATE_NAME, run_job};
 use crate::points::{Samples, collect_samples};
-use crate::rounds::{BACKUP_STATE_NAME, run_rounds};
+use crate::rounds::run_rounds;
 use crate::state::{StoredState, find_state_table};
 use crate::task::run_workers;
 use crate::{Host, Result};

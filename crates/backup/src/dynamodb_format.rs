@@ -14,8 +14,8 @@ const SUMMARY_NAME: &str = "manifest-summary.json";
 const FILE_LIST_NAME: &str = "manifest-files.json";
 const OUTPUT_FORMAT: &str = "DYNAMODB_JSON";
 const EXPORT_TYPE: &str = "FULL_EXPORT";
-/// An item of 400 KB needs less, however it is escaped.
-const MAX_LINE_BYTES: usize = 8 << 20;
+/// An item of 400 KB needs less: in a set, a number of 2 bytes can have 135 characters, since it has no exponent.
+const MAX_LINE_BYTES: usize = 32 << 20;
 /// Compressed bytes that are decoded at once. They expand to at most about a thousand times as many.
 const DECODING_STEP_BYTES: usize = 4 << 10;
 
@@ -177,7 +177,8 @@ struct FileDecoder {
 impl FileDecoder {
     /// Consumes input until it has about `batch_bytes` of text, and returns the items in key order.
     fn decode_batch(&mut self, batch_bytes: usize) -> Result<Vec<(Key, Item)>, String> {
-        while !self.input.is_empty() && self.gzip.get_ref().len() < batch_bytes.max(MAX_LINE_BYTES) {
+        let max_bytes = self.gzip.get_ref().len() + batch_bytes;
+        while !self.input.is_empty() && self.gzip.get_ref().len() < max_bytes {
             let step = self.input.split_to(self.input.len().min(DECODING_STEP_BYTES));
             self.digest.update(&step);
             self.gzip.write_all(&step).map_err(|error| error.to_string())?;

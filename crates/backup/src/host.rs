@@ -1,7 +1,7 @@
 //! What this crate needs from the node that it runs in.
 
 use bytes::Bytes;
-use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, NodeId};
+use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, NodeId, PeerAddress};
 use serde::{Deserialize, Serialize};
 use std::{fmt, ops::Range, sync::Arc, time::Duration};
 
@@ -20,7 +20,7 @@ pub enum BackupError {
 }
 
 /// A directory of objects.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Location {
     /// `file:///PATH` or `s3://BUCKET/PREFIX`.
     pub url: String,
@@ -63,7 +63,12 @@ pub trait Archive {
     fn get_object(&self, name: &str, range: Option<Range<u64>>) -> impl Future<Output = Result<Bytes>>;
 
     /// Returns the objects below `directory` at any depth, in any order.
-    fn list_objects(&self, directory: &str) -> impl Future<Output = Result<Vec<ObjectInfo>>>;
+    fn list_objects(&self, directory: &str) -> impl Future<Output = Result<Vec<ObjectInfo>>> {
+        self.list_objects_after(directory, "")
+    }
+
+    /// Like [`Self::list_objects`], for the names that are greater than `after`.
+    fn list_objects_after(&self, directory: &str, after: &str) -> impl Future<Output = Result<Vec<ObjectInfo>>>;
 
     /// Deletes an object if it exists.
     fn delete_object(&self, name: &str) -> impl Future<Output = Result<()>>;
@@ -106,6 +111,9 @@ pub trait Host {
     /// Returns the id of the node.
     fn get_node_id(&self) -> NodeId;
 
+    /// Returns the address that the node's process advertises now, which its map may not have yet.
+    fn get_peer_address(&self) -> PeerAddress;
+
     /// Returns the node's copy of the cluster map.
     fn get_map(&self) -> Arc<ClusterMap>;
 
@@ -117,6 +125,12 @@ pub trait Host {
 
     /// Returns the wall clock's time since the Unix epoch.
     fn read_wall_clock(&self) -> Duration;
+
+    /// Returns the time since some moment before the node started. It is never set.
+    fn read_monotonic_clock(&self) -> Duration;
+
+    /// Returns the Unix seconds of up to two other machines' wall clocks, or `None` if there are some and none answers.
+    fn fetch_other_clocks(&self) -> impl Future<Output = Option<Vec<u64>>>;
 
     /// Returns a Unix time that has passed even if one machine's wall clock is wrong, or `None` if none is known.
     fn fetch_agreed_unix_seconds(&self) -> impl Future<Output = Option<u64>>;

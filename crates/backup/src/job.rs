@@ -4,6 +4,7 @@
 use crate::block::delete_objects;
 use crate::cluster::{delete_table, list_data_groups};
 use crate::dynamodb_format::{DataFile, ImportFileTask, list_data_files, write_manifests};
+use crate::lease::RENEWAL_INTERVAL;
 use crate::loading::{NewTable, parse_job_id, publish_tables, spread_table};
 use crate::manifest::Manifest;
 use crate::replay::{ArchivedPoint, MergeTask, Sink};
@@ -11,7 +12,7 @@ use crate::state::StoredState;
 use crate::task::{Task, run_tasks};
 use crate::{BackupError, Host, JobStatus, Location, Result};
 use coppicedb_model::TableId;
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, OptionFuture, select};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{cell::RefCell, collections::BTreeMap, pin::pin, time::Duration};
 
@@ -66,6 +67,14 @@ impl Progress {
 }
 
 impl JobKind {
+    /// Returns the point of a backup that the job reads.
+    pub fn get_point(&self) -> Option<&ArchivedPoint> {
+        match self {
+            Self::Restore { point, .. } | Self::Export { point, .. } => Some(point),
+            Self::Import { .. } => None,
+        }
+    }
+
     /// Returns the tables that the job creates, with their ids in the archive.
     pub async fn list_new_tables(&self, host: &impl Host) -> Result<Vec<(TableId, NewTable)>> {
         Ok(match self {
@@ -169,7 +178,15 @@ pub(crate) async fn run_job(host: &impl Host, mut state: StoredState<Job>) -> Re
         }
         return Ok(());
     };
-    let result = complete_job(host, &mut state, &kind).await;
+    let renew_lease = async {
+        loop {
+            if let Some(Err(error)) = OptionFuture::from(kind.get_point().map(|point| point.write_lease(host))).await {
+                tracing::warn!(%error, "the job's lease on its backup is not renewed");
+            }
+            host.sleep(RENEWAL_INTERVAL).await;
+        }
+    };
+    let result = select(pin!(complete_job(host, &mut state, &kind)), pin!(renew_lease)).await.factor_first().0;
     state.value.failure_count += 1;
     if matches!(result, Err(BackupError::Transient(_))) && state.value.failure_count < MAX_FAILURE_COUNT {
         return state.save(host).await;
@@ -178,10 +195,8 @@ pub(crate) async fn run_job(host: &impl Host, mut state: StoredState<Job>) -> Re
     state.value.status.is_finished = true;
     state.value.status.error = result.err().map(|error| error.to_string());
     state.save(host).await?;
-    match kind {
-        JobKind::Restore { point, .. } | JobKind::Export { point, .. } => {
-            delete_objects(&host.open_archive(&point.source)?, &point.temporary_directory, |_| true).await
-        }
-        JobKind::Import { .. } => Ok(()),
-    }
+    let Some(point) = kind.get_point() else { return Ok(()) };
+    let archive = host.open_archive(&point.source)?;
+    point.delete_leases(&archive).await?;
+    delete_objects(&archive, &point.temporary_directory, |_| true).await
 }

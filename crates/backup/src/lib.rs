@@ -3,17 +3,23 @@
 //! One node, the *coordinator*, divides the work into idempotent tasks, which the leaders' nodes execute in parallel.
 //! Everything reaches the cluster, the clock and the object store through [`Host`], so the simulator runs this code.
 
+mod backup_state;
 mod base;
 mod block;
+mod clock;
 mod cluster;
 mod commands;
 mod coordinator;
 mod dynamodb_format;
+mod gaps;
+mod history;
 mod host;
 mod job;
+mod lease;
 mod loading;
 mod manifest;
 mod parts;
+mod point_log;
 mod points;
 mod replay;
 mod retention;
@@ -26,5 +32,6 @@ mod unix_time;
 
 pub use commands::{BackupStatus, JobStatus, Request, Response, execute_request};
 pub use coordinator::run_node;
+pub use gaps::{Gap, GapCause};
 pub use host::{Archive, BackupConfig, BackupError, Host, Location, ObjectInfo, Result, S3Access};
 pub use unix_time::{format_unix_time, parse_unix_time};

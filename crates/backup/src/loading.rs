@@ -2,15 +2,14 @@
 
 use crate::block::divide_into_batches;
 use crate::cluster::{
-    call_archive, call_catalog, create_response_error, create_table, fetch_table, list_data_groups, wait_for_map,
+    call_archive, create_response_error, create_table, fetch_current_map, list_data_groups, wait_for_map,
 };
 use crate::{BackupError, Host, Result};
 use coppicedb_model::{Item, Key, KeyPosition, KeyRange, KeySchema, TableId};
-use coppicedb_protocol::{
-    ArchiveRequest, ArchiveResponse, CatalogRequest, CatalogResponse, TableChange, TableRecord, TableSettings,
-};
+use coppicedb_protocol::{ArchiveRequest, ArchiveResponse, GroupId, TablePublication, TableRecord, TableSettings};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 const HIDDEN_NAME_PREFIX: &str = "system:load:";
 /// The chunks that one task has in flight.
@@ -31,13 +30,13 @@ pub(crate) fn parse_job_id(table: &TableRecord) -> Option<u64> {
     table.name.strip_prefix(HIDDEN_NAME_PREFIX)?.split(':').next()?.parse().ok()
 }
 
+pub(crate) fn create_existence_error(name: &str) -> BackupError {
+    BackupError::Permanent(format!("the table {name} exists, and is never overwritten; choose another name"))
+}
+
 impl NewTable {
     fn get_hidden_name(&self, job_id: u64) -> String {
         format!("{HIDDEN_NAME_PREFIX}{job_id}:{}", self.name)
-    }
-
-    pub fn create_existence_error(&self) -> BackupError {
-        BackupError::Permanent(format!("the table {} exists, and is never overwritten; choose another name", self.name))
     }
 
     /// Creates the table under its hidden name, without the settings that would disturb the job.
@@ -47,18 +46,12 @@ impl NewTable {
         Ok(create_table(host, &self.get_hidden_name(job_id), &self.key_schema, &settings).await?.id)
     }
 
-    async fn rename_hidden(&self, host: &impl Host, job_id: u64) -> Result<()> {
-        let protection = TableChange::SetDeletionProtection(self.settings.is_deletion_protected);
-        let mut changes = vec![TableChange::Rename(self.name.clone()), protection];
-        if let Some(attribute_name) = self.settings.time_to_live_attribute.clone() {
-            changes.push(TableChange::SetTimeToLive { attribute_name, is_enabled: true });
-        }
-        let name = self.get_hidden_name(job_id);
-        match call_catalog(host, |call| CatalogRequest::Update { name: name.clone(), changes: changes.clone(), call })
-            .await?
-        {
-            CatalogResponse::InUse => Err(self.create_existence_error()),
-            _ => Ok(()),
+    fn build_publication(&self, table_id: TableId) -> TablePublication {
+        TablePublication {
+            table_id,
+            name: self.name.clone(),
+            is_deletion_protected: self.settings.is_deletion_protected,
+            time_to_live_attribute: self.settings.time_to_live_attribute.clone(),
         }
     }
 }
@@ -101,17 +94,20 @@ pub(crate) async fn load_items(host: &impl Host, items: impl IntoIterator<Item =
     stream::iter(chunks).map(load_chunk).buffer_unordered(CHUNK_CONCURRENCY).try_collect().await
 }
 
-/// Gives complete tables their names. Every group first refuses further chunks, since a delayed one would overwrite a
-/// client's write.
+/// Gives all complete tables their names, or none. Every group first refuses further chunks, since a delayed one would
+/// overwrite a client's write.
 pub(crate) async fn publish_tables(host: &impl Host, job_id: u64, tables: &[NewTable]) -> Result<()> {
-    let mut table_ids = Vec::new();
-    for table in tables {
-        table_ids.extend(fetch_table(host, &table.get_hidden_name(job_id)).await?.map(|table| table.id));
-    }
+    let map = fetch_current_map(host).await?;
+    let ids_by_name: BTreeMap<&str, TableId> = map.tables.values().map(|table| (&*table.name, table.id)).collect();
+    let build_publication =
+        |table: &NewTable| Some(table.build_publication(*ids_by_name.get(&*table.get_hidden_name(job_id))?));
+    // An earlier coordinator has published the others.
+    let publications: Vec<_> = tables.iter().filter_map(build_publication).collect();
+    let table_ids: Vec<_> = publications.iter().map(|publication| publication.table_id).collect();
     let finish_load =
         async |group_id| match call_archive(host, Some(group_id), ArchiveRequest::FinishLoad(table_ids.clone())).await?
         {
-            Some(ArchiveResponse::LoadFinished { map_version }) => Ok(map_version),
+            Some(ArchiveResponse::Done { map_version }) => Ok(map_version),
             _ => Err(create_response_error()),
         };
     loop {
@@ -122,8 +118,11 @@ pub(crate) async fn publish_tables(host: &impl Host, job_id: u64, tables: &[NewT
             break;
         }
     }
-    for table in tables {
-        table.rename_hidden(host, job_id).await?;
+    let created_unix_ms = host.read_wall_clock().as_millis() as u64;
+    let request = ArchiveRequest::Publish { tables: publications, created_unix_ms };
+    match call_archive(host, Some(GroupId::CONTROLLER), request).await? {
+        Some(ArchiveResponse::Done { .. }) => Ok(()),
+        Some(ArchiveResponse::NameInUse(name)) => Err(create_existence_error(&name)),
+        _ => Err(create_response_error()),
     }
-    Ok(())
 }

@@ -4,6 +4,7 @@
 //! timestamp is at or below one of its points.
 
 use crate::block::{Block, create_damage_error};
+use crate::points::{Sample, is_same_table};
 use crate::{Archive, BackupError, Host, ObjectInfo, Result, format_unix_time};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{GroupId, LogPosition, TableRecord, Timestamp, decode, encode_into};
@@ -16,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 /// Covers every object of an archive.
 const FORMAT_VERSION: u8 = 1;
 pub(crate) const MARKER_DIRECTORY: &str = "backups";
-const MANIFEST_DIRECTORY: &str = "manifests";
+pub(crate) const MANIFEST_DIRECTORY: &str = "manifests";
 const DATA_DIRECTORY: &str = "data";
 const MANIFEST_READ_CONCURRENCY: usize = 64;
 
@@ -44,12 +45,21 @@ impl ObjectNames {
         [MANIFEST_DIRECTORY, DATA_DIRECTORY].map(|directory| format!("{directory}/{}", self.backup_name))
     }
 
+    /// Returns the start of the names of the manifests with this number.
+    pub fn get_manifest_prefix(&self) -> String {
+        self.format_prefix(MANIFEST_DIRECTORY)
+    }
+
     pub fn generate_data_name(&self, host: &impl Host, kind: &str) -> String {
         self.generate_name(host, DATA_DIRECTORY, kind)
     }
 
+    fn format_prefix(&self, directory: &str) -> String {
+        format!("{directory}/{}/{:012}", self.backup_name, self.manifest_number)
+    }
+
     fn generate_name(&self, host: &impl Host, directory: &str, label: &str) -> String {
-        format!("{directory}/{}/{:012}-{label}-{:016x}", self.backup_name, self.manifest_number, host.generate_id())
+        format!("{}-{label}-{:016x}", self.format_prefix(directory), host.generate_id())
     }
 }
 
@@ -59,7 +69,7 @@ pub(crate) fn parse_name_numbers(object_name: &str) -> impl Iterator<Item = u64>
     file_name.split('-').map_while(|field| field.parse().ok())
 }
 
-/// A restorable state: every write up to `timestamp`, which the coordinator's clock showed in that second.
+/// A restorable state: every write up to `timestamp`, which the cluster's hybrid clock showed in that second.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Point {
     pub unix_seconds: u64,
@@ -94,26 +104,46 @@ pub(crate) struct Manifest {
     /// The size of the segments since `base` was completed.
     pub log_bytes: u64,
     pub points: Vec<Point>,
-    /// Each table, with the seconds of the points at which it exists.
+    /// Each definition of a table, with the seconds of the points at which the table has it.
     pub tables: Vec<(Arc<TableRecord>, RangeInclusive<u64>)>,
     /// Those of `tables` that cannot be restored from `base`.
     pub uncovered_table_ids: BTreeSet<TableId>,
 }
 
 impl Manifest {
-    /// Returns the object's name.
-    pub async fn write_object(&self, host: &impl Host, archive: &impl Archive, names: &ObjectNames) -> Result<String> {
+    pub fn generate_name(&self, host: &impl Host, names: &ObjectNames) -> String {
         let label = match self.points.first().zip(self.points.last()) {
             Some((first, last)) => format!("{}-{}", first.unix_seconds, last.unix_seconds),
             None => "none".into(),
         };
+        names.generate_name(host, MANIFEST_DIRECTORY, &label)
+    }
+
+    pub async fn write_object(&self, archive: &impl Archive, name: &str) -> Result<()> {
         let mut content = vec![FORMAT_VERSION];
         encode_into(self, &mut content);
         content.extend(xxh3_64(&content).to_le_bytes());
-        let name = names.generate_name(host, MANIFEST_DIRECTORY, &label);
-        names.check_marker(archive).await?;
-        archive.put_object(&name, content.into()).await?;
-        Ok(name)
+        archive.put_object(name, content.into()).await
+    }
+
+    /// Adds the points of `samples`, whose seconds ascend, and their tables.
+    pub fn add_samples(&mut self, samples: &[Sample]) {
+        let mut indexes: BTreeMap<TableId, usize> = BTreeMap::new();
+        for run in samples.chunk_by(|left, right| Arc::ptr_eq(&left.tables, &right.tables)) {
+            let (first_seconds, last_seconds) = (run[0].point.unix_seconds, run[run.len() - 1].point.unix_seconds);
+            for table in run[0].tables.values() {
+                match indexes.get(&table.id).map(|&index| &mut self.tables[index]) {
+                    Some((previous, seconds)) if is_same_table(previous, table) => {
+                        *seconds = *seconds.start()..=last_seconds;
+                    }
+                    _ => {
+                        indexes.insert(table.id, self.tables.len());
+                        self.tables.push((table.clone(), first_seconds..=last_seconds));
+                    }
+                }
+            }
+        }
+        self.points.extend(samples.iter().map(|sample| sample.point));
     }
 
     pub async fn read_object(archive: &impl Archive, name: &str) -> Result<Self> {

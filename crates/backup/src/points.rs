@@ -1,114 +1,120 @@
-//! Assigns a commit timestamp to each second of the wall clock.
+//! Assigns a commit timestamp and the table definitions to each second.
 //!
-//! Every member of the controller's group takes samples, so a new coordinator has those that its predecessor lost.
+//! Every member of the controller's group takes samples, so a new coordinator has those of the failover itself.
+//!
+//! Invariant: a sample is from its second, even if the node was partitioned or paused then. A quorum has confirmed both
+//! its timestamp and its tables, either within that second or later without any change in between.
 
-use crate::Host;
+use crate::clock::{AgreedClock, compute_delay};
+use crate::cluster::{call_archive, fetch_current_map, read_timestamp};
 use crate::coordinator::find_controller_rank;
 use crate::manifest::Point;
-use coppicedb_protocol::{BACKUP_TABLE_NAME, ClientRequest, ClientResponse, ClusterMap, JobRequest, JobResponse};
-use futures_util::future::{Either, select};
-use std::{cell::RefCell, collections::VecDeque, ops::RangeInclusive, pin::pin, sync::Arc, time::Duration};
+use crate::{Host, Result};
+use coppicedb_model::TableId;
+use coppicedb_protocol::{ArchiveRequest, BACKUP_TABLE_NAME, ClusterMap, TableRecord};
+use futures_util::future::{join, ready, select_ok};
+use futures_util::{StreamExt, stream};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{cell::RefCell, sync::Arc, time::Duration};
 
-/// The seconds that can become restorable after an outage of the archive.
+/// The seconds that can become restorable after the coordinator could not store its samples.
 const MAX_COORDINATOR_SAMPLE_COUNT: usize = 3_600;
 /// The seconds that can become restorable after a failover.
 const MAX_STANDBY_SAMPLE_COUNT: usize = 120;
-/// A longer wait for a stopped peer would leave seconds without a sample.
-const CLOCK_QUERY_TIMEOUT: Duration = Duration::from_millis(700);
-const MAX_GAP_COUNT: usize = 16;
+/// The samples that can wait for their confirmation.
+const MAX_UNCONFIRMED_SAMPLE_COUNT: usize = 60;
+/// The groups that are asked for a confirmation. One answer suffices.
+const PINGED_GROUP_COUNT: usize = 3;
+/// A hybrid clock that gains more than this on the monotonic clock has learned of a later one.
+const MAX_CLOCK_GAIN: Duration = Duration::from_millis(100);
 
-/// A point that is not yet restorable.
+/// The users' tables. Consecutive samples share the value while it is unchanged.
+pub(crate) type Tables = Arc<BTreeMap<TableId, Arc<TableRecord>>>;
+
+/// A point that is not yet restorable, with the tables of its time.
+#[derive(Clone)]
 pub(crate) struct Sample {
     pub point: Point,
-    /// It has the tables of that time.
-    pub map: Arc<ClusterMap>,
-    /// Other machines answered at that time, so `point.timestamp` was not behind their clocks.
-    is_confirmed: bool,
+    pub tables: Tables,
 }
 
 /// The oldest first.
 pub(crate) type Samples = RefCell<VecDeque<Sample>>;
 
-/// Returns by how many seconds the wall clock is behind those of other machines, if they answer in time.
-async fn measure_clock_lag(host: &impl Host) -> Option<u64> {
-    match select(pin!(host.fetch_agreed_unix_seconds()), pin!(host.sleep(CLOCK_QUERY_TIMEOUT))).await {
-        Either::Left((agreed_seconds, _)) => Some(agreed_seconds?.saturating_sub(host.read_wall_clock().as_secs())),
-        Either::Right(_) => None,
-    }
+pub(crate) fn is_same_table(left: &Arc<TableRecord>, right: &Arc<TableRecord>) -> bool {
+    Arc::ptr_eq(left, right) || left == right
 }
 
-/// Appends a sample at the start of each second in which a backup runs and this node can become its coordinator.
-pub(crate) async fn collect_samples(host: &impl Host, samples: &Samples) {
-    let mut lag_seconds = 0;
-    loop {
-        host.sleep(Duration::from_nanos((1_000_000_000 - host.read_wall_clock().subsec_nanos()).into())).await;
-        let has_backup = || host.get_map().tables.values().any(|table| table.name == BACKUP_TABLE_NAME);
-        let Some(rank) = find_controller_rank(host).filter(|_| has_backup()) else {
-            samples.take();
-            continue;
-        };
-        let local_seconds = host.read_wall_clock().as_secs();
-        let response = host.execute_request(ClientRequest::Job(Box::new(JobRequest::ReadClock))).await;
-        // After a pause, the timestamp can be of any second within it.
-        if let Ok(ClientResponse::Job(JobResponse::Clock(timestamp))) = response
-            && host.read_wall_clock().as_secs() == local_seconds
-        {
-            let map = host.get_map();
-            // A time that is too early would make the retention period delete the bases before it.
-            let measured_lag = measure_clock_lag(host).await;
-            lag_seconds = measured_lag.unwrap_or(lag_seconds);
-            let point = Point { unix_seconds: local_seconds + lag_seconds, timestamp };
-            let mut samples = samples.borrow_mut();
-            samples.push_back(Sample { point, map, is_confirmed: measured_lag.is_some() });
-            let max_count = if rank == 0 { MAX_COORDINATOR_SAMPLE_COUNT } else { MAX_STANDBY_SAMPLE_COUNT };
-            let excess_count = samples.len().saturating_sub(max_count);
-            samples.drain(..excess_count);
-        }
+/// Returns the tables of `map`, which are `previous` itself if they are equal.
+fn extract_tables(map: &ClusterMap, previous: &Tables) -> Tables {
+    let is_unchanged = map.iterate_user_tables().count() == previous.len()
+        && map.iterate_user_tables().zip(previous.values()).all(|(left, right)| is_same_table(left, right));
+    if is_unchanged {
+        return previous.clone();
     }
+    Arc::new(map.iterate_user_tables().map(|table| (table.id, table.clone())).collect())
 }
 
-/// Discards the samples that may be from a time in which the node was partitioned from the cluster.
-pub(crate) fn discard_stale_samples(samples: &Samples, current_map: &ClusterMap) {
-    samples.borrow_mut().retain(|Sample { map, is_confirmed, .. }| {
-        *is_confirmed && map.next_table_id == current_map.next_table_id && map.tables == current_map.tables
+/// Advances the node's hybrid clock to that of a leader which has a quorum.
+async fn ping_leaders(host: &impl Host) -> Result<()> {
+    let map = host.get_map();
+    let mut process_ids = BTreeSet::new();
+    let groups = map.iterate_active_data_groups().filter(|group| {
+        process_ids.insert(group.members.first().and_then(|id| map.nodes.get(id)).map(|node| node.process_id))
     });
+    let ping_group = |group_id| Box::pin(call_archive(host, Some(group_id), ArchiveRequest::Ping));
+    let pings: Vec<_> = groups.take(PINGED_GROUP_COUNT).map(|group| ping_group(group.id)).collect();
+    if pings.is_empty() { Ok(()) } else { select_ok(pings).await.map(drop) }
 }
 
-/// Updates `gaps`, the latest ranges of seconds without a point, for a point that follows one at `previous_seconds`.
-pub(crate) fn record_gap(gaps: &mut Vec<RangeInclusive<u64>>, previous_seconds: u64, unix_seconds: u64) {
-    gaps.push(previous_seconds + 1..=u64::MAX);
-    // A wall clock that was set back passes through earlier gaps again.
-    gaps.retain(|gap| *gap.start() < unix_seconds);
-    if let Some(gap) = gaps.last_mut() {
-        *gap = *gap.start()..=(unix_seconds - 1).min(*gap.end());
+/// Returns the sample of the current second, unless it cannot be confirmed.
+async fn take_sample(host: &impl Host, clock: &AgreedClock, samples: &Samples) -> Option<Sample> {
+    let read_seconds = || clock.read_time(host).map(|time| time.as_secs());
+    let read_tables = |map: &ClusterMap| {
+        extract_tables(map, &samples.borrow().back().map(|sample| sample.tables.clone()).unwrap_or_default())
+    };
+    let unix_seconds = read_seconds()?;
+    let is_same_second = || read_seconds() == Some(unix_seconds);
+    let started_at = host.read_monotonic_clock();
+    let local_tables = read_tables(&host.get_map());
+    // After a pause, the timestamp can be of any second within it.
+    let mut timestamp = read_timestamp(host).await.ok().filter(|_| is_same_second())?;
+
+    ping_leaders(host).await.ok()?;
+    let confirmed_timestamp = read_timestamp(host).await.ok()?;
+    let clock_advance = Duration::from_nanos(confirmed_timestamp.0 - timestamp.0);
+    if clock_advance > host.read_monotonic_clock() - started_at + MAX_CLOCK_GAIN {
+        timestamp = is_same_second().then_some(confirmed_timestamp)?;
     }
-    gaps.drain(..gaps.len().saturating_sub(MAX_GAP_COUNT));
+    // This map has every table that a write up to `timestamp` has used.
+    let tables = extract_tables(&*fetch_current_map(host).await.ok()?, &local_tables);
+    let is_confirmed = Arc::ptr_eq(&tables, &local_tables) || is_same_second();
+    is_confirmed.then_some(Sample { point: Point { unix_seconds, timestamp }, tables })
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use coppicedb_model::TableId;
-    use coppicedb_protocol::Timestamp;
-
-    #[test]
-    fn test_new_coordinator_keeps_only_confirmed_samples_with_the_current_tables() {
-        let create_map = |id| Arc::new(ClusterMap { next_table_id: TableId(id), ..ClusterMap::default() });
-        let create_sample = |(unix_seconds, next_table_id, is_confirmed)| {
-            let point = Point { unix_seconds, timestamp: Timestamp(unix_seconds) };
-            Sample { point, map: create_map(next_table_id), is_confirmed }
+/// Appends a sample for each second in which a backup runs and this node can become its coordinator.
+pub(crate) async fn collect_samples(host: &impl Host, samples: &Samples) {
+    let clock = AgreedClock::default();
+    let is_needed = || {
+        find_controller_rank(host).is_some()
+            && host.get_map().tables.values().any(|table| table.name == BACKUP_TABLE_NAME)
+    };
+    let wait_for_second = async |()| {
+        host.sleep(compute_delay(clock.read_time(host).unwrap_or_default(), Duration::ZERO)).await;
+    };
+    let append_sample = |sample: Option<Sample>| {
+        let max_count = match find_controller_rank(host).filter(|_| is_needed()) {
+            Some(0) => MAX_COORDINATOR_SAMPLE_COUNT,
+            Some(_) => MAX_STANDBY_SAMPLE_COUNT,
+            None => 0,
         };
-        let samples = Samples::new([(1, 4, true), (2, 5, true), (3, 5, false), (4, 5, true)].map(create_sample).into());
-        discard_stale_samples(&samples, &create_map(5));
-        assert!(samples.take().iter().map(|sample| sample.point.unix_seconds).eq([2, 4]));
-    }
-
-    #[test]
-    fn test_gap_of_a_clock_that_was_ahead_ends_when_the_clock_is_set_back() {
-        let mut gaps = Vec::new();
-        for pair in [10, 11, 14, 15, 300, 305, 20, 21].windows(2) {
-            record_gap(&mut gaps, pair[0], pair[1]);
-        }
-        assert_eq!(gaps, [12..=13, 16..=19]);
-    }
+        let mut samples = samples.borrow_mut();
+        samples.extend(sample);
+        let excess_count = samples.len().saturating_sub(max_count);
+        samples.drain(..excess_count);
+        ready(())
+    };
+    let seconds = stream::repeat(()).then(wait_for_second);
+    let new_samples = seconds.map(|()| take_sample(host, &clock, samples)).buffered(MAX_UNCONFIRMED_SAMPLE_COUNT);
+    join(clock.follow_machines(host, is_needed), new_samples.for_each(append_sample)).await;
 }

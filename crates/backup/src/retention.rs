@@ -1,8 +1,9 @@
 //! Deletes the objects that no time within the retention period needs.
 
+use crate::backup_state::Backup;
 use crate::block::delete_objects;
+use crate::lease::find_leased_number;
 use crate::manifest::parse_name_numbers;
-use crate::rounds::Backup;
 use crate::{Host, Result};
 use serde::{Deserialize, Serialize};
 
@@ -29,26 +30,39 @@ pub(crate) fn record_base(bases: &mut Vec<RetainedBase>, base: RetainedBase, ret
 }
 
 impl Backup {
-    /// Forgets the bases that only times before the retention period need. Returns whether there were any.
-    pub(crate) async fn expire_bases(&mut self, host: &impl Host) -> bool {
+    /// Forgets the bases that only times before the retention period need.
+    pub(crate) async fn expire_bases(&mut self, host: &impl Host) {
         if self.bases.len() < 2 {
-            return false;
+            return;
         }
-        let Some(unix_seconds) = host.fetch_agreed_unix_seconds().await else { return false };
+        let Some(unix_seconds) = host.fetch_agreed_unix_seconds().await else { return };
         let period_start = unix_seconds.saturating_sub(self.retention_seconds);
         let kept_index = self.bases.iter().rposition(|base| base.first_unix_seconds <= period_start).unwrap_or(0);
-        self.bases.drain(..kept_index).len() > 0
+        self.bases.drain(..kept_index);
     }
 
-    /// Deletes what precedes the first base, objects that no manifest names included. The next call repeats a failed
-    /// one.
-    pub(crate) async fn delete_expired_objects(self, host: &impl Host) -> Result<()> {
-        let first_number = self.bases.first().map_or(0, |base| base.first_manifest_number);
+    fn get_first_retained_number(&self) -> u64 {
+        self.bases.first().map_or(0, |base| base.first_manifest_number)
+    }
+
+    pub(crate) fn has_expired_objects(&self) -> bool {
+        self.first_stored_number < self.get_first_retained_number()
+    }
+
+    /// Deletes what precedes the first base and every lease, objects that no manifest names included. Returns the next
+    /// value of `first_stored_number`.
+    pub(crate) async fn delete_expired_objects(self, host: &impl Host) -> Result<u64> {
+        let archive = host.open_archive(&self.destination)?;
+        let leased_number = find_leased_number(host, &archive, &self.name).await?;
+        let first_number = self.get_first_retained_number().min(leased_number.unwrap_or(u64::MAX));
+        if first_number <= self.first_stored_number {
+            return Ok(self.first_stored_number);
+        }
         let is_expired = |name: &str| parse_name_numbers(name).next().is_some_and(|number| number < first_number);
         for directory in self.get_names(first_number).list_directories() {
-            delete_objects(&host.open_archive(&self.destination)?, &directory, is_expired).await?;
+            delete_objects(&archive, &directory, is_expired).await?;
         }
-        Ok(())
+        Ok(first_number)
     }
 }
 

@@ -8,58 +8,39 @@
 //! counted by the group that holds it then: that group has either committed it before its mark, or still holds it, or
 //! reports its departure, which it forgets only after a manifest has passed it.
 
+use crate::backup_state::Backup;
 use crate::base::scan_base;
 use crate::block::Block;
-use crate::cluster::{call_archive, create_response_error, list_data_groups, wait_for_map};
-use crate::manifest::{Base, Manifest, ObjectNames, Point};
-use crate::points::{Sample, Samples, discard_stale_samples, record_gap};
+use crate::cluster::{call_archive, create_response_error, list_data_groups, read_timestamp, wait_for_map};
+use crate::gaps::{GapCause, record_gap};
+use crate::history::{HistoryGuard, Verdict};
+use crate::manifest::{Base, Manifest};
+use crate::point_log::{is_later_point, run_point_log};
+use crate::points::{Sample, Samples};
 use crate::retention::{RetainedBase, record_base};
 use crate::segment::UploadTask;
 use crate::state::StoredState;
 use crate::task::{Task, run_task};
-use crate::{BackupError, Host, Location, Result};
+use crate::{BackupError, Host, Result};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{ArchiveRequest, ArchiveResponse, ClusterMap, GroupId, LogMark, LogPosition, Timestamp};
-use futures_util::future::{Either, FutureExt, LocalBoxFuture, join_all, select};
-use serde::{Deserialize, Serialize};
+use futures_util::future::{Either, FutureExt, LocalBoxFuture, join, join_all, select};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::{future::poll_fn, ops::RangeInclusive, pin::pin, task::Poll};
+use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
 
-pub(crate) const BACKUP_STATE_NAME: &str = "backup";
 /// A new base starts when the log exceeds the last base's size, and this many objects.
 const MIN_LOG_OBJECT_COUNT: u64 = 64;
+/// This many points can wait for the destination, or those of the retention period if they are more.
+const MIN_PENDING_POINT_LIMIT: u64 = 3_600;
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The replicated state of a backup.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Backup {
-    pub name: String,
-    /// See [`ArchiveRequest::Mark`].
-    pub epoch: TableId,
-    pub destination: Location,
-    pub retention_seconds: u64,
-    pub manifest_name: Option<String>,
-    /// The oldest first.
-    pub bases: Vec<RetainedBase>,
-    pub latest_point: Option<Point>,
-    /// See [`record_gap`].
-    #[serde(default)]
-    pub gaps: Vec<RangeInclusive<u64>>,
-    /// Why the latest round made nothing restorable.
-    pub problem: Option<String>,
-}
-
-impl Backup {
-    pub fn is_running(&self, map: &ClusterMap) -> bool {
-        !map.is_table_dropped(self.epoch)
-    }
-
-    pub fn get_names(&self, manifest_number: u64) -> ObjectNames {
-        ObjectNames { backup_name: self.name.clone(), manifest_number }
-    }
-}
-
-async fn mark_log(host: &impl Host, epoch: TableId, group_id: GroupId, archived: LogPosition) -> Result<LogMark> {
+async fn mark_log(
+    host: &impl Host,
+    epoch: TableId,
+    group_id: GroupId,
+    archived: Option<LogPosition>,
+) -> Result<LogMark> {
     match call_archive(host, Some(group_id), ArchiveRequest::Mark { epoch, archived }).await? {
         Some(ArchiveResponse::Mark(mark)) => Ok(mark),
         _ => Err(create_response_error()),
@@ -75,6 +56,10 @@ struct BackgroundWork<'a, T> {
 impl<T> BackgroundWork<'_, T> {
     const IDLE: Self = Self { future: None, result: None };
 
+    fn is_idle(&self) -> bool {
+        self.future.is_none() && self.result.is_none()
+    }
+
     fn poll_future(&mut self, context: &mut std::task::Context<'_>) {
         if let Some(Poll::Ready(result)) = self.future.as_mut().map(|future| future.poll_unpin(context)) {
             *self = Self { future: None, result: Some(result) };
@@ -82,22 +67,37 @@ impl<T> BackgroundWork<'_, T> {
     }
 }
 
+/// Tells which tables a base and the change records after it can restore.
+struct Coverage<'a> {
+    map: &'a ClusterMap,
+    first_logged_table_id: TableId,
+    /// The groups forget a table once it is deleted.
+    loaded_table_ids: BTreeSet<TableId>,
+}
+
+impl Coverage<'_> {
+    /// A table that was created after the base started is restored from its changes alone.
+    fn is_table_covered(&self, base: &Base, table_id: TableId) -> bool {
+        let may_lack_records = table_id < self.first_logged_table_id
+            && (self.loaded_table_ids.contains(&table_id) || self.map.is_table_deleted(table_id));
+        base.table_ids.contains(&table_id) || (table_id >= base.next_table_id && !may_lack_records)
+    }
+}
+
 struct Archiver<'a, H: Host> {
     host: &'a H,
-    archive: H::Archive,
-    samples: &'a Samples,
+    /// The points of the replicated log.
+    pending: Samples,
     base_scan: RefCell<BackgroundWork<'a, Base>>,
-    deletion: RefCell<BackgroundWork<'a, ()>>,
+    deletion: RefCell<BackgroundWork<'a, u64>>,
 }
 
 /// Runs rounds until the backup stops or another coordinator takes over.
 pub(crate) async fn run_rounds(host: &impl Host, samples: &Samples, state: StoredState<Option<Backup>>) -> Result<()> {
     let Some(backup) = state.value.clone().filter(|backup| backup.is_running(&host.get_map())) else { return Ok(()) };
-    discard_stale_samples(samples, &host.get_map());
     let archiver = Archiver {
         host,
-        archive: host.open_archive(&backup.destination)?,
-        samples,
+        pending: Samples::default(),
         base_scan: RefCell::new(BackgroundWork::IDLE),
         deletion: RefCell::new(BackgroundWork::IDLE),
     };
@@ -106,38 +106,79 @@ pub(crate) async fn run_rounds(host: &impl Host, samples: &Samples, state: Store
         archiver.deletion.borrow_mut().poll_future(context);
         Poll::<()>::Pending
     });
-    match select(pin!(archiver.repeat_rounds(state, backup)), run_background).await {
+    let run_background = pin!(join(run_background, run_point_log(host, backup.epoch, samples, &archiver.pending)));
+    let wait_for_stop = pin!(async {
+        while backup.is_running(&host.get_map()) {
+            host.sleep(STOP_POLL_INTERVAL).await;
+        }
+    });
+    match select(pin!(archiver.repeat_rounds(state, backup.clone())), select(run_background, wait_for_stop)).await {
         Either::Left((result, _)) => result,
-        Either::Right(_) => unreachable!("the background work never ends"),
+        Either::Right(_) => Ok(()),
     }
 }
 
 impl<H: Host> Archiver<'_, H> {
     async fn repeat_rounds(&self, mut state: StoredState<Option<Backup>>, mut backup: Backup) -> Result<()> {
         let host = self.host;
-        while backup.is_running(&host.get_map()) {
-            let mut next_backup = backup.clone();
-            let result = self.run_round(&mut next_backup).await;
-            match &result {
-                Ok(_) => backup = next_backup,
-                Err(error) => backup.problem = Some(error.to_string()),
+        // From here on, no earlier coordinator can save a round.
+        state.save(host).await?;
+        let mut history = HistoryGuard::new(&backup);
+        loop {
+            backup.load_settings(host).await?;
+            let result = match history.check_history(host, &mut backup).await {
+                Ok(Verdict::Continue) => {
+                    let mut next_backup = backup.clone();
+                    self.run_round(&mut next_backup, &mut history).await.inspect(|_| backup = next_backup)
+                }
+                Ok(Verdict::Restart) => {
+                    state.value = Some(backup);
+                    return state.save(host).await;
+                }
+                Err(error) => Err(error),
+            };
+            if let Err(error) = &result {
+                backup.problem = Some(error.to_string());
             }
-            let has_expired_bases = backup.expire_bases(host).await;
             if backup.problem.is_some() && state.value.as_ref().is_some_and(|stored| stored.problem.is_none()) {
                 tracing::warn!(problem = backup.problem, "the backup is not advancing");
             }
+            if history.is_verified() {
+                self.finish_deletion(&mut backup);
+                // The operator may have raised the retention during a long round.
+                backup.load_settings(host).await?;
+                backup.expire_bases(host).await;
+            }
+            backup.round_timestamp = Some(read_timestamp(host).await?);
             state.value = Some(backup.clone());
             state.save(host).await?;
-            if has_expired_bases {
+            self.discard_points(&backup);
+            if result.is_ok() && backup.has_expired_objects() && self.deletion.borrow().is_idle() {
                 self.deletion.borrow_mut().future = Some(backup.clone().delete_expired_objects(host).boxed_local());
             }
             // The groups free their records at once, so that most never reach their stores' files.
             let positions = result.unwrap_or_default().into_iter();
-            let trim_logs = join_all(positions.map(|(id, position)| mark_log(host, backup.epoch, id, position)));
+            let trim_logs = join_all(positions.map(|(id, position)| mark_log(host, backup.epoch, id, Some(position))));
             let trim_logs = pin!(trim_logs.then(|_| std::future::pending::<()>()));
             select(trim_logs, pin!(host.sleep(host.get_config().round_interval))).await;
         }
-        Ok(())
+    }
+
+    fn finish_deletion(&self, backup: &mut Backup) {
+        let Some(result) = self.deletion.borrow_mut().result.take() else { return };
+        if let (Err(error), None) = (&result, &backup.deletion_problem) {
+            tracing::warn!(%error, "the expired objects of the backup are not deleted");
+        }
+        backup.deletion_problem = result.map(|number| backup.first_stored_number = number).err().map(|e| e.to_string());
+    }
+
+    /// Removes the pending points up to the latest one of `backup`, which is saved, and those beyond the limit.
+    fn discard_points(&self, backup: &Backup) {
+        let mut pending = self.pending.borrow_mut();
+        let published = backup.latest_point.map(|point| point.timestamp);
+        let published_count = pending.partition_point(|sample| Some(sample.point.timestamp) <= published);
+        let excess_count = pending.len().saturating_sub(backup.retention_seconds.max(MIN_PENDING_POINT_LIMIT) as usize);
+        pending.drain(..published_count.max(excess_count));
     }
 
     async fn upload_log(
@@ -146,27 +187,35 @@ impl<H: Host> Archiver<'_, H> {
         manifest: &Manifest,
         group_id: GroupId,
     ) -> Result<(LogMark, Vec<Block>)> {
+        // The first manifest precedes every base, so it needs no segments. The logs may have served another chain.
         let archived = manifest.positions.get(&group_id).copied().unwrap_or_default();
+        let archived = backup.manifest_name.is_some().then_some(archived);
         let mark = mark_log(self.host, backup.epoch, group_id, archived).await?;
-        if mark.end.logged_bytes == archived.logged_bytes {
+        let Some(archived) = archived.filter(|archived| archived.logged_bytes != mark.end.logged_bytes) else {
             return Ok((mark, Vec::new()));
-        }
+        };
         let names = backup.get_names(manifest.number);
         let task = Task::Upload(UploadTask { names, group_id, after: archived.sequence, through: mark.end });
         Ok((mark, run_task(self.host, &backup.destination, group_id, &task).await?))
     }
 
     /// Writes the next manifest, and returns its positions. A group that fails only keeps the cut from advancing.
-    async fn run_round(&self, backup: &mut Backup) -> Result<BTreeMap<GroupId, LogPosition>> {
+    async fn run_round(
+        &self,
+        backup: &mut Backup,
+        history: &mut HistoryGuard,
+    ) -> Result<BTreeMap<GroupId, LogPosition>> {
+        let archive = self.host.open_archive(&backup.destination)?;
         let Manifest { number, positions, base, log_bytes, .. } = match &backup.manifest_name {
-            Some(name) => Manifest::read_object(&self.archive, name).await?,
+            Some(name) => Manifest::read_object(&archive, name).await?,
             None => Manifest::default(),
         };
         let previous_name = backup.manifest_name.clone();
         let mut manifest =
             Manifest { number: number + 1, previous_name, positions, base, log_bytes, ..Manifest::default() };
         // A later point can have a table that was loaded after the marks.
-        let mut cut = self.samples.borrow().back().map(|Sample { point, .. }| point.timestamp).unwrap_or_default();
+        let last_point = self.pending.borrow().back().map(|sample| sample.point);
+        let mut cut = last_point.map(|point| point.timestamp).unwrap_or_default();
         let group_ids = list_data_groups(&self.host.get_map());
         let results = join_all(group_ids.iter().map(|&group_id| self.upload_log(backup, &manifest, group_id))).await;
 
@@ -177,6 +226,7 @@ impl<H: Host> Archiver<'_, H> {
             let Ok((mark, segments)) = result.map_err(|error| failure = Some(error)) else { continue };
             if manifest.positions.insert(group_id, mark.end).unwrap_or_default().gap_count != mark.end.gap_count {
                 tracing::warn!(%group_id, "a change log overflowed, so the backup has a gap until its next base");
+                backup.has_dropped_changes = true;
                 manifest.base = None;
                 self.base_scan.replace(BackgroundWork::IDLE);
             }
@@ -186,19 +236,29 @@ impl<H: Host> Archiver<'_, H> {
             map_version = map_version.max(mark.map_version);
             loaded_table_ids.extend(mark.loaded_table_ids);
         }
+        if let Some(error) = failure.take_if(|_| backup.manifest_name.is_none()) {
+            return Err(error);
+        }
         let map = wait_for_map(self.host, |map| map.version >= map_version).await?;
+        let first_logged_table_id = *backup.first_logged_table_id.get_or_insert(map.next_table_id);
+        let coverage = Coverage { map: &map, first_logged_table_id, loaded_table_ids };
         let is_complete = failure.is_none() && list_data_groups(&map) == group_ids;
         if is_complete {
             failure = self.adopt_base(&mut manifest, backup).err();
-            self.publish_points(&mut manifest, backup, cut, &loaded_table_ids);
+            self.publish_points(&mut manifest, backup, cut, &coverage);
         }
         backup.problem = failure.as_ref().map(BackupError::to_string);
-        backup.manifest_name =
-            Some(manifest.write_object(self.host, &self.archive, &backup.get_names(manifest.number)).await?);
-        if is_complete && self.needs_base(&manifest, backup, &map, &loaded_table_ids) {
+        let names = backup.get_names(manifest.number);
+        let manifest_name = manifest.generate_name(self.host, &names);
+        history.record_manifest(manifest_name.clone());
+        names.check_marker(&archive).await?;
+        manifest.write_object(&archive, &manifest_name).await?;
+        backup.manifest_name = Some(manifest_name);
+        let unix_seconds = last_point.map_or(self.host.read_wall_clock().as_secs(), |point| point.unix_seconds);
+        if is_complete && self.needs_base(&manifest, backup, &coverage, unix_seconds) {
             // This round's manifest may yet lose to another coordinator's, but then this coordinator ends.
             let names = backup.get_names(manifest.number + 1);
-            let scan = scan_base(self.host, backup.destination.clone(), names, backup.epoch, map);
+            let scan = scan_base(self.host, backup.destination.clone(), names, backup.epoch, map, unix_seconds);
             self.base_scan.borrow_mut().future = Some(scan.boxed_local());
         }
         Ok(manifest.positions)
@@ -217,33 +277,28 @@ impl<H: Host> Archiver<'_, H> {
         Ok(())
     }
 
-    fn publish_points(&self, manifest: &mut Manifest, backup: &mut Backup, cut: Timestamp, loaded: &BTreeSet<TableId>) {
-        let Some(base) = &manifest.base else { return };
-        let mut samples = self.samples.borrow_mut();
-        let is_after = |point: &Point, latest: Option<Point>| {
-            latest.is_none_or(|latest| point.timestamp > latest.timestamp && point.unix_seconds != latest.unix_seconds)
-        };
-        samples.retain(|Sample { point, .. }| {
-            point.timestamp >= base.last_sequence && is_after(point, backup.latest_point)
-        });
-        let mut tables = BTreeMap::new();
-        for Sample { point, map, .. } in samples.iter().take_while(|Sample { point, .. }| point.timestamp <= cut) {
+    fn publish_points(&self, manifest: &mut Manifest, backup: &mut Backup, cut: Timestamp, coverage: &Coverage<'_>) {
+        let Some(base) = manifest.base.clone() else { return };
+        let mut samples: Vec<Sample> = Vec::new();
+        for sample @ &Sample { point, .. } in self.pending.borrow().iter() {
+            if point.timestamp < base.last_sequence || !is_later_point(point, backup.latest_point) {
+                continue;
+            }
             // After the wall clock was set back, the remaining points go into the next manifest.
-            if manifest.points.last().is_some_and(|last| point.unix_seconds <= last.unix_seconds) {
+            if point.timestamp > cut || samples.last().is_some_and(|last| point.unix_seconds < last.point.unix_seconds)
+            {
                 break;
             }
-            manifest.points.push(*point);
-            if let Some(previous) = backup.latest_point.replace(*point) {
-                record_gap(&mut backup.gaps, previous.unix_seconds, point.unix_seconds);
+            let has_dropped_changes = std::mem::take(&mut backup.has_dropped_changes);
+            if let Some(previous) = backup.latest_point.replace(point) {
+                let cause = if has_dropped_changes { GapCause::DroppedChanges } else { GapCause::UnrecordedTimes };
+                record_gap(&mut backup.gaps, previous.unix_seconds, point.unix_seconds, cause);
             }
-            for table in map.iterate_user_tables() {
-                let first = tables.get(&table.id).map_or(point.unix_seconds, |(_, first, _)| *first);
-                tables.insert(table.id, (table.clone(), first, point.unix_seconds));
-            }
+            samples.push(sample.clone());
         }
-        manifest.uncovered_table_ids =
-            tables.keys().copied().filter(|&id| !is_table_covered(base, id, loaded)).collect();
-        manifest.tables = tables.into_values().map(|(table, first, last)| (table, first..=last)).collect();
+        manifest.add_samples(&samples);
+        let table_ids = manifest.tables.iter().map(|(table, _)| table.id);
+        manifest.uncovered_table_ids = table_ids.filter(|&id| !coverage.is_table_covered(&base, id)).collect();
         if let Some(point) = manifest.points.first() {
             let base = RetainedBase {
                 first_manifest_number: base.first_manifest_number,
@@ -253,19 +308,13 @@ impl<H: Host> Archiver<'_, H> {
         }
     }
 
-    fn needs_base(&self, manifest: &Manifest, backup: &Backup, map: &ClusterMap, loaded: &BTreeSet<TableId>) -> bool {
+    fn needs_base(&self, manifest: &Manifest, backup: &Backup, coverage: &Coverage<'_>, unix_seconds: u64) -> bool {
         let min_log_bytes = MIN_LOG_OBJECT_COUNT * self.host.get_config().object_bytes as u64;
         let is_outdated = |base: &Base| {
             manifest.log_bytes > base.size_bytes.max(min_log_bytes)
-                || self.host.read_wall_clock().as_secs() > base.started_unix_seconds + backup.retention_seconds / 2
-                || map.iterate_user_tables().any(|table| !is_table_covered(base, table.id, loaded))
+                || unix_seconds > base.started_unix_seconds + backup.retention_seconds / 2
+                || coverage.map.iterate_user_tables().any(|table| !coverage.is_table_covered(base, table.id))
         };
-        let scan = self.base_scan.borrow();
-        scan.future.is_none() && scan.result.is_none() && manifest.base.as_ref().is_none_or(is_outdated)
+        self.base_scan.borrow().is_idle() && manifest.base.as_ref().is_none_or(is_outdated)
     }
-}
-
-/// A table that was created after the base started is restored from its changes alone, unless a job has loaded it.
-fn is_table_covered(base: &Base, table_id: TableId, loaded_table_ids: &BTreeSet<TableId>) -> bool {
-    base.table_ids.contains(&table_id) || (table_id >= base.next_table_id && !loaded_table_ids.contains(&table_id))
 }

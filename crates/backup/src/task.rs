@@ -32,6 +32,8 @@ pub(crate) enum Task {
     ImportFile(ImportFileTask),
     /// Reads this object, which shows that the node shares the location.
     Probe(String),
+    /// Returns [`Host::get_peer_address`].
+    ReadAddress,
 }
 
 async fn execute_task(host: &impl Host, payload: &[u8]) -> Result<Bytes> {
@@ -44,6 +46,7 @@ async fn execute_task(host: &impl Host, payload: &[u8]) -> Result<Bytes> {
         Task::Merge(task) => encode(&task.merge_range(host, archive).await?),
         Task::ImportFile(task) => encode(&task.import_file(host, archive).await?),
         Task::Probe(object_name) => encode(&crate::Archive::get_object(archive, &object_name, None).await.map(drop)?),
+        Task::ReadAddress => encode(&host.get_peer_address()),
     })
 }
 

@@ -4,20 +4,26 @@
 
 use bytes::Bytes;
 use coppicedb_backup::{Archive, BackupError, Location, ObjectInfo, Result, S3Access};
-use futures_util::TryStreamExt;
+use futures_util::{StreamExt, TryStreamExt, stream::BoxStream};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
 use std::sync::{Arc, LazyLock, Mutex};
 use std::{collections::VecDeque, ops::Range, time::Duration};
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Semaphore;
 
 const THREAD_COUNT: usize = 2;
 /// The callers retry too, and report a failure meanwhile.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CACHED_CLIENT_COUNT: usize = 4;
+/// It is above the S3 client's own timeout. A listing has this time for each batch.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(45);
+const LISTING_BATCH_COUNT: usize = 1_000;
+/// A request that a volume blocks keeps its thread after its timeout. This limit leaves threads for other locations.
+const MAX_REQUEST_COUNT: usize = 100;
 
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let runtime = Builder::new_multi_thread().worker_threads(THREAD_COUNT).thread_name("archive").enable_all().build();
@@ -31,6 +37,8 @@ static CLIENTS: Mutex<VecDeque<ObjectArchive>> = Mutex::new(VecDeque::new());
 pub struct ObjectArchive {
     location: Location,
     store: Arc<dyn ObjectStore>,
+    request_permits: Arc<Semaphore>,
+    request_timeout: Duration,
 }
 
 #[allow(deprecated, reason = "the provider is deprecated only because it has no post-quantum key exchange")]
@@ -82,8 +90,12 @@ impl ObjectArchive {
             (Some(("s3", _)), _) => return Err(create_error("the bucket, region, endpoint or access key is invalid")),
             _ => return Err(create_error("expected file:///ABSOLUTE/PATH or s3://BUCKET/PREFIX")),
         };
-        let client =
-            Self { location: location.clone(), store: store.map_err(|error| create_error(&error.to_string()))? };
+        let client = Self {
+            location: location.clone(),
+            store: store.map_err(|error| create_error(&error.to_string()))?,
+            request_permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)),
+            request_timeout: REQUEST_TIMEOUT,
+        };
         clients.push_front(client.clone());
         clients.truncate(MAX_CACHED_CLIENT_COUNT);
         Ok(client)
@@ -96,8 +108,17 @@ impl ObjectArchive {
     ) -> Result<T> {
         let url = format!("{}/{name}", self.location.url.trim_end_matches('/'));
         let path = Path::parse(name).map_err(|error| BackupError::Permanent(format!("{url}: {error}")))?;
-        let result = RUNTIME.spawn(create_request(Arc::clone(&self.store), path)).await;
-        result.expect("a panic ends the process").map_err(|error| match error {
+        let request = create_request(Arc::clone(&self.store), path);
+        let (permits, timeout) = (Arc::clone(&self.request_permits), self.request_timeout);
+        let run_with_permit = async move {
+            let permit = permits.acquire_owned().await;
+            RUNTIME.spawn(async move { (request.await, permit).0 }).await.expect("a panic ends the process")
+        };
+        let result = RUNTIME.spawn(async move { tokio::time::timeout(timeout, run_with_permit).await }).await;
+        let Ok(result) = result.expect("a panic ends the process") else {
+            return Err(BackupError::Transient(format!("{url}: no answer within timeout={timeout:?}")));
+        };
+        result.map_err(|error| match error {
             Error::NotFound { .. } => BackupError::Permanent(format!("the object {url}, or its bucket, is missing")),
             Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => {
                 BackupError::Permanent(format!("{url}: {error}"))
@@ -123,12 +144,30 @@ impl Archive for ObjectArchive {
         .await
     }
 
-    async fn list_objects(&self, directory: &str) -> Result<Vec<ObjectInfo>> {
-        self.run_request(directory, async |store, path| {
-            let objects = store.list(Some(&path));
-            objects.map_ok(|meta| ObjectInfo { name: meta.location.into(), size_bytes: meta.size }).try_collect().await
-        })
-        .await
+    async fn list_objects_after(&self, directory: &str, after: &str) -> Result<Vec<ObjectInfo>> {
+        let mut objects: Vec<ObjectInfo> = Vec::new();
+        let mut listing: Option<BoxStream<'static, object_store::Result<ObjectMeta>>> = None;
+        loop {
+            let offset = Some(Path::from(after)).filter(|_| !after.is_empty());
+            let read_batch = async move |store: Arc<dyn ObjectStore>, path| {
+                let mut listing = listing.unwrap_or_else(|| match &offset {
+                    Some(offset) => store.list_with_offset(Some(&path), offset),
+                    None => store.list(Some(&path)),
+                });
+                let batch: Vec<_> = listing.by_ref().take(LISTING_BATCH_COUNT).try_collect().await?;
+                Ok((batch, listing))
+            };
+            let (batch, remainder) = self.run_request(directory, read_batch).await?;
+            let is_last = batch.len() < LISTING_BATCH_COUNT;
+            objects
+                .extend(batch.into_iter().map(|meta| ObjectInfo { name: meta.location.into(), size_bytes: meta.size }));
+            if is_last {
+                // Some S3-compatible servers ignore the offset.
+                objects.retain(|object| object.name.as_str() > after);
+                return Ok(objects);
+            }
+            listing = Some(remainder);
+        }
     }
 
     async fn delete_object(&self, name: &str) -> Result<()> {
@@ -137,5 +176,41 @@ impl Archive for ObjectArchive {
             result => result,
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::{fs, process::Command};
+
+    fn open_temporary_archive() -> (tempfile::TempDir, ObjectArchive) {
+        let directory = tempfile::TempDir::new().unwrap();
+        let location = Location { url: format!("file://{}", directory.path().display()), s3_access: None };
+        (directory, ObjectArchive::open(&location).unwrap())
+    }
+
+    #[test]
+    fn test_blocked_request_has_a_timeout() {
+        let (directory, archive) = open_temporary_archive();
+        // Like a volume whose server is down, a FIFO without a writer blocks `open`.
+        assert!(Command::new("mkfifo").arg(directory.path().join("blocked")).status().unwrap().success());
+        let archive = ObjectArchive { request_timeout: Duration::from_millis(50), ..archive };
+        let error = RUNTIME.block_on(archive.get_object("blocked", None)).unwrap_err();
+        assert!(matches!(&error, BackupError::Transient(text) if text.contains("timeout=50ms")), "error={error:?}");
+    }
+
+    #[test]
+    fn test_listing_has_each_later_name_once() {
+        let (directory, archive) = open_temporary_archive();
+        fs::create_dir_all(directory.path().join("a/b")).unwrap();
+        let names: Vec<_> = (0..2 * LISTING_BATCH_COUNT + 10).map(|index| format!("a/b/{index:05}-x")).collect();
+        names.iter().for_each(|name| fs::write(directory.path().join(name), "").unwrap());
+        for (after, first_index) in [("", 0), ("a/b/00010", 10)] {
+            let objects = RUNTIME.block_on(archive.list_objects_after("a", after)).unwrap();
+            let mut listed_names: Vec<_> = objects.into_iter().map(|object| object.name).collect();
+            listed_names.sort();
+            assert_eq!(listed_names, names[first_index..], "after={after}");
+        }
     }
 }

@@ -14,6 +14,8 @@ use std::collections::BTreeSet;
 /// The stored size of the log lags by at most this.
 const MAX_UNSAVED_BYTES: u64 = 1 << 20;
 const MAX_DEPARTURE_COUNT: usize = 16;
+/// Loaded items can take this fraction of the log's limit. The rest is for clients' writes.
+const LOAD_SHARE_DIVISOR: u64 = 4;
 
 /// What every group that owns a key must know. Later settings supersede earlier ones.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -79,6 +81,12 @@ impl ChangeLog {
 
     pub fn is_logging_epoch(&self, epoch: TableId) -> bool {
         self.state.is_logging && self.state.settings.epoch == Some(epoch)
+    }
+
+    /// Returns whether a job must wait for the backup, so that its items do not make the log overflow.
+    pub fn is_backlogged(&self) -> bool {
+        let size_bytes = self.state.end.logged_bytes - self.state.freed_bytes;
+        self.state.is_logging && size_bytes > self.max_size_bytes / LOAD_SHARE_DIVISOR
     }
 
     pub fn get_settings(&self) -> &ArchiveSettings {
@@ -191,10 +199,11 @@ impl ChangeLog {
     pub fn mark_end(
         &mut self,
         store: &mut dyn GroupStore,
-        archived: LogPosition,
+        archived: Option<LogPosition>,
         sequence: Timestamp,
     ) -> Option<(LogPosition, Timestamp)> {
         let state = &mut self.state;
+        let archived = archived.unwrap_or(state.archived);
         if archived.sequence < state.archived.sequence {
             return None;
         }

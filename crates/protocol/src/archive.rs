@@ -5,10 +5,26 @@ use bytes::Bytes;
 use coppicedb_model::{Item, Key, KeyRange, TableId, WriteKind};
 use serde::{Deserialize, Serialize};
 
-/// Groups log their changes while a table of this name exists. Its id is the backup's *epoch*.
+/// Groups log their changes while a table of this name exists. Its id is the backup's *epoch*, and its
+/// items are the points that are not yet archived.
 pub const BACKUP_TABLE_NAME: &str = "system:backup";
 /// The table with the state of the backup and of jobs. It holds credentials, so its changes are never logged.
 pub const JOB_TABLE_NAME: &str = "system:jobs";
+
+/// Returns whether the table `name` holds the state of backups and jobs.
+pub fn is_backup_state_table(name: &str) -> bool {
+    matches!(name, BACKUP_TABLE_NAME | JOB_TABLE_NAME)
+}
+
+/// The final name of a table that a job has loaded, with the settings that would have disturbed the job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct TablePublication {
+    pub table_id: TableId,
+    pub name: String,
+    pub is_deletion_protected: bool,
+    pub time_to_live_attribute: Option<String>,
+}
 
 /// One change of an item. With references for `K` and `W`, it is encoded without a copy.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,7 +71,7 @@ pub struct LogMark {
     pub resolved: Timestamp,
     /// A map with this version has every group that a range has left for.
     pub map_version: u64,
-    /// The tables whose first items were loaded without change records.
+    /// The existing tables that a job has loaded.
     pub loaded_table_ids: Vec<TableId>,
 }
 
@@ -73,15 +89,19 @@ pub struct BasePage {
 #[allow(missing_docs)]
 pub enum ArchiveRequest {
     /// Starts the log of `epoch` if necessary, and frees it up to `archived`. Answered by `Mark`.
-    Mark { epoch: TableId, archived: LogPosition },
+    Mark { epoch: TableId, archived: Option<LogPosition> },
     /// Reads the next records with a sequence above `after`. Answered by `Log`.
     ReadLog { after: Timestamp, through: LogPosition },
     /// Reads the start of `range`, without waiting for intents and without adding heat. Answered by `Page`.
     ReadPage { epoch: TableId, range: KeyRange },
     /// Stores those of the first items that the group owns. Answered by `Loaded`.
     Load(Vec<(Key, Item)>),
-    /// Refuses every later `Load` of these tables. Answered by `LoadFinished`.
+    /// Refuses every later `Load` of these tables. Answered by `Done`.
     FinishLoad(Vec<TableId>),
+    /// Answered by `Done` once a quorum has confirmed the leader. The controller answers it too.
+    Ping,
+    /// Has the controller name all of `tables` or none. Answered by `Done` or `NameInUse`.
+    Publish { tables: Vec<TablePublication>, created_unix_ms: u64 },
     /// Cuts `range` out of its leaf and migrates it. Answered by `Placed` once `destination` owns its start.
     PlaceRange { range: KeyRange, destination: GroupId },
 }
@@ -92,7 +112,7 @@ impl ArchiveRequest {
         match self {
             Self::ReadPage { range, .. } | Self::PlaceRange { range, .. } => Some(&range.start),
             Self::Load(items) => items.first().map(|(key, _)| key),
-            Self::Mark { .. } | Self::ReadLog { .. } | Self::FinishLoad(_) => None,
+            Self::Mark { .. } | Self::ReadLog { .. } | Self::FinishLoad(_) | Self::Ping | Self::Publish { .. } => None,
         }
     }
 }
@@ -114,10 +134,11 @@ pub enum ArchiveResponse {
     /// An item differs from the one that its key already has.
     DuplicateKey,
     /// See [`LogMark::map_version`].
-    LoadFinished {
+    Done {
         map_version: u64,
     },
     Placed,
+    NameInUse(String),
     Outdated,
 }
 

@@ -6,6 +6,7 @@
 mod call_records;
 mod catalog;
 mod membership;
+mod publication;
 mod state;
 
 pub use catalog::LEDGER_TABLE_NAME;
@@ -189,6 +190,10 @@ impl GroupLeader for Controller {
         }
         let request = match request {
             GroupRequest::Internal(bytes) => decode(&bytes).ok(),
+            GroupRequest::Archive(request) => {
+                self.execute_archive_request(context, request_id, *request);
+                return self.answer_watches(context);
+            }
             _ => None,
         };
         match request {

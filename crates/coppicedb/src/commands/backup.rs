@@ -203,8 +203,9 @@ fn run_job(options: &ClientOptions, request: &Request, describe_result: impl Fn(
     writeln!(stdout(), "{text}")?;
     ensure!(
         job.omitted_tables.is_empty(),
-        "tables={:?} are not restored, because the backup had not scanned them since their import or restore; repeat \
-         that, or choose a later --time",
+        "table_count={} tables, among them tables={:?}, are not restored, because no scan of the backup had read them \
+         by that time; choose another --time",
+        job.omitted_table_count,
         job.omitted_tables
     );
     Ok(())

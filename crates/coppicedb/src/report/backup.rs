@@ -36,10 +36,14 @@ pub fn format_backup_status(status: &BackupStatus) -> String {
     let retention = format_retention(status.retention_seconds.unwrap_or_default());
     let mut text = format!("The backup to {destination} is {state}, and {window}. Its retention is {retention}.\n");
     for gap in &status.gaps {
-        text += &format!("Not restorable: {} to {}.\n", format_unix_time(*gap.start()), format_unix_time(*gap.end()));
+        let [start, end] = [gap.start, gap.end].map(format_unix_time);
+        text += &format!("Not restorable: {start} to {end}, because {}.\n", gap.cause);
     }
     if let Some(problem) = status.problem.as_ref().filter(|_| status.is_running) {
         text += &format!("WARNING: the backup is not advancing: {problem}\n");
+    }
+    if let Some(problem) = status.deletion_problem.as_ref().filter(|_| status.is_running) {
+        text += &format!("WARNING: the expired objects of the backup are not deleted: {problem}\n");
     }
     text
 }

@@ -49,6 +49,10 @@ impl NodeBackend {
         self.node_id
     }
 
+    pub fn get_shared_state(&self) -> &SharedState {
+        &self.shared
+    }
+
     fn get_shard(&self) -> &ShardState {
         self.shared.get_shard(self.shard_index)
     }

@@ -3,8 +3,9 @@
 use super::backend::NodeBackend;
 use coppicedb_api::Backend;
 use coppicedb_backup::{BackupConfig, BackupStatus, Host, Location, Request, Response, Result};
+use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_object_store::ObjectArchive;
-use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, NodeId};
+use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, NodeId, PeerAddress};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -35,6 +36,10 @@ impl Host for BackupHost<'_> {
         self.0.get_node_id()
     }
 
+    fn get_peer_address(&self) -> PeerAddress {
+        self.0.get_shared_state().peer_address.clone()
+    }
+
     fn get_map(&self) -> Arc<ClusterMap> {
         self.0.get_cluster_map()
     }
@@ -49,6 +54,17 @@ impl Host for BackupHost<'_> {
 
     fn read_wall_clock(&self) -> Duration {
         UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn read_monotonic_clock(&self) -> Duration {
+        self.0.get_shared_state().get_start_time().elapsed()
+    }
+
+    async fn fetch_other_clocks(&self) -> Option<Vec<u64>> {
+        match self.0.get_shared_state().call_admin(AdminRequest::Time).await {
+            Some(Ok(AdminResponse::Time(time))) => Some(vec![time.unix_seconds; 2]),
+            _ => None,
+        }
     }
 
     fn fetch_agreed_unix_seconds(&self) -> impl Future<Output = Option<u64>> {

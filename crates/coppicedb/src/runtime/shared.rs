@@ -4,7 +4,7 @@ use super::mailbox::Mailbox;
 use super::metrics::{MetricsWriter, RequestMetrics};
 use coppicedb_controller::{AdminRequest, AdminResult};
 use coppicedb_node::{Node, ShardMessage};
-use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, MonotonicTime};
+use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, MonotonicTime, PeerAddress};
 use coppicedb_storage::StorageEvent;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -133,16 +133,17 @@ pub struct SharedState {
     shards: Vec<ShardState>,
     active_shard_count: usize,
     started_at: Instant,
+    pub peer_address: PeerAddress,
 }
 
 impl SharedState {
     /// Divides `thread_count` among the active shards. Each retired shard has one further thread.
-    pub fn new(shard_count: usize, active_shard_count: usize, thread_count: usize) -> Self {
+    pub fn new(shard_count: usize, active_shard_count: usize, thread_count: usize, peer_address: PeerAddress) -> Self {
         let mut shards: Vec<_> = (0..shard_count).map(|_| ShardState::default()).collect();
         for index in (0..active_shard_count).cycle().take(thread_count).chain(active_shard_count..shard_count) {
             shards[index].api_threads.push(ApiThreadState::default());
         }
-        Self { shards, active_shard_count, started_at: Instant::now() }
+        Self { shards, active_shard_count, started_at: Instant::now(), peer_address }
     }
 
     /// Includes the retired shards.

@@ -1,5 +1,7 @@
 //! Backups to a directory, and restores from it.
 
+mod upgrade;
+
 use crate::bank::{Bank, TABLE_NAME};
 use crate::harness::{Cluster, Sandbox, assert_private_entries, wait_until};
 use rustix::process::Signal;
@@ -109,7 +111,7 @@ fn test_restore_names_a_damaged_or_missing_object_and_creates_no_table() {
 }
 
 #[test]
-fn test_restore_names_a_loaded_table_that_no_scan_has_read() {
+fn test_loaded_table_is_restorable_from_its_earliest_reported_time() {
     let cluster = Cluster::start_in(Sandbox::new(), "");
     let mut bank = Bank::start_load(|| cluster.create_client());
     bank.stop_load();
@@ -117,10 +119,17 @@ fn test_restore_names_a_loaded_table_that_no_scan_has_read() {
         format!("restore --source file://{} {}", start_backup(&cluster).display(), format_endpoint(&cluster, 0));
     wait_until_archived(&cluster);
     cluster.sandbox.expect_success(&format!("{restore} --table-suffix -copy"));
-    let unix_seconds = UNIX_EPOCH.elapsed().unwrap().as_secs() + 1;
     wait_until_archived(&cluster);
-    let arguments = format!("{restore} --table-suffix -later --time {unix_seconds}");
-    cluster.sandbox.expect_failure(&arguments, &format!("tables=[\"{TABLE_NAME}-copy\"] are not restored"));
-    let request = json!({ "TableName": format!("{TABLE_NAME}-later") });
-    assert!(cluster.create_client().call_operation("DescribeTable", &request).is_ok());
+    let mut client = cluster.create_client();
+    let request = json!({ "TableName": format!("{TABLE_NAME}-copy") });
+    let description = client.call_operation("DescribeContinuousBackups", &request).unwrap();
+    let recovery = &description["ContinuousBackupsDescription"]["PointInTimeRecoveryDescription"];
+    // The table gets its name just after its time of creation, which can be in the next second.
+    let unix_seconds = recovery["EarliestRestorableDateTime"].as_u64().unwrap() + 1;
+    cluster.sandbox.expect_success(&format!("{restore} --table-suffix -later --time {unix_seconds}"));
+    let mut scan_table = |suffix: &str| {
+        let request = json!({ "TableName": format!("{TABLE_NAME}{suffix}"), "ConsistentRead": true });
+        client.call_operation("Scan", &request).unwrap()["Items"].take()
+    };
+    assert_eq!(scan_table("-copy-later"), scan_table(""));
 }

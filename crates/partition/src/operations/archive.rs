@@ -8,8 +8,8 @@ use crate::leader::PartitionLeader;
 use bytes::Bytes;
 use coppicedb_model::{Change, Direction, Item, Key, KeyRange, TableId, WriteKind};
 use coppicedb_protocol::{
-    ArchiveRequest, ArchiveResponse, BasePage, GroupError, GroupId, GroupResponse, GroupStore, JOB_TABLE_NAME,
-    LeaderContext, LogMark, LogPosition, RequestId, ScanRequest, Timestamp,
+    ArchiveRequest, ArchiveResponse, BasePage, GroupError, GroupId, GroupResponse, GroupStore, LeaderContext, LogMark,
+    LogPosition, RequestId, ScanRequest, Timestamp, is_backup_state_table,
 };
 
 /// The caller repeats the request after a backoff.
@@ -58,7 +58,8 @@ impl PartitionLeader {
         kind: &WriteKind,
         change: &Change,
     ) {
-        let is_job_state = || context.map.tables.get(&TableId::from_key(key)).is_some_and(|t| t.name == JOB_TABLE_NAME);
+        let is_job_state =
+            || context.map.tables.get(&TableId::from_key(key)).is_some_and(|t| is_backup_state_table(&t.name));
         if self.change_log.is_logging() && !matches!(change, Change::Keep) && !is_job_state() {
             let result = if let Change::Put(item) = change { Some(item) } else { None };
             let sequence = self.state.issue_timestamp(context);
@@ -87,8 +88,10 @@ impl PartitionLeader {
             ArchiveRequest::FinishLoad(table_ids) => {
                 let loaded_table_ids = table_ids.iter().copied().collect();
                 self.adopt_archive_settings(context, ArchiveSettings { epoch: None, loaded_table_ids });
-                Some(ArchiveResponse::LoadFinished { map_version: self.change_log.get_map_version(context.map) })
+                Some(ArchiveResponse::Done { map_version: self.change_log.get_map_version(context.map) })
             }
+            ArchiveRequest::Ping => Some(ArchiveResponse::Done { map_version: context.map.version }),
+            ArchiveRequest::Publish { .. } => None,
             ArchiveRequest::PlaceRange { range, destination } => {
                 Some(self.place_range(context, range, *destination)?)
             }
@@ -103,7 +106,12 @@ impl PartitionLeader {
         self.change_log.is_logging_epoch(epoch)
     }
 
-    fn mark_log(&mut self, context: &mut LeaderContext<'_>, epoch: TableId, archived: LogPosition) -> Option<LogMark> {
+    fn mark_log(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        epoch: TableId,
+        archived: Option<LogPosition>,
+    ) -> Option<LogMark> {
         if !self.join_epoch(context, epoch) {
             return None;
         }
@@ -159,13 +167,18 @@ impl PartitionLeader {
         if items.first().is_none_or(|(key, _)| loaded_table_ids.contains(&TableId::from_key(key))) {
             return Ok(None);
         }
-        if context.is_storage_saturated {
+        if context.is_storage_saturated || self.change_log.is_backlogged() {
             return Err(RETRY_LATER);
         }
         let item_count = items.iter().take_while(|(key, _)| self.tree.leaves.get(key).is_some()).count();
         for (key, item) in &items[..item_count] {
             match read_item(context.store, key) {
-                None => self.apply_change(context, key, None, &Change::Put(item.clone())),
+                None => {
+                    let change = Change::Put(item.clone());
+                    self.apply_change(context, key, None, &change);
+                    // Every point that has the table's name has all of these items, whatever its timestamp is.
+                    self.log_change(context, key, Timestamp::default(), &WriteKind::Put(item.clone()), &change);
+                }
                 Some(current) if current == *item => {}
                 Some(_) => return Ok(Some(ArchiveResponse::DuplicateKey)),
             }

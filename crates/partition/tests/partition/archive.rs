@@ -8,7 +8,7 @@ use std::time::Duration;
 const EPOCH: TableId = TableId(100);
 
 fn mark_log(cluster: &mut Cluster, archived: LogPosition) -> LogMark {
-    let request = GroupRequest::Archive(Box::new(ArchiveRequest::Mark { epoch: EPOCH, archived }));
+    let request = GroupRequest::Archive(Box::new(ArchiveRequest::Mark { epoch: EPOCH, archived: Some(archived) }));
     let result = cluster.execute_request(ROOT, request);
     let Ok(GroupResponse::Archive(response)) = result else { panic!("result={result:?}") };
     let ArchiveResponse::Mark(mark) = *response else { panic!("response={response:?}") };

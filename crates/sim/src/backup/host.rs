@@ -7,7 +7,9 @@ use std::{future::poll_fn, ops::Range, pin::pin, rc::Rc, sync::Arc, task::Poll, 
 use bytes::Bytes;
 use coppicedb_backup::{Archive, BackupConfig, BackupError, Host, Location, ObjectInfo, Result, run_node};
 use coppicedb_node::{Node, REQUEST_TIMEOUT};
-use coppicedb_protocol::{ClientError, ClientRequest, ClientResult, ClusterMap, NodeId};
+use coppicedb_protocol::{
+    ClientError, ClientRequest, ClientResult, ClusterMap, NodeId, PeerAddress, parse_shard_address,
+};
 use futures::channel::oneshot;
 
 use crate::simulation::Simulation;
@@ -16,14 +18,26 @@ use crate::world::{Endpoint, Input};
 const PROCESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const START_UNIX_SECONDS: u64 = 1_000_000;
 
+/// Gets the method and the name of a request, and returns its delay or its error.
+type Interceptor = Box<dyn Fn(&str, &str) -> Result<Duration>>;
+
 /// While faults are injected, some requests are slow, and some fail before or after their effect.
 #[derive(Clone)]
 pub(super) struct MemoryArchive {
     simulation: Simulation,
-    objects: Rc<RefCell<BTreeMap<String, Bytes>>>,
+    pub objects: Rc<RefCell<BTreeMap<String, Bytes>>>,
+    pub interceptor: Rc<RefCell<Option<Interceptor>>>,
 }
 
 impl MemoryArchive {
+    async fn send_request(&self, method: &str, name: &str) -> Result<()> {
+        let delay = self.interceptor.borrow().as_ref().map(|intercept| intercept(method, name));
+        if let Some(delay) = delay {
+            self.simulation.sleep_for(delay?).await;
+        }
+        self.transmit_message().await
+    }
+
     async fn transmit_message(&self) -> Result<()> {
         let outcome = if self.simulation.is_fault_phase() { self.simulation.fork_rng().u8(..200) } else { u8::MAX };
         self.simulation.sleep_randomly(if outcome == 1 { 100.0..2e3 } else { 0.1..3.0 }).await;
@@ -33,27 +47,27 @@ impl MemoryArchive {
 
 impl Archive for MemoryArchive {
     async fn put_object(&self, name: &str, content: Bytes) -> Result<()> {
-        self.transmit_message().await?;
+        self.send_request("PUT", name).await?;
         assert_eq!(self.objects.borrow_mut().insert(name.into(), content), None, "name={name} is used twice");
         self.transmit_message().await
     }
 
     async fn get_object(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes> {
-        self.transmit_message().await?;
+        self.send_request("GET", name).await?;
         let content = self.objects.borrow().get(name).cloned();
         let content = content.ok_or_else(|| BackupError::Permanent(format!("the object {name} is missing")))?;
         Ok(range.map_or(content.clone(), |range| content.slice(range.start as usize..range.end as usize)))
     }
 
-    async fn list_objects(&self, directory: &str) -> Result<Vec<ObjectInfo>> {
-        self.transmit_message().await?;
+    async fn list_objects_after(&self, directory: &str, after: &str) -> Result<Vec<ObjectInfo>> {
+        self.send_request("LIST", directory).await?;
         let objects = self.objects.borrow();
-        let objects = objects.iter().filter(|(name, _)| name.starts_with(directory));
+        let objects = objects.iter().filter(|(name, _)| name.starts_with(directory) && name.as_str() > after);
         Ok(objects.map(|(name, content)| ObjectInfo { name: name.clone(), size_bytes: content.len() as u64 }).collect())
     }
 
     async fn delete_object(&self, name: &str) -> Result<()> {
-        self.transmit_message().await?;
+        self.send_request("DELETE", name).await?;
         if self.objects.borrow_mut().remove(name).is_some() && name.starts_with("manifests") {
             self.simulation.count_branch("manifest expired");
         }
@@ -63,10 +77,12 @@ impl Archive for MemoryArchive {
 
 #[derive(Clone)]
 pub(super) struct SimulatedHost {
-    archive: MemoryArchive,
+    pub archive: MemoryArchive,
     config: BackupConfig,
-    /// The error of the wall clock that the coordinator reads. The agreed time stays right.
-    clock_error_seconds: Rc<Cell<i64>>,
+    /// The errors of the wall clock that a node reads itself, and of those that it asks for.
+    clock_error_seconds: Rc<Cell<(i64, i64)>>,
+    /// Makes the address that each process advertises differ from the one in the map.
+    pub address_suffix: Rc<Cell<&'static str>>,
     /// The shard, and the id of its process.
     instance: (Endpoint, u64),
 }
@@ -74,12 +90,19 @@ pub(super) struct SimulatedHost {
 impl SimulatedHost {
     /// Returns a template without a node.
     pub fn new(simulation: &Simulation, config: BackupConfig) -> Self {
-        let archive = MemoryArchive { simulation: simulation.clone(), objects: Rc::default() };
-        Self { archive, config, clock_error_seconds: Rc::default(), instance: Default::default() }
+        let archive =
+            MemoryArchive { simulation: simulation.clone(), objects: Rc::default(), interceptor: Rc::default() };
+        Self {
+            archive,
+            config,
+            clock_error_seconds: Rc::default(),
+            address_suffix: Rc::default(),
+            instance: Default::default(),
+        }
     }
 
-    pub fn set_clock_error(&self, error_seconds: i64) {
-        self.clock_error_seconds.set(error_seconds);
+    pub fn set_clock_errors(&self, own_seconds: i64, other_seconds: i64) {
+        self.clock_error_seconds.set((own_seconds, other_seconds));
     }
 
     pub fn get_true_unix_seconds(&self) -> u64 {
@@ -141,6 +164,11 @@ impl Host for SimulatedHost {
         self.read_node(Node::get_node_id).unwrap_or_default()
     }
 
+    fn get_peer_address(&self) -> PeerAddress {
+        let address = self.get_map().nodes.get(&self.get_node_id()).map(|node| node.peer_address.clone());
+        format!("{}{}", parse_shard_address(&address.unwrap_or_default()).0, self.address_suffix.get()).into()
+    }
+
     fn get_map(&self) -> Arc<ClusterMap> {
         self.read_node(|node| node.get_map().clone()).unwrap_or_default()
     }
@@ -158,8 +186,16 @@ impl Host for SimulatedHost {
     }
 
     fn read_wall_clock(&self) -> Duration {
-        Duration::from_secs(START_UNIX_SECONDS.saturating_add_signed(self.clock_error_seconds.get()))
+        Duration::from_secs(START_UNIX_SECONDS.saturating_add_signed(self.clock_error_seconds.get().0))
             + self.archive.simulation.get_time()
+    }
+
+    fn read_monotonic_clock(&self) -> Duration {
+        self.archive.simulation.get_time()
+    }
+
+    async fn fetch_other_clocks(&self) -> Option<Vec<u64>> {
+        Some(vec![self.get_true_unix_seconds().saturating_add_signed(self.clock_error_seconds.get().1); 2])
     }
 
     async fn fetch_agreed_unix_seconds(&self) -> Option<u64> {

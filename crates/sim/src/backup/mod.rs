@@ -1,6 +1,8 @@
 //! Backs up the cluster under faults, and compares restores to random times with the writes up to them.
 
 mod host;
+#[cfg(test)]
+mod tests;
 
 use std::rc::Rc;
 
@@ -33,6 +35,10 @@ impl BackupCheck {
         let mut rng = simulation.fork_rng();
         let config =
             BackupConfig { round_interval: choose_duration(&mut rng, 20.0..1e3), object_bytes: 1_024 << rng.u32(..6) };
+        Self::from_config(simulation, config).await
+    }
+
+    async fn from_config(simulation: &Simulation, config: BackupConfig) -> Result<Self> {
         let host = SimulatedHost::new(simulation, config);
         let receipts = Rc::new(Receipts::new(simulation.clone(), simulation.create_table(TABLE_NAME).await?));
         Ok(Self {
@@ -90,10 +96,14 @@ impl BackupCheck {
         if let Err(error) = self.execute_request(request).await {
             return if error.to_string().contains("gap") { Ok(None) } else { Err(error.into()) };
         }
+        self.wait_for_job().await.map(Some)
+    }
+
+    async fn wait_for_job(&self) -> Result<JobStatus> {
         loop {
             match self.execute_request(Request::JobStatus).await? {
                 Response::Job(JobStatus { error: Some(error), .. }) => bail!("a restore failed: {error}"),
-                Response::Job(job) if job.is_finished => return Ok(Some(job)),
+                Response::Job(job) if job.is_finished => return Ok(job),
                 response => tracing::debug!(?response),
             }
         }
@@ -102,7 +112,10 @@ impl BackupCheck {
     /// Checks that the status reports `time`, which a restore has refused, as a part of a gap.
     async fn check_gap(&self, time: u64) -> Result<()> {
         let gaps = self.wait_for_backup(|_| true).await?.gaps;
-        ensure!(gaps.iter().any(|gap| gap.contains(&time)), "time={time} is refused, and is not in gaps={gaps:?}");
+        ensure!(
+            gaps.iter().any(|gap| (gap.start..=gap.end).contains(&time)),
+            "time={time} is refused, and is not in gaps={gaps:?}"
+        );
         self.simulation.count_branch("gap reported");
         Ok(())
     }
@@ -129,16 +142,16 @@ impl BackupCheck {
         self.receipts.check_copy(table_id, job.timestamp.context("a restore has no timestamp")?).await
     }
 
-    /// Sets the coordinator's wall clock far ahead and then far behind, and checks the times of later restores.
+    /// Sets all wall clocks far ahead and then only the coordinator's far behind, and checks the times of later restores.
     async fn check_wrong_clock(&self) -> Result<()> {
         let error_seconds = 2 * LONG_RETENTION_SECONDS as i64;
         let is_ahead = |status: &BackupStatus| status.latest_restorable_time > Some(self.host.get_true_unix_seconds());
-        self.host.set_clock_error(error_seconds);
+        self.host.set_clock_errors(error_seconds, error_seconds);
         self.wait_for_backup(is_ahead).await?;
         let expected_time = Some(self.host.get_true_unix_seconds());
-        self.host.set_clock_error(-error_seconds);
+        self.host.set_clock_errors(-error_seconds, 0);
         let latest_time = self.wait_for_backup(|status| !is_ahead(status)).await?.latest_restorable_time;
-        self.host.set_clock_error(0);
+        self.host.set_clock_errors(0, 0);
         ensure!(latest_time >= expected_time, "the backup has latest_time={latest_time:?}, before {expected_time:?}");
         for (time, table_suffix) in [(None, "-4"), (latest_time, "-5")] {
             let restored_time = self.restore_tables(time, table_suffix).await?.and_then(|job| job.time);

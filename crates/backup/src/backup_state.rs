@@ -1,0 +1,90 @@
+//! The replicated state of a backup. The coordinator writes its progress and the operator its settings, each in an item
+//! of their own, so that neither interrupts the other.
+
+use crate::gaps::Gap;
+use crate::manifest::{ObjectNames, Point, parse_name_numbers};
+use crate::retention::RetainedBase;
+use crate::state::load_state;
+use crate::{Host, Location, Result};
+use coppicedb_model::TableId;
+use coppicedb_protocol::{ClusterMap, PeerAddress, Timestamp};
+use serde::{Deserialize, Serialize};
+
+pub(crate) const BACKUP_STATE_NAME: &str = "backup";
+pub(crate) const SETTINGS_STATE_NAME: &str = "backup-settings";
+
+/// The arguments of the latest `backup start` on a backup that was already running.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Settings {
+    pub epoch: TableId,
+    /// Random for each command.
+    pub start_id: u64,
+    pub destination: Location,
+    pub retention_seconds: u64,
+}
+
+/// The progress of a backup. The state of an earlier release lacks some fields.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Backup {
+    pub name: String,
+    /// See [`coppicedb_protocol::ArchiveRequest::Mark`].
+    pub epoch: TableId,
+    pub destination: Location,
+    pub retention_seconds: u64,
+    /// The [`Settings::start_id`] of `destination` and `retention_seconds`.
+    pub start_id: u64,
+    /// The `start_id` at the latest check of the history. Any other is the operator's confirmation of this cluster.
+    pub checked_start_id: u64,
+    /// The addresses of some nodes of the cluster that owns the backup.
+    pub peer_addresses: Vec<PeerAddress>,
+    /// Another cluster was found to write to the destination.
+    pub has_other_writer: bool,
+    pub manifest_name: Option<String>,
+    /// The oldest first.
+    pub bases: Vec<RetainedBase>,
+    /// The objects of lower manifest numbers are deleted.
+    pub first_stored_number: u64,
+    /// An earlier release may have loaded the tables with lower ids, which it did without change records.
+    pub first_logged_table_id: Option<TableId>,
+    pub latest_point: Option<Point>,
+    /// The latest ones, the oldest first.
+    pub gaps: Vec<Gap>,
+    /// A group has dropped its change log since `latest_point`.
+    pub has_dropped_changes: bool,
+    /// When the latest round ended, or else when the backup started.
+    pub round_timestamp: Option<Timestamp>,
+    /// Why the latest round made nothing restorable.
+    pub problem: Option<String>,
+    /// Why the latest deletion of expired objects failed.
+    pub deletion_problem: Option<String>,
+}
+
+impl Backup {
+    pub fn is_running(&self, map: &ClusterMap) -> bool {
+        !map.is_table_dropped(self.epoch)
+    }
+
+    pub fn get_names(&self, manifest_number: u64) -> ObjectNames {
+        ObjectNames { backup_name: self.name.clone(), manifest_number }
+    }
+
+    /// Returns 0 before the first manifest.
+    pub fn get_manifest_number(&self) -> u64 {
+        self.manifest_name.as_deref().and_then(|name| parse_name_numbers(name).next()).unwrap_or(0)
+    }
+
+    /// Adopts the operator's latest settings.
+    pub async fn load_settings(&mut self, host: &impl Host) -> Result<()> {
+        let settings: Option<Settings> = load_state(host, SETTINGS_STATE_NAME).await?;
+        if let Some(settings) = settings.filter(|settings| settings.epoch == self.epoch) {
+            Settings {
+                start_id: self.start_id,
+                destination: self.destination,
+                retention_seconds: self.retention_seconds,
+                ..
+            } = settings;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,183 @@
+//! The replicated log of the points that are not yet archived. They thus outlast a change of the coordinator, a restart
+//! of all nodes and an outage of the destination.
+//!
+//! The log is a sequence of numbered items in the backup's system table. Each is written once, and only if it does not
+//! exist, so two coordinators cannot interleave their entries.
+
+use crate::block::divide_into_batches;
+use crate::manifest::Point;
+use crate::points::{Sample, Samples, Tables, is_same_table};
+use crate::state::{StoredState, delete_state};
+use crate::{Host, Result};
+use coppicedb_model::TableId;
+use coppicedb_protocol::{TableRecord, Timestamp};
+use futures_util::{StreamExt, future::try_join_all, stream};
+use serde::{Deserialize, Serialize};
+use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration};
+
+const BOUNDS_STATE_NAME: &str = "point-bounds";
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// An item has up to this size and one more entry.
+const ITEM_BYTES: u64 = 128 << 10;
+/// A snapshot follows this many entries, and two more for each table.
+const MIN_SNAPSHOT_DISTANCE: usize = 16;
+const READ_CONCURRENCY: usize = 8;
+const DELETION_BATCH_COUNT: u64 = 64;
+
+#[derive(Serialize, Deserialize)]
+enum Entry {
+    /// Removes all tables. It is the first entry of its item, and the log can start there.
+    Snapshot,
+    PutTable(Arc<TableRecord>),
+    DeleteTable(TableId),
+    Point(Point),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Bounds {
+    /// The items before this one are deleted.
+    first_stored_index: u64,
+    /// The items before this one have no pending point.
+    first_index: u64,
+}
+
+struct PointLog {
+    table_id: TableId,
+    bounds: StoredState<Bounds>,
+    end_index: u64,
+    tables: Tables,
+    last_point: Option<Point>,
+    /// The index of each snapshot, and the timestamp of the point before it.
+    snapshots: VecDeque<(u64, Timestamp)>,
+    entries_since_snapshot: usize,
+}
+
+fn format_item_name(index: u64) -> String {
+    format!("points-{index}")
+}
+
+/// Returns whether `point` is a new second after `previous`. A wall clock that was set back gives earlier seconds.
+pub(crate) fn is_later_point(point: Point, previous: Option<Point>) -> bool {
+    previous.is_none_or(|previous| point.timestamp > previous.timestamp && point.unix_seconds != previous.unix_seconds)
+}
+
+/// Appends the entries that turn `old` into `new`.
+fn append_table_changes(entries: &mut Vec<Entry>, old: &Tables, new: &Tables) {
+    if !Arc::ptr_eq(old, new) {
+        entries.extend(old.keys().filter(|id| !new.contains_key(id)).map(|&id| Entry::DeleteTable(id)));
+        let changed = new.values().filter(|table| old.get(&table.id).is_none_or(|old| !is_same_table(old, table)));
+        entries.extend(changed.cloned().map(Entry::PutTable));
+    }
+}
+
+impl PointLog {
+    /// Reads the log, and replaces `pending` by its points.
+    async fn load(host: &impl Host, table_id: TableId, pending: &Samples) -> Result<Self> {
+        let bounds = StoredState::<Bounds>::load(host, table_id, BOUNDS_STATE_NAME).await?;
+        let mut log = Self {
+            table_id,
+            end_index: bounds.value.first_index,
+            bounds,
+            tables: Tables::default(),
+            last_point: None,
+            snapshots: VecDeque::new(),
+            entries_since_snapshot: 0,
+        };
+        let read_item = async |index| StoredState::<Vec<Entry>>::load(host, table_id, &format_item_name(index)).await;
+        let mut items = stream::iter(log.end_index..).map(read_item).buffered(READ_CONCURRENCY);
+        let mut points = VecDeque::new();
+        while let Some(item) = items.next().await.transpose()?.filter(|item| !item.value.is_empty()) {
+            log.apply_item(item.value, &mut points);
+        }
+        pending.replace(points);
+        Ok(log)
+    }
+
+    fn apply_item(&mut self, entries: Vec<Entry>, points: &mut VecDeque<Sample>) {
+        for entry in entries {
+            self.entries_since_snapshot += 1;
+            match entry {
+                Entry::Snapshot => {
+                    let timestamp = self.last_point.map(|point| point.timestamp).unwrap_or_default();
+                    self.snapshots.push_back((self.end_index, timestamp));
+                    self.entries_since_snapshot = 0;
+                    self.tables = Tables::default();
+                }
+                Entry::PutTable(table) => drop(Arc::make_mut(&mut self.tables).insert(table.id, table)),
+                Entry::DeleteTable(table_id) => drop(Arc::make_mut(&mut self.tables).remove(&table_id)),
+                Entry::Point(point) => {
+                    self.last_point = Some(point);
+                    points.push_back(Sample { point, tables: self.tables.clone() });
+                }
+            }
+        }
+        self.end_index += 1;
+    }
+
+    /// Returns the entries for those of `samples` that follow the log's last point.
+    fn build_entries(&self, samples: &VecDeque<Sample>) -> Vec<Entry> {
+        let mut entries = Vec::new();
+        let (mut tables, mut last_point) = (self.tables.clone(), self.last_point);
+        for sample in samples {
+            if !is_later_point(sample.point, last_point) {
+                continue;
+            }
+            if entries.is_empty() && self.entries_since_snapshot >= MIN_SNAPSHOT_DISTANCE + 2 * tables.len() {
+                entries.push(Entry::Snapshot);
+                tables = Tables::default();
+            }
+            append_table_changes(&mut entries, &tables, &sample.tables);
+            entries.push(Entry::Point(sample.point));
+            (tables, last_point) = (sample.tables.clone(), Some(sample.point));
+        }
+        entries
+    }
+
+    async fn append_samples(&mut self, host: &impl Host, samples: &Samples, pending: &Samples) -> Result<()> {
+        let entries = self.build_entries(&samples.borrow());
+        let get_size = |entry: &Entry| serde_json::to_vec(entry).expect("an entry has only string keys").len() as u64;
+        for entries in divide_into_batches(entries, ITEM_BYTES, get_size) {
+            let mut item = StoredState::new(self.table_id, &format_item_name(self.end_index), entries);
+            item.save(host).await?;
+            self.apply_item(item.value, &mut pending.borrow_mut());
+        }
+        Ok(())
+    }
+
+    /// Deletes some of the items before the last snapshot that precedes all of `pending`.
+    async fn delete_archived_items(&mut self, host: &impl Host, pending: &Samples) -> Result<()> {
+        let first_pending = pending.borrow().front().map(|sample| sample.point.timestamp);
+        let is_archived = |(_, timestamp): &mut (u64, Timestamp)| first_pending.is_none_or(|first| first > *timestamp);
+        if let Some((index, _)) = std::iter::from_fn(|| self.snapshots.pop_front_if(is_archived)).last() {
+            self.bounds.value.first_index = index;
+            self.bounds.save(host).await?;
+        }
+        let Bounds { first_stored_index, first_index } = self.bounds.value;
+        let indexes = first_stored_index..first_index.min(first_stored_index + DELETION_BATCH_COUNT);
+        if !indexes.is_empty() {
+            self.bounds.value.first_stored_index = indexes.end;
+            let delete_item = async |index| delete_state(host, self.table_id, &format_item_name(index)).await;
+            try_join_all(indexes.map(delete_item)).await?;
+            self.bounds.save(host).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Stores each new element of `samples` in the table `table_id`, and then appends it to `pending`. A point is deleted
+/// from the table after the caller has removed it from the front of `pending`, where it can reappear until then.
+pub(crate) async fn run_point_log(host: &impl Host, table_id: TableId, samples: &Samples, pending: &Samples) {
+    let follow_samples = async || -> Result<Infallible> {
+        let mut log = PointLog::load(host, table_id, pending).await?;
+        loop {
+            log.append_samples(host, samples, pending).await?;
+            log.delete_archived_items(host, pending).await?;
+            host.sleep(POLL_INTERVAL).await;
+        }
+    };
+    loop {
+        let Err(error) = follow_samples().await;
+        tracing::debug!(%error, "the log of the backup's points is loaded again");
+        host.sleep(POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,51 @@
+//! The controller's side of backups, restores and imports.
+
+use super::Controller;
+use coppicedb_protocol::{
+    ArchiveRequest, ArchiveResponse, GroupResponse, LeaderContext, RequestId, TablePublication, TableRecord,
+};
+
+impl Controller {
+    pub(super) fn execute_archive_request(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        request_id: RequestId,
+        request: ArchiveRequest,
+    ) {
+        let response = match request {
+            ArchiveRequest::Ping => ArchiveResponse::Done { map_version: self.state.get_written().get_map().version },
+            ArchiveRequest::Publish { tables, created_unix_ms } => {
+                self.publish_tables(context, tables, created_unix_ms)
+            }
+            _ => ArchiveResponse::Outdated,
+        };
+        context.reply_durably(request_id, Ok(GroupResponse::Archive(Box::new(response))));
+    }
+
+    /// Names all tables in one version of the map, or none. A table that is already published stays as it is.
+    fn publish_tables(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        publications: Vec<TablePublication>,
+        created_unix_ms: u64,
+    ) -> ArchiveResponse {
+        let mut tables = Vec::new();
+        for TablePublication { table_id, name, is_deletion_protected, time_to_live_attribute } in publications {
+            let table = self.state.get_map().tables.get(&table_id);
+            let Some(table) = table.filter(|table| table.name != name && !table.is_deleting) else { continue };
+            if self.state.get_table_ids().contains_key(&name) {
+                return ArchiveResponse::NameInUse(name);
+            }
+            let mut table = TableRecord { name, created_unix_ms, ..(**table).clone() };
+            table.settings.is_deletion_protected = is_deletion_protected;
+            table.settings.time_to_live_attribute = time_to_live_attribute;
+            tables.push(table);
+        }
+        self.has_changed |= self.state.has_pending_changes();
+        for table in tables {
+            self.state.put_table(table);
+        }
+        self.state.write_version(context.store);
+        ArchiveResponse::Done { map_version: self.state.get_map().version }
+    }
+}

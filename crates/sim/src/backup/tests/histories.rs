@@ -1,0 +1,90 @@
+//! Clusters whose disks were rolled back or copied while a backup ran.
+
+use super::*;
+use futures::future::select;
+
+impl BackupCheck {
+    fn list_manifests(&self) -> Vec<String> {
+        self.host.archive.objects.borrow().keys().filter(|name| name.starts_with("manifests")).cloned().collect()
+    }
+
+    /// Adds a manifest in each round, as another cluster with the same state would, for ever.
+    async fn extend_chain(&self) {
+        let name = self.list_manifests().pop().expect("the backup is restorable");
+        let (directory, file_name) = name.rsplit_once('/').expect("a manifest has a directory");
+        for number in file_name[..12].parse::<u64>().expect("a manifest has a number") + 1.. {
+            self.host.archive.objects.borrow_mut().insert(format!("{directory}/{number:012}-none-other"), "".into());
+            self.sleep_seconds(5).await;
+        }
+    }
+
+    async fn check_paused(&self, problem: &str) -> Result<()> {
+        self.wait_for_problem(problem).await?;
+        let count_own = || self.list_manifests().iter().filter(|name| !name.ends_with("other")).count();
+        let expected_count = count_own();
+        self.sleep_seconds(60).await;
+        ensure!(count_own() == expected_count, "a paused backup has written a manifest");
+        Ok(())
+    }
+}
+
+#[test]
+fn test_latest_time_after_a_rollback_has_the_new_history() {
+    run_test(async |check| {
+        check.put_item(1).await?;
+        let mut images = Vec::new();
+        let copy_disks = || images.extend(check.simulation.get_world().machines.iter().map(|m| m.disk.create_image()));
+        check.restart_cluster(copy_disks).await;
+        check.put_item(2).await?;
+        let abandoned_time = check.pass_second().await;
+        check.sleep_seconds(90).await;
+        let roll_back = || {
+            let world = check.simulation.get_world();
+            world.machines.iter().zip(&images).for_each(|(machine, image)| machine.disk.restore_image(image));
+        };
+        check.restart_cluster(roll_back).await;
+        check.put_item(3).await?;
+        check.wait_until_archived().await?;
+        check.check_restored_items(None, &[1, 3]).await?;
+        check.check_restored_items(Some(abandoned_time), &[1, 2]).await.map(drop)
+    });
+}
+
+#[test]
+fn test_backup_pauses_while_another_cluster_extends_it() {
+    for is_restarted in [false, true] {
+        run_test(async move |check| {
+            let pause = async {
+                if is_restarted {
+                    check.start_outage();
+                    check.sleep_seconds(15).await;
+                    check.restart_cluster(|| check.end_interception()).await;
+                }
+                check.check_paused("another cluster writes").await
+            };
+            match select(std::pin::pin!(pause), std::pin::pin!(check.extend_chain())).await {
+                futures::future::Either::Left((result, _)) => result?,
+                futures::future::Either::Right(_) => unreachable!("the other cluster never stops"),
+            }
+            check.check_paused("another cluster writes").await?;
+            check.put_item(1).await?;
+            check.start_backup(LONG_RETENTION_SECONDS).await?;
+            check.wait_until_archived().await?;
+            check.check_restored_items(None, &[1]).await.map(drop)
+        });
+    }
+}
+
+#[test]
+fn test_cluster_at_new_addresses_continues_only_after_a_confirmation() {
+    run_test(async |check| {
+        check.restart_cluster(|| check.host.address_suffix.set("-copy")).await;
+        check.put_item(1).await?;
+        check.sleep_seconds(3).await;
+        let time = check.pass_second().await;
+        check.check_paused("may be a copy").await?;
+        check.start_backup(LONG_RETENTION_SECONDS).await?;
+        check.wait_until_archived().await?;
+        check.check_restored_items(Some(time), &[1]).await.map(drop)
+    });
+}

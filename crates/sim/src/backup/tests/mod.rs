@@ -1,0 +1,176 @@
+//! Directed tests of backups and jobs, on three simulated machines without random faults.
+
+mod histories;
+mod jobs;
+mod points;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use coppicedb_backup::{BackupConfig, BackupError, BackupStatus, Request};
+use coppicedb_controller::AdminRequest;
+use coppicedb_model::TableId;
+use coppicedb_partition::PartitionConfig;
+use coppicedb_protocol::{CatalogRequest, CatalogResponse, ClusterSettings, GroupId, TableChange, TableRecord};
+use coppicedb_replica::ReplicaConfig;
+use fastrand::Rng;
+
+use super::{BackupCheck, LONG_RETENTION_SECONDS, TABLE_NAME, build_location};
+use crate::client::WriteOutcome;
+use crate::operator::POLL_INTERVAL;
+use crate::profile::Profile;
+use crate::simulation::run_simulation;
+use crate::workloads::ItemAddress;
+use crate::world::{MachineIndex, Termination};
+
+const MACHINE_COUNT: usize = 3;
+const TEST_TIMEOUT: Duration = Duration::from_secs(600);
+
+fn build_profile(rng: &mut Rng) -> Profile {
+    Profile {
+        machine_count: MACHINE_COUNT,
+        gateway_only_count: 0,
+        max_shard_count: 1,
+        network_latency: Duration::from_millis(1),
+        disk_latency: Duration::from_millis(1),
+        has_clock_skew: false,
+        retry_percent: 0,
+        settings: ClusterSettings { groups_per_thread: 1, ..ClusterSettings::default() },
+        partition: PartitionConfig::default(),
+        replica: ReplicaConfig::default(),
+        ..Profile::generate(rng)
+    }
+}
+
+/// Runs `test` once a backup of the empty table [`TABLE_NAME`] is restorable.
+fn run_test(test: impl AsyncFnOnce(&BackupCheck) -> Result<()> + 'static) {
+    run_long_test(TEST_TIMEOUT, test);
+}
+
+fn run_long_test(timeout: Duration, test: impl AsyncFnOnce(&BackupCheck) -> Result<()> + 'static) {
+    let mut rng = Rng::with_seed(0);
+    let report = run_simulation(build_profile(&mut rng), rng, async move |simulation| {
+        let phase = async {
+            (0..MACHINE_COUNT).for_each(|_| simulation.get_world().add_machine());
+            while simulation.send_admin_request_to(0, AdminRequest::Init).await.is_none() {
+                simulation.sleep_for(POLL_INTERVAL).await;
+            }
+            simulation.wait_until_replicated(None).await;
+            let check = BackupCheck::from_config(&simulation, BackupConfig::default()).await?;
+            check.start_backup(LONG_RETENTION_SECONDS).await?;
+            check.wait_until_archived().await?;
+            test(&check).await
+        };
+        simulation.run_phase("test", timeout, phase).await
+    });
+    assert_eq!(report.failure, None);
+}
+
+impl BackupCheck {
+    async fn sleep_seconds(&self, seconds: u64) {
+        self.simulation.sleep_for(Duration::from_secs(seconds)).await;
+    }
+
+    /// Returns a second that follows all earlier requests and precedes all later ones.
+    async fn pass_second(&self) -> u64 {
+        let time = self.host.get_true_unix_seconds() + 1;
+        let now = self.simulation.get_time();
+        self.simulation.sleep_until(Duration::from_millis(now.as_secs() * 1_000 + 1_100)).await;
+        time
+    }
+
+    async fn wait_until_archived(&self) -> Result<BackupStatus> {
+        let time = self.host.get_true_unix_seconds();
+        self.wait_for_backup(|status| status.latest_restorable_time > Some(time)).await
+    }
+
+    async fn wait_for_problem(&self, text: &str) -> Result<BackupStatus> {
+        self.wait_for_backup(|status| status.problem.as_ref().is_some_and(|problem| problem.contains(text))).await
+    }
+
+    fn intercept_requests(&self, intercept: impl Fn(&str, &str) -> Result<Duration, BackupError> + 'static) {
+        self.host.archive.interceptor.replace(Some(Box::new(intercept)));
+    }
+
+    fn start_outage(&self) {
+        self.intercept_requests(|method, name| match (method, name) {
+            ("LIST", "backups") => Ok(Duration::ZERO),
+            _ => Err(BackupError::Transient("the test's outage".into())),
+        });
+    }
+
+    fn end_interception(&self) {
+        self.host.archive.interceptor.take();
+    }
+
+    fn find_coordinator(&self) -> Result<MachineIndex> {
+        let node_id = self.simulation.get_map().context("a node is down")?.groups[&GroupId::CONTROLLER].members[0];
+        self.simulation.get_world().find_machine(node_id).context("the controller has no machine")
+    }
+
+    /// Calls `change_disks` while all processes are stopped.
+    async fn restart_cluster(&self, change_disks: impl FnOnce()) {
+        (0..MACHINE_COUNT).for_each(|index| self.simulation.get_world().stop_process(index, Termination::PowerLoss));
+        change_disks();
+        (0..MACHINE_COUNT).for_each(|index| self.simulation.get_world().start_process(index));
+        self.simulation.wait_until_replicated(None).await;
+    }
+
+    async fn find_table(&self, name: &str) -> Result<Option<Arc<TableRecord>>> {
+        match self.simulation.execute_catalog_call(CatalogRequest::Describe { name: name.into() }).await? {
+            CatalogResponse::Table(table) => Ok(Some(table)),
+            _ => Ok(None),
+        }
+    }
+
+    async fn get_table_id(&self, name: &str) -> Result<TableId> {
+        Ok(self.find_table(name).await?.with_context(|| format!("the table {name} does not exist"))?.id)
+    }
+
+    async fn change_table(&self, change: TableChange) -> Result<()> {
+        let call = self.simulation.create_call();
+        let request = CatalogRequest::Update { name: TABLE_NAME.into(), changes: vec![change], call };
+        self.simulation.execute_catalog_call(request).await.map(drop)
+    }
+
+    async fn delete_table(&self, name: &str) -> Result<()> {
+        let call = self.simulation.create_call();
+        self.simulation.execute_catalog_call(CatalogRequest::Delete { name: name.into(), call }).await?;
+        while self.find_table(name).await?.is_some() {}
+        Ok(())
+    }
+
+    async fn put_item(&self, hash_key: u64) -> Result<()> {
+        let put = ItemAddress::new(self.get_table_id(TABLE_NAME).await?, hash_key, 0).build_put(0, 0, None);
+        while !matches!(self.simulation.write_item(put.clone()).await?, WriteOutcome::Applied { .. }) {}
+        Ok(())
+    }
+
+    async fn check_items(&self, name: &str, expected_keys: &[u64]) -> Result<()> {
+        let range = self.get_table_id(name).await?.get_range();
+        let items = self.simulation.scan_items(range).await?.context("the scan failed")?;
+        let mut keys: Vec<u64> =
+            items.iter().filter_map(|item| item.get_attribute("pk")?.as_str()?.parse().ok()).collect();
+        keys.sort_unstable();
+        ensure!(keys == expected_keys, "table={name} has keys={keys:?}, expected={expected_keys:?}");
+        Ok(())
+    }
+
+    async fn start_restore(&self, time: Option<u64>, table_suffix: &str) -> Result<()> {
+        self.execute_request(Request::Restore { source: build_location(), time, table_suffix: table_suffix.into() })
+            .await?;
+        Ok(())
+    }
+
+    /// Restores all tables of `time`, and returns the copy of [`TABLE_NAME`] if it has exactly `expected_keys`.
+    async fn check_restored_items(&self, time: Option<u64>, expected_keys: &[u64]) -> Result<Arc<TableRecord>> {
+        let table_suffix = format!("-{}", time.unwrap_or(0));
+        self.start_restore(time, &table_suffix).await?;
+        let job = self.wait_for_job().await?;
+        ensure!(job.omitted_tables.is_empty(), "omitted_tables={:?}", job.omitted_tables);
+        let name = format!("{TABLE_NAME}{table_suffix}");
+        self.check_items(&name, expected_keys).await?;
+        self.find_table(&name).await?.context("the table was deleted")
+    }
+}

@@ -1,0 +1,155 @@
+//! The seconds that a backup can restore, and its reports about the others.
+
+use super::*;
+use coppicedb_model::Direction;
+use coppicedb_node::REQUEST_TIMEOUT;
+use coppicedb_protocol::{BACKUP_TABLE_NAME, ClientRequest, ClientResponse, ScanRequest};
+use futures::FutureExt;
+
+fn build_time_to_live() -> TableChange {
+    TableChange::SetTimeToLive { attribute_name: "revision".into(), is_enabled: true }
+}
+
+#[test]
+fn test_each_second_has_its_own_table_settings() {
+    run_test(async |check| {
+        check.start_outage();
+        check.put_item(1).await?;
+        let earlier_time = check.pass_second().await;
+        check.change_table(build_time_to_live()).await?;
+        let later_time = check.pass_second().await;
+        check.sleep_seconds(10).await;
+        check.end_interception();
+        check.wait_until_archived().await?;
+        for (time, expected_attribute) in [(earlier_time, None), (later_time, Some("revision"))] {
+            let table = check.check_restored_items(Some(time), &[1]).await?;
+            ensure!(table.settings.time_to_live_attribute.as_deref() == expected_attribute, "time={time}: {table:?}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn test_wrong_clock_of_the_coordinator_does_not_change_a_restored_second() {
+    for error_seconds in [15, -15] {
+        run_test(async move |check| {
+            check.host.set_clock_errors(error_seconds, 0);
+            check.sleep_seconds(20).await;
+            check.put_item(1).await?;
+            let time = check.pass_second().await;
+            check.put_item(2).await?;
+            ensure!(check.wait_until_archived().await?.gaps.is_empty());
+            check.check_restored_items(Some(time), &[1]).await.map(drop)
+        });
+    }
+}
+
+#[test]
+fn test_failover_of_the_coordinator_after_a_table_change_leaves_no_gap() {
+    for termination in [Termination::Crash, Termination::PowerLoss] {
+        run_test(async move |check| {
+            let machine = check.find_coordinator()?;
+            check.put_item(1).await?;
+            let time = check.pass_second().await;
+            check.put_item(2).await?;
+            check.change_table(build_time_to_live()).await?;
+            check.simulation.get_world().stop_process(machine, termination);
+            let gaps = check.wait_until_archived().await?.gaps;
+            ensure!(gaps.is_empty(), "termination={termination:?} has left gaps={gaps:?}");
+            check.simulation.get_world().start_process(machine);
+            check.simulation.wait_until_replicated(None).await;
+            check.check_restored_items(Some(time), &[1]).await.map(drop)
+        });
+    }
+}
+
+#[test]
+fn test_seconds_of_an_outage_outlast_new_settings_and_a_restart_of_all_nodes() {
+    run_test(async |check| {
+        check.start_outage();
+        check.put_item(1).await?;
+        let time = check.pass_second().await;
+        check.put_item(2).await?;
+        check.simulation.create_table("later").await?;
+        check.sleep_seconds(40).await;
+        check.start_backup(LONG_RETENTION_SECONDS + 1).await?;
+        check.sleep_seconds(10).await;
+        let restart_time = check.pass_second().await;
+        check.sleep_seconds(1).await;
+        check.restart_cluster(|| ()).await;
+        check.end_interception();
+        let gaps = check.wait_until_archived().await?.gaps;
+        ensure!(gaps.iter().all(|gap| gap.start > restart_time), "restart_time={restart_time} gaps={gaps:?}");
+        check.check_restored_items(Some(time), &[1]).await?;
+        ensure!(check.find_table(&format!("later-{time}")).await?.is_none());
+        Ok(())
+    });
+}
+
+#[test]
+fn test_outage_beyond_one_hour_leaves_no_gap() {
+    const OUTAGE_SECONDS: u64 = 3_700;
+    run_long_test(TEST_TIMEOUT + Duration::from_secs(OUTAGE_SECONDS), async |check| {
+        check.start_outage();
+        check.put_item(1).await?;
+        let time = check.pass_second().await;
+        check.put_item(2).await?;
+        check.sleep_seconds(OUTAGE_SECONDS).await;
+        check.end_interception();
+        ensure!(check.wait_until_archived().await?.gaps.is_empty());
+        check.check_restored_items(Some(time), &[1]).await?;
+
+        check.sleep_seconds(30).await;
+        let range = check.get_table_id(BACKUP_TABLE_NAME).await?.get_range();
+        let scan = ScanRequest { range, direction: Direction::Forward, max_item_count: 100, max_size_bytes: 1 << 20 };
+        let deadline = check.simulation.get_time() + REQUEST_TIMEOUT;
+        let result = check.simulation.send_request(ClientRequest::Scan(scan, 1), deadline).await;
+        ensure!(matches!(&result, Some(Ok(ClientResponse::Page(page))) if page.items.len() < 50), "result={result:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn test_blocked_destination_is_reported_and_does_not_delay_the_next_backup() {
+    run_test(async |check| {
+        check.intercept_requests(|_, _| Ok(TEST_TIMEOUT));
+        check.wait_for_problem("no round has ended").await?;
+        check.execute_request(Request::BackupStop).await?;
+        check.end_interception();
+        check.start_backup(LONG_RETENTION_SECONDS).await?;
+        check.wait_until_archived().await.map(drop)
+    });
+}
+
+#[test]
+fn test_start_of_a_running_backup_succeeds_on_a_node_that_is_slower_than_a_round() {
+    run_test(async |check| {
+        let host = check.host.choose_node().context("no node runs")?;
+        let request = Request::BackupStart { destination: build_location(), retention_seconds: Some(77_777) };
+        let mut start = std::pin::pin!(coppicedb_backup::execute_request(&host, request));
+        while start.as_mut().now_or_never().transpose()?.is_none() {
+            check.sleep_seconds(6).await;
+        }
+        ensure!(check.wait_until_archived().await?.retention_seconds == Some(77_777));
+        Ok(())
+    });
+}
+
+#[test]
+fn test_failed_deletion_is_reported_and_repeated() {
+    run_test(async |check| {
+        let first_name = check.host.archive.objects.borrow().keys().find(|name| name.starts_with("manifests")).cloned();
+        check.intercept_requests(|method, _| match method {
+            "DELETE" => Err(BackupError::Permanent("access is denied".into())),
+            _ => Ok(Duration::ZERO),
+        });
+        check.start_backup(10).await?;
+        check.wait_for_backup(|status| status.deletion_problem.as_deref() == Some("access is denied")).await?;
+        check.start_backup(LONG_RETENTION_SECONDS).await?;
+        check.sleep_seconds(20).await;
+        check.end_interception();
+        check.wait_for_backup(|status| status.deletion_problem.is_none()).await?;
+        ensure!(!check.host.archive.objects.borrow().contains_key(&first_name.context("there is no manifest")?));
+        Ok(())
+    });
+}
