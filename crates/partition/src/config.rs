@@ -37,7 +37,7 @@ pub struct PartitionConfig {
     /// The age at which an intent is recovered. One that blocks a request or has migrated is recovered at a quarter of
     /// it.
     pub recovery_delay: Duration,
-    /// How long the read lock of a read transaction can delay writers. A lock shorter than a round trip is useless.
+    /// The least timeout of a read lock. A gateway whose rounds take longer asks for more.
     pub read_lock_timeout: Duration,
     /// The period over which traffic is measured before a leaf splits by heat.
     pub traffic_window: Duration,

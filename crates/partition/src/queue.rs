@@ -32,7 +32,7 @@ impl WaitPolicy {
     pub(crate) fn from_request(request: &GroupRequest) -> Self {
         let (rank, is_eager) = match request {
             GroupRequest::Prepare(prepare) => (prepare.priority, false),
-            GroupRequest::Read { mode: ReadMode::Locking, priority, .. } => (*priority, false),
+            GroupRequest::Read { mode: ReadMode::Locking(_), priority, .. } => (*priority, false),
             GroupRequest::Read { keys, priority, .. } if keys.len() > 1 => (*priority, true),
             GroupRequest::Scan(_) => (FIRST_RANK, true),
             _ => (FIRST_RANK, false),
@@ -59,12 +59,19 @@ pub(crate) struct Waiter {
     timeout_at: MonotonicTime,
 }
 
+/// Keeps writers out between the two rounds of a read transaction or of a cancellation.
+pub(crate) struct ReadLock {
+    pub(crate) priority: AttemptId,
+    /// The group's change count when the lock was taken.
+    pub(crate) change_count: u64,
+    pub(crate) expires_at: MonotonicTime,
+}
+
 #[derive(Default)]
 struct ItemQueue {
     ranked: BTreeSet<(AttemptId, RequestId)>,
     eager: Vec<RequestId>,
-    /// The priorities and expiry times of read transactions that keep writers out between their two rounds.
-    read_locks: SmallVec<[(AttemptId, MonotonicTime); 1]>,
+    read_locks: SmallVec<[ReadLock; 1]>,
 }
 
 #[derive(Default)]
@@ -73,7 +80,7 @@ pub(crate) struct Queues {
     items: FxHashMap<Key, ItemQueue>,
     timeouts: BTreeSet<(MonotonicTime, RequestId)>,
     prepares: BTreeSet<(AttemptId, RequestId)>,
-    read_lock_expiries: VecDeque<(MonotonicTime, Key)>,
+    read_lock_expiries: BTreeSet<(MonotonicTime, Key)>,
     /// Items whose waiters must be tried again.
     changed_keys: Vec<Key>,
     /// Waiters of which one continues in each turn, so that large pages do not delay other requests.
@@ -231,33 +238,41 @@ impl Queues {
     }
 
     pub(crate) fn get_next_timeout(&self) -> Option<MonotonicTime> {
-        let read_lock_expiry = self.read_lock_expiries.front().map(|entry| entry.0);
+        let read_lock_expiry = self.read_lock_expiries.first().map(|entry| entry.0);
         self.timeouts.first().map(|entry| entry.0).into_iter().chain(read_lock_expiry).min()
     }
 
-    pub(crate) fn add_read_lock(&mut self, key: &Key, priority: AttemptId, expires_at: MonotonicTime) {
-        self.items.entry(key.clone()).or_default().read_locks.push((priority, expires_at));
-        self.read_lock_expiries.push_back((expires_at, key.clone()));
+    pub(crate) fn add_read_lock(&mut self, key: &Key, lock: ReadLock) {
+        self.read_lock_expiries.insert((lock.expires_at, key.clone()));
+        self.items.entry(key.clone()).or_default().read_locks.push(lock);
+    }
+
+    /// Returns whether a read lock of `priority` has kept every writer from `key` since `change_count`.
+    pub(crate) fn is_read_locked_since(&self, key: &Key, priority: AttemptId, change_count: u64) -> bool {
+        let mut locks = self.items.get(key).into_iter().flat_map(|queue| &queue.read_locks);
+        locks.any(|lock| lock.priority == priority && lock.change_count <= change_count)
     }
 
     pub(crate) fn remove_read_lock(&mut self, key: &Key, priority: AttemptId) {
-        self.update_queue(key, |queue| queue.read_locks.retain(|lock| lock.0 != priority));
+        self.update_queue(key, |queue| queue.read_locks.retain(|lock| lock.priority != priority));
     }
 
     pub(crate) fn expire_read_locks(&mut self, now: MonotonicTime) {
-        while let Some((_, key)) = self.read_lock_expiries.pop_front_if(|entry| entry.0 <= now) {
-            self.update_queue(&key, |queue| queue.read_locks.retain(|lock| lock.1 > now));
+        while self.read_lock_expiries.first().is_some_and(|entry| entry.0 <= now)
+            && let Some((_, key)) = self.read_lock_expiries.pop_first()
+        {
+            self.update_queue(&key, |queue| queue.read_locks.retain(|lock| lock.expires_at > now));
         }
     }
 
     /// Drops the read locks that are younger than `priority`. Their validation fails if the item is then written.
     pub(crate) fn remove_younger_read_locks(&mut self, key: &Key, priority: AttemptId) {
-        if self.items.get(key).is_some_and(|queue| queue.read_locks.iter().any(|lock| lock.0 > priority)) {
-            self.update_queue(key, |queue| queue.read_locks.retain(|lock| lock.0 <= priority));
+        if self.items.get(key).is_some_and(|queue| queue.read_locks.iter().any(|lock| lock.priority > priority)) {
+            self.update_queue(key, |queue| queue.read_locks.retain(|lock| lock.priority <= priority));
         }
     }
 
-    /// Returns whether a read transaction has a read lock on `key`.
+    /// Returns whether `key` has a read lock.
     pub(crate) fn is_read_locked(&self, key: &[u8]) -> bool {
         self.items.get(key).is_some_and(|queue| !queue.read_locks.is_empty())
     }

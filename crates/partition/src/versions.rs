@@ -1,7 +1,7 @@
 //! Detects changes between the two rounds of a read transaction, without a version in any item.
 //!
 //! Keys hash to buckets, and a bucket holds the group's change count at its last write or prepare. A collision costs
-//! a retry and never hides a change. Counts are valid within one term, so they are not stored.
+//! one retry, whose read locks are exact, and never hides a change. Counts are valid within one term, so they are not stored.
 
 use coppicedb_protocol::Timestamp;
 use std::hash::BuildHasher;
@@ -45,8 +45,13 @@ impl ChangeTracker {
         self.min_valid_count = self.change_count;
     }
 
+    /// Returns whether a range has arrived since `change_count`. Any key may then have changed in another group.
+    pub(crate) fn has_imported_since(&self, change_count: u64) -> bool {
+        change_count < self.min_valid_count
+    }
+
     pub(crate) fn is_unchanged_since(&self, key: &[u8], change_count: u64) -> bool {
-        change_count >= self.min_valid_count && self.buckets[get_bucket_index(key)].change_count <= change_count
+        self.buckets[get_bucket_index(key)].change_count <= change_count
     }
 
     pub(crate) fn get_write_timestamp(&self, key: &[u8]) -> Timestamp {

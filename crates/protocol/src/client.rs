@@ -125,7 +125,8 @@ impl WriteTransaction {
 pub enum TransactionResult {
     /// Applied, by this request or by an earlier one with the same token.
     Committed(Timestamp),
-    /// Not applied. There is one entry for each action, and at least one is `Some` unless there is no action.
+    /// Not applied. There is one entry for each action, and at least one is `Some` unless there is no action. All
+    /// describe one point in time.
     Canceled(Vec<Option<WriteRejection>>),
     /// Not applied: the token belongs to a committed transaction with another digest.
     TokenMismatch,

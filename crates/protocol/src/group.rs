@@ -51,8 +51,9 @@ pub enum ReadMode {
     Complete,
     /// The first of two rounds. Its items may be uncommitted, and are valid only after [`GroupRequest::Validate`].
     Tentative,
-    /// Like `Tentative`, and writers of the keys wait until the validation or a short timeout. Used by retries.
-    Locking,
+    /// Like `Tentative`, and writers of the keys wait until the validation or a timeout, which is at least this long.
+    /// Used by retries.
+    Locking(Duration),
 }
 
 /// The ledger entry of a transaction, which is one more "put if absent" among its writes.
@@ -84,6 +85,16 @@ pub struct Prepare {
     pub ledger_write: Option<LedgerWrite>,
     /// The actions on this group's keys.
     pub writes: Vec<ItemWrite>,
+    /// If set, a no vote takes read locks on the keys, as [`ReadMode::Locking`] does.
+    pub read_lock_timeout: Option<Duration>,
+}
+
+impl Prepare {
+    /// Returns the keys that a yes vote locks: the data keys, and then the ledger key if this is its request.
+    pub fn iterate_keys(&self) -> impl Iterator<Item = &Key> {
+        let ledger_key = self.ledger_write.as_ref().map(|_| &self.ledger_key);
+        self.writes.iter().map(|write| &write.key).chain(ledger_key)
+    }
 }
 
 /// A participant's answer to a [`Prepare`]. After any vote but `Yes`, the attempt can never commit.
@@ -92,8 +103,9 @@ pub enum Vote {
     /// Every intent is durable. The commit timestamp is the highest vote.
     Yes(Timestamp),
     /// An action failed. There is one entry for each write of the request. If the request had the ledger write, the
-    /// token is unused and earlier tries are fenced, as after `Yes`.
-    No(Vec<Option<WriteRejection>>),
+    /// token is unused and earlier tries are fenced, as after `Yes`. [`GroupRequest::Validate`] tells whether the
+    /// request's keys have changed since the version.
+    No(Vec<Option<WriteRejection>>, ReadVersion),
     /// The attempt yielded to another transaction, or it is fenced. The coordinator starts a new attempt.
     Conflict,
     /// The token belongs to a committed transaction with the same digest.
@@ -146,7 +158,7 @@ pub enum AttemptStatus {
 pub enum GroupRequest {
     /// Reads the keys once none has an intent. Answered by `Items`, or by [`GroupError::Contended`].
     Read { keys: Keys, mode: ReadMode, priority: AttemptId },
-    /// The second round of a read transaction. It drops the read locks of `priority`. Answered by `Validated`.
+    /// The second round of a read transaction or of a cancellation. It drops the read locks of `priority`. Answered by `Validated`.
     Validate { keys: Keys, version: ReadVersion, priority: AttemptId },
     /// Scans the part of the range that this group owns contiguously from the range's first key in scan order.
     /// Answered by `Page`.
@@ -284,7 +296,7 @@ impl GroupResponse {
             Self::Page { items, .. } => sum_sizes(items),
             Self::Write(Ok(receipt)) => sum_sizes(receipt.old_item.iter().chain(&receipt.new_item)),
             Self::Write(Err(rejection)) => sum_sizes(&rejection.item),
-            Self::Vote(Vote::No(rejections) | Vote::AlreadyCanceled(rejections)) => {
+            Self::Vote(Vote::No(rejections, _) | Vote::AlreadyCanceled(rejections)) => {
                 sum_sizes(rejections.iter().flatten().flat_map(|rejection| &rejection.item))
             }
             _ => 0,

@@ -129,7 +129,14 @@ pub(crate) fn split_request<T: Copy + Eq>(request: GroupRequest, targets: &[T]) 
         GroupRequest::Release { attempt, keys } => split_keys(keys, &|keys| GroupRequest::Release { attempt, keys }),
         GroupRequest::Withdraw { attempt, keys } => split_keys(keys, &|keys| GroupRequest::Withdraw { attempt, keys }),
         GroupRequest::Probe { attempt, keys } => split_keys(keys, &|keys| GroupRequest::Probe { attempt, keys }),
-        GroupRequest::Prepare(Prepare { attempt, priority, ledger_key, mut ledger_write, writes }) => {
+        GroupRequest::Prepare(Prepare {
+            attempt,
+            priority,
+            ledger_key,
+            mut ledger_write,
+            writes,
+            read_lock_timeout,
+        }) => {
             let ledger_target = targets.get(writes.len()).copied();
             let mut parts: Vec<(T, Vec<ItemWrite>)> = group_by_target(writes, targets);
             if let Some(target) = ledger_target.filter(|&target| parts.iter().all(|part| part.0 != target)) {
@@ -137,7 +144,14 @@ pub(crate) fn split_request<T: Copy + Eq>(request: GroupRequest, targets: &[T]) 
             }
             let parts = parts.into_iter().map(|(target, writes)| {
                 let ledger_write = ledger_write.take_if(|_| Some(target) == ledger_target);
-                let prepare = Prepare { attempt, priority, ledger_key: ledger_key.clone(), ledger_write, writes };
+                let prepare = Prepare {
+                    attempt,
+                    priority,
+                    ledger_key: ledger_key.clone(),
+                    ledger_write,
+                    writes,
+                    read_lock_timeout,
+                };
                 (target, GroupRequest::Prepare(prepare))
             });
             parts.collect()

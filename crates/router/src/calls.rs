@@ -501,7 +501,8 @@ impl Calls {
                 self.retry_call(context, index, error, false);
             }
             GroupError::Contended => match request {
-                GroupRequest::Read { mode: ReadMode::Tentative | ReadMode::Locking, .. } | GroupRequest::Prepare(_) => {
+                GroupRequest::Read { mode: ReadMode::Tentative | ReadMode::Locking(_), .. }
+                | GroupRequest::Prepare(_) => {
                     self.complete_call(index, Err(error));
                 }
                 _ => self.retry_call(context, index, error, true),
@@ -539,7 +540,8 @@ impl Calls {
 
     fn retry_call(&mut self, context: &RouterContext<'_>, index: usize, error: GroupError, is_immediate: bool) {
         let Call { request, progress, .. } = &mut self.calls[index];
-        progress.is_maybe_executed |= error == GroupError::Unknown;
+        // A lost try of a read has no effect, so it must not hide the error of a later one.
+        progress.is_maybe_executed |= error == GroupError::Unknown && !request.is_item_read();
         if progress.is_maybe_executed && matches!(request, GroupRequest::Prepare(_)) {
             return self.complete_call(index, Err(error));
         }

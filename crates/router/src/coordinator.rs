@@ -5,17 +5,20 @@
 //! - Intents are released only when the attempt can never commit: some prepare was refused or was never executed and
 //!   will not be sent again, or the ledger key's owner has answered with an abort.
 //! - After a lost vote, the coordinator proposes an abort and obeys the answer, since a recoverer may have committed.
+//! - A cancellation needs the vote of every participant, since its reasons tell which actions have passed.
 //! - "Not applied" is reported only if no earlier try of the SDK call can commit. A yes or no vote of the ledger key's
 //!   owner proves that, unless the try has no number. Such a try fences all tries of its call in one more attempt
 //!   before it reports a cancellation.
 
 use crate::addressing::find_key_indices;
+use crate::cancellation::Cancellation;
 use crate::operation::{Step, Transition, convert_error};
 use crate::resolution::Resolution;
 use coppicedb_protocol::{
-    AMBIGUOUS_CALL_REASON, AttemptId, AttemptStatus, ClientError, ClientResponse, FENCING_TRY_NUMBER, GroupError,
-    GroupId, GroupRequest, GroupResponse, GroupResult, ItemWrite, Keys, LedgerWrite, MonotonicTime, Prepare, Timestamp,
-    TransactionResult, UNKNOWN_TRY_NUMBER, Verdict, Vote, WriteRejection, WriteTransaction, get_encoded_bytes,
+    AMBIGUOUS_CALL_REASON, AttemptId, AttemptStatus, ClientError, ClientResponse, ClientResult, FENCING_TRY_NUMBER,
+    GroupError, GroupId, GroupRequest, GroupResponse, GroupResult, ItemWrite, Keys, LedgerWrite, MonotonicTime,
+    Prepare, Timestamp, TransactionResult, UNKNOWN_TRY_NUMBER, Verdict, Vote, WriteRejection, WriteTransaction,
+    get_encoded_bytes,
 };
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -38,7 +41,10 @@ enum KeyState {
 
 pub(crate) struct Coordinator {
     transaction: WriteTransaction,
+    started_at: MonotonicTime,
     deadline: MonotonicTime,
+    /// Set once the reasons of a cancellation could not be confirmed. See [`Prepare::read_lock_timeout`].
+    read_lock_timeout: Option<Duration>,
     priority: AttemptId,
     retry_count: u32,
     refusal_count: u32,
@@ -52,13 +58,11 @@ pub(crate) struct Coordinator {
     /// One entry for each write, and a last one for the ledger key.
     key_states: SmallVec<[KeyState; 16]>,
     pending_key_count: usize,
-    has_ledger_voted: bool,
     /// An intent of this attempt blocks an older transaction.
     is_wounded: bool,
     /// The highest vote of the data keys. A recoverer computes the same value, since it probes only those.
     timestamp: Timestamp,
-    /// Empty until a participant votes no, and then one entry for each write.
-    rejections: Vec<Option<WriteRejection>>,
+    cancellation: Cancellation,
     /// The groups that await [`GroupRequest::OtherVotes`], each with the keys of its queued prepare.
     vote_queries: Vec<(GroupId, Keys)>,
 }
@@ -72,17 +76,18 @@ impl Coordinator {
             is_key_ambiguous: !is_fence && transaction.ledger_key == transaction.call.build_ledger_key(),
             deferred_rejections: is_fence.then(Vec::new),
             transaction,
+            started_at: step.now,
             deadline,
+            read_lock_timeout: None,
             priority,
             retry_count: 0,
             refusal_count: 0,
             attempt: priority,
             key_states: SmallVec::new(),
             pending_key_count: 0,
-            has_ledger_voted: false,
             is_wounded: false,
             timestamp: Timestamp::default(),
-            rejections: Vec::new(),
+            cancellation: Cancellation::default(),
             vote_queries: Vec::new(),
         };
         coordinator.start_attempt(step, priority, None);
@@ -94,6 +99,10 @@ impl Coordinator {
             (GroupRequest::Prepare(prepare), Ok(GroupResponse::Vote(vote))) => self.handle_vote(step, &prepare, vote),
             (GroupRequest::Prepare(prepare), result) => {
                 self.handle_failure(step, &prepare, result.err().unwrap_or(GroupError::Unknown))
+            }
+            (GroupRequest::Validate { keys, .. } | GroupRequest::Probe { keys, .. }, result) => {
+                self.cancellation.record_check(&keys, &result);
+                self.finish_checks(step)
             }
             (_, Ok(GroupResponse::Status(AttemptStatus::Aborted))) => self.retry_transaction(step, GroupError::Unknown),
             (_, Ok(GroupResponse::Status(AttemptStatus::Committing { timestamp, .. }))) => self.commit(step, timestamp),
@@ -139,9 +148,37 @@ impl Coordinator {
         }
     }
 
-    /// Reports the cancellation with the reasons that have arrived.
-    pub fn cancel_transaction(&mut self, step: &mut Step<'_>) -> Transition {
-        let rejections = std::mem::take(&mut self.rejections);
+    /// Starts to confirm a cancellation, once every participant has voted.
+    fn start_checks(&mut self, step: &mut Step<'_>) -> Transition {
+        let ledger_index = self.transaction.writes.len();
+        let held_keys = if self.key_states[ledger_index] == KeyState::Prepared {
+            // Recovery releases no data key before it has removed the ledger key's intent, which thus speaks for all.
+            self.key_states[ledger_index] = KeyState::Pending;
+            self.release_keys(step, |state| state == KeyState::Prepared);
+            [self.transaction.ledger_key.clone()].into()
+        } else if self.cancellation.spans_groups() {
+            self.select_keys(|state| state == KeyState::Prepared)
+        } else {
+            Keys::new()
+        };
+        self.cancellation.start_checks(step, (self.attempt, self.priority), held_keys, self.deadline);
+        self.finish_checks(step)
+    }
+
+    fn finish_checks(&mut self, step: &mut Step<'_>) -> Transition {
+        match self.cancellation.get_check_result() {
+            None => Transition::Continue,
+            Some(true) => self.cancel_transaction(step),
+            Some(false) => {
+                self.read_lock_timeout = Some(step.choose_read_lock_timeout(self.started_at));
+                self.retry_transaction(step, GroupError::Contended)
+            }
+        }
+    }
+
+    fn cancel_transaction(&mut self, step: &mut Step<'_>) -> Transition {
+        let rejections = std::mem::take(&mut self.cancellation.rejections);
+        self.read_lock_timeout = None;
         if self.are_earlier_tries_fenced {
             return self.finish_with_result(step, TransactionResult::Canceled(rejections));
         }
@@ -163,14 +200,13 @@ impl Coordinator {
     }
 
     fn start_attempt(&mut self, step: &mut Step<'_>, attempt: AttemptId, backoff_exponent: Option<u32>) {
+        std::mem::take(&mut self.cancellation).release_read_locks(step, self.priority);
         let WriteTransaction { ledger_key, digest, call, writes } = &self.transaction;
         self.attempt = attempt;
         self.pending_key_count = writes.len() + 1;
         self.key_states = SmallVec::from_elem(KeyState::Pending, self.pending_key_count);
-        self.has_ledger_voted = false;
         self.is_wounded = false;
         self.timestamp = Timestamp::default();
-        self.rejections.clear();
         self.vote_queries.clear();
         let keys = writes.iter().map(|write| write.key.clone()).collect();
         let cancellation = self.deferred_rejections.as_ref();
@@ -187,29 +223,31 @@ impl Coordinator {
                 keys,
             }),
             writes: writes.clone(),
+            read_lock_timeout: self.read_lock_timeout,
         };
         step.start_phase();
         step.call_owners(GroupRequest::Prepare(prepare), backoff_exponent, self.deadline);
     }
 
     fn handle_vote(&mut self, step: &mut Step<'_>, prepare: &Prepare, vote: Vote) -> Transition {
-        let was_canceled = self.is_canceled();
         match vote {
             Vote::Yes(timestamp) => {
                 self.record_result(prepare, KeyState::Prepared);
+                self.cancellation.record_yes_vote(prepare);
                 if !prepare.writes.is_empty() {
                     self.timestamp = self.timestamp.max(timestamp);
                     self.answer_vote_queries(step);
                 }
             }
-            Vote::No(rejections) => {
+            Vote::No(rejections, version) => {
                 if let Some(deferred_rejections) = self.deferred_rejections.take() {
                     self.record_result(prepare, KeyState::Released);
                     return self.finish_with_result(step, TransactionResult::Canceled(deferred_rejections));
                 }
-                self.rejections.resize(self.transaction.writes.len(), None);
+                self.cancellation.record_no_vote(prepare, version);
+                self.cancellation.rejections.resize(self.transaction.writes.len(), None);
                 for (index, rejection) in self.record_result(prepare, KeyState::Released).into_iter().zip(rejections) {
-                    self.rejections[index] = rejection;
+                    self.cancellation.rejections[index] = rejection;
                 }
             }
             Vote::Conflict => return self.handle_failure(step, prepare, GroupError::Contended),
@@ -228,42 +266,30 @@ impl Coordinator {
                 return self.finish_with_error(step, ClientError::Unknown(AMBIGUOUS_CALL_REASON.into()));
             }
         }
-        self.has_ledger_voted |= prepare.ledger_write.is_some();
         self.are_earlier_tries_fenced |=
-            self.has_ledger_voted && self.transaction.call.try_number != UNKNOWN_TRY_NUMBER;
-        if !self.rejections.is_empty() {
-            self.release_keys(step, |state| state == KeyState::Prepared);
-        }
-        match (self.pending_key_count, self.is_canceled()) {
-            (0, true) => self.cancel_transaction(step),
-            (0, false) => self.commit(step, self.timestamp),
-            (_, true) if !was_canceled => Transition::AwaitVotes,
-            _ => Transition::Continue,
+            prepare.ledger_write.is_some() && self.transaction.call.try_number != UNKNOWN_TRY_NUMBER;
+        if self.pending_key_count > 0 {
+            Transition::Continue
+        } else if self.cancellation.rejections.is_empty() {
+            self.commit(step, self.timestamp)
+        } else {
+            self.start_checks(step)
         }
     }
 
     fn handle_failure(&mut self, step: &mut Step<'_>, prepare: &Prepare, error: GroupError) -> Transition {
         let is_executed = error == GroupError::Unknown;
         self.record_result(prepare, if is_executed { KeyState::Pending } else { KeyState::Released });
-        if self.rejections.is_empty() && is_executed {
+        if self.cancellation.rejections.is_empty() && is_executed {
             let attempt = self.attempt;
             let ledger_key = self.transaction.ledger_key.clone();
             let request = GroupRequest::Decide { attempt, ledger_key, proposal: Some(Verdict::Abort) };
             step.start_phase();
             step.call_owners(request, None, self.deadline.max(step.now + MIN_DECISION_TIMEOUT));
             Transition::Continue
-        } else if self.rejections.is_empty() || prepare.ledger_write.is_some() {
-            self.retry_transaction(step, error)
-        } else if self.pending_key_count == 0 {
-            self.cancel_transaction(step)
         } else {
-            Transition::Continue
+            self.retry_transaction(step, error)
         }
-    }
-
-    /// Returns whether an action failed and the token is known to be unused.
-    fn is_canceled(&self) -> bool {
-        !self.rejections.is_empty() && self.has_ledger_voted
     }
 
     /// Sets the state of the keys of `prepare`, and returns the indices of its writes.
@@ -315,13 +341,17 @@ impl Coordinator {
     }
 
     fn finish_with_result(&mut self, step: &mut Step<'_>, result: TransactionResult) -> Transition {
-        self.release_keys(step, |state| state != KeyState::Released);
-        Transition::Respond(Ok(ClientResponse::Transaction(result)))
+        self.finish_transaction(step, Ok(ClientResponse::Transaction(result)))
     }
 
     fn finish_with_error(&mut self, step: &mut Step<'_>, error: ClientError) -> Transition {
+        self.finish_transaction(step, Err(error))
+    }
+
+    fn finish_transaction(&mut self, step: &mut Step<'_>, result: ClientResult) -> Transition {
         self.release_keys(step, |state| state != KeyState::Released);
-        Transition::Respond(Err(error))
+        self.cancellation.release_read_locks(step, self.priority);
+        Transition::Respond(result)
     }
 
     fn select_keys(&self, is_selected: fn(KeyState) -> bool) -> Keys {

@@ -7,6 +7,7 @@
 mod addressing;
 mod attempt_checks;
 mod calls;
+mod cancellation;
 mod coordinator;
 mod flow;
 mod gossip;

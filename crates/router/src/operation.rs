@@ -16,6 +16,8 @@ use std::time::Duration;
 
 /// How long a step that no client waits for is retried. Recovery repeats whatever is left undone, from its first step.
 pub(crate) const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(15);
+/// Bounds the time for which the read locks of a failed gateway block writers.
+const MAX_READ_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) enum Operation {
     Read(ReadTransaction),
@@ -35,8 +37,6 @@ impl Operation {
 #[must_use]
 pub(crate) enum Transition {
     Continue,
-    /// Continues, and passes the end of a short timeout to the coordinator.
-    AwaitVotes,
     /// Answers the client and ends.
     Respond(ClientResult),
     /// Answers the client that the transaction committed at the timestamp, and finishes it in the background.
@@ -57,6 +57,8 @@ pub(crate) struct Step<'a> {
     pub phase: &'a mut u64,
     pub last_phase: &'a mut u64,
     pub retry_count: &'a mut u64,
+    /// The memory that is charged for the items which the operation has received.
+    pub result_bytes: &'a mut u64,
 }
 
 impl Step<'_> {
@@ -68,6 +70,17 @@ impl Step<'_> {
     pub fn start_phase(&mut self) {
         *self.last_phase += 1;
         *self.phase = *self.last_phase;
+    }
+
+    /// Releases the charge of the items that were received so far. The caller has dropped them.
+    pub fn release_results(&mut self) {
+        self.calls.flow.release_result(std::mem::take(self.result_bytes));
+    }
+
+    /// Returns the timeout for the read locks of a retry. The failed tries since `started_at` took two rounds each, and
+    /// a lock must last for one, so the timeout follows the round trip and the waits in other groups.
+    pub fn choose_read_lock_timeout(&self, started_at: MonotonicTime) -> Duration {
+        (self.now - started_at).min(MAX_READ_LOCK_TIMEOUT)
     }
 
     /// Sends `request` to the owners of its keys, after a backoff of about 2^`backoff_exponent` milliseconds.

@@ -17,6 +17,7 @@ pub(crate) struct ReadTransaction {
     keys: Keys,
     /// The id of the first attempt, which every retry keeps.
     priority: AttemptId,
+    started_at: MonotonicTime,
     deadline: MonotonicTime,
     retry_count: u32,
     items: ReadItems,
@@ -34,6 +35,7 @@ impl ReadTransaction {
             items: std::iter::repeat_n(None, keys.len()).collect(),
             keys,
             priority: step.issue_attempt_id(),
+            started_at: step.now,
             deadline,
             retry_count: 0,
             pending_key_count: 0,
@@ -99,7 +101,9 @@ impl ReadTransaction {
             Some(GroupError::Contended) if step.now < self.deadline => {
                 self.retry_count += 1;
                 *step.retry_count += 1;
-                self.start_attempt(step, ReadMode::Locking);
+                self.items.fill(None);
+                step.release_results();
+                self.start_attempt(step, ReadMode::Locking(step.choose_read_lock_timeout(self.started_at)));
                 Transition::Continue
             }
             Some(error) => Transition::Respond(Err(convert_error(&error, false))),

@@ -36,11 +36,6 @@ fn limit_returned_items(mut rejections: Vec<Option<WriteRejection>>) -> Vec<Opti
     rejections
 }
 
-fn iterate_prepared_keys(prepare: &Prepare) -> impl Iterator<Item = &Key> {
-    let ledger_key = prepare.ledger_write.as_ref().map(|_| &prepare.ledger_key);
-    prepare.writes.iter().map(|write| &write.key).chain(ledger_key)
-}
-
 impl PartitionLeader {
     pub(super) fn try_prepare(
         &mut self,
@@ -48,7 +43,7 @@ impl PartitionLeader {
         request_id: RequestId,
         prepare: &mut Prepare,
     ) -> TryResult {
-        self.check_ownership(context, iterate_prepared_keys(prepare), Purpose::Access)?;
+        self.check_ownership(context, prepare.iterate_keys(), Purpose::Access)?;
         if prepare.attempt.time <= self.state.get_attempt_floor()
             || self.records.is_fenced(context.store, prepare.attempt)
         {
@@ -60,21 +55,14 @@ impl PartitionLeader {
         }
         let rule = self.config.conflict_rule;
         if !rule.raises_timestamps
-            && iterate_prepared_keys(prepare).any(|key| prepare.attempt.time <= self.changes.get_write_timestamp(key))
+            && prepare.iterate_keys().any(|key| prepare.attempt.time <= self.changes.get_write_timestamp(key))
         {
             return Ok(CONFLICT);
         }
+        let block_on = |keys| if rule.queues_prepares { Err(BlockReason::Items(keys)) } else { Ok(CONFLICT) };
         let blocking_keys = self.find_blocking_keys(context.store, request_id, prepare);
         if !blocking_keys.is_empty() {
-            return if rule.queues_prepares { Err(BlockReason::Items(blocking_keys)) } else { Ok(CONFLICT) };
-        }
-
-        for key in iterate_prepared_keys(prepare) {
-            self.record_access(context, key, Access::Write);
-        }
-        self.records.fence_earlier_tries(context.store, elapsed_ms, prepare);
-        if prepare.ledger_write.as_ref().is_some_and(|write| write.call.try_number == FENCING_TRY_NUMBER) {
-            return Ok((GroupResponse::Vote(Vote::No(Vec::new())), get_durable_barrier(context)));
+            return block_on(blocking_keys);
         }
         let evaluate = |write: &ItemWrite| {
             let current = read_item(context.store, &write.key);
@@ -82,9 +70,26 @@ impl PartitionLeader {
         };
         let (rejections, current_items): (SmallVec<[_; 4]>, SmallVec<[_; 4]>) =
             prepare.writes.iter().map(evaluate).unzip();
+        let is_fence = prepare.ledger_write.as_ref().is_some_and(|write| write.call.try_number == FENCING_TRY_NUMBER);
         // After a failed read, an item can differ from the one for which its escrow was checked.
-        let vote = if rejections.iter().any(Option::is_some) || context.store.has_failed() {
-            Vote::No(limit_returned_items(rejections.into_vec()))
+        let is_rejected = is_fence || rejections.iter().any(Option::is_some) || context.store.has_failed();
+        // A no vote changes no item, so any number of them pass a read lock.
+        let is_read_locked = |key: &&Key| !is_rejected && self.queues.is_read_locked(key);
+        let read_locked_keys: Keys = prepare.iterate_keys().filter(is_read_locked).cloned().collect();
+        if !read_locked_keys.is_empty() {
+            return block_on(read_locked_keys);
+        }
+
+        for key in prepare.iterate_keys() {
+            self.record_access(context, key, Access::Write);
+            if let Some(timeout) = prepare.read_lock_timeout.filter(|_| is_rejected) {
+                self.take_read_lock(context, key, prepare.priority, timeout);
+            }
+        }
+        self.records.fence_earlier_tries(context.store, elapsed_ms, prepare);
+        let vote = if is_rejected {
+            // The vote's own barrier covers everything that it has read.
+            Vote::No(limit_returned_items(rejections.into_vec()), self.create_version(context, 0))
         } else {
             Vote::Yes(self.log_intents(context, prepare, &current_items))
         };
@@ -96,7 +101,6 @@ impl PartitionLeader {
         let ledger_key = prepare.ledger_write.as_ref().map(|_| (&prepare.ledger_key, None));
         let is_blocked = |(key, write): &(&Key, Option<&ItemWrite>)| {
             self.queues.has_earlier_waiter(key, prepare.priority, request_id)
-                || self.queues.is_read_locked(key)
                 || (self.intents.locks.is_locked(key)
                     && !write.is_some_and(|write| self.can_join_holders(store, write)))
         };
@@ -191,6 +195,7 @@ impl PartitionLeader {
             self.intents.add_intent(context.store, context.now, build_record(key, state), staged_item);
         }
         if let Some(LedgerWrite { digest, keys, .. }) = prepare.ledger_write.take() {
+            self.changes.record_change(ledger_key, attempt.time);
             let record = build_record(ledger_key.clone(), IntentState::Ledger { digest, keys, verdict: None });
             self.intents.add_intent(context.store, context.now, record, None);
         }

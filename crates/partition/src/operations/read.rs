@@ -6,12 +6,14 @@
 use super::{BlockReason, Purpose, TryResult, read_item};
 use crate::layout::ITEMS;
 use crate::leader::PartitionLeader;
+use crate::queue::ReadLock;
 use crate::shape::Access;
 use bytes::BytesMut;
 use coppicedb_model::{Direction, Item, Key, KeyRange, POSITION_BYTES, get_next_key};
 use coppicedb_protocol::{
     AttemptId, Barrier, GroupResponse, Keys, LeaderContext, LogIndex, ReadMode, ReadVersion, RequestId, ScanRequest,
 };
+use std::time::Duration;
 
 /// The items of a page share allocations of this size.
 const PAGE_CHUNK_BYTES: usize = 32 << 10;
@@ -32,6 +34,23 @@ impl PartitionLeader {
         context.store.take_read_dependency().max(self.ownership_index).max(unlock_index)
     }
 
+    pub(super) fn create_version(&self, context: &LeaderContext<'_>, dependency_index: LogIndex) -> ReadVersion {
+        let change_count = self.changes.get_change_count();
+        ReadVersion { group_id: self.group_id, term: context.store.get_term(), change_count, dependency_index }
+    }
+
+    pub(super) fn take_read_lock(
+        &mut self,
+        context: &LeaderContext<'_>,
+        key: &Key,
+        priority: AttemptId,
+        timeout: Duration,
+    ) {
+        let expires_at = context.now + timeout.max(self.config.read_lock_timeout);
+        self.queues
+            .add_read_lock(key, ReadLock { priority, change_count: self.changes.get_change_count(), expires_at });
+    }
+
     pub(super) fn try_read(
         &mut self,
         context: &mut LeaderContext<'_>,
@@ -41,7 +60,7 @@ impl PartitionLeader {
         priority: AttemptId,
     ) -> TryResult {
         self.check_ownership(context, keys, Purpose::Access)?;
-        let is_locking = mode == ReadMode::Locking;
+        let is_locking = matches!(mode, ReadMode::Locking(_));
         let is_blocked = |key: &&Key| {
             self.intents.locks.is_locked(key)
                 || (is_locking && self.queues.has_earlier_waiter(key, priority, request_id))
@@ -53,22 +72,17 @@ impl PartitionLeader {
         let items = keys.iter().map(|key| read_item(context.store, key)).collect();
         for key in keys {
             self.record_access(context, key, Access::Read);
-            if is_locking {
-                self.queues.add_read_lock(key, priority, context.now + self.config.read_lock_timeout);
+            if let ReadMode::Locking(timeout) = mode {
+                self.take_read_lock(context, key, priority, timeout);
             }
         }
         let dependency_index = self.take_read_dependency(context, self.intents.unlocks.get_index_of_keys(keys));
         self.intents.unlocks.audit_read(dependency_index, |key| keys.contains(key));
-        let version = ReadVersion {
-            group_id: self.group_id,
-            term: context.store.get_term(),
-            change_count: self.changes.get_change_count(),
-            dependency_index,
-        };
+        let version = self.create_version(context, dependency_index);
         // The validation of a tentative read confirms the same term and commits what it has read.
         let barrier = match mode {
             ReadMode::Complete => Barrier::confirm_after(version.dependency_index),
-            ReadMode::Tentative | ReadMode::Locking => Barrier::default(),
+            ReadMode::Tentative | ReadMode::Locking(_) => Barrier::default(),
         };
         Ok((GroupResponse::Items { items, version }, barrier))
     }
@@ -80,12 +94,16 @@ impl PartitionLeader {
         version: ReadVersion,
         priority: AttemptId,
     ) -> TryResult {
+        let is_valid = (version.group_id, version.term) == (self.group_id, context.store.get_term())
+            && self.check_ownership(context, keys, Purpose::Access).is_ok()
+            && !self.changes.has_imported_since(version.change_count)
+            && keys.iter().all(|key| {
+                self.changes.is_unchanged_since(key, version.change_count)
+                    || self.queues.is_read_locked_since(key, priority, version.change_count)
+            });
         for key in keys {
             self.queues.remove_read_lock(key, priority);
         }
-        let is_valid = (version.group_id, version.term) == (self.group_id, context.store.get_term())
-            && self.check_ownership(context, keys, Purpose::Access).is_ok()
-            && keys.iter().all(|key| self.changes.is_unchanged_since(key, version.change_count));
         let dependency_index = version.dependency_index.max(self.ownership_index);
         let barrier = if is_valid { Barrier::confirm_after(dependency_index) } else { Barrier::default() };
         Ok((GroupResponse::Validated(is_valid), barrier))

@@ -64,7 +64,8 @@ fn test_commit_of_small_updates_to_large_items_is_spread_over_entries() {
     let attempt = cluster.issue_attempt_id();
     let ledger_key = create_ledger_key("token");
     let writes = keys.iter().map(|key| create_add(key, 1)).collect();
-    let prepare = Prepare { attempt, priority: attempt, ledger_key, ledger_write: None, writes };
+    let prepare =
+        Prepare { attempt, priority: attempt, ledger_key, ledger_write: None, writes, read_lock_timeout: None };
     let request_id = cluster.submit_request(ROOT, GroupRequest::Prepare(prepare));
     let Some(Vote::Yes(timestamp)) = cluster.take_vote(request_id) else { panic!("the prepare has failed") };
     let commit = cluster.submit_request(ROOT, GroupRequest::Commit { attempt, keys: keys[..].into(), timestamp });
@@ -103,10 +104,11 @@ fn test_vote_reports_returned_items_beyond_its_limit_as_errors() {
     let ledger_key = create_ledger_key("token");
     let mut writes: Vec<_> = keys.iter().map(|key| create_add(key, -1)).collect();
     writes.iter_mut().for_each(|write| write.returned_items.old_on_failure = true);
-    let prepare = Prepare { attempt, priority: attempt, ledger_key, ledger_write: None, writes };
+    let prepare =
+        Prepare { attempt, priority: attempt, ledger_key, ledger_write: None, writes, read_lock_timeout: None };
     let response = cluster.execute_request(ROOT, GroupRequest::Prepare(prepare)).unwrap();
     assert!((31 << 20..=32 << 20).contains(&response.count_item_bytes()));
-    let GroupResponse::Vote(Vote::No(rejections)) = response else { panic!("the conditions are false") };
+    let GroupResponse::Vote(Vote::No(rejections, _)) = response else { panic!("the conditions are false") };
     assert!(rejections[99].as_ref().unwrap().failure.to_string().contains("exceed size_bytes=33554432"));
 }
 

@@ -15,7 +15,7 @@ fn take_items(cluster: &mut Cluster, request_id: RequestId) -> Vec<Item> {
         Some(Ok(GroupResponse::Items { items, .. })) => items.into_iter().flatten().collect(),
         Some(Ok(GroupResponse::Write(Ok(receipt)))) => receipt.old_item.into_iter().chain(receipt.new_item).collect(),
         Some(Ok(GroupResponse::Write(Err(rejection)))) => rejection.item.into_iter().collect(),
-        Some(Ok(GroupResponse::Vote(Vote::No(rejections)))) => {
+        Some(Ok(GroupResponse::Vote(Vote::No(rejections, _)))) => {
             rejections.into_iter().filter_map(|rejection| rejection?.item).collect()
         }
         reply => panic!("reply={reply:?}"),

@@ -318,7 +318,14 @@ impl Cluster {
     pub fn submit_prepare(&mut self, attempt: AttemptId, write: ItemWrite) -> RequestId {
         let owner = self.find_owner(&write.key);
         let ledger_key = create_ledger_key("token");
-        let prepare = Prepare { attempt, priority: attempt, ledger_key, ledger_write: None, writes: vec![write] };
+        let prepare = Prepare {
+            attempt,
+            priority: attempt,
+            ledger_key,
+            ledger_write: None,
+            writes: vec![write],
+            read_lock_timeout: None,
+        };
         self.submit_request(owner, GroupRequest::Prepare(prepare))
     }
 

@@ -9,6 +9,7 @@ mod migration;
 mod ordered_puts;
 mod queues;
 mod read_barriers;
+mod read_locks;
 mod removals;
 mod retention;
 mod shape;

@@ -77,7 +77,7 @@ fn test_escrow_never_oversells() {
     cluster.commit_key(holders[1], &key);
     assert_eq!(cluster.take_vote(request_id), None);
     cluster.release_key(holders[2], &key);
-    assert!(matches!(cluster.take_vote(request_id), Some(Vote::No(_))));
+    assert!(matches!(cluster.take_vote(request_id), Some(Vote::No(..))));
     assert_eq!(cluster.read_item(&key), Some(create_item(0)));
 }
 

@@ -6,11 +6,8 @@ use coppicedb_protocol::*;
 
 fn list_read_requests(cluster: &mut Cluster, key: &Key) -> Vec<GroupRequest> {
     let priority = cluster.issue_attempt_id();
-    let reads = [ReadMode::Complete, ReadMode::Tentative, ReadMode::Locking].map(|mode| GroupRequest::Read {
-        keys: [key.clone()].into(),
-        mode,
-        priority,
-    });
+    let reads = [ReadMode::Complete, ReadMode::Tentative, ReadMode::Locking(Default::default())]
+        .map(|mode| GroupRequest::Read { keys: [key.clone()].into(), mode, priority });
     let ranges = [TABLE.get_range(), KeyRange { start: key.clone(), end: get_next_key(key) }];
     let scans = ranges.into_iter().flat_map(|range| {
         [Direction::Forward, Direction::Backward].map(|direction| {
@@ -34,7 +31,7 @@ fn test_read_depends_on_the_entry_that_released_an_intent() {
             let request_id = waiting_id.unwrap_or_else(|| cluster.submit_request(ROOT, request.clone()));
             let mut barrier = cluster.last_reply_barrier;
             if let Some(Ok(GroupResponse::Items { version, .. })) = cluster.take_reply(request_id)
-                && let GroupRequest::Read { keys, mode: ReadMode::Tentative | ReadMode::Locking, priority } =
+                && let GroupRequest::Read { keys, mode: ReadMode::Tentative | ReadMode::Locking(_), priority } =
                     request.clone()
             {
                 cluster.execute_request(ROOT, GroupRequest::Validate { keys, version, priority }).unwrap();

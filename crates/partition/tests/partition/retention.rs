@@ -65,7 +65,14 @@ fn test_first_try_is_ambiguous_while_a_ledger_intent_outlives_the_record_of_its_
         let ledger_key = call.build_ledger_key();
         let ledger_write =
             Some(LedgerWrite { digest: 0, call, is_key_ambiguous: true, cancellation: Vec::new(), keys: Vec::new() });
-        let prepare = Prepare { attempt, priority: attempt, ledger_key, ledger_write, writes: Vec::new() };
+        let prepare = Prepare {
+            attempt,
+            priority: attempt,
+            ledger_key,
+            ledger_write,
+            writes: Vec::new(),
+            read_lock_timeout: None,
+        };
         let request_id = cluster.submit_request(ROOT, GroupRequest::Prepare(prepare));
         cluster.take_vote(request_id)
     };

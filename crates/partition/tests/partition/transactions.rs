@@ -15,7 +15,8 @@ fn prepare_token(cluster: &mut Cluster, attempt: AttemptId, digest: u128, try_nu
     });
     let ledger_key = create_ledger_key("token");
     let owner = cluster.find_owner(&ledger_key);
-    let prepare = Prepare { attempt, priority: attempt, ledger_key, ledger_write, writes: vec![] };
+    let prepare =
+        Prepare { attempt, priority: attempt, ledger_key, ledger_write, writes: vec![], read_lock_timeout: None };
     let request_id = cluster.submit_request(owner, GroupRequest::Prepare(prepare));
     cluster.take_vote(request_id)
 }
@@ -30,14 +31,14 @@ fn decide_attempt(cluster: &mut Cluster, attempt: AttemptId, proposal: Option<Ve
     }
 }
 
-fn read_version(cluster: &mut Cluster, key: &Key, mode: ReadMode, priority: AttemptId) -> ReadVersion {
+pub fn read_version(cluster: &mut Cluster, key: &Key, mode: ReadMode, priority: AttemptId) -> ReadVersion {
     match cluster.execute_request(ROOT, GroupRequest::Read { keys: [key.clone()].into(), mode, priority }) {
         Ok(GroupResponse::Items { version, .. }) => version,
         reply => panic!("reply={reply:?}"),
     }
 }
 
-fn validate_version(cluster: &mut Cluster, key: &Key, version: ReadVersion, priority: AttemptId) -> bool {
+pub fn validate_version(cluster: &mut Cluster, key: &Key, version: ReadVersion, priority: AttemptId) -> bool {
     let request = GroupRequest::Validate { keys: [key.clone()].into(), version, priority };
     cluster.execute_request(ROOT, request) == Ok(GroupResponse::Validated(true))
 }
@@ -262,7 +263,7 @@ fn test_read_lock_delays_writer_until_validation_or_timeout() {
     let key = create_key("player", 1);
     let priority = cluster.issue_attempt_id();
     for is_validated in [true, false] {
-        let version = read_version(&mut cluster, &key, ReadMode::Locking, priority);
+        let version = read_version(&mut cluster, &key, ReadMode::Locking(Duration::ZERO), priority);
         let write = cluster.submit_write(create_put(&key, 1));
         assert_eq!(cluster.take_reply(write), None);
         if !is_validated {

@@ -11,7 +11,7 @@ use crate::attempt_checks::AttemptChecks;
 use crate::calls::{Calls, Owner};
 use crate::coordinator::Coordinator;
 use crate::gossip::Gossip;
-use crate::operation::{Operation, Transition};
+use crate::operation::Operation;
 use crate::resolution::Resolution;
 use crate::{RouteCache, RouterConfig, RouterContext, RouterCounters, RouterMessage, RouterOutput, TryId};
 use coppicedb_model::Key;
@@ -22,7 +22,6 @@ use coppicedb_protocol::{
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use smallvec::SmallVec;
-use std::collections::VecDeque;
 use std::time::Duration;
 
 /// Recovery starts if the coordinator has not confirmed that it still runs the attempt within this time, plus
@@ -56,8 +55,6 @@ pub struct Router {
     /// The slots of coordinators, by their current attempt.
     coordinators: FxHashMap<AttemptId, usize>,
     attempt_checks: AttemptChecks,
-    /// The expiry, slot and phase of each wait for votes, in expiry order.
-    vote_timeouts: VecDeque<(MonotonicTime, usize, u64)>,
     /// The nodes that await a commit which [`Self::run_calls`] is about to send.
     pending_flushes: Vec<NodeId>,
     counters: RouterCounters,
@@ -78,7 +75,6 @@ impl Router {
             recoveries: FxHashMap::default(),
             coordinators: FxHashMap::default(),
             attempt_checks: AttemptChecks::default(),
-            vote_timeouts: VecDeque::new(),
             pending_flushes: Vec::new(),
             counters: RouterCounters::default(),
             output: RouterOutput::default(),
@@ -236,12 +232,6 @@ impl Router {
         self.calls.handle_tick(context);
         self.gossip.handle_tick(context);
         self.serve_waiting_requests(context);
-        while let Some((_, index, phase)) = self.vote_timeouts.pop_front_if(|(due, ..)| *due <= context.now) {
-            self.step_operation(context, index, phase, |operation, step| match operation {
-                Operation::Transaction(coordinator) => coordinator.cancel_transaction(step),
-                _ => Transition::Continue,
-            });
-        }
         while let Some(attempt) = self.attempt_checks.find_timed_out_attempt(context.now)
             && let Some((ledger_key, keys)) = self.attempt_checks.remove_check(attempt)
         {
@@ -252,9 +242,8 @@ impl Router {
 
     /// Returns the time at which [`Self::handle_tick`] is due.
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
-        let vote_timeout = self.vote_timeouts.front().map(|&(due, ..)| due);
         let check_timeout = self.attempt_checks.get_next_timeout();
-        let deadlines = [self.calls.get_next_deadline(), self.gossip.get_next_deadline(), vote_timeout, check_timeout];
+        let deadlines = [self.calls.get_next_deadline(), self.gossip.get_next_deadline(), check_timeout];
         deadlines.into_iter().flatten().chain(self.calls.flow.get_next_deadline()).min()
     }
 

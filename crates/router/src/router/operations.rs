@@ -12,10 +12,6 @@ use coppicedb_protocol::{
     TransactionResult,
 };
 use smallvec::SmallVec;
-use std::time::Duration;
-
-/// How long a canceled transaction waits for the remaining votes, which may add cancellation reasons.
-const VOTE_TIMEOUT: Duration = Duration::from_millis(50);
 
 impl Router {
     /// Runs `handler` if a coordinator still collects the votes of `attempt`.
@@ -49,6 +45,7 @@ impl Router {
             calls: &mut self.calls,
             index: self.slots.vacant_key(),
             phase: &mut phase,
+            result_bytes: &mut 0,
             last_phase: &mut self.last_phase,
             retry_count: &mut self.counters.transaction_retry_count,
         };
@@ -81,6 +78,7 @@ impl Router {
             calls: &mut self.calls,
             index,
             phase: &mut slot.phase,
+            result_bytes: &mut slot.result_bytes,
             last_phase: &mut self.last_phase,
             retry_count: &mut self.counters.transaction_retry_count,
         };
@@ -88,7 +86,7 @@ impl Router {
         let redirect_count = slot.redirect_count;
         let old_attempt = slot.operation.get_running_attempt();
         let transition = handler(&mut slot.operation, &mut step);
-        let is_running = matches!(transition, Transition::Continue | Transition::AwaitVotes);
+        let is_running = matches!(transition, Transition::Continue);
         let attempt = slot.operation.get_running_attempt().filter(|_| is_running);
         if let Some(old_attempt) = old_attempt.filter(|_| attempt != old_attempt) {
             self.coordinators.remove(&old_attempt);
@@ -96,7 +94,6 @@ impl Router {
         }
         match transition {
             Transition::Continue => {}
-            Transition::AwaitVotes => self.vote_timeouts.push_back((context.now + VOTE_TIMEOUT, index, slot.phase)),
             Transition::Respond(result) => {
                 self.remove_slot(index);
                 self.respond(token, result, redirect_count);

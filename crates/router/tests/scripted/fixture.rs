@@ -17,6 +17,9 @@ pub const RECEIPT: WriteReceipt =
 pub const WRITTEN: GroupResult = Ok(GroupResponse::Write(Ok(RECEIPT)));
 pub const BACKLOG: GroupError =
     GroupError::Overloaded(Overload { limit: Limit::StorageBacklog, group_id: None, usage: None });
+pub const REJECTION: Option<WriteRejection> =
+    Some(WriteRejection { failure: WriteFailure::ConditionFailed, item: None });
+pub const YES: Result<Vote, GroupError> = Ok(Vote::Yes(Timestamp(10)));
 pub const LOCAL_NODE_ID: NodeId = NodeId(9);
 
 #[derive(Debug)]
@@ -100,6 +103,19 @@ pub fn create_route(group: u32, owner: u32, generation: u64) -> Route {
 pub fn create_write(key: Key) -> ItemWrite {
     let action = WriteAction { kind: WriteKind::Delete, condition: None };
     ItemWrite { key, action, returned_items: ReturnedItems::default() }
+}
+
+pub fn create_version(group: u32) -> ReadVersion {
+    ReadVersion { group_id: GroupId(group), term: 1, change_count: 1, dependency_index: 0 }
+}
+
+/// Returns the vote of `group` against its only write.
+pub fn create_no_vote(group: u32) -> Result<Vote, GroupError> {
+    Ok(Vote::No(vec![REJECTION], create_version(group)))
+}
+
+pub fn create_response(result: TransactionResult) -> Option<ClientResult> {
+    Some(Ok(ClientResponse::Transaction(result)))
 }
 
 pub fn create_item(number: u32) -> Item {

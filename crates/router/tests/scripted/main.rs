@@ -1,6 +1,7 @@
 //! Tests of the router against groups whose every reply is scripted.
 
 mod calls;
+mod cancellations;
 mod fixture;
 mod flow;
 mod reads;

@@ -5,7 +5,7 @@ use coppicedb_model::{Direction, KeyRange};
 use coppicedb_protocol::*;
 
 fn create_items_reply(group: u32, numbers: &[u32]) -> GroupResult {
-    let version = ReadVersion { group_id: GroupId(group), term: 1, change_count: 1, dependency_index: 0 };
+    let version = create_version(group);
     Ok(GroupResponse::Items { items: numbers.iter().map(|&number| Some(create_item(number))).collect(), version })
 }
 
@@ -36,7 +36,7 @@ fn test_read_of_two_groups_is_validated_and_retried_with_read_locks() {
 
     let request = fixture.answer_request(1, create_items_reply(1, &[1, 3]));
     assert!(
-        matches!(request, GroupRequest::Read { mode: ReadMode::Locking, priority, .. } if priority == first_priority)
+        matches!(request, GroupRequest::Read { mode: ReadMode::Locking(_), priority, .. } if priority == first_priority)
     );
     fixture.answer_request(3, Err(GroupError::Contended));
     let request = fixture.answer_request(1, Ok(GroupResponse::Validated(true)));
@@ -48,6 +48,64 @@ fn test_read_of_two_groups_is_validated_and_retried_with_read_locks() {
     assert_eq!(fixture.take_response(), None);
     fixture.answer_request(3, Ok(GroupResponse::Validated(true)));
     assert_eq!(fixture.take_response(), create_items_response(&[4, 5, 6]));
+}
+
+fn start_read_of_two_groups(fixture: &mut Fixture) {
+    fixture.submit_request(ClientRequest::Read(vec![create_key(1, 0), create_key(2, 0)].into(), 1));
+}
+
+/// Answers both rounds of a read, each after `round_trip_ms`. Returns the mode of the first.
+fn answer_both_rounds(fixture: &mut Fixture, round_trip_ms: u64, is_valid: bool) -> ReadMode {
+    fixture.advance_time(round_trip_ms);
+    let requests = [1, 2].map(|group| fixture.answer_request(group, create_items_reply(group, &[group])));
+    fixture.advance_time(round_trip_ms);
+    for group in [1, 2] {
+        fixture.answer_request(group, Ok(GroupResponse::Validated(is_valid)));
+    }
+    let [GroupRequest::Read { mode, .. }, _] = requests else { panic!("requests={requests:?}") };
+    mode
+}
+
+#[test]
+fn test_read_locks_outlast_a_round_trip() {
+    let mut fixture = Fixture::new();
+    start_read_of_two_groups(&mut fixture);
+    answer_both_rounds(&mut fixture, 400, false);
+    assert_eq!(answer_both_rounds(&mut fixture, 400, true), ReadMode::Locking(std::time::Duration::from_millis(800)));
+    assert_eq!(fixture.take_response(), create_items_response(&[1, 2]));
+}
+
+#[test]
+fn test_retry_of_a_read_releases_the_memory_of_its_items() {
+    let mut config = coppicedb_router::RouterConfig::default();
+    config.flow.max_memory_bytes = 100_000;
+    let mut fixture = Fixture::with_config(&config);
+    let item = coppicedb_model::Item::from_json(&format!(r#"{{"id":{{"S":"{}"}}}}"#, "x".repeat(60_000))).unwrap();
+    start_read_of_two_groups(&mut fixture);
+    for _ in 0..3 {
+        fixture.answer_request(
+            1,
+            Ok(GroupResponse::Items { items: [Some(item.clone())].into(), version: create_version(1) }),
+        );
+        assert!(!fixture.router.is_overloaded());
+        fixture.answer_request(2, create_items_reply(2, &[2]));
+        for group in [1, 2] {
+            fixture.answer_request(group, Ok(GroupResponse::Validated(false)));
+        }
+    }
+    assert_eq!(fixture.take_response(), None);
+}
+
+#[test]
+fn test_read_that_yields_after_a_lost_try_is_retried() {
+    let mut fixture = Fixture::new();
+    start_read_of_two_groups(&mut fixture);
+    fixture.answer_request(1, create_items_reply(1, &[1]));
+    fixture.answer_request(2, Err(GroupError::Unknown));
+    fixture.answer_request(2, Err(GroupError::Contended));
+    assert_eq!(fixture.take_response(), None);
+    answer_both_rounds(&mut fixture, 0, true);
+    assert_eq!(fixture.take_response(), create_items_response(&[1, 2]));
 }
 
 #[test]

@@ -1,21 +1,14 @@
 //! The coordinator's rules. Each transaction writes one key in group 1 and one in group 2.
 
 use crate::fixture::*;
-use coppicedb_model::{Key, WriteFailure};
+use coppicedb_model::Key;
 use coppicedb_protocol::*;
 use coppicedb_router::RouterMessage;
-
-const REJECTION: Option<WriteRejection> = Some(WriteRejection { failure: WriteFailure::ConditionFailed, item: None });
-const YES: Result<Vote, GroupError> = Ok(Vote::Yes(Timestamp(10)));
 
 fn start_transaction(try_number: u32) -> Fixture {
     let mut fixture = Fixture::new();
     fixture.submit_transaction(try_number);
     fixture
-}
-
-fn create_response(result: TransactionResult) -> Option<ClientResult> {
-    Some(Ok(ClientResponse::Transaction(result)))
 }
 
 fn list_all_keys() -> [Key; 3] {
@@ -112,50 +105,6 @@ fn test_conflict_cancels_prepare_that_waits_for_retry() {
 }
 
 #[test]
-fn test_no_vote_waits_for_ledger() {
-    let canceled = TransactionResult::Canceled(vec![None, REJECTION]);
-    for (ledger_vote, expected_result) in [
-        (Vote::Yes(Timestamp(1)), canceled),
-        (Vote::AlreadyCommitted(Timestamp(3)), TransactionResult::Committed(Timestamp(3))),
-        (Vote::TokenMismatch, TransactionResult::TokenMismatch),
-    ] {
-        let mut fixture = start_transaction(1);
-        fixture.answer_prepare(1, YES);
-        fixture.answer_prepare(2, Ok(Vote::No(vec![REJECTION])));
-        assert_eq!(fixture.take_released_keys(), [create_key(1, 0)]);
-        fixture.advance_time(500);
-        assert_eq!(fixture.take_response(), None);
-        fixture.answer_prepare(LEDGER_GROUP, Ok(ledger_vote));
-        assert_eq!(fixture.take_response(), create_response(expected_result));
-        assert_eq!(fixture.take_released_keys(), [create_ledger_key()]);
-    }
-}
-
-#[test]
-fn test_no_vote_with_lost_ledger_vote_starts_new_attempt() {
-    let mut fixture = start_transaction(1);
-    fixture.answer_prepare(1, Ok(Vote::No(vec![REJECTION])));
-    fixture.answer_prepare(2, YES);
-    let attempt = fixture.answer_prepare(LEDGER_GROUP, Err(GroupError::Unknown)).attempt;
-    assert_eq!(fixture.take_response(), None);
-    assert_eq!(fixture.take_released_keys(), [create_ledger_key(), create_key(2, 0)]);
-    assert!(fixture.answer_prepare(LEDGER_GROUP, YES).attempt > attempt);
-}
-
-#[test]
-fn test_cancellation_waits_briefly_for_other_reasons() {
-    for (delay_ms, expected_rejections) in [(10, vec![REJECTION, REJECTION]), (100, vec![REJECTION, None])] {
-        let mut fixture = start_transaction(1);
-        fixture.answer_prepare(LEDGER_GROUP, YES);
-        fixture.answer_prepare(1, Ok(Vote::No(vec![REJECTION])));
-        fixture.advance_time(delay_ms);
-        fixture.answer_prepare(2, Ok(Vote::No(vec![REJECTION])));
-        assert_eq!(fixture.take_response(), create_response(TransactionResult::Canceled(expected_rejections)));
-        assert_eq!(fixture.take_response(), None);
-    }
-}
-
-#[test]
 fn test_sdk_retry_is_refused_only_after_ledger_vote() {
     for (try_number, has_ledger_voted, is_refused) in [(1, false, true), (2, false, false), (2, true, true)] {
         let mut fixture = start_transaction(try_number);
@@ -171,7 +120,7 @@ fn test_sdk_retry_is_refused_only_after_ledger_vote() {
 #[test]
 fn test_superseded_try_is_unknown() {
     let mut fixture = start_transaction(1);
-    fixture.answer_prepare(1, Ok(Vote::No(vec![REJECTION])));
+    fixture.answer_prepare(1, create_no_vote(1));
     fixture.answer_prepare(LEDGER_GROUP, Ok(Vote::Superseded));
     assert!(matches!(fixture.take_response(), Some(Err(ClientError::Unknown(_)))));
 }

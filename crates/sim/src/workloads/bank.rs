@@ -140,17 +140,16 @@ impl Bank {
         };
         tracing::trace!(branch, index, ?postings, ?outcome, "bank entry");
         let branch = &mut self.branches.borrow_mut()[branch];
-        let mut add_observation = |account, state| {
-            branch.observations.push(Observation { invoked_at, states: vec![(account, state)] });
-        };
+        let mut add_observation = |states| branch.observations.push(Observation { invoked_at, states });
         let status = match outcome {
             WriteOutcome::Applied { timestamp, old_item, new_item, .. } => {
                 for item in old_item.iter().chain(&new_item) {
-                    add_observation(postings[0].account, read_state(Some(item))?);
+                    add_observation(vec![(postings[0].account, read_state(Some(item))?)]);
                 }
                 Status::Applied { timestamp, acknowledged_at: self.simulation.get_time() }
             }
             WriteOutcome::Rejected(rejections) => {
+                let mut states = Vec::new();
                 for (posting, rejection) in postings.iter().zip(rejections) {
                     let Some(rejection) = rejection else { continue };
                     let state = read_state(rejection.item.as_ref())?;
@@ -158,8 +157,9 @@ impl Bank {
                         rejection.failure == WriteFailure::ConditionFailed && Some(state.balance) < posting.min_balance,
                         "bank: posting={posting:?} got rejection={rejection:?}"
                     );
-                    add_observation(posting.account, state);
+                    states.push((posting.account, state));
                 }
+                add_observation(states);
                 Status::NotApplied
             }
             WriteOutcome::Refused => Status::NotApplied,

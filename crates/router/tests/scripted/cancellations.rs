@@ -1,0 +1,126 @@
+//! The reasons of a cancellation describe every action at one point in time, at which the token was unused.
+
+use crate::fixture::*;
+use coppicedb_model::Condition;
+use coppicedb_protocol::*;
+
+const HELD: GroupResult = Ok(GroupResponse::Probed(Some(Timestamp(10))));
+const UNCHANGED: GroupResult = Ok(GroupResponse::Validated(true));
+
+fn start_transaction() -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.submit_transaction(1);
+    fixture
+}
+
+/// Starts a transaction with a condition on one key of each of `groups`.
+fn start_conditional_transaction(groups: [u32; 2]) -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.router.insert_route(create_route(LEDGER_GROUP, LEDGER_GROUP, 1), &fixture.map);
+    let mut writes = groups.map(|group| create_write(create_key(group, 0))).to_vec();
+    for write in &mut writes {
+        write.action.condition = Condition::parse("attribute_exists(id)", "").ok();
+    }
+    let call = CallIdentity::new(1, 1);
+    let transaction = WriteTransaction { ledger_key: create_ledger_key(), digest: 1, call, writes };
+    fixture.submit_request(ClientRequest::Transaction(transaction));
+    fixture
+}
+
+#[test]
+fn test_no_vote_waits_for_ledger() {
+    for (ledger_vote, expected_result) in [
+        (Vote::Yes(Timestamp(1)), TransactionResult::Canceled(vec![None, REJECTION])),
+        (Vote::AlreadyCommitted(Timestamp(3)), TransactionResult::Committed(Timestamp(3))),
+        (Vote::TokenMismatch, TransactionResult::TokenMismatch),
+    ] {
+        let mut fixture = start_transaction();
+        fixture.answer_prepare(1, YES);
+        fixture.answer_prepare(2, create_no_vote(2));
+        fixture.advance_time(500);
+        assert_eq!(fixture.take_response(), None);
+        fixture.answer_prepare(LEDGER_GROUP, Ok(ledger_vote.clone()));
+        if matches!(ledger_vote, Vote::Yes(_)) {
+            fixture.answer_request(LEDGER_GROUP, HELD);
+        }
+        assert_eq!(fixture.take_response(), create_response(expected_result));
+        assert_eq!(fixture.take_released_keys(), [create_ledger_key(), create_key(1, 0)]);
+        fixture.assert_no_request();
+    }
+}
+
+#[test]
+fn test_no_vote_with_a_missing_vote_starts_new_attempt() {
+    for [missing_group, voting_group] in [[LEDGER_GROUP, 2], [2, LEDGER_GROUP]] {
+        for vote in [Err(GroupError::Unknown), Ok(Vote::Conflict)] {
+            let mut fixture = start_transaction();
+            fixture.answer_prepare(1, create_no_vote(1));
+            fixture.answer_prepare(voting_group, YES);
+            let attempt = fixture.answer_prepare(missing_group, vote.clone()).attempt;
+            assert_eq!(fixture.take_response(), None);
+            assert_eq!(fixture.take_released_keys().len(), if vote.is_err() { 2 } else { 1 });
+            assert!(fixture.answer_prepare(LEDGER_GROUP, YES).attempt > attempt);
+        }
+    }
+}
+
+#[test]
+fn test_cancellation_waits_for_a_late_vote() {
+    let mut fixture = start_transaction();
+    fixture.answer_prepare(LEDGER_GROUP, YES);
+    fixture.answer_prepare(1, create_no_vote(1));
+    fixture.advance_time(1_000);
+    assert_eq!(fixture.take_response(), None);
+    fixture.answer_prepare(2, create_no_vote(2));
+    for (group, result) in [(1, UNCHANGED), (2, UNCHANGED), (LEDGER_GROUP, HELD)] {
+        assert_eq!(fixture.take_response(), None);
+        fixture.answer_request(group, result);
+    }
+    assert_eq!(fixture.take_response(), create_response(TransactionResult::Canceled(vec![REJECTION, REJECTION])));
+}
+
+#[test]
+fn test_attempt_that_lost_its_ledger_intent_reports_the_repeat_that_committed() {
+    let mut fixture = start_transaction();
+    fixture.answer_prepare(LEDGER_GROUP, YES);
+    fixture.answer_prepare(1, YES);
+    fixture.answer_prepare(2, create_no_vote(2));
+    assert_eq!(fixture.take_response(), None);
+    fixture.answer_request(LEDGER_GROUP, Ok(GroupResponse::Probed(None)));
+    fixture.take_released_keys();
+    fixture.answer_prepare(LEDGER_GROUP, Ok(Vote::AlreadyCommitted(Timestamp(3))));
+    assert_eq!(fixture.take_response(), create_response(TransactionResult::Committed(Timestamp(3))));
+}
+
+#[test]
+fn test_changed_reason_is_evaluated_again_with_read_locks() {
+    for (second_vote, second_reason) in [(YES, None), (create_no_vote(2), REJECTION)] {
+        let mut fixture = start_conditional_transaction([1, 2]);
+        for is_retry in [false, true] {
+            assert_eq!(fixture.answer_prepare(1, create_no_vote(1)).read_lock_timeout.is_some(), is_retry);
+            fixture.answer_prepare(LEDGER_GROUP, YES);
+            assert_eq!(fixture.transport.requests.len(), 1, "no check starts before the last vote");
+            fixture.answer_prepare(2, second_vote.clone());
+            fixture.answer_request(LEDGER_GROUP, HELD);
+            fixture.answer_request(2, UNCHANGED);
+            assert_eq!(fixture.take_response(), None);
+            fixture.answer_request(1, Ok(GroupResponse::Validated(is_retry)));
+            fixture.take_released_keys();
+        }
+        let expected = TransactionResult::Canceled(vec![REJECTION, second_reason]);
+        assert_eq!(fixture.take_response(), create_response(expected));
+    }
+}
+
+#[test]
+fn test_no_vote_of_the_ledger_group_validates_the_token_and_probes_the_other_keys() {
+    let mut fixture = start_conditional_transaction([1, LEDGER_GROUP]);
+    let Prepare { attempt, priority, .. } = fixture.answer_prepare(1, YES);
+    fixture.answer_prepare(LEDGER_GROUP, create_no_vote(LEDGER_GROUP));
+    assert_eq!(fixture.answer_request(1, HELD), GroupRequest::Probe { attempt, keys: [create_key(1, 0)].into() });
+    let keys = vec![create_key(LEDGER_GROUP, 0), create_ledger_key()].into();
+    let validation = GroupRequest::Validate { keys, version: create_version(LEDGER_GROUP), priority };
+    assert_eq!(fixture.answer_request(LEDGER_GROUP, UNCHANGED), validation);
+    assert_eq!(fixture.take_response(), create_response(TransactionResult::Canceled(vec![None, REJECTION])));
+    assert_eq!(fixture.take_released_keys(), [create_key(1, 0)]);
+}
