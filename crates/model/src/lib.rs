@@ -23,7 +23,10 @@ pub use cpu_cache::preload_memory;
 pub use decimal::Decimal;
 pub use error::ValidationError;
 pub use escrow::Escrow;
-pub use expression::{Condition, ExpressionBinder, ExpressionNames, ExpressionValues, Projection, Update};
+pub use expression::{
+    CHEAP_EVALUATION_BYTES, Condition, EvaluationBudget, ExpressionBinder, ExpressionNames, ExpressionValues,
+    MAX_EVALUATION_BYTES, Projection, Update,
+};
 pub use item::{Item, MAX_ITEM_BYTES, MAX_NESTING_LEVELS};
 pub use json::{parse_json, write_json_string};
 pub use key::{Direction, KeyPosition, KeyRange, POSITION_BYTES, TableId, build_key, get_hash_prefix, get_next_key};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::expression::{Condition, Update};
+use crate::expression::{Condition, Update, estimate_cost};
 use crate::item::{Item, validate_item_size};
 
 /// What a write does if its condition holds.
@@ -70,6 +70,15 @@ impl WriteAction {
             return Err(WriteFailure::ConditionFailed);
         }
         if self.is_removal_from_missing_item(current) { Ok(Change::Keep) } else { self.kind.apply(current) }
+    }
+
+    /// Returns an upper bound of the bytes of `current` that the expressions of the action visit.
+    pub fn estimate_cost(&self, current: Option<&Item>) -> usize {
+        let update_bytes = match &self.kind {
+            WriteKind::Update(update) => estimate_cost(update.split_key().1, current),
+            _ => 0,
+        };
+        update_bytes + self.condition.as_ref().map_or(0, |condition| condition.estimate_cost(current))
     }
 
     /// Returns whether the action is an update with only `REMOVE` and `DELETE` actions, and `current` is missing. Such an

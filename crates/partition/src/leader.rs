@@ -4,7 +4,7 @@ use crate::change_log::ChangeLog;
 use crate::config::PartitionConfig;
 use crate::intents::Intents;
 use crate::migration::Migrations;
-use crate::operations::Operation;
+use crate::operations::{Evaluator, Operation};
 use crate::queue::Queues;
 use crate::retention::{RecordIndexSize, RetainedRecords};
 use crate::retried_writes::RetriedWrites;
@@ -54,6 +54,7 @@ pub struct PartitionLeader {
     pub(crate) ownership_index: LogIndex,
     pub(crate) intents: Intents,
     pub(crate) queues: Queues,
+    pub(crate) evaluator: Evaluator,
     pub(crate) changes: ChangeTracker,
     pub(crate) records: RetainedRecords,
     pub(crate) retried_writes: RetriedWrites,
@@ -79,6 +80,7 @@ impl PartitionLeader {
             intents: Intents::load(context.store, context.now, |key| tree.leaves.get(key).is_some()),
             tree,
             queues: Queues::default(),
+            evaluator: Evaluator::default(),
             changes: ChangeTracker::new(),
             records: RetainedRecords::load(context.store, &config, context.now),
             retried_writes: RetriedWrites::new(config.retry_record_lifetime),

@@ -85,7 +85,7 @@ pub(crate) struct Queues {
     changed_keys: Vec<Key>,
     /// Waiters of which one continues in each turn, so that large pages do not delay other requests.
     pub(crate) paused_scans: VecDeque<RequestId>,
-    /// Waiters that found the open batch full. A request id can be stale or repeated.
+    /// Waiters that found the open batch or the turn full. A request id can be stale or repeated.
     pub(crate) deferred_writes: VecDeque<RequestId>,
 }
 

@@ -145,6 +145,7 @@ pub enum ArchiveResponse {
 /// A request of a backup or a job to the node that it runs in. No client can send one.
 #[derive(Clone, Debug, PartialEq)]
 #[allow(missing_docs)]
+#[expect(clippy::large_enum_variant, reason = "`ClientRequest::Job` boxes it")]
 pub enum JobRequest {
     /// Sends an idempotent request to `group_id`, or else to the owner of its key. Answered by `Call`.
     Call { group_id: Option<GroupId>, request: GroupRequest },

@@ -14,8 +14,8 @@ use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::large_requests::{LARGE_STEP_BYTES, ReadSample};
 use crate::table_cache::Table;
 use coppicedb_model::{
-    Condition, Direction, ExpressionBinder, ExpressionNames, ExpressionValues, Item, KeyPosition, KeyRange,
-    MAX_ITEM_BYTES, Projection, TableId, get_next_key,
+    CHEAP_EVALUATION_BYTES, Condition, Direction, EvaluationBudget, ExpressionBinder, ExpressionNames,
+    ExpressionValues, Item, KeyPosition, KeyRange, MAX_ITEM_BYTES, Projection, TableId, get_next_key,
 };
 use coppicedb_protocol::{ClientRequest, ClientResponse, Page, ScanRequest, TryNumber};
 use serde::Deserialize;
@@ -145,6 +145,23 @@ fn measure_page(page: &Page) -> usize {
     page.items.iter().map(Item::get_size_bytes).sum()
 }
 
+/// Ends `page` before the item on which `filter` would exceed one [`EvaluationBudget`], and returns the cost of the rest.
+fn limit_filter_cost(page: &mut Page, filter: &Condition) -> ApiResult<usize> {
+    let mut budget = EvaluationBudget::default();
+    for (index, item) in page.items.iter().enumerate() {
+        match budget.spend_bytes(filter.estimate_cost(Some(item))) {
+            Ok(()) => {}
+            Err(error) if index == 0 => return Err(error.into()),
+            Err(_) => {
+                page.items.truncate(index);
+                page.is_limit_reached = true;
+                break;
+            }
+        }
+    }
+    Ok(budget.get_spent_bytes())
+}
+
 impl<B: Backend> Call<'_, B> {
     pub async fn query_items(&mut self, output: &mut Vec<u8>) -> ApiResult {
         let input: PageInput<'_> = decode_input(self.request.body)?;
@@ -196,9 +213,12 @@ impl<B: Backend> Call<'_, B> {
             let is_cut = measure_page(&page) >= LARGE_STEP_BYTES && page.items.len() < max_item_count as usize;
             Ok(if is_cut { ReadSample::Large { size_bytes: max_size_bytes } } else { ReadSample::Complete(page) })
         };
-        let page = server.run_multi_item_read(max_size_bytes, read_sample, || read_up_to(MAX_PAGE_BYTES)).await?;
+        let mut page = server.run_multi_item_read(max_size_bytes, read_sample, || read_up_to(MAX_PAGE_BYTES)).await?;
+        let cost_bytes = expressions.filter.as_ref().map_or(Ok(0), |filter| limit_filter_cost(&mut page, filter))?;
         let size_bytes = measure_page(&page);
-        server.wait_for_large_step(size_bytes).await;
+        server
+            .wait_for_large_step(size_bytes.max(if cost_bytes > CHEAP_EVALUATION_BYTES { cost_bytes } else { 0 }))
+            .await;
         let is_match = |item: &&Item| expressions.filter.as_ref().is_none_or(|filter| filter.evaluate(Some(item)));
         let matching_items: Vec<_> = page.items.iter().filter(is_match).collect();
         if input.select != Some(Select::Count) {

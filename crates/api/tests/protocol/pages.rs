@@ -116,3 +116,16 @@ fn test_invalid_page_parameters_are_refused() {
         }
     });
 }
+
+#[test]
+fn test_filter_ends_its_page_at_the_limit_of_evaluation() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        for sort_key in 0..3 {
+            fixture.put_item(build_key("a", sort_key), json!({ "t": { "S": "x".repeat(400_000) } })).await;
+        }
+        let build_scan = |path_count| json!({ "FilterExpression": vec!["t<>u"; path_count].join(" AND ") });
+        assert_eq!(read_pages(&fixture, "Scan", build_scan(150)).await, [vec![0, 1], vec![2]]);
+        fixture.call_table("Scan", build_scan(400)).await.assert_error("ValidationException", "evaluation_bytes=");
+    });
+}

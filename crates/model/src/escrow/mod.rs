@@ -17,7 +17,7 @@ use std::ops::Bound;
 use rustc_hash::FxHashMap;
 
 use self::claim::{Access, Claim, Claims, MAX_UNITS, NumericAccess, Path, collect_claims, convert_to_units};
-use crate::expression::resolve_path;
+use crate::expression::{CHEAP_EVALUATION_BYTES, resolve_path};
 use crate::item::{Item, MAX_ITEM_BYTES};
 use crate::node::read_node;
 use crate::number::MAX_NUMBER_SIZE_BYTES;
@@ -46,8 +46,8 @@ impl Escrow {
     /// Admits `action` as the holder `id` if it commutes with all holders and succeeds whichever of them commit.
     /// `current` is the committed item. On false nothing changes.
     ///
-    /// A put, a delete, a removal from a missing item, an action that fails on `current` and an `id` that is already
-    /// a holder are never admitted.
+    /// A put, a delete, a removal from a missing item, an action that fails on `current` or is expensive to
+    /// evaluate, and an `id` that is already a holder are never admitted.
     pub fn try_admit(&mut self, id: u64, action: &WriteAction, current: Option<&Item>) -> bool {
         let Some(holder) = self.create_holder(action, current).filter(|_| !self.holders.contains_key(&id)) else {
             return false;
@@ -77,6 +77,9 @@ impl Escrow {
             WriteKind::Check => None,
             WriteKind::Put(_) | WriteKind::Delete => return None,
         };
+        if action.estimate_cost(current) > CHEAP_EVALUATION_BYTES {
+            return None;
+        }
         let claims = collect_claims(update, action.condition.as_ref(), current);
         let entries = current.map_or(&[][..], Item::get_entries);
         if !claims.iter().all(|claim| self.accepts_claim(claim, entries)) {

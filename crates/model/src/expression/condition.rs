@@ -29,6 +29,11 @@ impl Condition {
         evaluate_node(Node::from_encoded(&self.0), item.map_or(&[], Item::get_entries))
     }
 
+    /// Returns an upper bound of the bytes of `item` that [`Self::evaluate`] visits.
+    pub fn estimate_cost(&self, item: Option<&Item>) -> usize {
+        super::estimate_cost(&self.0, item)
+    }
+
     /// Returns the size of the encoded condition.
     pub fn get_size_bytes(&self) -> usize {
         self.0.len()
@@ -86,9 +91,7 @@ impl<'a> Operand<'a> {
             }
             (Self::Count(left), Self::Count(right)) => Some(left.cmp(&right)),
             (Self::Count(count), Self::Value(right)) if right.tag == tag::NUMBER => {
-                let mut encoded = Vec::new();
-                Decimal::from(count as i64).encode(&mut encoded);
-                Some(encoded[..].cmp(right.payload))
+                Some(encode_count(count)[..].cmp(right.payload))
             }
             (Self::Value(_), Self::Count(_)) => other.compare(self).map(Ordering::reverse),
             _ => None,
@@ -108,12 +111,21 @@ impl<'a> Operand<'a> {
             (tag::STRING | tag::BINARY, Self::Value(part)) => {
                 part.tag == container.tag && memchr::memmem::find(container.payload, part.payload).is_some()
             }
+            (_, Self::Count(count)) => {
+                self.contains(Operand::Value(Node { tag: tag::NUMBER, payload: &encode_count(count) }))
+            }
             (tag::LIST, _) => container.iterate_children().any(|child| Self::Value(child).is_equal(element)),
             _ => container.get_member_tag().is_some_and(|tag| {
                 container.iterate_members().any(|payload| Self::Value(Node { tag, payload }).is_equal(element))
             }),
         }
     }
+}
+
+fn encode_count(count: usize) -> Vec<u8> {
+    let mut encoded = Vec::new();
+    Decimal::from(count as i64).encode(&mut encoded);
+    encoded
 }
 
 /// Returns the result of `size`. The size of a string is its length in UTF-16 code units.

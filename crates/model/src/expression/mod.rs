@@ -6,6 +6,7 @@
 
 mod binder;
 mod condition;
+mod cost;
 mod lexer;
 mod operator;
 mod parser;
@@ -15,6 +16,8 @@ mod update;
 
 pub use binder::{ExpressionBinder, ExpressionNames, ExpressionValues};
 pub use condition::Condition;
+pub(crate) use cost::estimate_cost;
+pub use cost::{CHEAP_EVALUATION_BYTES, EvaluationBudget, MAX_EVALUATION_BYTES};
 pub(crate) use operator::{get_operator_name, normalize_comparison};
 pub(crate) use path::{get_attribute_name, resolve_path, visit_paths};
 pub use projection::Projection;

@@ -6,7 +6,7 @@
 //! the votes is a serial order that respects real time. A put that commits supersedes the earlier ones.
 
 use crate::intents::{IntentRecord, IntentState};
-use coppicedb_model::{Direction, Escrow, Item, Key, KeyRange, WriteAction, preload_memory};
+use coppicedb_model::{CHEAP_EVALUATION_BYTES, Direction, Escrow, Item, Key, KeyRange, WriteAction, preload_memory};
 use coppicedb_protocol::{AttemptId, MonotonicTime};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
@@ -150,7 +150,11 @@ impl ItemLocks {
         read_item: impl FnOnce() -> Option<Item>,
     ) -> bool {
         let holders = &self.locks[key].holders;
-        let is_valid = |item: Option<&Item>| action.evaluate(item).is_ok();
+        let mut cost_bytes = 0;
+        let mut is_valid = |item: Option<&Item>| {
+            cost_bytes += action.estimate_cost(item);
+            cost_bytes <= CHEAP_EVALUATION_BYTES && action.evaluate(item).is_ok()
+        };
         holders.len() < MAX_ORDERED_PUT_COUNT
             && holders.iter().all(|holder| holder.is_fully_prepared && holder.staged_item.is_some())
             && is_valid(read_item().as_ref())

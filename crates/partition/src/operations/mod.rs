@@ -4,11 +4,14 @@
 //! commit, which is idempotent, can stop between two keys.
 
 mod archive;
+mod evaluation;
 mod prepare;
 mod read;
 mod resolve;
 mod scheduler;
 mod write;
+
+pub(crate) use evaluation::Evaluator;
 
 use crate::layout::ITEMS;
 use crate::leader::PartitionLeader;
@@ -77,6 +80,8 @@ enum BlockReason {
     WorkLimit,
     /// The request writes, and the open batch has no room.
     FullBatch,
+    /// The request is expensive to evaluate, and so were earlier ones of this turn.
+    FullTurn,
     /// The request is refused, and was not executed.
     Refusal(GroupError),
 }

@@ -3,7 +3,6 @@
 //! Invariant: a prepare logs an intent for every key or for none, and it holds nothing in this group while it waits.
 //! Any vote but yes is final although it is not logged, because a prepare that was executed is never sent again.
 
-use super::write::evaluate_write;
 use super::{BlockReason, Operation, Purpose, TryResult, get_durable_barrier, read_item};
 use crate::intents::{IntentRecord, IntentState};
 use crate::leader::PartitionLeader;
@@ -64,12 +63,10 @@ impl PartitionLeader {
         if !blocking_keys.is_empty() {
             return block_on(blocking_keys);
         }
-        let evaluate = |write: &ItemWrite| {
-            let current = read_item(context.store, &write.key);
-            (evaluate_write(write, current.as_ref()).err(), current)
-        };
-        let (rejections, current_items): (SmallVec<[_; 4]>, SmallVec<[_; 4]>) =
-            prepare.writes.iter().map(evaluate).unzip();
+        let current_items: SmallVec<[_; 4]> =
+            prepare.writes.iter().map(|write| read_item(context.store, &write.key)).collect();
+        let results = self.evaluator.evaluate_writes(context.now, &prepare.writes, &current_items)?;
+        let rejections: SmallVec<[_; 4]> = results.into_iter().map(Result::err).collect();
         let is_fence = prepare.ledger_write.as_ref().is_some_and(|write| write.call.try_number == FENCING_TRY_NUMBER);
         // After a failed read, an item can differ from the one for which its escrow was checked.
         let is_rejected = is_fence || rejections.iter().any(Option::is_some) || context.store.has_failed();

@@ -7,7 +7,7 @@ use super::{BlockReason, Purpose, TryResult, get_durable_barrier, read_item};
 use crate::intents::{IntentRecord, IntentState};
 use crate::leader::PartitionLeader;
 use crate::tree::Usage;
-use coppicedb_model::{Change, Key, WriteKind};
+use coppicedb_model::{Change, Item, Key, WriteKind};
 use coppicedb_protocol::{
     AttemptId, AttemptStatus, Barrier, GroupError, GroupResponse, GroupStore, Keys, LeaderContext, LeaderOutput,
     Timestamp, Verdict,
@@ -39,13 +39,27 @@ impl PartitionLeader {
             if context.store.is_batch_full() && self.intents.locks.is_locked(key) {
                 return Err(BlockReason::FullBatch);
             }
-            self.commit_intent(context, attempt, key, timestamp);
+            let mut current = None;
+            if let Some(IntentRecord { state: IntentState::Action(action), .. }) = self.intents.get_intent(attempt, key)
+            {
+                current = read_item(context.store, key);
+                self.evaluator.reserve_work(context.now, action.estimate_cost(current.as_ref()))?;
+            }
+            self.commit_intent(context, attempt, key, timestamp, current);
         }
         // The client has its answer, and the items are unlocked in memory, so the entry can wait for other writes.
         Ok((GroupResponse::Done, Barrier { is_lazy: true, ..get_durable_barrier(context) }))
     }
 
-    fn commit_intent(&mut self, context: &mut LeaderContext<'_>, attempt: AttemptId, key: &Key, timestamp: Timestamp) {
+    /// `current` is the stored item, if the intent is an action.
+    fn commit_intent(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        attempt: AttemptId,
+        key: &Key,
+        timestamp: Timestamp,
+        current: Option<Item>,
+    ) {
         let Some(&IntentRecord { ref state, vote, .. }) = self.intents.get_intent(attempt, key) else { return };
         if let IntentState::Ledger { digest, .. } = *state {
             self.intents.finish_intent(context, attempt, key);
@@ -66,7 +80,6 @@ impl PartitionLeader {
                 self.write_item(context, key, move_item, old, new);
             }
             IntentState::Action(action) => {
-                let current = read_item(context.store, key);
                 debug_assert!(
                     action.condition.iter().all(|condition| condition.evaluate(current.as_ref()))
                         || context.store.has_failed(),

@@ -60,7 +60,7 @@ impl PartitionLeader {
         request_id: RequestId,
         block_reason: BlockReason,
     ) {
-        if matches!(block_reason, BlockReason::FullBatch) {
+        if matches!(block_reason, BlockReason::FullBatch | BlockReason::FullTurn) {
             // It keeps its position in the queues of its items.
             context.counters.deferred_write_count += 1;
             return self.queues.deferred_writes.push_back(request_id);
@@ -139,12 +139,14 @@ impl PartitionLeader {
         }
     }
 
-    /// Tries the requests that found the open batch full, until it is full again.
+    /// Tries the requests that found the open batch or the turn full, each once, until the batch is full again.
     pub(crate) fn retry_deferred_writes(&mut self, context: &mut LeaderContext<'_>) {
-        while !context.store.is_batch_full()
-            && let Some(request_id) = self.queues.deferred_writes.pop_front()
-        {
-            self.retry_waiter(context, request_id);
+        for _ in 0..self.queues.deferred_writes.len() {
+            if !context.store.is_batch_full()
+                && let Some(request_id) = self.queues.deferred_writes.pop_front()
+            {
+                self.retry_waiter(context, request_id);
+            }
         }
     }
 

@@ -5,16 +5,9 @@ use crate::leader::PartitionLeader;
 use crate::shape::Access;
 use coppicedb_model::{Change, Item, KeyPosition, WriteKind};
 use coppicedb_protocol::{
-    CallIdentity, CallRecords, GroupResponse, GroupStore, ItemWrite, LeaderContext, WriteReceipt, WriteRejection,
+    CallIdentity, CallRecords, GroupResponse, GroupStore, ItemWrite, LeaderContext, WriteReceipt,
 };
-
-/// Evaluates `write` on the item's `current` value.
-pub(super) fn evaluate_write(write: &ItemWrite, current: Option<&Item>) -> Result<Change, WriteRejection> {
-    write.action.evaluate(current).map_err(|failure| WriteRejection {
-        failure,
-        item: current.filter(|_| write.returned_items.old_on_failure).cloned(),
-    })
-}
+use std::slice::from_ref;
 
 impl PartitionLeader {
     /// Returns whether `write` can take effect while its locked item has intents.
@@ -47,12 +40,13 @@ impl PartitionLeader {
         {
             return Err(BlockReason::Items([key.clone()].into()));
         }
+        let current = read_item(context.store, key);
+        let result = self.evaluator.evaluate_writes(context.now, from_ref(write), from_ref(&current))?.remove(0);
         context.counters.shared_write_count += u64::from(is_locked);
         let leaf = self.record_access(context, key, Access::Write);
         let is_range_leaf = leaf.is_some_and(|leaf| leaf.record.shape.is_range_leaf);
 
-        let current = read_item(context.store, key);
-        let result = evaluate_write(write, current.as_ref()).map(|change| {
+        let result = result.map(|change| {
             let timestamp = self.state.issue_timestamp(context);
             self.changes.record_change(key, timestamp);
             self.apply_change(context, key, current.as_ref(), &change);

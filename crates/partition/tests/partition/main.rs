@@ -3,6 +3,7 @@
 mod archive;
 mod entry_sizes;
 mod escrow_reads;
+mod evaluation_limits;
 mod harness;
 mod intent_ages;
 mod migration;
