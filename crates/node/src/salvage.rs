@@ -6,19 +6,23 @@
 //! Invariant: each key is read from one group only, the one whose copy of its range has the highest generation.
 
 use crate::Node;
+use coppicedb_controller::Controller;
 use coppicedb_model::{Direction, Item, KeyRange, TableId};
 use coppicedb_partition::{
     INTENT_LOG_COLUMN, ITEM_COLUMN, RangeCopy, ResolvedIntents, SalvagedGroup, UndecidedTransaction,
-    list_stored_ranges, resolve_intents,
+    list_stored_ranges, read_high_water, resolve_intents,
 };
-use coppicedb_protocol::{ClusterMap, GroupId, GroupStore, RangeMap, TableRecord};
-use coppicedb_replica::SalvagedStore;
+use coppicedb_protocol::{ClusterMap, GroupId, GroupStore, RangeMap, TableRecord, Timestamp};
+use coppicedb_replica::{SalvagedReplica, SalvagedStore};
 use coppicedb_storage::StorageError;
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 /// The data groups of one cluster, as far as some of its nodes have them.
 pub struct Salvage {
     map: Arc<ClusterMap>,
+    /// `map` has every change that the controller has committed.
+    is_catalog_current: bool,
     stores: BTreeMap<GroupId, SalvagedStore>,
     /// The group from which each range is read, and whether its copy is complete.
     sources: RangeMap<(GroupId, bool)>,
@@ -27,24 +31,35 @@ pub struct Salvage {
 
 impl Salvage {
     /// Takes nodes that have been opened and have run no turn, and reads all their items once to find the damage.
-    /// For `wait`, see [`coppicedb_replica::ReplicaHost::into_salvaged_replicas`].
-    pub fn new(nodes: Vec<Node>, wait: fn()) -> Result<Self, StorageError> {
-        let map = nodes.iter().map(Node::get_map).max_by_key(|map| map.version).cloned().unwrap_or_default();
+    /// `quarantined_nodes` are earlier states of nodes. For `wait`, see
+    /// [`coppicedb_replica::ReplicaHost::into_salvaged_replicas`].
+    pub fn new(nodes: Vec<Node>, quarantined_nodes: Vec<Node>, wait: fn()) -> Result<Self, StorageError> {
+        let mut maps: Vec<_> = nodes.iter().chain(&quarantined_nodes).map(|node| node.get_map().clone()).collect();
+        let list_replicas = |node: Node| node.host.into_salvaged_replicas(wait);
+        let mut replicas: Vec<_> = quarantined_nodes.into_iter().flat_map(list_replicas).collect();
+        replicas.iter_mut().for_each(SalvagedReplica::exclude_from_quorum);
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for replica in nodes.into_iter().flat_map(|node| node.host.into_salvaged_replicas(wait)) {
+        for replica in nodes.into_iter().flat_map(list_replicas).chain(replicas) {
             groups.entry(replica.get_group_id()).or_default().push(replica);
         }
-        groups.remove(&GroupId::CONTROLLER);
+        // A node writes its own copy of the map up to a minute late.
+        let catalog = groups.remove(&GroupId::CONTROLLER).map(read_catalog).transpose()?.flatten();
+        let is_catalog_current = catalog.as_ref().is_some_and(|(_, has_quorum)| *has_quorum);
+        maps.extend(catalog.map(|(map, _)| map));
+        let map = maps.into_iter().max_by_key(|map| map.version).unwrap_or_default();
+
+        let history_starts: BTreeMap<_, _> =
+            groups.iter().map(|(&group_id, replicas)| (group_id, find_history_start(replicas))).collect();
         let create_store = |(group_id, replicas)| (group_id, SalvagedStore::new(replicas, INTENT_LOG_COLUMN));
         let mut stores: BTreeMap<_, _> = groups.into_iter().map(create_store).collect();
         let sources = choose_sources(&mut stores);
 
         let groups = stores.iter_mut().map(|(&group_id, store)| {
             let is_current = store.has_quorum();
-            (group_id, SalvagedGroup::load(store, is_current))
+            (group_id, SalvagedGroup::load(store, is_current, history_starts[&group_id]))
         });
         let resolved_intents = resolve_intents(groups.collect(), &|key| sources.get(key).map(|(_, source)| source.0));
-        let mut salvage = Self { map, stores, sources, resolved_intents };
+        let mut salvage = Self { map, is_catalog_current, stores, sources, resolved_intents };
         salvage.find_unreadable_ranges()?;
         Ok(salvage)
     }
@@ -66,6 +81,27 @@ impl Salvage {
     /// Returns the tables of users that are not in deletion.
     pub fn iterate_tables(&self) -> impl Iterator<Item = &TableRecord> {
         self.map.iterate_user_tables().map(Arc::as_ref)
+    }
+
+    /// Returns whether the tables and their settings are those of a majority of the controller's replicas.
+    pub fn is_catalog_current(&self) -> bool {
+        self.is_catalog_current
+    }
+
+    /// Returns the tables that have leaves, and were created after the newest catalog of the nodes.
+    pub fn list_unknown_tables(&self) -> BTreeSet<TableId> {
+        let table_ids = self.sources.iter().map(|(range, _)| TableId::from_key(&range.start));
+        table_ids.filter(|table_id| *table_id >= self.map.next_table_id).collect()
+    }
+
+    /// Returns a time if `table` can lack its part of later transactions that no undecided one names.
+    pub fn find_unverified_time(&self, table: &TableRecord) -> Option<Timestamp> {
+        let range = table.id.get_range();
+        let mut group_ids: Vec<_> = self.sources.iter_overlapping(&range).map(|(_, source)| source.0).collect();
+        if group_ids.is_empty() {
+            group_ids.push(table.root_group_id);
+        }
+        group_ids.iter().filter_map(|group_id| self.resolved_intents.unverified_groups.get(group_id)).min().copied()
     }
 
     /// Returns the data groups of which none of the nodes has a replica.
@@ -118,6 +154,21 @@ impl Salvage {
         }
         Ok(())
     }
+}
+
+/// Returns the map of the controller's `replicas` and whether they are a quorum, or `None` if a part of it is lost.
+fn read_catalog(replicas: Vec<SalvagedReplica>) -> Result<Option<(Arc<ClusterMap>, bool)>, StorageError> {
+    let mut store = SalvagedStore::new(replicas, INTENT_LOG_COLUMN);
+    let map = Controller::read_stored_map(&mut store);
+    store.check_failure()?;
+    Ok(map.filter(|_| store.iterate_unreadable_ranges().next().is_none()).map(|map| (map, store.has_quorum())))
+}
+
+/// Returns a timestamp above the commits whose events any of a data group's `replicas` has deleted.
+fn find_history_start(replicas: &[SalvagedReplica]) -> Timestamp {
+    let read_start =
+        |replica: &SalvagedReplica| read_high_water(|column, key| replica.read_checkpointed_value(column, key));
+    replicas.iter().map(read_start).max().unwrap_or_default()
 }
 
 /// Returns the group with the best copy of each range, and whether that copy is complete.

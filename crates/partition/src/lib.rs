@@ -27,3 +27,4 @@ pub use leader::PartitionLeader;
 pub use migration::{RangeCopy, list_stored_ranges};
 pub use retention::RecordIndexSize;
 pub use salvage::{ResolvedIntents, SalvagedGroup, UndecidedTransaction, resolve_intents};
+pub use state::read_high_water;

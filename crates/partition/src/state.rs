@@ -4,8 +4,9 @@
 //! elapsed time than really passed. The leader's clock is never below the attempt floor. Replies carry that clock, so a
 //! coordinator whose prepare the floor refused gives its next attempt an id above the floor.
 
-use crate::layout::RecordKind;
-use coppicedb_protocol::{GroupStore, LeaderContext, MonotonicTime, Timestamp};
+use crate::layout::{METADATA, RecordKind};
+use bytes::Bytes;
+use coppicedb_protocol::{Column, GroupStore, LeaderContext, MonotonicTime, Timestamp, decode_stored};
 use serde::{Deserialize, Serialize};
 
 /// The logged high-water mark runs this far ahead of the clock, so that it is not written with every entry.
@@ -79,4 +80,16 @@ impl GroupState {
         self.record.drop_version = drop_version;
         self.save(context.store, context.now);
     }
+}
+
+/// Returns the high-water mark of a stopped group, whose records `read_value` returns. Every commit that the group has
+/// applied is at or below it.
+pub fn read_high_water(read_value: impl FnOnce(Column, &[u8]) -> Option<Bytes>) -> Timestamp {
+    let record = read_value(METADATA, &RecordKind::GroupState.build_key(&[]));
+    record.map(|record| decode_stored::<StateRecord>(&record)).unwrap_or_default().high_water
+}
+
+/// Returns a timestamp below every vote that follows the entries in `store`.
+pub(crate) fn read_vote_floor(store: &mut dyn GroupStore) -> Timestamp {
+    Timestamp(read_high_water(|column, key| store.get(column, key)).0.saturating_sub(HIGH_WATER_MARGIN_NS))
 }

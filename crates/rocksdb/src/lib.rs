@@ -39,6 +39,8 @@ use crate::metadata_copy::MetadataCopy;
 pub const LOG_DIRECTORY_NAME: &str = "log";
 /// The entry of a data directory that holds RocksDB's files.
 pub const STORE_DIRECTORY_NAME: &str = "store";
+/// Starts the name of each entry with quarantined data.
+pub const QUARANTINE_PREFIX: &str = "damaged-";
 
 /// How table files are read and written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -28,24 +28,38 @@ pub(super) struct MapState {
     table_ids: BTreeMap<String, TableId>,
 }
 
+/// Returns the latest written version and the next group id, or `None` if `store` is empty.
+fn read_written_map(store: &mut dyn GroupStore) -> Option<(VersionedMap, GroupId)> {
+    let header = store.get(HEADER_COLUMN, &HEADER_KEY)?;
+    let mut written = VersionedMap::default();
+    let (header, next_group_id) = decode_stored(&header);
+    let mut records = Vec::new();
+    store.scan(RECORD_COLUMN, &KeyRange::ALL, Direction::Forward, &mut |_, value| {
+        records.push(decode_stored(value));
+        true
+    });
+    written.apply_delta(MapDelta { base_version: 0, header, records });
+    Some((written, next_group_id))
+}
+
+impl super::Controller {
+    /// Returns the map in the controller's `store`, or `None` if it is empty. Writes nothing.
+    pub fn read_stored_map(store: &mut dyn GroupStore) -> Option<Arc<ClusterMap>> {
+        read_written_map(store).map(|(written, _)| Arc::clone(written.get_map()))
+    }
+}
+
 impl MapState {
     /// Reads the store. An empty store starts from `bootstrap_map`.
     pub fn load(store: &mut dyn GroupStore, bootstrap_map: &ClusterMap) -> Self {
-        let mut written = VersionedMap::default();
-        let Some(header) = store.get(HEADER_COLUMN, &HEADER_KEY) else {
+        let Some((written, next_group_id)) = read_written_map(store) else {
+            let written = VersionedMap::default();
             let map = ClusterMap { version: BOOTSTRAP_VERSION, ..bootstrap_map.clone() };
             let pending_keys = list_record_keys(&map).collect();
             let mut state = Self { map, written, pending_keys, next_group_id: GroupId(1), table_ids: BTreeMap::new() };
             state.write_version(store);
             return state;
         };
-        let (header, next_group_id) = decode_stored(&header);
-        let mut records = Vec::new();
-        store.scan(RECORD_COLUMN, &KeyRange::ALL, Direction::Forward, &mut |_, value| {
-            records.push(decode_stored(value));
-            true
-        });
-        written.apply_delta(MapDelta { base_version: 0, header, records });
         let map = ClusterMap::clone(written.get_map());
         let user_tables = map.tables.values().filter(|table| table.id != TableId::LEDGER);
         let table_ids = user_tables.map(|table| (table.name.clone(), table.id)).collect();

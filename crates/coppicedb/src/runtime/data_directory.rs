@@ -7,15 +7,13 @@ use crate::process::lower_thread_priority;
 use anyhow::{Context, Result, anyhow};
 use coppicedb_node::summarize_truncated_records;
 use coppicedb_rocksdb::{
-    DiskBudget, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, TableIo, can_replace_store, find_recorded_damage,
+    DiskBudget, LOG_DIRECTORY_NAME, QUARANTINE_PREFIX, STORE_DIRECTORY_NAME, TableIo, can_replace_store,
+    find_recorded_damage,
 };
 use coppicedb_storage::{OpenError, Opened, Storage, StorageConfig};
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 use std::{fs, io, path::Path, thread};
-
-/// Starts the name of each subdirectory with quarantined data.
-pub(super) const QUARANTINE_PREFIX: &str = "damaged-";
 
 /// Opens the storage. A damaged store is replaced with an empty one, which the node fills from its peers under its old
 /// id. If the log is unusable too, both are replaced, and the node joins as a new one.

@@ -40,7 +40,8 @@ fn test_last_replicas_serve_nothing_and_are_salvaged_into_a_new_cluster() {
     assert_eq!(client.send_try("Scan", &json!({"TableName": TABLE_NAME}), 1, 1).unwrap().0, 400);
 
     let new_cluster = Cluster::start_default();
-    let command = format!("salvage --data-dir node-0 --endpoint {}", new_cluster.nodes[0].api_url);
+    let endpoint = &new_cluster.nodes[0].api_url;
+    let command = format!("salvage --data-dir node-0 --allow-partial-transactions --endpoint {endpoint}");
     cluster.sandbox.expect_failure(&command, "another process is using it");
     cluster.stop_node(0, Signal::KILL);
     cluster.sandbox.expect_failure(&format!("{command} --data-dir absent"), "not the --data-dir of a node");
@@ -91,14 +92,23 @@ fn test_salvage_after_a_kill_under_load_reads_damaged_and_quarantined_data_and_k
     cluster.stop_supervisor();
     (0..2).for_each(|index| damage_document(&directories[index], ".sst", index));
     fs::create_dir(directories[1].join("damaged-1")).unwrap();
-    for name in ["store", "log"] {
-        fs::rename(directories[1].join(name), directories[1].join("damaged-1").join(name)).unwrap();
-        fs::create_dir(directories[1].join(name)).unwrap();
+    // As a node does, this moves the store and copies the log.
+    let quarantine = directories[1].join("damaged-1");
+    fs::rename(directories[1].join("store"), quarantine.join("store")).unwrap();
+    [directories[1].join("store"), quarantine.join("log")].iter().for_each(|path| fs::create_dir(path).unwrap());
+    for entry in fs::read_dir(directories[1].join("log")).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), quarantine.join("log").join(entry.file_name())).unwrap();
     }
 
     let new_cluster = Cluster::start_default();
     let command = format!("salvage --data-dir node-0 --endpoint {}", new_cluster.nodes[0].api_url);
     cluster.sandbox.expect_failure(&command, r#"lack key ranges of tables=["documents"]"#);
+    let other_cluster = Cluster::start_default();
+    let output = cluster.sandbox.expect_success(&format!(
+        "salvage --data-dir node-0 --data-dir node-1/damaged-1 --allow-missing-ranges --allow-partial-transactions --endpoint {}",
+        other_cluster.nodes[0].api_url
+    ));
+    assert!(output.contains("no majority") && !output.contains("every transaction is whole"), "{output}");
     let output = cluster.sandbox.expect_success(&format!("{command} --data-dir node-1"));
     assert!(output.contains("every transaction is whole"), "{output}");
     assert_documents(new_cluster.create_client());

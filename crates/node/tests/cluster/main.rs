@@ -8,6 +8,7 @@ mod health;
 mod heat;
 mod memory;
 mod salvage;
+mod salvage_reports;
 
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_model::{Condition, Direction, Item, WriteKind};

@@ -9,18 +9,19 @@ use coppicedb_storage::memory::{DiskImage, MemoryDisk};
 use coppicedb_storage::{Opened, Storage, StorageConfig};
 use std::time::Duration;
 
-fn open_salvage(images: &[&DiskImage]) -> Salvage {
-    let open_node = |image: &&DiskImage| {
-        let disk = MemoryDisk::new(0);
-        disk.restore_image(image);
-        let config = StorageConfig { segment_bytes: 256 << 10, ..StorageConfig::from_memory_budget(32 << 20) };
-        let Opened { storage, recovery, .. } = Storage::open(disk.create_disk(), config).unwrap();
-        Node::open(NodeConfig::new("".into()), storage, recovery, MonotonicTime(0), Duration::ZERO, 0).unwrap()
-    };
-    Salvage::new(images.iter().map(open_node).collect(), || {}).unwrap()
+pub fn open_node(image: &DiskImage) -> Node {
+    let disk = MemoryDisk::new(0);
+    disk.restore_image(image);
+    let config = StorageConfig { segment_bytes: 256 << 10, ..StorageConfig::from_memory_budget(32 << 20) };
+    let Opened { storage, recovery, .. } = Storage::open(disk.create_disk(), config).unwrap();
+    Node::open(NodeConfig::new("".into()), storage, recovery, MonotonicTime(0), Duration::ZERO, 0).unwrap()
 }
 
-fn list_items(salvage: &mut Salvage) -> Vec<Item> {
+pub fn open_salvage(images: &[&DiskImage]) -> Salvage {
+    Salvage::new(images.iter().copied().map(open_node).collect(), Vec::new(), || {}).unwrap()
+}
+
+pub fn list_items(salvage: &mut Salvage) -> Vec<Item> {
     let mut items = Vec::new();
     let visit = |_: &TableRecord, item| {
         items.push(item);
@@ -32,7 +33,7 @@ fn list_items(salvage: &mut Salvage) -> Vec<Item> {
 }
 
 #[track_caller]
-fn assert_items(salvage: &mut Salvage, table: &Table, expected_items: &[Item]) {
+pub fn assert_items(salvage: &mut Salvage, table: &Table, expected_items: &[Item]) {
     assert_eq!((&list_items(salvage)[..], salvage.is_table_complete(&table.0)), (expected_items, true));
 }
 

@@ -4,12 +4,14 @@
 //! That is exact if every group has all its committed entries. A group that lacks some can lack a prepare.
 //!
 //! Invariant: an attempt with a stored event is applied to all its keys or to none, or it is listed as undecided.
+//! An attempt without one can be partial only in a group that is listed as unverified.
 
 mod history;
 
 use crate::intents::IntentState;
 use crate::layout::{ITEMS, LEDGER_RECORDS};
 use crate::retention::RetentionLog;
+use crate::state::read_vote_floor;
 use coppicedb_model::{Change, Item, Key};
 use coppicedb_protocol::{AttemptId, GroupId, GroupStore, Timestamp};
 use history::{StoredIntent, list_stored_intents};
@@ -23,14 +25,17 @@ pub struct SalvagedGroup<'a> {
     tokens: RetentionLog,
     /// The group's votes ascend, so its store has the prepare of each attempt that committed at or below this.
     latest_vote: Timestamp,
+    /// Each attempt whose events the store has deleted committed at or below this, if at all.
+    history_start: Timestamp,
 }
 
 impl<'a> SalvagedGroup<'a> {
     /// `is_current` tells that `store` has every committed entry. It should also have the recently deleted keys of
     /// [`crate::INTENT_LOG_COLUMN`], which show whether a finished attempt has reached the other groups.
-    pub fn load(store: &'a mut dyn GroupStore, is_current: bool) -> Self {
+    /// `history_start` is the group's [`crate::read_high_water`] before those deletions.
+    pub fn load(store: &'a mut dyn GroupStore, is_current: bool, history_start: Timestamp) -> Self {
         let tokens = RetentionLog::load(store, LEDGER_RECORDS, Duration::ZERO);
-        Self { store, is_current, tokens, latest_vote: Timestamp::default() }
+        Self { store, is_current, tokens, latest_vote: Timestamp::default(), history_start }
     }
 }
 
@@ -52,6 +57,9 @@ pub struct ResolvedIntents {
     pub items: BTreeMap<Key, Option<Item>>,
     /// In the order in which they began.
     pub undecided_transactions: Vec<UndecidedTransaction>,
+    /// The groups that can lack their part of transactions whose keys are stored nowhere, each with the time up to which
+    /// it has all of them.
+    pub unverified_groups: BTreeMap<GroupId, Timestamp>,
 }
 
 /// What all groups store of one attempt.
@@ -107,7 +115,8 @@ pub fn resolve_intents(
             attempts.entry(intent.record.attempt).or_default().add_intent(intent, is_source);
         }
     }
-    let mut resolver = Resolver { groups, find_source, committed_intents: Vec::new(), result: Default::default() };
+    let result = ResolvedIntents { unverified_groups: find_unverified_groups(&mut groups), ..Default::default() };
+    let mut resolver = Resolver { groups, find_source, committed_intents: Vec::new(), result };
     for (attempt, traces) in attempts {
         resolver.decide_attempt(attempt, traces);
     }
@@ -117,6 +126,19 @@ pub fn resolve_intents(
         resolver.apply_intent(intent);
     }
     resolver.result
+}
+
+/// A replica that was lagging looks like one of an idle group, so both are listed.
+fn find_unverified_groups(groups: &mut BTreeMap<GroupId, SalvagedGroup<'_>>) -> BTreeMap<GroupId, Timestamp> {
+    let history_starts: Vec<_> = groups.iter().map(|(&group_id, group)| (group_id, group.history_start)).collect();
+    let mut unverified_groups = BTreeMap::new();
+    for (&group_id, group) in groups.iter_mut().filter(|(_, group)| !group.is_current) {
+        let complete_until = group.latest_vote.max(read_vote_floor(group.store));
+        if history_starts.iter().any(|&(other_id, start)| other_id != group_id && start > complete_until) {
+            unverified_groups.insert(group_id, complete_until);
+        }
+    }
+    unverified_groups
 }
 
 impl<'a> Resolver<'a, '_> {
@@ -138,7 +160,10 @@ impl<'a> Resolver<'a, '_> {
         let timestamp = verdict.or_else(|| self.find_token_timestamp(attempt, &ledger_key));
         let has_commit = timestamp.is_some() || !committed_keys.is_empty();
         // A ledger intent that was committed or aborted long ago has no stored event either.
-        let has_unknown_keys = keys.is_none() && timestamp.is_none() && !self.is_current(&ledger_key);
+        // A current group can also have dropped the token of an intent whose commit a lagging one lacks.
+        let has_unknown_keys = keys.is_none()
+            && timestamp.is_none()
+            && !prepared.keys().chain([&ledger_key]).all(|key| self.is_current(key));
         let mut found_keys = committed_keys;
         found_keys.extend(prepared.keys().cloned());
         let mut missing_keys: Vec<_> = keys.into_iter().flatten().filter(|key| !found_keys.contains(key)).collect();

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange, get_next_key};
 use coppicedb_protocol::{Column, Effect, GroupId, LogIndex};
 use coppicedb_storage::{DamagedRange, SpaceId, Storage, StorageError, Visitor};
@@ -45,7 +46,7 @@ impl SalvagedStorage {
 /// A replica that is read without the agreement of its group.
 pub struct SalvagedReplica {
     pub(super) core: Core,
-    /// Its log can lack entries that it has acknowledged.
+    /// Its log can lack entries that were acknowledged under its id.
     pub(super) is_truncated: bool,
     storage: Rc<RefCell<SalvagedStorage>>,
 }
@@ -58,6 +59,17 @@ impl SalvagedReplica {
     /// Returns the replica's group.
     pub fn get_group_id(&self) -> GroupId {
         self.core.group_id
+    }
+
+    /// Declares the replica an earlier copy of one that can have run since. It supplies keys, but counts for no quorum.
+    pub fn exclude_from_quorum(&mut self) {
+        self.is_truncated = true;
+    }
+
+    /// Returns the value of `key` before any entry of the log is applied, unless it is lost or absent.
+    pub fn read_checkpointed_value(&self, column: Column, key: &[u8]) -> Option<Bytes> {
+        self.core.lost_ranges.find_intact_range(column, &KeyRange::from_key(key))?;
+        self.storage.borrow_mut().storage.get(self.core.store_id.get_space(column), key)
     }
 
     pub(super) fn get_failure(&self) -> Option<StorageError> {

@@ -3,8 +3,9 @@
 use anyhow::{Result, bail, ensure};
 use coppicedb_node::{Node, NodeConfig, summarize_truncated_records};
 use coppicedb_protocol::MonotonicTime;
-use coppicedb_rocksdb::{LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, TableIo, open_disk};
+use coppicedb_rocksdb::{LOG_DIRECTORY_NAME, QUARANTINE_PREFIX, STORE_DIRECTORY_NAME, TableIo, open_disk};
 use coppicedb_storage::{OpenError, Opened, Storage, StorageConfig};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
@@ -12,10 +13,11 @@ use std::{fs, io};
 const MEMORY_BYTES: u64 = 64 << 20;
 
 /// Opens each of `data_directories` with the shards and the quarantined data in it. Leaves out what is too damaged to
-/// open, with a warning, and nodes that never joined a cluster.
-pub fn open_nodes(data_directories: &[PathBuf]) -> Result<Vec<Node>> {
+/// open, with a warning, and nodes that never joined a cluster. Returns the current nodes and the quarantined ones.
+pub fn open_nodes(data_directories: &[PathBuf]) -> Result<(Vec<Node>, Vec<Node>)> {
     let runtime_directory = tempfile::tempdir()?;
     let mut nodes = Vec::new();
+    let mut quarantined_nodes = Vec::new();
     for data_directory in data_directories {
         ensure!(has_storage(data_directory), "{} is not the --data-dir of a node", data_directory.display());
         for directory in list_storage_directories(data_directory)? {
@@ -25,20 +27,28 @@ pub fn open_nodes(data_directories: &[PathBuf]) -> Result<Vec<Node>> {
             match disk.and_then(|disk| Storage::open_with_truncation(disk, config, summarize_truncated_records)) {
                 Ok(Opened { storage, recovery, .. }) => {
                     let config = NodeConfig::new("".into());
-                    nodes.push(Node::open(config, storage, recovery, MonotonicTime::default(), Duration::ZERO, 0)?);
+                    let node = Node::open(config, storage, recovery, MonotonicTime::default(), Duration::ZERO, 0)?;
+                    if node.get_map().cluster_id != 0 {
+                        if is_quarantined(&directory)? { &mut quarantined_nodes } else { &mut nodes }.push(node);
+                    }
                 }
                 Err(error @ OpenError::Damaged(_)) => eprintln!("Skipping {}: {error}", directory.display()),
                 Err(error) => bail!("cannot read {}: {error}", directory.display()),
             }
         }
     }
-    nodes.retain(|node| node.get_map().cluster_id != 0);
-    let cluster_id = nodes.first().map(|node| node.get_map().cluster_id);
+    let cluster_ids: BTreeSet<_> =
+        nodes.iter().chain(&quarantined_nodes).map(|node| node.get_map().cluster_id).collect();
     ensure!(
-        cluster_id.is_some_and(|cluster_id| nodes.iter().all(|node| node.get_map().cluster_id == cluster_id)),
+        cluster_ids.len() == 1,
         "each --data-dir must be that of a node of one cluster, and at least one must be readable"
     );
-    Ok(nodes)
+    Ok((nodes, quarantined_nodes))
+}
+
+fn is_quarantined(directory: &Path) -> io::Result<bool> {
+    let path = directory.canonicalize()?;
+    Ok(path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(QUARANTINE_PREFIX)))
 }
 
 fn has_storage(directory: &Path) -> bool {

@@ -6,7 +6,7 @@ mod directories;
 mod report;
 
 use crate::admin_client::{AdminClient, ClientOptions};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use coppicedb_node::Salvage;
 use coppicedb_protocol::TableRecord;
 use report::SalvageReport;
@@ -32,6 +32,9 @@ pub struct SalvageOptions {
     /// Copy the rest although some key ranges have no complete replica in the directories
     #[arg(long, env = "COPPICE_ALLOW_MISSING_RANGES")]
     allow_missing_ranges: bool,
+    /// Copy the tables although some can lack their part of transactions that cannot be listed
+    #[arg(long, env = "COPPICE_ALLOW_PARTIAL_TRANSACTIONS")]
+    allow_partial_transactions: bool,
     #[command(flatten)]
     client: ClientOptions,
 }
@@ -45,20 +48,15 @@ struct Batch {
 }
 
 pub fn run_salvage(options: &SalvageOptions) -> Result<()> {
-    let mut salvage =
-        Salvage::new(directories::open_nodes(&options.data_dir)?, || thread::sleep(DAMAGE_POLL_INTERVAL))?;
+    let (nodes, quarantined_nodes) = directories::open_nodes(&options.data_dir)?;
+    let mut salvage = Salvage::new(nodes, quarantined_nodes, || thread::sleep(DAMAGE_POLL_INTERVAL))?;
     let mut report = SalvageReport::new(&salvage);
-    let SalvageReport { incomplete_tables, missing_groups, .. } = &report;
-    let group_remark = if missing_groups.is_empty() {
-        String::new()
-    } else {
-        format!(", and every replica of groups={missing_groups:?}")
-    };
-    ensure!(
-        options.allow_missing_ranges || (incomplete_tables.is_empty() && missing_groups.is_empty()),
-        "the directories lack key ranges of tables={incomplete_tables:?}{group_remark}; \
-         add another --data-dir, or pass --allow-missing-ranges"
-    );
+    if let Some(missing_data) = report.describe_missing_data().filter(|_| !options.allow_missing_ranges) {
+        bail!("{missing_data}; add another --data-dir, or pass --allow-missing-ranges");
+    }
+    if let Some(tables) = report.describe_unverified_tables().filter(|_| !options.allow_partial_transactions) {
+        bail!("{tables}; add another --data-dir, or pass --allow-partial-transactions");
+    }
 
     let client = AdminClient::from_options(&options.client)?;
     salvage.iterate_tables().try_for_each(|table| create_table(&client, table))?;

@@ -1,0 +1,12 @@
+# Bug 68: Salvage omitted recent tables
+
+**Found by** the independent test of operations. With 1,000 tables, a salvage of all three directories lacked a table that was created a second before the stop, and called the result whole.
+
+**Cause.** It took the tables from the nodes' own copies of the map, which are written up to a minute late, and dropped the items of unknown tables without a word.
+
+**Fix.** It reads the map from the controller's replicas, and uses a node's copy only if that is newer or the controller's is damaged. Without an intact majority of the controller it warns. Leaves
+of a table that is newer than the map stop it, unless `--allow-missing-ranges` is given.
+
+**Cost.** None.
+
+**Tests.** The first two of `crates/node/tests/cluster/salvage_reports.rs`.
