@@ -12,6 +12,7 @@ use std::time::Instant;
 use coppicedb_storage::{DiskUsage, File, FileSystem};
 
 use crate::DiskBudget;
+use crate::read_confirmation::{confirm_unreadable, is_unreadable};
 
 /// The locked file of a data directory.
 pub(crate) struct DirectoryLock(pub fs::File);
@@ -68,7 +69,11 @@ impl FileSystem for LogDirectory {
             Err(rustix::io::Errno::INVAL) => rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?,
             Err(error) => return Err(error.into()),
         }
-        Ok(Box::new(SegmentFile { file, busy_microseconds: Arc::clone(&self.busy_microseconds) }))
+        Ok(Box::new(SegmentFile {
+            file,
+            log_directory: self.path.clone(),
+            busy_microseconds: Arc::clone(&self.busy_microseconds),
+        }))
     }
 
     fn remove_file(&self, file_number: u64) -> io::Result<()> {
@@ -106,6 +111,7 @@ pub(crate) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
 
 struct SegmentFile {
     file: fs::File,
+    log_directory: PathBuf,
     busy_microseconds: Arc<AtomicU64>,
 }
 
@@ -120,7 +126,9 @@ impl SegmentFile {
 
 impl File for SegmentFile {
     fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset)
+        confirm_unreadable(&self.log_directory, || self.file.read_exact_at(buffer, offset)).map_err(|error| {
+            if is_unreadable(&error) { io::Error::new(io::ErrorKind::InvalidData, error) } else { error }
+        })
     }
 
     fn write_at(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {

@@ -52,7 +52,8 @@ pub trait FileSystem: Send + Sync {
 
 /// An open file. Transfers are aligned to [`BLOCK_BYTES`].
 pub trait File: Send {
-    /// Fills `buffer` from `offset`. Reading past the end is an error.
+    /// Fills `buffer` from `offset`. Reading past the end is an error. `InvalidData` means that the device works,
+    /// but can never read some part of the range.
     fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Writes all of `data` at `offset`, which is at most the file's length.
     fn write_at(&mut self, offset: u64, data: &[u8]) -> io::Result<()>;

@@ -35,7 +35,7 @@ pub use disk::{
     MarkerStore, ReadAhead, ScanStep, WriteLoad,
 };
 pub use error::{OpenError, StorageError};
-pub use log::{AlignedBuffer, LogJob, LogSequence, LogWorker, MAX_RECORD_BYTES};
+pub use log::{AlignedBuffer, LogJob, LogSequence, LogWorker, MAX_RECORD_BYTES, correct_bit};
 pub use snapshot::{SnapshotCursor, SnapshotEntry, StoreSnapshot};
 pub use storage::{
     DamageId, DamagedRange, Opened, PrefetchJob, PrefetchTag, Recovery, ScanExtent, ScanPriority, Storage,

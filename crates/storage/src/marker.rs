@@ -4,12 +4,25 @@
 //! all earlier frames, the durable checkpoint id and a nonce of the process that wrote it. A log that contains the
 //! marker's position therefore holds everything that was ever acknowledged, and is not another branch of the history.
 
-use bytes::BufMut;
+use bytes::{Buf, BufMut};
 
 use crate::log::LogPosition;
 use crate::{MarkerStore, StorageError};
 
 const MARKER_VERSION: u32 = 1;
+
+/// The last frame whose sync was reported.
+#[derive(Clone, Copy)]
+pub(crate) struct MarkedFrame {
+    pub next_frame_number: u64,
+    pub checksum: u64,
+}
+
+impl MarkedFrame {
+    pub fn ends_at(&self, position: &LogPosition) -> bool {
+        (self.next_frame_number, self.checksum) == (position.frame_number, position.checksum)
+    }
+}
 
 pub(crate) struct RestartMarker {
     pub store: Box<dyn MarkerStore>,
@@ -17,14 +30,20 @@ pub(crate) struct RestartMarker {
 }
 
 impl RestartMarker {
-    /// Returns whether the marker names one of `positions`. Otherwise removes it, so that it is never trusted later.
-    pub fn verify_positions(&mut self, positions: &[LogPosition]) -> Result<bool, StorageError> {
+    pub fn read_marked_frame(&mut self) -> Result<Option<MarkedFrame>, StorageError> {
         let marker = self.store.read_marker(self.disk_identity).map_err(describe_error)?;
-        let is_current = marker.is_some_and(|marker| positions.iter().any(|position| self.encode(position) == *marker));
-        if !is_current {
-            self.store.remove_marker(self.disk_identity).map_err(describe_error)?;
-        }
-        Ok(is_current)
+        Ok(marker.and_then(|marker| {
+            let mut input = &marker[..];
+            let is_own =
+                input.try_get_u32_le().ok()? == MARKER_VERSION && input.try_get_u64_le().ok()? == self.disk_identity;
+            let frame =
+                MarkedFrame { next_frame_number: input.try_get_u64_le().ok()?, checksum: input.try_get_u64_le().ok()? };
+            is_own.then_some(frame)
+        }))
+    }
+
+    pub fn remove_marker(&mut self) -> Result<(), StorageError> {
+        self.store.remove_marker(self.disk_identity).map_err(describe_error)
     }
 
     pub fn write_position(&mut self, position: &LogPosition) -> Result<(), StorageError> {

@@ -43,7 +43,7 @@ pub fn find_paths(directory: &Path, pattern: &str) -> Vec<PathBuf> {
     paths
 }
 
-/// Flips a bit of the document `id` in each file whose name contains `pattern`.
+/// Flips two bits of the document `id` in each file whose name contains `pattern`. The log would correct one.
 pub fn damage_document(data_directory: &Path, pattern: &str, id: usize) {
     let text = format!("<{id}><{id}>");
     let mut file_count = 0;
@@ -53,7 +53,7 @@ pub fn damage_document(data_directory: &Path, pattern: &str, id: usize) {
         visited_paths.push(path.clone());
         let (Ok(contents), Ok(file)) = (fs::read(&path), fs::File::options().write(true).open(&path)) else { continue };
         if let Some(offset) = contents.windows(text.len()).position(|bytes| bytes == text.as_bytes()) {
-            file.write_all_at(&[b'<' ^ 1], offset as u64).unwrap();
+            file.write_all_at(&[b'<' ^ 3], offset as u64).unwrap();
             file_count += 1;
         }
     }

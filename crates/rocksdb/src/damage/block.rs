@@ -3,6 +3,8 @@
 use std::io;
 use std::path::Path;
 
+use coppicedb_storage::correct_bit;
+
 use super::table::{DeviceTable, Inspection};
 use crate::lookup::block::{BlockHandle, visit_versions};
 use crate::lookup::hash_key;
@@ -32,16 +34,6 @@ pub(super) fn append_varint(output: &mut Vec<u8>, value: usize, max_value: usize
     }
 }
 
-/// Flips the one bit within the first `max_bytes` of `data` with which `is_valid` holds. Returns whether there is one.
-pub(super) fn correct_bit(data: &mut [u8], max_bytes: usize, is_valid: impl Fn(&[u8]) -> bool) -> bool {
-    (0..8 * data.len().min(max_bytes)).any(|bit_index| {
-        data[bit_index / 8] ^= 1 << (bit_index % 8);
-        let is_corrected = is_valid(data);
-        data[bit_index / 8] ^= u8::from(!is_corrected) << (bit_index % 8);
-        is_corrected
-    })
-}
-
 /// Returns the keys of the only damaged block of `inspection`, if the damage has changed at most one bit outside of its
 /// values. The file's checksum of all keys proves them.
 pub(super) fn recover_keys(table: &DeviceTable, inspection: &Inspection) -> Option<Vec<Vec<u8>>> {
@@ -53,7 +45,7 @@ pub(super) fn recover_keys(table: &DeviceTable, inspection: &Inspection) -> Opti
         visit_versions(contents, |key, _| checksum = checksum.wrapping_add(hash_key(key)));
         checksum == expected_checksum
     };
-    if !has_expected_keys(&contents) && !correct_bit(&mut contents, MAX_KEY_OFFSET, has_expected_keys) {
+    if !correct_bit(&mut contents, MAX_KEY_OFFSET, has_expected_keys) {
         return None;
     }
     // The entries that are visited before a failure are those that the checksum has counted.

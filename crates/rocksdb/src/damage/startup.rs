@@ -8,9 +8,8 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::{fs, io, thread};
 
-use coppicedb_storage::{BLOCK_BYTES, OpenError};
+use coppicedb_storage::{BLOCK_BYTES, OpenError, correct_bit};
 
-use super::block::correct_bit;
 use super::index::build_index;
 use super::table::{DeviceTable, describe_damage, read_block, read_footer, read_metadata_handles};
 use super::{marker, parse_table_name, write_durably};

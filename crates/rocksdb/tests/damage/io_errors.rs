@@ -102,12 +102,11 @@ fn test_outage_of_the_device_stops_the_node_and_keeps_the_store() {
 
 #[test]
 fn test_one_wrong_or_failed_read_does_not_make_a_start_report_damage() {
-    for (failing_index, is_error) in (0..12).flat_map(|index| [(index, false), (index, true)]) {
+    for (failing_index, is_error) in (0..20).flat_map(|index| [(index, false), (index, true)]) {
         let fixture = Fixture::new();
         let mut indexes = 0..;
         let handle_call = move |call: &Call| {
-            let is_segment = call.path.extension().is_some_and(|extension| extension == "segment");
-            let should_fail = !is_segment && !is_scrubber_read(call) && indexes.next() == Some(failing_index);
+            let should_fail = !is_scrubber_read(call) && indexes.next() == Some(failing_index);
             should_fail.then(|| if is_error { IO_ERROR } else { read_wrong_bytes(call) })
         };
         intercept_calls(libc::SYS_pread64, handle_call, || {
@@ -199,4 +198,67 @@ fn test_failed_call_of_a_compaction_is_retried_or_stops_the_node() {
     assert_eq!(fail_compaction_call(libc::SYS_pread64, libc::EIO), None);
     assert_eq!(fail_compaction_call(libc::SYS_pwrite64, libc::EDQUOT), None);
     assert!(matches!(fail_compaction_call(libc::SYS_pwrite64, libc::EIO), Some(StorageError::Io(_))));
+}
+
+/// Returns a fixture whose log has three batches after its checkpoint.
+fn create_log_fixture() -> Fixture {
+    let fixture = Fixture::new();
+    let mut opened = fixture.open_storage().unwrap();
+    for record in LOG_RECORDS {
+        opened.storage.append_record(|output| output.extend_from_slice(record));
+        opened.run_jobs();
+    }
+    fixture
+}
+
+const LOG_RECORDS: [&[u8]; 3] = [b"first record", b"second record", b"third record"];
+
+fn is_segment_read(call: &Call) -> bool {
+    call.path.extension().is_some_and(|extension| extension == "segment")
+}
+
+#[test]
+fn test_one_read_of_the_log_that_returns_zeros_loses_no_record() {
+    for failing_index in 0..12 {
+        let fixture = create_log_fixture();
+        let mut indexes = 0..;
+        let handle_call = move |call: &Call| {
+            let [_, address, size_bytes, ..] = call.arguments;
+            (is_segment_read(call) && indexes.next() == Some(failing_index)).then(|| {
+                // SAFETY: the calling thread is blocked, and has passed this buffer to be written.
+                unsafe { (address as *mut u8).write_bytes(0, size_bytes as usize) };
+                size_bytes as i64
+            })
+        };
+        intercept_calls(libc::SYS_pread64, handle_call, || {
+            assert_eq!(fixture.open_storage().unwrap().recovery.records, LOG_RECORDS, "index={failing_index}");
+        });
+    }
+}
+
+#[test]
+fn test_unreadable_sector_of_the_log_is_damage_only_in_a_needed_frame() {
+    for is_needed in [false, true] {
+        let fixture = create_log_fixture();
+        let find_sector = |entry: fs::DirEntry| {
+            let contents = fs::read(entry.path()).unwrap();
+            let offset = contents.windows(LOG_RECORDS[1].len()).position(|bytes| bytes == LOG_RECORDS[1])?;
+            Some((entry.path(), if is_needed { offset } else { contents.len() - 1 } as u64))
+        };
+        let entries = fs::read_dir(fixture.directory.path().join("log")).unwrap();
+        let (path, sector_offset) = entries.map(Result::unwrap).find_map(find_sector).unwrap();
+        let unreadable_path = path.clone();
+        let handle_call = move |call: &Call| {
+            let [_, _, size_bytes, offset, ..] = call.arguments;
+            (call.path == unreadable_path && (offset..offset + size_bytes).contains(&sector_offset)).then_some(IO_ERROR)
+        };
+        intercept_calls(libc::SYS_pread64, handle_call, || match fixture.open_storage() {
+            Err(error) => assert!(is_needed && matches!(error, OpenError::Damaged(_)), "error={error}"),
+            Ok(mut opened) => {
+                assert!(!is_needed && opened.recovery.records == LOG_RECORDS);
+                complete_checkpoint(&mut opened);
+                wait_until(&mut opened, |_| !path.exists());
+            }
+        });
+    }
 }

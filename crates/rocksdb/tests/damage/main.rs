@@ -8,12 +8,14 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
 use coppicedb_rocksdb::{TableIo, can_replace_store, open_disk};
 use coppicedb_storage::{DamagedRange, OpenError, Opened, SpaceId, Storage, StorageConfig, StorageError};
+use interception::{Call, intercept_calls};
 use tempfile::TempDir;
 
 const BUDGET_BYTES: u64 = 1 << 20;
@@ -221,13 +223,20 @@ fn test_compaction_that_meets_damage_finishes_after_the_repair() {
 
 #[test]
 fn test_footer_that_is_damaged_while_open_is_rewritten() {
+    static IS_DAMAGED: AtomicBool = AtomicBool::new(false);
     let fixture = Fixture::new();
-    let mut opened = fixture.open_storage().unwrap();
-    let table_path = fixture.get_newest_table();
-    flip_bit(&table_path, table_path.metadata().unwrap().len() - 1);
-    wait_until(&mut opened, |_| !table_path.exists());
-    assert_eq!(opened.storage.take_damaged_ranges(), []);
-    drop(opened);
+    // The scrubber repeats an interrupted read, so its pass cannot precede the damage.
+    let delay_scrubber = |call: &Call| {
+        (call.thread_name == "scrub" && !IS_DAMAGED.load(Ordering::SeqCst)).then_some(-libc::EINTR as i64)
+    };
+    intercept_calls(libc::SYS_pread64, delay_scrubber, || {
+        let mut opened = fixture.open_storage().unwrap();
+        let table_path = fixture.get_newest_table();
+        flip_bit(&table_path, table_path.metadata().unwrap().len() - 1);
+        IS_DAMAGED.store(true, Ordering::SeqCst);
+        wait_until(&mut opened, |_| !table_path.exists());
+        assert_eq!(opened.storage.take_damaged_ranges(), []);
+    });
     assert!(fixture.verify_contents(&mut fixture.open_storage().unwrap().storage));
 }
 

@@ -6,6 +6,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::{BLOCK_BYTES, CheckpointId};
 
 pub(super) const HEADER_BYTES: usize = 56;
+/// The search for a flipped bit takes quadratic time: a few seconds at this size.
+const MAX_CORRECTED_BYTES: usize = 128 << 10;
 const STARTS_BATCH: u32 = 1;
 const ENDS_BATCH: u32 = 2;
 
@@ -80,6 +82,40 @@ impl FrameHeader {
         let body = data.get(HEADER_BYTES..self.get_frame_bytes())?;
         (xxh3_64_with_seed(body, 0) == self.body_checksum).then(|| &body[..self.payload_bytes])
     }
+
+    /// Like [`Self::decode`], but one bit of the header can be flipped.
+    pub fn correct_header(disk_identity: u64, data: &[u8]) -> Option<Self> {
+        let mut header = data.get(..HEADER_BYTES)?.to_vec();
+        correct_bit(&mut header, HEADER_BYTES, |header| Self::decode(disk_identity, header).is_some());
+        Self::decode(disk_identity, &header)
+    }
+
+    /// Like [`Self::decode_payload`], but the padding can be destroyed, and one bit of the payload flipped.
+    pub fn correct_payload(&self, data: &[u8]) -> Option<Vec<u8>> {
+        let mut body = data.get(HEADER_BYTES..self.get_frame_bytes())?.to_vec();
+        body[self.payload_bytes..].fill(0);
+        let max_bytes = if self.payload_bytes <= MAX_CORRECTED_BYTES { self.payload_bytes } else { 0 };
+        correct_bit(&mut body, max_bytes, |body| xxh3_64_with_seed(body, 0) == self.body_checksum)
+            .then(|| body[..self.payload_bytes].to_vec())
+    }
+
+    /// Returns whether `data` starts with an intact or damaged header that has either of the two checksums.
+    pub fn has_either_checksum(data: &[u8], previous_checksum: u64, checksum: u64) -> bool {
+        let has_field =
+            |offset: usize, value: u64| value != 0 && data.get(offset..offset + 8) == Some(&value.to_le_bytes());
+        has_field(8, previous_checksum) || has_field(HEADER_BYTES - 8, checksum)
+    }
+}
+
+/// Makes `is_valid` hold by flipping at most one bit within the first `max_bytes` of `data`. Returns whether it can.
+pub fn correct_bit(data: &mut [u8], max_bytes: usize, is_valid: impl Fn(&[u8]) -> bool) -> bool {
+    is_valid(data)
+        || (0..8 * data.len().min(max_bytes)).any(|bit_index| {
+            data[bit_index / 8] ^= 1 << (bit_index % 8);
+            let is_corrected = is_valid(data);
+            data[bit_index / 8] ^= u8::from(!is_corrected) << (bit_index % 8);
+            is_corrected
+        })
 }
 
 /// Reusable memory for direct I/O.

@@ -1,14 +1,16 @@
 //! The write-ahead log: a chain of checksummed frames in reused segment files.
 //!
 //! Invariant: a frame is synced before the next one is written, and never shares a block with another. Only the last
-//! frame can therefore be torn, and an invalid frame that has a valid successor is damage.
+//! frame can therefore be torn, and an invalid frame that has a valid successor is damage. An empty frame follows the last
+//! records within two ticks, so that they have one.
 
 mod frame;
 mod pool;
+mod reader;
 mod recovery;
 mod worker;
 
-pub use frame::AlignedBuffer;
+pub use frame::{AlignedBuffer, correct_bit};
 pub(crate) use pool::SegmentPool;
 pub(crate) use recovery::recover_log;
 pub(crate) use worker::LogProgress;

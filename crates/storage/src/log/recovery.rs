@@ -1,8 +1,9 @@
 //! Reads the log from a checkpoint's position to its end.
 //!
 //! The next frame is either at the start of some segment or directly after the previous frame; the previous frame's
-//! checksum identifies it. Where the chain ends, a header with a higher number proves that the missing frame had been
-//! synced, which is damage. Otherwise the missing frame is a torn tail.
+//! checksum identifies it. Where the chain ends, a header with a higher number or the restart marker proves that the
+//! missing frame had been synced, which is damage. Otherwise the missing frame is a torn tail. Either verdict takes two
+//! reads. A damaged frame is corrected if its checksums locate the damage.
 //!
 //! A damaged log continues in a new segment, with a number above those of all frames after the damage.
 
@@ -10,11 +11,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::{Buf, Bytes};
 
-use super::frame::{AlignedBuffer, FrameHeader};
-use super::pool::{describe_error, describe_sync_error};
+use super::frame::FrameHeader;
+use super::reader::{Frame, LogReader, Successors};
 use super::{LogPosition, Segment, SegmentPool};
+use crate::OpenError;
 use crate::checkpoint::CheckpointMetadata;
-use crate::{BLOCK_BYTES, OpenError, StorageError};
+use crate::marker::MarkedFrame;
 
 pub(crate) struct RecoveredLog {
     /// The records that the checkpoint does not cover.
@@ -25,6 +27,7 @@ pub(crate) struct RecoveredLog {
     pub segments: VecDeque<Segment>,
     pub size_bytes: u64,
     pub damage: Option<LogDamage>,
+    pub corrected_frame_count: u64,
 }
 
 /// A synced frame is invalid, and the recovered log ends before it.
@@ -32,67 +35,6 @@ pub(crate) struct LogDamage {
     pub message: String,
     /// The records of the valid batches after that frame.
     pub later_records: Vec<Bytes>,
-}
-
-/// The frames after a missing one by number, each with its payload if that is valid.
-type Successors = BTreeMap<u64, (FrameHeader, Option<Bytes>)>;
-
-struct LogReader<'a> {
-    pool: &'a SegmentPool,
-    disk_identity: u64,
-    /// Length of each file.
-    files: BTreeMap<u64, u64>,
-    buffer: AlignedBuffer,
-    /// The file number and length of the contents of `buffer`.
-    loaded_file: Option<(u64, usize)>,
-}
-
-impl LogReader<'_> {
-    /// Returns the first `max_bytes` of a file, or fewer if it is shorter or absent.
-    fn read_file(&mut self, file_number: u64, max_bytes: u64) -> Result<&[u8], StorageError> {
-        let file_bytes = self.files.get(&file_number).map_or(0, |size_bytes| max_bytes.min(*size_bytes));
-        let size_bytes = file_bytes as usize / BLOCK_BYTES * BLOCK_BYTES;
-        let data = self.buffer.get_blocks(size_bytes);
-        if size_bytes > 0 && self.loaded_file != Some((file_number, size_bytes)) {
-            let mut file = self.pool.open_file(file_number)?;
-            // The previous process can have stopped between a write and its sync.
-            file.sync_data().map_err(|error| describe_sync_error(file_number, &error))?;
-            file.read_at(0, data).map_err(|error| describe_error("read", file_number, &error))?;
-            self.loaded_file = Some((file_number, size_bytes));
-        }
-        Ok(data)
-    }
-
-    /// Returns the frame at `position` if it is valid and continues the chain.
-    fn read_frame(&mut self, position: &LogPosition) -> Result<Option<(FrameHeader, Bytes)>, StorageError> {
-        let disk_identity = self.disk_identity;
-        let data = self.read_file(position.file_number, u64::MAX)?.get(position.offset as usize..).unwrap_or_default();
-        Ok(FrameHeader::decode(disk_identity, data)
-            .filter(|header| {
-                (header.frame_number, header.previous_checksum) == (position.frame_number, position.checksum)
-            })
-            .and_then(|header| Some((header, Bytes::copy_from_slice(header.decode_payload(data)?)))))
-    }
-
-    /// Adds the frames of a file that were written after the frame `missing_frame_number` was synced.
-    fn find_successors(
-        &mut self,
-        file_number: u64,
-        missing_frame_number: u64,
-        successors: &mut Successors,
-    ) -> Result<(), StorageError> {
-        let disk_identity = self.disk_identity;
-        let contents = self.read_file(file_number, u64::MAX)?;
-        for data in (0..contents.len()).step_by(BLOCK_BYTES).map(|offset| &contents[offset..]) {
-            if let Some(header) = FrameHeader::decode(disk_identity, data)
-                && header.frame_number > missing_frame_number
-            {
-                successors
-                    .insert(header.frame_number, (header, header.decode_payload(data).map(Bytes::copy_from_slice)));
-            }
-        }
-        Ok(())
-    }
 }
 
 fn check_checkpoint_id(header: &FrameHeader, checkpoint: &CheckpointMetadata) -> Result<(), OpenError> {
@@ -132,20 +74,9 @@ pub(crate) fn recover_log(
     pool: &SegmentPool,
     files: BTreeMap<u64, u64>,
     checkpoint: &CheckpointMetadata,
+    marked_frame: Option<MarkedFrame>,
 ) -> Result<RecoveredLog, OpenError> {
-    let disk_identity = checkpoint.disk_identity;
-    let mut reader =
-        LogReader { pool, disk_identity, files: files.clone(), buffer: AlignedBuffer::default(), loaded_file: None };
-    let mut first_frame_numbers = Vec::new();
-    let mut starts_by_previous_checksum: BTreeMap<u64, Vec<(u64, u64)>> = BTreeMap::new();
-    for &file_number in files.keys() {
-        let header = FrameHeader::decode(disk_identity, reader.read_file(file_number, BLOCK_BYTES as u64)?);
-        first_frame_numbers.push((file_number, header.map(|header| header.frame_number)));
-        if let Some(FrameHeader { previous_checksum, frame_number, .. }) = header {
-            starts_by_previous_checksum.entry(previous_checksum).or_default().push((file_number, frame_number));
-        }
-    }
-
+    let mut reader = LogReader::new(pool, checkpoint.disk_identity, files.clone());
     let mut log = RecoveredLog {
         records: Vec::new(),
         batch_boundaries: vec![checkpoint.position],
@@ -153,34 +84,32 @@ pub(crate) fn recover_log(
         segments: VecDeque::new(),
         size_bytes: 0,
         damage: None,
+        corrected_frame_count: 0,
     };
     let mut batch_parts = Vec::new();
-    'frames: loop {
-        let end = log.end;
-        let segment_starts = starts_by_previous_checksum.get(&end.checksum).into_iter().flatten();
-        let segment_starts = segment_starts.map(|&(file_number, frame_number)| LogPosition {
-            file_number,
-            offset: 0,
-            frame_number,
-            ..end
-        });
-        for position in segment_starts.chain([end]) {
-            if let Some((header, payload)) = reader.read_frame(&position)? {
-                log.append_frame(checkpoint, position, &header, payload, &mut batch_parts)?;
-                continue 'frames;
-            }
+    let mut previous_end = None;
+    loop {
+        reader.reload_files()?;
+        while let Some(frame) = reader.read_next_frame(log.end, false)? {
+            log.append_frame(checkpoint, frame, &mut batch_parts)?;
         }
-        break;
-    }
-
-    let mut successors = Successors::new();
-    for (file_number, first_frame_number) in first_frame_numbers {
-        if file_number == log.end.file_number || first_frame_number.is_none_or(|number| number >= log.end.frame_number)
-        {
-            reader.find_successors(file_number, log.end.frame_number, &mut successors)?;
+        if previous_end.replace(log.end) != Some(log.end) {
+            continue;
         }
+        let successors = reader.find_successors(&log.end)?;
+        let synced_end = match (successors.last_key_value(), marked_frame) {
+            (Some((last_number, _)), _) => last_number + 1,
+            (None, Some(frame)) if reader.has_synced_remains(&log.end, frame)? => frame.next_frame_number,
+            (None, _) => break,
+        };
+        let Some(frame) = reader.read_next_frame(log.end, true)? else {
+            log.skip_successors(checkpoint, successors, synced_end)?;
+            break;
+        };
+        tracing::error!(frame_number = frame.header.frame_number, "corrected a damaged frame of the log");
+        log.corrected_frame_count += 1;
+        log.append_frame(checkpoint, frame, &mut batch_parts)?;
     }
-    log.skip_successors(checkpoint, successors)?;
     if log.end.sequence < checkpoint.sequence {
         let end = log.end.sequence.0;
         let expected = checkpoint.sequence.0;
@@ -189,7 +118,9 @@ pub(crate) fn recover_log(
     // The checkpoint's file number must stay taken even if that file is gone.
     pool.register_file(checkpoint.position.file_number, 0);
     for (file_number, size_bytes) in files {
-        let is_prewritten = pool.register_file(file_number, size_bytes);
+        // A file with an unreadable block is removed instead of reused.
+        let usable_bytes = if reader.unreadable_files.contains_key(&file_number) { 0 } else { size_bytes };
+        let is_prewritten = pool.register_file(file_number, usable_bytes);
         match log.segments.iter_mut().find(|segment| segment.file_number == file_number) {
             Some(segment) => segment.is_prewritten = is_prewritten,
             None => pool.release_file(file_number, is_prewritten),
@@ -199,17 +130,15 @@ pub(crate) fn recover_log(
 }
 
 impl RecoveredLog {
-    /// Adds the valid frame at `position`. `batch_parts` holds the payloads of the incomplete batch.
+    /// Adds the next frame. `batch_parts` holds the payloads of the incomplete batch.
     fn append_frame(
         &mut self,
         checkpoint: &CheckpointMetadata,
-        position: LogPosition,
-        header: &FrameHeader,
-        payload: Bytes,
+        Frame { position, header, payload }: Frame,
         batch_parts: &mut Vec<Bytes>,
     ) -> Result<(), OpenError> {
         let LogPosition { file_number, frame_number, .. } = position;
-        check_checkpoint_id(header, checkpoint)?;
+        check_checkpoint_id(&header, checkpoint)?;
         if self.segments.back().is_none_or(|segment| segment.file_number != file_number) {
             self.segments.push_back(Segment { file_number, first_frame_number: frame_number, is_prewritten: false });
         }
@@ -217,7 +146,7 @@ impl RecoveredLog {
         self.size_bytes += frame_bytes;
         let offset = position.offset + frame_bytes;
         self.end = LogPosition { offset, frame_number: frame_number + 1, checksum: header.checksum, ..position };
-        for record in assemble_batch(header, payload, batch_parts)? {
+        for record in assemble_batch(&header, payload, batch_parts)? {
             self.end.sequence.0 += 1;
             if self.end.sequence > checkpoint.sequence {
                 self.records.push(record);
@@ -229,9 +158,13 @@ impl RecoveredLog {
         Ok(())
     }
 
-    /// Unless `successors` is empty, records the damage, and moves the next frame number past them.
-    fn skip_successors(&mut self, checkpoint: &CheckpointMetadata, successors: Successors) -> Result<(), OpenError> {
-        let Some((&last_number, _)) = successors.last_key_value() else { return Ok(()) };
+    /// Records the damage, and continues with the frame number `synced_end`, which follows all synced frames.
+    fn skip_successors(
+        &mut self,
+        checkpoint: &CheckpointMetadata,
+        successors: Successors,
+        synced_end: u64,
+    ) -> Result<(), OpenError> {
         let mut later_records = Vec::new();
         let mut batch_parts = Vec::new();
         let mut next_number = 0;
@@ -244,10 +177,13 @@ impl RecoveredLog {
             next_number = header.frame_number + 1;
             later_records.extend(assemble_batch(&header, payload, &mut batch_parts)?);
         }
-        let message =
-            format!("log frame_number={} is invalid, but frame_number={last_number} exists", self.end.frame_number);
+        let message = format!(
+            "log frame_number={} is invalid, but frame_number={} was synced",
+            self.end.frame_number,
+            synced_end - 1
+        );
         self.damage = Some(LogDamage { message, later_records });
-        self.end.frame_number = last_number + 1;
+        self.end.frame_number = synced_end;
         Ok(())
     }
 }

@@ -76,6 +76,10 @@ impl LogWorker {
         Self { pool, marker, nonce, segments, file: None, progress, buffer: AlignedBuffer::default() }
     }
 
+    pub(crate) fn remove_marker(&mut self) -> Result<(), StorageError> {
+        self.marker.remove_marker()
+    }
+
     /// Executes `job`. The result goes to [`crate::Storage::handle_event`].
     pub fn run(&mut self, job: LogJob) -> StorageEvent {
         let result = self.write_batch(&job);

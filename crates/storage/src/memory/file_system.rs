@@ -49,7 +49,7 @@ impl MemoryFile {
         let mut damaged_count = 0;
         for block in &mut self.blocks {
             while let Some(offset) = block.windows(pattern.len()).position(|bytes| bytes == pattern) {
-                Arc::make_mut(block)[offset] ^= 1;
+                Arc::make_mut(block)[offset] ^= 3;
                 damaged_count += 1;
             }
         }
@@ -60,7 +60,8 @@ impl MemoryFile {
         if let Some(block) = rng.choice(&mut self.blocks) {
             // Half of the flips hit the start of the block, where a frame header can be.
             let limit = if rng.bool() { 64 } else { BLOCK_BYTES };
-            Arc::make_mut(block)[rng.usize(..limit)] ^= 1 << rng.u8(..8);
+            // Recovery corrects a single bit, so half of the flips take a second one along.
+            Arc::make_mut(block)[rng.usize(..limit)] ^= rng.choice([1u8, 3]).unwrap_or(1).rotate_left(rng.u32(..8));
         }
     }
 }

@@ -50,7 +50,7 @@ pub struct StorageStatistics {
     pub repeated_prefetch_count: u64,
     /// Range reads for which only the values that the item cache lacked were prefetched.
     pub completed_range_count: u64,
-    /// Key ranges that the engine has found damaged.
+    /// Key ranges that the engine has found damaged, and damaged frames of the log.
     pub damaged_range_count: u64,
     /// Stored bytes whose checksums the engine has verified in the background.
     pub scrubbed_bytes: u64,

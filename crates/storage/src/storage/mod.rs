@@ -38,6 +38,10 @@ const MAX_RECLAIM_PERIOD_COUNT: u64 = 8;
 /// Ticks after which any change is checkpointed. Nothing verifies the log, so no data depends on an old frame.
 const MAX_CHECKPOINT_INTERVAL_TICKS: u64 = 6_000;
 
+/// Ticks after which an empty frame follows the last records. It proves that they were synced, so that damage to them is
+/// not taken for a torn write.
+const MAX_TAIL_TICK_COUNT: u8 = 2;
+
 /// The outcome of a job, for [`Storage::handle_event`].
 pub struct StorageEvent(pub(crate) EventKind);
 
@@ -74,6 +78,8 @@ pub struct Storage {
     next_batch: LogJob,
     /// The next batch must be written even if it has no record.
     is_batch_required: bool,
+    /// Ticks since the last frame was synced, if it has records.
+    tail_tick_count: Option<u8>,
     spare_buffer: Vec<u8>,
     in_flight_bytes: usize,
     log_progress: LogProgress,
@@ -132,14 +138,17 @@ impl Storage {
     /// Returns the accumulated records as a job, unless there are none or a job is in flight.
     pub fn take_log_job(&mut self) -> Option<LogJob> {
         let has_work = self.is_batch_required || !self.next_batch.data.is_empty();
-        if !has_work || !self.is_available(self.log_worker) {
+        // A full disk needs its segments for records.
+        let is_tail_due = self.tail_tick_count >= Some(MAX_TAIL_TICK_COUNT) && !self.get_health().is_full;
+        if !(has_work || is_tail_due) || !self.is_available(self.log_worker) {
             return None;
         }
         let data = mem::replace(&mut self.next_batch.data, mem::take(&mut self.spare_buffer));
         self.in_flight_bytes = data.len();
         self.is_batch_required = false;
         self.log_worker.is_busy = true;
-        Some(LogJob { data, ..self.next_batch })
+        // Nothing depends on that empty frame, so its loss is no damage.
+        Some(LogJob { data, should_write_marker: has_work && self.next_batch.should_write_marker, ..self.next_batch })
     }
 
     /// Returns whether the write buffer or the log is large enough for a checkpoint, and none is running.
@@ -256,6 +265,7 @@ impl Storage {
     /// Refreshes the free disk space and the engine's status, and permits one retry of a job that found no space.
     pub fn handle_tick(&mut self) {
         self.uncheckpointed_tick_count += 1;
+        self.tail_tick_count = self.tail_tick_count.map(|count| count.saturating_add(1));
         self.log_worker.is_paused = false;
         self.checkpoint_worker.is_paused = false;
         self.maintenance_worker.is_paused = false;
@@ -302,6 +312,7 @@ impl Storage {
         };
         self.uncheckpointed_log_bytes += progress.written_bytes - self.log_progress.written_bytes;
         self.log_progress = progress;
+        self.tail_tick_count = (!job.data.is_empty()).then_some(0);
         self.durable_checkpoint = job.checkpoint_id;
         if job.data.capacity() <= MAX_REUSED_BUFFER_BYTES {
             job.data.clear();

@@ -16,7 +16,7 @@ use crate::marker::RestartMarker;
 use crate::store::Layers;
 use crate::{
     CheckpointId, CheckpointWorker, Disk, LogJob, LogWorker, OpenError, Storage, StorageConfig, StorageError,
-    WriteBuffer,
+    StorageStatistics, WriteBuffer,
 };
 
 type Summarize = fn(&[Bytes]) -> Vec<Bytes>;
@@ -85,15 +85,21 @@ impl Storage {
         let usage = file_system.get_usage().map_err(|error| StorageError::from_io("statvfs", &error))?;
         let config = config.limit_to_volume(usage.total_bytes);
         let pool = Arc::new(SegmentPool::new(file_system, &config));
-        let mut log = recover_log(&pool, files, &checkpoint)?;
+        let mut marker = RestartMarker { store: marker, disk_identity };
+        let marked_frame = marker.read_marked_frame()?;
+        let mut log = recover_log(&pool, files, &checkpoint, marked_frame)?;
+        let is_truncated = log.damage.is_some();
         let summary = match (log.damage, summarize) {
             (None, _) => Vec::new(),
             (Some(damage), None) => return Err(OpenError::Damaged(damage.message)),
             (Some(damage), Some(summarize)) => summarize(&damage.later_records),
         };
         engine.confirm_recovery()?;
-        let mut marker = RestartMarker { store: marker, disk_identity };
-        let is_current = marker.verify_positions(&log.batch_boundaries)?;
+        let is_current = !is_truncated
+            && marked_frame.is_some_and(|frame| log.batch_boundaries.iter().any(|end| frame.ends_at(end)));
+        if marked_frame.is_some() && !is_current {
+            tracing::warn!("the log lacks frames that this machine has synced, so it is damaged or an old copy");
+        }
 
         let mut log_worker = LogWorker::new(Arc::clone(&pool), marker, log.segments, log.end);
         let mut next_batch = LogJob {
@@ -108,6 +114,10 @@ impl Storage {
             log.records.push(record);
         }
         let log_progress = log_worker.write_batch(&next_batch)?;
+        // It must never be trusted later. Until that batch was synced, it could be the only proof of damage.
+        if !is_current {
+            log_worker.remove_marker()?;
+        }
         let checkpoint_worker = CheckpointWorker { engine: Arc::clone(&engine), pool: Arc::clone(&pool) };
         let mut storage = Self {
             layers: Layers {
@@ -126,6 +136,7 @@ impl Storage {
             pool,
             next_batch,
             is_batch_required: false,
+            tail_tick_count: (!log.records.is_empty()).then_some(0),
             spare_buffer: Vec::new(),
             in_flight_bytes: 0,
             log_progress,
@@ -145,7 +156,10 @@ impl Storage {
             is_checkpoint_requested: false,
             disk_usage: Default::default(),
             engine_status: Default::default(),
-            counters: Default::default(),
+            counters: StorageStatistics {
+                damaged_range_count: log.corrected_frame_count + u64::from(is_truncated),
+                ..Default::default()
+            },
         };
         storage.refresh_status();
         let checkpoint_state = (checkpoint.id > CheckpointId(0)).then_some(checkpoint.state);

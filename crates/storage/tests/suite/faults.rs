@@ -17,9 +17,9 @@ fn get_open_error(disk: &MemoryDisk) -> Option<OpenError> {
 }
 
 #[test]
-fn test_flipped_bit_is_reported_or_costs_only_the_last_batch() {
+fn test_flipped_bit_is_reported_or_costs_nothing() {
     let mut damaged_count = 0;
-    let mut truncated_count = 0;
+    let mut corrected_count = 0;
     for seed in 0..1000 {
         let mut rng = fastrand::Rng::with_seed(seed);
         let disk = MemoryDisk::new(seed);
@@ -34,13 +34,12 @@ fn test_flipped_bit_is_reported_or_costs_only_the_last_batch() {
             Err(OpenError::Damaged(_)) => damaged_count += 1,
             Err(error) => panic!("seed={seed}, error={error}"),
             Ok(opened) => {
-                let lost_count = usize::from(!opened.recovery.is_current);
-                assert!(opened.recovery.records == records[..records.len() - lost_count], "seed={seed}");
-                truncated_count += lost_count;
+                assert!(opened.recovery.records == records && opened.recovery.is_current, "seed={seed}");
+                corrected_count += opened.storage.get_statistics().damaged_range_count;
             }
         }
     }
-    assert!(damaged_count > 0 && truncated_count > 0);
+    assert!(damaged_count > 0 && corrected_count > 0);
 }
 
 #[test]

@@ -1,0 +1,85 @@
+//! Damage to synced frames is corrected or reported, also in the last frame.
+
+use coppicedb_storage::memory::MemoryDisk;
+use coppicedb_storage::{BLOCK_BYTES, FileSystem, OpenError, Opened, Storage};
+
+use crate::{create_config, open_storage, sync_record};
+
+const RECORDS: [&[u8]; 3] = [b"first record", b"second record", b"third record"];
+
+fn write_records(seed: u64) -> (MemoryDisk, Opened) {
+    let disk = MemoryDisk::new(seed);
+    let mut opened = open_storage(&disk);
+    opened.storage.enable_marker();
+    RECORDS.iter().for_each(|record| sync_record(&mut opened, record));
+    (disk, opened)
+}
+
+/// Passes the frame that holds `record` to `damage`.
+fn damage_frame(disk: &MemoryDisk, record: &[u8], damage: impl Fn(&mut [u8])) {
+    for (file_number, size_bytes) in disk.list_files().unwrap() {
+        let mut file = disk.open_file(file_number).unwrap();
+        let mut contents = vec![0; size_bytes as usize];
+        file.read_at(0, &mut contents).unwrap();
+        let has_record = |block: &&mut [u8]| block.windows(record.len()).any(|bytes| bytes == record);
+        contents.chunks_mut(BLOCK_BYTES).filter(has_record).for_each(&damage);
+        file.write_at(0, &contents).and_then(|()| file.sync_data()).unwrap();
+    }
+}
+
+fn is_reported_as_damaged(disk: &MemoryDisk) -> bool {
+    matches!(Storage::open(disk.create_disk(), create_config()), Err(OpenError::Damaged(_)))
+}
+
+fn run_ticks(opened: &mut Opened, tick_count: usize) {
+    for _ in 0..tick_count {
+        opened.storage.handle_tick();
+        opened.run_jobs();
+    }
+}
+
+#[test]
+fn test_flipped_bit_of_any_frame_is_corrected_at_every_start() {
+    for (record, offset) in RECORDS.into_iter().flat_map(|record| (0..80).map(move |offset| (record, offset))) {
+        let (disk, _) = write_records(1);
+        damage_frame(&disk, record, |frame| frame[offset] ^= 1 << (offset % 8));
+        for _ in 0..2 {
+            let Opened { storage, recovery, .. } = open_storage(&disk);
+            assert!(recovery.records == RECORDS && recovery.is_current, "offset={offset}");
+            assert_eq!(storage.get_statistics().damaged_range_count, 1);
+        }
+    }
+}
+
+#[test]
+fn test_marker_shows_that_a_destroyed_last_frame_is_no_torn_write() {
+    for offsets in [0..8, 8..40, 40..70, 60..70] {
+        let (disk, _) = write_records(1);
+        damage_frame(&disk, RECORDS[2], |frame| frame[offsets.clone()].fill(0xab));
+        assert!(is_reported_as_damaged(&disk), "offsets={offsets:?}");
+        let opened = Storage::open_with_truncation(disk.create_disk(), create_config(), |_| Vec::new()).unwrap();
+        assert!(opened.recovery.records == RECORDS[..2] && !opened.recovery.is_current);
+        assert_eq!(opened.storage.get_statistics().damaged_range_count, 1);
+        assert!(open_storage(&disk).recovery.records == RECORDS[..2]);
+    }
+}
+
+#[test]
+fn test_one_empty_frame_shows_after_a_reboot_that_a_destroyed_frame_was_synced() {
+    let (disk, mut opened) = write_records(1);
+    let sync_count = opened.storage.get_statistics().sync_count;
+    run_ticks(&mut opened, 10);
+    assert_eq!(opened.storage.get_statistics().sync_count, sync_count + 1);
+    disk.reboot();
+    damage_frame(&disk, RECORDS[2], |frame| frame.fill(0));
+    assert!(is_reported_as_damaged(&disk));
+}
+
+#[test]
+#[should_panic(expected = "known issue 11")]
+fn test_frame_that_is_destroyed_right_after_its_sync_and_a_reboot_is_reported() {
+    let (disk, _) = write_records(1);
+    disk.reboot();
+    damage_frame(&disk, RECORDS[2], |frame| frame.fill(0));
+    assert!(is_reported_as_damaged(&disk), "known issue 11: the frame passes for a torn write");
+}

@@ -1,0 +1,12 @@
+# Bug 93: An unreadable sector of the log prevented every start
+
+**Found by** the independent test of storage, also in a segment that never held a frame.
+
+**Cause.** Recovery reads every segment, and returned EIO as an error of the environment.
+
+**Fix.** After a confirmed EIO the segment is read block by block, and an unreadable block counts as invalid. That is damage only if a needed frame was there. The segment is removed instead of reused.
+A device that answers no read still fails the start.
+
+**Cost.** About a second at the start for each unreadable block.
+
+**Test.** `test_unreadable_sector_of_the_log_is_damage_only_in_a_needed_frame` in `crates/rocksdb/tests/damage`.
