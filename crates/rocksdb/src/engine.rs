@@ -30,6 +30,7 @@ use crate::metadata_copy::MetadataCopy;
 use crate::options::{compute_block_cache_bytes, compute_file_bytes, create_options};
 use crate::read_monitor::ReadMonitor;
 use crate::scan::Scanner;
+use crate::tables::sentinel::list_metadata_entries;
 use crate::tables::{MAX_READ_COUNT, PARTIAL_FILE_NAME, TableFiles, create_env};
 use crate::{DiskBudget, TableIo};
 
@@ -239,7 +240,7 @@ impl RocksEngine {
                 }
             }
         }
-        writer.put(METADATA_KEY, metadata)?;
+        list_metadata_entries(metadata).try_for_each(|(key, value)| writer.put(key, value))?;
         writer.finish()
     }
 

@@ -7,6 +7,8 @@ use coppicedb_storage::SpaceId;
 use rocksdb::{BlockBasedOptions, Cache, DBCompressionType, LogLevel, Options};
 
 const MIB: u64 = 1 << 20;
+/// A data block ends with the entry that reaches this size.
+pub(crate) const DATA_BLOCK_BYTES: usize = 8 << 10;
 /// The entries between two restart points of a data block.
 pub(crate) const DATA_RESTART_INTERVAL: usize = 16;
 /// Likewise in an index.
@@ -26,7 +28,7 @@ pub(crate) fn find_shared_prefix<'a>(start: &'a [u8], end: &[u8]) -> Option<&'a 
 /// `checkpoint_bytes` is the usual size of a checkpoint.
 pub(crate) fn create_options(checkpoint_bytes: u64, table_io: TableIo) -> Options {
     let mut table_options = BlockBasedOptions::default();
-    table_options.set_block_size(8 << 10);
+    table_options.set_block_size(DATA_BLOCK_BYTES);
     // Keys of an index share prefixes only between restart points.
     table_options.set_index_block_restart_interval(INDEX_RESTART_INTERVAL as i32);
     table_options.set_block_restart_interval(DATA_RESTART_INTERVAL as i32);

@@ -7,8 +7,9 @@ use coppicedb_storage::{ScanStep, SpaceId, Visitor};
 use rocksdb::DB;
 
 use crate::cursor::{Cursor, CursorScope, Snapshot, Stop};
-use crate::engine::{EncodedKey, METADATA_KEY, encode_key};
+use crate::engine::{EncodedKey, encode_key};
 use crate::read_monitor::ReadMonitor;
+use crate::tables::sentinel::SENTINEL_KEY;
 
 /// The units of work of a seek, beside its reads.
 const SEEK_WORK: usize = 128;
@@ -83,7 +84,7 @@ impl Scanner<'_> {
     /// See [`coppicedb_storage::EngineReader::find_space`].
     pub fn find_space(&self, start: SpaceId) -> Result<Option<SpaceId>, String> {
         let start = &start.0.to_be_bytes();
-        let end = &METADATA_KEY;
+        let end = &SENTINEL_KEY;
         let direction = Direction::Forward;
         let scope = CursorScope { database: self.database, snapshot: self.snapshot, start, end, direction };
         // The key of a discarded block can be shorter than a space id.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
 use coppicedb_rocksdb::{TableIo, open_disk};
 use coppicedb_storage::model_check::{StoreModel, collect_keys_in_steps};
-use coppicedb_storage::{Opened, SpaceId, Storage, StorageConfig};
+use coppicedb_storage::{Opened, SpaceId, Storage, StorageConfig, WriteBuffer};
 use tempfile::TempDir;
 
 const BUDGET_BYTES: u64 = 256 << 20;
@@ -71,4 +71,25 @@ fn test_store_matches_the_model_with_any_limit_of_work() {
         }
         model.check_contents(&opened.storage);
     }
+}
+
+#[test]
+fn test_scan_beyond_the_last_key_does_not_read_large_metadata() {
+    let directory = TempDir::new().unwrap();
+    let disk = open_disk(directory.path(), directory.path(), 1 << 20, TableIo::Buffered, Default::default()).unwrap();
+    let engine = disk.engine;
+    engine.confirm_recovery().unwrap();
+    let metadata = vec![7; 2 << 20];
+    // Enough checkpoints for compactions, which move the metadata to a file of its own.
+    for number in 0..30u32 {
+        let mut changes = WriteBuffer::default();
+        changes.put(SPACE, &number.to_be_bytes(), b"value");
+        engine.write_checkpoint(&changes, &metadata).unwrap();
+        for direction in [Direction::Forward, Direction::Backward] {
+            let step = engine.scan_step(SpaceId(2), &KeyRange::ALL, direction, 1 << 20, &mut |_, _| true).unwrap();
+            assert!(step.work < 1_000, "number={number}, direction={direction:?}, work={}", step.work);
+        }
+        assert_eq!(engine.find_space(SpaceId(2)).unwrap(), None);
+    }
+    assert_eq!(engine.read_metadata().unwrap().as_deref(), Some(&metadata[..]));
 }

@@ -4,7 +4,7 @@
 //! are not stored: after a restart, the gaps between the files show them.
 
 use super::layout::{Slice, TableFile, iterate_files, sum_bytes};
-use crate::engine::METADATA_KEY;
+use crate::tables::sentinel::is_reserved_key;
 
 #[derive(Clone, Debug, PartialEq)]
 struct Boundary {
@@ -31,7 +31,7 @@ fn sum_part_bytes(parts: &[Part<'_>]) -> u64 {
     parts.iter().map(|part| part.size_bytes).sum()
 }
 
-/// In ascending order. The metadata's key is a further boundary.
+/// In ascending order. The first reserved key is a further boundary.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Boundaries(Vec<Boundary>);
 
@@ -44,8 +44,8 @@ impl Boundaries {
 
     /// Returns whether a boundary lies above `lower_key`, and not above `upper_key`.
     pub fn is_separated(&self, lower_key: &[u8], upper_key: &[u8]) -> bool {
-        (upper_key == METADATA_KEY && lower_key != upper_key)
-            || self.iterate_between(lower_key, upper_key).next().is_some()
+        !is_reserved_key(lower_key)
+            && (is_reserved_key(upper_key) || self.iterate_between(lower_key, upper_key).next().is_some())
     }
 
     /// Returns a file of the upper runs of `slice` that a rewrite would cut at a newer boundary.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use rocksdb::LiveFile;
 
 use crate::engine::METADATA_KEY;
+use crate::tables::sentinel::is_reserved_key;
 
 /// RocksDB's levels. A slice has one sorted run in each level that it uses.
 pub(crate) const LEVEL_COUNT: i32 = 32;
@@ -108,7 +109,7 @@ impl Layout {
     /// Returns the slices of the levels from `min_level` on, in ascending order. The file of the metadata's key in the
     /// staging level belongs to none, and so stays there.
     pub fn list_slices(&self, min_level: i32) -> Vec<Slice<'_>> {
-        let is_staged_metadata = |file: &TableFile| file.level == STAGING_LEVEL && file.first_key == METADATA_KEY;
+        let is_staged_metadata = |file: &TableFile| file.level == STAGING_LEVEL && is_reserved_key(&file.first_key);
         let mut files =
             self.files.iter().filter(|file| file.level >= min_level && !is_staged_metadata(file)).peekable();
         let mut slices = Vec::new();

@@ -32,6 +32,7 @@ use crate::damage::{DamageReports, is_count_mismatch};
 use crate::engine::METADATA_KEY;
 use crate::lookup::TableSet;
 use crate::options::compute_file_bytes;
+use crate::tables::sentinel::list_metadata_entries;
 use crate::tables::{TableFiles, WorkKind};
 
 /// A thread without work looks again after this long, because the free space or the load can have changed. So does one
@@ -155,7 +156,7 @@ impl Compactor {
             // This changes no content. Only a flush is certain to add a file to level 0.
             let mut options = WriteOptions::default();
             options.disable_wal(true);
-            database.put_opt(METADATA_KEY, metadata, &options)?;
+            list_metadata_entries(&metadata).try_for_each(|(key, value)| database.put_opt(key, value, &options))?;
             database.flush()?;
         }
         Ok(())

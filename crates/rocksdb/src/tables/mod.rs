@@ -8,6 +8,7 @@ mod async_io;
 mod extents;
 mod pacing;
 mod reader;
+pub(crate) mod sentinel;
 mod spares;
 mod writer;
 
