@@ -21,7 +21,7 @@ use rocksdb::{
 };
 use smallvec::SmallVec;
 
-use crate::compaction::Compactor;
+use crate::compaction::{Compactor, ShrinkageSample};
 use crate::cursor::Snapshot;
 use crate::damage::{DamageReports, Scrubber, is_damage, listen_for_corruption};
 use crate::file_system::{DirectoryLock, ignore_not_found};
@@ -251,12 +251,12 @@ impl RocksEngine {
         self.table_files.run_ingestion(|| self.database.ingest_external_file_opts(&options, vec![path]))
     }
 
-    fn record_checkpoint(&self, changes: &WriteBuffer) -> Result<(), StorageError> {
+    fn record_checkpoint(&self, changes: &WriteBuffer, samples: Vec<ShrinkageSample>) -> Result<(), StorageError> {
         let measure_range = |(start, end): (EncodedKey, EncodedKey)| {
             (start.to_vec()..end.to_vec(), estimate_range_bytes(&self.database, &start, &end))
         };
         let deleted_ranges = encode_deleted_ranges(changes).map(measure_range).collect();
-        self.compactor.record_checkpoint(deleted_ranges).map_err(|status| self.classify_error(status))
+        self.compactor.record_checkpoint(deleted_ranges, samples).map_err(|status| self.classify_error(status))
     }
 }
 
@@ -325,6 +325,7 @@ impl Engine for RocksEngine {
     fn write_checkpoint(&self, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), StorageError> {
         let path = self.directory.join(PARTIAL_FILE_NAME);
         self.table_files.set_checkpoint_size(changes.count_live_bytes());
+        let samples = self.compactor.sample_shrinkage(changes);
         self.metadata_copy.begin_update(metadata)?;
         let result = self.write_table(&path, changes, metadata).and_then(|()| self.ingest_table(&path));
         ignore_not_found(fs::remove_file(&path))
@@ -332,7 +333,7 @@ impl Engine for RocksEngine {
         result.map_err(|error| self.classify_error(error))?;
         self.metadata_copy.commit_update()?;
         self.measure_memory();
-        self.record_checkpoint(changes)
+        self.record_checkpoint(changes, samples)
     }
 
     fn replace_metadata(&self, metadata: &[u8]) -> Result<(), StorageError> {

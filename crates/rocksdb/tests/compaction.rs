@@ -180,3 +180,31 @@ fn test_deleted_range_stays_in_a_snapshot_and_is_freed_after_a_restart() {
     store.wait_until(|status| status.used_bytes < DATA_BYTES / 3);
     store.check_contents();
 }
+
+#[test]
+fn test_few_large_values_among_many_small_ones_free_their_space() {
+    const LARGE_VALUE_BYTES: usize = 100_000;
+    const GROUP_COUNT: u32 = 300;
+    for replacement in [None, Some(b"small")] {
+        let directory = TempDir::new().unwrap();
+        let store = Store { engine: open_engine(&directory), versions: BTreeMap::new(), last_version: 0 };
+        let build_key = |group: u32, index: u32| (group << 8 | index).to_be_bytes();
+        for first_group in (0..GROUP_COUNT).step_by(10) {
+            let mut changes = WriteBuffer::default();
+            for group in first_group..first_group + 10 {
+                changes.put(SPACE, &build_key(group, 0), &[7; LARGE_VALUE_BYTES]);
+                (1..=100).for_each(|index| changes.put(SPACE, &build_key(group, index), b"small"));
+            }
+            store.engine.write_checkpoint(&changes, b"").unwrap();
+        }
+        let mut changes = WriteBuffer::default();
+        for key in (0..GROUP_COUNT).map(|group| build_key(group, 0)) {
+            match replacement {
+                Some(value) => changes.put(SPACE, &key, value),
+                None => changes.delete(SPACE, &key),
+            }
+        }
+        store.engine.write_checkpoint(&changes, b"").unwrap();
+        store.wait_until(|status| status.used_bytes < u64::from(GROUP_COUNT) * LARGE_VALUE_BYTES as u64 / 4);
+    }
+}

@@ -91,7 +91,7 @@ mod tests {
         let database = DB::open(&options, directory.path()).unwrap();
         database.put("key", "value").unwrap();
         database.flush().unwrap();
-        let file_numbers = vec![build_layout(database.live_files().unwrap()).get_files()[0].number];
+        let file_numbers = vec![build_layout(database.live_files().unwrap(), &mut Vec::new()).get_files()[0].number];
         let job = Job { kind: JobKind::Merge, file_numbers, output_level: 2, max_output_bytes: 0 };
         let run_failing_job = |call_numbers: &[libc::c_long]| {
             let run_thread = || {

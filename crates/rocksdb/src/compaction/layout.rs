@@ -24,6 +24,8 @@ pub(super) struct TableFile {
     pub size_bytes: u64,
     pub value_count: u64,
     pub deletion_count: u64,
+    /// The estimated size of the unusually large values that its changes replace.
+    pub shrinkage_bytes: u64,
 }
 
 impl From<LiveFile> for TableFile {
@@ -37,6 +39,7 @@ impl From<LiveFile> for TableFile {
             size_bytes: file.size as u64,
             value_count: file.num_entries.saturating_sub(file.num_deletions),
             deletion_count: file.num_deletions,
+            shrinkage_bytes: 0,
         }
     }
 }

@@ -12,6 +12,7 @@ mod boundaries;
 mod dead_files;
 mod layout;
 mod policy;
+mod shrinkage;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,12 +22,15 @@ use std::{io, mem};
 
 pub(crate) use adapter::set_partitioner;
 use boundaries::Boundaries;
+use coppicedb_storage::WriteBuffer;
 use dead_files::DeadFileFinder;
 pub(crate) use layout::LEVEL_COUNT;
 use layout::{Layout, STAGING_LEVEL, compute_mean_value_bytes, sum_bytes};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use policy::{Job, JobKind, Policy};
 use rocksdb::{DB, LiveFile, WriteOptions};
+pub(crate) use shrinkage::ShrinkageSample;
+use shrinkage::{assign_samples, sample_shrinkage};
 
 use crate::damage::{DamageReports, is_count_mismatch};
 use crate::engine::METADATA_KEY;
@@ -59,6 +63,7 @@ struct State {
     deleted_range_bytes: u64,
     /// Those that the [`DeadFileFinder`] has yet to see.
     deleted_ranges: Vec<Range<Vec<u8>>>,
+    shrinkage_samples: Vec<ShrinkageSample>,
     /// The most that the running jobs will write.
     reserved_bytes: u64,
     is_enabled: bool,
@@ -88,8 +93,10 @@ pub(crate) struct Compactor {
     threads: Vec<JoinHandle<()>>,
 }
 
-fn build_layout(files: Vec<LiveFile>) -> Arc<Layout> {
-    Arc::new(Layout::new(files.into_iter().map(Into::into).collect()))
+fn build_layout(files: Vec<LiveFile>, samples: &mut Vec<ShrinkageSample>) -> Arc<Layout> {
+    let mut files: Vec<_> = files.into_iter().map(Into::into).collect();
+    assign_samples(samples, &mut files);
+    Arc::new(Layout::new(files))
 }
 
 impl Compactor {
@@ -100,13 +107,14 @@ impl Compactor {
         damage_reports: Arc<DamageReports>,
         checkpoint_bytes: u64,
     ) -> Result<Self, String> {
-        let layout = build_layout(database.live_files()?);
+        let layout = build_layout(database.live_files()?, &mut Vec::new());
         let state = Mutex::new(State {
             boundaries: Boundaries::from_slices(&layout.list_slices(STAGING_LEVEL + 1)),
             layout,
             status: CompactionStatus::default(),
             deleted_range_bytes: 0,
             deleted_ranges: Vec::new(),
+            shrinkage_samples: Vec::new(),
             reserved_bytes: 0,
             is_enabled: false,
             is_stopped: false,
@@ -162,9 +170,22 @@ impl Compactor {
         Ok(())
     }
 
+    /// Is called before the ingestion of `changes`.
+    pub fn sample_shrinkage(&self, changes: &WriteBuffer) -> Vec<ShrinkageSample> {
+        sample_shrinkage(&self.scheduler.database, changes, self.get_status().mean_value_bytes)
+    }
+
     /// Is called after the ingestion of each checkpoint, with its deleted ranges and their disk space.
-    pub fn record_checkpoint(&self, deleted_ranges: Vec<(Range<Vec<u8>>, u64)>) -> Result<(), String> {
+    pub fn record_checkpoint(
+        &self,
+        deleted_ranges: Vec<(Range<Vec<u8>>, u64)>,
+        samples: Vec<ShrinkageSample>,
+    ) -> Result<(), String> {
+        // A refresh that has listed the files before the ingestion must not see the samples.
+        let refresh_guard = self.scheduler.refresh_lock.lock();
         let mut state = self.scheduler.state.lock();
+        state.shrinkage_samples.extend(samples);
+        drop(refresh_guard);
         for (range, size_bytes) in deleted_ranges {
             state.deleted_range_bytes += size_bytes;
             state.deleted_ranges.push(range);
@@ -304,7 +325,7 @@ impl Scheduler {
             let table_set = previous_set.replace_files(self.database.path(), &files, self.table_files.table_io);
             *self.table_set.lock() = Some(Arc::new(table_set));
         }
-        let layout = build_layout(files);
+        let layout = build_layout(files, &mut self.state.lock().shrinkage_samples);
         let policy = self.create_policy(&layout)?;
         let status = CompactionStatus {
             checkpoint_backlog: policy.measure_checkpoint_backlog(),

@@ -194,12 +194,15 @@ impl<'a> Policy<'a> {
     }
 }
 
-/// Returns the space of `files` that the deletions of `newer_files` would free.
+/// Returns the space of `files` that the deletions and overwrites of `newer_files` would free.
 fn estimate_deleted_bytes<'a>(
     newer_files: impl Iterator<Item = &'a TableFile>,
     files: impl IntoIterator<Item = &'a TableFile>,
 ) -> u64 {
-    newer_files.map(|file| file.deletion_count).sum::<u64>().saturating_mul(compute_mean_value_bytes(files))
+    let mean_value_bytes = compute_mean_value_bytes(files);
+    let estimate_bytes =
+        |file: &TableFile| file.deletion_count.saturating_mul(mean_value_bytes).max(file.shrinkage_bytes);
+    newer_files.map(estimate_bytes).fold(0, u64::saturating_add)
 }
 
 /// Returns the newest of `runs`, up to the last that is at most a third of them all. Each merge thus triples the size
