@@ -203,8 +203,14 @@ impl ExpressionBuilder {
         let mut clauses: BTreeMap<&str, Vec<String>> = BTreeMap::new();
         for (attribute, update) in updates {
             let name = self.add_name(&attribute);
+            let is_list = update.value.as_ref().is_some_and(|value| value.as_value().get_type_name() == "L");
             let (keyword, action) = match (update.action, update.value.map(|value| self.add_value(value))) {
                 (UpdateAction::Put, Some(value)) => ("SET", format!("{name}={value}")),
+                // An expression's `ADD` takes no list.
+                (UpdateAction::Add, Some(value)) if is_list => {
+                    let empty_list = self.add_value(OwnedValue::from_json(r#"{"L":[]}"#)?);
+                    ("SET", format!("{name}=list_append(if_not_exists({name},{empty_list}),{value})"))
+                }
                 (UpdateAction::Add, Some(value)) => ("ADD", format!("{name} {value}")),
                 (UpdateAction::Delete, Some(value)) => ("DELETE", format!("{name} {value}")),
                 (UpdateAction::Delete, None) => ("REMOVE", name),

@@ -234,3 +234,19 @@ fn test_invalid_request_for_absent_table_is_a_validation_error() {
         response.assert_error("TableNotFoundException", "absent");
     });
 }
+
+#[test]
+fn test_legacy_add_appends_to_a_list_or_creates_it() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let key = build_key("a", 1);
+        fixture.put_item(key.clone(), json!({ "bag": { "L": [{ "S": "axe" }] }, "gold": { "N": "1" } })).await;
+        let addition = json!({ "Action": "ADD", "Value": { "L": [{ "S": "bow" }] } });
+        let input = json!({ "Key": key, "AttributeUpdates": { "bag": addition, "vault": addition }, "ReturnValues": "UPDATED_NEW" });
+        let expected = json!({ "bag": { "L": [{ "S": "axe" }, { "S": "bow" }] }, "vault": { "L": [{ "S": "bow" }] } });
+        assert_eq!(fixture.call_table("UpdateItem", input).await.body, json!({ "Attributes": expected }));
+        let response =
+            fixture.call_table("UpdateItem", json!({ "Key": key, "AttributeUpdates": { "gold": addition } })).await;
+        assert_eq!(response.get_error_name(), "ValidationException");
+    });
+}
