@@ -12,7 +12,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from database import Database, Document
+from database import Database, Document, check_progress
 from options import Options
 
 # A barrier that most machines have reached opens this long after the last arrival.
@@ -59,6 +59,7 @@ class Coordinator:
         self._machine_index = options.machine_index
         self._expected_indexes = frozenset(range(options.machine_count))
         self._barrier_count = 0
+        self._stall_timeout = options.stall_timeout
         # All machines together read a barrier at most 250 times a second.
         self._poll_seconds = 0.5 + options.machine_count / 250
         # Each generator makes a few calls for one item before it starts.
@@ -89,6 +90,8 @@ class Coordinator:
                     ExpressionAttributeValues={":start_at": {"N": str(int(time.time()) + 1 + self._lead_seconds)}},
                 )
             else:
+                description = f"{name} lacks machine_count={missing_count}"
+                check_progress(float(item["arrived_at"]["N"]), self._stall_timeout, description)
                 time.sleep(self._poll_seconds)
         self._expected_indexes = get_indexes(item)
         counter_names = [name for name in item if name.startswith(COUNTER_PREFIX)]
@@ -104,13 +107,16 @@ class Coordinator:
         """Returns once every share has a result. `run_share` returns one, or None to be called again.
 
         When no share has been completed for `timeout` seconds, the machines that are done take over unclaimed ones.
+        While most shares are missing, they first wait for --stall-timeout.
         """
         name = f"shares-{self._barrier_count}"
         if own_index is not None:
             self._complete_share(own_index, run_share)
+        idle_since = time.time()
         while missing_indexes := sorted(set(range(share_count)) - get_indexes(item := self._read_item(name))):
             complete_count = share_count - len(missing_indexes)
             is_overdue = 2 * complete_count >= share_count and measure_silence(item) > timeout
+            is_overdue = is_overdue or time.time() - idle_since > self._stall_timeout
             is_candidate = random.random() < CANDIDATES_PER_SHARE * len(missing_indexes) / max(complete_count, 1)
             share_index = random.choice(missing_indexes)
             if is_overdue and is_candidate and self._claim_share(share_index):
@@ -152,6 +158,7 @@ class Coordinator:
     def _complete_share(self, share_index: int, run_share: Callable[[int], Document | None]) -> None:
         has_ended = threading.Event()
         threading.Thread(target=self._renew_claim, args=(share_index, has_ended), daemon=True).start()
+        first_failure_at = None
         while not self.is_share_complete(share_index):
             if (result := run_share(share_index)) is not None:
                 item = build_key(f"results-{self._barrier_count}", share_index) | {
@@ -160,6 +167,8 @@ class Coordinator:
                 self._call_operation("PutItem", Item=item, ConditionExpression="attribute_not_exists(pk)")
                 self._record_arrival(f"shares-{self._barrier_count}", share_index, {})
                 break
+            first_failure_at = first_failure_at or time.time()
+            check_progress(first_failure_at, self._stall_timeout, f"share_index={share_index} keeps failing")
             time.sleep(self._poll_seconds)
         has_ended.set()
 

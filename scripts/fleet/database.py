@@ -18,9 +18,20 @@ FINAL_ERRORS = ["ConditionalCheckFailedException", "ResourceInUseException"]
 TRIES_PER_LOG_LINE = 30
 
 
+class StallError(Exception):
+    """A wait has made no progress for --stall-timeout."""
+
+
+def check_progress(started_at: float, stall_timeout: float, description: str) -> None:
+    """Raises `StallError` if the Unix time `started_at` is more than `stall_timeout` seconds ago."""
+    if time.time() - started_at > stall_timeout:
+        raise StallError(f"no progress within --stall-timeout={stall_timeout:g} s: {description}")
+
+
 class Database:
     def __init__(self, options: Options) -> None:
         self._coppice = options.coppice
+        self._stall_timeout = options.stall_timeout
         self._credentials_file = options.key_directory / "credentials"
         self._endpoints = options.list_endpoints() + options.list_fallback_endpoints()
         credentials = configparser.ConfigParser(interpolation=None)
@@ -30,6 +41,7 @@ class Database:
 
     def call_operation(self, operation: str, parameters: Document) -> Document | None:
         """Repeats an idempotent DynamoDB call until it is answered. Returns None for one of `FINAL_ERRORS`."""
+        started_at = time.time()
         for try_count, endpoint in enumerate(itertools.cycle(self._endpoints), 1):
             result = self._send_request(endpoint, operation, parameters)
             if result.returncode == 0:
@@ -37,6 +49,7 @@ class Database:
                 return response
             if any(name in result.stdout for name in FINAL_ERRORS):
                 break
+            check_progress(started_at, self._stall_timeout, f"{operation}: {(result.stdout or result.stderr)[:200]}")
             if try_count % TRIES_PER_LOG_LINE == 0:
                 logging.info("%s has failed %d times: %.200s", operation, try_count, result.stdout or result.stderr)
             time.sleep(RETRY_SECONDS)

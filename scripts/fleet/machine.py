@@ -11,7 +11,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from coordination import Coordinator
-from database import Database
+from database import Database, StallError, check_progress
 from local_nodes import LocalNodes, fetch_text
 from options import Options, parse_options
 from phases import PhaseRunner
@@ -50,7 +50,9 @@ def wait_for_nodes(options: Options) -> None:
 def bootstrap_cluster(options: Options, database: Database, coordinator: Coordinator) -> None:
     wait_for_nodes(options)
     logging.info("the nodes have started")
+    started_at = time.time()
     while not fetch_health(options.list_endpoints()[0]).get("is_in_cluster"):
+        check_progress(started_at, options.stall_timeout, "coppice init keeps failing")
         # Two nodes that cannot reach each other would bootstrap two clusters.
         database.run_command("init", endpoint_count=1)
         time.sleep(1)
@@ -70,7 +72,9 @@ def run_machine(options: Options) -> bool:
     nodes = LocalNodes(options)
     results = ResultFile(options)
     nodes.start_nodes()
+    started_at = time.time()
     while not fetch_health(options.list_endpoints()[0]):
+        check_progress(started_at, options.stall_timeout, f"endpoint={options.list_endpoints()[0]} does not answer")
         time.sleep(1)
         if nodes.count_stopped_nodes():
             sys.exit(f"a node did not start; see the logs in {state_directory}")
@@ -90,4 +94,7 @@ def run_machine(options: Options) -> bool:
 
 if __name__ == "__main__":
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%H:%M:%S", stream=sys.stdout)
-    sys.exit(0 if run_machine(parse_options(__doc__)) else 1)
+    try:
+        sys.exit(0 if run_machine(parse_options(__doc__)) else 1)
+    except StallError as error:
+        sys.exit(f"the test is incomplete: {error}")

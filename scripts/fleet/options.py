@@ -59,6 +59,7 @@ class Options:
     generator_threads: int
     round_trip_ms: float
     time_limit: float
+    stall_timeout: float
     clean_up: bool
 
     def count_servers(self) -> int:
@@ -140,6 +141,7 @@ def parse_options(description: str | None) -> Options:
     add_flag("--generator-threads", type=int, default=1)
     add_flag("--round-trip-ms", type=float, default=2, help="widens the latency limits (default: %(default)s)")
     add_flag("--time-limit", type=float, default=math.inf, help="skips measuring phases that would end later (seconds)")
+    add_flag("--stall-timeout", type=float, default=900, help="ends a wait without progress (default: %(default)s s)")
     add_flag("--clean-up", action="store_true", help="at the end, kills the nodes and deletes their data and logs")
     options = Options(**vars(parser.parse_args()))
     for flag, value in [("--machine-index", options.machine_index), ("--client-count", options.client_count)]:

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 from coordination import Coordinator, sleep_until
-from database import Database, Document
+from database import Database, Document, check_progress
 from generator import Generator, Population, merge_summaries
 from local_nodes import LocalNodes
 from observer import Observer
@@ -231,11 +231,13 @@ class PhaseRunner:
                 self._database.run_command("admin", "set-limits", table, limit) for table in population.tables[1:]
             )
 
+        started_at = time.time()
         while True:
             is_created = self._is_observer() and all(map(create_population, populations))
             self._pass_barrier({"created_count": int(is_created)})
             if self._agreement.totals["created_count"]:
                 return
+            check_progress(started_at, self._options.stall_timeout, "the tables cannot be created")
 
     def _share_work(self, phase: Phase, timeout: float, run_share: Callable[[int], Document | None]) -> Document:
         """Completes the shares of all generators, and returns the record of the step."""

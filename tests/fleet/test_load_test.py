@@ -62,7 +62,11 @@ class LoadTest(unittest.TestCase):
 
     def delete_inventory(self, player):
         options = SimpleNamespace(
-            coppice=BINARY, key_directory=self.directory, list_endpoints=lambda: self.urls, list_fallback_endpoints=list
+            coppice=BINARY,
+            key_directory=self.directory,
+            stall_timeout=TIMEOUT_SECONDS,
+            list_endpoints=lambda: self.urls,
+            list_fallback_endpoints=list,
         )
         for slot in range(75):
             key = {"pk": {"S": f"player#{player}"}, "sk": {"S": f"slot#{slot:02}"}}

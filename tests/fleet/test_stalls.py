@@ -1,0 +1,53 @@
+"""No wait of scripts/load-test lasts for ever."""
+
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+from types import SimpleNamespace
+from unittest import mock
+
+from coordination import Coordinator
+from database import Database, StallError
+
+STALL_TIMEOUT_SECONDS = 30
+
+
+class StallTest(unittest.TestCase):
+    def setUp(self):
+        self.now = 0.0
+        self.enterContext(mock.patch("time.time", lambda: self.now))
+        self.enterContext(mock.patch("time.sleep", self.advance_time))
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        (directory / "credentials").write_text("[default]\naws_access_key_id = id\naws_secret_access_key = secret\n")
+        self.options = SimpleNamespace(
+            coppice="coppice",
+            key_directory=directory,
+            name="test",
+            machine_index=0,
+            machine_count=5,
+            stall_timeout=STALL_TIMEOUT_SECONDS,
+            list_endpoints=lambda: ["unused"],
+            list_fallback_endpoints=list,
+        )
+
+    def advance_time(self, seconds):
+        self.now += seconds
+        self.assertLess(self.now, 10 * STALL_TIMEOUT_SECONDS, "the wait does not end")
+
+    def create_coordinator(self, arrived_indexes):
+        item = {"arrived": {"NS": arrived_indexes}, "arrived_at": {"N": "0"}}
+        return Coordinator(self.options, SimpleNamespace(call_operation=lambda *_: {"Item": item}))
+
+    def test_call_to_a_stopped_cluster_ends(self):
+        refusal = subprocess.CompletedProcess([], 7, "", "connection refused")
+        with mock.patch("subprocess.run", return_value=refusal), self.assertRaisesRegex(StallError, "refused"):
+            Database(self.options).call_operation("GetItem", {})
+
+    def test_barrier_without_a_majority_ends(self):
+        with self.assertRaisesRegex(StallError, "machine_count=4"):
+            self.create_coordinator(["0"]).pass_barrier({})
+
+    def test_share_of_a_lost_majority_is_taken_over_and_ends_if_it_keeps_failing(self):
+        with self.assertRaisesRegex(StallError, "keeps failing"):
+            self.create_coordinator(["0"]).complete_shares(5, None, 1, lambda _: None)
