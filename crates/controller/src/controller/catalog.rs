@@ -11,9 +11,9 @@ use crate::topology::list_named_nodes;
 use crate::versioned_map::{Record, RecordKey};
 use coppicedb_model::{KeyAttribute, KeySchema, KeyType, TableId};
 use coppicedb_protocol::{
-    CallRecords, CatalogRequest, CatalogResponse, GroupError, GroupId, LeaderContext, MAX_TAG_COUNT, MonotonicTime,
-    NodeId, RETRY_RECORD_LIFETIME, RequestId, TableChange, TableRecord, TableSettings, TryStatus, get_encoded_bytes,
-    is_valid_table_name,
+    BACKUP_TABLE_NAME, CallRecords, CatalogRequest, CatalogResponse, GroupError, GroupId, JOB_TABLE_NAME,
+    LeaderContext, MAX_TAG_COUNT, MonotonicTime, NodeId, RETRY_RECORD_LIFETIME, RequestId, TableChange, TableRecord,
+    TableSettings, TryStatus, get_encoded_bytes, is_valid_table_name,
 };
 use std::{ops::Bound, sync::Arc};
 
@@ -22,7 +22,7 @@ pub const LEDGER_TABLE_NAME: &str = "system:ledger";
 
 /// Every node holds the whole catalog.
 const MAX_TABLE_COUNT: usize = 10_000;
-/// A node can receive the whole catalog in one message. Only tags can make it this large.
+/// A node can receive the whole catalog in one message.
 const MAX_CATALOG_BYTES: usize = 24 << 20;
 
 /// An executed `Delete` whose reply waits briefly for the name to become free.
@@ -178,11 +178,12 @@ impl Controller {
         }
     }
 
-    /// A change that does not enlarge its table always fits.
+    /// A change that does not enlarge its table always fits, and so do the few tables that the cluster itself needs.
     fn write_table_if_it_fits(&mut self, context: &mut LeaderContext<'_>, table: TableRecord) -> CatalogResponse {
         let tables = &self.state.get_map().tables;
         let growth_bytes = get_encoded_bytes(&table).saturating_sub(tables.get(&table.id).map_or(0, get_encoded_bytes));
-        if growth_bytes > 0 && !table.settings.tags.is_empty() {
+        let is_fixed_system_table = [LEDGER_TABLE_NAME, BACKUP_TABLE_NAME, JOB_TABLE_NAME].contains(&&*table.name);
+        if growth_bytes > 0 && !is_fixed_system_table {
             let catalog_bytes = get_encoded_bytes(tables) + growth_bytes;
             if catalog_bytes > MAX_CATALOG_BYTES {
                 return CatalogResponse::Invalid(format!(

@@ -116,3 +116,17 @@ fn test_tags_cannot_make_the_catalog_larger_than_a_message() {
         [CatalogResponse::Table(_), CatalogResponse::Table(_), CatalogResponse::Invalid(message)] if message.contains("25165824")
     ));
 }
+
+#[test]
+fn test_size_limit_covers_tables_without_tags_and_exempts_the_state_of_backups() {
+    let mut cluster = Cluster::bootstrap_nodes(1, 1);
+    let requests = [("first", 1), ("second", 2), (coppicedb_protocol::BACKUP_TABLE_NAME, 3)];
+    let is_created = requests.map(|(name, call_id)| {
+        let mut request = build_create_request(name, call_id);
+        if let CatalogRequest::Create { key_schema, .. } = &mut request {
+            key_schema.hash_key.name = "x".repeat(13 << 20);
+        }
+        matches!(cluster.run_catalog(0, request).unwrap(), CatalogResponse::Table(_))
+    });
+    assert_eq!(is_created, [true, false, true]);
+}
