@@ -2,6 +2,7 @@
 
 use super::barriers::{BarrierQueues, WaitKind};
 use super::context::{GroupContext, Requester};
+use super::returned_items::ReturnedItemBudget;
 use crate::message::Message;
 use coppicedb_protocol::{
     Barrier, GroupError, GroupId, GroupResult, GroupStore, LeaderContext, LeaderOutput, LogIndex, MonotonicTime,
@@ -88,6 +89,7 @@ impl PendingOutputs {
 /// The state that all leaders of the node share.
 pub(super) struct LeaderExecutor {
     pub counters: PartitionCounters,
+    pub returned_items: ReturnedItemBudget,
     rng: fastrand::Rng,
     /// The outputs of the current call. It is empty between calls.
     outputs: Vec<(Barrier, LeaderOutput)>,
@@ -97,7 +99,13 @@ pub(super) struct LeaderExecutor {
 
 impl LeaderExecutor {
     pub fn new(rng: fastrand::Rng) -> Self {
-        Self { counters: PartitionCounters::default(), rng, outputs: Vec::new(), released_outputs: VecDeque::new() }
+        Self {
+            counters: PartitionCounters::default(),
+            returned_items: ReturnedItemBudget::default(),
+            rng,
+            outputs: Vec::new(),
+            released_outputs: VecDeque::new(),
+        }
     }
 
     pub fn pop_released_output(&mut self) -> Option<(LeadershipId, LeaderOutput)> {
@@ -146,7 +154,11 @@ impl LeaderExecutor {
                     let message = RouterMessage::Waited(requester.try_id, context.now - started_at);
                     context.peers.send_message(requester.node_id, Message::Router(message));
                 }
-                PendingOutput::Reply { requester, result, delegated_index: None }
+                PendingOutput::Reply {
+                    requester,
+                    result: self.returned_items.charge_reply(result),
+                    delegated_index: None,
+                }
             } else {
                 PendingOutput::Other(output)
             };
@@ -186,7 +198,8 @@ impl LeaderExecutor {
         for (token, output) in mem::replace(&mut pending.barriers, BarrierQueues::new()).into_outputs() {
             if context.host.is_barrier_passed(group_id, token) {
                 self.execute_output(context, pending.id, output);
-            } else if let PendingOutput::Reply { requester, .. } = output {
+            } else if let PendingOutput::Reply { requester, result, .. } = output {
+                self.returned_items.release_reply(&result);
                 context.send_reply(requester, Err(GroupError::Unknown));
             }
         }
@@ -200,6 +213,9 @@ impl LeaderExecutor {
     }
 
     fn execute_output(&mut self, context: &mut GroupContext<'_>, id: LeadershipId, output: PendingOutput) {
+        if let PendingOutput::Reply { result, .. } = &output {
+            self.returned_items.release_reply(result);
+        }
         match output {
             PendingOutput::Reply { requester, delegated_index: Some(index), .. }
                 if context.host.is_acknowledged_by(id.group_id, requester.node_id, index) => {}

@@ -6,6 +6,7 @@
 mod barriers;
 mod context;
 mod executor;
+mod returned_items;
 
 pub(crate) use context::{GroupContext, Requester};
 pub(crate) use executor::LeadershipId;
@@ -13,8 +14,8 @@ pub(crate) use executor::LeadershipId;
 use coppicedb_controller::Controller;
 use coppicedb_partition::{PartitionConfig, PartitionLeader, RecordIndexSize};
 use coppicedb_protocol::{
-    AttemptId, ClusterMap, GroupId, GroupLeader, GroupLoad, GroupRequest, GroupResult, GroupStore, LeaderContext,
-    LeaderOutput, MonotonicTime, PartitionCounters, Term,
+    AttemptId, ClusterMap, GroupError, GroupId, GroupLeader, GroupLoad, GroupRequest, GroupResult, GroupStore,
+    LeaderContext, LeaderOutput, Limit, MonotonicTime, Overload, PartitionCounters, Term,
 };
 use coppicedb_replica::{ReplicaEvent, ReplicaHost, TermConfirmation};
 use executor::{LeaderExecutor, OpenRequest, PendingOutputs};
@@ -196,7 +197,9 @@ impl LedGroups {
         }
     }
 
+    /// Is called at the end of each turn.
     pub fn delegate_replies(&mut self, context: &mut GroupContext<'_>) {
+        self.executor.returned_items.finish_turn();
         for leadership in self.leaderships.values_mut() {
             leadership.pending.delegate_replies(context, &mut self.executor.counters);
         }
@@ -227,6 +230,10 @@ impl LedGroups {
         let IncomingRequest { requester, request, deadline, term_confirmation } = incoming;
         if let Some(error) = context.find_refusal(group_id, &request, deadline) {
             return context.send_reply(requester, Err(error));
+        }
+        if self.executor.returned_items.must_refuse(&request) {
+            let overload = Overload::from_backlog(Limit::ReplyBacklog, group_id);
+            return context.send_reply(requester, Err(GroupError::Overloaded(overload)));
         }
         if request.is_client_write() {
             // A gateway whose follower has the entry releases the reply itself.

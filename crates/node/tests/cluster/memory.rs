@@ -67,3 +67,47 @@ fn test_retry_records_stay_within_their_memory_and_refuse_no_write() {
     cluster.advance_time(Duration::from_secs(360));
     assert!(cluster.get_node(0).get_metrics().storage.reserved_cache_bytes < 1_000);
 }
+
+#[test]
+fn test_leader_holds_few_returned_items_at_once() {
+    const REQUEST_COUNT: u64 = 60;
+    const ITEM_BYTES: usize = 400_000;
+    let mut cluster = Cluster::bootstrap_cluster(3, 92, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    let leader = cluster.find_leader(table.0.root_group_id);
+    let create_failing_write = |id| {
+        let text = "x".repeat(ITEM_BYTES);
+        let mut write = table.create_write(id, 0);
+        write.action.kind =
+            WriteKind::Put(Item::from_json(&format!(r#"{{"id":{{"N":"{id}"}},"text":{{"S":"{text}"}}}}"#)).unwrap());
+        cluster.execute_request(0, ClientRequest::Write(write, CallIdentity::new(id.into(), 1))).unwrap();
+        let mut write = table.create_write(id, 0);
+        write.action.condition = Some(Condition::parse("attribute_not_exists(id)", "{}").unwrap());
+        write.returned_items.old_on_failure = true;
+        write
+    };
+    let writes: Vec<_> = (0..10).map(create_failing_write).collect();
+    let requests = (0..REQUEST_COUNT).map(|token| table.create_transaction(token, writes.clone()));
+    let mut tokens: Vec<_> = requests.map(|request| cluster.submit_request(leader, request)).collect();
+    let mut total_count = 0;
+    while !tokens.is_empty() {
+        cluster.advance_time(Duration::from_micros(50));
+        let mut canceled_count = 0;
+        tokens.retain(|token| match cluster.take_response(*token) {
+            None => true,
+            Some(Ok(ClientResponse::Transaction(TransactionResult::Canceled(_)))) => {
+                canceled_count += 1;
+                false
+            }
+            Some(result) => {
+                assert!(matches!(result, Err(ClientError::Refused(_))), "result={result:?}");
+                false
+            }
+        });
+        assert!(canceled_count * writes.len() * ITEM_BYTES <= 36 << 20, "canceled_count={canceled_count}");
+        total_count += canceled_count;
+    }
+    assert!(total_count >= 5, "total_count={total_count}");
+    let result = cluster.execute_request(leader, table.create_transaction(REQUEST_COUNT, writes));
+    assert!(matches!(result, Ok(ClientResponse::Transaction(TransactionResult::Canceled(_)))));
+}
