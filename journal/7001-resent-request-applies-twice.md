@@ -17,6 +17,10 @@ operations and transactions without a token.
 
 The stored form is unchanged. A count of version 4 reads as a nonce that no later request has.
 
+**What remains.** A proxy's copy of attempt 1 is taken for a first attempt until it meets the record. So it can be refused, although the original applied, and a plain write can apply to
+a table that was deleted and created again between the two (`test_copy_of_a_first_try_does_not_apply_to_a_table_that_was_created_again`, expected to fail). Closing the first would turn
+every refusal of a write into a 500, and the second would make every write to such a table ask every group for five minutes. Neither was built.
+
 **Cost.** The second of two calls with one id and body now fails, where it used to apply. C++ and .NET get 500 in place of `ThrottlingException` for writes.
 
 **Tests.** `test_resent_request_never_applies_twice` (processes), `test_equal_try_number_applies_nothing_and_is_acknowledged_only_with_a_token`,

@@ -39,11 +39,7 @@ impl Backend for ConstantBackend {
         self.map.clone()
     }
 
-    async fn execute_write(&self, request: ClientRequest, _received_at: tokio::time::Instant) -> ClientResult {
-        self.execute(request).await
-    }
-
-    async fn execute(&self, request: ClientRequest) -> ClientResult {
+    async fn execute_until(&self, request: ClientRequest, _deadline: tokio::time::Instant) -> ClientResult {
         // A real backend never answers within the first poll.
         tokio::task::yield_now().await;
         let timestamp = Timestamp(1);
@@ -158,7 +154,7 @@ fn run_server(listener: TcpListener, config: ServerConfig) {
             let server = server.clone();
             let (stream, _) = listener.accept().await.unwrap();
             stream.set_nodelay(true).unwrap();
-            tokio::task::spawn_local(async move { server.serve_connection(stream, || Duration::ZERO).await });
+            tokio::task::spawn_local(async move { server.serve_connection(stream, || Some(Default::default())).await });
         }
     });
 }

@@ -3,7 +3,7 @@
 use crate::{Operation, Role};
 use bytes::Bytes;
 use coppicedb_model::TableId;
-use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap};
+use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, REQUEST_TIMEOUT};
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
@@ -15,12 +15,20 @@ pub trait Backend: 'static {
     /// Returns the node's copy of the cluster map. The server caches tables by name until the version changes.
     fn get_cluster_map(&self) -> Arc<ClusterMap>;
 
-    /// Executes a request. The future must complete by the node's request deadline.
-    fn execute(&self, request: ClientRequest) -> impl Future<Output = ClientResult>;
+    /// Executes a request, no write of which applies after `deadline`. The future must complete shortly after it.
+    /// Dropping the future withdraws a write, as far as it has not been sent.
+    fn execute_until(&self, request: ClientRequest, deadline: Instant) -> impl Future<Output = ClientResult>;
+
+    /// Executes a request whose deadline starts now.
+    fn execute(&self, request: ClientRequest) -> impl Future<Output = ClientResult> {
+        self.execute_until(request, Instant::now() + REQUEST_TIMEOUT)
+    }
 
     /// Executes a client's write or catalog change, whose deadline starts at `received_at`. One that waited through a
     /// pause of the process therefore cannot apply after its client's timeout.
-    fn execute_write(&self, request: ClientRequest, received_at: Instant) -> impl Future<Output = ClientResult>;
+    fn execute_write(&self, request: ClientRequest, received_at: Instant) -> impl Future<Output = ClientResult> {
+        self.execute_until(request, received_at + REQUEST_TIMEOUT)
+    }
 
     /// Returns whether requests wait for this node, so that background work should pause.
     fn is_overloaded(&self) -> bool;

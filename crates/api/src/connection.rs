@@ -3,11 +3,13 @@
 //! A request that arrives whole costs one read and one write. Every wait for the client has a deadline, and every
 //! buffer beyond a small size counts against the memory limit that all connections share.
 
+use crate::arrival::{ArrivalClock, IdleTimes};
 use crate::chunked::{ChunkedDecoder, MAX_FRAMING_BYTES};
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::message::{MAX_BODY_BYTES, MAX_HEAD_BYTES, MAX_HEADER_COUNT, Request, ResponseBuffer};
 use crate::{Backend, Server};
-use std::future::poll_fn;
+use futures_util::future::select;
+use std::future::{pending, poll_fn};
 use std::mem::MaybeUninit;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -15,6 +17,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::sync::SetOnce;
 use tokio::time::{Instant, Sleep};
 
 /// Each of a connection's two buffers can keep this size without counting against the memory limit.
@@ -23,9 +26,6 @@ pub(crate) const UNCOUNTED_BUFFER_BYTES: usize = MAX_HEAD_BYTES;
 const INITIAL_INPUT_BYTES: usize = 4 << 10;
 /// How long input is discarded before a close. Unread input would reset the connection and lose the error response.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
-/// The kernel is asked for a request's age only if the previous one arrived longer ago than this. Otherwise the request
-/// is younger than this, whatever pause the process had.
-const MAX_UNMEASURED_AGE: Duration = Duration::from_secs(1);
 const DISCARD_STEP_BYTES: usize = 1 << 20;
 const CONTINUE_RESPONSE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 
@@ -129,48 +129,49 @@ struct Connection<'a, B, S> {
     /// Another thread shares it only while it processes a large body.
     input: Arc<Vec<u8>>,
     response: ResponseBuffer,
-    previous_received_at: Option<Instant>,
+    arrival_clock: ArrivalClock,
 }
 
 impl<B: Backend> Server<B> {
     /// Serves requests on an accepted connection until either side closes it. The caller sets `TCP_NODELAY` and limits
-    /// the number of connections. `get_input_age` returns the time since the kernel last received data on `stream`.
+    /// the number of connections. `get_idle_times` returns those of `stream`, unless the kernel does not report them.
     ///
     /// Returns the idle `stream` if [`Backend::should_release_connection`] asks for it.
     pub async fn serve_connection<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         stream: S,
-        get_input_age: impl Fn() -> Duration,
+        get_idle_times: impl Fn() -> Option<IdleTimes>,
     ) -> Option<S> {
         // A new connection sends its first request at once, so it gets the shorter timeout.
-        self.serve_requests(stream, self.config.transfer_timeout, get_input_age).await
+        self.serve_requests(stream, self.config.transfer_timeout, get_idle_times).await
     }
 
     /// Like [`Self::serve_connection`], for a `stream` that another server has released.
     pub async fn resume_connection<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         stream: S,
-        get_input_age: impl Fn() -> Duration,
+        get_idle_times: impl Fn() -> Option<IdleTimes>,
     ) -> Option<S> {
-        self.serve_requests(stream, self.config.idle_timeout, get_input_age).await
+        self.serve_requests(stream, self.config.idle_timeout, get_idle_times).await
     }
 
     async fn serve_requests<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         stream: S,
         mut idle_timeout: Duration,
-        get_input_age: impl Fn() -> Duration,
+        get_idle_times: impl Fn() -> Option<IdleTimes>,
     ) -> Option<S> {
         let timer = DeadlineTimer(Box::pin(tokio::time::sleep(self.config.transfer_timeout)));
         let input = Arc::new(Vec::with_capacity(INITIAL_INPUT_BYTES));
         let response = ResponseBuffer::default();
-        let mut connection = Connection { server: self, stream, timer, input, response, previous_received_at: None };
+        let mut connection =
+            Connection { server: self, stream, timer, input, response, arrival_clock: ArrivalClock::default() };
         let mut shutdown = pin!(self.wait_for_shutdown());
         let termination = loop {
             if !connection.wait_for_request(idle_timeout, shutdown.as_mut()).await {
                 break Termination::Close;
             }
-            if let Err(termination) = connection.serve_request(&get_input_age).await {
+            if let Err(termination) = connection.serve_request(&get_idle_times).await {
                 break termination;
             }
             if connection.input.is_empty() && self.backend.should_release_connection() {
@@ -188,15 +189,15 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
     async fn wait_for_request(&mut self, timeout: Duration, shutdown: Pin<&mut impl Future<Output = ()>>) -> bool {
         if self.input.is_empty() {
             let read = pin!(self.stream.read_buf(Arc::make_mut(&mut self.input)));
-            self.timer.run_until(Instant::now() + timeout, futures_util::future::select(read, shutdown)).await;
+            self.timer.run_until(Instant::now() + timeout, select(read, shutdown)).await;
         }
         !self.input.is_empty()
     }
 
-    async fn serve_request(&mut self, get_input_age: impl Fn() -> Duration) -> Result<(), Termination> {
+    async fn serve_request(&mut self, get_idle_times: impl Fn() -> Option<IdleTimes>) -> Result<(), Termination> {
         let server = self.server;
         let started_at = Instant::now();
-        let mut received_at = started_at;
+        let mut read_at = started_at;
         let mut input_reservation = Reservation::new(&server.config.buffered_bytes);
         let deadline = started_at + server.config.transfer_timeout;
         let mut decoded_body_bytes = None;
@@ -209,7 +210,7 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
                     let head = ChunkedHead::new(server, &request);
                     decoded_body_bytes =
                         Some(Box::pin(self.read_chunks(head, deadline, &mut input_reservation)).await?);
-                    received_at = Instant::now();
+                    read_at = Instant::now();
                     continue;
                 }
                 Some(request) if request.size_bytes <= self.input.len() => break request,
@@ -228,21 +229,26 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
             while self.input.len() < size_bytes {
                 self.read_input(size_bytes, &mut input_reservation, deadline, is_retry).await?;
             }
-            received_at = Instant::now();
+            read_at = Instant::now();
         };
         let has_resumed_recently = server.has_resumed_recently(started_at);
-        if self.previous_received_at.is_none_or(|previous| received_at > previous + MAX_UNMEASURED_AGE) {
-            received_at -= get_input_age();
-        }
-        self.previous_received_at = Some(received_at);
+        let idle_times = self.arrival_clock.needs_idle_times(read_at).then(get_idle_times).flatten();
 
         server.wait_for_large_step(request.size_bytes).await;
         if has_resumed_recently {
             // The socket's readiness may date from before the pause. Yielding lets the runtime poll it again.
             tokio::task::yield_now().await;
         }
-        let pipelined_byte = probe_stream(&mut self.stream).await?;
-        server.handle_request(&request, &mut self.response, received_at).await;
+        let mut pipelined_byte = probe_stream(&mut self.stream).await?;
+        let is_followed = pipelined_byte.is_some() || !self.input[request.size_bytes..].trim_ascii().is_empty();
+        let received_at = self.arrival_clock.date_request(read_at, idle_times, is_followed);
+        let disconnection = SetOnce::new();
+        let request = request.attach_disconnection(&disconnection);
+        select(
+            pin!(server.handle_request(&request, &mut self.response, received_at)),
+            pin!(watch_stream(&mut self.stream, &mut pipelined_byte, &disconnection)),
+        )
+        .await;
 
         let is_keep_alive = request.is_keep_alive && !server.is_shutting_down();
         let message = self.response.finish_message(is_keep_alive, request.method != "HEAD");
@@ -375,6 +381,18 @@ async fn write_message<B>(
     };
     let result = timer.run_until(Instant::now() + server.config.transfer_timeout, write).await;
     result.and_then(Result::ok).ok_or(Termination::Close)
+}
+
+/// Sets `disconnection` if the client closes the connection before it sends another byte. It never returns.
+async fn watch_stream(
+    stream: &mut (impl AsyncRead + Unpin),
+    pipelined_byte: &mut Option<u8>,
+    disconnection: &SetOnce<()>,
+) {
+    if pipelined_byte.is_none() {
+        *pipelined_byte = stream.read_u8().await.inspect_err(|_| drop(disconnection.set(()))).ok();
+    }
+    pending().await
 }
 
 /// Fails if the client has disconnected, since it may have concluded that its request was not applied. Returns the

@@ -3,6 +3,7 @@
 //! A process creates one [`ServerConfig`]. Each of its threads creates a [`Server`] around a [`Backend`], and serves
 //! accepted connections with it on a current-thread tokio runtime.
 
+mod arrival;
 mod authentication;
 mod backend;
 mod chunked;
@@ -21,6 +22,7 @@ mod sigv4;
 mod table_cache;
 mod target;
 
+pub use arrival::IdleTimes;
 pub use backend::{Backend, BackupState, OtherRequest, OtherResponse, TableStatistics};
 pub use credentials::{AccessKey, CredentialStore, Credentials, CredentialsError};
 pub use role::Role;

@@ -9,6 +9,7 @@ use crate::sdk::{Numbering, SdkProfile};
 use coppicedb_protocol::{FENCING_TRY_NUMBER, TryNumber, UNKNOWN_TRY_NUMBER};
 use httparse::{Header, Status};
 use std::{mem::MaybeUninit, sync::Arc};
+use tokio::sync::SetOnce;
 
 pub(crate) const MAX_HEAD_BYTES: usize = 16 << 10;
 pub(crate) const MAX_BODY_BYTES: usize = 16 << 20;
@@ -48,6 +49,8 @@ pub(crate) struct Request<'a> {
     pub body: &'a [u8],
     /// The buffer that the request starts, which another thread can share.
     pub input: &'a Arc<Vec<u8>>,
+    /// Is set when the client closes its connection.
+    disconnection: Option<&'a SetOnce<()>>,
 }
 
 impl<'a> Request<'a> {
@@ -88,6 +91,7 @@ impl<'a> Request<'a> {
             is_gzip: false,
             size_bytes: 0,
             body: b"",
+            disconnection: None,
         };
         let mut content_length = None;
         let mut is_chunked = false;
@@ -153,6 +157,18 @@ impl<'a> Request<'a> {
     /// Returns this request with another body.
     pub fn replace_body(&self, body: &'a Arc<Vec<u8>>) -> Self {
         Self { body, input: body, size_bytes: body.len(), ..*self }
+    }
+
+    pub fn attach_disconnection(self, disconnection: &'a SetOnce<()>) -> Self {
+        Self { disconnection: Some(disconnection), ..self }
+    }
+
+    /// Returns once the client is known to have closed its connection.
+    pub async fn wait_for_disconnection(&self) {
+        match self.disconnection {
+            Some(disconnection) => *disconnection.wait().await,
+            None => std::future::pending().await,
+        }
     }
 
     /// Returns whether this is a request of the DynamoDB protocol.

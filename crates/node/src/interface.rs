@@ -11,8 +11,7 @@ use coppicedb_router::{RouterConfig, RouterCounters};
 use coppicedb_storage::{CheckpointJob, LogJob, PrefetchJob, StorageError, StorageStatistics};
 use std::time::Duration;
 
-/// The time from the arrival of a client's request to its deadline.
-pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+pub use coppicedb_protocol::REQUEST_TIMEOUT;
 
 /// The identity and settings of a node. Any of them can change between restarts.
 #[derive(Clone, Debug)]

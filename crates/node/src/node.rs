@@ -36,6 +36,7 @@ pub(crate) enum Input {
     Peer(Received<Message>),
     Disconnect(PeerAddress),
     Request { token: u64, request: ClientRequest, deadline: MonotonicTime },
+    Withdraw { token: u64 },
     Admin { token: u64, request: Box<AdminRequest> },
 }
 
@@ -150,6 +151,12 @@ impl Node {
     /// after `deadline`. No write of it is executed after `deadline`.
     pub fn submit_request(&mut self, token: u64, request: ClientRequest, deadline: MonotonicTime) {
         self.inputs.push(Input::Request { token, request, deadline });
+    }
+
+    /// Stops sending the writes of the request with `token`. A try that is in flight can still be executed, and the
+    /// request still gets its response.
+    pub fn withdraw_request(&mut self, token: u64) {
+        self.inputs.push(Input::Withdraw { token });
     }
 
     /// Queues an admin request, whose `token` is unique among those in progress. It gets exactly one entry in
@@ -343,6 +350,7 @@ impl Node {
                 Input::Peer(Received::Payload(message)) => self.handle_message(sender, message),
                 Input::Disconnect(address) => self.handle_lost_address(&address),
                 Input::Request { token, request, deadline } => self.start_request(token, request, deadline),
+                Input::Withdraw { token } => self.router.set_withdrawn(token, true),
                 Input::Admin { token, request } => {
                     self.run_agent(|agent, now, _| agent.handle_admin_request(now, token, *request));
                 }
@@ -352,6 +360,7 @@ impl Node {
     }
 
     fn start_request(&mut self, token: u64, request: ClientRequest, deadline: MonotonicTime) {
+        self.router.set_withdrawn(token, false);
         if self.shutdown_started_at.is_some() {
             self.router.refuse_request(token, &request, "the node is shutting down");
         } else if self.map.cluster_id == 0 {

@@ -3,7 +3,10 @@
 use crate::{CallIdentity, FENCING_TRY_NUMBER, FailureCause, GroupId, SplitLimits, TableRecord, Timestamp, TryNumber};
 use coppicedb_model::{Direction, Item, Key, KeyRange, KeySchema, Projection, WriteAction, WriteFailure, WriteKind};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+/// The time from the arrival of a client's request to its deadline.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Which versions of the item a write returns.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -210,6 +210,14 @@ impl Calls {
         self.flow.release_charge(self.calls.remove(index).charge);
     }
 
+    /// Ends the deadline of a write or a prepare. Any other call of a transaction must still finish it.
+    pub fn expire_client_write(&mut self, index: usize, now: MonotonicTime) {
+        let call = &mut self.calls[index];
+        if call.request.is_client_write() {
+            call.progress.deadline = now;
+        }
+    }
+
     pub fn send_call(&mut self, context: &mut RouterContext<'_>, index: usize) {
         let call = &self.calls[index];
         if context.now >= call.progress.deadline {

@@ -41,8 +41,6 @@ pub(crate) enum WriteOutcome {
     Refused,
     /// It may have been applied, but it is not applied after a later read.
     TimedOut,
-    /// It can be applied at any time.
-    Unknown,
 }
 
 /// How an SDK identifies the tries of a call.
@@ -329,16 +327,21 @@ impl Simulation {
             WriteOutcome::Rejected(_) => "write rejected",
             WriteOutcome::Refused if try_count > 1 => "retry refused",
             WriteOutcome::Refused => "write refused",
-            WriteOutcome::TimedOut | WriteOutcome::Unknown => "write timed out",
+            WriteOutcome::TimedOut => "write timed out",
         });
         if outcome == WriteOutcome::TimedOut {
             // The server's timeout speaks for one try. A try whose gateway is gone ends at its deadline.
+            let last_deadline = tries.iter().map(|&(_, deadline)| deadline).max().unwrap_or_default();
             for (result, deadline) in tries {
                 if result.await.is_none() {
                     self.sleep_until(deadline).await;
                 }
             }
-            let outcome = if self.get_world().has_frozen_clock { WriteOutcome::Unknown } else { outcome };
+            let mut awaited_duration = Duration::ZERO;
+            while awaited_duration < self.get_world().frozen_duration {
+                awaited_duration = self.get_world().frozen_duration;
+                self.sleep_until(last_deadline + awaited_duration).await;
+            }
             return Ok((outcome, is_first_try_applied));
         }
         let final_outcome = outcome.clone();

@@ -14,8 +14,8 @@ use coppicedb_model::{
     parse_json,
 };
 use coppicedb_protocol::{
-    CallIdentity, CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, ItemWrite, ReturnedItems,
-    ScanRequest, TableRecord,
+    CallIdentity, CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, ItemWrite, REQUEST_TIMEOUT,
+    ReturnedItems, ScanRequest, TableRecord,
 };
 use futures_util::future::{join_all, select};
 use schedule::{PageResult, Schedule};
@@ -26,6 +26,10 @@ use tokio::time::{Instant, sleep_until};
 const PAGE_ITEM_COUNT: u32 = 100;
 /// The agreed time is fetched again after this long. An old one is safe, because it is earlier.
 const AGREED_TIME_LIFETIME: Duration = Duration::from_secs(1);
+/// No deletion applies later than this after the check of its table's setting began.
+const DELETION_TIMEOUT: Duration = Duration::from_secs(2);
+/// This long after time to live was disabled, no deletion applies any more, even if its node's clock runs slow.
+pub(crate) const DISABLING_DELAY: Duration = DELETION_TIMEOUT.saturating_add(Duration::from_millis(100));
 /// An older value is assumed not to be a time, as in DynamoDB.
 const MAX_AGE_SECONDS: u64 = 5 * 365 * 24 * 60 * 60;
 
@@ -105,7 +109,7 @@ impl<B: Backend> Server<B> {
         let direction = Direction::Forward;
         let max_item_count = PAGE_ITEM_COUNT;
         let request = ScanRequest { range, direction, max_item_count, max_size_bytes: MAX_PAGE_BYTES };
-        let page = read_page(&self.backend, request, 1).await?;
+        let page = read_page(&self.backend, request, 1, Instant::now() + REQUEST_TIMEOUT).await?;
         let mut deletions = Vec::new();
         if let Some(attribute) = get_expiry_attribute(table).filter(|_| !page.items.is_empty())
             && let Some(unix_seconds) = self.refresh_agreed_time(agreed_time).await
@@ -115,11 +119,12 @@ impl<B: Backend> Server<B> {
             deletions = expired_items.map(|item| build_deletion(table, item, &condition)).collect::<ApiResult<_>>()?;
         }
         let has_expired_item = !deletions.is_empty();
+        let deadline = Instant::now() + DELETION_TIMEOUT;
         if has_expired_item && self.is_setting_current(table).await? {
             // The next pass repeats a deletion that fails, so the results are not needed.
             join_all(deletions.into_iter().map(|write| {
                 let id = self.generate_unique_id();
-                self.backend.execute(ClientRequest::Write(write, CallIdentity::new(id, 1)))
+                self.backend.execute_until(ClientRequest::Write(write, CallIdentity::new(id, 1)), deadline)
             }))
             .await;
         }

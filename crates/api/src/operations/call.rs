@@ -10,7 +10,8 @@ use crate::table_cache::{Table, parse_table_name};
 use crate::{Backend, Server};
 use coppicedb_model::{Item, Key, TableId};
 use coppicedb_protocol::{
-    CallIdentity, CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, TableRecord, UNIQUE_ID_NONCE,
+    CallIdentity, CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, REQUEST_TIMEOUT, TableRecord,
+    UNIQUE_ID_NONCE,
 };
 use smallvec::SmallVec;
 use std::{cell::OnceCell, rc::Rc, sync::Arc, time::Duration};
@@ -58,6 +59,7 @@ pub(super) struct Call<'a, B> {
     pub earlier_try_check: Option<Box<ClientRequest>>,
     /// See [`CallIdentity::nonce`]. Every execution of the request has the same one.
     nonce: OnceCell<u32>,
+    read_deadline: OnceCell<Instant>,
     is_cache_bypassed: bool,
     used_tables: SmallVec<[UsedTable; 2]>,
 }
@@ -70,9 +72,15 @@ impl<'a, B: Backend> Call<'a, B> {
             received_at,
             earlier_try_check: None,
             nonce: OnceCell::new(),
+            read_deadline: OnceCell::new(),
             is_cache_bypassed: false,
             used_tables: SmallVec::new(),
         }
+    }
+
+    /// Returns the deadline of all reads of the request, which starts with the first.
+    pub fn get_read_deadline(&self) -> Instant {
+        *self.read_deadline.get_or_init(|| Instant::now() + REQUEST_TIMEOUT)
     }
 
     /// Prepares another execution that resolves names through the catalog. Returns false if this one did.

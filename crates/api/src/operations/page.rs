@@ -20,6 +20,7 @@ use coppicedb_model::{
 use coppicedb_protocol::{ClientRequest, ClientResponse, Page, ScanRequest, TryNumber};
 use serde::Deserialize;
 use std::ops::RangeInclusive;
+use tokio::time::Instant;
 
 pub(crate) const MAX_PAGE_BYTES: u32 = 1 << 20;
 const MAX_LIMIT: i64 = i32::MAX as i64;
@@ -131,11 +132,16 @@ pub(crate) fn build_hash_range(table_id: TableId, hashes: &RangeInclusive<u64>) 
 }
 
 /// Reads up to `max_item_count` items and about 1 MB. The range can be empty.
-pub(crate) async fn read_page(backend: &impl Backend, request: ScanRequest, try_number: TryNumber) -> ApiResult<Page> {
+pub(crate) async fn read_page(
+    backend: &impl Backend,
+    request: ScanRequest,
+    try_number: TryNumber,
+    deadline: Instant,
+) -> ApiResult<Page> {
     if request.range.is_empty() {
         return Ok(Page::default());
     }
-    match backend.execute(ClientRequest::Scan(request, try_number)).await? {
+    match backend.execute_until(ClientRequest::Scan(request, try_number), deadline).await? {
         ClientResponse::Page(page) => Ok(page),
         _ => Err(ApiError::from_unexpected_response()),
     }
@@ -205,7 +211,7 @@ impl<B: Backend> Call<'_, B> {
         let try_number = self.request.get_try_number();
         let read_up_to = |max_size_bytes| {
             let request = ScanRequest { range: range.clone(), direction, max_item_count, max_size_bytes };
-            read_page(&server.backend, request, try_number)
+            read_page(&server.backend, request, try_number, self.get_read_deadline())
         };
         let max_size_bytes = (max_item_count as usize).saturating_mul(MAX_ITEM_BYTES).min(MAX_PAGE_BYTES as usize);
         let read_sample = async || {

@@ -12,6 +12,11 @@ use coppicedb_model::{ExpressionNames, Item, Key, MAX_ITEM_BYTES, Projection, Ta
 use coppicedb_protocol::{ClientRequest, ClientResponse, ReadItems};
 use serde::Deserialize;
 use smallvec::{SmallVec, smallvec};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// The share of a multi-key read's deadline that its sample may take.
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase", deny_unknown_fields)]
@@ -71,8 +76,13 @@ fn write_item_member(output: &mut Vec<u8>, item: Option<&Item>, projection: Opti
 impl<B: Backend> Call<'_, B> {
     /// Returns one entry for each key, as of one point in time.
     pub async fn read_keys(&self, keys: SmallVec<[Key; 1]>) -> ApiResult<ReadItems> {
+        self.read_keys_until(keys, self.get_read_deadline()).await
+    }
+
+    async fn read_keys_until(&self, keys: SmallVec<[Key; 1]>, deadline: Instant) -> ApiResult<ReadItems> {
         let key_count = keys.len();
-        match self.server.backend.execute(ClientRequest::Read(keys, self.request.get_try_number())).await? {
+        let request = ClientRequest::Read(keys, self.request.get_try_number());
+        match self.server.backend.execute_until(request, deadline).await? {
             ClientResponse::Items(items) if items.len() == key_count => Ok(items),
             _ => Err(ApiError::from_unexpected_response()),
         }
@@ -87,7 +97,8 @@ impl<B: Backend> Call<'_, B> {
     ) -> ApiResult<T> {
         let read_sample = async || {
             // After a failure, the other keys of a batch must still be read.
-            let items = self.read_keys(smallvec![first_key]).await;
+            let deadline = self.get_read_deadline().min(Instant::now() + SAMPLE_TIMEOUT);
+            let items = self.read_keys_until(smallvec![first_key], deadline).await;
             Ok(match items.map_or(0, |items| get_item_size(items[0].as_ref())) {
                 0..=UNCOUNTED_BUFFER_BYTES => ReadSample::Small,
                 item_bytes => ReadSample::Large { size_bytes: item_bytes * key_count },

@@ -109,6 +109,9 @@ impl<B: Backend> Call<'_, B> {
         require_length("AttributeName", attribute_name, 1..=MAX_KEY_NAME_LENGTH)?;
         let change = TableChange::SetTimeToLive { attribute_name: attribute_name.clone(), is_enabled: *enabled };
         self.apply_change(name, change).await?;
+        if !enabled {
+            tokio::time::sleep(crate::expiry::DISABLING_DELAY).await;
+        }
         Ok(json!({ "TimeToLiveSpecification": input.time_to_live_specification }))
     }
 

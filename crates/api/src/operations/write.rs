@@ -12,9 +12,12 @@ use coppicedb_model::{
     ExpressionBinder, ExpressionNames, ExpressionValues, Item, WriteAction, WriteFailure, WriteKind,
 };
 use coppicedb_protocol::{
-    CallIdentity, ClientRequest, ClientResponse, ClientResult, ItemWrite, ReturnedItems, WriteReceipt, WriteRejection,
+    CallIdentity, ClientError, ClientRequest, ClientResponse, ClientResult, ItemWrite, ReturnedItems, WriteReceipt,
+    WriteRejection,
 };
+use futures_util::future::{Either, select};
 use serde::Deserialize;
+use std::pin::pin;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum ActionType {
@@ -176,10 +179,14 @@ fn create_rejection_error(rejection: WriteRejection) -> ApiError {
 }
 
 impl<B: Backend> Call<'_, B> {
-    /// Executes a write or a transaction that sends `size_bytes` of data.
+    /// Executes a write or a transaction that sends `size_bytes` of data, and withdraws it if its client disconnects.
     pub async fn execute_write(&self, size_bytes: usize, write: ClientRequest) -> ClientResult {
         let submit = async || self.server.backend.execute_write(write, self.received_at).await;
-        self.server.run_write(self.request, self.received_at, size_bytes, submit).await
+        let execution = pin!(self.server.run_write(self.request, self.received_at, size_bytes, submit));
+        match select(pin!(self.request.wait_for_disconnection()), execution).await {
+            Either::Left(_) => Err(ClientError::Unknown("the client has closed its connection".into())),
+            Either::Right((result, _)) => result,
+        }
     }
 
     pub async fn submit_write(&self, write: ItemWrite, identity: CallIdentity) -> ApiResult<WriteReceipt> {

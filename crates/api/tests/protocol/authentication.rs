@@ -208,3 +208,23 @@ fn test_retry_of_a_write_that_fails_authentication_has_an_unknown_outcome() {
         }
     });
 }
+
+/// boto3 signs no invocation id, so these are also two of its calls in one second.
+#[test]
+#[should_panic(expected = "known issue 37")]
+fn test_replay_with_another_unsigned_invocation_id_is_the_same_call() {
+    run_test(async {
+        let (fixture, _file, _) = start_server();
+        let headers = [HOST, ("x-amz-target", "DynamoDB_20120810.DeleteTable")];
+        let body = r#"{"TableName":"items"}"#;
+        let request =
+            encode_signed_body(create_signer("KEY", "secret"), "POST", "/", &headers, body, SystemTime::now());
+        for id in ["first", "second"] {
+            fixture
+                .send_request(request.replace("X-Amz-Date", &format!("amz-sdk-invocation-id: {id}\r\nX-Amz-Date")))
+                .await;
+        }
+        let ids: Vec<_> = fixture.requests.take().iter().map(|request| request.get_call().unwrap().id).collect();
+        assert_eq!(ids[0], ids[1], "known issue 37: the replay is a new call");
+    });
+}

@@ -160,14 +160,16 @@ impl Backend for MemoryBackend {
         Arc::new(self.stale_map.borrow().clone().unwrap_or_else(|| self.catalog.borrow().clone()))
     }
 
-    async fn execute_write(&self, request: ClientRequest, _received_at: tokio::time::Instant) -> ClientResult {
-        self.execute(request).await
-    }
-
-    async fn execute(&self, request: ClientRequest) -> ClientResult {
+    async fn execute_until(&self, request: ClientRequest, deadline: tokio::time::Instant) -> ClientResult {
         self.requests.borrow_mut().push(request.clone());
+        // A slow catalog request stands for a pause of the process, which no deadline ends.
+        let response_time = tokio::time::Instant::now() + self.latency.get();
+        let is_late = response_time >= deadline && !matches!(request, ClientRequest::Catalog(_));
         if !self.latency.get().is_zero() {
-            tokio::time::sleep(self.latency.get()).await;
+            tokio::time::sleep_until(if is_late { deadline } else { response_time }).await;
+        }
+        if is_late {
+            return Err(ClientError::Refused("the deadline has passed".into()));
         }
         if let Some(error) = self.interceptor.borrow_mut().as_mut().and_then(|intercept| intercept(self, &request)) {
             return Err(error);

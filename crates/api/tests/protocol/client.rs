@@ -127,7 +127,7 @@ impl Fixture {
         let server = self.0.clone();
         let (client_stream, server_stream) = tokio::io::duplex(1 << 16);
         tokio::task::spawn_local(async move {
-            server.serve_connection(server_stream, || std::time::Duration::ZERO).await;
+            server.serve_connection(server_stream, || Some(Default::default())).await;
         });
         Connection(BufReader::new(client_stream))
     }

@@ -162,7 +162,7 @@ fn test_pages_wait_for_capacity_and_slow_ones_release_it() {
             fixture.put_item(build_key("a", index), json!({ "text": { "S": "x".repeat(300_000) } })).await;
         }
         // Three pages start at once. The other four are sampled, and then run two at a time.
-        for (latency_ms, expected_ms) in [(100, 300), (3_000, 6_500)] {
+        for (latency_ms, expected_ms) in [(100, 300), (2_000, 4_500)] {
             fixture.latency.set(Duration::from_millis(latency_ms));
             let started_at = Instant::now();
             let responses = futures_util::future::join_all((0..7).map(|_| fixture.call_table("Scan", json!({})))).await;
@@ -232,7 +232,7 @@ fn test_request_of_a_disconnected_client_is_not_submitted() {
                 }
                 Server::new(MemoryBackend::default(), ServerConfig::new(None))
             };
-            server.serve_connection(stream, || Duration::ZERO).await;
+            server.serve_connection(stream, || Some(Default::default())).await;
             assert_eq!(*server.get_backend().requests.borrow(), [], "is_paused={is_paused}");
         });
     }

@@ -2,7 +2,7 @@
 
 use crate::client::{Fixture, build_key, build_table_definition, merge_objects, run_test};
 use coppicedb_model::Item;
-use coppicedb_protocol::ClientRequest;
+use coppicedb_protocol::{CatalogRequest, ClientRequest};
 use serde_json::{Value, json};
 use std::time::{Duration, SystemTime};
 use tokio::time::timeout;
@@ -141,4 +141,31 @@ fn test_empty_tables_do_not_slow_deletions() {
         }
         assert_eq!(run_expiry(&fixture, Duration::from_millis(2_999)).await, 500);
     });
+}
+
+#[test]
+fn test_no_item_is_deleted_after_disabling_has_returned() {
+    for deletion_latency in [1_500, 4_000].map(Duration::from_millis) {
+        run_test(async {
+            let fixture = start_with_expired_items(10).await;
+            // Only the deletions are slow, which follow the check of the setting.
+            fixture.set_interceptor(move |backend, request| {
+                if matches!(request, ClientRequest::Catalog(CatalogRequest::Describe { .. })) {
+                    backend.latency.set(deletion_latency);
+                }
+                None
+            });
+            let disable = async {
+                while fixture.latency.get().is_zero() {
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+                fixture.latency.set(Duration::ZERO);
+                set_time_to_live(&fixture, false).await;
+                fixture.items.borrow().len()
+            };
+            let (final_count, count_after_disabling) =
+                tokio::join!(run_expiry(&fixture, Duration::from_secs(60)), disable);
+            assert_eq!(final_count, count_after_disabling, "deletion_latency={deletion_latency:?}");
+        });
+    }
 }

@@ -5,6 +5,7 @@ mod backend;
 mod batches;
 mod client;
 mod connection;
+mod deadlines;
 mod encodings;
 mod expiry;
 mod fuzz;

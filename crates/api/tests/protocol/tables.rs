@@ -110,6 +110,7 @@ fn test_catalog_is_needed_only_for_a_table_missing_from_the_map() {
         let input = json!({ "TableName": "guilds", "Item": build_key("a", 1) });
         fixture.latency.set(Duration::from_secs(6));
         fixture.call_operation("PutItem", input.clone()).await.assert_error("ThrottlingException", "timeout=5s");
+        fixture.latency.take();
         assert!(fixture.items.borrow().is_empty());
 
         fixture.set_interceptor(|_, request| {

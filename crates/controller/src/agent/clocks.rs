@@ -2,23 +2,69 @@
 //!
 //! Invariant: the result is no later than the readings of two machines, unless the cluster has only one. The nodes of a
 //! machine share its clock, so they count once. Gateway-only nodes expire nothing, and their clocks are not read.
+//! A clock that has stepped forward is read as if it had not, until the step has lasted for a day.
 
 use super::Agent;
 use super::tasks::Target;
 use crate::messages::{Answer, Query};
 use crate::{AdminError, AgreedTime};
-use coppicedb_protocol::NodeState;
+use coppicedb_protocol::{MonotonicTime, NodeState};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// The median of three clocks is right although one is ahead or behind.
 const OTHER_MACHINE_COUNT: usize = 2;
+
+/// Two clocks that are ahead look like one that is behind, so the result is at most this far ahead of every reading.
+const MAX_LEAD_SECONDS: u64 = 600;
+/// A larger change of the wall clock against the monotonic clock is a step.
+const MAX_SLEW_SECONDS: u64 = 5;
+/// How long a step must last before it is believed.
+const STEP_CONFIRMATION_DELAY: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// Checks the readings of this machine's wall clock against the monotonic clock.
+pub(super) struct StepFilter {
+    /// A reading that is believed, and its time.
+    reference: (u64, MonotonicTime),
+    stepped_at: Option<MonotonicTime>,
+}
+
+impl StepFilter {
+    pub(super) fn new(unix_seconds: u64, now: MonotonicTime) -> Self {
+        Self { reference: (unix_seconds, now), stepped_at: None }
+    }
+
+    /// Returns `unix_seconds` without any step forward that is not yet believed.
+    fn filter_reading(&mut self, unix_seconds: u64, now: MonotonicTime) -> u64 {
+        let expected_seconds = self.reference.0 + (now - self.reference.1).as_secs();
+        if unix_seconds.abs_diff(expected_seconds) <= MAX_SLEW_SECONDS {
+            self.stepped_at = None;
+            return unix_seconds;
+        }
+        if self.stepped_at.is_none() && unix_seconds > expected_seconds {
+            tracing::warn!(
+                step_seconds = unix_seconds - expected_seconds,
+                "the wall clock has stepped forward; time to live ignores the step for a day, or until a restart"
+            );
+        }
+        if now - *self.stepped_at.get_or_insert(now) < STEP_CONFIRMATION_DELAY {
+            return unix_seconds.min(expected_seconds);
+        }
+        *self = Self::new(unix_seconds, now);
+        unix_seconds
+    }
+}
 
 /// Unix seconds by machine.
 pub(super) type ClockReadings = BTreeMap<String, u64>;
 
 impl Agent {
-    pub(super) fn read_clock(&self) -> Answer {
-        Answer::Clock { machine: self.config.node.machine.clone(), unix_seconds: (self.config.read_unix_seconds)() }
+    fn read_filtered_seconds(&mut self, now: MonotonicTime) -> u64 {
+        self.step_filter.filter_reading((self.config.read_unix_seconds)(), now)
+    }
+
+    pub(super) fn read_clock(&mut self, now: MonotonicTime) -> Answer {
+        Answer::Clock { machine: self.config.node.machine.clone(), unix_seconds: self.read_filtered_seconds(now) }
     }
 
     /// Prefers this node's successors, to which its pings keep connections open.
@@ -30,16 +76,50 @@ impl Agent {
         others.take(OTHER_MACHINE_COUNT).map(|node| Target::Node(node.peer_address.clone(), Query::ReadClock)).collect()
     }
 
-    pub(super) fn agree_on_time(&self, mut readings: ClockReadings) -> Result<AgreedTime, AdminError> {
+    pub(super) fn agree_on_time(
+        &mut self,
+        now: MonotonicTime,
+        mut readings: ClockReadings,
+    ) -> Result<AgreedTime, AdminError> {
+        let own_seconds = self.read_filtered_seconds(now);
         let own_machine = &self.config.node.machine;
-        readings.insert(own_machine.clone(), (self.config.read_unix_seconds)());
+        readings.insert(own_machine.clone(), own_seconds);
         let mut nodes = self.get_map().nodes.values().filter(|node| !node.is_gateway_only);
         let has_other_machine = nodes.any(|node| node.state != NodeState::Removed && node.machine != *own_machine);
         let mut times: Vec<u64> = readings.into_values().collect();
         times.sort_unstable();
         match times.iter().nth_back(usize::from(has_other_machine)) {
-            Some(&unix_seconds) => Ok(AgreedTime { unix_seconds }),
+            Some(&unix_seconds) => Ok(AgreedTime { unix_seconds: unix_seconds.min(times[0] + MAX_LEAD_SECONDS) }),
             None => Err(AdminError::Unavailable(format!("no machine but {own_machine} gave the time of its clock"))),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_step_forward_is_believed_only_after_it_has_lasted_for_a_day() {
+        const DAY: u64 = 86_400;
+        let mut filter = StepFilter::new(10 * DAY, MonotonicTime::default());
+        // The elapsed seconds, and the offsets of the reading and of the result from the true time.
+        for (elapsed, offset, expected_offset) in [
+            (10, 900, 0),
+            (20, -900, -900),
+            (30, 2, 2),
+            (DAY + 20, 900, 0),
+            (2 * DAY + 19, 900, 0),
+            (2 * DAY + 20, 900, 900),
+            (2 * DAY + 30, 900, 900),
+        ] {
+            let now = MonotonicTime::default() + Duration::from_secs(elapsed);
+            let add_offset = |offset| (10 * DAY + elapsed).saturating_add_signed(offset);
+            assert_eq!(
+                filter.filter_reading(add_offset(offset), now),
+                add_offset(expected_offset),
+                "elapsed={elapsed}"
+            );
         }
     }
 }

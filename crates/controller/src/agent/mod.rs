@@ -38,6 +38,7 @@ pub struct Agent {
     conflicting_clusters: split_brain::ConflictingClusters,
     zone_count: usize,
     tasks: tasks::Tasks,
+    step_filter: clocks::StepFilter,
     /// Messages that the node sent to itself.
     loopback: Vec<Envelope>,
     outputs: Vec<AgentOutput>,
@@ -63,6 +64,7 @@ impl Agent {
             // An answer to the previous process must not match a call of this one.
             last_call_id: rng.u64(..1 << 40),
             stale_restore_guard: StaleRestoreGuard::new(seed, has_stored_map, &config.join_addresses),
+            step_filter: clocks::StepFilter::new((config.read_unix_seconds)(), now),
             config,
             rng,
             copy: stored.unwrap_or_default(),
@@ -221,7 +223,7 @@ impl Agent {
                         self.outputs.extend(groups.map(|group| AgentOutput::StartChecksum(group.id)));
                         Some(self.describe_node(node))
                     }
-                    Query::ReadClock => Some(self.read_clock()),
+                    Query::ReadClock => Some(self.read_clock(now)),
                     Query::Remove(node_ids) => {
                         self.remove_nodes(now, node_ids, address.clone(), call_id);
                         None

@@ -316,7 +316,7 @@ impl Agent {
                     None => Step::Wait(Operation::AwaitChecksums(run), now),
                 })
             }
-            Operation::ReadClocks(readings) => Ok(Step::Done(AdminResponse::Time(self.agree_on_time(readings)?))),
+            Operation::ReadClocks(readings) => Ok(Step::Done(AdminResponse::Time(self.agree_on_time(now, readings)?))),
             Operation::AwaitChecksums(mut run) => {
                 let query = Query::StartChecksums(std::mem::take(&mut run.due_groups));
                 self.query_members(Operation::CompareChecksums(run, Descriptions::new()), query)

@@ -3,6 +3,7 @@
 mod addresses;
 mod admin;
 mod catalog;
+mod clocks;
 mod failure_domains;
 mod harness;
 mod init;

@@ -6,7 +6,7 @@ use super::balancer::{BALANCE_INTERVAL, Balancer};
 use super::shared::SharedState;
 use super::unauthenticated::{MAX_CONNECTION_BYTES, Ticket, UnauthenticatedConnections, serve_until_eviction};
 use crate::process::get_open_file_limit;
-use coppicedb_api::{Server, ServerConfig};
+use coppicedb_api::{IdleTimes, Server, ServerConfig};
 use coppicedb_protocol::NodeId;
 use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::sync::{Arc, atomic::Ordering};
@@ -111,26 +111,26 @@ async fn serve_stream(
     stream: ClientStream,
     tls_acceptor: Option<TlsAcceptor>,
 ) -> io::Result<Option<ClientStream>> {
-    let track_input_age = |descriptor| move || get_time_since_last_data(descriptor);
+    let track_idle_times = |descriptor| move || read_idle_times(descriptor);
     // The futures are boxed, so that a connection's task holds only one of them.
     Ok(match stream {
         ClientStream::Accepted(socket) => {
             socket.set_nodelay(true)?;
-            let get_input_age = track_input_age(socket.as_raw_fd());
+            let get_idle_times = track_idle_times(socket.as_raw_fd());
             let socket = TcpStream::from_std(socket)?;
             let Some(acceptor) = tls_acceptor else {
-                return Ok(Box::pin(server.serve_connection(socket, get_input_age)).await.map(ClientStream::Plain));
+                return Ok(Box::pin(server.serve_connection(socket, get_idle_times)).await.map(ClientStream::Plain));
             };
             let stream = Box::pin(tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket))).await??;
-            Box::pin(server.serve_connection(Box::new(stream), get_input_age)).await.map(ClientStream::Tls)
+            Box::pin(server.serve_connection(Box::new(stream), get_idle_times)).await.map(ClientStream::Tls)
         }
         ClientStream::Plain(mut socket) => {
-            let get_input_age = track_input_age(adopt_socket(&mut socket)?);
-            Box::pin(server.resume_connection(socket, get_input_age)).await.map(ClientStream::Plain)
+            let get_idle_times = track_idle_times(adopt_socket(&mut socket)?);
+            Box::pin(server.resume_connection(socket, get_idle_times)).await.map(ClientStream::Plain)
         }
         ClientStream::Tls(mut stream) => {
-            let get_input_age = track_input_age(adopt_socket(stream.get_mut().0)?);
-            Box::pin(server.resume_connection(stream, get_input_age)).await.map(ClientStream::Tls)
+            let get_idle_times = track_idle_times(adopt_socket(stream.get_mut().0)?);
+            Box::pin(server.resume_connection(stream, get_idle_times)).await.map(ClientStream::Tls)
         }
     })
 }
@@ -141,16 +141,19 @@ fn adopt_socket(socket: &mut TcpStream) -> io::Result<RawFd> {
     Ok(socket.as_raw_fd())
 }
 
-/// Returns how long ago the kernel received data on a TCP socket, or zero if it does not report that.
-fn get_time_since_last_data(socket: RawFd) -> Duration {
+/// Returns the idle times of a TCP socket, or `None` if the kernel does not report them.
+fn read_idle_times(socket: RawFd) -> Option<IdleTimes> {
     let mut size_bytes = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: `tcp_info` consists of integers, so zeros are valid, and the kernel writes at most `size_bytes` into it.
-    let information = unsafe {
+    let (status, information) = unsafe {
         let mut information: libc::tcp_info = std::mem::zeroed();
-        libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut information).cast(), &mut size_bytes);
-        information
+        let pointer = (&raw mut information).cast();
+        (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &mut size_bytes), information)
     };
-    Duration::from_millis(information.tcpi_last_data_recv.into())
+    (status == 0).then(|| IdleTimes {
+        since_receive: Duration::from_millis(information.tcpi_last_data_recv.into()),
+        since_send: Duration::from_millis(information.tcpi_last_data_sent.into()),
+    })
 }
 
 /// Hands accepted connections to the API threads.

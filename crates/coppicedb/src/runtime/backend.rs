@@ -6,7 +6,6 @@ use super::shared::{ApiThreadState, CoreInput, RequestToken, ShardState, SharedS
 use coppicedb_api::{Backend, BackupState, Operation, OtherRequest, OtherResponse, TableStatistics};
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_model::TableId;
-use coppicedb_node::REQUEST_TIMEOUT;
 use coppicedb_protocol::{ClientError, ClientRequest, ClientResult, ClusterMap, MonotonicTime, NodeId};
 use slab::Slab;
 use std::cell::{Cell, RefCell};
@@ -81,18 +80,31 @@ impl NodeBackend {
         .await
     }
 
-    fn submit_request(&self, request: ClientRequest, started_at: MonotonicTime) -> impl Future<Output = ClientResult> {
-        let (sender, receiver) = oneshot::channel();
-        let token = RequestToken::new(self.thread_index, self.replies.borrow_mut().insert(sender));
+    fn send_input(&self, input: CoreInput) {
         let mut requests = self.unsent_requests.borrow_mut();
-        requests.push(CoreInput::Request { token, request, deadline: started_at + REQUEST_TIMEOUT });
+        requests.push(input);
         // On the shard's thread, the core loop is itself queued behind the connections that are ready.
         if self.thread_index == 0 || requests.len() >= MAX_BATCH_REQUEST_COUNT {
             self.get_shard().get_inputs().send_batch(&mut requests);
         } else if let Some(waker) = self.exchange_waker.take() {
             waker.wake();
         }
-        async { receiver.await.unwrap_or(Err(ClientError::Unknown("the node is stopping".into()))) }
+    }
+}
+
+/// Withdraws its request if it is dropped before the response.
+struct PendingReply<'a> {
+    backend: &'a NodeBackend,
+    token: RequestToken,
+    receiver: oneshot::Receiver<ClientResult>,
+}
+
+impl Drop for PendingReply<'_> {
+    fn drop(&mut self) {
+        // After the response, the token can belong to another request.
+        if matches!(self.receiver.try_recv(), Err(oneshot::error::TryRecvError::Empty)) {
+            self.backend.send_input(CoreInput::Withdraw(self.token));
+        }
     }
 }
 
@@ -105,13 +117,16 @@ impl Backend for NodeBackend {
         self.get_shard().get_map()
     }
 
-    fn execute(&self, request: ClientRequest) -> impl Future<Output = ClientResult> {
-        self.submit_request(request, self.shared.read_clock())
-    }
-
-    fn execute_write(&self, request: ClientRequest, received_at: Instant) -> impl Future<Output = ClientResult> {
-        let time_since_start = received_at.into_std().saturating_duration_since(self.shared.get_start_time());
-        self.submit_request(request, MonotonicTime::default() + time_since_start)
+    fn execute_until(&self, request: ClientRequest, deadline: Instant) -> impl Future<Output = ClientResult> {
+        let time_since_start = deadline.into_std().saturating_duration_since(self.shared.get_start_time());
+        let (sender, receiver) = oneshot::channel();
+        let token = RequestToken::new(self.thread_index, self.replies.borrow_mut().insert(sender));
+        self.send_input(CoreInput::Request { token, request, deadline: MonotonicTime::default() + time_since_start });
+        let reply = PendingReply { backend: self, token, receiver };
+        async move {
+            let mut reply = reply;
+            (&mut reply.receiver).await.unwrap_or(Err(ClientError::Unknown("the node is stopping".into())))
+        }
     }
 
     fn is_overloaded(&self) -> bool {

@@ -121,6 +121,7 @@ impl CoreLoop {
         let node = self.shard.get_node_mut();
         match input {
             CoreInput::Request { token, request, deadline } => node.submit_request(token.0, request, deadline),
+            CoreInput::Withdraw(token) => node.withdraw_request(token.0),
             CoreInput::Shard(message) => self.shard.handle_message(message),
             CoreInput::Admin(request, reply) => {
                 node.submit_admin_request(self.admin_replies.insert(reply) as u64, *request);

@@ -37,6 +37,8 @@ pub enum CoreInput {
         request: ClientRequest,
         deadline: MonotonicTime,
     },
+    /// The client of a request no longer waits for it.
+    Withdraw(RequestToken),
     Shard(ShardMessage),
     Admin(Box<AdminRequest>, oneshot::Sender<AdminResult>),
     Metrics(oneshot::Sender<MetricsWriter>),

@@ -153,6 +153,17 @@ fn test_renewed_retry_never_applies_to_a_table_that_was_created_again() {
     }
 }
 
+/// A first try looks only for the calls that a retry executed on the old table.
+#[test]
+#[should_panic(expected = "known issue 1:")]
+fn test_copy_of_a_first_try_does_not_apply_to_a_table_that_was_created_again() {
+    let mut cluster = Cluster::bootstrap_cluster(1, 441, |_, _| {});
+    let table = write_and_recreate_table(&mut cluster);
+    let kind = CallKind::PlainWrite;
+    send_try(&mut cluster, kind, create_increment(&table, kind), 1).ok();
+    assert_eq!(read_counter(&mut cluster, &table, kind), None, "known issue 1: the copy applied to the new table");
+}
+
 #[test]
 #[should_panic(expected = "known issue 127")]
 fn test_retry_after_the_lifetime_of_its_record_applies_once() {
@@ -180,6 +191,26 @@ fn test_unnumbered_try_reports_a_cancellation_only_after_fencing_the_other_tries
         let delayed_result = send_try(&mut cluster, kind, write, UNKNOWN_TRY_NUMBER);
         assert_eq!(delayed_result, result);
         assert_eq!(read_counter(&mut cluster, &table, kind), None);
+    }
+}
+
+#[test]
+fn test_withdrawn_write_is_not_sent_again() {
+    for kind in CALL_KINDS {
+        let mut cluster = Cluster::bootstrap_cluster(3, 440, |_, _| {});
+        let table = Table::create_table(&mut cluster);
+        cluster.isolate_node(0);
+        cluster.advance_time(Duration::from_millis(1_500));
+        let request = create_request(&mut cluster, kind, create_increment(&table, kind), 1);
+        let token = cluster.submit_request(0, request);
+        cluster.advance_time(Duration::from_millis(100));
+        cluster.get_node(0).withdraw_request(token);
+        cluster.advance_time(Duration::from_millis(1));
+        // The tries that were in flight are lost.
+        cluster.queued_frames.clear();
+        cluster.heal_network();
+        assert!(cluster.wait_for_response(token).is_err(), "kind={kind:?}");
+        assert_eq!(read_counter(&mut cluster, &table, kind), None, "kind={kind:?}");
     }
 }
 

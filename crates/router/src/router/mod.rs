@@ -19,7 +19,7 @@ use coppicedb_protocol::{
     AttemptId, ClientError, ClientResult, ClusterMap, FailureCause, GroupId, GroupRequest, GroupResult, Keys,
     MonotonicTime, NodeId, Route,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use slab::Slab;
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -57,6 +57,8 @@ pub struct Router {
     attempt_checks: AttemptChecks,
     /// The nodes that await a commit which [`Self::run_calls`] is about to send.
     pending_flushes: Vec<NodeId>,
+    /// The requests whose clients no longer wait. A token stays until it is used again.
+    withdrawn_tokens: FxHashSet<u64>,
     counters: RouterCounters,
     output: RouterOutput,
 }
@@ -76,6 +78,7 @@ impl Router {
             coordinators: FxHashMap::default(),
             attempt_checks: AttemptChecks::default(),
             pending_flushes: Vec::new(),
+            withdrawn_tokens: FxHashSet::default(),
             counters: RouterCounters::default(),
             output: RouterOutput::default(),
         }
@@ -89,6 +92,15 @@ impl Router {
             *self.counters.refusal_counts.entry(overload.limit).or_default() += 1;
         }
         self.output.responses.push((token, result));
+    }
+
+    /// Sets whether the writes and prepares of the request with `token` fail instead of being sent.
+    pub fn set_withdrawn(&mut self, token: u64, is_withdrawn: bool) {
+        if is_withdrawn {
+            self.withdrawn_tokens.insert(token);
+        } else {
+            self.withdrawn_tokens.remove(&token);
+        }
     }
 
     /// Sends the idempotent `request` to the leader of `group_id`, retrying until `deadline`. It is never shed, and

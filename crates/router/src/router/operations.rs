@@ -144,11 +144,24 @@ impl Router {
                 {
                     self.calls.remove_call(call_index);
                 }
-                Some((call_index, _)) => self.calls.send_call(context, call_index),
+                Some((call_index, owner)) => {
+                    if self.is_withdrawn(owner) {
+                        self.calls.expire_client_write(call_index, context.now);
+                    }
+                    self.calls.send_call(context, call_index);
+                }
                 None => break,
             }
         }
         self.pending_flushes.drain(..).for_each(|node_id| context.transport.flush_messages(node_id));
+    }
+
+    fn is_withdrawn(&self, owner: Owner) -> bool {
+        match owner {
+            Owner::Client { token } => self.withdrawn_tokens.contains(&token),
+            Owner::Operation { index, .. } => self.withdrawn_tokens.contains(&self.slots[index].token),
+            Owner::External { .. } | Owner::Detached => false,
+        }
     }
 
     fn deliver_completion(&mut self, context: &mut RouterContext<'_>, completion: Completion) {

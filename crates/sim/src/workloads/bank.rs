@@ -163,7 +163,7 @@ impl Bank {
                 Status::NotApplied
             }
             WriteOutcome::Refused => Status::NotApplied,
-            WriteOutcome::TimedOut | WriteOutcome::Unknown => Status::Unknown,
+            WriteOutcome::TimedOut => Status::Unknown,
         };
         branch.entries[index].status = status;
         Ok(())

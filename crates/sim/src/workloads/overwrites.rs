@@ -81,7 +81,7 @@ impl Overwrites {
                 overwrite.item_indexes.iter().for_each(|&index| self.raise_min_revision(index, Some(revision)));
             }
             WriteOutcome::Rejected(_) | WriteOutcome::Refused => overwrite.is_refused = true,
-            WriteOutcome::TimedOut | WriteOutcome::Unknown => {}
+            WriteOutcome::TimedOut => {}
         }
         Ok(())
     }

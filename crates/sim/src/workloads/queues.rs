@@ -18,8 +18,6 @@ enum Presence {
     Certain,
     /// A write timed out, and the next scan decides.
     Undecided,
-    /// A write can be applied at any time.
-    Unfenced,
 }
 
 #[derive(Debug, Default)]
@@ -80,7 +78,6 @@ impl Queues {
             WriteOutcome::Rejected(_) => bail!("queues: an unconditional write got outcome={outcome:?}"),
             WriteOutcome::Refused => None,
             WriteOutcome::TimedOut => queue.entries.insert(index, Presence::Undecided),
-            WriteOutcome::Unknown => queue.entries.insert(index, Presence::Unfenced),
         };
         Ok(matches!(outcome, WriteOutcome::Applied { .. }).then_some(()))
     }

@@ -53,7 +53,7 @@ impl Receipts {
         let transfer = Action::Transfer { source, destination: (source + rng.u64(1..ACCOUNT_COUNT)) % ACCOUNT_COUNT };
         let action = [transfer, transfer, Action::PutHotItem, Action::PlainPut][rng.usize(..4)];
         let index = self.writes.borrow().len();
-        self.writes.borrow_mut().push((action, WriteOutcome::Unknown));
+        self.writes.borrow_mut().push((action, WriteOutcome::TimedOut));
 
         let receipt = build_receipt_address(self.table_id, index).build_put(index as i64, 0, None);
         let build_deposit = |account, amount| {
@@ -93,7 +93,7 @@ impl Receipts {
             let is_expected = match *outcome {
                 WriteOutcome::Applied { timestamp, .. } => timestamp <= cut,
                 WriteOutcome::Rejected(_) | WriteOutcome::Refused => false,
-                WriteOutcome::TimedOut | WriteOutcome::Unknown => is_restored,
+                WriteOutcome::TimedOut => is_restored,
             };
             ensure!(
                 is_restored == is_expected,

@@ -188,7 +188,6 @@ impl Registers {
             }
             WriteOutcome::Refused => Outcome::Refused,
             WriteOutcome::TimedOut => Outcome::TimedOut,
-            WriteOutcome::Unknown => Outcome::Unknown,
         })
     }
 

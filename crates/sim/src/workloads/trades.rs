@@ -23,8 +23,6 @@ struct Good {
     last_revision: i64,
     /// What the next read may show.
     possible_locations: Vec<Location>,
-    /// The results of trades that can still be applied after a read.
-    unfenced_locations: Vec<Location>,
 }
 
 pub(super) struct Trades {
@@ -40,8 +38,7 @@ impl Trades {
 
     pub async fn run_traffic(&self) -> Result<()> {
         let traders = (0..self.simulation.fork_rng().u64(1..=6)).map(async |id| {
-            let mut good =
-                Good { id, last_revision: 0, possible_locations: vec![None], unfenced_locations: Vec::new() };
+            let mut good = Good { id, last_revision: 0, possible_locations: vec![None] };
             while self.simulation.is_fault_phase() {
                 self.trade_good(&mut good).await?;
                 self.simulation.sleep_randomly(0.1..1e3).await;
@@ -59,10 +56,9 @@ impl Trades {
             (0..).zip(&items).filter_map(|(owner, item)| Some((owner, get_number(item.as_ref()?, "revision")?)));
         let copies: Vec<_> = copies.collect();
         let location = copies.first().copied();
-        let is_possible = good.possible_locations.contains(&location) || good.unfenced_locations.contains(&location);
+        let is_possible = good.possible_locations.contains(&location);
         ensure!(copies.len() <= 1 && is_possible, "trades: a read shows copies={copies:?} of good={good:?}");
         good.possible_locations = vec![location];
-        good.unfenced_locations.retain(|&unfenced| unfenced != location);
         Ok(Some(location))
     }
 
@@ -89,12 +85,9 @@ impl Trades {
                 good.possible_locations = vec![new_location];
                 return Ok(Some(()));
             }
-            WriteOutcome::Rejected(_) if good.unfenced_locations.is_empty() => {
-                bail!("trades: a true condition failed for good={good:?}")
-            }
-            WriteOutcome::Rejected(_) | WriteOutcome::Refused => {}
+            WriteOutcome::Rejected(_) => bail!("trades: a true condition failed for good={good:?}"),
+            WriteOutcome::Refused => {}
             WriteOutcome::TimedOut => good.possible_locations.push(new_location),
-            WriteOutcome::Unknown => good.unfenced_locations.push(new_location),
         }
         Ok(None)
     }

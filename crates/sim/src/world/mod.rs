@@ -55,8 +55,8 @@ pub(crate) struct World {
     pub machines: Vec<Machine>,
     pub network: Network,
     pub fault_phase_end: Duration,
-    /// A timeout promises nothing once a monotonic clock has stood still.
-    pub has_frozen_clock: bool,
+    /// The total time for which monotonic clocks have stood still. No deadline passes later than that.
+    pub frozen_duration: Duration,
     /// The ids of the data directories that no longer exist.
     pub lost_node_ids: BTreeSet<NodeId>,
     /// The run ends when this count reaches zero.
@@ -82,7 +82,7 @@ impl World {
             machines: Vec::new(),
             network: Network::new(profile.machine_count.max(MAX_MACHINE_COUNT) + profile.gateway_only_count),
             fault_phase_end: Duration::MAX,
-            has_frozen_clock: false,
+            frozen_duration: Duration::ZERO,
             lost_node_ids: BTreeSet::new(),
             running_check_count: 0,
             profile,

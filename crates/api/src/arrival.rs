@@ -1,0 +1,50 @@
+//! Dates the requests of one connection, so that a write's deadline starts when it reached this machine.
+//!
+//! Invariant: a request is dated at most [`MAX_UNMEASURED_AGE`] after the kernel received its last byte, whatever pause
+//! the process had and whatever the client has sent since.
+
+use coppicedb_protocol::REQUEST_TIMEOUT;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// The kernel is asked for a request's age only if it can be older than this.
+const MAX_UNMEASURED_AGE: Duration = Duration::from_secs(1);
+
+/// How long ago the kernel last moved data on a connection. Both start when the connection is established.
+#[derive(Clone, Copy, Debug, Default)]
+#[allow(missing_docs)]
+pub struct IdleTimes {
+    pub since_receive: Duration,
+    pub since_send: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct ArrivalClock {
+    /// No unanswered request arrived before this.
+    earliest_arrival: Option<Instant>,
+}
+
+impl ArrivalClock {
+    /// Returns whether [`Self::date_request`] needs the idle times for a request that was read at `read_at`.
+    pub fn needs_idle_times(&self, read_at: Instant) -> bool {
+        self.earliest_arrival.is_none_or(|earliest| read_at > earliest + MAX_UNMEASURED_AGE)
+    }
+
+    /// Returns the time of arrival of the next request. `is_followed` tells whether more input had arrived when
+    /// `idle_times` were measured, so that they do not describe this request.
+    pub fn date_request(&mut self, read_at: Instant, idle_times: Option<IdleTimes>, is_followed: bool) -> Instant {
+        let arrived_at = match (idle_times, self.earliest_arrival) {
+            _ if !self.needs_idle_times(read_at) => read_at,
+            (Some(times), _) if !is_followed => read_at - times.since_receive,
+            (_, Some(earliest_arrival)) => earliest_arrival,
+            (Some(times), None) => read_at - times.since_send.max(times.since_receive),
+            (None, None) => read_at - REQUEST_TIMEOUT,
+        };
+        self.earliest_arrival = match (is_followed, idle_times) {
+            (true, _) => self.earliest_arrival.or(Some(arrived_at)),
+            (false, Some(_)) => Some(arrived_at),
+            (false, None) => Some(read_at),
+        };
+        arrived_at
+    }
+}

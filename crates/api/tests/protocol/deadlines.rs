@@ -1,0 +1,121 @@
+//! When the deadline of a request starts and ends, and the withdrawal of a write.
+
+use crate::client::{Connection, Fixture, TABLE, build_key, encode_request, run_test};
+use coppicedb_api::IdleTimes;
+use coppicedb_protocol::REQUEST_TIMEOUT;
+use serde_json::json;
+use std::time::Duration;
+use tokio::io::BufReader;
+use tokio::time::{Instant, sleep};
+
+fn encode_put() -> Vec<u8> {
+    encode_request("PutItem", "", json!({ "TableName": TABLE, "Item": build_key("a", 1) }).to_string())
+}
+
+fn encode_get() -> Vec<u8> {
+    encode_request("GetItem", "", json!({ "TableName": TABLE, "Key": build_key("a", 1) }).to_string())
+}
+
+fn open_connection(fixture: &Fixture, idle_times: Option<IdleTimes>) -> Connection {
+    let server = fixture.0.clone();
+    let (client_stream, server_stream) = tokio::io::duplex(1 << 16);
+    tokio::task::spawn_local(async move { drop(server.serve_connection(server_stream, || idle_times).await) });
+    Connection(BufReader::new(client_stream))
+}
+
+async fn read_statuses<const N: usize>(connection: &mut Connection) -> [u16; N] {
+    let mut statuses = [0; N];
+    for status in &mut statuses {
+        *status = connection.read_response().await.unwrap().status;
+    }
+    statuses
+}
+
+#[test]
+fn test_pipelined_write_is_not_dated_by_the_input_that_follows_it() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        fixture.latency.set(Duration::from_secs(4));
+        let mut connection = fixture.open_connection();
+        connection.send_bytes([encode_get(), encode_get(), encode_put()].concat()).await;
+        sleep(Duration::from_secs(7)).await;
+        connection.send_bytes(encode_get()).await;
+        assert_eq!(read_statuses(&mut connection).await, [200, 200, 400, 200]);
+        assert!(fixture.items.borrow().is_empty());
+
+        fixture.latency.set(Duration::ZERO);
+        connection.send_bytes(encode_put()).await;
+        assert_eq!(read_statuses(&mut connection).await, [200]);
+        connection.send_bytes(encode_put().repeat(2)).await;
+        assert_eq!(read_statuses(&mut connection).await, [200, 200]);
+    });
+}
+
+#[test]
+fn test_first_write_that_is_followed_is_as_old_as_its_connection() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let idle_times = IdleTimes { since_receive: Duration::ZERO, since_send: Duration::from_secs(7) };
+        let mut connection = open_connection(&fixture, Some(idle_times));
+        connection.send_bytes(encode_put().repeat(2)).await;
+        assert_eq!(read_statuses(&mut connection).await, [400, 200]);
+    });
+}
+
+#[test]
+fn test_write_of_unknown_age_is_refused_and_its_retry_applies() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let mut connection = open_connection(&fixture, None);
+        for expected_status in [400, 200] {
+            connection.send_bytes(encode_put()).await;
+            assert_eq!(read_statuses(&mut connection).await, [expected_status]);
+        }
+    });
+}
+
+#[test]
+fn test_write_is_withdrawn_when_its_client_disconnects() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        fixture.latency.set(Duration::from_secs(2));
+        let mut connection = fixture.open_connection();
+        connection.send_bytes(encode_put()).await;
+        sleep(Duration::from_secs(1)).await;
+        drop(connection);
+        sleep(REQUEST_TIMEOUT).await;
+        assert_eq!((fixture.requests.borrow().len(), fixture.items.borrow().len()), (1, 0));
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue 3")]
+fn test_write_that_a_proxy_delays_does_not_apply_after_a_read_missed_it() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let mut proxy_connection = fixture.open_connection();
+        sleep(2 * REQUEST_TIMEOUT).await;
+        let first_item = fixture.get_item(build_key("a", 1)).await;
+        proxy_connection.send_bytes(encode_put()).await;
+        proxy_connection.read_response().await.unwrap();
+        assert_eq!(fixture.get_item(build_key("a", 1)).await, first_item, "known issue 3: the write applied late");
+    });
+}
+
+#[test]
+fn test_multi_key_read_has_one_deadline_for_its_sample_and_its_keys() {
+    let keys: Vec<_> = (0..100).map(|index| build_key("a", index)).collect();
+    let gets: Vec<_> = keys.iter().map(|key| json!({ "Get": { "TableName": TABLE, "Key": key } })).collect();
+    for (operation, input) in [
+        ("BatchGetItem", json!({ "RequestItems": { TABLE: { "Keys": keys } } })),
+        ("TransactGetItems", json!({ "TransactItems": gets })),
+    ] {
+        run_test(async {
+            let fixture = Fixture::start_with_table().await;
+            fixture.latency.set(Duration::from_secs(60));
+            let started_at = Instant::now();
+            futures_util::future::join_all((0..8).map(|_| fixture.call_operation(operation, input.clone()))).await;
+            assert_eq!(started_at.elapsed(), REQUEST_TIMEOUT, "operation={operation}");
+        });
+    }
+}
