@@ -6,10 +6,10 @@
 
 use super::call::{Call, Usage, derive_identity, require_distinct_keys};
 use super::decoding::{
-    BoundedList, BoundedMap, ReturnConsumedCapacity, ReturnItemCollectionMetrics, bind_projection, decode_input,
-    require_range,
+    BoundedList, BoundedMap, ReturnConsumedCapacity, ReturnItemCollectionMetrics, decode_input, require_range,
 };
 use super::encoding::{begin_element, begin_member, write_item, write_member};
+use super::expression_memory::ExpressionMemory;
 use super::read::get_item_size;
 use crate::Backend;
 use crate::error::{ApiError, ApiResult, ErrorKind};
@@ -128,8 +128,10 @@ impl<B: Backend> Call<'_, B> {
         require_distinct_tables(&tables)?;
         let mut batches: Vec<(TableBatch<Item>, Option<Projection>, bool)> = Vec::new();
         let mut keys = Vec::new();
+        let mut memory = ExpressionMemory::new(self.server);
         let projections = tables.iter().map(|(_, request)| {
-            bind_projection(request.projection_expression.as_deref(), request.expression_attribute_names.as_ref())
+            memory
+                .bind_projection(request.projection_expression.as_deref(), request.expression_attribute_names.as_ref())
         });
         let projections = projections.collect::<ApiResult<Vec<_>>>()?;
         for ((reference, request), projection) in tables.into_iter().zip(projections) {

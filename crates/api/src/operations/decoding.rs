@@ -4,7 +4,6 @@
 
 use super::legacy::is_legacy_parameter;
 use crate::error::{ApiError, ApiResult, ErrorKind};
-use coppicedb_model::{ExpressionBinder, ExpressionNames, Projection};
 use serde::Deserialize;
 use serde::de::{Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use std::{borrow::Cow, fmt, marker::PhantomData, ops::Deref, ops::RangeInclusive};
@@ -67,17 +66,6 @@ pub(super) fn require_length(parameter: &str, text: &str, range: RangeInclusive<
     } else {
         require_range(&format!("length of {parameter}"), length, range).map(drop)
     }
-}
-
-/// Binds a projection that is the only expression of its request.
-pub(super) fn bind_projection(text: Option<&str>, names: Option<&ExpressionNames>) -> ApiResult<Option<Projection>> {
-    if text.is_none() && names.is_none() {
-        return Ok(None);
-    }
-    let mut binder = ExpressionBinder::new(names, None);
-    let projection = text.map(|text| binder.bind_projection(text)).transpose()?;
-    binder.finish()?;
-    Ok(projection)
 }
 
 /// A string that borrows from the body unless it has escapes. Serde would copy a plain `Cow` inside an `Option`.

@@ -9,6 +9,7 @@ mod decoding;
 mod description;
 mod earlier_tries;
 mod encoding;
+mod expression_memory;
 mod legacy;
 mod page;
 mod read;

@@ -9,6 +9,7 @@ use super::decoding::{
     require_range,
 };
 use super::encoding::{begin_element, begin_member, write_item, write_member};
+use super::expression_memory::ExpressionMemory;
 use crate::Backend;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::large_requests::{LARGE_STEP_BYTES, ReadSample};
@@ -64,7 +65,7 @@ struct Expressions {
 
 impl PageInput<'_> {
     /// Also validates `Limit` and `Select`.
-    fn bind_expressions(&self) -> ApiResult<Expressions> {
+    fn bind_expressions(&self, memory: &mut ExpressionMemory<'_>) -> ApiResult<Expressions> {
         require_range("Limit", self.limit.unwrap_or(MAX_LIMIT), 1..=MAX_LIMIT)?;
         match (self.select, self.projection_expression.is_some()) {
             (Some(Select::AllProjectedAttributes), _) => {
@@ -88,7 +89,7 @@ impl PageInput<'_> {
             filter: self.filter_expression.as_ref().map(|text| binder.bind_filter(text)).transpose()?,
             projection: self.projection_expression.as_ref().map(|text| binder.bind_projection(text)).transpose()?,
         };
-        binder.finish()?;
+        memory.finish_binder(&binder)?;
         Ok(expressions)
     }
 
@@ -172,7 +173,8 @@ impl<B: Backend> Call<'_, B> {
     pub async fn query_items(&mut self, output: &mut Vec<u8>) -> ApiResult {
         let input: PageInput<'_> = decode_input(self.request.body)?;
         refuse_parameters([("Segment", input.segment.is_some()), ("TotalSegments", input.total_segments.is_some())])?;
-        let expressions = input.bind_expressions()?;
+        let mut memory = ExpressionMemory::new(self.server);
+        let expressions = input.bind_expressions(&mut memory)?;
         let key_condition = require_parameter("KeyConditionExpression", expressions.key_condition.as_ref())?;
         let table = self.resolve_table(&input.table_name).await?;
         if let Some(filter) = &expressions.filter {
@@ -190,7 +192,8 @@ impl<B: Backend> Call<'_, B> {
             ("KeyConditionExpression", input.key_condition_expression.is_some()),
             ("ScanIndexForward", input.scan_index_forward.is_some()),
         ])?;
-        let expressions = input.bind_expressions()?;
+        let mut memory = ExpressionMemory::new(self.server);
+        let expressions = input.bind_expressions(&mut memory)?;
         let hashes = input.get_segment_hashes()?;
         let table = self.resolve_table(&input.table_name).await?;
         let range = input.skip_to_start_key(&table, build_hash_range(table.id, &hashes), Direction::Forward)?;

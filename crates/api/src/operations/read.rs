@@ -1,8 +1,9 @@
 //! GetItem and TransactGetItems. Every read is strongly consistent; `ConsistentRead` only affects consumed capacity.
 
 use super::call::{Call, Usage, require_distinct_keys};
-use super::decoding::{BoundedList, ReturnConsumedCapacity, Text, bind_projection, decode_input, require_range};
+use super::decoding::{BoundedList, ReturnConsumedCapacity, Text, decode_input, require_range};
 use super::encoding::{begin_element, begin_member, write_item};
+use super::expression_memory::ExpressionMemory;
 use super::transaction::{DUPLICATE_ITEM_MESSAGE, MAX_ACTION_COUNT, MAX_TRANSACTION_BYTES};
 use crate::Backend;
 use crate::connection::UNCOUNTED_BUFFER_BYTES;
@@ -57,9 +58,9 @@ struct Get<'a> {
 
 impl Get<'_> {
     /// DynamoDB ignores the placeholders of an action without an expression.
-    fn bind_projection(&self) -> ApiResult<Option<Projection>> {
+    fn bind_projection(&self, memory: &mut ExpressionMemory<'_>) -> ApiResult<Option<Projection>> {
         let text = self.projection_expression.as_deref();
-        bind_projection(text, text.and(self.expression_attribute_names.as_ref()))
+        memory.bind_projection(text, text.and(self.expression_attribute_names.as_ref()))
     }
 }
 
@@ -109,8 +110,9 @@ impl<B: Backend> Call<'_, B> {
 
     pub async fn get_item(&mut self, output: &mut Vec<u8>) -> ApiResult {
         let input: GetItemInput<'_> = decode_input(self.request.body)?;
-        let projection =
-            bind_projection(input.projection_expression.as_deref(), input.expression_attribute_names.as_ref())?;
+        let mut memory = ExpressionMemory::new(self.server);
+        let projection = memory
+            .bind_projection(input.projection_expression.as_deref(), input.expression_attribute_names.as_ref())?;
         let table = self.resolve_table(&input.table_name).await?;
         let items = self.read_keys(smallvec![table.build_lookup_key(&input.key)?]).await?;
         let item = items[0].as_ref();
@@ -127,7 +129,8 @@ impl<B: Backend> Call<'_, B> {
         let actions = input.transact_items.into_elements("TransactItems", 1)?;
         let mut keys = SmallVec::with_capacity(actions.len());
         let mut results: SmallVec<[(TableId, Option<Projection>); 8]> = SmallVec::new();
-        let projections = actions.iter().map(|action| action.get.bind_projection());
+        let mut memory = ExpressionMemory::new(self.server);
+        let projections = actions.iter().map(|action| action.get.bind_projection(&mut memory));
         let projections = projections.collect::<ApiResult<SmallVec<[_; 8]>>>()?;
         for (TransactGetItem { get }, projection) in actions.into_iter().zip(projections) {
             let table = self.resolve_table(&get.table_name).await?;

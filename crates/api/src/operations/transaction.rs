@@ -8,8 +8,10 @@ use super::decoding::{
     BoundedList, ReturnConsumedCapacity, ReturnItemCollectionMetrics, Text, decode_input, require_length, require_range,
 };
 use super::encoding::{begin_element, begin_member, write_member};
+use super::expression_memory::ExpressionMemory;
 use super::write::{ActionType, BoundWrite, WriteInput, get_payload_size};
 use crate::Backend;
+use crate::connection::UNCOUNTED_BUFFER_BYTES;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use coppicedb_model::{Condition, Key, TableId, WriteFailure, build_key};
 use coppicedb_protocol::{
@@ -45,9 +47,9 @@ struct TransactWriteItem<'a> {
 
 impl<'a> TransactWriteItem<'a> {
     /// Returns the action with the name of its table.
-    fn bind_action(self) -> ApiResult<(Text<'a>, BoundWrite)> {
+    fn bind_action(self, memory: &mut ExpressionMemory<'_>) -> ApiResult<(Text<'a>, BoundWrite)> {
         let (action_type, mut input) = self.into_action()?;
-        let write = input.bind_transaction_action(action_type)?;
+        let write = input.bind_transaction_action(action_type, memory)?;
         Ok((input.table_name, write))
     }
 
@@ -110,8 +112,9 @@ impl<B: Backend> Call<'_, B> {
             None => call.build_ledger_key(),
         };
         self.plan_transaction_fence(&ledger_key, call);
+        let mut memory = ExpressionMemory::new(self.server);
         let (writes, digest) =
-            self.build_actions(input.transact_items.into_elements("TransactItems", 1)?, output).await?;
+            self.build_actions(input.transact_items.into_elements("TransactItems", 1)?, &mut memory, output).await?;
 
         let transaction = WriteTransaction { ledger_key, digest, call, writes };
         match self.execute_write(self.request.body.len(), ClientRequest::Transaction(transaction)).await? {
@@ -137,9 +140,10 @@ impl<B: Backend> Call<'_, B> {
     async fn build_actions(
         &mut self,
         actions: Vec<TransactWriteItem<'_>>,
+        memory: &mut ExpressionMemory<'_>,
         buffer: &mut Vec<u8>,
     ) -> ApiResult<(Vec<ItemWrite>, u128)> {
-        let actions = actions.into_iter().map(TransactWriteItem::bind_action).collect::<ApiResult<Vec<_>>>()?;
+        let actions = actions.into_iter().map(|action| action.bind_action(memory)).collect::<ApiResult<Vec<_>>>()?;
         let digest_start = buffer.len();
         let mut writes = Vec::with_capacity(actions.len());
         let mut total_bytes = 0;
@@ -156,6 +160,7 @@ impl<B: Backend> Call<'_, B> {
         require_distinct_keys(writes.iter().map(|write| &write.key), DUPLICATE_ITEM_MESSAGE)?;
         let digest = xxhash_rust::xxh3::xxh3_128(&buffer[digest_start..]);
         buffer.truncate(digest_start);
+        buffer.shrink_to(UNCOUNTED_BUFFER_BYTES);
         Ok((writes, digest))
     }
 }

@@ -5,6 +5,7 @@ use super::decoding::{
     ReturnConsumedCapacity, ReturnItemCollectionMetrics, Text, decode_input, refuse_parameters, require_parameter,
 };
 use super::encoding::begin_member;
+use super::expression_memory::ExpressionMemory;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::table_cache::Table;
 use crate::{Backend, Operation};
@@ -94,7 +95,11 @@ impl BoundWrite {
 
 impl WriteInput<'_> {
     /// Like [`Self::bind_action`], with the rules that apply only inside a transaction.
-    pub fn bind_transaction_action(&mut self, action_type: ActionType) -> ApiResult<BoundWrite> {
+    pub fn bind_transaction_action(
+        &mut self,
+        action_type: ActionType,
+        memory: &mut ExpressionMemory<'_>,
+    ) -> ApiResult<BoundWrite> {
         // Libraries send placeholders with every action, and DynamoDB ignores those of an action without an expression.
         if self.update_expression.is_none() && self.condition_expression.is_none() {
             self.expression_attribute_names = None;
@@ -114,11 +119,11 @@ impl WriteInput<'_> {
             ("ReturnConsumedCapacity", self.return_consumed_capacity.is_some()),
             ("ReturnItemCollectionMetrics", self.return_item_collection_metrics.is_some()),
         ])?;
-        self.bind_action(action_type)
+        self.bind_action(action_type, memory)
     }
 
     /// Validates all that does not depend on the table, and takes the item or the key.
-    fn bind_action(&mut self, action_type: ActionType) -> ApiResult<BoundWrite> {
+    fn bind_action(&mut self, action_type: ActionType, memory: &mut ExpressionMemory<'_>) -> ApiResult<BoundWrite> {
         refuse_parameters([
             ("Item", self.item.is_some() && action_type != ActionType::Put),
             ("Key", self.key.is_some() && action_type == ActionType::Put),
@@ -139,7 +144,7 @@ impl WriteInput<'_> {
             ActionType::Delete => require_key().map(|_| WriteKind::Delete)?,
             ActionType::ConditionCheck => require_key().map(|_| WriteKind::Check)?,
         };
-        binder.finish()?;
+        memory.finish_binder(&binder)?;
         Ok(BoundWrite { key_attributes, action: WriteAction { kind, condition }, returned_items })
     }
 
@@ -208,7 +213,8 @@ impl<B: Backend> Call<'_, B> {
     pub async fn write_item(&mut self, action_type: ActionType, output: &mut Vec<u8>) -> ApiResult {
         let mut input: WriteInput<'_> = decode_input(self.request.body)?;
         let capacity_mode = input.return_consumed_capacity;
-        let write = input.bind_action(action_type)?;
+        let mut memory = ExpressionMemory::new(self.server);
+        let write = input.bind_action(action_type, &mut memory)?;
         self.plan_write_lookup(&input.table_name, |call| vec![call]);
         let table = self.resolve_table(&input.table_name).await?;
         let write = write.into_item_write(&table)?;

@@ -10,6 +10,7 @@ mod encodings;
 mod expiry;
 mod fuzz;
 mod items;
+mod memory;
 mod pages;
 mod refusals;
 mod replaced_tables;

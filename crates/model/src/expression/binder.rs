@@ -127,6 +127,7 @@ pub struct ExpressionBinder<'a> {
     names: Substitutions<'a>,
     values: Substitutions<'a>,
     has_expression: bool,
+    bound_bytes: usize,
 }
 
 impl<'a> ExpressionBinder<'a> {
@@ -136,6 +137,7 @@ impl<'a> ExpressionBinder<'a> {
             names: Substitutions::new(names.map(|names| &names.0)),
             values: Substitutions::new(values.map(|values| &values.0)),
             has_expression: false,
+            bound_bytes: 0,
         }
     }
 
@@ -187,6 +189,11 @@ impl<'a> ExpressionBinder<'a> {
         self.values.validate_usage("ExpressionAttributeValues", b':', self.has_expression)
     }
 
+    /// Returns the total size of the expressions that were bound. Each use of a placeholder copies its name or value.
+    pub fn get_bound_bytes(&self) -> usize {
+        self.bound_bytes
+    }
+
     /// Returns the bound nodes, preceded by `key` if there is one.
     fn bind_expression(
         &mut self,
@@ -211,6 +218,7 @@ impl<'a> ExpressionBinder<'a> {
             write_sorted_targets(bound, sorted)?;
             Ok(Bytes::copy_from_slice(sorted))
         });
+        self.bound_bytes += result.as_ref().map_or(0, Bytes::len);
         result.map_err(|error: ValidationError| ValidationError::new(format!("Invalid {parameter}: {error}")))
     }
 
