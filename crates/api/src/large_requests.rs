@@ -13,7 +13,7 @@
 use crate::connection::{Reservation, UNCOUNTED_BUFFER_BYTES};
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::message::Request;
-use crate::{Backend, Server};
+use crate::{Backend, Operation, Server};
 use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -55,6 +55,26 @@ impl<B: Backend> Server<B> {
             self.wait_for_large_step(size_bytes).await;
         }
         Ok(())
+    }
+
+    /// Replaces an encoded `result` with an error if it is large and the memory is full. JSON can be 45 times larger than
+    /// the items that were admitted. `body_bytes` is the size of a successful response.
+    pub(crate) fn admit_encoded_response(
+        &self,
+        operation: Operation,
+        result: ApiResult,
+        body_bytes: usize,
+    ) -> ApiResult {
+        let size_bytes = result.as_ref().map_or_else(|error| error.extra_members.len(), |()| body_bytes);
+        if size_bytes > UNCOUNTED_BUFFER_BYTES
+            && let Err(refusal) = self.check_buffered_bytes(2)
+        {
+            // A write was executed, so it cannot be refused. A retry gets its recorded result.
+            let is_canceled = result.is_err_and(|error| error.kind == ErrorKind::TransactionCanceled);
+            let is_executed = operation.is_mutation() && !is_canceled;
+            return Err(if is_executed { ApiError::new(ErrorKind::Unknown, refusal.message) } else { refusal });
+        }
+        result
     }
 
     /// Applies `process` to the body of `request`. Large bodies take turns on another thread.

@@ -3,6 +3,7 @@
 //! Threads share only values that change rarely, so a small request takes no lock and writes no shared cache line.
 
 use crate::authentication::{Authorization, Verifier, check_local_origin};
+use crate::connection::UNCOUNTED_BUFFER_BYTES;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::large_requests::WRITE_CAPACITY_BYTES;
 use crate::message::{JSON_CONTENT_TYPE, Request, ResponseBuffer};
@@ -160,13 +161,15 @@ impl<B: Backend> Server<B> {
             Ok(()) => execute_operation(self, operation, request, received_at, response.start_body()).await,
             Err(error) => Err(request.account_for_authenticated_try(error)),
         };
-        let error_name = match result {
+        let body_bytes = if result.is_ok() { response.get_body().len() } else { 0 };
+        let error_name = match self.admit_encoded_response(operation, result, body_bytes) {
             Ok(()) => {
                 self.write_head(200, response);
                 None
             }
             Err(error) => {
                 let error = error.account_for_retry(operation.is_mutation() && request.is_possible_retry());
+                response.limit_capacity(UNCOUNTED_BUFFER_BYTES);
                 self.write_error(&error, response);
                 Some(error.kind.get_name())
             }

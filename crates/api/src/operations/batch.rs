@@ -8,7 +8,7 @@ use super::call::{Call, Usage, derive_identity, require_distinct_keys};
 use super::decoding::{
     BoundedList, BoundedMap, ReturnConsumedCapacity, ReturnItemCollectionMetrics, decode_input, require_range,
 };
-use super::encoding::{begin_element, begin_member, write_item, write_member};
+use super::encoding::{MAX_PAGE_JSON_BYTES, begin_element, begin_member, write_item, write_member};
 use super::expression_memory::ExpressionMemory;
 use super::read::get_item_size;
 use crate::Backend;
@@ -166,7 +166,7 @@ impl<B: Backend> Call<'_, B> {
             batch.elements.retain(|_| {
                 let Some(Ok((items, _))) = results.next() else { return true };
                 let size_bytes = get_item_size(items[0].as_ref());
-                if total_bytes + size_bytes > MAX_RESPONSE_BYTES {
+                if total_bytes + size_bytes > MAX_RESPONSE_BYTES || output.len() >= MAX_PAGE_JSON_BYTES {
                     return true;
                 }
                 total_bytes += size_bytes;

@@ -1,7 +1,21 @@
 //! Appends the parts of a JSON response. The last byte of the output shows whether a comma is due.
 
-use crate::error::write_value;
+use crate::error::{ApiError, ApiResult, write_value};
 use coppicedb_model::{Item, Projection, write_json_string};
+
+/// A page or a batch ends after the item with which its JSON reaches this size. 16 MB of binary values stay below it.
+pub(super) const MAX_PAGE_JSON_BYTES: usize = 24 << 20;
+/// Ten times the items of a transaction. Only numbers with large exponents expand further.
+const MAX_TRANSACTION_JSON_BYTES: usize = 40 << 20;
+
+/// Follows each item of a transaction's response, which cannot end early.
+pub(super) fn check_transaction_json(output: &[u8]) -> ApiResult {
+    if output.len() > MAX_TRANSACTION_JSON_BYTES {
+        let message = format!("the returned items exceed limit_bytes={MAX_TRANSACTION_JSON_BYTES} in JSON");
+        return Err(ApiError::from_invalid_input(message));
+    }
+    Ok(())
+}
 
 /// Starts a list element and returns `output`, for its value.
 #[inline]

@@ -8,7 +8,7 @@ use super::decoding::{
     ReturnConsumedCapacity, Text, create_unsupported_error, decode_input, refuse_parameters, require_parameter,
     require_range,
 };
-use super::encoding::{begin_element, begin_member, write_item, write_member};
+use super::encoding::{MAX_PAGE_JSON_BYTES, begin_element, begin_member, write_item, write_member};
 use super::expression_memory::ExpressionMemory;
 use crate::Backend;
 use crate::error::{ApiError, ApiResult, ErrorKind};
@@ -169,6 +169,33 @@ fn limit_filter_cost(page: &mut Page, filter: &Condition) -> ApiResult<usize> {
     Ok(budget.get_spent_bytes())
 }
 
+/// Appends the matching items and returns their number. Ends `page` once its JSON has reached its limit.
+fn write_items(
+    page: &mut Page,
+    is_match: impl Fn(&Item) -> bool,
+    expressions: &Expressions,
+    output: &mut Vec<u8>,
+) -> usize {
+    if expressions.projection.is_none() && expressions.filter.is_none() {
+        output.reserve(page.items.iter().map(|item| item.as_bytes().len() * 2).sum());
+    }
+    begin_member(output, "Items").push(b'[');
+    let mut match_count = 0;
+    for (index, item) in page.items.iter().enumerate() {
+        if output.len() >= MAX_PAGE_JSON_BYTES {
+            page.items.truncate(index);
+            page.is_limit_reached = true;
+            break;
+        }
+        if is_match(item) {
+            write_item(begin_element(output), item, expressions.projection.as_ref());
+            match_count += 1;
+        }
+    }
+    output.push(b']');
+    match_count
+}
+
 impl<B: Backend> Call<'_, B> {
     pub async fn query_items(&mut self, output: &mut Vec<u8>) -> ApiResult {
         let input: PageInput<'_> = decode_input(self.request.body)?;
@@ -228,23 +255,18 @@ impl<B: Backend> Call<'_, B> {
         server
             .wait_for_large_step(size_bytes.max(if cost_bytes > CHEAP_EVALUATION_BYTES { cost_bytes } else { 0 }))
             .await;
-        let is_match = |item: &&Item| expressions.filter.as_ref().is_none_or(|filter| filter.evaluate(Some(item)));
-        let matching_items: Vec<_> = page.items.iter().filter(is_match).collect();
-        if input.select != Some(Select::Count) {
-            if expressions.projection.is_none() {
-                output.reserve(matching_items.iter().map(|item| item.as_bytes().len() * 2).sum());
-            }
-            begin_member(output, "Items").push(b'[');
-            for item in &matching_items {
-                write_item(begin_element(output), item, expressions.projection.as_ref());
-            }
-            output.push(b']');
-        }
-        write_member(output, "Count", &matching_items.len());
+        let is_match = |item: &Item| expressions.filter.as_ref().is_none_or(|filter| filter.evaluate(Some(item)));
+        let match_count = if input.select == Some(Select::Count) {
+            page.items.iter().filter(|item| is_match(item)).count()
+        } else {
+            write_items(&mut page, is_match, expressions, output)
+        };
+        write_member(output, "Count", &match_count);
         write_member(output, "ScannedCount", &page.items.len());
         if let Some(last_item) = page.items.last().filter(|_| page.is_limit_reached) {
             table.key_schema.extract_key(last_item).write_json(begin_member(output, "LastEvaluatedKey"));
         }
+        let size_bytes = measure_page(&page);
         self.record_usage(table.id, Usage::Read { size_bytes, is_consistent: input.consistent_read == Some(true) });
         self.write_capacity(input.return_consumed_capacity, output);
         Ok(())

@@ -2,7 +2,7 @@
 
 use super::call::{Call, Usage, require_distinct_keys};
 use super::decoding::{BoundedList, ReturnConsumedCapacity, Text, decode_input, require_range};
-use super::encoding::{begin_element, begin_member, write_item};
+use super::encoding::{begin_element, begin_member, check_transaction_json, write_item};
 use super::expression_memory::ExpressionMemory;
 use super::transaction::{DUPLICATE_ITEM_MESSAGE, MAX_ACTION_COUNT, MAX_TRANSACTION_BYTES};
 use crate::Backend;
@@ -150,6 +150,7 @@ impl<B: Backend> Call<'_, B> {
             begin_element(output).push(b'{');
             write_item_member(output, item.as_ref(), projection.as_ref());
             output.push(b'}');
+            check_transaction_json(output)?;
             self.record_usage(table_id, Usage::TransactionalRead { size_bytes: get_item_size(item.as_ref()) });
         }
         output.push(b']');

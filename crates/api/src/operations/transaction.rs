@@ -7,7 +7,7 @@ use super::call::{Call, Usage, require_distinct_keys};
 use super::decoding::{
     BoundedList, ReturnConsumedCapacity, ReturnItemCollectionMetrics, Text, decode_input, require_length, require_range,
 };
-use super::encoding::{begin_element, begin_member, write_member};
+use super::encoding::{begin_element, begin_member, check_transaction_json, write_member};
 use super::expression_memory::ExpressionMemory;
 use super::write::{ActionType, BoundWrite, WriteInput, get_payload_size};
 use crate::Backend;
@@ -92,6 +92,9 @@ fn create_cancellation_error(rejections: &[Option<WriteRejection>]) -> ApiError 
             item.iter().for_each(|item| item.write_json(begin_member(output, "Item")));
         }
         output.push(b'}');
+        if let Err(size_error) = check_transaction_json(output) {
+            return ApiError::from_invalid_input(format!("{}; {}", error.message, size_error.message));
+        }
     }
     output.push(b']');
     error

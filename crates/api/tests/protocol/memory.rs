@@ -65,3 +65,72 @@ fn test_bound_expressions_count_against_the_memory_limit() {
         });
     }
 }
+
+/// Stores items that have 3 bytes for each number, and 135 in JSON.
+async fn put_expanding_items(fixture: &Fixture, item_count: usize, number_count: usize) -> Vec<Value> {
+    let keys: Vec<_> = (0..item_count).map(|index| build_key("a", index)).collect();
+    for key in &keys {
+        fixture.put_item(key.clone(), json!({ "numbers": { "L": vec![json!({ "N": "1e125" }); number_count] } })).await;
+    }
+    keys
+}
+
+#[test]
+fn test_size_of_one_response_is_limited_in_json() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        // 1 MB as items, and 45 MB as JSON.
+        let keys = put_expanding_items(&fixture, 10, 33_000).await;
+        let body =
+            fixture.call_successfully("BatchGetItem", json!({ "RequestItems": { TABLE: { "Keys": keys } } })).await;
+        assert_eq!(body["Responses"][TABLE].as_array().unwrap().len(), 6);
+        assert_eq!(body["UnprocessedKeys"][TABLE]["Keys"], json!(keys[6..]));
+
+        let page = fixture.call_table("Scan", json!({})).await.body;
+        assert_eq!(
+            [&page["Count"], &page["ScannedCount"], &page["LastEvaluatedKey"]],
+            [&json!(6), &json!(6), &keys[5]]
+        );
+        let page = fixture.call_table("Scan", json!({ "ExclusiveStartKey": keys[5] })).await.body;
+        assert_eq!([&page["Count"], &page["LastEvaluatedKey"]], [&json!(4), &Value::Null]);
+
+        let gets: Value = keys.iter().map(|key| json!({ "Get": { "TableName": TABLE, "Key": key } })).collect();
+        let response = fixture.call_operation("TransactGetItems", json!({ "TransactItems": gets })).await;
+        assert_eq!(response.status, 400);
+        response.assert_error("ValidationException", "JSON");
+
+        let build_check = |key| {
+            json!({ "ConditionCheck": { "TableName": TABLE, "Key": key, "ConditionExpression": "attribute_exists(gold)",
+                                        "ReturnValuesOnConditionCheckFailure": "ALL_OLD" } })
+        };
+        let checks: Value = keys.iter().map(build_check).collect();
+        let response = fixture.call_operation("TransactWriteItems", json!({ "TransactItems": checks })).await;
+        assert!(response.body.get("CancellationReasons").is_none());
+        response.assert_error("ValidationException", "JSON");
+    });
+}
+
+#[test]
+fn test_simultaneous_responses_are_admitted_by_their_json_size() {
+    let target = json!({ "TableName": TABLE, "Key": build_key("a", 0) });
+    let update = merge_objects(target.clone(), json!({ "ReturnValues": "ALL_NEW" }));
+    for (operation, input, refusal_status) in
+        [("GetItem", target, 400), ("Scan", json!({ "TableName": TABLE }), 400), ("UpdateItem", update, 500)]
+    {
+        run_test(async {
+            let fixture = start_with_limit(1_000_000).await;
+            // 15 KB as an item, and 675 KB as JSON.
+            put_expanding_items(&fixture, 1, 5_000).await;
+            fixture.latency.set(Duration::from_millis(10));
+            let mut connections = [(); 20].map(|()| fixture.open_connection());
+            for connection in &mut connections {
+                connection.send_bytes(encode_request(operation, "", input.to_string())).await;
+            }
+            let mut refusal_count = 0;
+            for connection in &mut connections {
+                refusal_count += usize::from(connection.read_head().await.unwrap().0 == refusal_status);
+            }
+            assert_eq!(refusal_count, 17, "operation={operation}");
+        });
+    }
+}
