@@ -148,7 +148,9 @@ impl<B: Backend> Call<'_, B> {
         begin_member(output, "Responses").push(b'[');
         for (item, (table_id, projection)) in items.iter().zip(results) {
             begin_element(output).push(b'{');
-            write_item_member(output, item.as_ref(), projection.as_ref());
+            // Unlike GetItem, a transaction omits an item of which nothing is projected.
+            let projected_item = projection.zip(item.as_ref()).map(|(projection, item)| projection.apply(item));
+            write_item_member(output, projected_item.as_ref().or(item.as_ref()).filter(|item| !item.is_empty()), None);
             output.push(b'}');
             check_transaction_json(output)?;
             self.record_usage(table_id, Usage::TransactionalRead { size_bytes: get_item_size(item.as_ref()) });

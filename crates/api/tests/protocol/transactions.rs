@@ -188,3 +188,15 @@ fn test_action_without_expression_ignores_placeholders() {
         assert_eq!(body, json!({ "Responses": [{ "Item": key }] }));
     });
 }
+
+#[test]
+fn test_read_transaction_omits_an_item_without_projected_attributes() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let key = fixture.put_item(build_key("a", 1), json!({})).await;
+        let get = json!({ "TableName": TABLE, "Key": key, "ProjectionExpression": "gems" });
+        let body = fixture.call_successfully("TransactGetItems", json!({ "TransactItems": [{ "Get": get }] })).await;
+        assert_eq!(body, json!({ "Responses": [{}] }));
+        assert_eq!(fixture.call_successfully("GetItem", get).await, json!({ "Item": {} }));
+    });
+}
