@@ -15,6 +15,8 @@ pub(crate) enum ErrorKind {
     Validation,
     /// Invalid for a key schema that may be stale. The request runs again, as after `TableDropped`.
     SchemaMismatch,
+    /// The form of `SchemaMismatch` for the keys of a transaction, which it cancels.
+    TransactionSchemaMismatch,
     /// The request has a parameter that predates expressions. It runs again after its translation.
     LegacyParameter,
     Serialization,
@@ -61,7 +63,9 @@ impl ErrorKind {
             Self::TableNotFound => (400, DYNAMODB_NAMESPACE, "TableNotFoundException"),
             Self::ResourceInUse => (400, DYNAMODB_NAMESPACE, "ResourceInUseException"),
             Self::ConditionalCheckFailed => (400, DYNAMODB_NAMESPACE, "ConditionalCheckFailedException"),
-            Self::TransactionCanceled => (400, DYNAMODB_NAMESPACE, "TransactionCanceledException"),
+            Self::TransactionCanceled | Self::TransactionSchemaMismatch => {
+                (400, DYNAMODB_NAMESPACE, "TransactionCanceledException")
+            }
             Self::IdempotentParameterMismatch => (400, DYNAMODB_NAMESPACE, "IdempotentParameterMismatchException"),
             // SDKs retry throttling for seconds, and a 503 only for milliseconds.
             Self::Refused | Self::NotSubmitted => (400, DYNAMODB_NAMESPACE, "ThrottlingException"),
@@ -121,8 +125,12 @@ impl ApiError {
     /// Appends the response body.
     pub fn write_json(&self, output: &mut Vec<u8>) {
         let (_, namespace, name) = self.kind.get_wire_type();
-        let is_capitalized =
-            matches!(self.kind, ErrorKind::TransactionCanceled | ErrorKind::IdempotentParameterMismatch);
+        let is_capitalized = matches!(
+            self.kind,
+            ErrorKind::TransactionCanceled
+                | ErrorKind::TransactionSchemaMismatch
+                | ErrorKind::IdempotentParameterMismatch
+        );
         let message_member = if is_capitalized { r#"","Message":"# } else { r#"","message":"# };
         for part in [r#"{"__type":""#, namespace, "#", name, message_member] {
             output.extend_from_slice(part.as_bytes());

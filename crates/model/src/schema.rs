@@ -120,6 +120,12 @@ impl KeySchema {
         self.build_item_key(table_id, key_attributes)
     }
 
+    /// Returns whether a key attribute in `attributes` is an empty string or an empty binary value.
+    pub fn has_empty_key_value(&self, attributes: &Item) -> bool {
+        let mut values = self.iterate_attributes().filter_map(|key| attributes.get_attribute(&key.name));
+        values.any(|value| matches!(value.0.tag, tag::STRING | tag::BINARY) && value.0.payload.is_empty())
+    }
+
     /// Returns only the key attributes of `item`, as in `LastEvaluatedKey`.
     pub fn extract_key(&self, item: &Item) -> Item {
         Item::from_attributes(

@@ -37,7 +37,7 @@ impl<B: Backend> Call<'_, B> {
         let Some(check) = self.earlier_try_check.take() else { return error };
         let is_fence = matches!(*check, ClientRequest::Transaction(_));
         let can_check = match error.kind {
-            ErrorKind::SchemaMismatch => true,
+            ErrorKind::SchemaMismatch | ErrorKind::TransactionSchemaMismatch => true,
             // Nothing fences a plain write. A request that can be the first attempt must still learn of a missing table.
             ErrorKind::ResourceNotFound => is_fence || !self.request.is_declared_retry(),
             ErrorKind::TableDropped => is_fence,

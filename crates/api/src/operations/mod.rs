@@ -65,7 +65,10 @@ async fn execute_call<B: Backend>(mut call: Call<'_, B>, operation: Operation, o
         // A transaction's digest covers its keys, as the cached schema encodes them.
         let is_stale = matches!(
             error.kind,
-            ErrorKind::TableDropped | ErrorKind::SchemaMismatch | ErrorKind::IdempotentParameterMismatch
+            ErrorKind::TableDropped
+                | ErrorKind::SchemaMismatch
+                | ErrorKind::TransactionSchemaMismatch
+                | ErrorKind::IdempotentParameterMismatch
         );
         if !(is_stale && call.bypass_table_cache()) {
             return Err(Box::pin(call.account_for_earlier_tries(error)).await);

@@ -4,7 +4,7 @@ use super::call::{Call, Usage, require_distinct_keys};
 use super::decoding::{BoundedList, ReturnConsumedCapacity, Text, decode_input, require_range};
 use super::encoding::{begin_element, begin_member, check_transaction_json, write_item};
 use super::expression_memory::ExpressionMemory;
-use super::transaction::{DUPLICATE_ITEM_MESSAGE, MAX_ACTION_COUNT, MAX_TRANSACTION_BYTES};
+use super::transaction::{DUPLICATE_ITEM_MESSAGE, KeyErrors, MAX_ACTION_COUNT, MAX_TRANSACTION_BYTES};
 use crate::Backend;
 use crate::connection::UNCOUNTED_BUFFER_BYTES;
 use crate::error::{ApiError, ApiResult};
@@ -132,11 +132,16 @@ impl<B: Backend> Call<'_, B> {
         let mut memory = ExpressionMemory::new(self.server);
         let projections = actions.iter().map(|action| action.get.bind_projection(&mut memory));
         let projections = projections.collect::<ApiResult<SmallVec<[_; 8]>>>()?;
-        for (TransactGetItem { get }, projection) in actions.into_iter().zip(projections) {
+        let mut key_errors = KeyErrors::new(actions.len());
+        for (index, (TransactGetItem { get }, projection)) in actions.into_iter().zip(projections).enumerate() {
             let table = self.resolve_table(&get.table_name).await?;
-            keys.push(table.build_lookup_key(&get.key)?);
+            match table.build_lookup_key(&get.key) {
+                Ok(key) => keys.push(key),
+                Err(error) => key_errors.record_error(index, error, table.key_schema.has_empty_key_value(&get.key))?,
+            }
             results.push((table.id, projection));
         }
+        key_errors.into_result()?;
         require_distinct_keys(keys.iter(), DUPLICATE_ITEM_MESSAGE)?;
 
         let first_key = Key::clone(&keys[0]);

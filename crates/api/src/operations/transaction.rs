@@ -100,6 +100,36 @@ fn create_cancellation_error(rejections: &[Option<WriteRejection>]) -> ApiError 
     error
 }
 
+/// The actions whose keys do not fit their tables. They cancel the transaction before any condition is evaluated.
+pub(super) struct KeyErrors {
+    action_count: usize,
+    /// Empty while every key is valid.
+    rejections: Vec<Option<WriteRejection>>,
+}
+
+impl KeyErrors {
+    pub fn new(action_count: usize) -> Self {
+        Self { action_count, rejections: Vec::new() }
+    }
+
+    /// Records the `error` of the action at `index`. As in DynamoDB, an empty key value invalidates the whole request.
+    pub fn record_error(&mut self, index: usize, error: ApiError, has_empty_value: bool) -> ApiResult {
+        if has_empty_value {
+            return Err(error);
+        }
+        self.rejections.resize(self.action_count, None);
+        self.rejections[index] = Some(WriteRejection { failure: WriteFailure::Invalid(error.message), item: None });
+        Ok(())
+    }
+
+    pub fn into_result(self) -> ApiResult {
+        if self.rejections.is_empty() {
+            return Ok(());
+        }
+        Err(ApiError { kind: ErrorKind::TransactionSchemaMismatch, ..create_cancellation_error(&self.rejections) })
+    }
+}
+
 impl<B: Backend> Call<'_, B> {
     pub async fn write_transaction(&mut self, output: &mut Vec<u8>) -> ApiResult {
         let input: TransactWriteItemsInput<'_> = decode_input(self.request.body)?;
@@ -150,9 +180,17 @@ impl<B: Backend> Call<'_, B> {
         let digest_start = buffer.len();
         let mut writes = Vec::with_capacity(actions.len());
         let mut total_bytes = 0;
-        for (table_name, write) in actions {
+        let mut key_errors = KeyErrors::new(actions.len());
+        for (index, (table_name, write)) in actions.into_iter().enumerate() {
             let table = self.resolve_table(&table_name).await?;
-            let write = write.into_item_write(&table)?;
+            let has_empty_value = write.get_attributes().is_some_and(|item| table.key_schema.has_empty_key_value(item));
+            let write = match write.into_item_write(&table) {
+                Ok(write) => write,
+                Err(error) => {
+                    key_errors.record_error(index, error, has_empty_value)?;
+                    continue;
+                }
+            };
             let size_bytes = get_payload_size(&write);
             total_bytes += size_bytes + write.action.condition.as_ref().map_or(0, Condition::get_size_bytes);
             require_range("size_bytes of the transaction", total_bytes, 0..=MAX_TRANSACTION_BYTES)?;
@@ -160,6 +198,7 @@ impl<B: Backend> Call<'_, B> {
             encode_action(&table.name, &write, buffer);
             writes.push(write);
         }
+        key_errors.into_result()?;
         require_distinct_keys(writes.iter().map(|write| &write.key), DUPLICATE_ITEM_MESSAGE)?;
         let digest = xxhash_rust::xxh3::xxh3_128(&buffer[digest_start..]);
         buffer.truncate(digest_start);

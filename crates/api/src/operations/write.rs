@@ -83,6 +83,14 @@ pub(super) struct BoundWrite {
 }
 
 impl BoundWrite {
+    /// Returns the `Item` or the `Key` parameter.
+    pub fn get_attributes(&self) -> Option<&Item> {
+        match &self.action.kind {
+            WriteKind::Put(item) => Some(item),
+            _ => self.key_attributes.as_ref(),
+        }
+    }
+
     pub fn into_item_write(self, table: &Table) -> ApiResult<ItemWrite> {
         let Self { key_attributes, action, returned_items } = self;
         let key = match &action.kind {

@@ -200,3 +200,30 @@ fn test_read_transaction_omits_an_item_without_projected_attributes() {
         assert_eq!(fixture.call_successfully("GetItem", get).await, json!({ "Item": {} }));
     });
 }
+
+#[test]
+fn test_key_that_does_not_fit_the_schema_cancels_its_transaction_unless_it_is_empty() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let wrong_type = json!({ "pk": { "N": "1" }, "sk": { "N": "1" } });
+        let invalid_keys = [wrong_type, json!({ "pk": { "S": "a" } }), build_key(&"k".repeat(2_049), 1)];
+        for (operation, action, parameter) in [
+            ("TransactWriteItems", "Put", "Item"),
+            ("TransactWriteItems", "Delete", "Key"),
+            ("TransactGetItems", "Get", "Key"),
+        ] {
+            let call_with_key = async |key: &Value| {
+                let actions =
+                    [key, &build_key("a", 1), key].map(|key| json!({ action: { "TableName": TABLE, parameter: key } }));
+                fixture.call_operation(operation, json!({ "TransactItems": actions })).await
+            };
+            for key in &invalid_keys {
+                let response = call_with_key(key).await;
+                response.assert_error("TransactionCanceledException", "[ValidationError, None, ValidationError]");
+                assert!(response.body["CancellationReasons"][0]["Message"].as_str().unwrap().contains("key"));
+            }
+            call_with_key(&build_key("", 1)).await.assert_error("ValidationException", "empty value");
+        }
+        assert!(fixture.items.borrow().is_empty());
+    });
+}
