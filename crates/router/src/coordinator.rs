@@ -18,7 +18,7 @@ use coppicedb_protocol::{
     AMBIGUOUS_CALL_REASON, AttemptId, AttemptStatus, ClientError, ClientResponse, ClientResult, FENCING_TRY_NUMBER,
     GroupError, GroupId, GroupRequest, GroupResponse, GroupResult, ItemWrite, Keys, LedgerWrite, MonotonicTime,
     Prepare, Timestamp, TransactionResult, UNKNOWN_TRY_NUMBER, Verdict, Vote, WriteRejection, WriteTransaction,
-    get_encoded_bytes,
+    get_encoded_bytes, limit_returned_items,
 };
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -201,6 +201,7 @@ impl Coordinator {
 
     fn start_attempt(&mut self, step: &mut Step<'_>, attempt: AttemptId, backoff_exponent: Option<u32>) {
         std::mem::take(&mut self.cancellation).release_read_locks(step, self.priority);
+        step.release_results();
         let WriteTransaction { ledger_key, digest, call, writes } = &self.transaction;
         self.attempt = attempt;
         self.pending_key_count = writes.len() + 1;
@@ -249,6 +250,7 @@ impl Coordinator {
                 for (index, rejection) in self.record_result(prepare, KeyState::Released).into_iter().zip(rejections) {
                     self.cancellation.rejections[index] = rejection;
                 }
+                limit_returned_items(&mut self.cancellation.rejections);
             }
             Vote::Conflict => return self.handle_failure(step, prepare, GroupError::Contended),
             Vote::AlreadyCommitted(timestamp) => {

@@ -8,32 +8,14 @@ use crate::intents::{IntentRecord, IntentState};
 use crate::leader::PartitionLeader;
 use crate::shape::Access;
 use crate::tree::Usage;
-use coppicedb_model::{Item, Key, WriteAction, WriteFailure, WriteKind};
+use coppicedb_model::{Item, Key, WriteAction, WriteKind};
 use coppicedb_protocol::{
     AttemptId, Barrier, FENCING_TRY_NUMBER, GroupRequest, GroupResponse, GroupStore, ItemWrite, Keys, LeaderContext,
-    LeaderOutput, LedgerWrite, Prepare, RequestId, Timestamp, Vote, WriteRejection,
+    LeaderOutput, LedgerWrite, Prepare, RequestId, Timestamp, Vote, limit_returned_items,
 };
 use smallvec::SmallVec;
 
 const CONFLICT: (GroupResponse, Barrier) = (GroupResponse::Vote(Vote::Conflict), Barrier::commit_through(0));
-
-/// The most bytes of items in one vote.
-const MAX_RETURNED_BYTES: usize = 32 << 20;
-
-/// Replaces each rejection whose item would take the vote beyond [`MAX_RETURNED_BYTES`] with an error.
-fn limit_returned_items(mut rejections: Vec<Option<WriteRejection>>) -> Vec<Option<WriteRejection>> {
-    let mut size_bytes = 0;
-    for rejection in rejections.iter_mut().flatten() {
-        let Some(item) = &rejection.item else { continue };
-        size_bytes += item.as_bytes().len();
-        if size_bytes > MAX_RETURNED_BYTES {
-            let message =
-                format!("{}, and the returned items exceed size_bytes={MAX_RETURNED_BYTES}", rejection.failure);
-            *rejection = WriteRejection { failure: WriteFailure::Invalid(message), item: None };
-        }
-    }
-    rejections
-}
 
 impl PartitionLeader {
     pub(super) fn try_prepare(
@@ -85,8 +67,10 @@ impl PartitionLeader {
         }
         self.records.fence_earlier_tries(context.store, elapsed_ms, prepare);
         let vote = if is_rejected {
+            let mut rejections = rejections.into_vec();
+            limit_returned_items(&mut rejections);
             // The vote's own barrier covers everything that it has read.
-            Vote::No(limit_returned_items(rejections.into_vec()), self.create_version(context, 0))
+            Vote::No(rejections, self.create_version(context, 0))
         } else {
             Vote::Yes(self.log_intents(context, prepare, &current_items))
         };

@@ -107,9 +107,9 @@ fn test_vote_reports_returned_items_beyond_its_limit_as_errors() {
     let prepare =
         Prepare { attempt, priority: attempt, ledger_key, ledger_write: None, writes, read_lock_timeout: None };
     let response = cluster.execute_request(ROOT, GroupRequest::Prepare(prepare)).unwrap();
-    assert!((31 << 20..=32 << 20).contains(&response.count_item_bytes()));
+    assert!((10 * PADDING_BYTES..=4 << 20).contains(&response.count_item_bytes()));
     let GroupResponse::Vote(Vote::No(rejections, _)) = response else { panic!("the conditions are false") };
-    assert!(rejections[99].as_ref().unwrap().failure.to_string().contains("exceed size_bytes=33554432"));
+    assert!(rejections[99].as_ref().unwrap().failure.to_string().contains("exceed size_bytes=4194304"));
 }
 
 #[test]

@@ -184,7 +184,9 @@ impl Router {
             Owner::Operation { index, phase } => {
                 if let Some(slot) = self.slots.get_mut(index).filter(|slot| slot.phase == phase) {
                     slot.redirect_count = slot.redirect_count.max(redirect_count);
-                    if request.is_item_read() {
+                    // A no vote holds no intent, so it can be replaced with a refusal.
+                    let has_items = |response: &GroupResponse| response.count_item_bytes() > 0;
+                    if request.is_item_read() || result.as_ref().is_ok_and(has_items) {
                         slot.result_bytes += self.calls.flow.charge_result(&mut result);
                     }
                 }

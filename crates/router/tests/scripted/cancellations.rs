@@ -1,7 +1,7 @@
 //! The reasons of a cancellation describe every action at one point in time, at which the token was unused.
 
 use crate::fixture::*;
-use coppicedb_model::Condition;
+use coppicedb_model::{Condition, Item, Value, WriteFailure};
 use coppicedb_protocol::*;
 
 const HELD: GroupResult = Ok(GroupResponse::Probed(Some(Timestamp(10))));
@@ -123,4 +123,42 @@ fn test_no_vote_of_the_ledger_group_validates_the_token_and_probes_the_other_key
     assert_eq!(fixture.answer_request(LEDGER_GROUP, UNCHANGED), validation);
     assert_eq!(fixture.take_response(), create_response(TransactionResult::Canceled(vec![None, REJECTION])));
     assert_eq!(fixture.take_released_keys(), [create_key(1, 0)]);
+}
+
+/// Returns a no vote of `group` for its one write, with an item of `size_bytes`.
+fn create_no_vote_with_item(group: u32, size_bytes: usize) -> Result<Vote, GroupError> {
+    let text = "x".repeat(size_bytes);
+    let item = Some(Item::from_attributes([("text", Value::from_string(&text))]));
+    Ok(Vote::No(vec![Some(WriteRejection { failure: WriteFailure::ConditionFailed, item })], create_version(group)))
+}
+
+#[test]
+fn test_items_of_no_votes_are_charged_until_their_attempt_ends() {
+    let mut config = coppicedb_router::RouterConfig::default();
+    config.flow.max_memory_bytes = 100_000;
+    let mut fixture = Fixture::with_config(&config);
+    fixture.submit_transaction(1);
+    fixture.answer_prepare(1, create_no_vote_with_item(1, 100_000));
+    assert!(fixture.router.is_overloaded());
+    fixture.answer_prepare(2, Ok(Vote::Conflict));
+    assert!(!fixture.router.is_overloaded());
+}
+
+#[test]
+fn test_items_of_all_no_votes_share_one_limit() {
+    let mut fixture = start_transaction();
+    fixture.answer_prepare(LEDGER_GROUP, YES);
+    for group in [1, 2] {
+        fixture.answer_prepare(group, create_no_vote_with_item(group, 3 << 20));
+    }
+    for (group, result) in [(1, UNCHANGED), (2, UNCHANGED), (LEDGER_GROUP, HELD)] {
+        fixture.answer_request(group, result);
+    }
+    let Some(Ok(ClientResponse::Transaction(TransactionResult::Canceled(rejections)))) = fixture.take_response() else {
+        panic!("expected a cancellation")
+    };
+    assert_eq!(
+        rejections.iter().flatten().map(|rejection| rejection.item.is_some()).collect::<Vec<_>>(),
+        [true, false]
+    );
 }
