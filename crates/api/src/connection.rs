@@ -239,7 +239,12 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
             // The socket's readiness may date from before the pause. Yielding lets the runtime poll it again.
             tokio::task::yield_now().await;
         }
-        let mut pipelined_byte = probe_stream(&mut self.stream).await?;
+        let mut pipelined_byte = match probe_stream(&mut self.stream).await? {
+            StreamState::Open { pipelined_byte } => pipelined_byte,
+            StreamState::HalfClosed => {
+                server.admit_half_closed(&request).map(|()| None).map_err(Termination::Reject)?
+            }
+        };
         let is_followed = pipelined_byte.is_some() || !self.input[request.size_bytes..].trim_ascii().is_empty();
         let received_at = self.arrival_clock.date_request(read_at, idle_times, is_followed);
         let disconnection = SetOnce::new();
@@ -395,16 +400,24 @@ async fn watch_stream(
     pending().await
 }
 
-/// Fails if the client has disconnected, since it may have concluded that its request was not applied. Returns the
-/// first byte of a pipelined request, if any. On a drained socket tokio answers without a system call.
-async fn probe_stream(stream: &mut (impl AsyncRead + Unpin)) -> Result<Option<u8>, Termination> {
+/// What follows a complete request.
+enum StreamState {
+    /// With the first byte of a pipelined request, if any.
+    Open { pipelined_byte: Option<u8> },
+    /// The client has closed its sending half or the whole connection, which look the same.
+    HalfClosed,
+}
+
+/// Fails if the connection was reset. On a drained socket tokio answers without a system call.
+async fn probe_stream(stream: &mut (impl AsyncRead + Unpin)) -> Result<StreamState, Termination> {
     let probe = poll_fn(|context| {
         let mut byte = [0];
         let mut buffer = ReadBuf::new(&mut byte);
         Poll::Ready(match (Pin::new(&mut *stream).poll_read(context, &mut buffer), buffer.filled()) {
-            (Poll::Pending, _) => Ok(None),
-            (Poll::Ready(Ok(())), &[byte]) => Ok(Some(byte)),
-            (Poll::Ready(_), _) => Err(Termination::Close),
+            (Poll::Pending, _) => Ok(StreamState::Open { pipelined_byte: None }),
+            (Poll::Ready(Ok(())), &[byte]) => Ok(StreamState::Open { pipelined_byte: Some(byte) }),
+            (Poll::Ready(Ok(())), _) => Ok(StreamState::HalfClosed),
+            (Poll::Ready(Err(_)), _) => Err(Termination::Close),
         })
     });
     // With its cooperative budget exhausted, a task would see `Pending` on a closed socket.

@@ -187,6 +187,21 @@ impl<B: Backend> Server<B> {
         permission.map_err(|message| ApiError::new(ErrorKind::AccessDenied, message))
     }
 
+    /// Decides about a request whose client has stopped sending. That client may have timed out and concluded that nothing
+    /// was applied, so only a read is served, and only while it delays nobody.
+    pub(crate) fn admit_half_closed(&self, request: &Request<'_>) -> ApiResult {
+        let is_read = if request.is_operation() {
+            !Operation::from_target(request.target).is_ok_and(Operation::is_mutation)
+        } else {
+            matches!(request.method, "GET" | "HEAD")
+        };
+        if is_read && !self.backend.is_overloaded() {
+            return Ok(());
+        }
+        let message = "the request was not executed, because the client has closed its sending half of the connection";
+        Err(ApiError::new(ErrorKind::NotSubmitted, message).account_for_retry(!is_read && request.is_possible_retry()))
+    }
+
     /// Refuses a request if the buffered requests and responses exceed `limit_multiple` times their limit.
     pub(crate) fn check_buffered_bytes(&self, limit_multiple: usize) -> ApiResult {
         let limit_bytes = self.config.max_buffered_bytes.saturating_mul(limit_multiple);

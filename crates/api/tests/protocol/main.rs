@@ -9,6 +9,7 @@ mod deadlines;
 mod encodings;
 mod expiry;
 mod fuzz;
+mod half_close;
 mod items;
 mod memory;
 mod pages;

@@ -1,0 +1,14 @@
+# Bug 133: a request whose client closed its sending half got no answer
+
+**Found by** reading the manual and `api/src/connection.rs`.
+
+**Symptom.** The connection closed without a response.
+
+**Cause.** The end of the input was taken for a client that had timed out.
+
+**Fix.** A read is served, unless the node is overloaded. Any other request gets a retryable error that names the cause. It cannot be executed: a half close and a close send the
+same FIN, and a client that has closed may already have read the item and concluded that its write failed (P7).
+
+**Cost.** A node that is not overloaded executes the reads of clients that have left.
+
+**Tests.** `api/tests/protocol/half_close.rs`.
