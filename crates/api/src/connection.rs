@@ -26,6 +26,8 @@ pub(crate) const UNCOUNTED_BUFFER_BYTES: usize = MAX_HEAD_BYTES;
 const INITIAL_INPUT_BYTES: usize = 4 << 10;
 /// How long input is discarded before a close. Unread input would reset the connection and lose the error response.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+/// A new upload leaves room for this many of its size to finish, and at most half of the memory limit.
+const UPLOAD_HEADROOM_COUNT: usize = 8;
 const DISCARD_STEP_BYTES: usize = 1 << 20;
 const CONTINUE_RESPONSE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 
@@ -56,6 +58,20 @@ impl<'a> Reservation<'a> {
         }
         let message = format!("buffered requests and responses exceed limit_bytes={limit_bytes}");
         Err(ApiError::new(ErrorKind::NotSubmitted, message))
+    }
+
+    /// Like [`Self::grow_for_input`], for a buffer that will grow to `final_bytes`. It must leave headroom, which shrinks
+    /// with its progress. New uploads would otherwise keep the memory full, and all others would fail before their end.
+    fn grow_for_upload(&mut self, size_bytes: usize, final_bytes: usize, limit_bytes: usize) -> ApiResult {
+        let max_headroom_bytes = (UPLOAD_HEADROOM_COUNT * final_bytes).min(limit_bytes / 2);
+        // The root spreads the geometric sizes of a growing buffer.
+        let progress = (size_bytes as f64 / final_bytes as f64).min(1.0).sqrt();
+        let headroom_bytes = (max_headroom_bytes as f64 * (1.0 - progress)) as usize;
+        self.grow_for_input(size_bytes, limit_bytes - headroom_bytes).map_err(|_| {
+            let message =
+                format!("buffered requests and responses, with headroom_bytes={headroom_bytes}, exceed limit_bytes={limit_bytes}");
+            ApiError::new(ErrorKind::NotSubmitted, message)
+        })
     }
 }
 
@@ -286,7 +302,7 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
     fn grow_input(&mut self, size_bytes: usize, reservation: &mut Reservation<'_>) -> ApiResult {
         if self.input.len() == self.input.capacity() {
             let capacity = size_bytes.max(UNCOUNTED_BUFFER_BYTES).min(self.input.len() * 4);
-            reservation.grow_for_input(capacity, self.server.config.max_buffered_bytes)?;
+            reservation.grow_for_upload(capacity, size_bytes, self.server.config.max_buffered_bytes)?;
             let input = Arc::make_mut(&mut self.input);
             input.reserve_exact(capacity - input.len());
         }

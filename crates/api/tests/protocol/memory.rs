@@ -134,3 +134,25 @@ fn test_simultaneous_responses_are_admitted_by_their_json_size() {
         });
     }
 }
+
+#[test]
+fn test_large_uploads_finish_although_many_more_keep_starting() {
+    const BODY_BYTES: usize = 1_000_000;
+    const STEP_BYTES: usize = 10_000;
+    run_test(async {
+        let fixture = start_with_limit(8 * BODY_BYTES).await;
+        let request = encode_request("ListTables", "", format!("{{{}}}", " ".repeat(BODY_BYTES)));
+        // Each upload takes 100 ms, and three start in each millisecond. The memory allows about 100 in this second.
+        let upload = async |index: u64| {
+            tokio::time::sleep(Duration::from_millis(index / 3)).await;
+            let mut connection = fixture.open_connection();
+            for chunk in request.chunks(STEP_BYTES) {
+                connection.send_bytes(chunk).await;
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            connection.read_response().await.unwrap().status == 200
+        };
+        let success_count = join_all((0..3_000).map(upload)).await.into_iter().filter(|is_served| *is_served).count();
+        assert!(success_count >= 50, "success_count={success_count}");
+    });
+}
