@@ -315,6 +315,13 @@ mod tests {
     }
 
     #[test]
+    fn test_memory_setting_that_a_node_would_exceed_is_refused() {
+        let error = resolve_addresses("--memory 255MB").map(drop).unwrap_err();
+        assert!(error.to_string().contains("at least 256MB"), "error={error}");
+        resolve_addresses("--memory 256MB").unwrap();
+    }
+
+    #[test]
     fn test_addresses_derive_from_listen_and_advertise() {
         assert_eq!(&*resolve_addresses("").unwrap().advertise, "127.0.0.1:13050");
         let arguments = "--listen 0.0.0.0:8000 --credentials-file a --cluster-key-file b";
