@@ -126,3 +126,16 @@ fn test_events_behind_an_old_intent_are_deleted_over_several_entries() {
     assert!(cluster.count_stored_records() < 10);
     assert_entries_are_bounded(&cluster);
 }
+
+#[test]
+#[should_panic(expected = "known issue 30")]
+fn test_retry_records_of_one_item_take_a_bounded_multiple_of_its_size() {
+    let mut cluster = Cluster::new();
+    let key = create_key("player", 0);
+    cluster.write_item(create_large_put(&key));
+    let mut write = create_add(&key, 1);
+    write.returned_items.new = true;
+    (0..200).for_each(|_| cluster.write_item(write.clone()));
+    let size_bytes = cluster.count_stored_bytes();
+    assert!(size_bytes < 170 * PADDING_BYTES, "known issue 30: size_bytes={size_bytes}");
+}
