@@ -1,6 +1,6 @@
 //! The messages between an agent and the controller, and between agents.
 
-use crate::agent::ClusterSummary;
+use crate::agent::{ClusterSummary, Conflict};
 use crate::versioned_map::MapDelta;
 use crate::{DiskSpace, HostedReplica, LedGroup, ThreadUsage};
 use coppicedb_protocol::{
@@ -60,6 +60,8 @@ pub(crate) struct Update {
     /// Groups for the receiver to create. Each id occurs in at most one update ever.
     pub created_groups: Vec<GroupId>,
     pub is_fully_replicated: bool,
+    /// Every active group has a leader that reports.
+    pub is_available: bool,
     pub report_interval: Duration,
     /// A node that leads more load reports at the shortest interval.
     pub frequent_report_load: f64,
@@ -126,12 +128,19 @@ pub(crate) enum PeerMessage {
     Release {
         cluster_id: u64,
     },
+    /// Refuses the `PullMap` of a waiting node.
+    NoQuorum,
     /// The sender is a cluster of one node, whose join addresses name no other.
     Standalone,
     /// The sender is in another cluster than the receiver.
     OtherCluster {
         summary: ClusterSummary,
         needs_reply: bool,
+    },
+    /// The sender, which is in the receiver's cluster, is in contact with the conflicting cluster `cluster_id`.
+    Conflict {
+        cluster_id: u64,
+        conflict: Conflict,
     },
 }
 

@@ -4,6 +4,7 @@ pub mod blocked_moves;
 pub(crate) mod inspection;
 mod outline;
 pub(crate) mod processes;
+pub(crate) mod removal;
 pub(crate) mod replica_check;
 pub(crate) mod status;
 pub(crate) mod types;

@@ -13,7 +13,9 @@ use super::tasks::{Reply, Target};
 use crate::messages::{Answer, PeerMessage, Query};
 use crate::versioned_map::{BOOTSTRAP_VERSION, VersionedMap, list_record_keys};
 use crate::{AdminError, AgentOutput};
-use coppicedb_protocol::{ClusterMap, GroupId, GroupRecord, MonotonicTime, NodeId, NodeRecord, PeerAddress};
+use coppicedb_protocol::{
+    ClusterMap, GroupId, GroupRecord, MonotonicTime, NodeId, NodeRecord, PeerAddress, is_same_process,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -271,16 +273,27 @@ impl Agent {
     }
 
     /// Takes the next step after a map has become durable.
-    pub(super) fn resume_bootstrap(&mut self) {
+    pub(super) fn resume_bootstrap(&mut self, now: MonotonicTime) {
         if self.is_bootstrap_map_durable() {
             self.outputs.push(AgentOutput::CreateGroup(GroupId::CONTROLLER));
-        } else if self.copy.get_shared_version() > 0 && std::mem::take(&mut self.bootstrap.must_invite) {
-            self.bootstrap.contacts.clear();
+        }
+        self.send_invitations(now);
+    }
+
+    /// Invites the other shards of the process and the node's children, once it can admit them.
+    pub(super) fn send_invitations(&mut self, now: MonotonicTime) {
+        if self.copy.get_shared_version() > 0
+            && self.is_controller_reachable(now)
+            && std::mem::take(&mut self.bootstrap.must_invite)
+        {
+            let mut addresses = std::mem::take(&mut self.bootstrap.contacts);
+            addresses.retain(|address| is_same_process(address, &self.config.node.peer_address));
             // The ranks shift while nodes register. A node that is left out is pinged by its predecessors.
             let nodes = &self.get_map().nodes;
             let position = if self.bootstrap.is_initiator { 0 } else { 1 + nodes.range(..self.config.node.id).count() };
             let children = nodes.values().skip(position * INVITATION_COUNT).take(INVITATION_COUNT);
-            for address in children.map(|node| node.peer_address.clone()).collect::<Vec<_>>() {
+            addresses.extend(children.map(|node| node.peer_address.clone()));
+            for address in addresses {
                 self.send_message(address, PeerMessage::Hello { needs_reply: false });
             }
         }

@@ -11,6 +11,7 @@ use coppicedb_protocol::{GroupId, MonotonicTime, NodeId, NodeRecord, NodeState, 
 use std::{collections::BTreeSet, time::Duration};
 
 pub(super) const PING_INTERVAL: Duration = Duration::from_millis(500);
+const REDISCOVERY_DELAY: Duration = Duration::from_secs(3);
 const SUCCESSOR_COUNT: usize = 2;
 /// It doubles with each pull that gets no answer, since repeating a large one overloads its source further.
 const PULL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -23,9 +24,15 @@ pub(super) struct Gossip {
     unanswered_pull_count: u32,
     pull_address: Option<PeerAddress>,
     next_join_ping_at: MonotonicTime,
+    /// From this time until its first update, a restarted node suspects that all addresses in its map are outdated.
+    rediscovery_at: Option<MonotonicTime>,
 }
 
 impl Gossip {
+    pub fn new(now: MonotonicTime, has_stored_map: bool) -> Self {
+        Self { rediscovery_at: has_stored_map.then(|| now + REDISCOVERY_DELAY), ..Self::default() }
+    }
+
     pub fn finish_pull(&mut self, now: MonotonicTime) {
         self.pull_expires_at = now;
         self.unanswered_pull_count = 0;
@@ -96,7 +103,10 @@ impl Agent {
             addresses.insert(&first_shard_address);
         } else if is_join_ping_due {
             // A node that was removed and emptied may be waiting at a join address.
-            let is_unused = |address: &&PeerAddress| iterate_members().all(|node| node.peer_address != **address);
+            let is_map_suspect =
+                !self.reporting.has_reached_controller() && self.gossip.rediscovery_at.is_some_and(|time| now >= time);
+            let is_unused =
+                |address: &&PeerAddress| is_map_suspect || iterate_members().all(|node| node.peer_address != **address);
             addresses.extend(self.config.join_addresses.iter().filter(is_unused));
         }
         addresses.remove(&own.peer_address);

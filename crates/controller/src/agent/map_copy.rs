@@ -67,7 +67,7 @@ impl Agent {
         for (address, call_id) in answers {
             self.send_message(address, PeerMessage::Answer { call_id, answer: Answer::Removed });
         }
-        self.resume_bootstrap();
+        self.resume_bootstrap(now);
         self.persist_if_due(now);
     }
 

@@ -1,8 +1,9 @@
 //! The part of the control plane that runs on every node.
 //!
-//! Invariant: a node bootstraps a cluster only for an `init` request. Until then, or until a member of a cluster
-//! contacts it, it has no map and serves nothing, so an emptied node cannot serve an empty database.
+//! Invariant: a node bootstraps a cluster only for an `init` request. Until then, or until a cluster
+//! admits it, it has no map and serves nothing, so an emptied node cannot serve an empty database.
 
+mod admission;
 mod bootstrap;
 mod clocks;
 mod gossip;
@@ -19,7 +20,7 @@ use crate::{AgentConfig, AgentOutput, LocalNode};
 use coppicedb_protocol::{
     CatalogResponse, ClusterMap, DecodeError, GroupResponse, GroupResult, MonotonicTime, PeerAddress, decode, encode,
 };
-pub(crate) use split_brain::ClusterSummary;
+pub(crate) use split_brain::{ClusterSummary, Conflict};
 use stale_restore_guard::StaleRestoreGuard;
 use std::sync::Arc;
 
@@ -31,6 +32,7 @@ pub struct Agent {
     rng: fastrand::Rng,
     copy: map_copy::MapCopy,
     bootstrap: bootstrap::Bootstrap,
+    admission: admission::Admission,
     gossip: gossip::Gossip,
     stale_restore_guard: StaleRestoreGuard,
     reporting: reporting::Reporting,
@@ -69,7 +71,8 @@ impl Agent {
             rng,
             copy: stored.unwrap_or_default(),
             bootstrap: bootstrap::Bootstrap::new(now, !has_stored_map),
-            gossip: gossip::Gossip::default(),
+            admission: admission::Admission::default(),
+            gossip: gossip::Gossip::new(now, has_stored_map),
             reporting: reporting::Reporting::default(),
             quorum_monitor: health::QuorumMonitor::default(),
             conflicting_clusters: split_brain::ConflictingClusters::default(),
@@ -185,10 +188,13 @@ impl Agent {
         } else if cluster_id != 0 {
             return self.handle_foreign_message(now, address, body);
         }
+        let is_probe_reply = matches!(body, PeerMessage::ProbeReply { .. });
         match body {
-            PeerMessage::Hello { needs_reply } => {
+            PeerMessage::Hello { mut needs_reply } => {
                 if is_same_cluster && !self.get_map().nodes.contains_key(&sender_id) {
                     self.forward_removals(address.clone());
+                    // No member pings a node that has left the map, although its own copy may still list it.
+                    needs_reply |= map_version < self.copy.get_shared_version();
                 }
                 if needs_reply && !self.can_admit(&address) {
                     self.refuse_waiting_node(address.clone());
@@ -202,12 +208,25 @@ impl Agent {
             PeerMessage::Probe { nonce, address: probed_address } => {
                 self.send_message(address.clone(), PeerMessage::ProbeReply { nonce, address: probed_address });
             }
+            PeerMessage::ProbeReply { address: probed_address, .. } if own_cluster_id == 0 => {
+                self.admission.record_answer(now, probed_address, cluster_id);
+            }
             PeerMessage::ProbeReply { nonce, address: probed_address } => {
                 self.handle_probe_reply(&address, map_version, nonce, probed_address);
             }
-            PeerMessage::OtherCluster { .. } => {}
             PeerMessage::Release { cluster_id } => self.bootstrap.release_reservation(cluster_id),
             PeerMessage::Standalone => self.log_refusal(&address),
+            PeerMessage::Conflict { cluster_id, conflict } if is_same_cluster => {
+                self.record_conflict(now, cluster_id, conflict, true)
+            }
+            PeerMessage::OtherCluster { .. } | PeerMessage::Conflict { .. } => {}
+            PeerMessage::NoQuorum => {
+                self.gossip.finish_pull(now);
+                return self.admission.log_refusal(now, &address, "that node reaches no quorum of the controller");
+            }
+            PeerMessage::PullMap { .. } if cluster_id == 0 && !self.has_quorum_to_admit(now, &address) => {
+                self.send_message(address.clone(), PeerMessage::NoQuorum);
+            }
             PeerMessage::PullMap { known_version } => self.serve_map(address.clone(), known_version),
             PeerMessage::Map(delta) => {
                 self.gossip.finish_pull(now);
@@ -235,7 +254,9 @@ impl Agent {
             }
             PeerMessage::Answer { call_id, answer } => self.finish_call(now, call_id, Some(tasks::Reply::Node(answer))),
         }
-        self.pull_map(now, &address, map_version);
+        if self.is_in_cluster() || (map_version > 0 && self.check_cluster(now, &address, cluster_id, !is_probe_reply)) {
+            self.pull_map(now, &address, map_version);
+        }
     }
 
     fn describe_node(&self, node: &dyn LocalNode) -> Answer {

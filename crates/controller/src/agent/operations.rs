@@ -6,14 +6,15 @@ use super::clocks::ClockReadings;
 use super::tasks::{Reply, Target};
 use crate::admin::inspection::{Collector, InspectionPurpose};
 use crate::admin::processes::{combine_shards, iterate_shards};
+use crate::admin::removal::{count_dependent_groups, describe_removal, is_awaited_without_replica};
 use crate::admin::replica_check::ChecksumRun;
 use crate::admin::status::build_status;
 use crate::messages::{Answer, ControllerRequest, ControllerResponse, NodeDescription, Query, encode_catalog_request};
 use crate::topology::get_down_timeout;
 use crate::{AdminError, AdminRequest, AdminResponse, Confirmation};
 use coppicedb_protocol::{
-    CallIdentity, CatalogRequest, CatalogResponse, GroupId, GroupRecord, GroupRequest, GroupResponse, MonotonicTime,
-    NodeId, NodeRecord, NodeState, PeerAddress, SplitLimits, TableChange, TableRecord,
+    CallIdentity, CatalogRequest, CatalogResponse, GroupId, GroupRequest, GroupResponse, MonotonicTime, NodeId,
+    NodeRecord, NodeState, PeerAddress, SplitLimits, TableChange, TableRecord,
 };
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
@@ -40,7 +41,7 @@ pub(super) enum Operation {
         message: String,
         response: Option<GroupResponse>,
     },
-    /// Checks that a node is down before its removal.
+    /// Checks that a node is down before its removal, and which groups need it.
     Probe {
         node_id: NodeId,
         deadline: MonotonicTime,
@@ -48,6 +49,7 @@ pub(super) enum Operation {
     },
     Remove {
         node_id: NodeId,
+        dependent_group_count: usize,
         unconfirmed_addresses: Vec<PeerAddress>,
     },
     CompareChecksums(ChecksumRun, Descriptions),
@@ -122,7 +124,7 @@ impl Agent {
         Ok(shards)
     }
 
-    fn list_member_addresses(&self, excluded_ids: &[NodeId]) -> Vec<PeerAddress> {
+    pub(super) fn list_member_addresses(&self, excluded_ids: &[NodeId]) -> Vec<PeerAddress> {
         let nodes = self.get_map().nodes.values();
         let nodes = nodes.filter(|node| node.state != NodeState::Removed && !excluded_ids.contains(&node.id));
         let nodes = nodes.filter(|node| !node.is_gateway_only || node.state != NodeState::Down);
@@ -160,30 +162,12 @@ impl Agent {
     }
 
     fn start_probe(&self, node_id: NodeId, deadline: MonotonicTime) -> StepResult {
-        let shards = self.find_shards(node_id)?;
-        let targets = shards.iter().map(|shard| Target::Node(shard.peer_address.clone(), Query::Describe)).collect();
+        let mut addresses: Vec<_> = self.find_shards(node_id)?.iter().map(|shard| shard.peer_address.clone()).collect();
+        addresses.extend(self.list_member_addresses(&[]));
+        addresses.sort();
+        addresses.dedup();
+        let targets = addresses.into_iter().map(|address| Target::Node(address, Query::Describe)).collect();
         Ok(Step::Call(Operation::Probe { node_id, deadline, descriptions: Descriptions::new() }, targets))
-    }
-
-    fn describe_removal(&self, node_id: NodeId, unconfirmed_addresses: &[PeerAddress]) -> String {
-        let map = self.get_map();
-        let has_lost_majority = |group: &&GroupRecord| {
-            group.is_active
-                && group.members.iter().filter(|&&id| map.is_node_removed(id)).count() * 2 >= group.members.len()
-        };
-        let mut message = format!("node {node_id} is removed");
-        if let group_count @ 1.. = map.groups.values().filter(has_lost_majority).count() {
-            message += &format!(
-                "; WARNING: {group_count} groups need a removed node for their majority, so keep its data and start it \
-                 again, or copy what is left to a new cluster with `coppice salvage`"
-            );
-        }
-        if !unconfirmed_addresses.is_empty() {
-            message +=
-                "; these nodes did not confirm it, and learn it from the controller or when you repeat the command: ";
-            message += &unconfirmed_addresses.join(", ");
-        }
-        message
     }
 
     pub(super) fn start_operation(&mut self, now: MonotonicTime, request: AdminRequest) -> StepResult {
@@ -285,27 +269,30 @@ impl Agent {
             },
             Operation::Change { group_id, message, response } => finish_change(group_id, message, response),
             Operation::Probe { node_id, deadline, descriptions } => {
-                let mut silent_shards = self.find_shards(node_id)?;
-                silent_shards.retain(|shard| !descriptions.contains_key(&shard.id));
+                let mut shards = self.find_shards(node_id)?;
+                let blocks_rejoin = shards.iter().any(|shard| is_awaited_without_replica(&descriptions, shard.id));
+                shards.retain(|shard| blocks_rejoin || !descriptions.contains_key(&shard.id));
                 // The node may be cut off from this one only, so the controller must agree if it can be asked.
-                let is_reporting =
-                    silent_shards.iter().any(|shard| shard.state == NodeState::Up) && self.is_controller_reachable(now);
-                if descriptions.contains_key(&node_id) || (is_reporting && now >= deadline) {
+                let is_reporting = !blocks_rejoin
+                    && shards.iter().any(|shard| shard.state == NodeState::Up)
+                    && self.is_controller_reachable(now);
+                if (descriptions.contains_key(&node_id) && !blocks_rejoin) || (is_reporting && now >= deadline) {
                     return Err(AdminError::Refused(format!("node_id={node_id} is up; drain it and stop it first")));
                 }
                 if is_reporting {
                     let operation = Operation::Probe { node_id, deadline, descriptions };
                     return Ok(Step::Wait(operation, now + LOCAL_CHECK_INTERVAL));
                 }
-                let shard_ids: Vec<_> = silent_shards.iter().map(|shard| shard.id).collect();
+                let shard_ids: Vec<_> = shards.iter().map(|shard| shard.id).collect();
+                let dependent_group_count = count_dependent_groups(self.get_map(), &descriptions, &shard_ids);
                 let unconfirmed_addresses = self.list_member_addresses(&shard_ids);
                 let targets =
                     unconfirmed_addresses.iter().map(|to| Target::Node(to.clone(), Query::Remove(shard_ids.clone())));
                 let targets = targets.collect();
-                Ok(Step::Call(Operation::Remove { node_id, unconfirmed_addresses }, targets))
+                Ok(Step::Call(Operation::Remove { node_id, dependent_group_count, unconfirmed_addresses }, targets))
             }
-            Operation::Remove { node_id, unconfirmed_addresses } => {
-                confirm_change(self.describe_removal(node_id, &unconfirmed_addresses))
+            Operation::Remove { node_id, dependent_group_count, unconfirmed_addresses } => {
+                confirm_change(describe_removal(node_id, dependent_group_count, &unconfirmed_addresses))
             }
             Operation::CompareChecksums(mut run, descriptions) => {
                 Ok(match run.compare_checksums(now, self.get_map(), &descriptions) {

@@ -44,11 +44,17 @@ pub(super) struct Reporting {
     usage: ThreadUsage,
     /// The time of the controller's last update, and whether it found the cluster fully replicated.
     last_update: Option<(MonotonicTime, bool)>,
+    /// That update found a leader in every active group.
+    is_available: bool,
 }
 
 impl Reporting {
     pub fn is_awaiting_reply(&self) -> bool {
         self.report_call.is_some()
+    }
+
+    pub fn has_reached_controller(&self) -> bool {
+        self.last_update.is_some()
     }
 
     pub fn observe_map_change(&mut self, now: MonotonicTime) {
@@ -84,6 +90,10 @@ impl Agent {
 
     pub(super) fn is_controller_reachable(&self, now: MonotonicTime) -> bool {
         self.get_recent_update(now).is_some()
+    }
+
+    pub(super) fn is_cluster_available(&self, now: MonotonicTime) -> bool {
+        self.is_controller_reachable(now) && self.reporting.is_available
     }
 
     pub(super) fn is_fully_replicated(&self, now: MonotonicTime) -> bool {
@@ -185,6 +195,7 @@ impl Agent {
             return;
         };
         reporting.last_update = Some((now, update.is_fully_replicated));
+        reporting.is_available = update.is_available;
         reporting.report_interval = update.report_interval;
         reporting.frequent_report_load = update.frequent_report_load;
         if is_watch {
@@ -193,6 +204,7 @@ impl Agent {
         if let Some(delta) = update.delta {
             self.adopt_delta(now, delta);
         }
+        self.send_invitations(now);
         for group_id in update.created_groups {
             self.outputs.push(AgentOutput::CreateGroup(group_id));
             self.reporting.observe_map_change(now);

@@ -1,12 +1,12 @@
-//! Detects two clusters that were meant to be one, because `init` ran on both sides of a network partition.
+//! Detects two clusters that were meant to be one: `init` ran twice, or the nodes of a salvaged cluster run again.
 //!
-//! Invariant: while two such clusters are in contact, only the one with the higher [`ClusterRank`] serves requests.
-//! Clusters conflict only if the join addresses of both show it, so one stale address that another cluster has reused
-//! stops neither.
+//! Invariant: only a cluster in which every group has a leader displaces another. While two such clusters are in
+//! contact, only the one with the higher [`ClusterRank`] serves requests, on all nodes of both. Clusters conflict only
+//! if the join addresses of both show it, so one stale address that another cluster has reused stops neither.
 
 use super::Agent;
 use crate::messages::PeerMessage;
-use crate::topology::get_down_timeout;
+use crate::topology::{get_down_timeout, get_report_interval};
 use coppicedb_protocol::{MonotonicTime, PeerAddress};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +23,8 @@ struct ClusterRank {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ClusterSummary {
     rank: ClusterRank,
+    /// Every group has a leader, and no other cluster has outranked this one.
+    is_available: bool,
     join_addresses: BTreeSet<PeerAddress>,
     member_addresses: BTreeSet<PeerAddress>,
 }
@@ -35,19 +37,31 @@ impl ClusterSummary {
     }
 }
 
-struct Conflict {
+/// The verdict on another cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Conflict {
+    /// One of its nodes.
     address: PeerAddress,
+    /// It serves instead of this cluster.
     is_preferred: bool,
+    /// It is preferred because of its rank. That lasts through its outages, so that the two do not serve in turns.
+    has_outranked: bool,
+}
+
+struct ConflictEntry {
+    conflict: Conflict,
     expires_at: MonotonicTime,
+    /// When this verdict was last sent to all members, by any of them.
+    shared_at: MonotonicTime,
 }
 
 /// The conflicting clusters, by cluster id.
 #[derive(Default)]
-pub(super) struct ConflictingClusters(BTreeMap<u64, Conflict>);
+pub(super) struct ConflictingClusters(BTreeMap<u64, ConflictEntry>);
 
 impl ConflictingClusters {
     fn iterate_unexpired(&self, now: MonotonicTime) -> impl Iterator<Item = &Conflict> {
-        self.0.values().filter(move |conflict| now < conflict.expires_at)
+        self.0.values().filter(move |entry| now < entry.expires_at).map(|entry| &entry.conflict)
     }
 
     /// Returns the address of one node of each cluster.
@@ -63,35 +77,58 @@ impl Agent {
         conflicts.find(|conflict| conflict.is_preferred).map(|conflict| &conflict.address)
     }
 
-    fn summarize_cluster(&self) -> ClusterSummary {
+    fn summarize_cluster(&self, now: MonotonicTime) -> ClusterSummary {
         let map = self.get_map();
         let has_tables = map.iterate_user_tables().next().is_some();
+        let is_outranked = self.conflicting_clusters.iterate_unexpired(now).any(|conflict| conflict.has_outranked);
         ClusterSummary {
             rank: ClusterRank { has_tables, node_count: map.count_processes() as u64, cluster_id: map.cluster_id },
+            is_available: self.is_cluster_available(now) && !is_outranked,
             join_addresses: self.config.join_addresses.iter().cloned().collect(),
             member_addresses: map.nodes.values().map(|node| node.peer_address.clone()).collect(),
         }
     }
 
+    /// Stores a verdict of this node, or one that another member has sent to all if `is_shared` is set.
+    pub(super) fn record_conflict(&mut self, now: MonotonicTime, cluster_id: u64, conflict: Conflict, is_shared: bool) {
+        let expires_at = now + 2 * get_down_timeout(self.get_map());
+        let share_interval = 2 * get_report_interval(self.get_map());
+        let entries = &mut self.conflicting_clusters.0;
+        entries.retain(|_, entry| now < entry.expires_at);
+        let previous = entries.get(&cluster_id).filter(|entry| entry.conflict.is_preferred == conflict.is_preferred);
+        if previous.is_none() {
+            let consequence = if conflict.is_preferred { "refuses requests" } else { "goes on serving" };
+            tracing::error!(
+                "`coppice init` ran twice: the node at {} is in another cluster, and this cluster {consequence}; see \
+                 `coppice status`",
+                conflict.address
+            );
+        }
+        let recent_share_time = previous.map(|entry| entry.shared_at).filter(|&time| now - time < share_interval);
+        let shared_at = recent_share_time.filter(|_| !is_shared).unwrap_or(now);
+        entries.insert(cluster_id, ConflictEntry { conflict: conflict.clone(), expires_at, shared_at });
+        if !is_shared && recent_share_time.is_none() {
+            for address in self.list_member_addresses(&[self.config.node.id]) {
+                self.send_message(address, PeerMessage::Conflict { cluster_id, conflict: conflict.clone() });
+            }
+        }
+    }
+
     /// Receives a message from the node at `address`, which is in another cluster.
     pub(super) fn handle_foreign_message(&mut self, now: MonotonicTime, address: PeerAddress, message: PeerMessage) {
-        let summary = self.summarize_cluster();
+        let summary = self.summarize_cluster(now);
         let PeerMessage::OtherCluster { summary: other, needs_reply } = message else {
             return self.send_message(address, PeerMessage::OtherCluster { summary, needs_reply: true });
         };
         if summary.conflicts_with(&other) {
-            let is_preferred = other.rank > summary.rank;
-            let expires_at = now + 2 * get_down_timeout(self.get_map());
-            let conflict = Conflict { address: address.clone(), is_preferred, expires_at };
-            let conflicts = &mut self.conflicting_clusters.0;
-            conflicts.retain(|_, conflict| now < conflict.expires_at);
-            if conflicts.insert(other.rank.cluster_id, conflict).is_none() {
-                let refusing_cluster = if is_preferred { "this" } else { "that" };
-                tracing::error!(
-                    "`coppice init` ran twice: the node at {address} is in another cluster, and {refusing_cluster} \
-                     cluster refuses requests; see `coppice status`"
-                );
-            }
+            let previous = self.conflicting_clusters.0.get(&other.rank.cluster_id);
+            let had_outranked = previous.is_some_and(|entry| now < entry.expires_at && entry.conflict.has_outranked);
+            let has_outranked = other.rank > summary.rank && (other.is_available || had_outranked);
+            let is_only_available =
+                other.is_available && !summary.is_available && other.rank.has_tables >= summary.rank.has_tables;
+            let conflict =
+                Conflict { address: address.clone(), is_preferred: has_outranked || is_only_available, has_outranked };
+            self.record_conflict(now, other.rank.cluster_id, conflict, false);
         }
         if needs_reply {
             self.send_message(address, PeerMessage::OtherCluster { summary, needs_reply: false });

@@ -218,6 +218,12 @@ impl Controller {
         }
     }
 
+    pub(super) fn check_availability(&self) -> bool {
+        let map = self.state.get_map();
+        map.tables.contains_key(&TableId::LEDGER)
+            && map.iterate_active_data_groups().all(|group| self.observations.groups.contains_key(&group.id))
+    }
+
     pub(super) fn check_full_replication(&self) -> bool {
         let map = self.state.get_map();
         let replica_count = get_full_replica_count(map);

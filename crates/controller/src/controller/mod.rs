@@ -47,6 +47,7 @@ pub struct Controller {
     /// When this leader first saw or last renewed each of the map's deleted tables, oldest first.
     deletion_times: VecDeque<(MonotonicTime, TableId)>,
     is_fully_replicated: bool,
+    is_available: bool,
     /// Something has changed that can affect placement or a deletion.
     has_changed: bool,
     last_round_at: MonotonicTime,
@@ -70,6 +71,7 @@ impl Controller {
             deletions: Vec::new(),
             record_expiry: call_records::RecordExpiry::default(),
             is_fully_replicated: false,
+            is_available: false,
             has_changed: true,
             last_round_at: context.now,
             last_placement_at: context.now,
@@ -98,6 +100,7 @@ impl Controller {
                 self.apply_placement_move(now, placement_move);
             }
             self.is_fully_replicated = self.check_full_replication();
+            self.is_available = self.check_availability();
         }
         self.state.write_version(context.store);
 
@@ -155,6 +158,7 @@ impl Controller {
             delta: (map_version < map.version).then(|| self.state.get_written().build_delta(map_version)),
             created_groups: self.unsent_creations.remove(&node_id).unwrap_or_default(),
             is_fully_replicated: self.is_settled(),
+            is_available: self.is_available,
             report_interval,
             frequent_report_load: self.balancer.get_frequent_report_load(),
         };

@@ -76,3 +76,24 @@ fn test_new_node_does_not_displace_a_node_that_reports_from_its_address() {
         assert_eq!(cluster.get_agent(0).get_map().nodes, expected_map.nodes);
     }
 }
+
+#[test]
+fn test_gateway_that_has_left_the_map_finds_moved_nodes_through_its_join_address() {
+    let mut cluster = Cluster::start(5, 4);
+    cluster.nodes[3].config.node.is_gateway_only = true;
+    cluster.wipe_node(3);
+    cluster.run_admin(0, AdminRequest::Init).unwrap();
+    cluster.run_for(SECOND);
+    cluster.stop_node(3);
+    cluster.run_for(35 * SECOND);
+    for index in 0..3 {
+        restart_at_address(&mut cluster, index, 10 + index);
+        wait_until_replicated(&mut cluster, 3, 5 * SECOND);
+    }
+
+    // The harness delivers calls to the controller whatever the caller's map says.
+    cluster.is_controller_stopped = true;
+    cluster.nodes[3].config.join_addresses = vec![format_address(11)];
+    cluster.start_node(3);
+    cluster.run_until(5 * SECOND, |cluster| cluster.get_agent(3).get_map() == cluster.get_agent(0).get_map());
+}

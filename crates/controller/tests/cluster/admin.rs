@@ -181,12 +181,15 @@ fn test_removal_is_durable_without_a_quorum() {
 fn test_removal_without_a_quorum_reaches_a_node_that_the_map_lacks() {
     let mut cluster = Cluster::bootstrap_nodes(4, 3);
     let node_id = cluster.get_id(2);
-    cluster.stop_node(1);
-    cluster.stop_node(2);
+    // The new node is admitted just after the controller has stopped, so it has the map but is not in it.
+    cluster.is_controller_stopped = true;
+    cluster.add_node();
+    cluster.run_for(SECOND);
+    (1..4).for_each(|index| cluster.stop_node(index));
     cluster.run_admin(0, AdminRequest::RemoveNode { node_id }).unwrap();
-    cluster.wipe_node(2);
-    cluster.run_until(5 * SECOND, |cluster| cluster.get_agent(2).get_map().is_node_removed(node_id));
-    assert!(!cluster.get_agent(0).get_map().nodes.contains_key(&cluster.get_id(2)));
+    cluster.start_node(3);
+    cluster.run_until(5 * SECOND, |cluster| cluster.get_agent(3).get_map().is_node_removed(node_id));
+    assert!(!cluster.get_agent(0).get_map().nodes.contains_key(&cluster.get_id(3)));
 }
 
 #[test]

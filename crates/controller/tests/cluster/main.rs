@@ -8,6 +8,7 @@ mod failure_domains;
 mod harness;
 mod init;
 mod membership;
+mod removal;
 mod silent_nodes;
 
 use coppicedb_controller::*;

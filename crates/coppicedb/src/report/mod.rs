@@ -153,7 +153,8 @@ pub fn format_status(status: &ClusterStatus) -> String {
     if !status.awaited_addresses.is_empty() {
         text += &format!(
             "WARNING: requests fail until the nodes at {} answer, because this node has rebooted and its data could be a \
-             backup from before they joined. Start them. If they never joined, restart this node without --join.\n",
+             backup from before they joined. Start them. If they never joined, start empty nodes at those \
+             addresses, or copy this directory to a new cluster with `coppice salvage`.\n",
             status.awaited_addresses.join(", ")
         );
     } else if status.unavailable_group_count > 0 && !can_removal_restore_service(status) {

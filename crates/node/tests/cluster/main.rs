@@ -7,6 +7,8 @@ mod harness;
 mod health;
 mod heat;
 mod memory;
+mod other_clusters;
+mod reboots;
 mod salvage;
 mod salvage_reports;
 

@@ -1,0 +1,123 @@
+//! Two clusters with the same join addresses.
+
+use crate::harness::*;
+use coppicedb_controller::{AdminRequest, AdminResponse};
+use coppicedb_protocol::*;
+use std::{ops::Range, time::Duration};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn restart_nodes(cluster: &mut Cluster, indices: Range<usize>, join_indices: Range<usize>) {
+    for index in indices {
+        cluster.crash_node(index);
+        cluster.configs[index].join_addresses = join_indices.clone().map(create_address).collect();
+        cluster.start_node(index);
+    }
+}
+
+fn empty_node(cluster: &mut Cluster, index: usize) {
+    cluster.crash_node(index);
+    cluster.disks[index].restore_image(&Default::default());
+    cluster.start_node(index);
+}
+
+fn is_serving(cluster: &mut Cluster, index: usize) -> bool {
+    cluster.execute_request(index, ClientRequest::Catalog(CatalogRequest::List { after: None, limit: 1 })).is_ok()
+}
+
+/// Bootstraps seven nodes, stops them, and bootstraps a new cluster on the emptied first three. Returns its table, and
+/// the old nodes that are left, which include a quorum of the old controller if `has_old_quorum` is set.
+fn replace_cluster(has_old_quorum: bool) -> (Cluster, Table, Vec<usize>) {
+    let mut cluster = Cluster::start_waiting_nodes(7, 1, |_, _| {});
+    cluster.execute_admin_request(6, AdminRequest::Init).unwrap();
+    Table::create_table(&mut cluster);
+    cluster.advance_time(3 * SECOND);
+    let hosts_controller =
+        |cluster: &mut Cluster, index| cluster.get_node(index).get_replica_host().has_replica(GroupId::CONTROLLER);
+    // A drain moves the controller off the nodes that will be emptied.
+    for index in 0..3 {
+        let node_id = cluster.get_node(index).get_node_id();
+        cluster.execute_admin_request(6, AdminRequest::DrainNode { node_id }).unwrap();
+    }
+    cluster
+        .poll_until(|cluster| (0..3).all(|index| cluster.get_node(index).get_replica_host().list_groups().is_empty()));
+    cluster.advance_time(3 * SECOND);
+    let controller_indices = (3..7).filter(|&index| hosts_controller(&mut cluster, index));
+    let old_indices = controller_indices.take(if has_old_quorum { 2 } else { 1 }).collect();
+    (0..7).for_each(|index| cluster.crash_node(index));
+    cluster.advance_time(SECOND);
+
+    (0..3).for_each(|index| empty_node(&mut cluster, index));
+    cluster.execute_admin_request(0, AdminRequest::Init).unwrap();
+    let table = Table::create_table(&mut cluster);
+    table.put_items(&mut cluster, 0, 0..8, 1);
+    (cluster, table, old_indices)
+}
+
+#[test]
+fn test_nodes_of_a_dead_cluster_do_not_stop_its_smaller_replacement() {
+    for has_old_quorum in [false, true] {
+        let (mut cluster, table, old_indices) = replace_cluster(has_old_quorum);
+        old_indices.iter().for_each(|&index| cluster.start_node(index));
+        for _ in 0..15 {
+            cluster.advance_time(SECOND);
+            (0..3).for_each(|gateway| table.assert_values(&mut cluster, gateway, 0..8, 1));
+        }
+        assert!(old_indices.iter().all(|&index| !is_serving(&mut cluster, index)), "has_old_quorum={has_old_quorum}");
+    }
+}
+
+#[test]
+fn test_emptied_node_does_not_enter_a_dead_cluster_while_its_peers_are_silent() {
+    for (has_old_quorum, join_indices) in [(false, 0..3), (true, 0..3), (false, 0..0)] {
+        let (mut cluster, table, old_indices) = replace_cluster(has_old_quorum);
+        old_indices.iter().for_each(|&index| cluster.start_node(index));
+        cluster.blocked_links.extend([(1, 0), (2, 0)]);
+        cluster.configs[0].join_addresses = join_indices.map(create_address).collect();
+        empty_node(&mut cluster, 0);
+        cluster.advance_time(20 * SECOND);
+        assert_eq!(cluster.get_node(0).get_map().cluster_id, 0, "has_old_quorum={has_old_quorum}");
+
+        cluster.heal_network();
+        cluster.advance_time(5 * SECOND);
+        table.assert_values(&mut cluster, 0, 0..8, 1);
+    }
+}
+
+#[test]
+fn test_emptied_nodes_enter_their_cluster_although_they_are_all_its_join_addresses() {
+    let mut cluster = Cluster::bootstrap_cluster(5, 2, |_, config| config.join_addresses.truncate(2));
+    for index in 0..2 {
+        let node_id = cluster.get_node(index).get_node_id();
+        cluster.execute_admin_request(4, AdminRequest::DrainNode { node_id }).unwrap();
+    }
+    cluster
+        .poll_until(|cluster| (0..2).all(|index| cluster.get_node(index).get_replica_host().list_groups().is_empty()));
+    (0..2).for_each(|index| empty_node(&mut cluster, index));
+    cluster.wait_for_replication();
+}
+
+#[test]
+fn test_every_node_of_the_outranked_cluster_refuses_requests_even_during_an_outage_of_the_other() {
+    let mut cluster = Cluster::start_waiting_nodes(7, 3, |index, config| {
+        config.join_addresses = vec![create_address(if index < 3 { 0 } else { 3 })];
+    });
+    cluster.execute_admin_request(0, AdminRequest::Init).unwrap();
+    cluster.execute_admin_request(3, AdminRequest::Init).unwrap();
+    let table = Table::create_table(&mut cluster);
+    cluster.advance_time(SECOND);
+    // Node 6 is no join address, so the other cluster never contacts it.
+    restart_nodes(&mut cluster, 0..7, 3..6);
+    cluster.advance_time(8 * SECOND);
+    table.put_items(&mut cluster, 0, 0..8, 1);
+    let result = cluster.execute_admin_request(6, AdminRequest::Status);
+    assert!(matches!(&result, Ok(AdminResponse::Status(status)) if status.is_superseded), "result={result:?}");
+
+    (1..3).for_each(|index| cluster.crash_node(index));
+    for _ in 0..20 {
+        assert!((3..7).all(|index| !is_serving(&mut cluster, index)));
+        cluster.advance_time(SECOND);
+    }
+    cluster.crash_node(0);
+    cluster.poll_until(|cluster| (3..7).all(|index| is_serving(cluster, index)));
+}

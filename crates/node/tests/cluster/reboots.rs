@@ -1,0 +1,86 @@
+//! Nodes whose disks could be old copies.
+
+use crate::harness::*;
+use coppicedb_controller::{AdminRequest, AdminResponse};
+use coppicedb_protocol::*;
+use std::time::Duration;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn read_item(cluster: &mut Cluster, table: &Table, gateway: usize) -> ClientResult {
+    cluster.execute_request(gateway, ClientRequest::Read([table.build_key(0)].into(), 1))
+}
+
+fn reboot_node(cluster: &mut Cluster, index: usize) {
+    cluster.crash_node(index);
+    cluster.disks[index].lose_power();
+    cluster.start_node(index);
+}
+
+#[test]
+fn test_awaited_node_that_answers_without_its_replicas_can_be_removed() {
+    let mut cluster = Cluster::start_waiting_nodes(3, 1, |_, _| {});
+    let token = cluster.submit_admin_request(0, AdminRequest::Init);
+    // The copy has the map, and lacks the replicas of the data groups.
+    cluster.wait_until(|cluster| cluster.iterate_nodes().all(|(_, node)| node.get_map().cluster_id != 0));
+    cluster.isolate_node(2);
+    cluster.advance_time(Duration::from_millis(50));
+    let backup = cluster.disks[2].create_image();
+    cluster.heal_network();
+    cluster.wait_for_admin_response(token).unwrap();
+    let table = Table::create_table(&mut cluster);
+    table.put_items(&mut cluster, 0, 0..8, 1);
+    cluster.advance_time(3 * SECOND);
+    let node_id = cluster.get_node(2).get_node_id();
+    assert!(cluster.execute_admin_request(0, AdminRequest::RemoveNode { node_id }).is_err());
+
+    cluster.crash_node(2);
+    cluster.disks[2].restore_image(&backup);
+    cluster.start_node(2);
+    reboot_node(&mut cluster, 1);
+    cluster.advance_time(10 * SECOND);
+    let result = cluster.execute_admin_request(0, AdminRequest::Status);
+    let Ok(AdminResponse::Status(status)) = result else { panic!("result={result:?}") };
+    assert!(status.groups.iter().any(|group| group.waiting_for == [node_id]), "status={status:?}");
+    cluster.execute_admin_request(0, AdminRequest::RemoveNode { node_id }).unwrap();
+    cluster.advance_time(5 * SECOND);
+    table.assert_values(&mut cluster, 0, 0..8, 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue 17")]
+fn test_group_serves_after_a_reboot_while_a_peer_is_down() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 2, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    table.put_items(&mut cluster, 0, 0..1, 1);
+    cluster.crash_node(2);
+    reboot_node(&mut cluster, 1);
+    cluster.advance_time(60 * SECOND);
+    let result = read_item(&mut cluster, &table, 0);
+    assert!(result.is_ok(), "known issue 17: result={result:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue 12")]
+fn test_isolated_backup_of_a_node_that_had_no_join_addresses_serves_no_old_value() {
+    let mut cluster = Cluster::bootstrap_cluster(1, 3, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    table.put_items(&mut cluster, 0, 0..1, 0);
+    cluster.advance_time(SECOND);
+    let old_result = read_item(&mut cluster, &table, 0);
+    let backup = cluster.disks[0].create_image();
+    cluster.crash_node(0);
+    cluster.configs[0].join_addresses = (0..3).map(create_address).collect();
+    cluster.start_node(0);
+    (0..2).for_each(|_| cluster.add_node());
+    cluster.wait_for_replication();
+    table.put_items(&mut cluster, 1, 0..1, 1);
+
+    cluster.crash_node(0);
+    cluster.disks[0].restore_image(&backup);
+    cluster.configs[0].join_addresses.clear();
+    cluster.isolate_node(0);
+    cluster.start_node(0);
+    cluster.advance_time(10 * SECOND);
+    assert_ne!(read_item(&mut cluster, &table, 0), old_result, "known issue 12");
+}
