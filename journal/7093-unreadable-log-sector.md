@@ -7,6 +7,6 @@
 **Fix.** After a confirmed EIO the segment is read block by block, and an unreadable block counts as invalid. That is damage only if a needed frame was there. The segment is removed instead of reused.
 A device that answers no read still fails the start.
 
-**Cost.** About a second at the start for each unreadable block.
+**Cost.** A few seconds at the start for each such segment.
 
 **Test.** `test_unreadable_sector_of_the_log_is_damage_only_in_a_needed_frame` in `crates/rocksdb/tests/damage`.

@@ -187,6 +187,8 @@ pub(crate) struct RepairRequest {
 pub(crate) struct RepairChunk {
     pub index: LogIndex,
     pub ranges: Vec<RangeContents>,
+    /// The sender has lost no key at all.
+    pub is_sender_intact: bool,
 }
 
 /// Every entry of a non-empty range.

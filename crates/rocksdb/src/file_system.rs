@@ -12,7 +12,7 @@ use std::time::Instant;
 use coppicedb_storage::{DiskUsage, File, FileSystem};
 
 use crate::DiskBudget;
-use crate::read_confirmation::{confirm_unreadable, is_unreadable};
+use crate::read_confirmation::{confirm_result, is_unreadable, retry_read};
 
 /// The locked file of a data directory.
 pub(crate) struct DirectoryLock(pub fs::File);
@@ -72,12 +72,17 @@ impl FileSystem for LogDirectory {
         Ok(Box::new(SegmentFile {
             file,
             log_directory: self.path.clone(),
+            has_unreadable_sector: false,
             busy_microseconds: Arc::clone(&self.busy_microseconds),
         }))
     }
 
     fn remove_file(&self, file_number: u64) -> io::Result<()> {
         ignore_not_found(fs::remove_file(self.get_segment_path(file_number)))
+    }
+
+    fn remove_replaced_store(&self) -> io::Result<()> {
+        self.path.parent().map_or(Ok(()), crate::quarantine::remove_replaced_store)
     }
 
     fn sync_directory(&self) -> io::Result<()> {
@@ -112,6 +117,7 @@ pub(crate) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
 struct SegmentFile {
     file: fs::File,
     log_directory: PathBuf,
+    has_unreadable_sector: bool,
     busy_microseconds: Arc<AtomicU64>,
 }
 
@@ -126,9 +132,16 @@ impl SegmentFile {
 
 impl File for SegmentFile {
     fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        confirm_unreadable(&self.log_directory, || self.file.read_exact_at(buffer, offset)).map_err(|error| {
-            if is_unreadable(&error) { io::Error::new(io::ErrorKind::InvalidData, error) } else { error }
-        })
+        let mut read = || self.file.read_exact_at(buffer, offset);
+        // With the delays of each block's retries, a start on a whole unreadable segment would take 20 minutes.
+        let result = if self.has_unreadable_sector { read() } else { retry_read(&mut read) };
+        match confirm_result(&self.log_directory, result, read) {
+            Err(error) if is_unreadable(&error) => {
+                self.has_unreadable_sector = true;
+                Err(io::Error::new(io::ErrorKind::InvalidData, error))
+            }
+            result => result,
+        }
     }
 
     fn write_at(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {

@@ -11,6 +11,7 @@ mod lookup;
 mod marker;
 mod metadata_copy;
 mod options;
+mod quarantine;
 mod read_confirmation;
 mod read_monitor;
 mod scan;
@@ -29,6 +30,7 @@ use std::sync::Arc;
 pub use budget::DiskBudget;
 use coppicedb_storage::{Disk, OpenError, StorageConfig, StorageError};
 pub use marker::get_default_runtime_directory;
+pub use quarantine::{QUARANTINE_PREFIX, REPLACED_MARKER_NAME};
 
 use crate::engine::RocksEngine;
 use crate::file_system::{DirectoryLock, LogDirectory, read_volume_usage};
@@ -39,8 +41,6 @@ use crate::metadata_copy::MetadataCopy;
 pub const LOG_DIRECTORY_NAME: &str = "log";
 /// The entry of a data directory that holds RocksDB's files.
 pub const STORE_DIRECTORY_NAME: &str = "store";
-/// Starts the name of each entry with quarantined data.
-pub const QUARANTINE_PREFIX: &str = "damaged-";
 
 /// How table files are read and written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

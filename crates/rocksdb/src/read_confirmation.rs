@@ -83,7 +83,16 @@ pub(crate) fn probe_device(directory: &Path) -> io::Result<()> {
 /// Like [`retry_read`] for a file in `directory`, but fails with `EIO` only if the device answers another read between
 /// two such failures.
 pub(crate) fn confirm_unreadable<T>(directory: &Path, mut read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-    match retry_read(&mut read) {
+    confirm_result(directory, retry_read(&mut read), read)
+}
+
+/// Returns `result`, unless it is `EIO`. Then it probes the device of `directory`, and repeats `read`.
+pub(crate) fn confirm_result<T>(
+    directory: &Path,
+    result: io::Result<T>,
+    read: impl FnOnce() -> io::Result<T>,
+) -> io::Result<T> {
+    match result {
         Err(error) if is_unreadable(&error) => probe_device(directory).and_then(|()| read()),
         result => result,
     }

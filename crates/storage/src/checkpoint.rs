@@ -87,6 +87,7 @@ pub(crate) enum CheckpointTask {
     /// Frees a checkpointed buffer, which takes milliseconds.
     Release(WriteBuffer),
     MaintainSegments,
+    RemoveReplacedStore,
 }
 
 /// Executes [`CheckpointJob`]s. Clones can run them side by side.
@@ -105,6 +106,12 @@ impl CheckpointWorker {
             }
             CheckpointTask::Release(changes) => {
                 drop(changes);
+                EventKind::MaintenanceFinished(Ok(()))
+            }
+            CheckpointTask::RemoveReplacedStore => {
+                if let Err(error) = self.pool.file_system.remove_replaced_store() {
+                    tracing::warn!("cannot remove the damaged store: {error}");
+                }
                 EventKind::MaintenanceFinished(Ok(()))
             }
             CheckpointTask::MaintainSegments => EventKind::MaintenanceFinished(self.pool.maintain_segments()),

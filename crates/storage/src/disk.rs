@@ -38,6 +38,8 @@ pub trait FileSystem: Send + Sync {
     fn open_file(&self, file_number: u64) -> io::Result<Box<dyn File>>;
     /// Removes a file if it exists.
     fn remove_file(&self, file_number: u64) -> io::Result<()>;
+    /// Removes the damaged store that the current one has replaced, if it was kept.
+    fn remove_replaced_store(&self) -> io::Result<()>;
     /// Makes earlier creations and removals durable.
     fn sync_directory(&self) -> io::Result<()>;
     /// Returns the capacity of the volume. Must not block.

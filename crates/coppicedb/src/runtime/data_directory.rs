@@ -1,14 +1,14 @@
 //! Opening a data directory, and quarantining the parts that are too damaged to open.
 //!
-//! Invariant: damaged data is never deleted. The store is moved before the log, and a damaged log stays damaged without
+//! Invariant: damaged data is never deleted here. The store is moved before the log, and a damaged log stays damaged without
 //! it, so the next start finishes an interrupted move.
 
 use crate::process::lower_thread_priority;
 use anyhow::{Context, Result, anyhow};
 use coppicedb_node::summarize_truncated_records;
 use coppicedb_rocksdb::{
-    DiskBudget, LOG_DIRECTORY_NAME, QUARANTINE_PREFIX, STORE_DIRECTORY_NAME, TableIo, can_replace_store,
-    find_recorded_damage,
+    DiskBudget, LOG_DIRECTORY_NAME, QUARANTINE_PREFIX, REPLACED_MARKER_NAME, STORE_DIRECTORY_NAME, TableIo,
+    can_replace_store, find_recorded_damage,
 };
 use coppicedb_storage::{OpenError, Opened, Storage, StorageConfig};
 use std::sync::Arc;
@@ -90,8 +90,12 @@ fn quarantine_data(data_directory: &Path, transfer_log: fn(&Path, &Path) -> io::
     Ok(())
 }
 
-/// Only a salvage needs the copy, so the node starts without it on a disk that has no room for it.
+/// Also lets the node remove the quarantine if it needs the space. Only a salvage needs the copy,
+/// so the node starts without it on a disk that has no room for it.
 fn copy_log(source: &Path, destination: &Path) -> io::Result<()> {
+    if let Err(error) = fs::write(destination.with_file_name(REPLACED_MARKER_NAME), "") {
+        tracing::warn!("cannot mark destination={} as replaced: {error}", destination.display());
+    }
     fs::create_dir(destination)?;
     let copy_file = |entry: fs::DirEntry| fs::copy(entry.path(), destination.join(entry.file_name())).map(drop);
     fs::read_dir(source)?.try_for_each(|entry| copy_file(entry?)).or_else(|error| {

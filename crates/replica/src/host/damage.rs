@@ -52,6 +52,11 @@ impl ReplicaHost {
             // The range can include the engine's copy of the checkpoint state.
             self.context.storage.request_checkpoint();
         }
+        if self.context.storage.get_health().is_full
+            && self.replicas.by_group.values().all(|replica| replica.has_intact_copy())
+        {
+            self.context.storage.remove_replaced_store();
+        }
     }
 
     /// Puts the lost ranges into the node state, for the checkpoint that begins now.

@@ -40,6 +40,15 @@ pub(super) struct RepairReceiver {
     /// Selects the source among the other members. It advances when one does not answer or lacks the keys too.
     source_index: usize,
     timeout_exponent: u32,
+    /// The sender of the last chunk had every key.
+    has_intact_source: bool,
+}
+
+impl super::Replica {
+    /// Returns whether this replica or one that it copies from has every key.
+    pub fn has_intact_copy(&self) -> bool {
+        self.core.is_intact() || self.repair_receiver.has_intact_source
+    }
 }
 
 impl RepairReceiver {
@@ -54,6 +63,7 @@ impl RepairReceiver {
 
     pub fn handle_chunk(&mut self, core: &Core, from: ReplicaId, chunk: Box<RepairChunk>) {
         let Phase::Requested { source, .. } = self.phase else { return };
+        self.has_intact_source = chunk.is_sender_intact;
         if chunk.index < core.raft.raft_log.applied {
             self.timeout_exponent = MAX_TIMEOUT_EXPONENT.min(self.timeout_exponent + 1);
         } else if !chunk.ranges.is_empty() {
@@ -109,6 +119,11 @@ impl RepairReceiver {
         if core.is_intact() || !matches!(self.phase, Phase::Idle) || context.storage.is_near_backlog() {
             return;
         }
+        // The reserve of a full disk is for the log, unless the group may need this replica to serve.
+        let has_other_leader = ![raft::INVALID_ID, core.id.0].contains(&core.raft.leader_id);
+        if self.has_intact_source && has_other_leader && context.storage.get_health().is_full {
+            return;
+        }
         let members = core.get_configuration().iterate_members();
         let mut sources: Vec<_> = members.filter(|&id| id != core.id && !context.cluster.is_removed(id)).collect();
         sources.sort_by_key(|id| id.0 != core.raft.leader_id);
@@ -147,7 +162,8 @@ impl RepairSender {
 
 /// Returns `None` while the first range is being prefetched. The chunk is empty if every range is lost here too.
 fn read_chunk(core: &Core, context: &mut Context, request: &RepairRequest) -> Option<RepairChunk> {
-    let mut chunk = RepairChunk { index: core.raft.raft_log.applied, ranges: Vec::new() };
+    let mut chunk =
+        RepairChunk { index: core.raft.raft_log.applied, ranges: Vec::new(), is_sender_intact: core.is_intact() };
     let mut remaining_bytes = context.config.snapshot_chunk_bytes.max(1);
     for (column, range) in &request.ranges {
         let Some(range) = core.lost_ranges.find_intact_range(*column, range) else { continue };

@@ -151,3 +151,24 @@ fn test_uncommitted_entries_of_one_truncated_log_block_no_election() {
     });
     cluster.verify_groups();
 }
+
+#[test]
+fn test_replaced_store_leaves_a_full_disk_only_if_another_replica_is_intact() {
+    const STORE_BYTES: u64 = 1 << 30;
+    for has_intact_replica in [true, false] {
+        let mut cluster = create_cluster();
+        cluster.kill_process(0);
+        if !has_intact_replica {
+            (1..3).for_each(|index| damage_keys(&mut cluster, index, 0));
+            cluster.run_for(SECOND);
+        }
+        let disk = cluster.machines[0].disk.clone();
+        disk.lose_engine();
+        disk.keep_replaced_store(STORE_BYTES);
+        disk.set_capacity(disk.get_used_bytes() + (8 << 20));
+        cluster.start_machine(0);
+        cluster.run_for(10 * SECOND);
+        assert_eq!(disk.get_used_bytes() < STORE_BYTES, has_intact_replica);
+        assert_eq!(cluster.get_host(0).is_intact(), has_intact_replica);
+    }
+}

@@ -102,7 +102,11 @@ unsafe extern "C" fn open_reader(path: *const c_char, is_direct: bool, output: *
 /// `size_bytes` is the size of `data` before the call, and the number of bytes read after a successful one.
 unsafe extern "C" fn read_data(reader: *const c_void, offset: u64, data: *mut u8, size_bytes: *mut usize) -> c_int {
     let (reader, size_bytes) = unsafe { (&*reader.cast::<Arc<TableReader>>(), &mut *size_bytes) };
-    let output = unsafe { slice::from_raw_parts_mut(data, *size_bytes) };
+    // RocksDB's buffer is uninitialized, which a slice must not be.
+    let output = unsafe {
+        data.write_bytes(0, *size_bytes);
+        slice::from_raw_parts_mut(data, *size_bytes)
+    };
     convert_result(reader.read_data(offset, output).map(|read_bytes| *size_bytes = read_bytes))
 }
 
@@ -112,4 +116,22 @@ unsafe extern "C" fn start_readahead(reader: *const c_void, offset: u64, size_by
 
 unsafe extern "C" fn release_reader(reader: *const c_void) {
     drop(unsafe { Box::from_raw(reader.cast::<Arc<TableReader>>().cast_mut()) });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_read_initializes_the_whole_buffer() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(file.path(), [1, 2]).unwrap();
+        let reader = TableReader::open(file.path(), false).unwrap();
+        let mut buffer = [9; 4];
+        let mut size_bytes = buffer.len();
+        // SAFETY: all three pointers outlive the call, and the size is that of `buffer`.
+        let error_number =
+            unsafe { read_data((&raw const reader).cast(), 0, buffer.as_mut_ptr(), &raw mut size_bytes) };
+        assert_eq!((error_number, size_bytes, buffer), (0, 2, [1, 2, 0, 0]));
+    }
 }

@@ -262,3 +262,20 @@ fn test_unreadable_sector_of_the_log_is_damage_only_in_a_needed_frame() {
         });
     }
 }
+
+#[test]
+fn test_unused_segment_that_is_wholly_unreadable_is_removed() {
+    let fixture = create_log_fixture();
+    let path = fixture.directory.path().join("log/00000999.segment");
+    fs::write(&path, vec![0; 4 << 20]).unwrap();
+    let unreadable_path = path.clone();
+    intercept_calls(
+        libc::SYS_pread64,
+        move |call| (call.path == unreadable_path).then_some(IO_ERROR),
+        || {
+            let mut opened = fixture.open_storage().unwrap();
+            assert_eq!(opened.recovery.records, LOG_RECORDS);
+            wait_until(&mut opened, |_| !path.exists());
+        },
+    );
+}

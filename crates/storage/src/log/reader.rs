@@ -86,7 +86,6 @@ impl<'a> LogReader<'a> {
                     if self.unreadable_files.get(&file_number).is_some_and(|indexes| indexes.contains(&index)) {
                         block.fill(0);
                     } else if !read_blocks(index * BLOCK_BYTES, block)? {
-                        tracing::error!(file_number, offset = index * BLOCK_BYTES, "a block of the log is unreadable");
                         block.fill(0);
                         self.unreadable_files.entry(file_number).or_default().insert(index);
                     }

@@ -115,6 +115,9 @@ pub(crate) fn recover_log(
         let expected = checkpoint.sequence.0;
         return Err(OpenError::Damaged(format!("log ends at sequence={end}, before checkpoint_sequence={expected}")));
     }
+    for (file_number, indexes) in &reader.unreadable_files {
+        tracing::error!(file_number, block_count = indexes.len(), "a segment of the log has unreadable blocks");
+    }
     // The checkpoint's file number must stay taken even if that file is gone.
     pool.register_file(checkpoint.position.file_number, 0);
     for (file_number, size_bytes) in files {

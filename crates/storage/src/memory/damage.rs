@@ -56,6 +56,11 @@ impl MemoryDisk {
         contents.is_lost = true;
     }
 
+    /// Occupies `size_bytes` until [`crate::FileSystem::remove_replaced_store`].
+    pub fn keep_replaced_store(&self, size_bytes: u64) {
+        self.0.lock().replaced_store_bytes = size_bytes;
+    }
+
     /// Makes the running process find all damage. Returns whether any is left that it has not discarded.
     pub fn scrub_engine(&self) -> bool {
         let state = self.0.lock();

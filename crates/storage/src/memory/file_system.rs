@@ -83,6 +83,11 @@ impl FileSystem for MemoryDisk {
         Ok(())
     }
 
+    fn remove_replaced_store(&self) -> io::Result<()> {
+        self.0.lock().replaced_store_bytes = 0;
+        Ok(())
+    }
+
     fn sync_directory(&self) -> io::Result<()> {
         let mut state = self.0.lock();
         state.count_operation()?;

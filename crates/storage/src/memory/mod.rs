@@ -31,6 +31,7 @@ struct DiskState {
     markers: BTreeMap<u64, Vec<u8>>,
     rng: fastrand::Rng,
     capacity_bytes: u64,
+    replaced_store_bytes: u64,
     is_cold: bool,
     is_backlogged: bool,
     /// Writes and syncs that succeed before all of them fail.
@@ -39,7 +40,9 @@ struct DiskState {
 
 impl DiskState {
     fn get_used_bytes(&self) -> u64 {
-        self.image.engine.size_bytes + self.image.files.values().map(MemoryFile::get_size_bytes).sum::<u64>()
+        self.replaced_store_bytes
+            + self.image.engine.size_bytes
+            + self.image.files.values().map(MemoryFile::get_size_bytes).sum::<u64>()
     }
 
     fn get_free_bytes(&self) -> u64 {
@@ -67,6 +70,7 @@ impl MemoryDisk {
             markers: BTreeMap::new(),
             rng: fastrand::Rng::with_seed(seed),
             capacity_bytes: 1 << 40,
+            replaced_store_bytes: 0,
             is_cold: false,
             is_backlogged: false,
             remaining_operation_count: None,

@@ -105,6 +105,8 @@ pub struct Storage {
     /// A caller has waited for a checkpoint since the last tick.
     is_checkpoint_awaited: bool,
     is_checkpoint_requested: bool,
+    /// `None` until [`Self::remove_replaced_store`], and then whether its job has yet to be taken.
+    is_store_removal_due: Option<bool>,
 
     disk_usage: DiskUsage,
     engine_status: EngineStatus,
@@ -219,7 +221,12 @@ impl Storage {
     pub fn take_checkpoint_job(&mut self) -> Option<CheckpointJob> {
         if self.is_available(self.maintenance_worker) {
             let task = self.released_buffer.take().map(CheckpointTask::Release);
-            let task = task.or_else(|| self.pool.needs_maintenance().then_some(CheckpointTask::MaintainSegments));
+            let take_removal = || {
+                self.is_store_removal_due.as_mut().is_some_and(mem::take).then_some(CheckpointTask::RemoveReplacedStore)
+            };
+            let task = task
+                .or_else(take_removal)
+                .or_else(|| self.pool.needs_maintenance().then_some(CheckpointTask::MaintainSegments));
             self.maintenance_worker.is_busy = task.is_some();
             self.maintenance_worker.is_out_of_space &= task.is_some();
             if task.is_some() {

@@ -154,6 +154,7 @@ impl Storage {
             maintenance_worker: WorkerState::default(),
             is_checkpoint_awaited: false,
             is_checkpoint_requested: false,
+            is_store_removal_due: None,
             disk_usage: Default::default(),
             engine_status: Default::default(),
             counters: StorageStatistics {
