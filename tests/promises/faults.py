@@ -200,8 +200,9 @@ class Faults:
         self.cluster.query_json("backup", "start", f"--destination={self.cluster.backup_url}")
 
     def interrupt_backup(self, nodes: list[Node]) -> None:
-        """The backup has not yet archived `crash_time`, the last whole second before all nodes are killed."""
+        """The backup is 5-10 s behind, so it has usually not archived `crash_time` when all nodes are killed."""
         self.crash_time = int(time.time())
+        time.sleep(2)
         self.restart_nodes(nodes)
 
     def inject_all(self, has_small_disks: bool) -> None:
@@ -228,16 +229,15 @@ class Faults:
 
 
 def read_restores(cluster: Cluster, client: list[str], faults: Faults) -> None:
-    """Restores the last of `restorable_times`, a time after every write, and `crash_time` unless it is in a gap."""
+    """Restores the last of `restorable_times`, a time after every write, and `crash_time`."""
     end_time = int(time.time()) + 2
     wait_until(lambda: cluster.get_restorable_time() >= end_time, f"the backup of end_time={end_time}")
     for restore_time in {*sorted(faults.restorable_times)[-RESTORE_COUNT:], faults.crash_time, end_time}:
         flags = [f"--source={cluster.backup_url}", f"--time={restore_time}", f"--table-suffix=-{restore_time}"]
         result = cluster.run_command("restore", *flags)
-        if result.returncode == 0:
-            subprocess.run([*client, "restored", f"--restore-time={restore_time}"], check=True)
-        elif restore_time in {*faults.restorable_times, end_time} or "is in a gap" not in result.stderr:
+        if result.returncode != 0:
             raise FaultTestError(f"the restore of time={restore_time} failed: {result.stderr}")
+        subprocess.run([*client, "restored", f"--restore-time={restore_time}"], check=True)
 
 
 def check_roles(cluster: Cluster) -> None:

@@ -6,6 +6,7 @@ use crate::cluster::{call_archive, call_group, create_response_error, list_data_
 use crate::loading::parse_job_id;
 use crate::manifest::{Base, ObjectNames};
 use crate::task::{Task, retry_task};
+use crate::tokens::ScanTokensTask;
 use crate::{Archive, Host, Location, Result};
 use coppicedb_model::{Key, KeyRange, TableId};
 use coppicedb_protocol::{
@@ -108,7 +109,8 @@ fn iterate_scanned_tables(map: &ClusterMap) -> impl Iterator<Item = &Arc<TableRe
     map.iterate_user_tables().chain(hidden_tables)
 }
 
-/// Scans the tables of `map`. The manifest of `names` must not have been started.
+/// Scans the tables of `map`, and returns their base with the segments of the tokens. The manifest of `names` must not
+/// have been started.
 pub(crate) async fn scan_base(
     host: &impl Host,
     location: Location,
@@ -116,7 +118,12 @@ pub(crate) async fn scan_base(
     epoch: TableId,
     map: Arc<ClusterMap>,
     started_unix_seconds: u64,
-) -> Result<Base> {
+) -> Result<(Base, Vec<Block>)> {
+    let scan_tokens = async |group_id| {
+        let task = Task::ScanTokens(ScanTokensTask { names: names.clone(), epoch, group_id });
+        retry_task::<Vec<Block>>(host, &location, group_id, &task).await
+    };
+    let token_segments = try_join_all(list_data_groups(&map).into_iter().map(scan_tokens)).await?.concat();
     let mut table_ids = iterate_scanned_tables(&map).map(|table| table.id).collect();
     let scan_group = async |(group_id, ranges): (GroupId, Vec<KeyRange>)| {
         let mut results: Vec<ScanResult> = Vec::new();
@@ -137,7 +144,7 @@ pub(crate) async fn scan_base(
         }
     }
     let index_name = names.generate_data_name(host, "index");
-    Ok(Base {
+    let base = Base {
         index: Block::write_object(&host.open_archive(&location)?, &index_name, encode(&files)).await?,
         first_manifest_number: names.manifest_number,
         started_unix_seconds,
@@ -145,5 +152,6 @@ pub(crate) async fn scan_base(
         size_bytes: files.iter().map(|file| file.block.size_bytes).sum(),
         table_ids,
         next_table_id: map.next_table_id,
-    })
+    };
+    Ok((base, token_segments))
 }

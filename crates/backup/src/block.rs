@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 /// The requests that one task has in flight to the object store.
 pub(crate) const REQUEST_CONCURRENCY: usize = 8;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Block {
     pub object_name: String,
     offset: u64,

@@ -19,6 +19,15 @@ pub enum BackupError {
     Permanent(String),
 }
 
+impl BackupError {
+    pub(crate) fn add_context(self, context: &str) -> Self {
+        match self {
+            Self::Transient(message) => Self::Transient(format!("{context}: {message}")),
+            Self::Permanent(message) => Self::Permanent(format!("{context}: {message}")),
+        }
+    }
+}
+
 /// A directory of objects.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Location {

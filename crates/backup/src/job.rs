@@ -145,10 +145,14 @@ async fn import_table(
     progress.run_phase::<()>(host, "writing the items", source, tasks).await.map(drop)
 }
 
-/// Runs the job's tasks while it stores their progress.
-async fn fill_job(host: &impl Host, state: &mut StoredState<Job>, kind: &JobKind) -> Result<()> {
+/// Completes `work` while it stores the progress of its tasks.
+async fn track_progress(
+    host: &impl Host,
+    state: &mut StoredState<Job>,
+    work: impl AsyncFnOnce(&Progress) -> Result<()>,
+) -> Result<()> {
     let progress = Progress(RefCell::new(state.value.status.clone()));
-    let mut tasks = pin!(kind.run_tasks(host, state.value.status.job_id, &progress));
+    let mut tasks = pin!(work(&progress));
     loop {
         if let Either::Left((result, _)) = select(tasks.as_mut(), pin!(host.sleep(PROGRESS_INTERVAL))).await {
             return result;
@@ -159,13 +163,24 @@ async fn fill_job(host: &impl Host, state: &mut StoredState<Job>, kind: &JobKind
 }
 
 async fn complete_job(host: &impl Host, state: &mut StoredState<Job>, kind: &JobKind) -> Result<()> {
+    let job_id = state.value.status.job_id;
     if !state.value.is_filled {
-        fill_job(host, state, kind).await?;
+        track_progress(host, state, async |progress| kind.run_tasks(host, job_id, progress).await).await?;
         state.value.is_filled = true;
         state.save(host).await?;
     }
     let tables: Vec<_> = kind.list_new_tables(host).await?.into_iter().map(|(_, table)| table).collect();
-    publish_tables(host, state.value.status.job_id, &tables).await
+    publish_tables(host, job_id, &tables).await?;
+    // A token must never exist without its transaction. It stands for the tables of the original names, all of them.
+    match kind {
+        JobKind::Restore { point, table_suffix }
+            if table_suffix.is_empty() && state.value.status.omitted_tables.is_empty() =>
+        {
+            let result = track_progress(host, state, async |progress| point.restore_tokens(host, progress).await).await;
+            result.map_err(|error| error.add_context("the tables are restored, but not all transaction tokens"))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Runs the current job to its end, or else deletes the tables that failed jobs have left.

@@ -28,6 +28,7 @@ mod segment;
 mod sorting;
 mod state;
 mod task;
+mod tokens;
 mod unix_time;
 
 pub use commands::{BackupStatus, JobStatus, Request, Response, execute_request};

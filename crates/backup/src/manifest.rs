@@ -6,8 +6,9 @@
 use crate::block::{Block, create_damage_error};
 use crate::points::{Sample, is_same_table};
 use crate::{Archive, BackupError, Host, ObjectInfo, Result, format_unix_time};
+use bytes::Bytes;
 use coppicedb_model::TableId;
-use coppicedb_protocol::{GroupId, LogPosition, TableRecord, Timestamp, decode, encode_into};
+use coppicedb_protocol::{GroupId, LogPosition, TableRecord, Timestamp, decode, encode_into, take_stored};
 use futures_util::{StreamExt, future::ready, stream};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +20,7 @@ const FORMAT_VERSION: u8 = 1;
 pub(crate) const MARKER_DIRECTORY: &str = "backups";
 pub(crate) const MANIFEST_DIRECTORY: &str = "manifests";
 const DATA_DIRECTORY: &str = "data";
-const MANIFEST_READ_CONCURRENCY: usize = 64;
+const MAX_READ_AHEAD_COUNT: u64 = 64;
 
 /// Names the objects that belong to one manifest.
 #[derive(Clone, Serialize, Deserialize)]
@@ -110,6 +111,27 @@ pub(crate) struct Manifest {
     pub uncovered_table_ids: BTreeSet<TableId>,
 }
 
+/// The first fields of a [`Manifest`]. The others can be as large as the catalog.
+#[derive(Deserialize)]
+struct ChainLink {
+    number: u64,
+    previous_name: Option<String>,
+    positions: BTreeMap<GroupId, LogPosition>,
+    segments: Vec<Block>,
+}
+
+/// Returns the verified encoding of the manifest `name`.
+async fn read_content(archive: &impl Archive, name: &str) -> Result<Bytes> {
+    let object = archive.get_object(name, None).await?;
+    match object.split_last_chunk().filter(|(content, checksum)| xxh3_64(content).to_le_bytes() == **checksum) {
+        Some(([FORMAT_VERSION, content @ ..], _)) => Ok(object.slice_ref(content)),
+        Some(([version, ..], _)) => Err(BackupError::Permanent(format!(
+            "the object {name} has format_version={version}, and this program reads {FORMAT_VERSION}"
+        ))),
+        _ => Err(create_damage_error(name)),
+    }
+}
+
 impl Manifest {
     pub fn generate_name(&self, host: &impl Host, names: &ObjectNames) -> String {
         let label = match self.points.first().zip(self.points.last()) {
@@ -147,14 +169,7 @@ impl Manifest {
     }
 
     pub async fn read_object(archive: &impl Archive, name: &str) -> Result<Self> {
-        let object = archive.get_object(name, None).await?;
-        match object.split_last_chunk().filter(|(content, checksum)| xxh3_64(content).to_le_bytes() == **checksum) {
-            Some(([FORMAT_VERSION, content @ ..], _)) => decode(content).map_err(|_| create_damage_error(name)),
-            Some(([version, ..], _)) => Err(BackupError::Permanent(format!(
-                "the object {name} has format_version={version}, and this program reads {FORMAT_VERSION}"
-            ))),
-            _ => Err(create_damage_error(name)),
-        }
+        decode(&read_content(archive, name).await?).map_err(|_| create_damage_error(name))
     }
 
     /// Returns the tables of `point` that can be restored, and the others.
@@ -165,18 +180,34 @@ impl Manifest {
 }
 
 /// Returns the base of the manifest `name`, which has a point, and the segments from the start of that base on.
-pub(crate) async fn read_manifest_chain(archive: &impl Archive, name: &str) -> Result<(Base, Vec<Block>)> {
-    let mut manifest = Manifest::read_object(archive, name).await?;
-    let base = manifest.base.take().expect("a manifest with a point has a base");
+/// Those of manifests that end before `min_sequence` can be left out.
+pub(crate) async fn read_manifest_chain(
+    host: &impl Host,
+    archive: &impl Archive,
+    name: &str,
+    min_sequence: Timestamp,
+) -> Result<(Base, Vec<Block>)> {
+    let Manifest { number, previous_name, positions, segments, base, .. } =
+        Manifest::read_object(archive, name).await?;
+    let base = base.expect("a manifest with a point has a base");
+    let mut manifest = ChainLink { number, previous_name, positions, segments };
     // A day has 17,000 manifests, so those of a listing are read ahead. It also has those of deposed coordinators.
     let numbers = base.first_manifest_number..manifest.number;
     let mut objects = archive.list_objects(name.rsplit_once('/').unwrap_or_default().0).await?;
     objects.retain(|object| parse_name_numbers(&object.name).next().is_some_and(|number| numbers.contains(&number)));
     objects.sort_unstable_by(|left, right| right.name.cmp(&left.name));
-    let read_manifest = async |object: ObjectInfo| (Manifest::read_object(archive, &object.name).await, object.name);
-    let mut results = stream::iter(objects).map(read_manifest).buffered(MANIFEST_READ_CONCURRENCY);
+    let max_size_bytes = objects.iter().map(|object| object.size_bytes).fold(1, Ord::max);
+    let read_ahead_count = (host.get_config().get_task_bytes() / max_size_bytes).clamp(1, MAX_READ_AHEAD_COUNT);
+    let read_link = async |object: ObjectInfo| {
+        (read_content(archive, &object.name).await.map(|content| take_stored::<ChainLink>(&mut &*content)), object.name)
+    };
+    let mut results = stream::iter(objects).map(read_link).buffered(read_ahead_count as usize);
     let mut segments = std::mem::take(&mut manifest.segments);
-    while let Some(name) = manifest.previous_name.filter(|_| manifest.number > base.first_manifest_number) {
+    let needs_previous = |manifest: &ChainLink| {
+        manifest.number > base.first_manifest_number
+            && manifest.positions.values().any(|position| position.sequence >= min_sequence)
+    };
+    while let Some(name) = manifest.previous_name.take().filter(|_| needs_previous(&manifest)) {
         let result = results.by_ref().filter(|(_, listed_name)| ready(*listed_name == name)).next().await;
         manifest = result.ok_or_else(|| BackupError::Permanent(format!("the object {name} is missing")))?.0?;
         segments.append(&mut manifest.segments);

@@ -5,13 +5,13 @@
 //! their commit timestamp is not above the point's. A change that follows a skipped one held the item together with it,
 //! so the two commute.
 
-use crate::block::{Block, RangeBlock, read_blocks};
+use crate::block::{Block, RangeBlock, divide_into_batches, read_blocks};
 use crate::dynamodb_format::{DataFile, write_data_file};
 use crate::job::Progress;
 use crate::loading::load_items;
 use crate::manifest::{Point, read_manifest_chain};
 use crate::parts::{assign_blocks, divide_ranges};
-use crate::sorting::{LogSort, SortTask, is_superseding};
+use crate::sorting::{LogBlock, LogSort, SortTask, is_superseding};
 use crate::task::Task;
 use crate::{Archive, BackupError, Host, Location, Result};
 use bytes::Bytes;
@@ -31,58 +31,100 @@ pub(crate) enum Sink {
 pub(crate) struct MergeTask {
     range: KeyRange,
     timestamp: Timestamp,
-    base_files: Vec<Block>,
-    log_blocks: Vec<Block>,
+    base_files: Vec<RangeBlock>,
+    log_blocks: Vec<LogBlock>,
     sink: Sink,
 }
 
-/// Returns the item after `records`, which are one key's changes since its page, in sequence order.
-fn replay_changes(mut item: Option<Item>, records: Vec<ChangeRecord>, timestamp: Timestamp) -> Result<Option<Item>> {
-    // The sort drops superseded changes only within each run, so those that remain can have gaps.
-    let first_index = records.iter().rposition(|record| is_superseding(record, timestamp)).unwrap_or(0);
-    let mut has_skipped = false;
-    for record in records.into_iter().skip(first_index) {
-        if record.timestamp > timestamp {
-            has_skipped = true;
-            continue;
-        }
-        let is_checked = !has_skipped && matches!(record.kind, WriteKind::Update(_));
-        item = match record.kind.apply(item.as_ref()) {
-            Ok(Change::Put(item)) if !is_checked || ChangeRecord::compute_checksum(&item) == record.checksum => {
-                Some(item)
-            }
-            Ok(Change::Delete | Change::Keep) => None,
-            _ => {
-                let message =
-                    format!("the archived change with sequence={} does not give its result", record.sequence.0);
-                return Err(BackupError::Permanent(message));
-            }
-        };
-    }
-    Ok(item)
+/// An item after some of its changes.
+struct ReplayedItem {
+    /// The error is the sequence of a change that did not give its result.
+    item: Result<Option<Item>, Timestamp>,
+    has_skipped: bool,
 }
 
-fn merge_items(range: &KeyRange, timestamp: Timestamp, files: &[Bytes], log: &[Bytes]) -> Result<Vec<(Key, Item)>> {
-    let mut items = BTreeMap::new();
-    let mut page_sequences = BTreeMap::new();
-    for page in files.iter().flat_map(|file| iterate_stored::<BasePage>(file)) {
-        page_sequences.insert(page.range.start, page.sequence);
-        items.extend(page.items.into_iter().filter(|(key, _)| range.contains(key)));
-    }
-    let mut changes: BTreeMap<Key, Vec<ChangeRecord>> = BTreeMap::new();
-    for record in log.iter().flat_map(|block| iterate_stored::<ChangeRecord>(block)) {
-        let page = page_sequences.range::<Key, _>(..=&record.key).next_back();
-        if range.contains(&record.key) && page.is_none_or(|(_, sequence)| record.sequence > *sequence) {
-            changes.entry(record.key.clone()).or_default().push(record);
+impl ReplayedItem {
+    fn apply_change(&mut self, record: &ChangeRecord, timestamp: Timestamp) {
+        // The sort drops superseded changes only within each run, so those that remain can have gaps.
+        if is_superseding(record, timestamp) {
+            *self = Self { item: Ok(None), has_skipped: false };
         }
+        self.has_skipped |= record.timestamp > timestamp;
+        let Some(Ok(item)) = (record.timestamp <= timestamp).then_some(&self.item) else { return };
+        let is_checked = !self.has_skipped && matches!(record.kind, WriteKind::Update(_));
+        self.item = match record.kind.apply(item.as_ref()) {
+            Ok(Change::Put(item)) if !is_checked || ChangeRecord::compute_checksum(&item) == record.checksum => {
+                Ok(Some(item))
+            }
+            Ok(Change::Delete | Change::Keep) => Ok(None),
+            _ => Err(record.sequence),
+        };
     }
-    for (key, mut records) in changes {
-        records.sort_unstable_by_key(|record| record.sequence);
-        if let Some(item) = replay_changes(items.remove(&key), records, timestamp)? {
-            items.insert(key, item);
+}
+
+/// The items of a key range. It reads the log in steps, so its memory does not grow with the changes of one key.
+struct Replay {
+    range: KeyRange,
+    timestamp: Timestamp,
+    page_sequences: BTreeMap<Key, Timestamp>,
+    items: BTreeMap<Key, ReplayedItem>,
+    /// The records that an unread one may precede.
+    waiting_records: Vec<ChangeRecord>,
+}
+
+impl Replay {
+    fn new(range: KeyRange, timestamp: Timestamp, base_files: &[Bytes]) -> Self {
+        let mut items = BTreeMap::new();
+        let mut page_sequences = BTreeMap::new();
+        for page in base_files.iter().flat_map(|file| iterate_stored::<BasePage>(file)) {
+            page_sequences.insert(page.range.start, page.sequence);
+            let page_items = page.items.into_iter().filter(|(key, _)| range.contains(key));
+            items
+                .extend(page_items.map(|(key, item)| (key, ReplayedItem { item: Ok(Some(item)), has_skipped: false })));
         }
+        Self { range, timestamp, page_sequences, items, waiting_records: Vec::new() }
     }
-    Ok(items.into_iter().collect())
+
+    /// Reads `log`, and applies the changes below `unread_sequence`, the lowest sequence of the remaining blocks.
+    fn apply_log(mut self, log: &[Bytes], unread_sequence: Timestamp) -> Self {
+        for record in log.iter().flat_map(|block| iterate_stored::<ChangeRecord>(block)) {
+            let page = self.page_sequences.range::<Key, _>(..=&record.key).next_back();
+            if self.range.contains(&record.key) && page.is_none_or(|(_, sequence)| record.sequence > *sequence) {
+                self.waiting_records.push(record);
+            }
+        }
+        self.waiting_records.sort_unstable_by_key(|record| record.sequence);
+        let ready_count = self.waiting_records.partition_point(|record| record.sequence < unread_sequence);
+        for record in self.waiting_records.drain(..ready_count) {
+            let item =
+                self.items.entry(record.key.clone()).or_insert(ReplayedItem { item: Ok(None), has_skipped: false });
+            item.apply_change(&record, self.timestamp);
+        }
+        self
+    }
+
+    fn into_items(self) -> Result<Vec<(Key, Item)>> {
+        let create_error = |Timestamp(sequence)| {
+            BackupError::Permanent(format!("the archived change with sequence={sequence} does not give its result"))
+        };
+        let items =
+            self.items.into_iter().filter_map(|(key, item)| Some(item.item.transpose()?.map(|item| (key, item))));
+        items.collect::<Result<_, _>>().map_err(create_error)
+    }
+}
+
+/// Divides `blocks` into steps of about `step_bytes`, each with the lowest sequence of the later ones.
+fn plan_steps(mut blocks: Vec<LogBlock>, step_bytes: u64) -> Vec<(Vec<Block>, Timestamp)> {
+    blocks.sort_by_key(|block| block.first_sequence);
+    let batches = divide_into_batches(blocks, step_bytes, |block| block.content.block.size_bytes);
+    let unread_sequences: Vec<_> = batches.iter().skip(1).map(|batch| batch[0].first_sequence).collect();
+    let order_blocks = |batch: Vec<LogBlock>| {
+        let mut blocks: Vec<_> = batch.into_iter().map(|block| block.content.block).collect();
+        // Adjacent blocks take one request.
+        blocks.sort_unstable();
+        blocks
+    };
+    batches.into_iter().map(order_blocks).zip(unread_sequences.into_iter().chain([Timestamp(u64::MAX)])).collect()
 }
 
 impl MergeTask {
@@ -93,9 +135,13 @@ impl MergeTask {
     /// Returns the file, if the sink is an export.
     pub async fn merge_range(self, host: &impl Host, archive: &impl Archive) -> Result<Option<DataFile>> {
         let Self { range, timestamp, base_files, log_blocks, sink } = self;
-        let files = read_blocks(archive, &base_files).await?;
-        let log = read_blocks(archive, &log_blocks).await?;
-        let items = host.run_blocking(move || merge_items(&range, timestamp, &files, &log)).await?;
+        let files = read_blocks(archive, &base_files.into_iter().map(|file| file.block).collect::<Vec<_>>()).await?;
+        let mut replay = host.run_blocking(move || Replay::new(range, timestamp, &files)).await;
+        for (blocks, unread_sequence) in plan_steps(log_blocks, host.get_config().get_task_bytes()) {
+            let log = read_blocks(archive, &blocks).await?;
+            replay = host.run_blocking(move || replay.apply_log(&log, unread_sequence)).await;
+        }
+        let items = host.run_blocking(move || replay.into_items()).await?;
         match sink {
             Sink::Table(table_id) => {
                 let prefix = table_id.0.to_be_bytes();
@@ -129,7 +175,7 @@ impl ArchivedPoint {
     ) -> Result<Vec<MergeTask>> {
         let task_bytes = host.get_config().get_task_bytes();
         let archive = host.open_archive(&self.source)?;
-        let (base, segments) = read_manifest_chain(&archive, &self.manifest_name).await?;
+        let (base, segments) = read_manifest_chain(host, &archive, &self.manifest_name, Timestamp::default()).await?;
         let base_files: Vec<RangeBlock> = base.index.read_value(&archive).await?;
         let timestamp = self.point.timestamp;
         let run_sorts = async |tasks: Vec<SortTask>| {
@@ -154,6 +200,54 @@ impl ArchivedPoint {
 mod tests {
     use super::*;
     use coppicedb_model::Update;
+
+    fn replay_changes(
+        item: Option<Item>,
+        records: Vec<ChangeRecord>,
+        timestamp: Timestamp,
+    ) -> Result<Option<Item>, Timestamp> {
+        let mut item = ReplayedItem { item: Ok(item), has_skipped: false };
+        records.iter().for_each(|record| item.apply_change(record, timestamp));
+        item.item
+    }
+
+    #[test]
+    fn test_updates_of_one_item_are_replayed_in_order_and_in_bounded_steps() {
+        const RECORD_COUNT: u64 = 1_000;
+        const STEP_BYTES: u64 = 2_000;
+        let key = Key::from_parts(&[b"a"]);
+        let build_item = |count| Item::from_json(&format!(r#"{{"pk":{{"S":"a"}},"n":{{"N":"{count}"}}}}"#)).unwrap();
+        let update = Update::parse("ADD n :n", r#"{"pk":{"S":"a"}}"#, r#"{":n":{"N":"1"}}"#).unwrap();
+        let mut objects = BTreeMap::new();
+        let mut blocks = Vec::new();
+        // Each block has every second record of 20, so the sequences of two blocks interleave.
+        for first in (1..=RECORD_COUNT).rev().filter(|first| matches!(first % 20, 1 | 2)) {
+            let mut content = Vec::new();
+            for count in (first..first + 20).step_by(2) {
+                let (kind, checksum) =
+                    (WriteKind::Update(update.clone()), ChangeRecord::compute_checksum(&build_item(count)));
+                let (sequence, key) = (Timestamp(count), key.clone());
+                coppicedb_protocol::encode_into(
+                    &ChangeRecord { sequence, timestamp: sequence, key, kind, checksum },
+                    &mut content,
+                );
+            }
+            let block = Block::new(&first.to_string(), 0, &content);
+            objects.insert(first.to_string(), Bytes::from(content));
+            blocks.push(LogBlock {
+                content: RangeBlock { range: KeyRange::ALL, block },
+                first_sequence: Timestamp(first),
+            });
+        }
+        let mut replay = Replay::new(KeyRange::ALL, Timestamp(RECORD_COUNT), &[]);
+        for (blocks, unread_sequence) in plan_steps(blocks, STEP_BYTES) {
+            let log: Vec<_> = blocks.iter().map(|block| objects[&block.object_name].clone()).collect();
+            assert!(log.iter().map(Bytes::len).sum::<usize>() < 2 * STEP_BYTES as usize);
+            replay = replay.apply_log(&log, unread_sequence);
+            assert!(replay.waiting_records.len() < 10);
+        }
+        assert_eq!(replay.into_items().unwrap(), [(key, build_item(RECORD_COUNT))]);
+    }
 
     #[test]
     fn test_update_without_its_predecessor_fails_unless_it_is_superseded() {

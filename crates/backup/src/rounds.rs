@@ -88,7 +88,7 @@ struct Archiver<'a, H: Host> {
     host: &'a H,
     /// The points of the replicated log.
     pending: Samples,
-    base_scan: RefCell<BackgroundWork<'a, Base>>,
+    base_scan: RefCell<BackgroundWork<'a, (Base, Vec<Block>)>>,
     deletion: RefCell<BackgroundWork<'a, u64>>,
 }
 
@@ -217,7 +217,14 @@ impl<H: Host> Archiver<'_, H> {
         let last_point = self.pending.borrow().back().map(|sample| sample.point);
         let mut cut = last_point.map(|point| point.timestamp).unwrap_or_default();
         let group_ids = list_data_groups(&self.host.get_map());
-        let results = join_all(group_ids.iter().map(|&group_id| self.upload_log(backup, &manifest, group_id))).await;
+        // A transaction that has committed in every group before these marks has its ledger intent before the next ones.
+        let first_marks = join_all(group_ids.iter().map(|&id| mark_log(self.host, backup.epoch, id, None))).await;
+        let upload_log = async |(&group_id, first_mark): (&GroupId, Result<LogMark>)| -> Result<_> {
+            let resolved = first_mark?.resolved;
+            let (mark, segments) = self.upload_log(backup, &manifest, group_id).await?;
+            Ok((LogMark { resolved: resolved.min(mark.resolved), ..mark }, segments))
+        };
+        let results = join_all(group_ids.iter().zip(first_marks).map(upload_log)).await;
 
         let mut failure = None;
         let mut map_version = 0;
@@ -267,11 +274,14 @@ impl<H: Host> Archiver<'_, H> {
     /// Replaces the base by a completed scan, unless points that only the old one can restore are still to come.
     fn adopt_base(&self, manifest: &mut Manifest, backup: &Backup) -> Result<()> {
         let published = backup.latest_point.map(|point| point.timestamp);
-        let is_due = |result: &mut Result<Base>| {
-            manifest.base.is_none() || result.as_ref().ok().is_none_or(|base| Some(base.last_sequence) <= published)
+        let is_due = |result: &mut Result<(Base, _)>| {
+            manifest.base.is_none()
+                || result.as_ref().ok().is_none_or(|(base, _)| Some(base.last_sequence) <= published)
         };
         if let Some(result) = self.base_scan.borrow_mut().result.take_if(is_due) {
-            manifest.base = Some(result?);
+            let (base, token_segments) = result?;
+            manifest.base = Some(base);
+            manifest.segments.extend(token_segments);
             manifest.log_bytes = 0;
         }
         Ok(())

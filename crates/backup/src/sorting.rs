@@ -7,14 +7,35 @@ use crate::block::{Block, RangeBlock, divide_into_batches, read_blocks};
 use crate::parts::{assign_blocks, divide_ranges};
 use crate::{Archive, Host, Result};
 use bytes::Bytes;
-use coppicedb_model::{KeyRange, WriteKind, get_next_key};
+use coppicedb_model::{KeyRange, TableId, WriteKind, get_next_key};
 use coppicedb_protocol::{ChangeRecord, Timestamp, encode_into, get_encoded_bytes, iterate_stored};
 use serde::{Deserialize, Serialize};
+use std::borrow::Borrow;
 
 /// The number of runs that one pass merges into one.
 const FAN_IN: usize = 32;
 /// A pass reads and writes each block once.
 const PASS_COST_PER_BLOCK: usize = 2;
+
+/// A block of a sorted run.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct LogBlock {
+    pub content: RangeBlock,
+    /// The lowest sequence of its records.
+    pub first_sequence: Timestamp,
+}
+
+impl Borrow<RangeBlock> for LogBlock {
+    fn borrow(&self) -> &RangeBlock {
+        &self.content
+    }
+}
+
+impl LogBlock {
+    fn has_one_key(&self) -> bool {
+        get_next_key(&self.content.range.start) == self.content.range.end
+    }
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SortTask {
@@ -39,7 +60,7 @@ pub(crate) fn is_superseding(record: &ChangeRecord, timestamp: Timestamp) -> boo
 
 impl SortTask {
     /// Returns the content of the object `name`, and its blocks.
-    fn sort_records(&self, contents: &[Bytes], name: &str, block_bytes: usize) -> (Vec<u8>, Vec<RangeBlock>) {
+    fn sort_records(&self, contents: &[Bytes], name: &str, block_bytes: usize) -> (Vec<u8>, Vec<LogBlock>) {
         let records = contents.iter().flat_map(|content| iterate_stored::<ChangeRecord>(content));
         let mut records: Vec<_> = records.filter(|record| self.range.contains(&record.key)).collect();
         records.sort_unstable_by(|left, right| left.key.cmp(&right.key).then(right.sequence.cmp(&left.sequence)));
@@ -50,12 +71,14 @@ impl SortTask {
             let offset = content.len();
             batch.iter().for_each(|record| encode_into(record, &mut content));
             let range = KeyRange { start: batch[0].key.clone(), end: get_next_key(&batch[batch.len() - 1].key) };
-            blocks.push(RangeBlock { range, block: Block::new(name, offset, &content[offset..]) });
+            let first_sequence = batch.iter().map(|record| record.sequence).fold(Timestamp(u64::MAX), Ord::min);
+            let block = Block::new(name, offset, &content[offset..]);
+            blocks.push(LogBlock { content: RangeBlock { range, block }, first_sequence });
         }
         (content, blocks)
     }
 
-    pub async fn sort_blocks(self, host: &impl Host, archive: &impl Archive) -> Result<Vec<RangeBlock>> {
+    pub async fn sort_blocks(self, host: &impl Host, archive: &impl Archive) -> Result<Vec<LogBlock>> {
         let contents = read_blocks(archive, &self.blocks).await?;
         let name = format!("{}/{:016x}", self.sort.output_directory, host.generate_id());
         let object_name = name.clone();
@@ -74,23 +97,31 @@ impl LogSort {
         segments: Vec<Block>,
         base_files: &[RangeBlock],
         task_bytes: u64,
-        run_tasks: impl AsyncFn(Vec<SortTask>) -> Result<Vec<Vec<RangeBlock>>>,
-    ) -> Result<Vec<RangeBlock>> {
+        run_tasks: impl AsyncFn(Vec<SortTask>) -> Result<Vec<Vec<LogBlock>>>,
+    ) -> Result<Vec<LogBlock>> {
         let create_task = |(range, blocks)| SortTask { blocks, range, sort: self.clone() };
         let batches = divide_into_batches(segments, task_bytes, |segment| segment.size_bytes);
-        let mut runs = run_tasks(std::iter::repeat(KeyRange::ALL).zip(batches).map(create_task).collect()).await?;
+        // The ledger's records are tokens, which need no order.
+        let item_range = KeyRange { start: TableId::LEDGER.get_range().end, end: KeyRange::ALL.end };
+        let mut runs = run_tasks(std::iter::repeat(item_range).zip(batches).map(create_task).collect()).await?;
+        // No range divides the blocks of one key, so one task of a pass would have to hold all of them.
+        let mut single_key_blocks = Vec::new();
         loop {
+            single_key_blocks.extend(runs.iter_mut().flat_map(|run| run.extract_if(.., |block| block.has_one_key())));
+            runs.retain(|run| !run.is_empty());
             let blocks = runs.concat();
             let reader_count = divide_ranges(&[KeyRange::ALL], base_files, &blocks, task_bytes).len();
             if reader_count * runs.len().saturating_sub(1) <= PASS_COST_PER_BLOCK * blocks.len() {
-                return Ok(blocks);
+                return Ok([blocks, single_key_blocks].concat());
             }
             let mut tasks = Vec::new();
             let mut task_counts = Vec::new();
             for blocks in runs.chunks(FAN_IN).map(<[_]>::concat) {
                 let ranges = divide_ranges(&[KeyRange::ALL], &[], &blocks, task_bytes);
                 task_counts.push(ranges.len());
-                let task_blocks = assign_blocks(&ranges, &blocks);
+                let task_blocks = assign_blocks(&ranges, &blocks).into_iter();
+                let task_blocks =
+                    task_blocks.map(|blocks| blocks.into_iter().map(|block| block.content.block).collect());
                 tasks.extend(ranges.into_iter().zip(task_blocks).map(create_task));
             }
             let mut results = run_tasks(tasks).await?.into_iter();
@@ -144,7 +175,7 @@ mod tests {
         let ranges = divide_ranges(&[KeyRange::ALL], &[], &blocks, TASK_BYTES);
         let mut timestamps = Vec::new();
         for (range, blocks) in ranges.iter().zip(assign_blocks(&ranges, &blocks)) {
-            for content in blocks.iter().map(read_block) {
+            for content in blocks.iter().map(|block| read_block(&block.content.block)) {
                 let records = iterate_stored::<ChangeRecord>(&content).filter(|record| range.contains(&record.key));
                 timestamps.extend(records.map(|record| record.timestamp.0));
             }

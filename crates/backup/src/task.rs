@@ -7,6 +7,7 @@ use crate::cluster::{call_group, compute_backoff, create_response_error, list_da
 use crate::dynamodb_format::ImportFileTask;
 use crate::replay::MergeTask;
 use crate::sorting::SortTask;
+use crate::tokens::{RestoreTokensTask, ScanTokensTask};
 use crate::{BackupError, Host, Location, Result, base::ScanTask, segment::UploadTask};
 use bytes::Bytes;
 use coppicedb_protocol::{
@@ -27,6 +28,8 @@ const WORKER_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) enum Task {
     Upload(UploadTask),
     Scan(ScanTask),
+    ScanTokens(ScanTokensTask),
+    RestoreTokens(RestoreTokensTask),
     Sort(SortTask),
     Merge(MergeTask),
     ImportFile(ImportFileTask),
@@ -42,6 +45,8 @@ async fn execute_task(host: &impl Host, payload: &[u8]) -> Result<Bytes> {
     Ok(match task {
         Task::Upload(task) => encode(&task.upload_segments(host, archive).await?),
         Task::Scan(task) => encode(&task.scan_range(host, archive).await?),
+        Task::ScanTokens(task) => encode(&task.scan_tokens(host, archive).await?),
+        Task::RestoreTokens(task) => encode(&task.restore_tokens(host, archive).await?),
         Task::Sort(task) => encode(&task.sort_blocks(host, archive).await?),
         Task::Merge(task) => encode(&task.merge_range(host, archive).await?),
         Task::ImportFile(task) => encode(&task.import_file(host, archive).await?),

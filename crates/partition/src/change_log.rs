@@ -6,13 +6,16 @@
 use crate::layout::{CHANGE_LOG, RecordKind};
 use coppicedb_model::{Direction, Item, Key, KeyRange, TableId, WriteKind};
 use coppicedb_protocol::{
-    BACKUP_TABLE_NAME, ChangeRecord, ClusterMap, Effect, GroupStore, LogPosition, Timestamp, encode_into, take_stored,
+    BACKUP_TABLE_NAME, ChangeRecord, ClusterMap, Effect, GroupStore, LogPosition, MonotonicTime, Timestamp,
+    encode_into, take_stored,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 /// The stored size of the log lags by at most this.
 const MAX_UNSAVED_BYTES: u64 = 1 << 20;
+/// A log that was archived within this time is kept on a full disk, because the next round frees it.
+const ARCHIVING_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_DEPARTURE_COUNT: usize = 16;
 /// Loaded items can take this fraction of the log's limit. The rest is for clients' writes.
 const LOAD_SHARE_DIVISOR: u64 = 4;
@@ -51,6 +54,8 @@ pub(crate) struct ChangeLog {
     /// `end.logged_bytes` as it is stored, or `None` if no record was appended since the last mark.
     saved_bytes: Option<u64>,
     max_size_bytes: u64,
+    /// When `state.archived` last advanced, or else the first maintenance of this leader.
+    archived_at: Option<MonotonicTime>,
     /// The version of the last map that was passed to `find_backup_epoch`.
     checked_map_version: u64,
 }
@@ -68,7 +73,7 @@ fn delete_bundles(store: &mut dyn GroupStore, through: Timestamp) {
 impl ChangeLog {
     pub fn load(store: &mut dyn GroupStore, max_size_bytes: u64) -> Self {
         let state = RecordKind::ChangeLog.load_records(store).pop().unwrap_or_default();
-        Self { state, saved_bytes: None, max_size_bytes, checked_map_version: 0 }
+        Self { state, saved_bytes: None, max_size_bytes, archived_at: None, checked_map_version: 0 }
     }
 
     fn save(&self, store: &mut dyn GroupStore) {
@@ -130,15 +135,19 @@ impl ChangeLog {
         has_changed
     }
 
-    /// Frees the log if its backup has stopped, and drops its records if they exceed their limit or the disk is full.
-    pub fn free_stopped_or_oversized_log(&mut self, store: &mut dyn GroupStore, map: &ClusterMap) {
+    /// Frees the log if its backup has stopped, and drops its records if they exceed their limit, or if the disk is full
+    /// and they are not being archived.
+    pub fn free_stopped_or_oversized_log(&mut self, store: &mut dyn GroupStore, now: MonotonicTime, map: &ClusterMap) {
+        let is_stalled = now - *self.archived_at.get_or_insert(now) >= ARCHIVING_TIMEOUT;
         let state = &mut self.state;
         let size_bytes = state.end.logged_bytes - state.freed_bytes;
         if !state.is_logging {
             return;
         } else if state.settings.epoch.is_some_and(|epoch| map.is_table_dropped(epoch)) {
             state.is_logging = false;
-        } else if size_bytes > self.max_size_bytes || (size_bytes > MAX_UNSAVED_BYTES && store.is_disk_full()) {
+        } else if size_bytes > self.max_size_bytes
+            || (size_bytes > MAX_UNSAVED_BYTES && is_stalled && store.is_disk_full())
+        {
             state.end.gap_count += 1;
         } else {
             return;
@@ -199,6 +208,7 @@ impl ChangeLog {
     pub fn mark_end(
         &mut self,
         store: &mut dyn GroupStore,
+        now: MonotonicTime,
         archived: Option<LogPosition>,
         sequence: Timestamp,
     ) -> Option<(LogPosition, Timestamp)> {
@@ -210,6 +220,9 @@ impl ChangeLog {
         if archived.logged_bytes > state.freed_bytes {
             delete_bundles(store, archived.sequence);
             state.freed_bytes = archived.logged_bytes;
+        }
+        if archived.sequence > state.archived.sequence {
+            self.archived_at = Some(now);
         }
         state.archived = archived;
         state.departures.retain(|departure| departure.sequence > archived.sequence);

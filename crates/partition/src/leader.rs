@@ -119,7 +119,7 @@ impl PartitionLeader {
         context.counters.relogged_intent_count +=
             self.intents.trim_log(context.store, context.now, self.config.recovery_delay);
         self.drop_deleted_tables(context);
-        self.change_log.free_stopped_or_oversized_log(context.store, context.map);
+        self.change_log.free_stopped_or_oversized_log(context.store, context.now, context.map);
         self.records.expire_records(context, &mut self.state);
     }
 

@@ -2,7 +2,7 @@
 
 use crate::{GroupId, GroupRequest, GroupResult, Timestamp};
 use bytes::Bytes;
-use coppicedb_model::{Item, Key, KeyRange, TableId, WriteKind};
+use coppicedb_model::{Item, Key, KeyRange, TableId, Value, WriteKind};
 use serde::{Deserialize, Serialize};
 
 /// Groups log their changes while a table of this name exists. Its id is the backup's *epoch*, and its
@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 pub const BACKUP_TABLE_NAME: &str = "system:backup";
 /// The table with the state of the backup and of jobs. It holds credentials, so its changes are never logged.
 pub const JOB_TABLE_NAME: &str = "system:jobs";
+const TOKEN_ATTRIBUTE: &str = "token";
 
 /// Returns whether the table `name` holds the state of backups and jobs.
 pub fn is_backup_state_table(name: &str) -> bool {
@@ -45,6 +46,39 @@ impl ChangeRecord {
     /// Returns the value of [`Self::checksum`] for an update that gives `item`.
     pub fn compute_checksum(item: &Item) -> u32 {
         xxhash_rust::xxh3::xxh3_64(item.as_bytes()) as u32
+    }
+}
+
+/// A committed `ClientRequestToken`, independent of the group that holds it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ArchivedToken {
+    /// The start of its ledger key.
+    pub position: Key,
+    /// The hash of its ledger key.
+    pub id: u128,
+    /// The hash of its transaction's actions, which names their tables.
+    pub digest: u128,
+    /// The commit timestamp of its transaction.
+    pub timestamp: Timestamp,
+    /// The hybrid time at which its lifetime ends.
+    pub expiry: Timestamp,
+}
+
+impl ArchivedToken {
+    /// Returns its change record, which puts an item of the ledger table.
+    pub fn to_record(&self, sequence: Timestamp) -> ChangeRecord {
+        let text = format!("{:x}:{:x}:{:x}", self.id, self.digest, self.expiry.0);
+        let kind = WriteKind::Put(Item::from_attributes([(TOKEN_ATTRIBUTE, Value::from_string(&text))]));
+        ChangeRecord { sequence, timestamp: self.timestamp, key: self.position.clone(), kind, checksum: 0 }
+    }
+
+    /// Returns `None` for the change of a user's item.
+    pub fn from_record(record: ChangeRecord) -> Option<Self> {
+        let ChangeRecord { timestamp, key: position, kind: WriteKind::Put(item), .. } = record else { return None };
+        let text = item.get_attribute(TOKEN_ATTRIBUTE).filter(|_| TableId::from_key(&position) == TableId::LEDGER)?;
+        let mut numbers = text.as_str()?.split(':').map(|text| u128::from_str_radix(text, 16).ok());
+        let (id, digest, expiry) = (numbers.next()??, numbers.next()??, Timestamp(numbers.next()?? as u64));
+        Some(Self { position, id, digest, timestamp, expiry })
     }
 }
 
@@ -88,7 +122,7 @@ pub struct BasePage {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum ArchiveRequest {
-    /// Starts the log of `epoch` if necessary, and frees it up to `archived`. Answered by `Mark`.
+    /// Starts the log of `epoch` if necessary, and frees it up to `archived`, if given. Answered by `Mark`.
     Mark { epoch: TableId, archived: Option<LogPosition> },
     /// Reads the next records with a sequence above `after`. Answered by `Log`.
     ReadLog { after: Timestamp, through: LogPosition },
@@ -96,6 +130,11 @@ pub enum ArchiveRequest {
     ReadPage { epoch: TableId, range: KeyRange },
     /// Stores those of the first items that the group owns. Answered by `Loaded`.
     Load(Vec<(Key, Item)>),
+    /// Reads the next of the group's tokens. Answered by `Tokens`.
+    ReadTokens { epoch: TableId, first_sequence: u64 },
+    /// Stores those of the first tokens that the group owns, with the lifetimes that they had at `source_time`. Answered
+    /// by `Loaded`.
+    LoadTokens { tokens: Vec<ArchivedToken>, source_time: Timestamp },
     /// Refuses every later `Load` of these tables. Answered by `Done`.
     FinishLoad(Vec<TableId>),
     /// Answered by `Done` once a quorum has confirmed the leader. The controller answers it too.
@@ -111,8 +150,14 @@ impl ArchiveRequest {
     pub fn get_key(&self) -> Option<&Key> {
         match self {
             Self::ReadPage { range, .. } | Self::PlaceRange { range, .. } => Some(&range.start),
+            Self::LoadTokens { tokens, .. } => tokens.first().map(|token| &token.position),
             Self::Load(items) => items.first().map(|(key, _)| key),
-            Self::Mark { .. } | Self::ReadLog { .. } | Self::FinishLoad(_) | Self::Ping | Self::Publish { .. } => None,
+            Self::Mark { .. }
+            | Self::ReadLog { .. }
+            | Self::ReadTokens { .. }
+            | Self::FinishLoad(_)
+            | Self::Ping
+            | Self::Publish { .. } => None,
         }
     }
 }
@@ -128,6 +173,11 @@ pub enum ArchiveResponse {
         last_sequence: Timestamp,
     },
     Page(BasePage),
+    /// `next_sequence` is `None` at the end.
+    Tokens {
+        tokens: Vec<ArchivedToken>,
+        next_sequence: Option<u64>,
+    },
     Loaded {
         item_count: usize,
     },

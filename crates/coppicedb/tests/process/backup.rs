@@ -133,3 +133,34 @@ fn test_loaded_table_is_restorable_from_its_earliest_reported_time() {
     };
     assert_eq!(scan_table("-copy-later"), scan_table(""));
 }
+
+#[test]
+fn test_trade_that_is_repeated_after_a_restore_applies_once() {
+    let build_trade = |token: &str| {
+        let update = json!({
+            "TableName": "wallets",
+            "Key": { "id": { "N": "1" } },
+            "UpdateExpression": "ADD gold :price",
+            "ExpressionAttributeValues": { ":price": { "N": "100" } },
+        });
+        json!({ "TransactItems": [{ "Update": update }], "ClientRequestToken": token })
+    };
+    let cluster = Cluster::start_default();
+    let mut client = cluster.create_client();
+    client.create_table("wallets");
+    client.call_operation("TransactWriteItems", &build_trade("before-the-backup")).unwrap();
+    let path = start_backup(&cluster);
+    wait_until_archived(&cluster);
+    client.call_operation("TransactWriteItems", &build_trade("during-the-backup")).unwrap();
+    wait_until_archived(&cluster);
+
+    let new_cluster = Cluster::start_default();
+    let restore = format!("restore --source file://{} {}", path.display(), format_endpoint(&new_cluster, 0));
+    new_cluster.sandbox.expect_success(&restore);
+    let mut client = new_cluster.create_client();
+    for token in ["before-the-backup", "during-the-backup", "new"] {
+        client.call_operation("TransactWriteItems", &build_trade(token)).unwrap();
+    }
+    let items = client.call_operation("Scan", &json!({ "TableName": "wallets", "ConsistentRead": true })).unwrap();
+    assert_eq!(items["Items"][0]["gold"]["N"], "300");
+}

@@ -2,9 +2,10 @@
 
 use crate::message::Message;
 use crate::peers::Peers;
+use coppicedb_model::TableId;
 use coppicedb_protocol::{
     ClusterMap, GroupError, GroupId, GroupRequest, GroupResponse, GroupResult, HybridClock, Limit, MAX_CLEANUP_DELAY,
-    MonotonicTime, NodeId, Overload,
+    MonotonicTime, NodeId, Overload, is_backup_state_table,
 };
 use coppicedb_replica::{BarrierToken, ReplicaHost};
 use coppicedb_router::{RouteCache, TryId};
@@ -81,7 +82,8 @@ impl GroupContext<'_> {
         if !request.is_client_write() {
             return None;
         }
-        if self.host.lacks_space(group_id) {
+        // A backup frees the change logs only while it can save its state.
+        if self.host.lacks_space(group_id) && !self.is_backup_state_write(request) {
             return Some(GroupError::DiskFull);
         }
         let limit = if self.host.get_storage().get_health().is_backlogged {
@@ -92,6 +94,11 @@ impl GroupContext<'_> {
             return None;
         };
         Some(GroupError::Overloaded(Overload::from_backlog(limit, group_id)))
+    }
+
+    fn is_backup_state_write(&self, request: &GroupRequest) -> bool {
+        let GroupRequest::Write { write, .. } = request else { return false };
+        self.map.tables.get(&TableId::from_key(&write.key)).is_some_and(|table| is_backup_state_table(&table.name))
     }
 
     pub(super) fn create_not_leader_error(&self, group_id: GroupId) -> GroupError {

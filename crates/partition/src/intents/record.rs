@@ -40,9 +40,13 @@ impl IntentRecord {
         matches!(self.state, IntentState::Committed)
     }
 
-    /// Returns a timestamp below that of the change which the intent can still make to an item, if any.
+    /// Returns a timestamp below that of the change which the intent can still make to an item or a token, if any.
     pub(crate) fn get_resolved_bound(&self) -> Option<Timestamp> {
-        let is_pending = !matches!(self.state, IntentState::Committed | IntentState::Ledger { .. });
-        is_pending.then(|| Timestamp(self.vote.0 - 1))
+        match self.state {
+            IntentState::Committed => None,
+            // The commit timestamp is the highest vote of the data keys, which can be below the ledger's.
+            IntentState::Ledger { .. } => Some(self.attempt.time),
+            _ => Some(Timestamp(self.vote.0 - 1)),
+        }
     }
 }

@@ -3,13 +3,14 @@
 use super::{BlockReason, Purpose, TryResult, get_durable_barrier, read_item};
 use crate::change_log::{ArchiveSettings, build_range_after};
 use crate::intents::IntentState;
-use crate::layout::{CHANGE_LOG, ITEMS};
+use crate::layout::{CHANGE_LOG, ITEMS, LEDGER_RECORDS};
 use crate::leader::PartitionLeader;
+use crate::retention::build_token_range;
 use bytes::Bytes;
-use coppicedb_model::{Change, Direction, Item, Key, KeyRange, TableId, WriteKind};
+use coppicedb_model::{Change, Direction, Item, Key, KeyPosition, KeyRange, TableId, WriteKind};
 use coppicedb_protocol::{
-    ArchiveRequest, ArchiveResponse, BasePage, GroupError, GroupId, GroupResponse, GroupStore, LeaderContext, LogMark,
-    LogPosition, RequestId, ScanRequest, Timestamp, is_backup_state_table,
+    ArchiveRequest, ArchiveResponse, ArchivedToken, BasePage, ChangeRecord, GroupError, GroupId, GroupResponse,
+    GroupStore, LeaderContext, LogMark, LogPosition, RequestId, ScanRequest, Timestamp, is_backup_state_table,
 };
 
 /// The caller repeats the request after a backoff.
@@ -30,6 +31,7 @@ impl PartitionLeader {
         let (column, range) = match request {
             ArchiveRequest::ReadLog { after, .. } => (CHANGE_LOG, build_range_after(*after)),
             ArchiveRequest::ReadPage { range, .. } => (ITEMS, range.clone()),
+            ArchiveRequest::ReadTokens { first_sequence, .. } => (LEDGER_RECORDS, build_token_range(*first_sequence)),
             _ => return false,
         };
         store.prefetch_range(column, &build_scan(range, self.config.chunk_size_bytes), request_id)
@@ -67,6 +69,25 @@ impl PartitionLeader {
         }
     }
 
+    /// Records that `ledger_key` has been committed with the commit timestamp `timestamp`.
+    pub(super) fn log_committed_token(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        ledger_key: &Key,
+        digest: u128,
+        timestamp: Timestamp,
+    ) {
+        if self.change_log.is_logging() {
+            let token = self.records.build_archived_token(ledger_key, digest, timestamp, context.clock.get_latest());
+            self.log_token(context, &token);
+        }
+    }
+
+    fn log_token(&mut self, context: &mut LeaderContext<'_>, token: &ArchivedToken) {
+        let ChangeRecord { sequence, timestamp, key, kind, .. } = token.to_record(self.state.issue_timestamp(context));
+        self.change_log.append_change(context.store, sequence, timestamp, &key, &kind, None);
+    }
+
     pub(super) fn try_archive_request(
         &mut self,
         context: &mut LeaderContext<'_>,
@@ -85,6 +106,16 @@ impl PartitionLeader {
                 self.read_base_page(context, *epoch, range)?.map(ArchiveResponse::Page)
             }
             ArchiveRequest::Load(items) => self.load_items(context, items)?,
+            &ArchiveRequest::ReadTokens { epoch, first_sequence } => self.join_epoch(context, epoch).then(|| {
+                let (elapsed_ms, now) = (self.state.get_elapsed_ms(context.now), context.clock.get_latest());
+                let max_bytes = self.config.chunk_size_bytes;
+                let (tokens, next_sequence) =
+                    self.records.read_tokens(context.store, elapsed_ms, now, first_sequence, max_bytes);
+                ArchiveResponse::Tokens { tokens, next_sequence }
+            }),
+            ArchiveRequest::LoadTokens { tokens, source_time } => {
+                Some(self.load_tokens(context, tokens, *source_time)?)
+            }
             ArchiveRequest::FinishLoad(table_ids) => {
                 let loaded_table_ids = table_ids.iter().copied().collect();
                 self.adopt_archive_settings(context, ArchiveSettings { epoch: None, loaded_table_ids });
@@ -116,7 +147,7 @@ impl PartitionLeader {
             return None;
         }
         let sequence = self.state.issue_timestamp(context);
-        let (end, resolved) = self.change_log.mark_end(context.store, archived, sequence)?;
+        let (end, resolved) = self.change_log.mark_end(context.store, context.now, archived, sequence)?;
         let resolved =
             self.intents.iter().filter_map(|intent| intent.record.get_resolved_bound()).fold(resolved, Ord::min);
         Some(LogMark {
@@ -184,6 +215,36 @@ impl PartitionLeader {
             }
         }
         Ok(Some(ArchiveResponse::Loaded { item_count }))
+    }
+
+    fn load_tokens(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        tokens: &[ArchivedToken],
+        source_time: Timestamp,
+    ) -> Result<ArchiveResponse, BlockReason> {
+        let item_count = tokens.iter().take_while(|token| self.tree.leaves.get(&token.position).is_some()).count();
+        let tokens = &tokens[..item_count];
+        // A pending transaction with the same token would store a second record.
+        let is_loaded = |key: &Key| {
+            tokens
+                .binary_search_by_key(&KeyPosition::from_key(key), |token| KeyPosition::from_key(&token.position))
+                .is_ok()
+        };
+        if context.is_storage_saturated
+            || self.change_log.is_backlogged()
+            || self.intents.iter().any(|intent| is_loaded(&intent.record.key))
+        {
+            return Err(RETRY_LATER);
+        }
+        let (elapsed_ms, now) = (self.state.get_elapsed_ms(context.now), self.state.issue_timestamp(context));
+        for token in tokens {
+            let token = self.records.load_token(context.store, elapsed_ms, token, source_time, now);
+            if let Some(token) = token.filter(|_| self.change_log.is_logging()) {
+                self.log_token(context, &token);
+            }
+        }
+        Ok(ArchiveResponse::Loaded { item_count })
     }
 
     fn place_range(

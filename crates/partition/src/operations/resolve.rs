@@ -65,6 +65,7 @@ impl PartitionLeader {
             self.intents.finish_intent(context, attempt, key);
             let elapsed_ms = self.state.get_elapsed_ms(context.now);
             self.records.add_token(context.store, elapsed_ms, attempt, key, digest, timestamp);
+            self.log_committed_token(context, key, digest, timestamp);
             return self.queues.mark_changed(key);
         }
         let Some((state, staged_item)) = self.intents.commit_intent(context, attempt, key) else {

@@ -5,6 +5,7 @@
 //!
 //! Invariant: a record is found until it is dropped, and the caller raises the attempt floor above every dropped one.
 
+mod archived_tokens;
 mod filter;
 mod index;
 mod maintenance;
@@ -15,6 +16,7 @@ mod transaction_records;
 mod transfer;
 mod write_records;
 
+pub(crate) use archived_tokens::build_token_range;
 pub use index::RecordIndexSize;
 pub(crate) use transfer::{ExportProgress, RecordBatch};
 

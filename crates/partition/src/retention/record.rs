@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 /// Identifies a record. The constructors keep the kinds apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct RecordId(#[serde(with = "postcard::fixint::le")] u128);
+pub(crate) struct RecordId(#[serde(with = "postcard::fixint::le")] pub(super) u128);
 
 impl RecordId {
     pub(crate) fn from_write_call(call_id: u128) -> Self {

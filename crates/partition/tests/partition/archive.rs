@@ -1,8 +1,11 @@
 //! The marks from which a backup computes its cut.
 
-use crate::harness::{Cluster, OTHER, ROOT, create_key, create_put};
-use coppicedb_model::TableId;
-use coppicedb_protocol::{ArchiveRequest, ArchiveResponse, GroupRequest, GroupResponse, LogMark, LogPosition, Vote};
+use crate::harness::{Cluster, OTHER, ROOT, TABLE, create_key, create_ledger_key, create_put};
+use coppicedb_model::{Key, TableId};
+use coppicedb_protocol::{
+    ArchiveRequest, ArchiveResponse, CallIdentity, GroupCommand, GroupRequest, GroupResponse, LedgerWrite, LogMark,
+    LogPosition, Prepare, Vote,
+};
 use std::time::Duration;
 
 const EPOCH: TableId = TableId(100);
@@ -58,4 +61,67 @@ fn test_put_follows_no_prepared_put_while_changes_are_logged() {
     let attempt = cluster.issue_attempt_id();
     let request_id = cluster.submit_prepare(attempt, create_put(&key, 2));
     assert_eq!(cluster.take_vote(request_id), None);
+}
+
+#[test]
+fn test_mark_stays_below_a_transaction_whose_token_is_pending() {
+    let mut cluster = Cluster::new();
+    let archived = mark_log(&mut cluster, LogPosition::default()).end;
+    let key = create_key("player", 0);
+    let attempt = cluster.issue_attempt_id();
+    let request_id = cluster.submit_prepare(attempt, create_put(&key, 1));
+    let Some(Vote::Yes(timestamp)) = cluster.take_vote(request_id) else { panic!("the prepare has no yes vote") };
+    let ledger_key = create_ledger_key("token");
+    let ledger_write = Some(LedgerWrite {
+        digest: 1,
+        call: CallIdentity::new(1, 1),
+        keys: vec![key.clone()],
+        is_key_ambiguous: false,
+        cancellation: Vec::new(),
+    });
+    let prepare = Prepare {
+        attempt,
+        priority: attempt,
+        ledger_key: ledger_key.clone(),
+        ledger_write,
+        writes: Vec::new(),
+        read_lock_timeout: None,
+    };
+    cluster.execute_request(ROOT, GroupRequest::Prepare(prepare)).unwrap();
+    for (key, is_resolved) in [(key, false), (ledger_key, true)] {
+        cluster
+            .execute_request(ROOT, GroupRequest::Commit { attempt, keys: [key].as_slice().into(), timestamp })
+            .unwrap();
+        assert_eq!(mark_log(&mut cluster, archived).resolved >= timestamp, is_resolved);
+    }
+}
+
+/// A restore has the writes up to a timestamp, so it keeps their real-time order only if their timestamps do.
+#[test]
+#[should_panic(expected = "known issue 129")]
+fn test_later_write_of_another_group_has_a_higher_timestamp() {
+    let mut cluster = Cluster::new();
+    let keys = [0, 49].map(|index| create_key("player", index));
+    (0..50).for_each(|index| cluster.write_item(create_put(&create_key("player", index), 0)));
+    while cluster.list_leaves(ROOT, TABLE).iter().any(|leaf| keys.iter().all(|key| leaf.range.contains(key))) {
+        let leaves = cluster.list_leaves(ROOT, TABLE);
+        let partition_id = leaves.iter().find(|leaf| leaf.range.contains(&keys[0])).unwrap().id;
+        cluster.send_command(ROOT, GroupCommand::Split { partition_id });
+        cluster.run_for(Duration::from_millis(100));
+    }
+    cluster.start_migration(&keys[1]);
+    cluster.run_for(Duration::from_secs(10));
+    assert_eq!(keys.each_ref().map(|key| cluster.find_owner(key)), [ROOT, OTHER]);
+    let write_item = |cluster: &mut Cluster, key: &Key| {
+        let request_id = cluster.submit_write(create_put(key, 1));
+        match cluster.take_reply(request_id) {
+            Some(Ok(GroupResponse::Write(Ok(receipt)))) => receipt.timestamp,
+            reply => panic!("reply={reply:?}"),
+        }
+    };
+    let earlier_timestamp = write_item(&mut cluster, &keys[0]);
+    // The other group's leader is on a node that has not yet heard of that clock.
+    cluster.reset_clock();
+    cluster.fail_over(OTHER);
+    assert!(write_item(&mut cluster, &keys[1]) > earlier_timestamp, "known issue 129");
 }

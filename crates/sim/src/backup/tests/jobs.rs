@@ -1,7 +1,10 @@
 //! Restores beside other changes of the catalog and of the archive.
 
 use super::*;
-use coppicedb_protocol::JOB_TABLE_NAME;
+use coppicedb_model::{Item, Value, WriteAction, WriteKind, build_key};
+use coppicedb_protocol::{ItemWrite, JOB_TABLE_NAME, ReturnedItems};
+use futures::future::try_join_all;
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 impl BackupCheck {
     fn delay_data_reads(&self, seconds: u64) {
@@ -94,6 +97,77 @@ fn test_job_status_creates_no_table() {
         check.sleep_seconds(2).await;
         check.execute_request(Request::JobStatus).await?;
         ensure!(check.find_table(JOB_TABLE_NAME).await?.is_none());
+        Ok(())
+    });
+}
+
+#[test]
+fn test_restore_reads_ahead_only_few_large_manifests() {
+    run_test(async |check| {
+        for index in 0..30 {
+            let name = format!("tagged{index}");
+            check.simulation.create_table(&name).await?;
+            let tags = (0..50).map(|key| (key.to_string(), "x".repeat(250))).collect();
+            let (changes, call) = (vec![TableChange::AddTags(tags)], check.simulation.create_call());
+            check.simulation.execute_catalog_call(CatalogRequest::Update { name, changes, call }).await?;
+        }
+        check.sleep_seconds(330).await;
+        check.execute_request(Request::BackupStop).await?;
+        check.sleep_seconds(1).await;
+
+        // All reads that start within their common delay are in flight together.
+        let (simulation, archive) = (check.simulation.clone(), check.host.archive.objects.clone());
+        let bytes_by_second = Rc::new(RefCell::new(BTreeMap::<u64, usize>::new()));
+        let read_bytes = Rc::clone(&bytes_by_second);
+        check.intercept_requests(move |method, name| {
+            if method == "GET" && name.starts_with("manifests") {
+                *read_bytes.borrow_mut().entry(simulation.get_time().as_secs()).or_default() +=
+                    archive.borrow()[name].len();
+            }
+            Ok(Duration::from_secs(2))
+        });
+        check.check_restored_items(None, &[]).await?;
+        let max_bytes = bytes_by_second.borrow().values().copied().max();
+        ensure!(max_bytes <= Some(4 * BackupConfig::default().object_bytes), "max_bytes={max_bytes:?}");
+        Ok(())
+    });
+}
+
+impl BackupCheck {
+    /// Removes the field that an earlier release lacks from the backup's state. The coordinator then starts again.
+    async fn store_state_of_earlier_release(&self) -> Result<()> {
+        let key = build_key(self.get_table_id(JOB_TABLE_NAME).await?, b"backup", &[]);
+        let item = self.simulation.read_items([key.clone()]).await.and_then(|mut items| items.pop()?);
+        let content = item.as_ref().and_then(|item| item.get_attribute("content")?.as_str()).context("no state")?;
+        let content = content.replace(r#""first_logged_table_id":0,"#, "");
+        let attributes = [("id", "backup"), ("content", &content), ("revision", "earlier")];
+        let item = Item::from_attributes(attributes.map(|(name, text)| (name, Value::from_string(text))));
+        let action = WriteAction { kind: WriteKind::Put(item), condition: None };
+        self.simulation.write_item(ItemWrite { key, action, returned_items: ReturnedItems::default() }).await.map(drop)
+    }
+}
+
+#[test]
+fn test_restore_omits_more_tables_than_its_state_can_name() {
+    const TABLE_COUNT: u64 = 1_700;
+    run_test(async |check| {
+        let simulation = &check.simulation;
+        let names: Vec<_> = (0..TABLE_COUNT).map(|index| format!("{index:x<250}")).collect();
+        check.start_outage();
+        for names in names.chunks(100) {
+            try_join_all(names.iter().map(|name| simulation.create_table(name))).await?;
+        }
+        let time = check.pass_second().await;
+        for names in names.chunks(100) {
+            try_join_all(names.iter().map(|name| check.delete_table(name))).await?;
+        }
+        // That release may have loaded these tables, which it did without change records.
+        check.store_state_of_earlier_release().await?;
+        check.end_interception();
+        check.wait_until_archived().await?;
+        check.start_restore(Some(time), "-c").await?;
+        let job = check.wait_for_job().await?;
+        ensure!((job.table_count, job.omitted_table_count) == (1, TABLE_COUNT), "job={job:?}");
         Ok(())
     });
 }

@@ -3,6 +3,7 @@
 mod histories;
 mod jobs;
 mod points;
+mod tokens;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,10 +1,12 @@
 //! The seconds that a backup can restore, and its reports about the others.
 
 use super::*;
+use crate::simulation::Simulation;
+use coppicedb_backup::GapCause;
 use coppicedb_model::Direction;
 use coppicedb_node::REQUEST_TIMEOUT;
 use coppicedb_protocol::{BACKUP_TABLE_NAME, ClientRequest, ClientResponse, ScanRequest};
-use futures::FutureExt;
+use futures::{FutureExt, future::RemoteHandle};
 
 fn build_time_to_live() -> TableChange {
     TableChange::SetTimeToLive { attribute_name: "revision".into(), is_enabled: true }
@@ -150,6 +152,61 @@ fn test_failed_deletion_is_reported_and_repeated() {
         check.end_interception();
         check.wait_for_backup(|status| status.deletion_problem.is_none()).await?;
         ensure!(!check.host.archive.objects.borrow().contains_key(&first_name.context("there is no manifest")?));
+        Ok(())
+    });
+}
+
+impl BackupCheck {
+    /// Writes more than a group keeps of a stalled log on a full disk, and then keeps less than the reserve free
+    /// until the result is dropped.
+    async fn fill_disks_after_writes(&self) -> Result<RemoteHandle<()>> {
+        // The reserve is at most an eighth of a disk.
+        let table_id = self.simulation.create_table("ballast").await?;
+        for hash_key in 0..80 {
+            self.simulation.write_item(ItemAddress::new(table_id, hash_key, 0).build_put(0, 100_000, None)).await?;
+        }
+        self.put_item(1).await?;
+        let simulation = self.simulation.clone();
+        Ok(self.simulation.spawn_task(async move {
+            loop {
+                set_free_bytes(&simulation, simulation.profile.storage.reserved_disk_bytes / 2);
+                simulation.sleep_for(Duration::from_millis(10)).await;
+            }
+        }))
+    }
+}
+
+fn set_free_bytes(simulation: &Simulation, free_bytes: u64) {
+    simulation.get_world().machines.iter().for_each(|machine| machine.disk.set_free_bytes(free_bytes));
+}
+
+#[test]
+fn test_backup_advances_on_full_disks() {
+    run_test(async |check| {
+        check.wait_until_archived().await?;
+        let disk_filler = check.fill_disks_after_writes().await?;
+        check.sleep_seconds(40).await;
+        let put = ItemAddress::new(check.get_table_id(TABLE_NAME).await?, 2, 0).build_put(0, 0, None);
+        ensure!(!matches!(check.simulation.write_item(put).await?, WriteOutcome::Applied { .. }), "no disk is full");
+        let status = check.wait_until_archived().await?;
+        ensure!(status.gaps.is_empty(), "status={status:?}");
+        drop(disk_filler);
+        set_free_bytes(&check.simulation, 1 << 40);
+        check.sleep_seconds(5).await;
+        check.check_restored_items(status.latest_restorable_time, &[1]).await.map(drop)
+    });
+}
+
+#[test]
+fn test_changes_that_are_dropped_in_an_outage_are_reported_as_the_cause_of_the_gap() {
+    run_test(async |check| {
+        check.start_outage();
+        let _disk_filler = check.fill_disks_after_writes().await?;
+        check.sleep_seconds(40).await;
+        check.end_interception();
+        check.wait_for_problem("dropped changes").await?;
+        let gaps = check.wait_until_archived().await?.gaps;
+        ensure!(gaps.iter().map(|gap| gap.cause).eq([GapCause::DroppedChanges]), "gaps={gaps:?}");
         Ok(())
     });
 }

@@ -1,0 +1,108 @@
+//! Carries the `ClientRequestToken`s through a backup, so that a repeated transaction does not apply to a restored state
+//! that has it.
+//!
+//! A token is a change record with the commit timestamp of its transaction, so a point has both or neither. The tokens
+//! from before a base are in further segments of the manifest that adopts it.
+
+use crate::block::{Block, divide_into_batches, read_blocks};
+use crate::cluster::{call_archive, create_response_error};
+use crate::job::Progress;
+use crate::manifest::{ObjectNames, read_manifest_chain};
+use crate::replay::ArchivedPoint;
+use crate::task::Task;
+use crate::{Archive, Host, Result};
+use coppicedb_model::TableId;
+use coppicedb_protocol::{
+    ArchiveRequest, ArchiveResponse, ArchivedToken, ChangeRecord, GroupId, TOKEN_LIFETIME, Timestamp, encode_into,
+    iterate_stored,
+};
+use serde::{Deserialize, Serialize};
+use std::{cmp::Reverse, time::Duration};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ScanTokensTask {
+    pub names: ObjectNames,
+    pub epoch: TableId,
+    pub group_id: GroupId,
+}
+
+impl ScanTokensTask {
+    /// Returns segments with the group's tokens. A group keeps those of a range that has left, so none is missed.
+    pub async fn scan_tokens(self, host: &impl Host, archive: &impl Archive) -> Result<Vec<Block>> {
+        let Self { names, epoch, group_id } = self;
+        names.check_marker(archive).await?;
+        let bytes_per_second = host.get_map().settings.migration_rate as f64;
+        let mut segments = Vec::new();
+        let mut content = Vec::new();
+        let mut sequence = Some(0);
+        while let Some(first_sequence) = sequence {
+            let request = ArchiveRequest::ReadTokens { epoch, first_sequence };
+            let Some(ArchiveResponse::Tokens { tokens, next_sequence }) =
+                call_archive(host, Some(group_id), request).await?
+            else {
+                return Err(create_response_error());
+            };
+            sequence = next_sequence;
+            let offset = content.len();
+            tokens.iter().for_each(|token| encode_into(&token.to_record(token.timestamp), &mut content));
+            host.sleep(Duration::from_secs_f64((content.len() - offset) as f64 / bytes_per_second)).await;
+            if content.len() >= host.get_config().object_bytes || (sequence.is_none() && !content.is_empty()) {
+                let name = names.generate_data_name(host, "tokens");
+                segments.push(Block::write_object(archive, &name, std::mem::take(&mut content).into()).await?);
+            }
+        }
+        Ok(segments)
+    }
+}
+
+/// Stores `tokens` in the cluster, each with the lifetime that it had left at the hybrid time `source_time`. A token
+/// that the cluster already has stays as it is.
+pub(crate) async fn load_tokens(
+    host: &impl Host,
+    mut tokens: Vec<ArchivedToken>,
+    source_time: Timestamp,
+) -> Result<()> {
+    tokens.sort_unstable_by_key(|token| (token.position.clone(), Reverse(token.expiry)));
+    let chunk_bytes = host.get_config().get_chunk_bytes() as u64;
+    for mut tokens in divide_into_batches(tokens, chunk_bytes, |token| size_of_val(token) as u64) {
+        while !tokens.is_empty() {
+            match call_archive(host, None, ArchiveRequest::LoadTokens { tokens: tokens.clone(), source_time }).await? {
+                Some(ArchiveResponse::Loaded { item_count }) => drop(tokens.drain(..item_count)),
+                _ => return Err(create_response_error()),
+            }
+        }
+    }
+    Ok(())
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct RestoreTokensTask {
+    segments: Vec<Block>,
+    timestamp: Timestamp,
+}
+
+impl RestoreTokensTask {
+    pub async fn restore_tokens(self, host: &impl Host, archive: &impl Archive) -> Result<()> {
+        let Self { segments, timestamp } = self;
+        let contents = read_blocks(archive, &segments).await?;
+        let select_tokens = move || {
+            let records = contents.iter().flat_map(|content| iterate_stored::<ChangeRecord>(content));
+            let tokens = records.filter_map(ArchivedToken::from_record);
+            tokens.filter(|token| (token.timestamp..token.expiry).contains(&timestamp)).collect()
+        };
+        load_tokens(host, host.run_blocking(select_tokens).await, timestamp).await
+    }
+}
+
+impl ArchivedPoint {
+    /// Loads the tokens that were unexpired at this point.
+    pub(crate) async fn restore_tokens(&self, host: &impl Host, progress: &Progress) -> Result<()> {
+        let timestamp = self.point.timestamp;
+        let min_sequence = Timestamp(timestamp.0.saturating_sub(TOKEN_LIFETIME.as_nanos() as u64));
+        let (_, segments) =
+            read_manifest_chain(host, &host.open_archive(&self.source)?, &self.manifest_name, min_sequence).await?;
+        let batches = divide_into_batches(segments, host.get_config().get_task_bytes(), |segment| segment.size_bytes);
+        let tasks = batches.into_iter().map(|segments| Task::RestoreTokens(RestoreTokensTask { segments, timestamp }));
+        progress.run_phase::<()>(host, "loading the tokens", &self.source, tasks.collect()).await.map(drop)
+    }
+}
