@@ -202,6 +202,10 @@ impl<'a> Request<'a> {
         attempt.or_else(|| Some(retry_count()?.saturating_add(1)))
     }
 
+    pub fn is_mutation(&self) -> bool {
+        Operation::from_target(self.target).is_ok_and(Operation::is_mutation)
+    }
+
     /// Returns whether the headers state that the SDK has made an earlier attempt.
     pub fn is_declared_retry(&self) -> bool {
         self.parse_attempt_number() > Some(1)
@@ -210,10 +214,9 @@ impl<'a> Request<'a> {
     /// Turns an authentication `error` into an unknown outcome if an earlier attempt, which could still be
     /// authenticated, can have changed something.
     pub fn account_for_authenticated_try(&self, error: ApiError) -> ApiError {
-        let is_mutation = || Operation::from_target(self.target).is_ok_and(Operation::is_mutation);
         let can_be_new =
             matches!(error.kind, ErrorKind::UnrecognizedClient | ErrorKind::InvalidSignature | ErrorKind::AccessDenied);
-        if can_be_new && self.is_declared_retry() && is_mutation() { error.into_unknown_outcome() } else { error }
+        if can_be_new && self.is_declared_retry() && self.is_mutation() { error.into_unknown_outcome() } else { error }
     }
 
     /// Returns whether no other call can have the identity of this one.

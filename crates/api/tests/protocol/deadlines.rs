@@ -5,7 +5,7 @@ use coppicedb_api::IdleTimes;
 use coppicedb_protocol::REQUEST_TIMEOUT;
 use serde_json::json;
 use std::time::Duration;
-use tokio::io::BufReader;
+use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::time::{Instant, sleep};
 
 fn encode_put() -> Vec<u8> {
@@ -82,7 +82,8 @@ fn test_write_is_withdrawn_when_its_client_disconnects() {
         let mut connection = fixture.open_connection();
         connection.send_bytes(encode_put()).await;
         sleep(Duration::from_secs(1)).await;
-        drop(connection);
+        connection.0.shutdown().await.unwrap();
+        assert!(connection.read_response().await.is_none());
         sleep(REQUEST_TIMEOUT).await;
         assert_eq!((fixture.requests.borrow().len(), fixture.items.borrow().len()), (1, 0));
     });
