@@ -176,7 +176,7 @@ impl GroupLeader for PartitionLeader {
             }
             GroupRequest::Internal(payload) => self.handle_migration_request(context, request_id, &payload),
             request => {
-                let operation = Operation::new(request, deadline, self.intents.locks.get_next_ordinal());
+                let operation = Operation::new(request, deadline, context.now, self.intents.locks.get_next_ordinal());
                 self.start_operation(context, request_id, operation);
             }
         }

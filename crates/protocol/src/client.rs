@@ -94,7 +94,7 @@ pub struct ScanRequest {
 pub struct Page {
     /// The items.
     pub items: Vec<Item>,
-    /// Whether a limit ended the page. If so, `items` is not empty and more items may follow its last one.
+    /// Whether a limit or a timeout ended the page. If so, `items` is not empty and more items may follow its last one.
     pub is_limit_reached: bool,
 }
 

@@ -247,7 +247,8 @@ pub enum GroupResponse {
     },
     /// Whether no key has changed or been prepared since the read.
     Validated(bool),
-    /// `remainder` is the part of the range that is left to scan although no limit was reached.
+    /// `remainder` is the part of the range that is left to scan although no limit was reached: another group owns it,
+    /// or the scan has taken too long.
     Page {
         #[serde(deserialize_with = "decode_page_items")]
         items: Vec<Item>,

@@ -2,7 +2,7 @@
 //!
 //! Invariant: the generation that is cached for a key never decreases, so redirects cannot lead in a cycle.
 
-use coppicedb_model::{Key, KeyRange, TableId};
+use coppicedb_model::{Direction, Key, KeyRange, TableId};
 use coppicedb_protocol::{ClusterMap, GroupId, RangeMap, Route, RouteSource};
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
@@ -39,6 +39,28 @@ impl RouteCache {
     /// Returns the cached owner of the keys just below `boundary`.
     pub(crate) fn find_group_before(&self, boundary: &[u8]) -> Option<GroupId> {
         self.entries.get_before(boundary).map(|(_, entry)| entry.group_id)
+    }
+
+    /// Returns the first `max_count` parts of the non-empty `range` in scan order, cut where the cached owner changes.
+    pub(crate) fn split_by_owner(&self, range: &KeyRange, direction: Direction, max_count: usize) -> Vec<KeyRange> {
+        let mut entries = self.entries.iter_overlapping(range);
+        let mut parts = Vec::new();
+        let mut rest = range.clone();
+        let mut group_id = None;
+        while parts.len() < max_count {
+            let entry = if direction == Direction::Forward { entries.next() } else { entries.next_back() };
+            let Some((route_range, entry)) = entry else {
+                parts.push(rest);
+                break;
+            };
+            let boundary = if direction == Direction::Forward { &route_range.start } else { &route_range.end };
+            if group_id.replace(entry.group_id).is_some_and(|previous_id| previous_id != entry.group_id) {
+                let part;
+                (part, rest) = rest.split_at(boundary, direction);
+                parts.push(part);
+            }
+        }
+        parts
     }
 
     /// Caches the parts of `route` for which no equal or higher generation is known.

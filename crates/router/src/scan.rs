@@ -1,47 +1,128 @@
 //! Reads one page of a range, from one group after another. Each item is current; the page is not a snapshot.
+//!
+//! A page can only be continued from an item. One that has items therefore ends early when time passes or a group fails,
+//! and one that has none searches many ranges at once.
 
 use crate::operation::{Step, Transition, convert_error};
-use coppicedb_model::Item;
+use coppicedb_model::{Direction, Item, KeyRange};
 use coppicedb_protocol::{
     ClientResponse, GroupError, GroupRequest, GroupResponse, GroupResult, MonotonicTime, Page, ScanRequest,
 };
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// A page that has items starts no further request after this time, and abandons its last one after twice as long.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The search for the first item starts after this many ranges without one.
+const MIN_EMPTY_RANGE_COUNT: usize = 4;
+/// One round of that search has as many requests as there were empty ranges before it, up to this number.
+const MAX_SEARCH_WIDTH: usize = 256;
 
 pub(crate) struct Scan {
     items: Vec<Item>,
     /// The range and the limits that are left.
     request: ScanRequest,
+    started_at: MonotonicTime,
     deadline: MonotonicTime,
+    empty_range_count: usize,
+    /// The first parts of the range while they are searched, each with whether it is empty once that is known.
+    searched_ranges: VecDeque<(KeyRange, Option<bool>)>,
 }
 
 impl Scan {
     pub fn start(step: &mut Step<'_>, request: ScanRequest, deadline: MonotonicTime) -> Self {
         step.call_owners(GroupRequest::Scan(request.clone()), None, deadline);
-        Self { items: Vec::new(), request, deadline }
+        let searched_ranges = VecDeque::new();
+        Self { items: Vec::new(), request, started_at: step.now, deadline, empty_range_count: 0, searched_ranges }
     }
 
-    pub fn handle_result(&mut self, step: &mut Step<'_>, result: GroupResult) -> Transition {
-        let Ok(GroupResponse::Page { items, mut is_limit_reached, remainder }) = result else {
-            return Transition::Respond(Err(convert_error(&result.err().unwrap_or(GroupError::Unknown), false)));
-        };
-        let first_new_index = self.items.len();
-        if self.items.is_empty() {
-            self.items = items;
-        } else {
-            self.items.extend(items);
-        }
-        if let Some(range) = remainder.filter(|range| !is_limit_reached && !range.is_empty()) {
-            let request = &mut self.request;
-            for item in &self.items[first_new_index..] {
-                request.max_item_count = request.max_item_count.saturating_sub(1);
-                request.max_size_bytes = request.max_size_bytes.saturating_sub(item.get_size_bytes() as u32);
+    pub fn handle_result(&mut self, step: &mut Step<'_>, request: GroupRequest, result: GroupResult) -> Transition {
+        match (request, result) {
+            (GroupRequest::Scan(request), result) if !self.searched_ranges.is_empty() => {
+                self.handle_search_result(step, &request.range, &result)
             }
-            request.range = range;
-            is_limit_reached = request.max_item_count == 0 || request.max_size_bytes == 0;
-            if !is_limit_reached {
-                step.call_owners(GroupRequest::Scan(request.clone()), None, self.deadline);
-                return Transition::Continue;
+            (_, Ok(GroupResponse::Page { items, is_limit_reached, remainder })) => {
+                match remainder.filter(|range| !is_limit_reached && !range.is_empty()) {
+                    Some(range) => self.continue_page(step, items, range),
+                    None => self.finish_page(items, is_limit_reached),
+                }
+            }
+            (_, Err(error)) if !self.items.is_empty() && error != GroupError::TableDropped => {
+                self.finish_page(Vec::new(), true)
+            }
+            (_, result) => Transition::Respond(Err(convert_error(&result.err().unwrap_or(GroupError::Unknown), false))),
+        }
+    }
+
+    fn continue_page(&mut self, step: &mut Step<'_>, items: Vec<Item>, range: KeyRange) -> Transition {
+        let request = &mut self.request;
+        request.range = range;
+        if items.is_empty() && self.items.is_empty() {
+            self.empty_range_count += 1;
+            return self.search_first_item(step);
+        }
+        for item in &items {
+            request.max_item_count = request.max_item_count.saturating_sub(1);
+            request.max_size_bytes = request.max_size_bytes.saturating_sub(item.get_size_bytes() as u32);
+        }
+        if request.max_item_count == 0 || request.max_size_bytes == 0 || step.now - self.started_at >= PAGE_TIMEOUT {
+            return self.finish_page(items, true);
+        }
+        self.items.extend(items);
+        self.read_range(step, self.deadline.min(self.started_at + 2 * PAGE_TIMEOUT))
+    }
+
+    fn read_range(&self, step: &mut Step<'_>, deadline: MonotonicTime) -> Transition {
+        step.call_owners(GroupRequest::Scan(self.request.clone()), None, deadline);
+        Transition::Continue
+    }
+
+    fn finish_page(&mut self, mut items: Vec<Item>, is_limit_reached: bool) -> Transition {
+        if !self.items.is_empty() {
+            self.items.append(&mut items);
+            items = std::mem::take(&mut self.items);
+        }
+        Transition::Respond(Ok(ClientResponse::Page(Page { items, is_limit_reached })))
+    }
+
+    fn search_first_item(&mut self, step: &mut Step<'_>) -> Transition {
+        let ScanRequest { ref range, direction, .. } = self.request;
+        let width = self.empty_range_count.min(MAX_SEARCH_WIDTH);
+        let ranges = step.calls.routes.split_by_owner(range, direction, width);
+        if width < MIN_EMPTY_RANGE_COUNT || ranges.len() == 1 {
+            return self.read_range(step, self.deadline);
+        }
+        for range in ranges {
+            let request = ScanRequest { range: range.clone(), direction, max_item_count: 1, max_size_bytes: 1 };
+            step.call_owners(GroupRequest::Scan(request), None, self.deadline);
+            self.searched_ranges.push_back((range, None));
+        }
+        Transition::Continue
+    }
+
+    /// Skips the leading ranges that are empty. The page is read from the first other one, which also repeats its error.
+    fn handle_search_result(&mut self, step: &mut Step<'_>, range: &KeyRange, result: &GroupResult) -> Transition {
+        step.release_results();
+        if let Some((_, is_empty)) = self.searched_ranges.iter_mut().find(|(other, _)| other == range) {
+            *is_empty =
+                Some(matches!(result, Ok(GroupResponse::Page { items, remainder: None, .. }) if items.is_empty()));
+        }
+        while let Some((range, _)) = self.searched_ranges.pop_front_if(|(_, is_empty)| *is_empty == Some(true)) {
+            self.empty_range_count += 1;
+            match self.request.direction {
+                Direction::Forward => self.request.range.start = range.end,
+                Direction::Backward => self.request.range.end = range.start,
             }
         }
-        Transition::Respond(Ok(ClientResponse::Page(Page { items: std::mem::take(&mut self.items), is_limit_reached })))
+        match self.searched_ranges.front() {
+            None if self.request.range.is_empty() => self.finish_page(Vec::new(), false),
+            None => self.search_first_item(step),
+            Some((_, None)) => Transition::Continue,
+            Some((_, Some(_))) => {
+                self.searched_ranges.clear();
+                step.start_phase();
+                self.read_range(step, self.deadline)
+            }
+        }
     }
 }

@@ -19,9 +19,10 @@ use crate::retention::RetainedRecords;
 use crate::tree::{Leaf, Usage};
 use coppicedb_model::{Change, Item, Key, TableId};
 use coppicedb_protocol::{
-    Barrier, Effect, GroupError, GroupRequest, GroupResponse, GroupStore, Keys, LeaderContext, LogIndex, MonotonicTime,
+    Barrier, Effect, GroupError, GroupRequest, GroupResponse, GroupStore, Keys, LeaderContext, MonotonicTime,
     RequestId, Route,
 };
+use read::ScanProgress;
 
 /// A leaf's record is stored again when its size has changed by this fraction of the limit.
 const UNSAVED_SIZE_DIVISOR: u64 = 64;
@@ -29,12 +30,7 @@ const UNSAVED_SIZE_DIVISOR: u64 = 64;
 pub(crate) struct Operation {
     pub(crate) request: GroupRequest,
     pub(crate) deadline: MonotonicTime,
-    /// Intents from this ordinal on were prepared after the request arrived.
-    arrival_ordinal: u64,
-    /// What a scan has read so far.
-    scanned_items: Vec<Item>,
-    /// The highest uncommitted entry that earlier tries have read.
-    read_dependency: LogIndex,
+    scan_progress: ScanProgress,
     has_prefetched_records: bool,
     has_asked_votes: bool,
     /// The only data keys of a prepare's attempt that were not prepared, once its coordinator has named them.
@@ -42,13 +38,16 @@ pub(crate) struct Operation {
 }
 
 impl Operation {
-    pub(crate) fn new(request: GroupRequest, deadline: MonotonicTime, arrival_ordinal: u64) -> Self {
+    pub(crate) fn new(
+        request: GroupRequest,
+        deadline: MonotonicTime,
+        now: MonotonicTime,
+        arrival_ordinal: u64,
+    ) -> Self {
         Self {
             request,
             deadline,
-            arrival_ordinal,
-            scanned_items: Vec::new(),
-            read_dependency: 0,
+            scan_progress: ScanProgress::new(now, arrival_ordinal),
             has_prefetched_records: false,
             has_asked_votes: false,
             last_keys: None,
@@ -127,10 +126,7 @@ impl PartitionLeader {
         match &mut operation.request {
             GroupRequest::Read { keys, mode, priority } => self.try_read(context, request_id, keys, *mode, *priority),
             GroupRequest::Validate { keys, version, priority } => self.try_validate(context, keys, *version, *priority),
-            GroupRequest::Scan(request) => {
-                let Operation { arrival_ordinal, scanned_items, read_dependency, .. } = operation;
-                self.try_scan(context, request, *arrival_ordinal, scanned_items, read_dependency)
-            }
+            GroupRequest::Scan(request) => self.try_scan(context, request, &mut operation.scan_progress),
             GroupRequest::Write { write, call } => self.try_write(context, write, *call),
             GroupRequest::Prepare(prepare) => {
                 let result = self.try_prepare(context, request_id, prepare);

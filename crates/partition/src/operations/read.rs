@@ -11,12 +11,36 @@ use crate::shape::Access;
 use bytes::BytesMut;
 use coppicedb_model::{Direction, Item, Key, KeyRange, POSITION_BYTES, get_next_key};
 use coppicedb_protocol::{
-    AttemptId, Barrier, GroupResponse, Keys, LeaderContext, LogIndex, ReadMode, ReadVersion, RequestId, ScanRequest,
+    AttemptId, Barrier, GroupResponse, Keys, LeaderContext, LogIndex, MonotonicTime, ReadMode, ReadVersion, RequestId,
+    ScanRequest,
 };
 use std::time::Duration;
 
 /// The items of a page share allocations of this size.
 const PAGE_CHUNK_BYTES: usize = 32 << 10;
+/// A scan that has items returns them after this time, and leaves the rest of its range to another request.
+const SCAN_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// What the tries of a scan have read so far.
+pub(super) struct ScanProgress {
+    /// Intents from this ordinal on were prepared after the request arrived.
+    arrival_ordinal: u64,
+    timeout_at: MonotonicTime,
+    items: Vec<Item>,
+    /// The highest uncommitted entry on which the items depend.
+    read_dependency: LogIndex,
+}
+
+impl ScanProgress {
+    pub(super) fn new(now: MonotonicTime, arrival_ordinal: u64) -> Self {
+        Self { arrival_ordinal, timeout_at: now + SCAN_TIMEOUT, items: Vec::new(), read_dependency: 0 }
+    }
+
+    /// Returns when the scan stops waiting. One without items has nothing to return, and waits until its deadline.
+    pub(super) fn get_timeout(&self) -> Option<MonotonicTime> {
+        (!self.items.is_empty()).then_some(self.timeout_at)
+    }
+}
 
 /// Removes `key`, if there is one, and the keys after it in scan order from `range`.
 fn stop_before_key(range: &mut KeyRange, key: Option<&Key>, direction: Direction) {
@@ -133,15 +157,14 @@ impl PartitionLeader {
         Ok(owned.intersect(range))
     }
 
-    /// Appends to `items` and shrinks `request` by what it has read, so that a later try continues from there.
+    /// Adds to `progress` and shrinks `request` by what it has read, so that a later try continues from there.
     pub(super) fn try_scan(
         &mut self,
         context: &mut LeaderContext<'_>,
         request: &mut ScanRequest,
-        arrival_ordinal: u64,
-        items: &mut Vec<Item>,
-        read_dependency: &mut LogIndex,
+        progress: &mut ScanProgress,
     ) -> TryResult {
+        let ScanProgress { arrival_ordinal, timeout_at, ref mut items, ref mut read_dependency } = *progress;
         let mut is_limit_reached = false;
         if !request.range.is_empty() {
             let mut readable = self.find_owned_range(context, request)?;
@@ -189,14 +212,15 @@ impl PartitionLeader {
                 Direction::Forward => request.range.start = readable.end,
                 Direction::Backward => request.range.end = readable.start,
             }
-            if paused_key.is_some() {
-                return Err(BlockReason::StepLimit);
-            }
-            if work_limit_key.is_some() {
-                return Err(BlockReason::WorkLimit);
-            }
-            if let Some(key) = locked_key.filter(|_| !is_limit_reached) {
-                return Err(BlockReason::Items([key].into()));
+            let block_reason = if paused_key.is_some() {
+                Some(BlockReason::StepLimit)
+            } else if work_limit_key.is_some() {
+                Some(BlockReason::WorkLimit)
+            } else {
+                locked_key.filter(|_| !is_limit_reached).map(|key| BlockReason::Items([key].into()))
+            };
+            if let Some(block_reason) = block_reason.filter(|_| items.is_empty() || context.now < timeout_at) {
+                return Err(block_reason);
             }
         }
         let remainder = (!is_limit_reached && !request.range.is_empty()).then(|| request.range.clone());

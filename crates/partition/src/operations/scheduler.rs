@@ -5,7 +5,8 @@ use crate::layout::ITEMS;
 use crate::leader::PartitionLeader;
 use coppicedb_model::KeyRange;
 use coppicedb_protocol::{
-    GroupError, GroupRequest, GroupResponse, GroupStore, LeaderContext, LeaderOutput, Limit, Overload, RequestId, Vote,
+    GroupError, GroupRequest, GroupResponse, GroupStore, LeaderContext, LeaderOutput, Limit, MonotonicTime, Overload,
+    RequestId, Vote,
 };
 use std::time::Duration;
 
@@ -74,6 +75,9 @@ impl PartitionLeader {
             self.queues.paused_scans.push_back(request_id);
         }
         let BlockReason::Items(keys) = block_reason else { return self.queues.leave_queues(request_id) };
+        if let Some(time) = self.get_scan_timeout(request_id) {
+            self.queues.advance_timeout(request_id, time);
+        }
         let mut has_joined = false;
         for key in keys {
             self.intents.locks.await_holders(&key, |attempt| {
@@ -94,6 +98,10 @@ impl PartitionLeader {
         if has_joined && self.wound_younger_holders(context, request_id) {
             self.queues.advance_timeout(request_id, context.now + WOUND_TIMEOUT);
         }
+    }
+
+    fn get_scan_timeout(&mut self, request_id: RequestId) -> Option<MonotonicTime> {
+        self.queues.get_operation_mut(request_id)?.scan_progress.get_timeout()
     }
 
     /// Makes younger transactions leave the waiter's items, and returns whether any of them has an intent there.
@@ -132,6 +140,8 @@ impl PartitionLeader {
         while let Some(request_id) = self.queues.pop_due_waiter(context.now) {
             if self.queues.get_waiter(request_id).is_some_and(|waiter| context.now >= waiter.deadline) {
                 self.refuse_waiter(context, request_id, GroupError::Expired);
+            } else if self.get_scan_timeout(request_id).is_some() {
+                self.retry_waiter(context, request_id);
             } else if self.wound_younger_holders(context, request_id) {
                 context.counters.wound_timeout_count += 1;
                 self.refuse_waiter(context, request_id, GroupError::Contended);

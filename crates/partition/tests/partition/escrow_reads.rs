@@ -91,3 +91,19 @@ fn test_reads_returned_items_and_failed_conditions_wait_for_overtaken_intent() {
         assert_eq!(take_items(&mut cluster, request_id), [create_item(0)]);
     }
 }
+
+#[test]
+fn test_scan_that_waits_returns_the_items_before_the_locked_one() {
+    for direction in [Direction::Forward, Direction::Backward] {
+        let (mut cluster, [first, second]) = create_accounts(direction);
+        cluster.prepare_write(create_add(&second, 1));
+        let scan = submit_scan(&mut cluster, direction);
+        assert_eq!(cluster.take_reply(scan), None);
+        cluster.advance_time(std::time::Duration::from_millis(300));
+        let reply = cluster.take_reply(scan);
+        let Some(Ok(GroupResponse::Page { items, is_limit_reached: false, remainder: Some(range) })) = reply else {
+            panic!("reply={reply:?}")
+        };
+        assert_eq!((items, range.contains(&first), range.contains(&second)), (vec![create_item(0)], false, true));
+    }
+}

@@ -192,7 +192,7 @@ impl Router {
                 }
                 self.step_operation(context, index, phase, |operation, step| match operation {
                     Operation::Read(transaction) => transaction.handle_result(step, request, result),
-                    Operation::Scan(scan) => scan.handle_result(step, result),
+                    Operation::Scan(scan) => scan.handle_result(step, request, result),
                     Operation::Transaction(coordinator) => coordinator.handle_result(step, request, result),
                     Operation::Resolution(resolution) => resolution.handle_result(step, request, result),
                 });

@@ -4,6 +4,7 @@ mod calls;
 mod cancellations;
 mod fixture;
 mod flow;
+mod pages;
 mod reads;
 mod recovery;
 mod round_trips;

@@ -1,0 +1,78 @@
+//! A page returns before its deadline, however many ranges it passes and however long they take.
+
+use crate::fixture::*;
+use coppicedb_model::{Direction, Key, KeyRange};
+use coppicedb_protocol::*;
+
+const RANGE_COUNT: u16 = 1_000;
+const ROUND_TRIP_MS: u64 = 50;
+
+fn create_range(index: u16) -> KeyRange {
+    let create_boundary = |index: u16| Key::from_parts(&[&[0, 0, 0, 2], &index.to_be_bytes()]);
+    KeyRange { start: create_boundary(index), end: create_boundary(index + 1) }
+}
+
+/// Starts a scan of [`RANGE_COUNT`] ranges, whose owners alternate.
+fn start_scan(direction: Direction) -> Fixture {
+    let mut fixture = Fixture::new();
+    for index in 0..RANGE_COUNT {
+        let route = Route { range: create_range(index), group_id: GroupId(1 + u32::from(index % 3)), generation: 1 };
+        fixture.router.insert_route(route, &fixture.map);
+    }
+    let range = KeyRange { start: create_range(0).start, end: create_range(RANGE_COUNT - 1).end };
+    let request = ScanRequest { range, direction, max_item_count: 1_000, max_size_bytes: 1 << 20 };
+    fixture.submit_request(ClientRequest::Scan(request, 1));
+    fixture
+}
+
+/// Answers each round in reverse order, until the page is complete. The ranges that `has_item` selects have one item.
+fn read_page(fixture: &mut Fixture, has_item: impl Fn(u16) -> bool) -> Page {
+    loop {
+        fixture.advance_time(ROUND_TRIP_MS);
+        for sent in std::mem::take(&mut fixture.transport.requests).into_iter().rev() {
+            let GroupRequest::Scan(ScanRequest { range, direction, max_item_count, .. }) = &sent.request else {
+                panic!()
+            };
+            let get_index = |key: &Key| u16::from_be_bytes([key[4], key[5]]);
+            let is_forward = *direction == Direction::Forward;
+            let index = if is_forward { get_index(&range.start) } else { get_index(&range.end) - 1 };
+            let owned = create_range(index);
+            let rest = range.split_at(if is_forward { &owned.end } else { &owned.start }, *direction).1;
+            let items = Vec::from_iter(has_item(index).then(|| create_item(index.into())));
+            let is_limit_reached = items.len() == *max_item_count as usize;
+            let remainder = (!is_limit_reached && !rest.is_empty()).then_some(rest);
+            fixture.deliver_reply(&sent, Ok(GroupResponse::Page { items, is_limit_reached, remainder }));
+        }
+        match fixture.take_response() {
+            Some(Ok(ClientResponse::Page(page))) => return page,
+            Some(result) => panic!("result={result:?}"),
+            None => {}
+        }
+    }
+}
+
+#[test]
+fn test_scan_passes_many_empty_ranges_and_omits_no_item() {
+    for (direction, indexes) in [(Direction::Forward, [700, 702]), (Direction::Backward, [300, 298])] {
+        assert_eq!(read_page(&mut start_scan(direction), |_| false), Page::default());
+        let page = read_page(&mut start_scan(direction), |index| indexes.contains(&index));
+        assert_eq!(page, Page { items: indexes.map(|index| create_item(index.into())).into(), is_limit_reached: true });
+    }
+}
+
+#[test]
+fn test_slow_page_ends_with_the_items_so_far() {
+    let page = read_page(&mut start_scan(Direction::Forward), |_| true);
+    assert_eq!(page, Page { items: (0..20).map(create_item).collect(), is_limit_reached: true });
+}
+
+#[test]
+fn test_page_ends_before_an_unavailable_range() {
+    let mut fixture = start_scan(Direction::Forward);
+    let items = vec![create_item(0)];
+    let page = GroupResponse::Page { items: items.clone(), is_limit_reached: false, remainder: Some(create_range(1)) };
+    fixture.answer_request(1, Ok(page));
+    let (result, elapsed) = fixture.fail_until_response(&GroupError::NotLeader { leader: None });
+    assert_eq!(result, Ok(ClientResponse::Page(Page { items, is_limit_reached: true })));
+    assert!(elapsed < TIMEOUT / 2, "elapsed={elapsed:?}");
+}
