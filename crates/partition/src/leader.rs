@@ -73,6 +73,7 @@ impl PartitionLeader {
     /// Derives the leader's state from the store, to which every entry of earlier terms has been applied.
     pub fn load(context: &mut LeaderContext<'_>, group_id: GroupId, config: PartitionConfig) -> Self {
         let tree = Tree::load(context.store, group_id, context.now);
+        tree.publish_missing_routes(context);
         Self {
             group_id,
             state: GroupState::load(context),

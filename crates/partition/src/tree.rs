@@ -6,7 +6,9 @@
 use crate::layout::RecordKind;
 use crate::shape::Traffic;
 use coppicedb_model::{Key, KeyRange, TableId};
-use coppicedb_protocol::{GroupId, GroupStore, LeaderContext, MonotonicTime, PartitionId, RangeMap, Route};
+use coppicedb_protocol::{
+    GroupId, GroupStore, LeaderContext, LeaderOutput, MonotonicTime, PartitionId, RangeMap, Route,
+};
 use serde::{Deserialize, Serialize};
 use std::ops::{AddAssign, Sub};
 
@@ -125,6 +127,25 @@ impl Tree {
             tree.departures.insert(route.range, (route.group_id, route.generation));
         }
         tree
+    }
+
+    /// Publishes the route of each leaf that the node would look for in another group. Routes exist only in memory, so
+    /// after a restart of all nodes every key would otherwise depend on its table's root group.
+    pub(crate) fn publish_missing_routes(&self, context: &mut LeaderContext<'_>) {
+        for (range, leaf) in self.leaves.iter() {
+            let is_routed = match context.routes.find_route(&range.start) {
+                Some(route) => route.group_id == self.group_id && route.range.end >= range.end,
+                None => context
+                    .map
+                    .tables
+                    .get(&leaf.get_table_id())
+                    .is_some_and(|table| table.root_group_id == self.group_id),
+            };
+            if !is_routed {
+                let route = Route { range: range.clone(), group_id: self.group_id, generation: leaf.record.generation };
+                context.emit_now(LeaderOutput::PublishRoute(route));
+            }
+        }
     }
 
     pub(crate) fn find_leaf(&self, id: PartitionId) -> Option<&Leaf> {

@@ -22,6 +22,8 @@ use std::time::Duration;
 const SEAL_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// A chunk exceeds its usual size by this multiple of the bytes that were written during the last round trip.
 const CATCH_UP_FACTOR: usize = 4;
+/// About the size of a retry record without items.
+const RETRY_RECORD_BYTES: usize = 64;
 /// A chunk usually holds what the rate limit allows in this fraction of a second.
 const CHUNKS_PER_SECOND: u64 = 512;
 /// The usual size of a chunk is between this fraction of the configured size and all of it.
@@ -53,7 +55,7 @@ pub(super) struct CopyProgress {
     /// This many of them are read before the next prefetch.
     prefetched_key_count: usize,
     record_progress: ExportProgress,
-    /// The bytes written to the range since the last chunk was read, except while the rate limit delayed the next.
+    /// The bytes of items and retry records written since the last chunk was read, except while the rate limit delayed the next.
     written_bytes: usize,
     /// The growth of the range since the last chunk was read.
     grown_bytes: i64,
@@ -85,6 +87,11 @@ impl CopyProgress {
         if *key < self.item_cursor {
             self.changed_keys.insert(key.clone());
         }
+    }
+
+    /// Notes a retry record of the range, whose result has `item_bytes`.
+    pub(super) fn record_retry_record(&mut self, item_bytes: usize) {
+        self.written_bytes += RETRY_RECORD_BYTES + item_bytes;
     }
 
     /// Returns whether the first pass has sent every item of `range`.

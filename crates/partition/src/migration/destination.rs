@@ -142,6 +142,25 @@ impl PartitionLeader {
             let route = Route { range, group_id: self.group_id, generation: generation + 1 };
             context.emit_durably(LeaderOutput::PublishRoute(route));
         }
+        self.create_activation_reply(context)
+    }
+
+    /// Answers [`super::messages::Step::CheckReceived`].
+    pub(super) fn check_receipt(
+        &self,
+        context: &mut LeaderContext<'_>,
+        id: MigrationId,
+        chunk_sequence: Option<u64>,
+    ) -> Reply {
+        match (self.migrations.incoming.get(&id), chunk_sequence) {
+            (Some(incoming), Some(sequence)) if sequence < incoming.record.next_sequence => Reply::Accepted,
+            (Some(_), _) => Reply::Busy,
+            (None, Some(_)) => Reply::Refused,
+            (None, None) => self.create_activation_reply(context),
+        }
+    }
+
+    fn create_activation_reply(&self, context: &mut LeaderContext<'_>) -> Reply {
         // While the source waits, it delays the end of the deletion, for which these intents must be resolved.
         if self.has_intents_on_deleted_tables(context) { Reply::Resolving } else { Reply::Accepted }
     }

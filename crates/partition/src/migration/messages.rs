@@ -59,6 +59,20 @@ pub(super) enum Step {
     Discard,
     /// To the source: accepted while the migration can still be sealed or activated.
     CheckAlive,
+    /// To the destination, in place of a chunk or a handoff (`None`) that may have arrived. The answer is that of the
+    /// step itself, or [`Reply::Busy`] if it must be sent again.
+    CheckReceived { chunk_sequence: Option<u64> },
+}
+
+impl Step {
+    /// Returns the small step that asks for the result of this one, if this one can be large.
+    pub(super) fn create_check(&self) -> Option<Self> {
+        match self {
+            Self::Stage(chunk) => Some(Self::CheckReceived { chunk_sequence: Some(chunk.sequence) }),
+            Self::Activate(_) => Some(Self::CheckReceived { chunk_sequence: None }),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -142,6 +142,11 @@ impl Migrations {
         self.outgoing.values_mut().for_each(|migration| migration.record_change(key, size_bytes, grown_bytes));
     }
 
+    /// Notes the retry record of a write to `key`, whose result has `item_bytes`.
+    pub(crate) fn record_retry_record(&mut self, key: &Key, item_bytes: usize) {
+        self.outgoing.values_mut().for_each(|migration| migration.record_retry_record(key, item_bytes));
+    }
+
     /// Returns the outgoing migration that has waited longest for a step that is due, and at least `min_delay`.
     fn take_due_step(&mut self, now: MonotonicTime, min_delay: Duration) -> Option<MigrationId> {
         let is_due = |migration: &Outgoing| {
@@ -179,6 +184,7 @@ impl PartitionLeader {
         match step {
             Step::CheckAlive if self.migrations.outgoing.contains_key(&id) => Reply::Accepted,
             Step::CheckAlive => Reply::Refused,
+            Step::CheckReceived { chunk_sequence } => self.check_receipt(context, id, chunk_sequence),
             _ if context.store.is_batch_full() => Reply::Busy,
             Step::Reserve { range, generation, archive_settings } => {
                 self.adopt_archive_settings(context, archive_settings);

@@ -35,6 +35,8 @@ pub(super) struct Outgoing {
     pending_step: Option<Step>,
     /// When the pending step was first sent.
     pending_since: Option<MonotonicTime>,
+    /// The pending step may have arrived or be in transit. Another copy could keep a slow link full for ever.
+    is_maybe_received: bool,
     /// `None` while a call is in flight.
     pub(super) next_step_at: Option<MonotonicTime>,
 }
@@ -47,7 +49,18 @@ impl Outgoing {
         let Route { range, group_id: destination, generation } = route;
         let phase = Phase::Sealed { generation };
         let pending_step = Some(Step::Activate(handoff));
-        (id, Self { range, destination, phase, pending_step, pending_since: None, next_step_at })
+        (
+            id,
+            Self {
+                range,
+                destination,
+                phase,
+                pending_step,
+                pending_since: None,
+                is_maybe_received: false,
+                next_step_at,
+            },
+        )
     }
 
     /// Returns the highest generation of the leaves that a seal has retired.
@@ -78,12 +91,22 @@ impl Outgoing {
         matches!(self.phase, Phase::Sealed { .. })
     }
 
+    /// Returns the copy if it includes `key`, and whether the rate limit delays its next step.
+    fn find_copy(&mut self, key: &Key) -> Option<(&mut CopyProgress, bool)> {
+        let Phase::Copying(copy) = &mut self.phase else { return None };
+        let is_rate_limited = self.next_step_at.is_some() && !copy.has_sent_items(&self.range);
+        self.range.contains(key).then_some((copy, is_rate_limited))
+    }
+
     pub(super) fn record_change(&mut self, key: &Key, size_bytes: usize, grown_bytes: i64) {
-        let Phase::Copying(copy) = &mut self.phase else { return };
-        if self.range.contains(key) {
-            let is_rate_limited = self.next_step_at.is_some() && !copy.has_sent_items(&self.range);
-            let written_bytes = if is_rate_limited { 0 } else { key.len() + size_bytes };
-            copy.record_change(key, written_bytes, grown_bytes);
+        if let Some((copy, is_rate_limited)) = self.find_copy(key) {
+            copy.record_change(key, if is_rate_limited { 0 } else { key.len() + size_bytes }, grown_bytes);
+        }
+    }
+
+    pub(super) fn record_retry_record(&mut self, key: &Key, item_bytes: usize) {
+        if let Some((copy, false)) = self.find_copy(key) {
+            copy.record_retry_record(item_bytes);
         }
     }
 }
@@ -122,6 +145,7 @@ impl PartitionLeader {
             range,
             destination,
             pending_since: None,
+            is_maybe_received: false,
             next_step_at: Some(context.now),
         };
         self.migrations.outgoing.insert(id, outgoing);
@@ -158,7 +182,8 @@ impl PartitionLeader {
         match &outgoing.pending_step {
             Some(step) => {
                 outgoing.pending_since.get_or_insert(context.now);
-                self.send_step(context, outgoing.destination, id, step);
+                let check = step.create_check().filter(|_| outgoing.is_maybe_received);
+                self.send_step(context, outgoing.destination, id, check.as_ref().unwrap_or(step));
             }
             None => outgoing.next_step_at = Some(next_step_at),
         }
@@ -205,6 +230,7 @@ impl PartitionLeader {
         let Some(outgoing) = self.migrations.outgoing.get_mut(&id) else { return };
         let destination = outgoing.destination;
         let has_timed_out = outgoing.pending_since.is_some_and(|time| context.now - time >= STEP_TIMEOUT);
+        outgoing.is_maybe_received = matches!(reply, None | Some(Reply::Resolving));
         match (&outgoing.phase, reply) {
             (Phase::Copying(copy), Some(Reply::Accepted)) => {
                 outgoing.next_step_at = Some(copy.get_resume_time().max(context.now));

@@ -127,7 +127,10 @@ impl PartitionLeader {
             GroupRequest::Read { keys, mode, priority } => self.try_read(context, request_id, keys, *mode, *priority),
             GroupRequest::Validate { keys, version, priority } => self.try_validate(context, keys, *version, *priority),
             GroupRequest::Scan(request) => self.try_scan(context, request, &mut operation.scan_progress),
-            GroupRequest::Write { write, call } => self.try_write(context, write, *call),
+            GroupRequest::Write { write, call } => self.try_write(context, write, *call).inspect(|(response, _)| {
+                // A failed condition and a repeat change no item, and still log their result.
+                self.migrations.record_retry_record(&write.key, response.count_item_bytes());
+            }),
             GroupRequest::Prepare(prepare) => {
                 let result = self.try_prepare(context, request_id, prepare);
                 match (&result, &operation.last_keys) {

@@ -178,6 +178,11 @@ impl Cluster {
         self.clock = HybridClock::new(Duration::from_secs(1), MonotonicTime(0));
     }
 
+    /// Forgets every route, as a restart of all nodes does.
+    pub fn clear_routes(&mut self) {
+        self.routes = Routes(RangeMap::default());
+    }
+
     /// Replaces the group's leader with one that loads its state from the store.
     pub fn fail_over(&mut self, group_id: GroupId) {
         let (store, leader) = self.groups.get_mut(&group_id).unwrap();

@@ -7,6 +7,7 @@ mod evaluation_limits;
 mod harness;
 mod intent_ages;
 mod migration;
+mod migration_progress;
 mod ordered_puts;
 mod queues;
 mod read_barriers;

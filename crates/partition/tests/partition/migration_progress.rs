@@ -1,0 +1,76 @@
+//! A migration ends under any load and on a slow link, and its route outlasts the caches.
+
+use crate::harness::*;
+use coppicedb_model::{Item, WriteKind};
+use coppicedb_protocol::*;
+use std::time::Duration;
+
+const LARGE_ITEM_BYTES: usize = 10_000;
+
+fn create_large_put(sort_key: u32) -> ItemWrite {
+    let mut write = create_put(&create_key("player", sort_key), 0);
+    let item = Item::from_json(&format!(r#"{{"t":{{"S":"{}"}}}}"#, "x".repeat(LARGE_ITEM_BYTES))).unwrap();
+    write.action.kind = WriteKind::Put(item);
+    write
+}
+
+#[test]
+fn test_new_leader_publishes_the_routes_of_its_leaves() {
+    let mut cluster = Cluster::new();
+    let key = create_key("player", 0);
+    cluster.write_item(create_put(&key, 1));
+    cluster.start_migration(&key);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.clear_routes();
+    cluster.fail_over(OTHER);
+    cluster.advance_time(Duration::from_millis(1));
+    assert_eq!(cluster.find_owner(&key), OTHER);
+}
+
+#[test]
+fn test_migration_converges_while_failed_conditions_return_the_item() {
+    let mut cluster = Cluster::new();
+    cluster.write_item(create_large_put(0));
+    let mut write = create_conditional_put(&create_key("player", 0), 1, 1);
+    write.returned_items.old_on_failure = true;
+    cluster.start_migration(&write.key);
+    for _ in 0..50 {
+        for _ in 0..40 {
+            let request_id = cluster.submit_write(write.clone());
+            cluster.take_reply(request_id);
+        }
+        cluster.run_for(Duration::from_millis(10));
+    }
+    assert_eq!(cluster.counters.migration_count, 1);
+}
+
+#[test]
+fn test_large_step_whose_call_times_out_is_sent_again_only_if_it_was_lost() {
+    for is_first_copy_lost in [false, true] {
+        let mut cluster = Cluster::new();
+        (1..50).for_each(|sort_key| cluster.write_item(create_large_put(sort_key)));
+        let key = create_key("player", 0);
+        let attempt = cluster.prepare_write(create_large_put(0));
+        cluster.start_migration(&key);
+        let mut large_step_count = 0;
+        for _ in 0..500 {
+            cluster.advance_time(Duration::from_millis(10));
+            let Some((source, call_id, target, request)) = cluster.calls.front().cloned() else { continue };
+            if get_encoded_bytes(&request) < LARGE_ITEM_BYTES {
+                cluster.deliver_call();
+                continue;
+            }
+            cluster.calls.pop_front();
+            large_step_count += 1;
+            if !is_first_copy_lost || large_step_count % 2 == 0 {
+                cluster.execute_request(target, request).unwrap();
+            }
+            cluster.call_leader(source, |leader, context| {
+                leader.handle_call_result(context, call_id, Err(GroupError::Unknown))
+            });
+        }
+        assert_eq!((cluster.counters.migration_count, cluster.find_owner(&key)), (1, OTHER));
+        cluster.commit_key(attempt, &key);
+        assert_eq!(cluster.count_stored_items(OTHER), 50);
+    }
+}
