@@ -6,8 +6,8 @@
 
 **Cause.** A page waits for each shared item in turn, and had to be complete. Each lost try also started again from the first key.
 
-**Fix.** A leader returns the items that it has after 250 ms, with the rest of the range. The gateway ends a page that has items after 1 s, or when a group fails, with a
-`LastEvaluatedKey`. DynamoDB allows short pages.
+**Fix.** A leader returns the items that it has after 250 ms, with the rest of the range. The gateway ends a page that has items 2 s before its deadline, with a
+`LastEvaluatedKey`. DynamoDB's API allows short pages, but many programs expect a small result in one, so a failover or a refusal before that time does not end a page.
 
 **Cost.** Listing such a bank takes many pages, and still one transaction's latency for each shared item. A client that ignores `LastEvaluatedKey` below 1 MB can now get a part of its result where it got
 a slow result or an error.

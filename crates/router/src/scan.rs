@@ -1,6 +1,6 @@
 //! Reads one page of a range, from one group after another. Each item is current; the page is not a snapshot.
 //!
-//! A page can only be continued from an item. One that has items therefore ends early when time passes or a group fails,
+//! A page can only be continued from an item. One that has items therefore ends early when its deadline is near,
 //! and one that has none searches many ranges at once.
 
 use crate::operation::{Step, Transition, convert_error};
@@ -11,8 +11,9 @@ use coppicedb_protocol::{
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// A page that has items starts no further request after this time, and abandons its last one after twice as long.
-const PAGE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A page that has items starts no further request this long before its deadline, and abandons its last one at half of
+/// that. Until then it behaves like a complete read, so that a failover does not shorten it.
+const DEADLINE_MARGIN: Duration = Duration::from_secs(2);
 /// The search for the first item starts after this many ranges without one.
 const MIN_EMPTY_RANGE_COUNT: usize = 4;
 /// One round of that search has as many requests as there were empty ranges before it, up to this number.
@@ -22,7 +23,6 @@ pub(crate) struct Scan {
     items: Vec<Item>,
     /// The range and the limits that are left.
     request: ScanRequest,
-    started_at: MonotonicTime,
     deadline: MonotonicTime,
     empty_range_count: usize,
     /// The first parts of the range while they are searched, each with whether it is empty once that is known.
@@ -33,13 +33,13 @@ impl Scan {
     pub fn start(step: &mut Step<'_>, request: ScanRequest, deadline: MonotonicTime) -> Self {
         step.call_owners(GroupRequest::Scan(request.clone()), None, deadline);
         let searched_ranges = VecDeque::new();
-        Self { items: Vec::new(), request, started_at: step.now, deadline, empty_range_count: 0, searched_ranges }
+        Self { items: Vec::new(), request, deadline, empty_range_count: 0, searched_ranges }
     }
 
     pub fn handle_result(&mut self, step: &mut Step<'_>, request: GroupRequest, result: GroupResult) -> Transition {
         match (request, result) {
             (GroupRequest::Scan(request), result) if !self.searched_ranges.is_empty() => {
-                self.handle_search_result(step, &request.range, &result)
+                self.handle_search_result(step, request, result)
             }
             (_, Ok(GroupResponse::Page { items, is_limit_reached, remainder })) => {
                 match remainder.filter(|range| !is_limit_reached && !range.is_empty()) {
@@ -47,7 +47,7 @@ impl Scan {
                     None => self.finish_page(items, is_limit_reached),
                 }
             }
-            (_, Err(error)) if !self.items.is_empty() && error != GroupError::TableDropped => {
+            (_, Err(error)) if !self.items.is_empty() && self.is_late(step) && error != GroupError::TableDropped => {
                 self.finish_page(Vec::new(), true)
             }
             (_, result) => Transition::Respond(Err(convert_error(&result.err().unwrap_or(GroupError::Unknown), false))),
@@ -65,11 +65,15 @@ impl Scan {
             request.max_item_count = request.max_item_count.saturating_sub(1);
             request.max_size_bytes = request.max_size_bytes.saturating_sub(item.get_size_bytes() as u32);
         }
-        if request.max_item_count == 0 || request.max_size_bytes == 0 || step.now - self.started_at >= PAGE_TIMEOUT {
+        if request.max_item_count == 0 || request.max_size_bytes == 0 || self.is_late(step) {
             return self.finish_page(items, true);
         }
         self.items.extend(items);
-        self.read_range(step, self.deadline.min(self.started_at + 2 * PAGE_TIMEOUT))
+        self.read_range(step, step.now + (self.deadline - step.now - DEADLINE_MARGIN / 2))
+    }
+
+    fn is_late(&self, step: &Step<'_>) -> bool {
+        step.now + DEADLINE_MARGIN >= self.deadline
     }
 
     fn read_range(&self, step: &mut Step<'_>, deadline: MonotonicTime) -> Transition {
@@ -101,11 +105,17 @@ impl Scan {
     }
 
     /// Skips the leading ranges that are empty. The page is read from the first other one, which also repeats its error.
-    fn handle_search_result(&mut self, step: &mut Step<'_>, range: &KeyRange, result: &GroupResult) -> Transition {
+    fn handle_search_result(&mut self, step: &mut Step<'_>, request: ScanRequest, result: GroupResult) -> Transition {
         step.release_results();
-        if let Some((_, is_empty)) = self.searched_ranges.iter_mut().find(|(other, _)| other == range) {
-            *is_empty =
-                Some(matches!(result, Ok(GroupResponse::Page { items, remainder: None, .. }) if items.is_empty()));
+        if let Some((range, is_empty)) = self.searched_ranges.iter_mut().find(|(range, _)| *range == request.range) {
+            match result {
+                // The cache did not know every owner of the range.
+                Ok(GroupResponse::Page { items, remainder: Some(rest), .. }) if items.is_empty() => {
+                    *range = rest.clone();
+                    step.call_owners(GroupRequest::Scan(ScanRequest { range: rest, ..request }), None, self.deadline);
+                }
+                result => *is_empty = Some(matches!(result, Ok(GroupResponse::Page { items, .. }) if items.is_empty())),
+            }
         }
         while let Some((range, _)) = self.searched_ranges.pop_front_if(|(_, is_empty)| *is_empty == Some(true)) {
             self.empty_range_count += 1;
@@ -118,7 +128,11 @@ impl Scan {
             None if self.request.range.is_empty() => self.finish_page(Vec::new(), false),
             None => self.search_first_item(step),
             Some((_, None)) => Transition::Continue,
-            Some((_, Some(_))) => {
+            Some((range, Some(_))) => {
+                match self.request.direction {
+                    Direction::Forward => self.request.range.start = range.start.clone(),
+                    Direction::Backward => self.request.range.end = range.end.clone(),
+                }
                 self.searched_ranges.clear();
                 step.start_phase();
                 self.read_range(step, self.deadline)

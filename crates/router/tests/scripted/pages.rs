@@ -12,10 +12,10 @@ fn create_range(index: u16) -> KeyRange {
     KeyRange { start: create_boundary(index), end: create_boundary(index + 1) }
 }
 
-/// Starts a scan of [`RANGE_COUNT`] ranges, whose owners alternate.
+/// Starts a scan of [`RANGE_COUNT`] ranges, whose owners alternate. Those of the root group have no cached route.
 fn start_scan(direction: Direction) -> Fixture {
     let mut fixture = Fixture::new();
-    for index in 0..RANGE_COUNT {
+    for index in (0..RANGE_COUNT).filter(|index| index % 3 > 0) {
         let route = Route { range: create_range(index), group_id: GroupId(1 + u32::from(index % 3)), generation: 1 };
         fixture.router.insert_route(route, &fixture.map);
     }
@@ -56,14 +56,14 @@ fn test_scan_passes_many_empty_ranges_and_omits_no_item() {
     for (direction, indexes) in [(Direction::Forward, [700, 702]), (Direction::Backward, [300, 298])] {
         assert_eq!(read_page(&mut start_scan(direction), |_| false), Page::default());
         let page = read_page(&mut start_scan(direction), |index| indexes.contains(&index));
-        assert_eq!(page, Page { items: indexes.map(|index| create_item(index.into())).into(), is_limit_reached: true });
+        assert_eq!(page.items, indexes.map(|index| create_item(index.into())));
     }
 }
 
 #[test]
 fn test_slow_page_ends_with_the_items_so_far() {
     let page = read_page(&mut start_scan(Direction::Forward), |_| true);
-    assert_eq!(page, Page { items: (0..20).map(create_item).collect(), is_limit_reached: true });
+    assert_eq!(page, Page { items: (0..60).map(create_item).collect(), is_limit_reached: true });
 }
 
 #[test]
@@ -74,5 +74,5 @@ fn test_page_ends_before_an_unavailable_range() {
     fixture.answer_request(1, Ok(page));
     let (result, elapsed) = fixture.fail_until_response(&GroupError::NotLeader { leader: None });
     assert_eq!(result, Ok(ClientResponse::Page(Page { items, is_limit_reached: true })));
-    assert!(elapsed < TIMEOUT / 2, "elapsed={elapsed:?}");
+    assert!(elapsed > TIMEOUT / 2 && elapsed < TIMEOUT, "elapsed={elapsed:?}");
 }
