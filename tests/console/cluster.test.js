@@ -95,6 +95,25 @@ test("test_paused_page_and_silent_node_are_marked_stale", async (context) => {
   await waitForText(page, "#health", "Healthy");
 });
 
+test("test_failure_after_a_slow_refresh_is_marked_before_the_next_refresh", async (context) => {
+  const cluster = await startCluster(1);
+  context.after(cluster.stopCluster);
+  const page = await openPage(context);
+  // The first refresh takes ten minutes on the page's clock, and so would the wait for the next.
+  const delayRefresh = async (/** @type {import("playwright-core").Route} */ route) => {
+    await page.evaluate(() => {
+      const readClock = performance.now.bind(performance);
+      performance.now = () => readClock() + 600_000;
+    });
+    await route.continue();
+  };
+  await page.route("**/admin/activity", delayRefresh, { times: 1 });
+  await page.goto(`${cluster.url}/console`);
+  await waitForText(page, "#refresh-state", "Updated");
+  process.kill(cluster.nodes[0].pid, "SIGKILL");
+  await waitForText(page, "#health", "Not current");
+});
+
 test("test_lost_quorum_names_the_dead_nodes_and_marks_totals", async (context) => {
   const cluster = await startCluster(4);
   context.after(cluster.stopCluster);
@@ -105,6 +124,7 @@ test("test_lost_quorum_names_the_dead_nodes_and_marks_totals", async (context) =
   for (const node of deadNodes) process.kill(node.pid, "SIGKILL");
   await waitForText(page, "#alerts", "Requests fail");
   await waitForText(page, "#totals", "Data (incomplete)");
+  await waitForText(page, "#totals", "Migrations (incomplete)");
   await page.waitForResponse(async (response) => {
     /** @type {{ leader: number | null }[]} */
     const groups = response.url().endsWith("/admin/status") ? (await response.json()).groups : [];

@@ -83,7 +83,7 @@ function buildResponses({ expanded_ids: expandedIds = [], bucket_count: bucketCo
       unavailable_groups: [],
     },
     tree_summary: {
-      ...{ leaf_count: LEAF_COUNT, range_leaf_count: 0, busiest_leaves: [], unavailable_groups: [] },
+      ...{ leaf_count: LEAF_COUNT, range_leaf_count: 0, is_complete: true, busiest_leaves: [], unavailable_groups: [] },
       buckets: createList(bucketCount, (index) => createTotals(LEAF_COUNT / bucketCount, index)),
     },
     tree_outline: { rows: listRows(expandedIds), is_truncated: false, unavailable_groups: [5] },

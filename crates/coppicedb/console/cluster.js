@@ -83,19 +83,22 @@ function renderAlerts(status) {
 function renderTotals(status) {
   const upCount = status.nodes.filter((node) => node.up).length;
   const inDoubtCount = status.in_doubt_transaction_count;
-  const suffix = status.unavailable_group_count > 0 ? " (incomplete)" : "";
+  const groupTotals = [
+    ["Writes/s", formatInteger(status.write_rate)],
+    ["Reads/s", formatInteger(status.read_rate)],
+    ["Data", formatSize(status.size_bytes)],
+    ["Leaves", formatInteger(status.leaf_count)],
+    ["Migrations", formatInteger(status.migration_count), status.migration_count > 0 ? "info" : ""],
+    ["In doubt", formatInteger(inDoubtCount), inDoubtCount > 0 ? "warning" : ""],
+  ];
+  const isComplete = status.unavailable_group_count === 0;
   const totals = [
     [
       "Nodes up",
       `${formatInteger(upCount)} / ${formatInteger(status.nodes.length)}`,
       upCount < status.nodes.length ? "critical" : "",
     ],
-    ["Writes/s", formatInteger(status.write_rate)],
-    ["Reads/s", formatInteger(status.read_rate)],
-    [`Data${suffix}`, formatSize(status.size_bytes), suffix && "warning"],
-    [`Leaves${suffix}`, formatInteger(status.leaf_count), suffix && "warning"],
-    ["Migrations", formatInteger(status.migration_count), status.migration_count > 0 ? "info" : ""],
-    ["In doubt", formatInteger(inDoubtCount), inDoubtCount > 0 ? "warning" : ""],
+    ...(isComplete ? groupTotals : groupTotals.map(([label, value]) => [`${label} (incomplete)`, value, "warning"])),
   ];
   if (status.backup?.is_running) {
     const { latest_restorable_time: time, problem } = status.backup;

@@ -2,7 +2,7 @@
 /** @import { LeafTotals, TreePartition, TreeSummary } from "./types.js" */
 
 import { getControl, getElement, renderInto } from "./dom.js";
-import { formatHashRange, formatInteger, formatSize, formatTime } from "./format.js";
+import { formatHashRange, formatInteger, formatKey, formatSize, formatTime } from "./format.js";
 
 export const BUCKET_COUNT = 64;
 const MAX_SAMPLE_COUNT = 180;
@@ -21,7 +21,7 @@ const MARGIN = { left: 40, top: 6, bottom: 22 };
  * @property {number} endTimeMs
  * @property {LeafTotals[]} buckets
  * @property {number} leafCount
- * @property {boolean} isComplete Every group answered.
+ * @property {boolean} isComplete It has every leaf once.
  */
 
 /** @type {Record<Metric, (value: number) => string>} */
@@ -77,8 +77,8 @@ export class HeatMap {
   addSample(summary, intervalMs) {
     const endTimeMs = Date.now();
     const startTimeMs = Math.max(this.samples.at(-1)?.endTimeMs ?? endTimeMs - intervalMs, endTimeMs - 3 * intervalMs);
-    const { buckets, leaf_count: leafCount, unavailable_groups: unavailableGroups } = summary;
-    const sample = { startTimeMs, endTimeMs, buckets, leafCount, isComplete: unavailableGroups.length === 0 };
+    const { buckets, leaf_count: leafCount, is_complete: isComplete } = summary;
+    const sample = { startTimeMs, endTimeMs, buckets, leafCount, isComplete };
     this.samples = [...this.samples, sample].slice(-MAX_SAMPLE_COUNT);
     this.#busiestLeaves = summary.busiest_leaves;
     this.#drawCanvas();
@@ -107,7 +107,7 @@ export class HeatMap {
     if (!sample || !bucket)
       return renderInto("heat-map-detail", "Hash space against time. Point at a cell for its value.");
     const range = formatHashRange(index / BUCKET_COUNT, (index + 1) / BUCKET_COUNT);
-    const value = METRIC_FORMATS[getMetric()](bucket[getMetric()]);
+    const value = METRIC_FORMATS[getMetric()](bucket[getMetric()]) + (sample.isComplete ? "" : " (incomplete)");
     renderInto("heat-map-detail", `${formatTime(sample.endTimeMs)} · hash ${range} · ${value}`);
   }
 
@@ -133,10 +133,12 @@ export class HeatMap {
     renderInto("heat-map-maximum", METRIC_FORMATS[metric](maximum));
     context.fillStyle = getColor("page");
     context.fillRect(MARGIN.left, MARGIN.top, width, height);
-    for (const { startTimeMs, endTimeMs, buckets } of this.samples) {
+    const unknownColor = getColor("muted");
+    for (const { startTimeMs, endTimeMs, buckets, isComplete } of this.samples) {
       buckets.forEach((bucket, index) => {
         // The square root keeps ordinary traffic visible beside a key that is a hundred times busier.
-        context.fillStyle = palette[Math.round(Math.sqrt(bucket[metric] / maximum) * (COLOR_COUNT - 1))];
+        const color = palette[Math.round(Math.sqrt(bucket[metric] / maximum) * (COLOR_COUNT - 1))];
+        context.fillStyle = isComplete || bucket[metric] > 0 ? color : unknownColor;
         const [left, top] = [getX(startTimeMs), getY(index / BUCKET_COUNT)];
         context.fillRect(left, top, getX(endTimeMs) - left, getY((index + 1) / BUCKET_COUNT) - top);
       });
@@ -172,7 +174,7 @@ export class HeatMap {
         labelPositions.some((other) => Math.abs(other - y) < 20)
       )
         continue;
-      const text = hashKey.length > MAX_LABEL_LENGTH ? `${hashKey.slice(0, MAX_LABEL_LENGTH)}…` : hashKey;
+      const text = formatKey(hashKey.length > MAX_LABEL_LENGTH ? `${hashKey.slice(0, MAX_LABEL_LENGTH)}…` : hashKey);
       context.fillStyle = getColor("text");
       context.beginPath();
       context.roundRect(MARGIN.left + 6, y - 9, context.measureText(text).width + 12, 18, 4);

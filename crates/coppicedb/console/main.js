@@ -36,6 +36,8 @@ let isRefreshing = false;
 let isRefreshRequested = false;
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let refreshTimer;
+/** Ends the probes of the node, which go on during a wait that a slow refresh has lengthened. */
+let stopProbes = () => {};
 
 function computeInterval() {
   const scaledMs = status
@@ -122,7 +124,8 @@ async function refreshViews() {
   isRefreshing = true;
   clearTimeout(refreshTimer);
   const startTimeMs = performance.now();
-  const stopProbes = startProbes((message) => markStale(message, status));
+  stopProbes();
+  stopProbes = startProbes((message) => markStale(message, status));
   try {
     status = await callAdmin("status");
     showView("dashboard");
@@ -141,20 +144,19 @@ async function refreshViews() {
     }
     if (isPaused) markStale(PAUSE_MESSAGE, status);
     else markCurrent();
-    renderInto(
-      "refresh-state",
-      `Updated ${formatTime(Date.now())} · every ${formatInteger(computeInterval() / 1000)} s`,
-    );
+    const intervalMs = Math.max(computeInterval(), performance.now() - startTimeMs);
+    renderInto("refresh-state", `Updated ${formatTime(Date.now())} · every ${formatInteger(intervalMs / 1000)} s`);
   } catch (error) {
     handleError(error);
   }
-  stopProbes();
+  const durationMs = performance.now() - startTimeMs;
+  if (durationMs <= computeInterval() || isPaused || !getElement("sign-in").hidden) stopProbes();
   isRefreshing = false;
   if (isRefreshRequested) {
     refreshViews();
   } else if (!isPaused && getElement("sign-in").hidden) {
     // A cluster that answers slowly gets at least as much time without requests.
-    refreshTimer = setTimeout(refreshViews, Math.max(computeInterval(), performance.now() - startTimeMs));
+    refreshTimer = setTimeout(refreshViews, Math.max(computeInterval(), durationMs));
   }
 }
 
@@ -172,6 +174,7 @@ getElement("pause").addEventListener("click", () => {
   isPaused = !isPaused;
   renderInto("pause", isPaused ? "Resume" : "Pause");
   clearTimeout(refreshTimer);
+  stopProbes();
   if (isPaused) markStale(PAUSE_MESSAGE, status);
   else refreshViews();
 });

@@ -65,6 +65,7 @@ export interface TreePartition extends Rates {
 export interface TreeSummary extends PartialAnswer {
   leaf_count: number;
   range_leaf_count: number;
+  is_complete: boolean;
   buckets: LeafTotals[];
   busiest_leaves: TreePartition[];
 }

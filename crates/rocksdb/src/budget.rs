@@ -5,6 +5,7 @@
 //!
 //! Invariant: every pause has a limit that its caller sets, so the budget stops no work altogether.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -27,7 +28,7 @@ struct State {
 
 /// What the stores of one process share.
 pub struct DiskBudget {
-    store_count: u64,
+    store_count: AtomicU64,
     state: Mutex<State>,
 }
 
@@ -44,11 +45,16 @@ impl DiskBudget {
         assert!(store_count > 0, "a budget needs store_count of at least 1");
         let now = Instant::now();
         let state = Mutex::new(State { repaid_at: now, clients_active_until: now });
-        Self { store_count: store_count as u64, state }
+        Self { store_count: AtomicU64::new(store_count as u64), state }
     }
 
     pub(crate) fn get_store_count(&self) -> u64 {
-        self.store_count
+        self.store_count.load(Ordering::Relaxed)
+    }
+
+    /// Gives the share of a deleted store to the others, of which there must be one.
+    pub fn remove_store(&self) {
+        assert!(self.store_count.fetch_sub(1, Ordering::Relaxed) > 1, "a budget needs store_count of at least 1");
     }
 
     /// Notes that a store writes its log or reads for clients.

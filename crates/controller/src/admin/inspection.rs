@@ -16,6 +16,7 @@ use coppicedb_protocol::{
     PartitionView, TableRecord, compute_load,
 };
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::{cmp::Reverse, sync::Arc};
 
 const BUSIEST_LEAF_COUNT: usize = 100;
@@ -45,6 +46,8 @@ pub(crate) struct Collector {
     /// copy of a leaf that both ends of a migration list.
     leaves_by_start: BTreeMap<Key, (GroupId, PartitionView)>,
     totals: LeafTotals,
+    /// The XOR of [`hash_bounds`] over the leaves. Each bound that two neighbours share cancels out.
+    bounds_hash: u64,
     buckets: Vec<KeyRangeBucket>,
     /// Write and read rates, by whether the key is a hash key. The leaves of a hash key can be in many groups.
     key_rates: BTreeMap<(bool, Key), (f64, f64)>,
@@ -69,6 +72,11 @@ pub(super) fn compute_fractions(range: &KeyRange) -> (f64, f64) {
     let end = KeyPosition::from_key(&range.end);
     let get_fraction = |hash: u64| hash as f64 / u64::MAX as f64;
     (get_fraction(start.hash), if end.table_id == start.table_id { get_fraction(end.hash) } else { 1.0 })
+}
+
+fn hash_bounds(range: &KeyRange) -> u64 {
+    let hasher = BuildHasherDefault::<DefaultHasher>::new();
+    hasher.hash_one(&range.start[..]) ^ hasher.hash_one(&range.end[..])
 }
 
 fn add_to_buckets(buckets: &mut [KeyRangeBucket], leaf: &PartitionView) {
@@ -119,6 +127,7 @@ impl Collector {
             partitions: Vec::new(),
             leaves_by_start: BTreeMap::new(),
             totals: LeafTotals::default(),
+            bounds_hash: 0,
             buckets: vec![KeyRangeBucket::default(); bucket_count],
             key_rates: BTreeMap::new(),
             in_doubt_attempts: BTreeMap::new(),
@@ -140,6 +149,7 @@ impl Collector {
         self.unanswered_groups.remove(&group_id);
         for view in inspection.partitions {
             self.totals.leaf_count += 1;
+            self.bounds_hash ^= hash_bounds(&view.range);
             self.totals.range_leaf_count += u64::from(view.kind == PartitionKind::Range);
             self.totals.max_depth = self.totals.max_depth.max(view.depth);
             self.totals.size_bytes += view.size_bytes;
@@ -242,6 +252,10 @@ impl Collector {
                 leaf_count,
                 range_leaf_count,
                 max_depth,
+                is_complete: self
+                    .table
+                    .as_ref()
+                    .is_some_and(|table| hash_bounds(&table.id.get_range()) == self.bounds_hash),
                 buckets: self.buckets,
                 busiest_leaves: build_partitions(self.partitions),
                 unavailable_groups,

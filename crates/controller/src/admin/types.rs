@@ -267,6 +267,8 @@ pub struct TreeSummary {
     pub leaf_count: u64,
     pub range_leaf_count: u64,
     pub max_depth: u32,
+    /// The leaves cover the table exactly. Otherwise a group did not answer, or a leaf moved between two answers.
+    pub is_complete: bool,
     /// Equal ranges of the hash space, in order.
     pub buckets: Vec<KeyRangeBucket>,
     /// Up to 100 leaves, the busiest first.

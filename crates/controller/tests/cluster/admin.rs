@@ -81,6 +81,21 @@ fn test_inspections_merge_all_groups() {
 }
 
 #[test]
+fn test_summary_is_complete_only_if_it_has_each_leaf_once() {
+    let cluster = &mut Cluster::bootstrap_nodes(1, 3);
+    let table_id = create_table(cluster, "inventory").id;
+    let middle = KeyPosition { table_id, hash: 1 << 63 }.to_boundary();
+    let lower = build_leaf(2, PartitionKind::Hash, KeyRange { end: middle.clone(), ..table_id.get_range() }, 0.0);
+    let upper = build_leaf(3, PartitionKind::Hash, KeyRange { start: middle, ..table_id.get_range() }, 0.0);
+    cluster.groups.get_mut(&GroupId(1)).unwrap().inspection.partitions = vec![lower.clone()];
+    for (leaves, is_complete) in [(vec![upper.clone()], true), (vec![], false), (vec![lower, upper], false)] {
+        cluster.groups.get_mut(&GroupId(2)).unwrap().inspection.partitions = leaves;
+        let request = json!({"operation": "tree_summary", "table": "inventory", "bucket_count": 4});
+        assert_eq!(run_json(cluster, 1, request).unwrap()["is_complete"], is_complete);
+    }
+}
+
+#[test]
 fn test_inspection_is_partial_while_a_group_and_the_controller_are_down() {
     let cluster = &mut create_inspected_cluster();
     cluster.is_controller_stopped = true;

@@ -39,6 +39,11 @@ pub struct CoreLoop {
 }
 
 impl CoreLoop {
+    /// Closes the files of a shard that is about to be deleted. An open file would keep its disk space.
+    pub fn close_storage(self) {
+        self.storage_threads.join_threads();
+    }
+
     pub fn new(
         shard: Shard,
         shard_index: usize,

@@ -12,6 +12,7 @@ use std::sync::{Condvar, Mutex, MutexGuard};
 struct State<Job> {
     jobs: VecDeque<Job>,
     running_count: usize,
+    is_closed: bool,
 }
 
 pub struct JobQueue<Job> {
@@ -29,7 +30,7 @@ impl<Job> Default for JobQueue<Job> {
 impl<Job> JobQueue<Job> {
     /// A worker takes up to `batch_size` jobs at once.
     pub fn with_batch_size(batch_size: usize) -> Self {
-        let state = Mutex::new(State { jobs: VecDeque::new(), running_count: 0 });
+        let state = Mutex::new(State { jobs: VecDeque::new(), running_count: 0, is_closed: false });
         Self { state, has_batch: Condvar::new(), batch_size }
     }
 
@@ -42,15 +43,24 @@ impl<Job> JobQueue<Job> {
         }
     }
 
-    /// Passes each batch that this thread takes to `run_batch`, which must empty it.
-    pub fn run_worker(&self, mut run_batch: impl FnMut(&mut Vec<Job>)) -> ! {
+    /// Makes each worker return after its current batch. The queued jobs never run.
+    pub fn close_queue(&self) {
+        self.lock_state().is_closed = true;
+        self.has_batch.notify_all();
+    }
+
+    /// Passes each batch that this thread takes to `run_batch`, which must empty it, until the queue is closed.
+    pub fn run_worker(&self, mut run_batch: impl FnMut(&mut Vec<Job>)) {
         let mut batch = Vec::new();
         let mut state = self.lock_state();
         loop {
             state = self
                 .has_batch
-                .wait_while(state, |state| !self.is_batch_ready(state))
+                .wait_while(state, |state| !state.is_closed && !self.is_batch_ready(state))
                 .expect("a panic ends the process");
+            if state.is_closed {
+                return;
+            }
             let job_count = state.jobs.len().min(self.batch_size);
             batch.extend(state.jobs.drain(..job_count));
             state.running_count += 1;

@@ -92,8 +92,9 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     let node_config = build_node_config(options, &addresses, memory_bytes / shard_count as u64);
     reserve_cpus(active_count, thread_count, &addresses.advertise);
     memory::retain_and_prefault_memory(memory_bytes, budget_bytes)?;
+    let disk_budget = Arc::new(DiskBudget::new(shard_count));
     // The other eighths are for HTTP buffers and requests in flight. Raft entries take the memory of the item cache.
-    let storages = open_storages(options, shard_count, node_config.memory_bytes / 8 * 6)?;
+    let storages = open_storages(options, shard_count, node_config.memory_bytes / 8 * 6, &disk_budget)?;
 
     let shared = Arc::new(SharedState::new(shard_count, active_count, thread_count, addresses.advertise.clone()));
     let (peer_acceptor, transports) = PeerAcceptor::new(&addresses.advertise, cluster_key.as_ref(), shard_count);
@@ -127,6 +128,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
                 opened.log_worker,
                 opened.checkpoint_worker,
             )?,
+            disk_budget: Arc::clone(&disk_budget),
             transport,
             api_threads,
             shared: Arc::clone(&shared),
@@ -176,14 +178,18 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
 }
 
 /// Opens the storage of each shard with `memory_bytes`. Shard 0 comes first, because it locks the data directory.
-fn open_storages(options: &NodeOptions, shard_count: usize, memory_bytes: u64) -> Result<Vec<Opened>> {
+fn open_storages(
+    options: &NodeOptions,
+    shard_count: usize,
+    memory_bytes: u64,
+    budget: &Arc<DiskBudget>,
+) -> Result<Vec<Opened>> {
     let runtime_directory = options.shared.runtime_dir.clone();
     let runtime_directory = runtime_directory.unwrap_or_else(coppicedb_rocksdb::get_default_runtime_directory);
     let table_io = if options.shared.direct_io { TableIo::Direct } else { TableIo::Buffered };
-    let budget = Arc::new(DiskBudget::new(shard_count));
     let open_storage = |shard_index| {
         let directory = get_shard_directory(&options.data_dir, shard_index);
-        data_directory::open_storage(&directory, &runtime_directory, memory_bytes, table_io, &budget)
+        data_directory::open_storage(&directory, &runtime_directory, memory_bytes, table_io, budget)
     };
     let mut storages = vec![open_storage(0)?];
     storages.extend(thread::scope(|scope| {

@@ -10,6 +10,7 @@ use crate::affinity::join_reserved_cpu;
 use crate::allocator::enable_thread_cache;
 use coppicedb_node::{Node, NodeConfig, NodeError, Shard, ShardConfig};
 use coppicedb_protocol::NodeId;
+use coppicedb_rocksdb::DiskBudget;
 use coppicedb_rpc::Transport;
 use coppicedb_storage::{Recovery, Storage};
 use std::future::{pending, poll_fn};
@@ -34,6 +35,7 @@ pub struct ShardThread {
     pub storage: Storage,
     pub recovery: Recovery,
     pub storage_threads: StorageThreads,
+    pub disk_budget: Arc<DiskBudget>,
     pub transport: Transport,
     /// The first runs on the shard's own thread.
     pub api_threads: Vec<ApiThread>,
@@ -115,7 +117,9 @@ impl ShardThread {
             // Dropping the node would close the store, which only delays the exit.
             Err(error) => drop(self.failure_sender.send(error)),
             Ok(()) => {
-                drop((background_tasks, core_loop));
+                drop(background_tasks);
+                core_loop.close_storage();
+                self.disk_budget.remove_store();
                 match delete_shard_directory(&self.data_directory, index) {
                     Ok(()) => tracing::info!("deleted a retired shard, whose replicas have all moved"),
                     Err(error) => tracing::warn!(%error, "cannot delete a retired shard; the next start tries again"),

@@ -21,7 +21,7 @@ fn prepare_prefetch_thread() {
     lower_thread_priority();
 }
 
-/// The queues of the threads.
+/// The threads and their queues.
 pub struct StorageThreads {
     shared: Arc<SharedState>,
     shard_index: usize,
@@ -29,6 +29,7 @@ pub struct StorageThreads {
     checkpoint_jobs: Arc<JobQueue<CheckpointJob>>,
     scan_jobs: Arc<JobQueue<PrefetchJob>>,
     point_read_jobs: Arc<JobQueue<PrefetchJob>>,
+    workers: Vec<thread::JoinHandle<()>>,
 }
 
 impl StorageThreads {
@@ -42,35 +43,56 @@ impl StorageThreads {
             (POINT_READ_THREAD_COUNT / shared.get_active_shard_count()).max(MIN_SHARD_POINT_READ_THREAD_COUNT);
         let (log_jobs, checkpoint_jobs, scan_jobs) = Default::default();
         let point_read_jobs = Arc::new(JobQueue::with_batch_size(POINT_READ_BATCH_SIZE));
-        let threads = Self { shared, shard_index, log_jobs, checkpoint_jobs, scan_jobs, point_read_jobs };
+        let threads =
+            Self { shared, shard_index, log_jobs, checkpoint_jobs, scan_jobs, point_read_jobs, workers: Vec::new() };
+        let mut workers = Vec::new();
         let shared = Arc::clone(&threads.shared);
         let mut is_on_shard_cpu = false;
-        threads.spawn_worker("log", &threads.log_jobs, shorten_time_slice, move |jobs, events| {
+        workers.push(threads.spawn_worker("log", &threads.log_jobs, shorten_time_slice, move |jobs, events| {
             // Under a light load the other CPUs are idle, and waking one takes longer than a context switch.
             if shared.get_shard(shard_index).is_load_light() != is_on_shard_cpu {
                 is_on_shard_cpu = !is_on_shard_cpu;
                 if is_on_shard_cpu { join_reserved_cpu(shard_index) } else { leave_reserved_cpu() }
             }
             events.extend(jobs.drain(..).map(|job| log_worker.run(job)));
-        })?;
+        })?);
         for mut worker in [checkpoint_worker.clone(), checkpoint_worker] {
-            threads.spawn_worker(
+            workers.push(threads.spawn_worker(
                 "checkpoint",
                 &threads.checkpoint_jobs,
                 lower_thread_priority,
                 move |jobs, events| {
                     events.extend(jobs.drain(..).map(|job| worker.run(job)));
                 },
-            )?;
+            )?);
         }
         let run_prefetches = |jobs: &mut _, events: &mut Vec<_>| events.extend(PrefetchJob::run_batch(jobs));
         for _ in 0..point_read_thread_count + EXTRA_SCAN_THREAD_COUNT {
-            threads.spawn_worker("prefetch-scan", &threads.scan_jobs, prepare_prefetch_thread, run_prefetches)?;
+            workers.push(threads.spawn_worker(
+                "prefetch-scan",
+                &threads.scan_jobs,
+                prepare_prefetch_thread,
+                run_prefetches,
+            )?);
         }
         for _ in 0..point_read_thread_count {
-            threads.spawn_worker("prefetch", &threads.point_read_jobs, prepare_prefetch_thread, run_prefetches)?;
+            workers.push(threads.spawn_worker(
+                "prefetch",
+                &threads.point_read_jobs,
+                prepare_prefetch_thread,
+                run_prefetches,
+            )?);
         }
-        Ok(threads)
+        Ok(Self { workers, ..threads })
+    }
+
+    /// Waits for the running jobs, and ends the threads, whose workers keep the log and the engine open.
+    pub fn join_threads(self) {
+        self.log_jobs.close_queue();
+        self.checkpoint_jobs.close_queue();
+        self.scan_jobs.close_queue();
+        self.point_read_jobs.close_queue();
+        self.workers.into_iter().for_each(|worker| worker.join().expect("a panic ends the process"));
     }
 
     /// Moves the jobs of `output` to their threads.
@@ -88,7 +110,7 @@ impl StorageThreads {
         jobs: &Arc<JobQueue<Job>>,
         prepare_thread: fn(),
         mut run_jobs: impl FnMut(&mut Vec<Job>, &mut Vec<StorageEvent>) + Send + 'static,
-    ) -> io::Result<()> {
+    ) -> io::Result<thread::JoinHandle<()>> {
         let shared = Arc::clone(&self.shared);
         let shard_index = self.shard_index;
         let jobs = Arc::clone(jobs);
@@ -101,7 +123,6 @@ impl StorageThreads {
                 inputs.extend(events.drain(..).map(CoreInput::Storage));
                 shared.get_shard(shard_index).get_inputs().send_batch(&mut inputs);
             })
-        })?;
-        Ok(())
+        })
     }
 }

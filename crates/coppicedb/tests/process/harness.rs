@@ -180,7 +180,7 @@ impl Drop for Sandbox {
 pub struct ClusterNode {
     pub api_url: String,
     pub data_dir: PathBuf,
-    pid: i32,
+    pub pid: i32,
     command: Vec<String>,
     log_file: PathBuf,
     /// The process, if the test restarted it.
@@ -262,7 +262,7 @@ impl Cluster {
         let node = &mut self.nodes[index];
         let mut command = Command::new(&node.command[0]);
         command.args(&node.command[1..]).env_clear();
-        node.process = Some(self.sandbox.spawn_logged(command, &node.log_file));
+        node.pid = node.process.insert(self.sandbox.spawn_logged(command, &node.log_file)).0.id() as i32;
     }
 
     /// Returns a client that fails over between all nodes.

@@ -41,9 +41,27 @@ fn test_changing_threads_under_load_loses_nothing() {
 }
 
 #[test]
+fn test_deleted_shard_returns_its_files_and_its_share_of_the_volume() {
+    let mut cluster = Cluster::start_default();
+    restart_with_shards(&mut cluster, 0, 1);
+    let shard_path = cluster.nodes[0].data_dir.join("shard-1");
+    wait_until("the retired shard is deleted", || !shard_path.exists());
+    wait_until("no file of the deleted shard is open", || {
+        let descriptors = fs::read_dir(format!("/proc/{}/fd", cluster.nodes[0].pid)).unwrap().flatten();
+        let mut paths = descriptors.filter_map(|entry| fs::read_link(entry.path()).ok());
+        !paths.any(|path| path.to_string_lossy().contains("shard-1"))
+    });
+    wait_for_volume_report(&cluster);
+}
+
+#[test]
 fn test_node_with_shards_reports_its_whole_volume() {
     let cluster = Cluster::start_default();
     assert!(cluster.fetch_metric(0, "coppice_shards") > 1.0);
+    wait_for_volume_report(&cluster);
+}
+
+fn wait_for_volume_report(cluster: &Cluster) {
     wait_until("the status and the metrics agree with the file system", || {
         let volume = rustix::fs::statvfs(&cluster.nodes[0].data_dir).unwrap();
         let is_near = |bytes: f64, block_count| (bytes / (block_count * volume.f_frsize) as f64 - 1.0).abs() < 0.1;
