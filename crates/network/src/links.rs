@@ -52,6 +52,8 @@ struct Link {
     detour: Option<NodeId>,
     /// A frame has arrived on the direct connection since it last closed.
     is_connected: bool,
+    /// The direct connection has closed or was refused, and no frame has arrived on it since.
+    is_closed: bool,
     /// The peer's latest frame came through the grid, so the peer does not watch this link for its replies.
     is_unwatched: bool,
     /// The relay of the peer's latest frame, apart from probes.
@@ -148,6 +150,7 @@ impl Links {
     pub fn observe_frame(&mut self, node_id: NodeId, purpose: Option<RelayPurpose>) {
         let link = self.links.entry(node_id).or_default();
         link.is_connected |= purpose.is_none();
+        link.is_closed &= purpose.is_some();
         link.is_unwatched = matches!(purpose, Some(RelayPurpose::Grid { .. }));
         if link.probe_round_count.is_none() && !link.is_unwatched {
             link.reply_due_at = None;
@@ -175,23 +178,28 @@ impl Links {
         self.links.get(&node_id).is_some_and(|link| link.is_connected)
     }
 
-    /// Returns the first of `relays` that works for `node_id`, preferably one that is not saturated, and records that a
-    /// frame goes through it.
+    /// Returns the first of `relays` that works for `node_id`, and records that a frame goes through it.
+    ///
+    /// It prefers one that is not saturated, and then for replies that of the peer's latest frame. Only the sender of a
+    /// frame learns that its relay has stopped, so the loss of a reply is noticed only on the path of its request.
     pub fn choose_grid_relay(
         &mut self,
         node_id: NodeId,
         relays: impl Iterator<Item = NodeId>,
+        has_request: bool,
         now: MonotonicTime,
     ) -> Option<NodeId> {
-        let failure = self.links.entry(node_id).or_default().failed_grid_relay;
+        let Link { failed_grid_relay: failure, inbound_relay, .. } = *self.links.entry(node_id).or_default();
+        let inbound_relay = inbound_relay.filter(|_| !has_request);
         let failed_relay = failure.filter(|&(_, failed_at)| now - failed_at < GRID_AVOIDANCE).map(|(relay, _)| relay);
         let mut relays: SmallVec<[NodeId; 2]> = relays.collect();
-        relays.sort_by_key(|&relay| self.flush_delays.get_delay(relay, now));
+        relays.sort_by_key(|&relay| (self.flush_delays.get_delay(relay, now), Some(relay) != inbound_relay));
         let relay = relays.into_iter().find(|&relay| {
             let link = self.links.entry(relay).or_default();
             // A relay that is passed over must still be probed, or it would never be used again.
             link.has_traffic = true;
-            Some(relay) != failed_relay && link.probe_round_count.is_none_or(|count| count <= 1)
+            let is_stopped = link.is_closed && link.detour.is_none();
+            Some(relay) != failed_relay && !is_stopped && link.probe_round_count.is_none_or(|count| count <= 1)
         })?;
         self.links.entry(node_id).or_default().grid_relay = Some((relay, now));
         Some(relay)
@@ -273,6 +281,7 @@ impl Links {
     pub fn observe_disconnect(&mut self, node_id: NodeId, now: MonotonicTime) -> bool {
         let link = self.links.entry(node_id).or_default();
         link.is_connected = false;
+        link.is_closed = true;
         let is_direct = link.detour.is_none();
         if is_direct {
             link.mark_suspect(now);
@@ -461,6 +470,23 @@ mod tests {
         links.observe_frame(peer, Some(RelayPurpose::Grid { needs_reply: false }));
         links.handle_tick(&ClusterMap::default(), None, now + BASE_REPLY_TIMEOUT);
         assert_eq!(links.events, [LinkEvent::SendProbe { node_id: peer, relay: None }]);
+    }
+
+    #[test]
+    fn test_reply_takes_the_relay_of_its_request_and_no_stopped_one() {
+        let mut links = Links::new(NodeId(1), 0);
+        let now = MonotonicTime::default();
+        let [preferred, other] = [NodeId(2), NodeId(3)];
+        let choose_relay =
+            |links: &mut Links, peer| links.choose_grid_relay(NodeId(peer), [preferred, other].into_iter(), false, now);
+        assert_eq!(choose_relay(&mut links, 4), Some(preferred));
+        links.set_inbound_relay(NodeId(4), Some(other));
+        assert_eq!(choose_relay(&mut links, 4), Some(other));
+
+        links.observe_disconnect(preferred, now);
+        assert_eq!(choose_relay(&mut links, 5), Some(other));
+        links.observe_frame(preferred, None);
+        assert_eq!(choose_relay(&mut links, 6), Some(preferred));
     }
 
     fn build_sparse_cluster(local_id: NodeId) -> (ClusterMap, Grid) {

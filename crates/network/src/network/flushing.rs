@@ -131,7 +131,7 @@ impl Network {
             let prefers_grid = (is_cheaper && frame.is_small_and_relayable())
                 || (avoids_dials && frame.is_relayable() && !links.is_connected(node_id));
             prefers_grid
-                .then(|| links.choose_grid_relay(node_id, grid.list_relays(node_id), now))
+                .then(|| links.choose_grid_relay(node_id, grid.list_relays(node_id), frame.reply_delay.is_some(), now))
                 .flatten()
                 .map(Path::Grid)
         });
@@ -263,7 +263,8 @@ mod tests {
         let peer = NodeId(3);
         let nodes = (0..4).map(NodeId).map(|id| (id, NodeRecord::from_id(id))).collect();
         let map = std::sync::Arc::new(ClusterMap { version: 1, nodes, ..ClusterMap::default() });
-        let mut frame_counts = [NodeId(1), NodeId(2)].map(|inbound_relay| {
+        // Node 9 is no corner of the two nodes, so the reply cannot follow its request.
+        let mut frame_counts = [NodeId(1), NodeId(9)].map(|inbound_relay| {
             let config = BatchingConfig { min_node_count: 0, max_mesh_node_count: 0, ..BatchingConfig::default() };
             let mut network = Network::new(NodeId(0), 1, config);
             network.apply_map(map.clone());

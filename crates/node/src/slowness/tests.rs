@@ -99,6 +99,18 @@ fn test_outlier_is_degraded_with_its_cause() {
 }
 
 #[test]
+#[should_panic(expected = "known issue 32")]
+fn test_equal_nodes_that_pause_at_random_are_not_degraded() {
+    let mut mesh = Mesh::new(7);
+    let mut rng = fastrand::Rng::with_seed(1);
+    for _ in 0..600 {
+        let hardware =
+            [(); 7].map(|()| if rng.u8(..3) == 0 { Hardware { lateness_ms: 60, ..HEALTHY } } else { HEALTHY });
+        assert_eq!(mesh.run_windows(1, &hardware), [], "known issue 32");
+    }
+}
+
+#[test]
 fn test_busy_node_is_not_degraded() {
     let busy = Hardware {
         lateness_ms: 40,

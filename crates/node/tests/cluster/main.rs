@@ -3,9 +3,11 @@
 mod bandwidth;
 mod calls;
 mod control_plane;
+mod full_disks;
 mod harness;
 mod health;
 mod heat;
+mod known_issues;
 mod memory;
 mod other_clusters;
 mod reboots;

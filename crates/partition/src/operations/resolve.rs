@@ -130,7 +130,9 @@ impl PartitionLeader {
     ) -> TryResult {
         self.try_withdraw(context, attempt, keys)?;
         // The prepare can be on a slower path than its release, and its intents would then wait for recovery.
-        if let Some(key) = keys.iter().find(|key| self.intents.get_intent(attempt, key).is_none())
+        // A full group refuses that prepare too, and must keep its log space for elections.
+        if !context.store.is_disk_full()
+            && let Some(key) = keys.iter().find(|key| self.intents.get_intent(attempt, key).is_none())
             && !self.records.is_fenced(context.store, attempt)
         {
             self.fence_attempt(context, attempt, key);

@@ -50,6 +50,8 @@ pub(crate) struct PendingSync {
 pub(crate) struct LargeSnapshot {
     pub receiver: NodeId,
     pub is_repair: bool,
+    /// The quorum of its group needs the receiver.
+    pub is_urgent: bool,
     /// Its receiver has asked for a pause.
     pub is_paused: bool,
 }

@@ -36,6 +36,8 @@ pub(super) struct SnapshotSender {
     resume_index: Option<LogIndex>,
     /// See [`SnapshotChunk::is_repair`].
     is_repair: bool,
+    /// The group has no quorum until `target` has the copy.
+    is_urgent: bool,
 }
 
 enum Phase {
@@ -147,8 +149,12 @@ impl SnapshotSender {
     fn start_stream(&mut self, core: &Core, context: &mut Context, staged_progress: Option<CopyProgress>) {
         let disk_bytes = context.storage.estimate_disk_bytes(&core.store_id.get_spaces());
         let mut stream = Box::new(Stream::new(core, context, staged_progress, disk_bytes));
+        stream.pacer.is_urgent = self.is_urgent;
         self.resume_index = stream.resumed_progress.as_ref().map(|progress| progress.position.index);
-        let competitors = context.large_snapshots.iter().filter(|other| other.is_repair || !self.is_repair);
+        let competitors = context
+            .large_snapshots
+            .iter()
+            .filter(|other| (other.is_repair, other.is_urgent) >= (self.is_repair, self.is_urgent));
         let receivers: Vec<_> = competitors.map(|other| other.receiver).collect();
         let has_capacity = receivers.len() < MAX_LARGE_SNAPSHOTS && !receivers.contains(&self.target.get_node_id());
         // A copy that waited would lose the log from which it resumes.
@@ -170,6 +176,7 @@ impl SnapshotSender {
         stream.is_large().then(|| LargeSnapshot {
             receiver: self.target.get_node_id(),
             is_repair: self.is_repair,
+            is_urgent: self.is_urgent,
             is_paused: stream.pause_ticks > 0,
         })
     }
@@ -220,15 +227,29 @@ impl Leadership {
                 && !matches!(sender.phase, Phase::Backoff(0))
                 && sender.get_pinned_index().is_none_or(|index| index >= base_index)
         });
-        let voters = core.get_configuration().voters.iter();
-        let working_count = voters.filter(|&&id| self.is_live(core, id) && (id == core.id || !is_lagging(id))).count();
+        let is_working = |id| self.is_live(core, id) && (id == core.id || !is_lagging(id));
+        let working_count = core.get_configuration().voters.iter().filter(|&&id| is_working(id)).count();
+        let lacks_quorum = !core.get_configuration().has_quorum(is_working);
+        let is_urgent = |target| lacks_quorum && core.get_configuration().is_voter(target);
         let is_repair = working_count < context.cluster.get_placement(core.group_id).len();
-        self.snapshots.iter_mut().for_each(|sender| sender.is_repair = is_repair);
+        for sender in &mut self.snapshots {
+            sender.is_repair = is_repair;
+            sender.is_urgent = is_urgent(sender.target);
+            if let Phase::Streaming(stream) = &mut sender.phase {
+                stream.pacer.is_urgent = sender.is_urgent;
+            }
+        }
         for target in targets {
             let is_reachable = target.is_node_address() || self.is_live(core, target);
             if is_reachable && self.snapshots.iter().all(|sender| sender.target != target) {
                 send_probe(core, context, target);
-                self.snapshots.push(SnapshotSender { target, phase: Phase::Probing, resume_index: None, is_repair });
+                self.snapshots.push(SnapshotSender {
+                    target,
+                    phase: Phase::Probing,
+                    resume_index: None,
+                    is_repair,
+                    is_urgent: is_urgent(target),
+                });
             }
         }
     }

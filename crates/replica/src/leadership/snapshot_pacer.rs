@@ -2,7 +2,8 @@
 //!
 //! Chunks share two threads and a connection with all other traffic. They are therefore small, and each is followed by a
 //! pause in proportion to its round trip. A missing replica is a risk, so a copy that falls behind its schedule does
-//! not pause, and uses larger chunks. See `journal/631-returns-and-repairs.md`.
+//! not pause, and uses larger chunks. Nor does one that its group's quorum waits for, since that group serves no request.
+//! See `journal/631-returns-and-repairs.md`.
 
 use std::time::Duration;
 
@@ -17,6 +18,8 @@ const MIN_SCHEDULED_BYTES_PER_SECOND: f64 = 1e6;
 const MIN_CHUNK_BYTES: usize = 32 << 10;
 
 pub(super) struct SnapshotPacer {
+    /// The quorum needs the receiver.
+    pub is_urgent: bool,
     max_chunk_bytes: usize,
     scheduled_bytes_per_second: f64,
     /// The time at which the schedule reaches the bytes that were sent.
@@ -30,6 +33,7 @@ impl SnapshotPacer {
     pub fn new(max_chunk_bytes: usize, store_bytes: u64, now: MonotonicTime) -> Self {
         let bytes_per_second = store_bytes as f64 / SCHEDULE_DURATION.as_secs_f64();
         Self {
+            is_urgent: false,
             max_chunk_bytes,
             scheduled_bytes_per_second: bytes_per_second.max(MIN_SCHEDULED_BYTES_PER_SECOND),
             scheduled_at: now,
@@ -39,11 +43,18 @@ impl SnapshotPacer {
     }
 
     pub fn get_next_chunk_time(&self) -> MonotonicTime {
-        if self.pending_chunk.is_some() { self.scheduled_at } else { self.scheduled_at.min(self.paused_until) }
+        match self.pending_chunk {
+            _ if self.is_urgent => MonotonicTime::default(),
+            Some(_) => self.scheduled_at,
+            None => self.scheduled_at.min(self.paused_until),
+        }
     }
 
     /// Returns the size of the next chunk's entries.
     pub fn get_chunk_bytes(&self, now: MonotonicTime) -> usize {
+        if self.is_urgent {
+            return self.max_chunk_bytes;
+        }
         let overdue_bytes = (now - self.scheduled_at).as_secs_f64() * self.scheduled_bytes_per_second;
         (overdue_bytes as usize).max(MIN_CHUNK_BYTES).min(self.max_chunk_bytes)
     }

@@ -1,5 +1,8 @@
 //! Members that lag or whose disks are full: what the leader reports, admits and hands off. All times are virtual.
 
+use bytes::Bytes;
+use coppicedb_model::Key;
+use coppicedb_protocol::{Column, Effect, GroupStore};
 use coppicedb_replica::ReplicaConfig;
 
 use crate::harness::{Cluster, GROUP, MILLISECOND, SECOND};
@@ -63,6 +66,33 @@ fn test_snapshot_continues_under_a_leader_that_lacks_the_commit_index() {
 }
 
 #[test]
+fn test_snapshot_does_not_pause_while_the_quorum_needs_its_receiver() {
+    let measure_copy = |is_needed: bool| {
+        let mut cluster = Cluster::with_group(3, ReplicaConfig { log_memory_bytes: 256 << 10, ..Default::default() });
+        cluster.kill_process(2);
+        for index in 0..100u8 {
+            let value = Bytes::from(vec![index; 32 << 10]);
+            let effect = Effect::Put { column: Column(9), key: Key::copy_from_slice(&[index]), value };
+            cluster.get_host(0).get_leader_store(GROUP).unwrap().write(effect);
+            cluster.write_durably(GROUP);
+        }
+        cluster.run_for(SECOND);
+        cluster.start_machine(2);
+        let sent_bytes = cluster.get_host(0).get_statistics().sent_snapshot_bytes;
+        cluster.wait_until(|cluster| cluster.get_host(0).get_statistics().sent_snapshot_bytes > sent_bytes);
+        if is_needed {
+            cluster.kill_process(1);
+        }
+        cluster.wait_until(|cluster| cluster.get_host(2).get_statistics().installed_snapshot_count > 0)
+    };
+    let [paced_duration, urgent_duration] = [false, true].map(measure_copy);
+    assert!(
+        2 * urgent_duration < paced_duration,
+        "urgent_duration={urgent_duration:?}, paced_duration={paced_duration:?}"
+    );
+}
+
+#[test]
 fn test_distant_learner_is_promoted_while_the_group_writes() {
     let mut cluster = Cluster::with_group(4, ReplicaConfig::default());
     cluster.set_placement(GROUP, vec![0, 1, 3]);
@@ -101,6 +131,16 @@ fn test_group_lacks_space_once_its_majority_needs_a_full_disk() {
     assert!(cluster.get_host(0).lacks_space(GROUP));
     cluster.machines[2].disk.set_capacity(1 << 40);
     cluster.wait_until(|cluster| !cluster.get_host(0).lacks_space(GROUP));
+}
+
+#[test]
+#[should_panic(expected = "known issue 95")]
+fn test_returning_voter_catches_up_without_room_for_a_second_copy() {
+    let mut cluster = start_lagging_voter();
+    // The space that the old store and a part of the staged copy take would suffice for the new store.
+    fill_disk(&mut cluster, 2);
+    let elapsed = cluster.run_until(100 * SECOND, |cluster| cluster.is_replicated());
+    assert!(elapsed.is_some(), "known issue 95: the snapshot is neither installed nor discarded");
 }
 
 #[test]

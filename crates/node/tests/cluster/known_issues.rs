@@ -1,0 +1,135 @@
+//! Open bugs of the README's known issues. Each test is expected to fail, at the one assertion that names its issue.
+
+use crate::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn list_member_indexes(cluster: &mut Cluster, group_id: GroupId) -> Vec<usize> {
+    let members = cluster.get_node(0).get_map().groups[&group_id].members.clone();
+    cluster.iterate_nodes().filter(|(_, node)| members.contains(&node.get_node_id())).map(|(index, _)| index).collect()
+}
+
+#[test]
+#[should_panic(expected = "known issue 20")]
+fn test_transaction_does_not_need_a_group_that_has_none_of_its_items() {
+    let mut cluster = Cluster::bootstrap_cluster(7, 1, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    let item_indexes = list_member_indexes(&mut cluster, table.0.root_group_id);
+    let ledger_id = cluster.get_node(0).get_map().tables[&coppicedb_model::TableId::LEDGER].root_group_id;
+    let mut lost_indexes = list_member_indexes(&mut cluster, ledger_id);
+    lost_indexes.sort_by_key(|index| item_indexes.contains(index));
+    lost_indexes.truncate(2);
+    lost_indexes.iter().for_each(|&index| cluster.crash_node(index));
+    let gateway = cluster.iterate_nodes().next().unwrap().0;
+    for token in 0..100 {
+        table.put_items(&mut cluster, gateway, 0..1, 0);
+        let result = cluster.execute_request(gateway, table.create_transaction(token, vec![table.create_write(1, 1)]));
+        assert!(result.is_ok(), "known issue 20: result={result:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 130")]
+fn test_calls_to_a_group_without_a_quorum_do_not_wait_for_their_deadline() {
+    let (mut cluster, table) = create_cluster(1);
+    cluster.isolate_node(0);
+    cluster.advance_time(3 * SECOND);
+    let tokens: Vec<u64> = (0..ITEM_COUNT).map(|id| table.submit_put(&mut cluster, 0, id, 1)).collect();
+    cluster.advance_time(4 * SECOND);
+    let waiting_count = tokens.into_iter().filter(|&token| cluster.take_response(token).is_none()).count();
+    assert!(waiting_count < ITEM_COUNT as usize / 2, "known issue 130: waiting_count={waiting_count}");
+}
+
+#[test]
+#[should_panic(expected = "known issue 131")]
+fn test_cluster_of_two_zones_survives_the_loss_of_either() {
+    let mut cluster = Cluster::bootstrap_cluster(4, 1, |index, config| config.zone = format!("zone-{}", index % 2));
+    let table = Table::create_table(&mut cluster);
+    let member_indexes = list_member_indexes(&mut cluster, table.0.root_group_id);
+    let lost_zone = member_indexes.iter().map(|index| index % 2).sum::<usize>() / 2;
+    [lost_zone, lost_zone + 2].into_iter().for_each(|index| cluster.crash_node(index));
+    cluster.advance_time(60 * SECOND);
+    let token = table.submit_put(&mut cluster, 1 - lost_zone, 0, 1);
+    let result = cluster.wait_for_response(token);
+    assert!(result.is_ok(), "known issue 131: result={result:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue 132")]
+fn test_gateway_reaches_a_leader_with_which_it_has_no_common_peer() {
+    let gateway = 3;
+    let mut cluster = Cluster::start_waiting_nodes(4, 19, |index, config| config.is_gateway_only = index == gateway);
+    cluster.execute_admin_request(0, AdminRequest::Init).unwrap();
+    let table = Table::create_table(&mut cluster);
+    cluster.advance_time(5 * SECOND);
+    table.put_items(&mut cluster, gateway, 0..1, 0);
+    // The remaining links form a chain: gateway, far follower, near follower, leader.
+    let leader = cluster.find_leader(table.0.root_group_id);
+    let [near_follower, far_follower] = [1, 2].map(|offset| (leader + offset) % 3);
+    for (left, right) in [(gateway, leader), (gateway, near_follower), (far_follower, leader)] {
+        cluster.blocked_links.extend([(left, right), (right, left)]);
+    }
+    cluster.advance_time(10 * SECOND);
+    table.put_items(&mut cluster, far_follower, 0..1, 1);
+    let token = table.submit_put(&mut cluster, gateway, 0, 2);
+    let result = cluster.wait_for_response(token);
+    assert!(result.is_ok(), "known issue 132: result={result:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue 33")]
+fn test_node_that_reaches_few_groups_is_not_ready() {
+    const NODE_COUNT: usize = 7;
+    let mut cluster = Cluster::bootstrap_cluster(NODE_COUNT, 2, |_, _| {});
+    let map = cluster.get_node(0).get_map().clone();
+    let mut shared_counts = std::collections::BTreeMap::<_, usize>::new();
+    for group in map.iterate_active_data_groups() {
+        let indexes = list_member_indexes(&mut cluster, group.id);
+        for (left, right) in [(0, 1), (0, 2), (1, 2)] {
+            *shared_counts.entry([indexes[left], indexes[right]]).or_default() += 1;
+        }
+    }
+    let (pair, shared_count) = shared_counts.into_iter().min_by_key(|&(_, count)| count).unwrap();
+    assert!(4 * shared_count < map.iterate_active_data_groups().count(), "shared_count={shared_count}");
+    pair.iter().for_each(|&index| cluster.isolate_node(index));
+    cluster.blocked_links.retain(|(sender, receiver)| !pair.contains(sender) || !pair.contains(receiver));
+    cluster.advance_time(20 * SECOND);
+    let [first, second] = pair.map(|index| match cluster.execute_admin_request(index, AdminRequest::Health) {
+        Ok(AdminResponse::Health(health)) => health.is_ready,
+        result => panic!("unexpected result={result:?}"),
+    });
+    assert!(!first && !second, "known issue 33: a node that reaches shared_count={shared_count} groups is ready");
+}
+
+#[test]
+#[should_panic(expected = "known issue 28")]
+fn test_controller_leaves_a_degraded_node() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    let leader = cluster.find_leader(GroupId::CONTROLLER);
+    cluster.slow_disk = Some((leader, Duration::from_millis(40)));
+    for value in 0..1_500 {
+        table.put_items(&mut cluster, leader, 0..1, value);
+        cluster.advance_time(Duration::from_millis(20));
+    }
+    let health = cluster.execute_admin_request(leader, AdminRequest::Health);
+    assert!(matches!(&health, Ok(AdminResponse::Health(health)) if health.degradation.is_some()), "health={health:?}");
+    assert_ne!(cluster.find_leader(GroupId::CONTROLLER), leader, "known issue 28: the controller has not moved");
+}
+
+#[test]
+#[should_panic(expected = "known issue 34")]
+fn test_lifetime_of_an_intent_includes_an_outage_of_its_group() {
+    let (mut cluster, table) = create_cluster(1);
+    assert_committed(&cluster.execute_request(0, create_update_of_all_items(&table, 1, 1)));
+    (0..3).for_each(|index| cluster.crash_node(index));
+    cluster.advance_time(60 * SECOND);
+    (0..3).for_each(|index| cluster.start_node(index));
+    table.assert_values(&mut cluster, 0, 0..ITEM_COUNT, 1);
+    cluster.advance_time(5 * SECOND);
+    let metrics: Vec<_> = cluster.iterate_nodes().map(|(_, node)| node.get_metrics()).collect();
+    assert!(metrics.iter().any(|metrics| metrics.router.recovery_count > 0), "no intent outlived the outage");
+    let lifetime_ms =
+        metrics.iter().map(|metrics| metrics.partition.intent_lifetimes.get_max().as_millis()).max().unwrap();
+    assert!(lifetime_ms >= 60_000, "known issue 34: lifetime_ms={lifetime_ms}");
+}
