@@ -13,3 +13,4 @@ say that a known key was not in the block, but not that the block had no other k
 **Cost.** One more hash for each key that a checkpoint or a compaction writes.
 
 **Tests.** `test_sparse_block_with_damaged_values_or_one_flipped_bit_loses_only_its_keys` in `crates/rocksdb/tests/damage`; `test_sparse_block_with_destroyed_keys_loses_no_other_key` is expected to fail.
+The process test of flipped bits under load demanded that over 800 KB are copied for 540 KB of damaged items, which is this bug. Its minimum is now the items themselves.

@@ -45,7 +45,12 @@ pub fn find_paths(directory: &Path, pattern: &str) -> Vec<PathBuf> {
 
 /// Flips two bits of the document `id` in each file whose name contains `pattern`. The log would correct one.
 pub fn damage_document(data_directory: &Path, pattern: &str, id: usize) {
-    let text = format!("<{id}><{id}>");
+    // A compaction can move the document into a file that a pass has already read.
+    wait_until("a file has the document", || damage_files(data_directory, pattern, &format!("<{id}><{id}>")) > 0);
+}
+
+/// Returns the number of files that had `text`.
+fn damage_files(data_directory: &Path, pattern: &str, text: &str) -> usize {
     let mut file_count = 0;
     let mut visited_paths = Vec::new();
     // A running node's compaction can replace a file at any time, so the directory is listed again for each.
@@ -57,7 +62,7 @@ pub fn damage_document(data_directory: &Path, pattern: &str, id: usize) {
             file_count += 1;
         }
     }
-    assert!(file_count > 0, "no file of data_directory={data_directory:?} has id={id}");
+    file_count
 }
 
 fn count_quarantines(cluster: &Cluster) -> usize {
@@ -76,9 +81,9 @@ fn test_flipped_bits_on_every_running_node_are_repaired_under_load() {
     bank.assert_balances(cluster.create_client());
     cluster.assert_replicas_equal();
     assert!(cluster.sum_metric("coppice_damaged_ranges_total") >= 9.0);
-    // The key range of a block also has the items of newer files. The three stores hold 120 MB.
+    // The nine documents have 540 KB. The key range of a block can have more. The three stores hold 120 MB.
     let repaired_bytes = cluster.sum_metric("coppice_repaired_bytes_total");
-    assert!((0.8e6..20e6).contains(&repaired_bytes), "repaired_bytes={repaired_bytes}");
+    assert!((540e3..20e6).contains(&repaired_bytes), "repaired_bytes={repaired_bytes}");
     assert_eq!(count_quarantines(&cluster), 0);
 }
 
