@@ -174,7 +174,9 @@ pub(crate) enum Answer {
     Removed,
     Clock {
         machine: String,
+        /// Without a recent step forward.
         unix_seconds: u64,
+        unfiltered_seconds: u64,
     },
 }
 

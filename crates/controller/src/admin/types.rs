@@ -434,4 +434,7 @@ pub struct ReplicaChecksum {
 #[allow(missing_docs)]
 pub struct AgreedTime {
     pub unix_seconds: u64,
+    /// What the other machines' wall clocks show, steps included. It is for the node's own use.
+    #[serde(skip)]
+    pub other_readings: Vec<u64>,
 }

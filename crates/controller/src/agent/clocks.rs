@@ -55,8 +55,8 @@ impl StepFilter {
     }
 }
 
-/// Unix seconds by machine.
-pub(super) type ClockReadings = BTreeMap<String, u64>;
+/// Filtered and unfiltered Unix seconds by machine.
+pub(super) type ClockReadings = BTreeMap<String, (u64, u64)>;
 
 impl Agent {
     fn read_filtered_seconds(&mut self, now: MonotonicTime) -> u64 {
@@ -64,7 +64,8 @@ impl Agent {
     }
 
     pub(super) fn read_clock(&mut self, now: MonotonicTime) -> Answer {
-        Answer::Clock { machine: self.config.node.machine.clone(), unix_seconds: self.read_filtered_seconds(now) }
+        let (machine, unfiltered_seconds) = (self.config.node.machine.clone(), (self.config.read_unix_seconds)());
+        Answer::Clock { machine, unix_seconds: self.read_filtered_seconds(now), unfiltered_seconds }
     }
 
     /// Prefers this node's successors, to which its pings keep connections open.
@@ -83,13 +84,16 @@ impl Agent {
     ) -> Result<AgreedTime, AdminError> {
         let own_seconds = self.read_filtered_seconds(now);
         let own_machine = &self.config.node.machine;
-        readings.insert(own_machine.clone(), own_seconds);
+        readings.remove(own_machine);
+        let (mut times, other_readings): (Vec<u64>, _) = readings.into_values().unzip();
+        times.push(own_seconds);
         let mut nodes = self.get_map().nodes.values().filter(|node| !node.is_gateway_only);
         let has_other_machine = nodes.any(|node| node.state != NodeState::Removed && node.machine != *own_machine);
-        let mut times: Vec<u64> = readings.into_values().collect();
         times.sort_unstable();
         match times.iter().nth_back(usize::from(has_other_machine)) {
-            Some(&unix_seconds) => Ok(AgreedTime { unix_seconds: unix_seconds.min(times[0] + MAX_LEAD_SECONDS) }),
+            Some(&unix_seconds) => {
+                Ok(AgreedTime { unix_seconds: unix_seconds.min(times[0] + MAX_LEAD_SECONDS), other_readings })
+            }
             None => Err(AdminError::Unavailable(format!("no machine but {own_machine} gave the time of its clock"))),
         }
     }

@@ -81,8 +81,12 @@ impl Operation {
             (Self::Remove { unconfirmed_addresses, .. }, Target::Node(address, _), Reply::Node(Answer::Removed)) => {
                 unconfirmed_addresses.retain(|other| other != address);
             }
-            (Self::ReadClocks(readings), _, Reply::Node(Answer::Clock { machine, unix_seconds })) => {
-                readings.insert(machine, unix_seconds);
+            (
+                Self::ReadClocks(readings),
+                _,
+                Reply::Node(Answer::Clock { machine, unix_seconds, unfiltered_seconds }),
+            ) => {
+                readings.insert(machine, (unix_seconds, unfiltered_seconds));
             }
             _ => {}
         }

@@ -13,7 +13,7 @@ use coppicedb_model::{KeyAttribute, KeySchema, KeyType, TableId};
 use coppicedb_protocol::{
     BACKUP_TABLE_NAME, CallRecords, CatalogRequest, CatalogResponse, GroupError, GroupId, JOB_TABLE_NAME,
     LeaderContext, MAX_TAG_COUNT, MonotonicTime, NodeId, RETRY_RECORD_LIFETIME, RequestId, TableChange, TableRecord,
-    TableSettings, TryStatus, get_encoded_bytes, is_valid_table_name,
+    TableSettings, TryStatus, get_encoded_bytes, is_backup_state_table, is_valid_table_name,
 };
 use std::{ops::Bound, sync::Arc};
 
@@ -168,10 +168,17 @@ impl Controller {
         table
     }
 
+    /// Omits the state of backups, so that a cluster with the most tables can have one.
+    fn count_limited_tables(&self) -> usize {
+        let table_ids = self.state.get_table_ids();
+        table_ids.len()
+            - [BACKUP_TABLE_NAME, JOB_TABLE_NAME].iter().filter(|name| table_ids.contains_key(**name)).count()
+    }
+
     fn create_table(&mut self, context: &mut LeaderContext<'_>, table: TableRecord) -> CatalogResponse {
         match self.find_table(&table.name) {
             Some(_) => CatalogResponse::InUse,
-            None if self.state.get_table_ids().len() >= MAX_TABLE_COUNT => {
+            None if !is_backup_state_table(&table.name) && self.count_limited_tables() >= MAX_TABLE_COUNT => {
                 CatalogResponse::Invalid(format!("the cluster has reached its limit of {MAX_TABLE_COUNT} tables"))
             }
             None => self.write_table_if_it_fits(context, table),

@@ -29,7 +29,7 @@ impl Controller {
         publications: Vec<TablePublication>,
         created_unix_ms: u64,
     ) -> ArchiveResponse {
-        let mut tables = Vec::new();
+        let (mut tables, table_count) = (Vec::new(), publications.len());
         for TablePublication { table_id, name, is_deletion_protected, time_to_live_attribute } in publications {
             let table = self.state.get_map().tables.get(&table_id);
             let Some(table) = table.filter(|table| table.name != name && !table.is_deleting) else { continue };
@@ -40,6 +40,10 @@ impl Controller {
             table.settings.is_deletion_protected = is_deletion_protected;
             table.settings.time_to_live_attribute = time_to_live_attribute;
             tables.push(table);
+        }
+        // A delayed request can meet the deletion of a failed job's tables.
+        if !tables.is_empty() && tables.len() < table_count {
+            return ArchiveResponse::Outdated;
         }
         self.has_changed |= self.state.has_pending_changes();
         for table in tables {

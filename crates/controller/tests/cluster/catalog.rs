@@ -130,3 +130,16 @@ fn test_size_limit_covers_tables_without_tags_and_exempts_the_state_of_backups()
     });
     assert_eq!(is_created, [true, false, true]);
 }
+
+#[test]
+fn test_table_limit_omits_the_state_of_backups() {
+    const MAX_TABLE_COUNT: u128 = 10_000;
+    let mut cluster = Cluster::bootstrap_nodes(1, 1);
+    let mut create_table = |name: &str, call_id| {
+        matches!(cluster.run_catalog(0, build_create_request(name, call_id)).unwrap(), CatalogResponse::Table(_))
+    };
+    assert!(create_table(coppicedb_protocol::JOB_TABLE_NAME, 0));
+    assert!((1..=MAX_TABLE_COUNT).all(|index| create_table(&format!("t{index:05}"), index)));
+    assert!(!create_table("excess", MAX_TABLE_COUNT + 1));
+    assert!(create_table(coppicedb_protocol::BACKUP_TABLE_NAME, MAX_TABLE_COUNT + 2));
+}

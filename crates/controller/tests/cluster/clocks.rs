@@ -54,3 +54,12 @@ fn test_only_clock_is_not_believed_if_it_was_ahead_from_the_start() {
     WRONG_SECONDS.set(TRUE_SECONDS + DAY_SECONDS);
     assert!(read_lead_seconds(&mut start_cluster(1, 1)) < 60, "known issue 14: live items would be deleted");
 }
+
+#[test]
+fn test_readings_for_a_backup_follow_a_step_at_once() {
+    WRONG_SECONDS.set(TRUE_SECONDS);
+    let mut cluster = start_cluster(3, 3);
+    WRONG_SECONDS.set(TRUE_SECONDS + DAY_SECONDS);
+    let Ok(AdminResponse::Time(time)) = cluster.run_admin(0, AdminRequest::Time) else { panic!("no time is agreed") };
+    assert_eq!(time.other_readings, [TRUE_SECONDS + DAY_SECONDS; 2]);
+}

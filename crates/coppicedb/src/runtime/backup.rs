@@ -62,7 +62,7 @@ impl Host for BackupHost<'_> {
 
     async fn fetch_other_clocks(&self) -> Option<Vec<u64>> {
         match self.0.get_shared_state().call_admin(AdminRequest::Time).await {
-            Some(Ok(AdminResponse::Time(time))) => Some(vec![time.unix_seconds; 2]),
+            Some(Ok(AdminResponse::Time(time))) => Some(time.other_readings),
             _ => None,
         }
     }

@@ -4,7 +4,8 @@ use super::*;
 use coppicedb_model::{Item, Value, WriteAction, WriteKind, build_key};
 use coppicedb_protocol::{ItemWrite, JOB_TABLE_NAME, ReturnedItems};
 use futures::future::try_join_all;
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+use std::cell::{Cell, RefCell};
+use std::{collections::BTreeMap, rc::Rc};
 
 impl BackupCheck {
     fn delay_data_reads(&self, seconds: u64) {
@@ -168,6 +169,35 @@ fn test_restore_omits_more_tables_than_its_state_can_name() {
         check.start_restore(Some(time), "-c").await?;
         let job = check.wait_for_job().await?;
         ensure!((job.table_count, job.omitted_table_count) == (1, TABLE_COUNT), "job={job:?}");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue 140")]
+fn test_task_takes_the_memory_for_its_blocks_from_the_cache() {
+    const LOG_BYTES: u64 = 2_000_000;
+    run_test(async |check| {
+        let table_id = check.get_table_id(TABLE_NAME).await?;
+        for hash_key in 0..LOG_BYTES / 100_000 {
+            check.simulation.write_item(ItemAddress::new(table_id, hash_key, 0).build_put(0, 100_000, None)).await?;
+        }
+        check.wait_until_archived().await?;
+        // The sort's task holds the whole log while it writes its run.
+        let is_writing_run = Rc::new(Cell::new(false));
+        let has_started = Rc::clone(&is_writing_run);
+        check.intercept_requests(move |method, name| {
+            has_started.set(has_started.get() || (method == "PUT" && name.starts_with("temporary")));
+            Ok(Duration::from_secs(if name.starts_with("temporary") { 10 } else { 0 }))
+        });
+        check.start_restore(None, "-copy").await?;
+        while !is_writing_run.get() {
+            check.sleep_seconds(1).await;
+        }
+        let world = check.simulation.get_world();
+        let reserved_bytes =
+            world.iterate_shards().map(|(_, node)| node.get_metrics().storage.reserved_cache_bytes).max();
+        ensure!(reserved_bytes >= Some(LOG_BYTES), "known issue 140: reserved_bytes={reserved_bytes:?}");
         Ok(())
     });
 }
