@@ -13,5 +13,5 @@ removed, and hands off if it leads, so that a placement that changes in the midd
 
 **Cost.** The second move of a group waits for one leader transfer.
 
-**Tests.** `crates/replica/tests/cluster/concurrent_moves.rs`. The simulator checks every change of voters (`sim/src/world/configurations.rs`), and
+**Tests.** `crates/replica/tests/cluster/concurrent_moves.rs`. The simulator checks every change of the voters of an active group (`sim/src/world/configurations.rs`), and
 finds the planted bug `move-ignores-failure-domains` within 300 seeds.

@@ -8,6 +8,7 @@ from the remaining addresses, so it fell to two, and the planner removed the thi
 
 **Fix.** That guess now only starts a repair early, and a gateway-only node supersedes no storage node. The map stores the highest replica
 count, as a record that older directories gain in the controller's first round. The planned count is that, or the number of process ids that are not removed.
+A storage node that restarts as gateway-only lowered that count in the same way, and now keeps its replicas until they are replaced.
 A superseded node's zone and machine count until it is removed or has no replica.
 
 **Cost.** An emptied node that returns in another zone does not replace the last node of its old zone before `remove-node`. `status` says so.

@@ -61,7 +61,9 @@ fn iterate_storage_nodes(map: &ClusterMap) -> impl Iterator<Item = &NodeRecord> 
 pub(crate) fn get_planned_replica_count(map: &ClusterMap) -> usize {
     let full_count = get_full_replica_count(map);
     let mut process_ids = BTreeSet::new();
-    for node in iterate_storage_nodes(map).filter(|node| node.state != NodeState::Removed) {
+    // A node that has restarted as gateway-only keeps its replicas until they have replacements.
+    let target_nodes = map.groups.values().flat_map(|group| &group.target_members).filter_map(|id| map.nodes.get(id));
+    for node in iterate_storage_nodes(map).chain(target_nodes).filter(|node| node.state != NodeState::Removed) {
         if process_ids.insert(node.process_id) && process_ids.len() == full_count {
             break;
         }

@@ -90,3 +90,18 @@ fn test_two_replicas_are_not_full_replication_after_a_removal() {
     cluster.add_node();
     wait_until_replicated(&mut cluster, 3, 10 * SECOND);
 }
+
+#[test]
+fn test_node_that_restarts_as_gateway_only_keeps_its_replicas_until_they_are_replaced() {
+    let mut cluster = Cluster::bootstrap_nodes(3, 3);
+    let node_id = cluster.get_id(2);
+    cluster.stop_node(2);
+    cluster.nodes[2].config.node.is_gateway_only = true;
+    cluster.start_node(2);
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.groups.values().all(|group| group.voters.contains(&node_id)));
+
+    cluster.add_node();
+    cluster.run_until(10 * SECOND, |cluster| cluster.groups.values().all(|group| !group.voters.contains(&node_id)));
+    wait_until_replicated(&mut cluster, 4, 10 * SECOND);
+}

@@ -28,10 +28,14 @@ fn tolerates_loss(map: &ClusterMap, status: &GroupStatus, usable_voters: &[NodeI
 }
 
 impl ConfigurationMonitor {
-    /// Checks the data groups that `node` leads, after one of its turns.
+    /// Checks the active data groups that `node` leads, after one of its turns.
     pub fn check_node(&mut self, node: &Node) -> Result<()> {
         let map = node.get_map();
         for (group_id, ..) in node.iterate_partition_leaders() {
+            // Until it is active a group has no data, and the controller may abandon it and place it anew.
+            if !map.groups.get(&group_id).is_some_and(|group| group.is_active) {
+                continue;
+            }
             let Some(mut status) = node.get_replica_host().get_status(group_id) else { continue };
             status.live_voters.retain(|&node_id| !map.is_node_removed(node_id));
             if let Some(previous) = self.0.get(&group_id) {
