@@ -149,8 +149,7 @@ impl Storage {
         self.in_flight_bytes = data.len();
         self.is_batch_required = false;
         self.log_worker.is_busy = true;
-        // Nothing depends on that empty frame, so its loss is no damage.
-        Some(LogJob { data, should_write_marker: has_work && self.next_batch.should_write_marker, ..self.next_batch })
+        Some(LogJob { data, ..self.next_batch })
     }
 
     /// Returns whether the write buffer or the log is large enough for a checkpoint, and none is running.

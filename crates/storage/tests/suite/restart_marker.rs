@@ -76,3 +76,18 @@ fn test_copy_is_current_only_if_nothing_was_acknowledged_since() {
         }
     }
 }
+
+#[test]
+fn test_restart_right_after_the_checkpoint_of_an_idle_log_is_current() {
+    let disk = MemoryDisk::new(1);
+    let mut opened = open_and_rejoin(&disk);
+    for _ in 0..5 {
+        opened.storage.handle_tick();
+        opened.run_jobs();
+    }
+    opened.storage.begin_checkpoint("state".into()).unwrap();
+    let job = opened.storage.take_checkpoint_job().unwrap();
+    opened.checkpoint_worker.run(job);
+    let recovery = open_storage(&disk).recovery;
+    assert!(recovery.checkpoint_state.is_some() && recovery.is_current);
+}
