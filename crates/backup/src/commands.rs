@@ -11,6 +11,7 @@ use crate::manifest::{Manifest, find_point};
 use crate::replay::ArchivedPoint;
 use crate::state::{StoredState, load_state, open_state_table};
 use crate::task::{Task, run_task};
+use crate::tokens::{decode_tokens, load_tokens};
 use crate::{BackupError, Host, Location, Result};
 use coppicedb_model::{KeySchema, TableId};
 use coppicedb_protocol::{BACKUP_TABLE_NAME, TableSettings, Timestamp, is_valid_table_name};
@@ -58,12 +59,16 @@ pub enum Request {
         destination: Location,
     },
     JobStatus,
+    /// Stores the tokens of a salvage: an encoded list of `ArchivedToken`, whose expiries count from zero.
+    LoadTokens {
+        encoded_tokens: Vec<u8>,
+    },
 }
 
 impl Request {
     /// The values of `operation`.
-    pub const OPERATIONS: [&str; 7] =
-        ["backup_start", "backup_stop", "backup_status", "restore", "import", "export", "job_status"];
+    pub const OPERATIONS: [&str; 8] =
+        ["backup_start", "backup_stop", "backup_status", "restore", "import", "export", "job_status", "load_tokens"];
 }
 
 /// The answer to a [`Request`]. It serializes as its content.
@@ -73,6 +78,7 @@ impl Request {
 pub enum Response {
     Backup(BackupStatus),
     Job(JobStatus),
+    Tokens { token_count: usize },
 }
 
 /// The state of the latest backup.
@@ -140,6 +146,11 @@ pub async fn execute_request(host: &impl Host, request: Request) -> Result<Respo
             return describe_backup(host).await;
         }
         Request::BackupStatus => return describe_backup(host).await,
+        Request::LoadTokens { encoded_tokens } => {
+            let tokens = decode_tokens(&encoded_tokens)?;
+            let token_count = tokens.len();
+            return load_tokens(host, tokens, Timestamp::default()).await.map(|()| Response::Tokens { token_count });
+        }
         Request::JobStatus => {
             // A read-only key may ask, so this creates no table.
             let job: Job = load_state(host, JOB_STATE_NAME).await?;

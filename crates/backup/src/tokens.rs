@@ -10,11 +10,11 @@ use crate::job::Progress;
 use crate::manifest::{ObjectNames, read_manifest_chain};
 use crate::replay::ArchivedPoint;
 use crate::task::Task;
-use crate::{Archive, Host, Result};
-use coppicedb_model::TableId;
+use crate::{Archive, BackupError, Host, Result};
+use coppicedb_model::{POSITION_BYTES, TableId};
 use coppicedb_protocol::{
-    ArchiveRequest, ArchiveResponse, ArchivedToken, ChangeRecord, GroupId, TOKEN_LIFETIME, Timestamp, encode_into,
-    iterate_stored,
+    ArchiveRequest, ArchiveResponse, ArchivedToken, ChangeRecord, GroupId, TOKEN_LIFETIME, Timestamp, decode,
+    encode_into, iterate_stored,
 };
 use serde::{Deserialize, Serialize};
 use std::{cmp::Reverse, time::Duration};
@@ -53,6 +53,15 @@ impl ScanTokensTask {
         }
         Ok(segments)
     }
+}
+
+/// Decodes and checks the tokens of an operator's request.
+pub(crate) fn decode_tokens(encoded_tokens: &[u8]) -> Result<Vec<ArchivedToken>> {
+    let is_valid = |token: &ArchivedToken| {
+        token.position.len() == POSITION_BYTES && TableId::from_key(&token.position) == TableId::LEDGER
+    };
+    let tokens = decode::<Vec<ArchivedToken>>(encoded_tokens).ok().filter(|tokens| tokens.iter().all(is_valid));
+    tokens.ok_or_else(|| BackupError::Permanent("encoded_tokens is not a list of tokens of the ledger".into()))
 }
 
 /// Stores `tokens` in the cluster, each with the lifetime that it had left at the hybrid time `source_time`. A token

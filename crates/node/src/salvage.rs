@@ -10,9 +10,9 @@ use coppicedb_controller::Controller;
 use coppicedb_model::{Direction, Item, KeyRange, TableId};
 use coppicedb_partition::{
     INTENT_LOG_COLUMN, ITEM_COLUMN, RangeCopy, ResolvedIntents, SalvagedGroup, UndecidedTransaction,
-    list_stored_ranges, read_high_water, resolve_intents,
+    list_stored_ranges, list_stored_tokens, read_high_water, resolve_intents,
 };
-use coppicedb_protocol::{ClusterMap, GroupId, GroupStore, RangeMap, TableRecord, Timestamp};
+use coppicedb_protocol::{ArchivedToken, ClusterMap, GroupId, GroupStore, RangeMap, TableRecord, Timestamp};
 use coppicedb_replica::{SalvagedReplica, SalvagedStore};
 use coppicedb_storage::StorageError;
 use std::collections::{BTreeMap, BTreeSet};
@@ -130,6 +130,37 @@ impl Salvage {
         copies.all(|(range, &(_, is_complete))| {
             is_complete && std::mem::replace(&mut start, range.end.clone()) == range.start
         }) && start == end
+    }
+
+    /// Passes the unexpired tokens whose transactions are whole to `visit`, in parts. Their expiries count from zero.
+    /// Returns whether those are all tokens. If items are missing, no transaction is known to be whole.
+    pub fn visit_tokens<E: From<StorageError>>(
+        &mut self,
+        mut visit: impl FnMut(&[ArchivedToken]) -> Result<(), E>,
+    ) -> Result<bool, E> {
+        if !self.iterate_tables().all(|table| self.is_table_complete(table)) || !self.list_unknown_tables().is_empty() {
+            return Ok(false);
+        }
+        let ledger = self.map.tables.get(&TableId::LEDGER);
+        let mut has_all_tokens = ledger.is_none_or(|ledger| self.is_table_complete(ledger));
+        let complete_until = self.iterate_tables().filter_map(|table| self.find_unverified_time(table)).min();
+        let verdicts = &self.resolved_intents.token_verdicts;
+        let mut visit_whole_tokens = |mut tokens: Vec<ArchivedToken>| {
+            let token_count = tokens.len();
+            tokens.retain(|token| verdicts.is_whole(token, complete_until));
+            has_all_tokens &= tokens.len() == token_count;
+            visit(&tokens)
+        };
+        visit_whole_tokens(verdicts.pending_tokens.clone())?;
+        let mut are_tokens_readable = true;
+        for (group_id, store) in &mut self.stores {
+            let mut tokens = list_stored_tokens(store);
+            store.check_failure()?;
+            are_tokens_readable &= store.iterate_unreadable_ranges().all(|(column, _)| column == ITEM_COLUMN);
+            tokens.retain(|token| self.sources.get(&token.position).is_some_and(|(_, source)| source.0 == *group_id));
+            visit_whole_tokens(tokens)?;
+        }
+        Ok(has_all_tokens && are_tokens_readable)
     }
 
     /// Visits each item of every table once, until `visit` returns false.

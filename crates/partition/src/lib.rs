@@ -26,5 +26,7 @@ pub use layout::{INTENT_LOG as INTENT_LOG_COLUMN, ITEMS as ITEM_COLUMN, STAGED_I
 pub use leader::PartitionLeader;
 pub use migration::{RangeCopy, list_stored_ranges};
 pub use retention::RecordIndexSize;
-pub use salvage::{ResolvedIntents, SalvagedGroup, UndecidedTransaction, resolve_intents};
+pub use salvage::{
+    ResolvedIntents, SalvagedGroup, TokenVerdicts, UndecidedTransaction, list_stored_tokens, resolve_intents,
+};
 pub use state::read_high_water;

@@ -93,3 +93,8 @@ pub fn read_high_water(read_value: impl FnOnce(Column, &[u8]) -> Option<Bytes>) 
 pub(crate) fn read_vote_floor(store: &mut dyn GroupStore) -> Timestamp {
     Timestamp(read_high_water(|column, key| store.get(column, key)).0.saturating_sub(HIGH_WATER_MARGIN_NS))
 }
+
+/// Returns the elapsed time that the last leader of a stopped group has saved.
+pub(crate) fn read_elapsed_ms(store: &mut dyn GroupStore) -> u64 {
+    RecordKind::GroupState.load_records::<StateRecord>(store).pop().unwrap_or_default().elapsed_ms
+}

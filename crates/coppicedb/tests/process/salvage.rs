@@ -66,6 +66,15 @@ fn test_salvage_after_a_kill_under_load_reads_damaged_and_quarantined_data_and_k
     put_documents(cluster.create_client());
     cluster.create_client().create_table("trades");
     let build_key = |id: usize| json!({"id": {"N": id.to_string()}});
+    let update = json!({
+        "TableName": "trades",
+        "Key": build_key(1 << 40),
+        "UpdateExpression": "ADD gold :price",
+        "ExpressionAttributeValues": {":price": {"N": "100"}},
+    });
+    let put = json!({"TableName": "trades", "Item": build_key((1 << 40) + 1)});
+    let payment = json!({"TransactItems": [{"Update": update}, {"Put": put}], "ClientRequestToken": "payment"});
+    cluster.create_client().call_operation("TransactWriteItems", &payment).unwrap();
     let acknowledged_ids = Mutex::new(Vec::new());
     thread::scope(|scope| {
         for trader_index in 0..TRADER_COUNT {
@@ -112,6 +121,12 @@ fn test_salvage_after_a_kill_under_load_reads_damaged_and_quarantined_data_and_k
     let output = cluster.sandbox.expect_success(&format!("{command} --data-dir node-1"));
     assert!(output.contains("every transaction is whole"), "{output}");
     assert_documents(new_cluster.create_client());
+    new_cluster.create_client().call_operation("TransactWriteItems", &payment).unwrap();
+    let request = json!({"TableName": "trades", "Key": build_key(1 << 40)});
+    assert_eq!(new_cluster.create_client().call_operation("GetItem", &request).unwrap()["Item"]["gold"]["N"], "100");
+    let invalid_tokens = json!({"encoded_tokens": [1, 0, 0, 0, 0, 0]});
+    let response = crate::client::send_post(&new_cluster.nodes[0].api_url, "/admin/load_tokens", &invalid_tokens);
+    assert!(response.unwrap()["message"].as_str().unwrap().contains("not a list of tokens"));
     let page = new_cluster.create_client().call_operation("Scan", &json!({"TableName": "trades"})).unwrap();
     assert_eq!(page.get("LastEvaluatedKey"), None);
     let parse_id = |item: &serde_json::Value| item["id"]["N"].as_str().unwrap().parse().unwrap();

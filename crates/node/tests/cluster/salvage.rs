@@ -6,7 +6,8 @@ use coppicedb_model::Item;
 use coppicedb_node::{Node, NodeConfig, Salvage};
 use coppicedb_protocol::*;
 use coppicedb_storage::memory::{DiskImage, MemoryDisk};
-use coppicedb_storage::{Opened, Storage, StorageConfig};
+use coppicedb_storage::{Opened, Storage, StorageConfig, StorageError};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 pub fn open_node(image: &DiskImage) -> Node {
@@ -131,6 +132,20 @@ fn count_changed_items(salvage: &mut Salvage) -> Vec<usize> {
     items.chunks(2).map(|pair| pair.iter().filter(is_changed).count()).collect()
 }
 
+pub fn count_tokens(salvage: &mut Salvage) -> usize {
+    let mut ids = BTreeSet::new();
+    let visit = |tokens: &[ArchivedToken]| {
+        ids.extend(tokens.iter().map(|token| token.id));
+        Ok::<_, StorageError>(())
+    };
+    salvage.visit_tokens(visit).unwrap();
+    ids.len()
+}
+
+fn count_whole_trades(salvage: &mut Salvage) -> usize {
+    count_changed_items(salvage).into_iter().filter(|&count| count == 2).count()
+}
+
 #[test]
 fn test_salvage_of_a_majority_has_every_acknowledged_trade_and_no_half_of_one() {
     run_trades(|_, [first, second, third], acknowledged_count| {
@@ -140,6 +155,7 @@ fn test_salvage_of_a_majority_has_every_acknowledged_trade_and_no_half_of_one() 
                 assert!(count == 2 || (count == 0 && index >= acknowledged_count), "index={index}, count={count}");
             }
             assert!(salvage.get_undecided_transactions().is_empty() && salvage.list_groups_without_quorum().is_empty());
+            assert_eq!(count_tokens(&mut salvage), count_whole_trades(&mut salvage));
         }
     });
 }
@@ -150,6 +166,7 @@ fn test_salvage_of_one_node_lists_every_partial_trade_and_no_finished_one() {
     run_trades(|table, images, _| {
         for image in images {
             let mut salvage = open_salvage(&[image]);
+            assert!(count_tokens(&mut salvage) <= count_whole_trades(&mut salvage));
             for (index, count) in (0..).zip(count_changed_items(&mut salvage)) {
                 let keys = [table.build_key(2 * index), table.build_key(2 * index + 1)];
                 let mut transactions = salvage.get_undecided_transactions().iter();

@@ -78,7 +78,12 @@ impl PartitionLeader {
         timestamp: Timestamp,
     ) {
         if self.change_log.is_logging() {
-            let token = self.records.build_archived_token(ledger_key, digest, timestamp, context.clock.get_latest());
+            let token = self.records.get_tokens().build_archived_token(
+                ledger_key,
+                digest,
+                timestamp,
+                context.clock.get_latest(),
+            );
             self.log_token(context, &token);
         }
     }
@@ -110,7 +115,7 @@ impl PartitionLeader {
                 let (elapsed_ms, now) = (self.state.get_elapsed_ms(context.now), context.clock.get_latest());
                 let max_bytes = self.config.chunk_size_bytes;
                 let (tokens, next_sequence) =
-                    self.records.read_tokens(context.store, elapsed_ms, now, first_sequence, max_bytes);
+                    self.records.get_tokens().read_tokens(context.store, elapsed_ms, now, first_sequence, max_bytes);
                 ArchiveResponse::Tokens { tokens, next_sequence }
             }),
             ArchiveRequest::LoadTokens { tokens, source_time } => {

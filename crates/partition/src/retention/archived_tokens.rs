@@ -1,18 +1,18 @@
 //! Copies committed tokens to a backup, and from there into another cluster.
 
-use super::RetainedRecords;
 use super::record::{RecordId, Retained, build_range_from, decode_bundle, decode_sequence};
+use super::{RetainedRecords, RetentionLog};
 use coppicedb_model::{Direction, Key, KeyPosition, KeyRange};
 use coppicedb_protocol::{ArchivedToken, AttemptId, GroupStore, Timestamp};
 
 const NANOSECONDS_PER_MS: u64 = 1_000_000;
 
-/// Returns the keys that [`RetainedRecords::read_tokens`] reads.
+/// Returns the keys that [`RetentionLog::read_tokens`] reads.
 pub(crate) fn build_token_range(first_sequence: u64) -> KeyRange {
     build_range_from(first_sequence)
 }
 
-impl RetainedRecords {
+impl RetentionLog {
     /// Returns the token that `ledger_key` gets at the hybrid time `now`.
     pub(crate) fn build_archived_token(
         &self,
@@ -26,7 +26,7 @@ impl RetainedRecords {
             id: RecordId::from_ledger_key(ledger_key).0,
             digest,
             timestamp,
-            expiry: Timestamp(now.0 + self.tokens.lifetime_ms * NANOSECONDS_PER_MS),
+            expiry: Timestamp(now.0 + self.lifetime_ms * NANOSECONDS_PER_MS),
         }
     }
 
@@ -42,7 +42,7 @@ impl RetainedRecords {
     ) -> (Vec<ArchivedToken>, Option<u64>) {
         let mut tokens = Vec::new();
         let (mut size_bytes, mut next_sequence) = (0, None);
-        store.scan(self.tokens.column, &build_range_from(first_sequence), Direction::Forward, &mut |key, value| {
+        store.scan(self.column, &build_range_from(first_sequence), Direction::Forward, &mut |key, value| {
             for (_, (header, content)) in decode_bundle(key, value, first_sequence) {
                 let content = if let Retained::Replacement(_, content) = content { *content } else { content };
                 if let Retained::Token { digest, timestamp, .. } = content
@@ -59,7 +59,9 @@ impl RetainedRecords {
         });
         (tokens, next_sequence)
     }
+}
 
+impl RetainedRecords {
     /// Adds `token` with the lifetime that it had at `source_time`, unless its key has one. Returns it as of `now`.
     pub(crate) fn load_token(
         &mut self,

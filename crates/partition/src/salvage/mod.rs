@@ -7,16 +7,18 @@
 //! An attempt without one can be partial only in a group that is listed as unverified.
 
 mod history;
+mod tokens;
+
+pub use tokens::{TokenVerdicts, list_stored_tokens};
 
 use crate::intents::IntentState;
 use crate::layout::{ITEMS, LEDGER_RECORDS};
 use crate::retention::RetentionLog;
 use crate::state::read_vote_floor;
 use coppicedb_model::{Change, Item, Key};
-use coppicedb_protocol::{AttemptId, GroupId, GroupStore, Timestamp};
+use coppicedb_protocol::{AttemptId, GroupId, GroupStore, TOKEN_LIFETIME, Timestamp};
 use history::{StoredIntent, list_stored_intents};
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 /// A data group of a stopped cluster.
 pub struct SalvagedGroup<'a> {
@@ -34,7 +36,7 @@ impl<'a> SalvagedGroup<'a> {
     /// [`crate::INTENT_LOG_COLUMN`], which show whether a finished attempt has reached the other groups.
     /// `history_start` is the group's [`crate::read_high_water`] before those deletions.
     pub fn load(store: &'a mut dyn GroupStore, is_current: bool, history_start: Timestamp) -> Self {
-        let tokens = RetentionLog::load(store, LEDGER_RECORDS, Duration::ZERO);
+        let tokens = RetentionLog::load(store, LEDGER_RECORDS, TOKEN_LIFETIME);
         Self { store, is_current, tokens, latest_vote: Timestamp::default(), history_start }
     }
 }
@@ -60,6 +62,8 @@ pub struct ResolvedIntents {
     /// The groups that can lack their part of transactions whose keys are stored nowhere, each with the time up to which
     /// it has all of them.
     pub unverified_groups: BTreeMap<GroupId, Timestamp>,
+    /// Which tokens belong to the result.
+    pub token_verdicts: TokenVerdicts,
 }
 
 /// What all groups store of one attempt.
@@ -68,6 +72,8 @@ struct AttemptTraces {
     ledger_key: Key,
     /// All data keys, if the ledger intent was found.
     keys: Option<Vec<Key>>,
+    /// Of the request, if the ledger intent was found.
+    digest: u128,
     is_ledger_prepared: bool,
     verdict: Option<Timestamp>,
     committed_keys: BTreeSet<Key>,
@@ -81,7 +87,8 @@ impl AttemptTraces {
         let is_pending = is_source && !intent.is_removed;
         self.ledger_key = record.ledger_key.clone();
         match &record.state {
-            IntentState::Ledger { keys, verdict, .. } => {
+            IntentState::Ledger { keys, verdict, digest } => {
+                self.digest = *digest;
                 self.keys = Some(keys.clone());
                 self.is_ledger_prepared |= is_pending;
                 self.verdict = self.verdict.or(*verdict);
@@ -156,7 +163,7 @@ impl<'a> Resolver<'a, '_> {
     }
 
     fn decide_attempt(&mut self, attempt: AttemptId, traces: AttemptTraces) {
-        let AttemptTraces { ledger_key, keys, is_ledger_prepared, verdict, committed_keys, prepared } = traces;
+        let AttemptTraces { ledger_key, keys, digest, is_ledger_prepared, verdict, committed_keys, prepared } = traces;
         let timestamp = verdict.or_else(|| self.find_token_timestamp(attempt, &ledger_key));
         let has_commit = timestamp.is_some() || !committed_keys.is_empty();
         // A ledger intent that was committed or aborted long ago has no stored event either.
@@ -164,6 +171,7 @@ impl<'a> Resolver<'a, '_> {
         let has_unknown_keys = keys.is_none()
             && timestamp.is_none()
             && !prepared.keys().chain([&ledger_key]).all(|key| self.is_current(key));
+        let has_key_list = keys.is_some();
         let mut found_keys = committed_keys;
         found_keys.extend(prepared.keys().cloned());
         let mut missing_keys: Vec<_> = keys.into_iter().flatten().filter(|key| !found_keys.contains(key)).collect();
@@ -178,6 +186,13 @@ impl<'a> Resolver<'a, '_> {
             };
             missing_keys.retain(|key| !self.find_group(key).is_some_and(has_prepare));
             is_undecided = has_unknown_keys || !missing_keys.is_empty();
+            if has_key_list && let Some(group) = self.find_group(&ledger_key) {
+                let now = Timestamp::default();
+                let token = group.tokens.build_archived_token(&ledger_key, digest, timestamp.unwrap_or_default(), now);
+                let verdicts = &mut self.result.token_verdicts;
+                verdicts.is_whole_by_token.insert((token.id, token.timestamp), !is_undecided);
+                verdicts.pending_tokens.extend(Some(token).filter(|_| is_ledger_prepared));
+            }
             applied_keys = found_keys.into_iter().collect();
             unapplied_keys = missing_keys;
         } else {

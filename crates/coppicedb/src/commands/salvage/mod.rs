@@ -7,8 +7,9 @@ mod report;
 
 use crate::admin_client::{AdminClient, ClientOptions};
 use anyhow::{Context, Result, bail};
+use coppicedb_backup::Request;
 use coppicedb_node::Salvage;
-use coppicedb_protocol::TableRecord;
+use coppicedb_protocol::{ArchivedToken, TableRecord, encode};
 use report::SalvageReport;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
@@ -21,6 +22,9 @@ const WRITER_COUNT: usize = 8;
 const MAX_BATCH_ITEM_COUNT: usize = 25;
 /// A batch ends with the item that brings its JSON to this size.
 const MAX_BATCH_BYTES: usize = 1 << 20;
+/// This many tokens fit the body of an admin request.
+const MAX_BATCH_TOKEN_COUNT: usize = 200;
+const MAX_TOKEN_TRY_COUNT: usize = 10;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(600);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -61,6 +65,7 @@ pub fn run_salvage(options: &SalvageOptions) -> Result<()> {
     let client = AdminClient::from_options(&options.client)?;
     salvage.iterate_tables().try_for_each(|table| create_table(&client, table))?;
     report.item_counts = copy_items(&mut salvage, &client)?;
+    report.has_all_tokens = salvage.visit_tokens(|tokens| copy_tokens(&client, tokens))?;
     salvage.iterate_tables().try_for_each(|table| copy_settings(&client, table))?;
     if options.client.json {
         println!("{}", json!(report));
@@ -107,6 +112,19 @@ fn create_table(client: &AdminClient, table: &TableRecord) -> Result<()> {
     });
     call_until_done(client, "CreateTable", &input.to_string())
         .with_context(|| format!("cannot create table {}; --endpoint must name a cluster without it", table.name))
+}
+
+/// Runs after the items are copied, because a token answers a repeat of its transaction with success.
+fn copy_tokens(client: &AdminClient, tokens: &[ArchivedToken]) -> Result<()> {
+    for tokens in tokens.chunks(MAX_BATCH_TOKEN_COUNT) {
+        let request = Request::LoadTokens { encoded_tokens: encode(&tokens).to_vec() };
+        let mut try_numbers = 1..MAX_TOKEN_TRY_COUNT;
+        while let Err(error) = client.fetch_json(&request) {
+            try_numbers.next().ok_or_else(|| error.context("cannot copy the transaction tokens"))?;
+            thread::sleep(RETRY_DELAY);
+        }
+    }
+    Ok(())
 }
 
 /// Runs last, so that the tables of a salvage that failed can be deleted.

@@ -11,6 +11,7 @@ use std::time::Duration;
 #[derive(Serialize)]
 pub struct SalvageReport {
     pub item_counts: BTreeMap<String, u64>,
+    pub has_all_tokens: bool,
     incomplete_tables: Vec<String>,
     missing_groups: Vec<u32>,
     /// Tables with items, whose names and key schemas no directory has.
@@ -49,7 +50,7 @@ fn describe_keys(salvage: &Salvage, keys: &[Key]) -> Vec<KeyReport> {
 }
 
 impl SalvageReport {
-    /// The caller fills in `item_counts`.
+    /// The caller fills in `item_counts` and `has_all_tokens`.
     pub fn new(salvage: &Salvage) -> Self {
         let incomplete_tables = salvage.iterate_tables().filter(|table| !salvage.is_table_complete(table));
         let transactions = salvage.get_undecided_transactions().iter().map(|transaction| TransactionReport {
@@ -66,6 +67,7 @@ impl SalvageReport {
             is_catalog_current: salvage.is_catalog_current(),
             unverified_tables: unverified_tables.collect(),
             item_counts: BTreeMap::new(),
+            has_all_tokens: false,
             incomplete_tables: incomplete_tables.map(|table| table.name.clone()).collect(),
             missing_groups: salvage.list_missing_groups().iter().map(|group_id| group_id.0).collect(),
             groups_without_quorum: salvage.list_groups_without_quorum().iter().map(|group_id| group_id.0).collect(),
@@ -117,6 +119,11 @@ impl SalvageReport {
                 )
             }),
             self.describe_unverified_tables(),
+            (!self.has_all_tokens).then(|| {
+                "only the tokens of transactions that are known to be whole are copied, so a repeat of another \
+                 transaction applies again"
+                    .to_owned()
+            }),
             (!self.is_catalog_current).then(|| {
                 "the directories have no intact majority of the controller's replicas, so the last changes of tables \
                  and their settings can be missing"
