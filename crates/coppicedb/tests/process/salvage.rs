@@ -29,7 +29,8 @@ fn remove_two_nodes() -> (Cluster, Bank) {
     let lost_nodes = status["nodes"].as_array().unwrap().iter().filter(|node| node["up"] == false);
     let remove_node = |node: &serde_json::Value| cluster.query_json(0, &format!("admin remove-node {}", node["id"]));
     let messages: Vec<_> = lost_nodes.map(|node| remove_node(node)["message"].to_string()).collect();
-    assert_eq!(messages.iter().map(|text| text.contains("coppice salvage")).collect::<Vec<_>>(), [false, true]);
+    // Both nodes are down, so the first removal already leaves no majority that answers.
+    assert_eq!(messages.iter().map(|text| text.contains("coppice salvage")).collect::<Vec<_>>(), [true, true]);
     (cluster, bank)
 }
 
