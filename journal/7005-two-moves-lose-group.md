@@ -10,6 +10,8 @@ removed, the leader went on to the next learner. That ended the exchange with bo
 (`ClusterView::keeps_fault_tolerance`). If there is none, it waits while a safe removal only lacks a leader transfer. Otherwise the placement
 itself has fewer domains, or an older release left such a configuration, and the step is taken. Either end of an exchange may now be
 removed, and hands off if it leads, so that a placement that changes in the middle of a move cannot block it.
+The simulator's new check then showed that a group which had lost a voter, and so had no tolerance to keep, could still grow to five voters, with no safe way back.
+So while one end of an exchange is about to leave, the only step is the removal of an end.
 
 **Cost.** The second move of a group waits for one leader transfer.
 

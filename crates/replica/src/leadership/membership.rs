@@ -67,11 +67,17 @@ impl Leadership {
             self.members.iter().filter(move |member| member.is_live == is_live && is_replaced(member.id))
         });
 
+        // Any other step would end the exchange with both ends as voters, although one of them is about to leave.
+        let ends = current.exchange.map(|exchange| [exchange.outgoing, exchange.incoming]);
+        let must_remove_end = ends.is_some_and(|ends| ends.into_iter().any(is_surplus));
+        let removes_end = |next: &Configuration| ends.into_iter().flatten().any(|id| !next.contains(id));
+
         let mut steps = (useless_members.map(|member| current.clone().remove_member(member.id)))
             .chain(outgoing_voter.filter(|&id| id != core.id).map(|id| current.clone().remove_member(id)))
             .chain(self.iterate_installed_replicas().map(|id| current.clone().add_learner(id)))
             .chain(ready_learners.map(promote_learner))
             .chain(surplus_voters.map(|member| current.clone().remove_member(member.id)))
+            .filter(|configuration| !must_remove_end || removes_end(configuration))
             .map(|configuration| current.step_towards(configuration))
             .filter(|configuration| configuration.has_quorum(|id| self.is_live(core, id)));
 

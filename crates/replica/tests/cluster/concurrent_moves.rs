@@ -71,3 +71,18 @@ fn test_group_reaches_a_placement_on_fewer_machines() {
         cluster.wait_for_convergence();
     }
 }
+
+/// A fifth voter would leave no safe way back to three.
+#[test]
+fn test_group_that_has_two_voters_on_a_machine_ends_each_exchange_before_the_next() {
+    let mut cluster = create_cluster();
+    cluster.set_placement(GROUP, vec![0, 3, 1]);
+    cluster.wait_for_convergence();
+    cluster.set_placement(GROUP, vec![2, 4, 3]);
+    cluster.wait_until(|cluster| {
+        if let Some(status) = cluster.find_leader(GROUP).and_then(|index| cluster.get_status(index, GROUP)) {
+            assert_eq!(status.voters.len() - usize::from(status.exchanged_voters.is_some()), 3, "status={status:?}");
+        }
+        cluster.is_converged()
+    });
+}
