@@ -13,4 +13,7 @@ after 0.1 s. The next SIGTERM of the rolling restart then stopped all writes unt
 **Cost.** A rolling restart now waits for each node's catch-up. A follower that is over a second behind in an overload shows as under-replication,
 and its group receives no leaves meanwhile.
 
+**Replaced check.** The full-disk fault of `tests/promises` waited for "0 under-replicated groups" while every disk was full, which is this bug's false report. It now waits until no group is unavailable,
+and each has three members that are healthy or named as full. Before the fix of bug 83, one run that waited in vain for 120 s ended with six groups unavailable.
+
 **Test.** `test_voter_counts_as_a_copy_only_once_it_has_the_data` in `replica/tests/cluster/member_health.rs`.

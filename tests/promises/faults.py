@@ -185,7 +185,7 @@ class Faults:
         self.wait_until_served("GetItem", key)
         for _ in range(FULL_DISK_RESTART_COUNT):
             self.restart_nodes(nodes, Node.fill_disk)
-            self.cluster.wait_until_healthy()
+            self.cluster.wait_until_healthy(are_disks_full=True)
             self.wait_until_served("GetItem", key)
         for node in nodes:
             (node.disk_directory / "filler").unlink()

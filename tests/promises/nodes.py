@@ -35,6 +35,11 @@ COUNTER_NAMES = {
 }
 
 
+def lacks_only_disk_space(group: Json) -> bool:
+    """Returns whether a group of a status is available, and each of its three members is healthy or has a full disk."""
+    return group["health"] != "unavailable" and len({*group["healthy_members"], *group["full_members"]}) >= 3
+
+
 class FaultTestError(Exception):
     """The cluster did not behave as documented."""
 
@@ -161,14 +166,17 @@ class Cluster(node_process.LocalCluster[Node]):
 
         node_process.wait_until(has_expected_status, f"status={expected_status} of /health on node={node.index}", 20)
 
-    def wait_until_healthy(self) -> None:
+    def wait_until_healthy(self, are_disks_full: bool = False) -> None:
         deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
         while True:
             for node in self.nodes:
                 node.check_process()
             status = self.get_status()
             up_count = sum(node["up"] for node in status.get("nodes", []))
-            if up_count == NODE_COUNT == len(status["nodes"]) and status["under_replicated_group_count"] == 0:
+            if up_count == NODE_COUNT == len(status["nodes"]) and (
+                status["under_replicated_group_count"] == 0
+                or (are_disks_full and all(map(lacks_only_disk_space, status["groups"])))
+            ):
                 return
             if time.monotonic() > deadline:
                 raise FaultTestError(f"not fully replicated after timeout={RECOVERY_TIMEOUT_SECONDS} s: {status}")
