@@ -3,6 +3,7 @@
 /** @import { ClusterStatus, GroupHealth, NodeStatus } from "./types.js" */
 /** @import { Tone } from "./dom.js" */
 
+import { listBackupCards, listBackupProblems } from "./backup.js";
 import { createBadge, createElement, createNote, createRateBar, createTable, getControl, renderInto } from "./dom.js";
 import { formatCount, formatInteger, formatList, formatSize } from "./format.js";
 
@@ -38,6 +39,7 @@ function describeHealth(status) {
   if (unavailableCount > 0) return ["critical", `${formatCount(unavailableCount, "group")} unavailable`];
   if (underReplicatedCount > 0) return ["warning", `${formatCount(underReplicatedCount, "group")} under-replicated`];
   if (downCount > 0) return ["warning", `${formatCount(downCount, "node")} down`];
+  if (listBackupProblems(status.backup).length > 0) return ["warning", "Backup failing"];
   const degradedCount = status.nodes.filter((node) => node.degradation).length;
   return degradedCount > 0 ? ["warning", `${formatCount(degradedCount, "node")} degraded`] : ["good", "Healthy"];
 }
@@ -73,6 +75,7 @@ function renderAlerts(status) {
     alerts.push([`coppice init ran twice, so the node at ${address} is in another cluster. See coppice status.`]);
   }
   for (const { message } of (status.blocked_moves ?? []).slice(0, MAX_ALERT_COUNT)) alerts.push([message]);
+  for (const problem of listBackupProblems(status.backup)) alerts.push([problem]);
   if (!status.is_controller_available) {
     alerts.push(["The controller is unavailable, so tables cannot be created and replicas are not repaired."]);
   }
@@ -99,12 +102,8 @@ function renderTotals(status) {
       upCount < status.nodes.length ? "critical" : "",
     ],
     ...(isComplete ? groupTotals : groupTotals.map(([label, value]) => [`${label} (incomplete)`, value, "warning"])),
+    ...listBackupCards(status.backup),
   ];
-  if (status.backup?.is_running) {
-    const { latest_restorable_time: time, problem } = status.backup;
-    const text = time === null ? "first scan" : new Date(time * 1000).toLocaleString();
-    totals.push(["Restorable to", text, problem === null ? "" : "warning"]);
-  }
   const cards = totals.map(([label, value, tone = ""]) => {
     const content = [createElement("span", { class: "muted" }, label), createElement("strong", { class: tone }, value)];
     return createElement("div", { class: "card" }, ...content);

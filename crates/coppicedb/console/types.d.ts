@@ -40,6 +40,15 @@ export interface GroupStatus {
   waiting_for: number[];
 }
 
+export interface BackupStatus {
+  is_running: boolean;
+  destination: string | null;
+  latest_restorable_time: number | null;
+  gaps: { end: number }[];
+  problem: string | null;
+  deletion_problem: string | null;
+}
+
 export interface ClusterStatus extends LeafTotals {
   is_controller_available: boolean;
   under_replicated_group_count: number;
@@ -49,7 +58,7 @@ export interface ClusterStatus extends LeafTotals {
   nodes: NodeStatus[];
   groups: GroupStatus[];
   tables: string[];
-  backup?: { is_running: boolean; latest_restorable_time: number | null; problem: string | null } | null;
+  backup?: BackupStatus | null;
   conflicting_clusters?: string[];
   blocked_moves?: { message: string }[];
 }

@@ -30,6 +30,7 @@ const FILES: &[(&str, &str)] = embed_files![
     "icon.svg",
     "activity.js",
     "api.js",
+    "backup.js",
     "cluster.js",
     "dom.js",
     "format.js",
