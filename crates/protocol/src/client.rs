@@ -157,7 +157,6 @@ impl TableSettings {
     /// Applies `change` without checking any limit. The error is a message for the client.
     pub fn apply_change(&mut self, change: TableChange) -> Result<(), String> {
         match change {
-            TableChange::Rename(_) => {}
             TableChange::SetDeletionProtection(is_protected) => self.is_deletion_protected = is_protected,
             TableChange::SetTimeToLive { attribute_name, is_enabled } => {
                 if let Some(current) = self.time_to_live_attribute.as_ref().filter(|name| **name != attribute_name) {
@@ -192,8 +191,6 @@ pub enum TableChange {
     SetProvisionedThroughput(Option<(u64, u64)>),
     /// Sets `split_limits`.
     SetSplitLimits(Option<SplitLimits>),
-    /// Gives a table that a job has loaded its name, unless another table has it.
-    Rename(String),
 }
 
 /// A linearizable operation on the table catalog, which the controller executes. A change runs once for each

@@ -213,13 +213,6 @@ impl Controller {
             return CatalogResponse::InUse;
         }
         let mut table = (*table).clone();
-        for change in &changes {
-            match change {
-                TableChange::Rename(name) if self.find_table(name).is_some() => return CatalogResponse::InUse,
-                TableChange::Rename(name) => table.name.clone_from(name),
-                _ => {}
-            }
-        }
         if let Err(message) = changes.into_iter().try_for_each(|change| table.settings.apply_change(change)) {
             return CatalogResponse::Invalid(message);
         }

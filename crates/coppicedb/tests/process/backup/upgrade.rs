@@ -68,7 +68,8 @@ fn test_running_backup_continues_after_the_upgrade() {
         let mut latest_time = None;
         wait_until("the backup has advanced", || {
             latest_time = sandbox.query_json(&sandbox.get_url(0), "backup status")["latest_restorable_time"].as_u64();
-            latest_time >= Some(unix_seconds)
+            // The archive's own times can be ahead of this machine's clock.
+            latest_time.is_some_and(|time| (unix_seconds..unix_seconds + 600).contains(&time))
         });
         latest_time.unwrap()
     };

@@ -164,6 +164,7 @@ fn test_restore_omits_more_tables_than_its_state_can_name() {
         }
         // That release may have loaded these tables, which it did without change records.
         check.store_state_of_earlier_release().await?;
+        check.sleep_seconds(15).await;
         check.end_interception();
         check.wait_until_archived().await?;
         check.start_restore(Some(time), "-c").await?;

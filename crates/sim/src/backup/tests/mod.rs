@@ -150,7 +150,12 @@ impl BackupCheck {
 
     async fn check_items(&self, name: &str, expected_keys: &[u64]) -> Result<()> {
         let range = self.get_table_id(name).await?.get_range();
-        let items = self.simulation.scan_items(range).await?.context("the scan failed")?;
+        let items = loop {
+            // Some of the client's deadlines are too short for any answer.
+            if let Some(items) = self.simulation.scan_items(range.clone()).await? {
+                break items;
+            }
+        };
         let mut keys: Vec<u64> =
             items.iter().filter_map(|item| item.get_attribute("pk")?.as_str()?.parse().ok()).collect();
         keys.sort_unstable();
