@@ -9,6 +9,8 @@ was damage, and an error in listing the store, reading `log/checkpoint` or looki
 start copies that file sector by sector, and keeps the original if a sector stays unreadable; the zeros are then repaired like any damaged block. That also ends the replacement of a store
 for a hard link or for over 256 damaged blocks. A checksum error that names no file must stop two processes before it replaces the store. The three errors at a start fail that start.
 
+The independent test of this fix found one more: RocksDB takes a wrongly read record length for a torn end, and replaces the MANIFEST before the node can object. A failed attempt to open the store now puts the old one back.
+
 **Cost.** A start after such a stop copies one table file. An outage of reads beyond about a second still stops the node.
 
 **Tests.** `io_errors.rs` in `crates/rocksdb/tests/damage`: single failed reads of the scrubber and of a start, an outage, and an unreadable sector.

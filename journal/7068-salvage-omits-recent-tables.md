@@ -7,6 +7,9 @@
 **Fix.** It reads the map from the controller's replicas, and uses a node's copy only if that is newer or the controller's is damaged. Without an intact majority of the controller it warns. Leaves
 of a table that is newer than the map stop it, unless `--allow-missing-ranges` is given.
 
+The independent test of this fix found the same mistake one level down: a group that had lost its leaf records looked unused, and its table was copied empty. Such a group now counts as missing, and with that flag its items are copied
+wherever no other group has a copy.
+
 **Cost.** None.
 
-**Tests.** The first two of `crates/node/tests/cluster/salvage_reports.rs`.
+**Tests.** The first two and the last of `crates/node/tests/cluster/salvage_reports.rs`.

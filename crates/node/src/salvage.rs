@@ -3,7 +3,8 @@
 //!
 //! Such replicas end at different times, so two groups can both hold a range that migrated, or neither can own it.
 //!
-//! Invariant: each key is read from one group only, the one whose copy of its range has the highest generation.
+//! Invariant: each key is read from one group only, the one whose copy of its range has the highest generation. A range
+//! of which no group records a copy is read from the groups that have lost such records, and is reported as incomplete.
 
 use crate::Node;
 use coppicedb_controller::Controller;
@@ -26,6 +27,10 @@ pub struct Salvage {
     stores: BTreeMap<GroupId, SalvagedStore>,
     /// The group from which each range is read, and whether its copy is complete.
     sources: RangeMap<(GroupId, bool)>,
+    /// The ranges whose source has items, and not only a record of their departure.
+    stored_ranges: RangeMap<()>,
+    /// The groups that have lost records other than items, so that they can own any further range.
+    damaged_groups: BTreeSet<GroupId>,
     resolved_intents: ResolvedIntents,
 }
 
@@ -52,14 +57,22 @@ impl Salvage {
             groups.iter().map(|(&group_id, replicas)| (group_id, find_history_start(replicas))).collect();
         let create_store = |(group_id, replicas)| (group_id, SalvagedStore::new(replicas, INTENT_LOG_COLUMN));
         let mut stores: BTreeMap<_, _> = groups.into_iter().map(create_store).collect();
-        let sources = choose_sources(&mut stores);
+        let (sources, stored_ranges) = choose_sources(&mut stores);
 
         let groups = stores.iter_mut().map(|(&group_id, store)| {
             let is_current = store.has_quorum();
             (group_id, SalvagedGroup::load(store, is_current, history_starts[&group_id]))
         });
         let resolved_intents = resolve_intents(groups.collect(), &|key| sources.get(key).map(|(_, source)| source.0));
-        let mut salvage = Self { map, is_catalog_current, stores, sources, resolved_intents };
+        let mut salvage = Self {
+            map,
+            is_catalog_current,
+            stores,
+            sources,
+            stored_ranges,
+            damaged_groups: BTreeSet::new(),
+            resolved_intents,
+        };
         salvage.find_unreadable_ranges()?;
         Ok(salvage)
     }
@@ -70,6 +83,7 @@ impl Salvage {
             store.scan(ITEM_COLUMN, &KeyRange::ALL, Direction::Forward, &mut |_, _| true);
             store.check_failure()?;
             for (column, unreadable) in store.iterate_unreadable_ranges() {
+                self.damaged_groups.extend((column != ITEM_COLUMN).then_some(group_id));
                 for (range, (_, is_complete)) in self.sources.iter_mut().filter(|(_, source)| source.0 == group_id) {
                     *is_complete &= column == ITEM_COLUMN && !range.overlaps(&unreadable);
                 }
@@ -104,10 +118,14 @@ impl Salvage {
         group_ids.iter().filter_map(|group_id| self.resolved_intents.unverified_groups.get(group_id)).min().copied()
     }
 
-    /// Returns the data groups of which none of the nodes has a replica.
+    /// Returns the data groups of which the nodes have no replica, or have lost records other than items.
     pub fn list_missing_groups(&self) -> Vec<GroupId> {
         let group_ids = self.map.iterate_active_data_groups().map(|group| group.id);
-        group_ids.filter(|group_id| !self.stores.contains_key(group_id)).collect()
+        group_ids.filter(|&group_id| !self.has_group(group_id)).collect()
+    }
+
+    fn has_group(&self, group_id: GroupId) -> bool {
+        self.stores.contains_key(&group_id) && !self.damaged_groups.contains(&group_id)
     }
 
     /// Returns the data groups that can lack acknowledged writes, because the nodes have no majority of their replicas.
@@ -125,7 +143,7 @@ impl Salvage {
         let KeyRange { mut start, end } = table.id.get_range();
         let mut copies = self.sources.iter_overlapping(&table.id.get_range()).peekable();
         if copies.peek().is_none() {
-            return self.stores.contains_key(&table.root_group_id);
+            return self.has_group(table.root_group_id);
         }
         copies.all(|(range, &(_, is_complete))| {
             is_complete && std::mem::replace(&mut start, range.end.clone()) == range.start
@@ -138,7 +156,10 @@ impl Salvage {
         &mut self,
         mut visit: impl FnMut(&[ArchivedToken]) -> Result<(), E>,
     ) -> Result<bool, E> {
-        if !self.iterate_tables().all(|table| self.is_table_complete(table)) || !self.list_unknown_tables().is_empty() {
+        if !self.iterate_tables().all(|table| self.is_table_complete(table))
+            || !self.damaged_groups.is_empty()
+            || !self.list_unknown_tables().is_empty()
+        {
             return Ok(false);
         }
         let ledger = self.map.tables.get(&TableId::LEDGER);
@@ -172,11 +193,12 @@ impl Salvage {
         let mut should_continue =
             resolved_items.iter().all(|(key, item)| item.clone().is_none_or(|item| visit_item(key, item)));
         for (group_id, store) in &mut self.stores {
+            let is_source = |key: &[u8]| match self.stored_ranges.get(key) {
+                Some(_) => self.sources.get(key).is_some_and(|(_, (source, _))| source == group_id),
+                None => self.damaged_groups.contains(group_id),
+            };
             store.scan(ITEM_COLUMN, &KeyRange::ALL, Direction::Forward, &mut |key, value| {
-                if should_continue
-                    && self.sources.get(key).is_some_and(|(_, (source, _))| source == group_id)
-                    && !resolved_items.contains_key(key)
-                {
+                if should_continue && is_source(key) && !resolved_items.contains_key(key) {
                     should_continue = visit_item(key, Item::from_encoded(value.to_vec().into()));
                 }
                 should_continue
@@ -202,16 +224,20 @@ fn find_history_start(replicas: &[SalvagedReplica]) -> Timestamp {
     replicas.iter().map(read_start).max().unwrap_or_default()
 }
 
-/// Returns the group with the best copy of each range, and whether that copy is complete.
-fn choose_sources(stores: &mut BTreeMap<GroupId, SalvagedStore>) -> RangeMap<(GroupId, bool)> {
+/// Returns the group with the best copy of each range, and whether that copy is complete. Also returns the ranges of
+/// which any group has a copy.
+fn choose_sources(stores: &mut BTreeMap<GroupId, SalvagedStore>) -> (RangeMap<(GroupId, bool)>, RangeMap<()>) {
     let mut copies = Vec::new();
     for (&group_id, store) in stores {
         copies.extend(list_stored_ranges(store).into_iter().map(|copy| (group_id, copy)));
     }
     copies.sort_by_key(|(_, (_, copy))| *copy);
-    let mut sources = RangeMap::default();
+    let (mut sources, mut stored_ranges) = (RangeMap::default(), RangeMap::default());
     for (group_id, (range, copy)) in copies {
+        if copy > RangeCopy::Absent {
+            stored_ranges.replace_range(range.clone(), ());
+        }
         sources.replace_range(range, (group_id, copy > RangeCopy::Staged));
     }
-    sources
+    (sources, stored_ranges)
 }

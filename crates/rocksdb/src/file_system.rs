@@ -12,7 +12,7 @@ use std::time::Instant;
 use coppicedb_storage::{DiskUsage, File, FileSystem};
 
 use crate::DiskBudget;
-use crate::read_confirmation::{confirm_result, is_unreadable, retry_read};
+use crate::read_confirmation::{UNREADABLE_EXTENSION, confirm_result, is_unreadable, retry_read};
 
 /// The locked file of a data directory.
 pub(crate) struct DirectoryLock(pub fs::File);
@@ -60,7 +60,7 @@ impl FileSystem for LogDirectory {
 
     fn open_file(&self, file_number: u64) -> io::Result<Box<dyn File>> {
         let path = self.get_segment_path(file_number);
-        let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).open(path)?;
+        let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).open(&path)?;
         // EINVAL means that the file system has no direct I/O. The syncs make buffered writes equally durable.
         #[cfg(target_os = "linux")]
         match rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT) {
@@ -71,7 +71,7 @@ impl FileSystem for LogDirectory {
         }
         Ok(Box::new(SegmentFile {
             file,
-            log_directory: self.path.clone(),
+            path,
             has_unreadable_sector: false,
             busy_microseconds: Arc::clone(&self.busy_microseconds),
         }))
@@ -116,7 +116,7 @@ pub(crate) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
 
 struct SegmentFile {
     file: fs::File,
-    log_directory: PathBuf,
+    path: PathBuf,
     has_unreadable_sector: bool,
     busy_microseconds: Arc<AtomicU64>,
 }
@@ -135,9 +135,12 @@ impl File for SegmentFile {
         let mut read = || self.file.read_exact_at(buffer, offset);
         // With the delays of each block's retries, a start on a whole unreadable segment would take 20 minutes.
         let result = if self.has_unreadable_sector { read() } else { retry_read(&mut read) };
-        match confirm_result(&self.log_directory, result, read) {
+        match confirm_result(self.path.parent().unwrap_or(&self.path), result, read) {
             Err(error) if is_unreadable(&error) => {
-                self.has_unreadable_sector = true;
+                if !std::mem::replace(&mut self.has_unreadable_sector, true) {
+                    // It exists after an earlier start, and a full disk must not fail this one.
+                    fs::hard_link(&self.path, self.path.with_extension(UNREADABLE_EXTENSION)).ok();
+                }
                 Err(io::Error::new(io::ErrorKind::InvalidData, error))
             }
             result => result,

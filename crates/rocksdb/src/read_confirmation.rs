@@ -19,6 +19,9 @@ const INVALID_DATA_DELAYS: [Duration; 2] = [Duration::from_millis(2), Duration::
 pub(crate) const UNREADABLE_DATA_DELAYS: [Duration; 3] =
     [Duration::from_millis(50), Duration::from_millis(200), Duration::from_secs(1)];
 
+/// Ends the name under which a file with unreadable sectors is kept, since they can become readable again.
+pub(crate) const UNREADABLE_EXTENSION: &str = "unreadable";
+
 pub(crate) fn is_unreadable(error: &io::Error) -> bool {
     error.raw_os_error() == Some(libc::EIO)
 }

@@ -122,3 +122,18 @@ fn test_salvage_names_a_table_whose_partial_trades_it_cannot_list() {
     let images: Vec<_> = cluster.disks.iter().map(|disk| disk.create_image()).collect();
     assert_eq!(open_salvage(&Vec::from_iter(&images)).find_unverified_time(&buyers.0), None);
 }
+
+#[test]
+fn test_salvage_names_a_group_whose_leaf_records_are_lost_and_copies_its_items() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 97, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    while cluster.get_node(0).get_metrics().storage.checkpoint_count == 0 {
+        (0..30).for_each(|id| table.put_items(&mut cluster, 0, id..id + 1, 0));
+    }
+    let disk = cluster.disks[0].copy_machine();
+    // The low byte of a space is its column.
+    while disk.damage_engine_range(10, |space, _| space.0 as u8 == 0) {}
+    let mut salvage = open_salvage(&[&disk.create_image()]);
+    assert!(!salvage.is_table_complete(&table.0) && salvage.list_missing_groups().contains(&table.0.root_group_id));
+    assert_eq!(count_items(&mut salvage, &table), 30);
+}

@@ -8,6 +8,7 @@
 mod adapter;
 mod block;
 mod index;
+mod manifest;
 mod marker;
 mod scrubber;
 mod startup;

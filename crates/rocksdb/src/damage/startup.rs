@@ -11,17 +11,17 @@ use std::{fs, io, thread};
 use coppicedb_storage::{BLOCK_BYTES, OpenError, correct_bit};
 
 use super::index::build_index;
+use super::manifest::SavedManifest;
 use super::table::{DeviceTable, describe_damage, read_block, read_footer, read_metadata_handles};
 use super::{marker, parse_table_name, write_durably};
 use crate::lookup::block::BlockHandle;
 use crate::lookup::footer::{FOOTER_BYTES, Footer, PROPERTIES_BLOCK_NAME};
 use crate::read_confirmation::{
-    DeviceFile, UNREADABLE_DATA_DELAYS, evict_cached_pages, is_invalid, is_unreadable, probe_device,
+    DeviceFile, UNREADABLE_DATA_DELAYS, UNREADABLE_EXTENSION, evict_cached_pages, is_invalid, is_unreadable,
+    probe_device,
 };
 
 const COPY_FILE_NAME: &str = "table.copy";
-/// Names the original of a table file whose copy lacks sectors.
-const UNREADABLE_EXTENSION: &str = "unreadable";
 /// The attempts to open a store that has failed its checksums. One that is unreadable has [`UNREADABLE_DATA_DELAYS`].
 const MAX_ATTEMPT_COUNT: usize = 2;
 
@@ -42,10 +42,15 @@ pub(crate) fn open_with_repair<T>(directory: &Path, open: impl Fn() -> Result<T,
     let mut repaired_names = BTreeSet::new();
     let mut failure_count = 0;
     loop {
-        let cause = match open() {
-            Err(OpenError::Damaged(cause)) => cause,
-            result => return result,
+        let saved_manifest = SavedManifest::save_files(directory);
+        let error = match open() {
+            Ok(store) => return Ok(store),
+            Err(error) => error,
         };
+        if let Ok(saved_manifest) = saved_manifest {
+            saved_manifest.restore_files().map_err(describe_error)?;
+        }
+        let OpenError::Damaged(cause) = error else { return Err(error) };
         tracing::warn!(cause, "the store does not open; reading it again");
         probe_device(directory).map_err(describe_error)?;
         let is_unreadable_file = super::is_failed_read(&cause);

@@ -1,6 +1,7 @@
 //! System calls that fail, or return wrong bytes, on a store whose files are intact.
 
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::{fs, slice};
@@ -204,6 +205,7 @@ fn test_failed_call_of_a_compaction_is_retried_or_stops_the_node() {
 fn create_log_fixture() -> Fixture {
     let fixture = Fixture::new();
     let mut opened = fixture.open_storage().unwrap();
+    opened.storage.enable_marker();
     for record in LOG_RECORDS {
         opened.storage.append_record(|output| output.extend_from_slice(record));
         opened.run_jobs();
@@ -213,6 +215,16 @@ fn create_log_fixture() -> Fixture {
 
 const LOG_RECORDS: [&[u8]; 3] = [b"first record", b"second record", b"third record"];
 
+/// Returns the segment that has `record`, and its offset.
+fn find_record(fixture: &Fixture, record: &[u8]) -> (PathBuf, u64) {
+    let search_file = |path: PathBuf| {
+        let offset = fs::read(&path).unwrap().windows(record.len()).position(|bytes| bytes == record)?;
+        Some((path, offset as u64))
+    };
+    let entries = fs::read_dir(fixture.directory.path().join("log")).unwrap();
+    entries.map(|entry| entry.unwrap().path()).find_map(search_file).unwrap()
+}
+
 fn is_segment_read(call: &Call) -> bool {
     call.path.extension().is_some_and(|extension| extension == "segment")
 }
@@ -221,6 +233,7 @@ fn is_segment_read(call: &Call) -> bool {
 fn test_one_read_of_the_log_that_returns_zeros_loses_no_record() {
     for failing_index in 0..12 {
         let fixture = create_log_fixture();
+        fs::remove_dir_all(fixture.directory.path().join("markers")).unwrap();
         let mut indexes = 0..;
         let handle_call = move |call: &Call| {
             let [_, address, size_bytes, ..] = call.arguments;
@@ -240,13 +253,8 @@ fn test_one_read_of_the_log_that_returns_zeros_loses_no_record() {
 fn test_unreadable_sector_of_the_log_is_damage_only_in_a_needed_frame() {
     for is_needed in [false, true] {
         let fixture = create_log_fixture();
-        let find_sector = |entry: fs::DirEntry| {
-            let contents = fs::read(entry.path()).unwrap();
-            let offset = contents.windows(LOG_RECORDS[1].len()).position(|bytes| bytes == LOG_RECORDS[1])?;
-            Some((entry.path(), if is_needed { offset } else { contents.len() - 1 } as u64))
-        };
-        let entries = fs::read_dir(fixture.directory.path().join("log")).unwrap();
-        let (path, sector_offset) = entries.map(Result::unwrap).find_map(find_sector).unwrap();
+        let (path, record_offset) = find_record(&fixture, LOG_RECORDS[1]);
+        let sector_offset = if is_needed { record_offset } else { path.metadata().unwrap().len() - 1 };
         let unreadable_path = path.clone();
         let handle_call = move |call: &Call| {
             let [_, _, size_bytes, offset, ..] = call.arguments;
@@ -278,4 +286,46 @@ fn test_unused_segment_that_is_wholly_unreadable_is_removed() {
             wait_until(&mut opened, |_| !path.exists());
         },
     );
+}
+
+#[test]
+fn test_one_read_of_the_manifest_that_ends_early_loses_no_checkpoint() {
+    let fixture = Fixture::new();
+    let mut indexes = 0..;
+    let handle_call = move |call: &Call| {
+        let [descriptor, address, size_bytes, ..] = call.arguments;
+        if !call.path.to_string_lossy().contains("MANIFEST") {
+            return None;
+        }
+        match indexes.next() {
+            // SAFETY: the calling thread is blocked, and has passed this buffer to be written.
+            Some(0) => {
+                Some(unsafe { libc::read(descriptor as i32, address as *mut _, size_bytes as usize) } as i64 - 9)
+            }
+            _ => None,
+        }
+    };
+    intercept_calls(libc::SYS_read, handle_call, || {
+        assert!(fixture.verify_contents(&mut fixture.open_storage().unwrap().storage));
+    });
+    assert!(fixture.list_files("saved-").is_empty());
+}
+
+#[test]
+fn test_unreadable_end_of_the_log_is_damage_after_a_reboot() {
+    for first_record in [LOG_RECORDS[0], LOG_RECORDS[2]] {
+        let fixture = create_log_fixture();
+        fs::remove_dir_all(fixture.directory.path().join("markers")).unwrap();
+        let (path, record_offset) = find_record(&fixture, first_record);
+        // The first record follows the frame of the start, so the whole segment is unreadable then.
+        let first_offset = if first_record == LOG_RECORDS[0] { 0 } else { record_offset };
+        let unreadable_path = path.clone();
+        let handle_call = move |call: &Call| {
+            (call.path == unreadable_path && call.arguments[2] + call.arguments[3] > first_offset).then_some(IO_ERROR)
+        };
+        intercept_calls(libc::SYS_pread64, handle_call, || {
+            assert!(matches!(fixture.open_storage(), Err(OpenError::Damaged(_))));
+        });
+        assert!(path.with_extension("unreadable").exists());
+    }
 }

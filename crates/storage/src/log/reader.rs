@@ -1,5 +1,6 @@
 //! Finds frames in the segment files, for recovery. An unreadable block reads as zeros.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
@@ -114,6 +115,10 @@ impl<'a> LogReader<'a> {
                 self.first_headers.iter().filter(|(_, (start, header))| header.is_none() && is_next(start));
             file_numbers.extend(damaged_starts.map(|(file_number, _)| file_number));
         }
+        // The frame after a truncation wins over one that was unreadable then.
+        file_numbers.sort_by_key(|file_number| {
+            Reverse(decode_header(disk_identity, &self.first_headers[file_number].0).map(|header| header.frame_number))
+        });
         let segment_starts = file_numbers.into_iter().map(|file_number| LogPosition { file_number, offset: 0, ..end });
         for (position, is_segment_start) in segment_starts.map(|start| (start, true)).chain([(end, false)]) {
             let data = self.read_from(&position)?;
@@ -155,6 +160,14 @@ impl<'a> LogReader<'a> {
             }
         }
         Ok(successors)
+    }
+
+    /// Returns whether a block in which the frame after `end` can start is unreadable.
+    pub fn is_next_frame_unreadable(&self, end: &LogPosition) -> bool {
+        self.unreadable_files.iter().any(|(&file_number, indexes)| {
+            indexes.contains(&0)
+                || (file_number == end.file_number && indexes.contains(&(end.offset as usize / BLOCK_BYTES)))
+        })
     }
 
     /// Returns whether this disk had the frame that is missing at `end`, and `marked_frame` proves that it was synced.

@@ -2,7 +2,8 @@
 //!
 //! The next frame is either at the start of some segment or directly after the previous frame; the previous frame's
 //! checksum identifies it. Where the chain ends, a header with a higher number or the restart marker proves that the
-//! missing frame had been synced, which is damage. Otherwise the missing frame is a torn tail. Either verdict takes two
+//! missing frame had been synced, which is damage, and so is an unreadable block in its position. Otherwise
+//! the missing frame is a torn tail. Either verdict takes two
 //! reads. A damaged frame is corrected if its checksums locate the damage.
 //!
 //! A damaged log continues in a new segment, with a number above those of all frames after the damage.
@@ -17,6 +18,9 @@ use super::{LogPosition, Segment, SegmentPool};
 use crate::OpenError;
 use crate::checkpoint::CheckpointMetadata;
 use crate::marker::MarkedFrame;
+
+/// A truncation skips this many more frame numbers if blocks are unreadable, since those can become readable again.
+const MAX_UNREADABLE_FRAME_COUNT: u64 = 1 << 32;
 
 pub(crate) struct RecoveredLog {
     /// The records that the checkpoint does not cover.
@@ -100,10 +104,13 @@ pub(crate) fn recover_log(
         let synced_end = match (successors.last_key_value(), marked_frame) {
             (Some((last_number, _)), _) => last_number + 1,
             (None, Some(frame)) if reader.has_synced_remains(&log.end, frame)? => frame.next_frame_number,
+            (None, Some(frame)) if log.batch_boundaries.iter().any(|end| frame.ends_at(end)) => break,
+            (None, _) if reader.is_next_frame_unreadable(&log.end) => log.end.frame_number + 1,
             (None, _) => break,
         };
         let Some(frame) = reader.read_next_frame(log.end, true)? else {
             log.skip_successors(checkpoint, successors, synced_end)?;
+            log.end.frame_number += if reader.unreadable_files.is_empty() { 0 } else { MAX_UNREADABLE_FRAME_COUNT };
             break;
         };
         tracing::error!(frame_number = frame.header.frame_number, "corrected a damaged frame of the log");
@@ -181,7 +188,7 @@ impl RecoveredLog {
             later_records.extend(assemble_batch(&header, payload, &mut batch_parts)?);
         }
         let message = format!(
-            "log frame_number={} is invalid, but frame_number={} was synced",
+            "log frame_number={} is invalid, but frame_number={} can have been synced",
             self.end.frame_number,
             synced_end - 1
         );

@@ -80,7 +80,7 @@ impl SalvageReport {
         let Self { incomplete_tables, missing_groups, unknown_table_ids, .. } = self;
         let parts = [
             (incomplete_tables.len(), format!("key ranges of tables={incomplete_tables:?}")),
-            (missing_groups.len(), format!("every replica of groups={missing_groups:?}")),
+            (missing_groups.len(), format!("an intact replica of groups={missing_groups:?}")),
             (
                 unknown_table_ids.len(),
                 format!("the definitions of the new tables with table_ids={unknown_table_ids:?}"),
