@@ -11,7 +11,7 @@
 | Request | Check |
 | --- | --- |
 | Transaction | It fences its call at the ledger. That excludes earlier and delayed tries. |
-| Plain write or batch with an attempt number above 1, table missing | None can exclude a delayed try, so the outcome is unknown. |
+| Plain write or batch with an attempt number above 1 | None can exclude a delayed try, so the outcome is unknown. |
 | Other plain writes and batches | If the controller remembers a deleted table with that name, every group is asked for the call's records (`node/src/write_lookups.rs`). |
 | Write with an attempt number above 1 that fails authentication | It may look nothing up, so the outcome is unknown. |
 
@@ -21,7 +21,7 @@ The simulator now judges "table not found" as a refusal for every try (bug 40).
 If it was a retry, a delayed earlier try of a plain write can still apply to a table that is created later. Closing that needs a fence in the catalog that every write to a new
 table consults, which was not built. An authentication error of such a request cannot be improved, since it must not cause a lookup.
 
-**Cost.** If the first attempt of a plain write is throttled and its table is missing, the call ends with 500, whose message names the table.
+**Cost.** If the first attempt of a plain write is throttled and its table is missing or its key invalid, the call ends with 500, whose message names the table.
 
 **Tests.** `test_table_error_is_reported_only_if_no_try_applies`, `test_delayed_try_does_not_apply_after_its_retry_reported_a_missing_table` and
 `test_retry_of_a_write_that_fails_authentication_has_an_unknown_outcome`. `test_delayed_unnumbered_try_does_not_apply_to_a_table_that_was_created_after_its_retry` is expected to fail.

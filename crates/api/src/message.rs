@@ -180,10 +180,7 @@ impl<'a> Request<'a> {
     /// `RETRY_COUNT/DELAY`. A request without a number and without an invocation id is a call of its own. The
     /// numbers of an SDK that resends requests start at 2.
     pub fn get_try_number(&self) -> TryNumber {
-        let numbering = match self.invocation_id {
-            [] => Numbering::Exact,
-            _ => SdkProfile::from_user_agent(self.user_agent).numbering,
-        };
+        let numbering = self.get_numbering();
         if numbering == Numbering::Ignored {
             return UNKNOWN_TRY_NUMBER;
         }
@@ -193,6 +190,18 @@ impl<'a> Request<'a> {
             None if self.invocation_id.is_empty() => 1,
             None => UNKNOWN_TRY_NUMBER,
         }
+    }
+
+    fn get_numbering(&self) -> Numbering {
+        match self.invocation_id {
+            [] => Numbering::Exact,
+            _ => SdkProfile::from_user_agent(self.user_agent).numbering,
+        }
+    }
+
+    /// Returns whether the SDK can send another request with the same attempt number.
+    pub fn can_be_resent(&self) -> bool {
+        self.get_numbering() != Numbering::Exact
     }
 
     fn parse_attempt_number(&self) -> Option<usize> {

@@ -125,6 +125,11 @@ impl<'a, B: Backend> Call<'a, B> {
         Ok(table)
     }
 
+    /// Returns the tables that this execution has resolved.
+    pub fn iterate_table_names(&self) -> impl Iterator<Item = &str> {
+        self.used_tables.iter().map(|used| &*used.table.name)
+    }
+
     async fn fetch_table(&self, name: &str) -> ApiResult<Rc<Table>> {
         let record = self.fetch_record(name).await?;
         let table = self.server.table_cache.borrow_mut().insert_table(&record);

@@ -11,6 +11,7 @@ use coppicedb_model::Key;
 use coppicedb_protocol::{
     CallIdentity, ClientError, ClientRequest, ClientResponse, TransactionResult, WriteTransaction,
 };
+use futures_util::future::join_all;
 
 impl<B: Backend> Call<'_, B> {
     /// Precedes the resolution of the table `reference` for plain writes. `list_calls` returns their identities, or none
@@ -32,14 +33,25 @@ impl<B: Backend> Call<'_, B> {
         }
     }
 
+    async fn may_use_recreated_table(&self) -> bool {
+        let checks = self.iterate_table_names().map(|name| {
+            let check = ClientRequest::FindWrites { table_name: name.into(), calls: Vec::new() };
+            self.server.backend.execute_write(check, self.received_at)
+        });
+        join_all(checks).await.iter().any(|result| *result != Err(ClientError::TableDropped))
+    }
+
     /// Returns `error`, or an unknown outcome if it would wrongly claim that no try of the call applies.
     pub async fn account_for_earlier_tries(&mut self, error: ApiError) -> ApiError {
         let Some(check) = self.earlier_try_check.take() else { return error };
         let is_fence = matches!(*check, ClientRequest::Transaction(_));
         let can_check = match error.kind {
-            ErrorKind::SchemaMismatch | ErrorKind::TransactionSchemaMismatch => true,
-            // Nothing fences a plain write. A request that can be the first attempt must still learn of a missing table.
-            ErrorKind::ResourceNotFound => is_fence || !self.request.is_declared_retry(),
+            // Nothing fences a plain write. A request that can be the first attempt must still learn of its error.
+            ErrorKind::ResourceNotFound | ErrorKind::SchemaMismatch | ErrorKind::TransactionSchemaMismatch => {
+                is_fence || !self.request.is_declared_retry()
+            }
+            // The token can be this call's own, with a digest of the keys of a deleted table.
+            ErrorKind::IdempotentParameterMismatch if self.may_use_recreated_table().await => false,
             ErrorKind::TableDropped => is_fence,
             _ => return error,
         };

@@ -15,7 +15,8 @@ use crate::connection::UNCOUNTED_BUFFER_BYTES;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use coppicedb_model::{Condition, Key, TableId, WriteFailure, build_key};
 use coppicedb_protocol::{
-    ClientRequest, ClientResponse, ItemWrite, TransactionResult, WriteRejection, WriteTransaction, encode_into,
+    ClientRequest, ClientResponse, ItemWrite, TransactionResult, UNKNOWN_TRY_NUMBER, WriteRejection, WriteTransaction,
+    encode_into,
 };
 use serde::Deserialize;
 
@@ -135,7 +136,11 @@ impl<B: Backend> Call<'_, B> {
         let input: TransactWriteItemsInput<'_> = decode_input(self.request.body)?;
         let token = input.client_request_token.as_deref();
         token.map_or(Ok(()), |token| require_length("ClientRequestToken", token, 1..=MAX_TOKEN_LENGTH))?;
-        let call = self.compute_identity();
+        let mut call = self.compute_identity();
+        // A token has no record of its tries, and a fence of lower numbers would let a copy of this request pass.
+        if token.is_some() && self.request.can_be_resent() {
+            call.try_number = UNKNOWN_TRY_NUMBER;
+        }
         let ledger_key = match token {
             Some(token) => build_key(TableId::LEDGER, token.as_bytes(), &[]),
             // The gateway has drawn the id, so it serves as a token and needs no record of its tries. UTF-8 has no 0xfe.
@@ -161,7 +166,12 @@ impl<B: Backend> Call<'_, B> {
                 Err(create_cancellation_error(&rejections))
             }
             ClientResponse::Transaction(TransactionResult::TokenMismatch) => {
-                let token = token.unwrap_or_default();
+                let Some(token) = token else {
+                    return Err(ApiError::new(
+                        ErrorKind::Unknown,
+                        "the call was applied to tables with other key schemas",
+                    ));
+                };
                 let message = format!("ClientRequestToken={token:?} belongs to a transaction with other parameters");
                 Err(ApiError::new(ErrorKind::IdempotentParameterMismatch, message))
             }

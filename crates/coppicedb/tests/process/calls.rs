@@ -99,6 +99,45 @@ fn test_delayed_try_does_not_apply_after_its_retry_reported_a_missing_table() {
     }
 }
 
+#[test]
+fn test_copy_of_a_canceled_transaction_never_applies() {
+    let cluster = Cluster::start_default();
+    let mut client = Client::new(vec![cluster.nodes[0].api_url.clone()]);
+    client.create_table("items");
+    client.user_agent = "aws-sdk-cpp/1.11.500";
+    let key = json!({"TableName": "items", "Key": {"id": {"N": "1"}}});
+    let mut deletion = key.clone();
+    deletion["ConditionExpression"] = json!("attribute_exists(id)");
+    let body = json!({"TransactItems": [{"Delete": deletion}], "ClientRequestToken": "token"});
+    wait_until("the cancellation", || client.send_try("TransactWriteItems", &body, CALL_ID, 1).unwrap().0 == 400);
+    client.call_operation("PutItem", &json!({"TableName": "items", "Item": key["Key"]})).unwrap();
+    client.send_try("TransactWriteItems", &body, CALL_ID, 1).unwrap();
+    assert_eq!(client.call_operation("GetItem", &key), Ok(json!({"Item": key["Key"]})));
+}
+
+#[test]
+fn test_retry_is_not_refused_for_the_keys_of_a_table_that_can_be_replaced() {
+    let cluster = Cluster::start_default();
+    let mut client = Client::new(vec![cluster.nodes[0].api_url.clone()]);
+    client.create_table("items");
+    let (operation, invalid_put) = &build_puts(&["items"], &json!({"id": {"S": "1"}}))[0];
+    assert_eq!(client.send_try(operation, invalid_put, CALL_ID, 2).unwrap().0, 500);
+
+    let (operation, without_token) = build_puts(&["items"], &json!({"id": {"N": "1"}, "other": {"N": "2"}})).remove(2);
+    let mut with_token = without_token.clone();
+    with_token["ClientRequestToken"] = json!("token");
+    let bodies = [without_token, with_token];
+    bodies.iter().for_each(|body| drop(client.send_tries(operation, body, CALL_ID, 1).unwrap()));
+    client.call_operation("DeleteTable", &json!({"TableName": "items"})).unwrap();
+    let mut definition = build_table_definition("items");
+    definition["KeySchema"][0]["AttributeName"] = json!("other");
+    definition["AttributeDefinitions"][0]["AttributeName"] = json!("other");
+    wait_until("the name is free", || client.call_operation("CreateTable", &definition).is_ok());
+    for body in &bodies {
+        assert_eq!(client.send_try(operation, body, CALL_ID, 1_000).unwrap().0, 500, "body={body}");
+    }
+}
+
 /// Without an attempt number, the retry cannot be told from a first attempt, which must learn of a missing table.
 #[test]
 #[should_panic(expected = "known issue 4")]
