@@ -85,8 +85,11 @@ impl<'a, B: Backend> Call<'a, B> {
 
     /// Prepares another execution that resolves names through the catalog. Returns false if this one did.
     pub fn bypass_table_cache(&mut self) -> bool {
+        if std::mem::replace(&mut self.is_cache_bypassed, true) {
+            return false;
+        }
         self.used_tables.clear();
-        !std::mem::replace(&mut self.is_cache_bypassed, true)
+        true
     }
 
     /// Returns the identity of this try. All tries of the SDK call share its `id`.

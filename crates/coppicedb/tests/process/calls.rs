@@ -77,7 +77,9 @@ fn test_table_error_is_reported_only_if_no_try_applies() {
     };
     expect_error(&requests[0], "ResourceNotFoundException");
     expect_error(&build_puts(&["absent", "kept"], &item), "ResourceNotFoundException");
-    expect_error(&build_puts(&["kept", "other"], &json!({"id": {"S": "1"}})), "ValidationException");
+    let invalid_requests = build_puts(&["kept", "other"], &json!({"id": {"S": "1"}}));
+    expect_error(&invalid_requests[..2], "ValidationException");
+    expect_error(&invalid_requests[2..], "TransactionCanceledException");
     for (call_id, requests) in (0..).zip(&requests) {
         for (operation, body) in requests {
             assert_eq!(client.send_try(operation, body, call_id, 1).unwrap().0, 500, "operation={operation}, {body}");
@@ -134,7 +136,8 @@ fn test_retry_is_not_refused_for_the_keys_of_a_table_that_can_be_replaced() {
     definition["AttributeDefinitions"][0]["AttributeName"] = json!("other");
     wait_until("the name is free", || client.call_operation("CreateTable", &definition).is_ok());
     for body in &bodies {
-        assert_eq!(client.send_try(operation, body, CALL_ID, 1_000).unwrap().0, 500, "body={body}");
+        let (status, response) = client.send_try(operation, body, CALL_ID, 1_000).unwrap();
+        assert_eq!(status, 500, "body={body}, response={response}");
     }
 }
 
