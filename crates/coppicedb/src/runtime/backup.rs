@@ -17,6 +17,10 @@ pub struct BackupHost<'a>(pub &'a NodeBackend);
 impl BackupHost<'_> {
     /// Returns `None` if the state is unavailable.
     pub async fn fetch_status(&self) -> Option<BackupStatus> {
+        // A node outside any cluster has no controller to ask, and would wait for the whole timeout.
+        if self.get_map().nodes.is_empty() {
+            return None;
+        }
         let request = Box::pin(coppicedb_backup::execute_request(self, Request::BackupStatus));
         match tokio::time::timeout(STATUS_TIMEOUT, request).await {
             Ok(Ok(Response::Backup(status))) => Some(status),
