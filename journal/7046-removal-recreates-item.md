@@ -12,6 +12,6 @@ keeps a missing item missing. Such an update is not archived, is prepared as a d
 could create the item. Commits, salvage and restores use `WriteKind::apply`, which always stores an update's item. Intents and archives of earlier builds
 therefore give the state that their clients saw, no format changes, and the digests of tokens stay the same. The rewrite for `AttributeUpdates` is deleted.
 
-**Cost.** None. Items that earlier builds created in this way remain.
+**Cost.** None. Items that earlier builds created in this way remain. The model of an independent load checker had the old behaviour too, so it reports the new one as a violation.
 
 **Tests.** `partition/tests/partition/removals.rs`, and `test_archived_removal_that_created_its_item_is_restored`.

@@ -7,8 +7,8 @@ the commit and was replaced. Scans with such a filter delayed other clients for 
 
 **Cause.** Evaluation had no bound and ran in one turn, at the prepare and again at the commit. `contains` also encoded a `size` again for each element.
 
-**Fix.** `model/src/expression/cost.rs` bounds the bytes that an expression can visit before it runs. A write or a prepare beyond 128 MB is rejected with an error that names the
-limit. A leader runs at most that much expensive work in a turn, commits included, and defers the rest while cheap requests pass. An expensive action shares no item, since admission
+**Fix.** `model/src/expression/cost.rs` bounds the bytes that an expression can visit before it runs. An action beyond 128 MB is rejected with an error that names the
+limit. A leader runs at most that much expensive work in a turn for requests, and as much for commits, and defers the rest while cheap requests pass. A prepare keeps its results between turns, so no result depends on which items share a group. An expensive action shares no item, since admission
 evaluates it several times. A filter ends its page at the limit. A commit evaluates no condition, and `contains` encodes a count once.
 
 **Cost.** A new limit: 200 to 300 paths into an attribute of 400 KB. Each write with an expression counts its paths.

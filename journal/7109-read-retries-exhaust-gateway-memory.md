@@ -6,7 +6,7 @@
 
 **Cause.** The items of every round were charged, and released only at the end of the operation.
 
-**Fix.** A retry drops its items and releases their charge.
+**Fix.** A retry drops its items and releases their charge. So does a new attempt of a write transaction, for the items of its no votes.
 
 **Cost.** None.
 

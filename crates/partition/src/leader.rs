@@ -4,7 +4,7 @@ use crate::change_log::ChangeLog;
 use crate::config::PartitionConfig;
 use crate::intents::Intents;
 use crate::migration::Migrations;
-use crate::operations::{Evaluator, Operation};
+use crate::operations::{Operation, TurnBudget};
 use crate::queue::Queues;
 use crate::retention::{RecordIndexSize, RetainedRecords};
 use crate::retried_writes::RetriedWrites;
@@ -54,7 +54,9 @@ pub struct PartitionLeader {
     pub(crate) ownership_index: LogIndex,
     pub(crate) intents: Intents,
     pub(crate) queues: Queues,
-    pub(crate) evaluator: Evaluator,
+    pub(crate) request_budget: TurnBudget,
+    /// Separate, so that new requests cannot keep a prepared transaction from committing.
+    pub(crate) commit_budget: TurnBudget,
     pub(crate) changes: ChangeTracker,
     pub(crate) records: RetainedRecords,
     pub(crate) retried_writes: RetriedWrites,
@@ -81,7 +83,8 @@ impl PartitionLeader {
             intents: Intents::load(context.store, context.now, |key| tree.leaves.get(key).is_some()),
             tree,
             queues: Queues::default(),
-            evaluator: Evaluator::default(),
+            request_budget: TurnBudget::default(),
+            commit_budget: TurnBudget::default(),
             changes: ChangeTracker::new(),
             records: RetainedRecords::load(context.store, &config, context.now),
             retried_writes: RetriedWrites::new(config.retry_record_lifetime),

@@ -202,6 +202,9 @@ impl Coordinator {
     fn start_attempt(&mut self, step: &mut Step<'_>, attempt: AttemptId, backoff_exponent: Option<u32>) {
         std::mem::take(&mut self.cancellation).release_read_locks(step, self.priority);
         step.release_results();
+        if self.deferred_rejections.is_none() {
+            step.release_results();
+        }
         let WriteTransaction { ledger_key, digest, call, writes } = &self.transaction;
         self.attempt = attempt;
         self.pending_key_count = writes.len() + 1;

@@ -8,7 +8,7 @@ use crate::error::{Result, ValidationError};
 use crate::item::Item;
 use crate::node::{Node, compare_names, iterate_entries, iterate_nodes};
 
-/// The most that one request may cost in one step. That takes up to about 0.15 s.
+/// The most that one action, or the filter of one page, may cost. That takes up to about 0.15 s.
 pub const MAX_EVALUATION_BYTES: usize = 128 << 20;
 /// An action that costs at most this can be evaluated several times, and delays no other request.
 pub const CHEAP_EVALUATION_BYTES: usize = 512 << 10;

@@ -129,6 +129,11 @@ impl Migrations {
         self.find_outgoing(key).is_some_and(Outgoing::is_sealed)
     }
 
+    /// Returns whether `key` takes no new intent, so that the handoff of its migration becomes small enough.
+    pub(crate) fn is_draining_intents(&self, key: &[u8], now: MonotonicTime) -> bool {
+        self.find_outgoing(key).is_some_and(|migration| migration.is_draining_intents(now))
+    }
+
     pub(crate) fn has_sealed_range(&self) -> bool {
         self.outgoing.values().any(Outgoing::is_sealed)
     }

@@ -8,6 +8,7 @@ use crate::layout::{ITEMS, RecordKind};
 use crate::leader::{BACKGROUND_STEP_INTERVAL, PartitionLeader};
 use coppicedb_model::{Key, KeyRange, TableId};
 use coppicedb_protocol::{Effect, GroupId, LeaderContext, LeaderOutput, MonotonicTime, Route, Timestamp, encode};
+use std::ops::Range;
 use std::time::Duration;
 
 /// Two for each destination of the controller's widest plan.
@@ -15,6 +16,9 @@ const MAX_OUTGOING_COUNT: usize = 64;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// An unsealed migration is aborted when the destination has accepted no step, or no handoff has fit, for this long.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+/// The range takes no new intent while its handoff has been too large for this long. The period ends well before a
+/// request's deadline, because intents whose ledger is unavailable never drain.
+const DRAIN_PERIOD: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(3);
 
 enum Phase {
     Copying(Box<CopyProgress>),
@@ -85,6 +89,10 @@ impl Outgoing {
         let reads_items = self.pending_step.is_none()
             && matches!(&self.phase, Phase::Copying(copy) if !copy.has_sent_items(&self.range));
         self.next_step_at.map(|time| if reads_items { time.max(pacer.rate_limit_at) } else { time })
+    }
+
+    pub(super) fn is_draining_intents(&self, now: MonotonicTime) -> bool {
+        matches!(&self.phase, Phase::Copying(copy) if DRAIN_PERIOD.contains(&copy.measure_seal_delay(now)))
     }
 
     pub(super) fn is_sealed(&self) -> bool {

@@ -1,20 +1,22 @@
-//! Evaluates the actions of a request within the limits for one request and for one turn.
+//! Evaluates actions within the limits for one action and for one turn.
 
 use super::BlockReason;
-use coppicedb_model::{CHEAP_EVALUATION_BYTES, Change, EvaluationBudget, Item, WriteFailure};
+use crate::leader::PartitionLeader;
+use coppicedb_model::{CHEAP_EVALUATION_BYTES, Change, EvaluationBudget, Item, MAX_EVALUATION_BYTES, WriteFailure};
 use coppicedb_protocol::{ItemWrite, MonotonicTime, WriteRejection};
 use smallvec::SmallVec;
+use std::collections::BTreeMap;
 
-/// Keeps the expensive evaluations of one turn within one [`EvaluationBudget`], so that heartbeats and other requests
-/// pass between them.
+/// Keeps the expensive work of one turn within one [`EvaluationBudget`], so that heartbeats and other requests pass
+/// between them.
 #[derive(Default)]
-pub(crate) struct Evaluator {
+pub(crate) struct TurnBudget {
     /// Identifies the turn.
     turn_time: MonotonicTime,
-    turn_budget: EvaluationBudget,
+    budget: EvaluationBudget,
 }
 
-impl Evaluator {
+impl TurnBudget {
     /// Succeeds if work of `cost_bytes` can run in the turn at `now`. The first of a turn always can.
     pub(super) fn reserve_work(&mut self, now: MonotonicTime, cost_bytes: usize) -> Result<(), BlockReason> {
         if cost_bytes <= CHEAP_EVALUATION_BYTES {
@@ -23,29 +25,71 @@ impl Evaluator {
         if self.turn_time != now {
             *self = Self { turn_time: now, ..Self::default() };
         }
-        let cost_bytes = cost_bytes.min(coppicedb_model::MAX_EVALUATION_BYTES);
-        self.turn_budget.spend_bytes(cost_bytes).map_err(|_| BlockReason::FullTurn)
+        self.budget.spend_bytes(cost_bytes.min(MAX_EVALUATION_BYTES)).map_err(|_| BlockReason::FullTurn)
+    }
+}
+
+/// The results of a prepare's expensive actions by their index, each with the group's change count at its evaluation.
+pub(super) type SavedResults = BTreeMap<usize, (u64, Option<WriteFailure>)>;
+
+fn create_rejection(write: &ItemWrite, current: Option<&Item>, failure: WriteFailure) -> WriteRejection {
+    WriteRejection { failure, item: current.filter(|_| write.returned_items.old_on_failure).cloned() }
+}
+
+impl PartitionLeader {
+    /// Evaluates `write` on the item's `current` value, or rejects it if that costs more than one action may.
+    pub(super) fn evaluate_write(
+        &mut self,
+        now: MonotonicTime,
+        write: &ItemWrite,
+        current: Option<&Item>,
+    ) -> Result<Result<Change, WriteRejection>, BlockReason> {
+        let cost_bytes = write.action.estimate_cost(current);
+        let result = match EvaluationBudget::default().spend_bytes(cost_bytes) {
+            Ok(()) => {
+                self.request_budget.reserve_work(now, cost_bytes)?;
+                write.action.evaluate(current)
+            }
+            Err(error) => Err(WriteFailure::Invalid(error.to_string())),
+        };
+        Ok(result.map_err(|failure| create_rejection(write, current, failure)))
     }
 
-    /// Evaluates each of `writes` on its value in `current_items`. One that exceeds the request's budget is rejected.
-    pub(super) fn evaluate_writes(
+    /// Returns the rejection of each of `writes` on its value in `current_items`. The expensive ones can take several
+    /// turns. They share no item, so each result stays valid until the next write or prepare of its key.
+    pub(super) fn evaluate_prepare(
         &mut self,
         now: MonotonicTime,
         writes: &[ItemWrite],
         current_items: &[Option<Item>],
-    ) -> Result<SmallVec<[Result<Change, WriteRejection>; 4]>, BlockReason> {
-        let pairs = writes.iter().zip(current_items.iter().map(Option::as_ref));
-        let mut budget = EvaluationBudget::default();
-        let admissions: SmallVec<[_; 4]> =
-            pairs.clone().map(|(write, current)| budget.spend_bytes(write.action.estimate_cost(current))).collect();
-        self.reserve_work(now, budget.get_spent_bytes())?;
-        let results = pairs.zip(admissions).map(|((write, current), admission)| {
-            let admission = admission.map_err(|error| WriteFailure::Invalid(error.to_string()));
-            admission.and_then(|()| write.action.evaluate(current)).map_err(|failure| WriteRejection {
-                failure,
-                item: current.filter(|_| write.returned_items.old_on_failure).cloned(),
-            })
+        saved_results: &mut SavedResults,
+    ) -> Result<SmallVec<[Option<WriteRejection>; 4]>, BlockReason> {
+        saved_results.retain(|&index, &mut (change_count, _)| {
+            !self.changes.has_imported_since(change_count)
+                && self.changes.is_unchanged_since(&writes[index].key, change_count)
         });
-        Ok(results.collect())
+        let pairs = writes.iter().zip(current_items.iter().map(Option::as_ref)).enumerate();
+        let mut cheap_cost_bytes = 0;
+        for (index, (write, current)) in pairs.clone() {
+            if saved_results.contains_key(&index) {
+                continue;
+            }
+            let cost_bytes = write.action.estimate_cost(current);
+            if cost_bytes <= CHEAP_EVALUATION_BYTES {
+                cheap_cost_bytes += cost_bytes;
+            } else {
+                let failure = self.evaluate_write(now, write, current)?.err().map(|rejection| rejection.failure);
+                saved_results.insert(index, (self.changes.get_change_count(), failure));
+            }
+        }
+        self.request_budget.reserve_work(now, cheap_cost_bytes)?;
+        let rejections = pairs.map(|(index, (write, current))| {
+            let failure = match saved_results.get(&index) {
+                Some((_, failure)) => failure.clone(),
+                None => write.action.evaluate(current).err(),
+            };
+            failure.map(|failure| create_rejection(write, current, failure))
+        });
+        Ok(rejections.collect())
     }
 }

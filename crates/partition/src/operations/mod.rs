@@ -11,7 +11,7 @@ mod resolve;
 mod scheduler;
 mod write;
 
-pub(crate) use evaluation::Evaluator;
+pub(crate) use evaluation::TurnBudget;
 
 use crate::layout::ITEMS;
 use crate::leader::PartitionLeader;
@@ -22,6 +22,7 @@ use coppicedb_protocol::{
     Barrier, Effect, GroupError, GroupRequest, GroupResponse, GroupStore, Keys, LeaderContext, MonotonicTime,
     RequestId, Route,
 };
+use evaluation::SavedResults;
 use read::ScanProgress;
 
 /// A leaf's record is stored again when its size has changed by this fraction of the limit.
@@ -31,6 +32,7 @@ pub(crate) struct Operation {
     pub(crate) request: GroupRequest,
     pub(crate) deadline: MonotonicTime,
     scan_progress: ScanProgress,
+    saved_results: SavedResults,
     has_prefetched_records: bool,
     has_asked_votes: bool,
     /// The only data keys of a prepare's attempt that were not prepared, once its coordinator has named them.
@@ -48,6 +50,7 @@ impl Operation {
             request,
             deadline,
             scan_progress: ScanProgress::new(now, arrival_ordinal),
+            saved_results: SavedResults::new(),
             has_prefetched_records: false,
             has_asked_votes: false,
             last_keys: None,
@@ -132,7 +135,7 @@ impl PartitionLeader {
                 self.migrations.record_retry_record(&write.key, response.count_item_bytes());
             }),
             GroupRequest::Prepare(prepare) => {
-                let result = self.try_prepare(context, request_id, prepare);
+                let result = self.try_prepare(context, request_id, prepare, &mut operation.saved_results);
                 match (&result, &operation.last_keys) {
                     (Ok(_), Some(keys)) => drop(self.intents.mark_fully_prepared(prepare.attempt, keys)),
                     (Err(BlockReason::Items(keys)), _) => self.ask_other_votes(context, operation, keys),

@@ -3,6 +3,7 @@
 //! Invariant: a prepare logs an intent for every key or for none, and it holds nothing in this group while it waits.
 //! Any vote but yes is final although it is not logged, because a prepare that was executed is never sent again.
 
+use super::evaluation::SavedResults;
 use super::{BlockReason, Operation, Purpose, TryResult, get_durable_barrier, read_item};
 use crate::intents::{IntentRecord, IntentState};
 use crate::leader::PartitionLeader;
@@ -23,10 +24,13 @@ impl PartitionLeader {
         context: &mut LeaderContext<'_>,
         request_id: RequestId,
         prepare: &mut Prepare,
+        saved_results: &mut SavedResults,
     ) -> TryResult {
         self.check_ownership(context, prepare.iterate_keys(), Purpose::Access)?;
         if prepare.attempt.time <= self.state.get_attempt_floor()
             || self.records.is_fenced(context.store, prepare.attempt)
+            // Waiting instead could deadlock, since the intents that must end can wait for this attempt elsewhere.
+            || prepare.iterate_keys().any(|key| self.migrations.is_draining_intents(key, context.now))
         {
             return Ok(CONFLICT);
         }
@@ -47,8 +51,7 @@ impl PartitionLeader {
         }
         let current_items: SmallVec<[_; 4]> =
             prepare.writes.iter().map(|write| read_item(context.store, &write.key)).collect();
-        let results = self.evaluator.evaluate_writes(context.now, &prepare.writes, &current_items)?;
-        let rejections: SmallVec<[_; 4]> = results.into_iter().map(Result::err).collect();
+        let rejections = self.evaluate_prepare(context.now, &prepare.writes, &current_items, saved_results)?;
         let is_fence = prepare.ledger_write.as_ref().is_some_and(|write| write.call.try_number == FENCING_TRY_NUMBER);
         // After a failed read, an item can differ from the one for which its escrow was checked.
         let is_rejected = is_fence || rejections.iter().any(Option::is_some) || context.store.has_failed();

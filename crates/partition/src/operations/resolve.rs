@@ -43,7 +43,7 @@ impl PartitionLeader {
             if let Some(IntentRecord { state: IntentState::Action(action), .. }) = self.intents.get_intent(attempt, key)
             {
                 current = read_item(context.store, key);
-                self.evaluator.reserve_work(context.now, action.estimate_cost(current.as_ref()))?;
+                self.commit_budget.reserve_work(context.now, action.estimate_cost(current.as_ref()))?;
             }
             self.commit_intent(context, attempt, key, timestamp, current);
         }

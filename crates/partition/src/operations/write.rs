@@ -7,7 +7,6 @@ use coppicedb_model::{Change, Item, KeyPosition, WriteKind};
 use coppicedb_protocol::{
     CallIdentity, CallRecords, GroupResponse, GroupStore, ItemWrite, LeaderContext, WriteReceipt,
 };
-use std::slice::from_ref;
 
 impl PartitionLeader {
     /// Returns whether `write` can take effect while its locked item has intents.
@@ -41,7 +40,7 @@ impl PartitionLeader {
             return Err(BlockReason::Items([key.clone()].into()));
         }
         let current = read_item(context.store, key);
-        let result = self.evaluator.evaluate_writes(context.now, from_ref(write), from_ref(&current))?.remove(0);
+        let result = self.evaluate_write(context.now, write, current.as_ref())?;
         context.counters.shared_write_count += u64::from(is_locked);
         let leaf = self.record_access(context, key, Access::Write);
         let is_range_leaf = leaf.is_some_and(|leaf| leaf.record.shape.is_range_leaf);

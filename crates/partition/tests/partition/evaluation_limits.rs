@@ -44,33 +44,53 @@ fn test_write_beyond_the_limit_is_rejected_and_paths_to_small_attributes_are_not
 }
 
 #[test]
-fn test_actions_of_a_prepare_share_the_limit() {
-    let (mut cluster, keys) = create_large_items(2);
-    let attempt = cluster.issue_attempt_id();
-    let writes = keys.iter().map(|key| create_check(key, "a", 200)).collect();
-    let ledger_key = create_ledger_key("token");
-    let prepare =
-        Prepare { attempt, priority: attempt, ledger_key, ledger_write: None, writes, read_lock_timeout: None };
-    let reply = cluster.execute_request(ROOT, GroupRequest::Prepare(prepare));
-    let Ok(GroupResponse::Vote(Vote::No(rejections, _))) = reply else { panic!("reply={reply:?}") };
-    assert!(
-        matches!(&rejections[..], [None, Some(rejection)] if is_over_limit(rejection)),
-        "rejections={rejections:?}"
-    );
+fn test_prepare_takes_a_turn_for_each_expensive_action_and_sees_changes_between_them() {
+    for is_changed in [false, true] {
+        let (mut cluster, keys) = create_large_items(3);
+        let attempt = cluster.issue_attempt_id();
+        let writes = keys.iter().map(|key| create_check(key, "a", 200)).collect();
+        let ledger_key = create_ledger_key("token");
+        let prepare =
+            Prepare { attempt, priority: attempt, ledger_key, ledger_write: None, writes, read_lock_timeout: None };
+        let request_id = cluster.submit_request(ROOT, GroupRequest::Prepare(prepare));
+        if is_changed {
+            let mut write = create_put(&keys[0], 0);
+            write.action.kind = WriteKind::Put(Item::from_json(r#"{"a":{"N":"1"}}"#).unwrap());
+            cluster.write_item(write);
+        }
+        for _ in 0..2 {
+            assert_eq!(cluster.take_vote(request_id), None);
+            cluster.advance_time(Duration::from_micros(1));
+        }
+        assert_eq!(cluster.take_vote(request_id).map(|vote| matches!(vote, Vote::No(..))), Some(is_changed));
+    }
 }
 
 #[test]
-fn test_expensive_requests_take_separate_turns_and_cheap_ones_pass() {
+fn test_expensive_write_waits_for_the_next_turn_while_commits_and_cheap_writes_pass() {
     let (mut cluster, keys) = create_large_items(2);
     let attempt = cluster.prepare_write(create_check(&keys[0], "a", 200));
-    let commit = GroupRequest::Commit { attempt, keys: [keys[0].clone()].into(), timestamp: Timestamp(1) };
-    let request_ids = [cluster.submit_request(ROOT, commit), cluster.submit_write(create_check(&keys[1], "a", 200))];
+    let request_id = cluster.submit_write(create_check(&keys[1], "a", 200));
     cluster.write_item(create_put(&create_key("other", 0), 1));
-    for request_id in request_ids {
-        assert_eq!(cluster.take_reply(request_id), None);
+    cluster.commit_key(attempt, &keys[0]);
+    assert_eq!(cluster.take_reply(request_id), None);
+    cluster.advance_time(Duration::from_micros(1));
+    assert!(matches!(cluster.take_reply(request_id), Some(Ok(_))));
+}
+
+#[test]
+fn test_expensive_commits_take_separate_turns() {
+    let (mut cluster, keys) = create_large_items(2);
+    let attempts = [0, 1].map(|index| {
         cluster.advance_time(Duration::from_micros(1));
-        assert!(matches!(cluster.take_reply(request_id), Some(Ok(_))));
-    }
+        cluster.prepare_write(create_check(&keys[index], "a", 200))
+    });
+    cluster.commit_key(attempts[0], &keys[0]);
+    let commit = GroupRequest::Commit { attempt: attempts[1], keys: [keys[1].clone()].into(), timestamp: Timestamp(1) };
+    let request_id = cluster.submit_request(ROOT, commit);
+    assert_eq!(cluster.take_reply(request_id), None);
+    cluster.advance_time(Duration::from_micros(1));
+    assert_eq!(cluster.take_reply(request_id), Some(Ok(GroupResponse::Done)));
 }
 
 #[test]

@@ -74,3 +74,26 @@ fn test_large_step_whose_call_times_out_is_sent_again_only_if_it_was_lost() {
         assert_eq!(cluster.count_stored_items(OTHER), 50);
     }
 }
+
+#[test]
+fn test_migration_ends_although_overlapping_transactions_keep_its_handoff_too_large() {
+    let config = coppicedb_partition::PartitionConfig { max_handoff_bytes: 2 * LARGE_ITEM_BYTES, ..Default::default() };
+    let mut cluster = Cluster::with_config(config);
+    cluster.write_item(create_large_put(0));
+    let mut holders = std::collections::VecDeque::new();
+    for round in 0..200 {
+        let attempt = cluster.issue_attempt_id();
+        let request_id = cluster.submit_prepare(attempt, create_large_put(round));
+        holders.push_back(matches!(cluster.take_vote(request_id), Some(Vote::Yes(_))).then_some((attempt, round)));
+        if round == 10 {
+            cluster.start_migration(&create_key("player", 0));
+        }
+        if round >= 10
+            && let Some((attempt, sort_key)) = holders.pop_front().flatten()
+        {
+            cluster.commit_key(attempt, &create_key("player", sort_key));
+        }
+        cluster.run_for(Duration::from_millis(10));
+    }
+    assert_eq!(cluster.counters.migration_count, 1);
+}

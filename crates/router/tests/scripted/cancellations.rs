@@ -58,7 +58,11 @@ fn test_no_vote_with_a_missing_vote_starts_new_attempt() {
             fixture.answer_prepare(voting_group, YES);
             let attempt = fixture.answer_prepare(missing_group, vote.clone()).attempt;
             assert_eq!(fixture.take_response(), None);
-            assert_eq!(fixture.take_released_keys().len(), if vote.is_err() { 2 } else { 1 });
+            let mut expected_keys = vec![create_ledger_key(), create_key(2, 0)];
+            if vote.is_ok() {
+                expected_keys.remove(usize::from(missing_group == 2));
+            }
+            assert_eq!(fixture.take_released_keys(), expected_keys);
             assert!(fixture.answer_prepare(LEDGER_GROUP, YES).attempt > attempt);
         }
     }
@@ -161,4 +165,21 @@ fn test_items_of_all_no_votes_share_one_limit() {
         rejections.iter().flatten().map(|rejection| rejection.item.is_some()).collect::<Vec<_>>(),
         [true, false]
     );
+}
+
+#[test]
+fn test_new_attempt_releases_the_memory_of_returned_items() {
+    let mut config = coppicedb_router::RouterConfig::default();
+    config.flow.max_memory_bytes = 100_000;
+    let mut fixture = Fixture::with_config(&config);
+    let item = coppicedb_model::Item::from_json(&format!(r#"{{"id":{{"S":"{}"}}}}"#, "x".repeat(60_000))).ok();
+    let rejection = REJECTION.map(|rejection| WriteRejection { item, ..rejection });
+    fixture.submit_transaction(1);
+    for _ in 0..2 {
+        fixture.answer_prepare(1, Ok(Vote::No(vec![rejection.clone()], create_version(1))));
+        assert!(!fixture.router.is_overloaded());
+        fixture.answer_prepare(LEDGER_GROUP, YES);
+        fixture.answer_prepare(2, Ok(Vote::Conflict));
+        fixture.take_released_keys();
+    }
 }
