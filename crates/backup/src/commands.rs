@@ -181,7 +181,7 @@ async fn load_backup(host: &impl Host) -> Result<Option<Backup>> {
     Ok(backup)
 }
 
-/// Explains a backup that is behind at `now` although no round has failed. A coordinator that hangs, or that cannot save
+/// Returns why a running backup is behind at `now`, if it is. A coordinator that hangs, or that cannot save
 /// its state, reports nothing itself.
 fn explain_stall(backup: &Backup, now: Timestamp) -> Option<String> {
     let measure_stall = |timestamp: Timestamp| {
@@ -189,7 +189,15 @@ fn explain_stall(backup: &Backup, now: Timestamp) -> Option<String> {
     };
     if let Some(age) = backup.round_timestamp.and_then(measure_stall) {
         let causes = "the destination or a group is slow or blocked, or a disk is full";
-        return Some(format!("no round has ended for seconds={}; {causes}", age.as_secs()));
+        let last_error = backup.problem.iter().map(|problem| format!("; the last round failed: {problem}"));
+        return Some(format!(
+            "no round has ended for seconds={}; {causes}{}",
+            age.as_secs(),
+            String::from_iter(last_error)
+        ));
+    }
+    if backup.problem.is_some() {
+        return backup.problem.clone();
     }
     if backup.has_dropped_changes {
         return Some(format!("{}, and the new scan of the tables has not ended", GapCause::DroppedChanges));
@@ -201,7 +209,7 @@ fn explain_stall(backup: &Backup, now: Timestamp) -> Option<String> {
 async fn describe_backup(host: &impl Host) -> Result<Response> {
     let Some(backup) = load_backup(host).await? else { return Ok(Response::Backup(BackupStatus::default())) };
     let is_running = backup.is_running(&host.get_map());
-    let stall = explain_stall(&backup, read_timestamp(host).await?).filter(|_| is_running);
+    let problem = if is_running { explain_stall(&backup, read_timestamp(host).await?) } else { backup.problem.clone() };
     let earliest_restorable_time = backup.bases.first().map(|base| base.first_unix_seconds);
     Ok(Response::Backup(BackupStatus {
         is_running,
@@ -210,7 +218,7 @@ async fn describe_backup(host: &impl Host) -> Result<Response> {
         gaps: backup.gaps.into_iter().filter(|gap| Some(gap.start) > earliest_restorable_time).collect(),
         destination: Some(backup.destination.url),
         retention_seconds: Some(backup.retention_seconds),
-        problem: backup.problem.or(stall),
+        problem,
         deletion_problem: backup.deletion_problem,
     }))
 }

@@ -15,6 +15,7 @@ use coppicedb_model::TableId;
 use coppicedb_partition::PartitionConfig;
 use coppicedb_protocol::{CatalogRequest, CatalogResponse, ClusterSettings, GroupId, TableChange, TableRecord};
 use coppicedb_replica::ReplicaConfig;
+use coppicedb_storage::StorageConfig;
 use fastrand::Rng;
 
 use super::{BackupCheck, LONG_RETENTION_SECONDS, TABLE_NAME, build_location};
@@ -29,6 +30,7 @@ const MACHINE_COUNT: usize = 3;
 const TEST_TIMEOUT: Duration = Duration::from_secs(600);
 
 fn build_profile(rng: &mut Rng) -> Profile {
+    let profile = Profile::generate(rng);
     Profile {
         machine_count: MACHINE_COUNT,
         gateway_only_count: 0,
@@ -40,7 +42,9 @@ fn build_profile(rng: &mut Rng) -> Profile {
         settings: ClusterSettings { groups_per_thread: 1, ..ClusterSettings::default() },
         partition: PartitionConfig::default(),
         replica: ReplicaConfig::default(),
-        ..Profile::generate(rng)
+        // The reserve of a full disk must hold a segment and a checkpoint.
+        storage: StorageConfig { segment_bytes: 128 << 10, write_buffer_bytes: 128 << 10, ..profile.storage },
+        ..profile
     }
 }
 
@@ -52,6 +56,7 @@ fn run_test(test: impl AsyncFnOnce(&BackupCheck) -> Result<()> + 'static) {
 fn run_long_test(timeout: Duration, test: impl AsyncFnOnce(&BackupCheck) -> Result<()> + 'static) {
     let mut rng = Rng::with_seed(0);
     let report = run_simulation(build_profile(&mut rng), rng, async move |simulation| {
+        simulation.get_world().fault_phase_end = Duration::ZERO;
         let phase = async {
             (0..MACHINE_COUNT).for_each(|_| simulation.get_world().add_machine());
             while simulation.send_admin_request_to(0, AdminRequest::Init).await.is_none() {
@@ -150,12 +155,7 @@ impl BackupCheck {
 
     async fn check_items(&self, name: &str, expected_keys: &[u64]) -> Result<()> {
         let range = self.get_table_id(name).await?.get_range();
-        let items = loop {
-            // Some of the client's deadlines are too short for any answer.
-            if let Some(items) = self.simulation.scan_items(range.clone()).await? {
-                break items;
-            }
-        };
+        let items = self.simulation.scan_items(range).await?.context("the scan failed")?;
         let mut keys: Vec<u64> =
             items.iter().filter_map(|item| item.get_attribute("pk")?.as_str()?.parse().ok()).collect();
         keys.sort_unstable();
