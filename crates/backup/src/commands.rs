@@ -9,12 +9,12 @@ use crate::job::{JOB_STATE_NAME, Job, JobKind};
 use crate::loading::{NewTable, create_existence_error};
 use crate::manifest::{Manifest, find_point};
 use crate::replay::ArchivedPoint;
-use crate::state::{StoredState, load_state, open_state_table};
+use crate::state::{StoredState, find_state_table, load_state, open_state_table};
 use crate::task::{Task, run_task};
 use crate::tokens::{decode_tokens, load_tokens};
 use crate::{BackupError, Host, Location, Result};
 use coppicedb_model::{KeySchema, TableId};
-use coppicedb_protocol::{BACKUP_TABLE_NAME, TableSettings, Timestamp, is_valid_table_name};
+use coppicedb_protocol::{BACKUP_TABLE_NAME, JOB_TABLE_NAME, TableSettings, Timestamp, is_valid_table_name};
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -152,7 +152,10 @@ pub async fn execute_request(host: &impl Host, request: Request) -> Result<Respo
             return load_tokens(host, tokens, Timestamp::default()).await.map(|()| Response::Tokens { token_count });
         }
         Request::JobStatus => {
-            // A read-only key may ask, so this creates no table.
+            // A read-only key may ask, so this creates no table. Another node may just have done so.
+            if find_state_table(host).is_none() {
+                fetch_table(host, JOB_TABLE_NAME).await?;
+            }
             let job: Job = load_state(host, JOB_STATE_NAME).await?;
             return Ok(Response::Job(job.status));
         }

@@ -2,7 +2,7 @@
 //!
 //! Two nodes can believe that they are the coordinator. Only one of them can then store its next step.
 
-use crate::cluster::{SYSTEM_KEY_ATTRIBUTE, create_response_error, create_system_table, execute_call, fetch_table};
+use crate::cluster::{SYSTEM_KEY_ATTRIBUTE, create_response_error, create_system_table, execute_call};
 use crate::{BackupError, Host, Result};
 use coppicedb_model::{Condition, Item, Key, TableId, Value, WriteAction, WriteFailure, WriteKind, build_key};
 use coppicedb_protocol::{ClientRequest, ClientResponse, ItemWrite, JOB_TABLE_NAME, ReturnedItems};
@@ -28,15 +28,10 @@ pub(crate) async fn open_state_table(host: &impl Host) -> Result<TableId> {
     }
 }
 
-/// Returns the value of the state `name`, or the default one before any backup or job.
+/// Returns the value of the state `name`, or the default one if the node's map has no table of states. It never
+/// waits for the controller, since every status and every scrape of the metrics calls it.
 pub(crate) async fn load_state<T: Default + Serialize + DeserializeOwned>(host: &impl Host, name: &str) -> Result<T> {
-    let table_id = match find_state_table(host) {
-        Some(table_id) => table_id,
-        None => match fetch_table(host, JOB_TABLE_NAME).await? {
-            Some(table) => table.id,
-            None => return Ok(T::default()),
-        },
-    };
+    let Some(table_id) = find_state_table(host) else { return Ok(T::default()) };
     Ok(StoredState::load(host, table_id, name).await?.value)
 }
 

@@ -5,7 +5,7 @@ use crate::simulation::Simulation;
 use coppicedb_backup::GapCause;
 use coppicedb_model::Direction;
 use coppicedb_node::REQUEST_TIMEOUT;
-use coppicedb_protocol::{BACKUP_TABLE_NAME, ClientRequest, ClientResponse, ScanRequest};
+use coppicedb_protocol::{BACKUP_TABLE_NAME, ClientRequest, ClientResponse, JOB_TABLE_NAME, ScanRequest};
 use futures::{FutureExt, future::RemoteHandle};
 
 fn build_time_to_live() -> TableChange {
@@ -208,5 +208,16 @@ fn test_changes_that_are_dropped_in_an_outage_are_reported_as_the_cause_of_the_g
         let gaps = check.wait_until_archived().await?.gaps;
         ensure!(gaps.iter().map(|gap| gap.cause).eq([GapCause::DroppedChanges]), "gaps={gaps:?}");
         Ok(())
+    });
+}
+
+#[test]
+fn test_status_without_a_backup_needs_no_controller() {
+    run_test(async |check| {
+        check.execute_request(Request::BackupStop).await?;
+        check.delete_table(JOB_TABLE_NAME).await?;
+        check.sleep_seconds(2).await;
+        (1..MACHINE_COUNT).for_each(|index| check.simulation.get_world().stop_process(index, Termination::Crash));
+        check.wait_for_backup(|status| !status.is_running).await.map(drop)
     });
 }
