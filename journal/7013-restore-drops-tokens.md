@@ -10,4 +10,4 @@ A restore without a suffix loads the tokens that were unexpired at its point. It
 
 **Cost.** About 110 bytes in the change log for each transaction, and up to ten minutes of tokens in each base.
 
-**Test.** `tokens.rs` in `crates/sim/src/backup/tests/`, `test_trade_that_is_repeated_after_a_restore_applies_once`, and `test_mark_stays_below_a_transaction_whose_token_is_pending`.
+**Test.** `tokens.rs` in `crates/sim/src/backup/tests/`, `test_trade_that_is_repeated_after_a_restore_applies_once`, and `test_mark_stays_below_a_transaction_whose_token_is_pending`. `test_token_exists_as_soon_as_its_table_has_its_name` is expected to fail.

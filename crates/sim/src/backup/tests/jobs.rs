@@ -8,7 +8,7 @@ use std::cell::{Cell, RefCell};
 use std::{collections::BTreeMap, rc::Rc};
 
 impl BackupCheck {
-    fn delay_data_reads(&self, seconds: u64) {
+    pub(super) fn delay_data_reads(&self, seconds: u64) {
         let is_data_read = |method: &str, name: &str| method == "GET" && name.starts_with("data");
         self.intercept_requests(move |method, name| {
             Ok(Duration::from_secs(if is_data_read(method, name) { seconds } else { 0 }))

@@ -17,11 +17,18 @@ impl BackupCheck {
         ensure!(matches!(outcome, WriteOutcome::Applied { .. }), "token={token} has outcome={outcome:?}");
         Ok(())
     }
+
+    /// Stops the backup, and leaves the cluster like a new one: without the table and without tokens.
+    async fn make_cluster_forget_trades(&self) -> Result<()> {
+        self.execute_request(Request::BackupStop).await?;
+        self.delete_table(TABLE_NAME).await?;
+        self.sleep_seconds(TOKEN_LIFETIME.as_secs() * 9 / 8).await;
+        Ok(())
+    }
 }
 
 #[test]
 fn test_restore_has_exactly_the_unexpired_tokens_of_its_transactions() {
-    const EXPIRY_SECONDS: u64 = TOKEN_LIFETIME.as_secs() * 9 / 8;
     run_long_test(TEST_TIMEOUT + 2 * TOKEN_LIFETIME, async |check| {
         check.send_trade(1, 1).await?;
         check.sleep_seconds(TOKEN_LIFETIME.as_secs() - 60).await;
@@ -38,16 +45,32 @@ fn test_restore_has_exactly_the_unexpired_tokens_of_its_transactions() {
         check.sleep_seconds(3).await;
         check.end_interception();
         check.wait_until_archived().await?;
-        check.execute_request(Request::BackupStop).await?;
-
-        // The cluster is now like a new one.
-        check.delete_table(TABLE_NAME).await?;
-        check.sleep_seconds(EXPIRY_SECONDS).await;
+        check.make_cluster_forget_trades().await?;
         check.start_restore(Some(time), "").await?;
         check.wait_for_job().await?;
         for token in 1..=4 {
             check.send_trade(token, 10 + u64::from(token)).await?;
         }
         check.check_items(TABLE_NAME, &[1, 2, 3, 11, 14]).await
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue 13")]
+fn test_token_exists_as_soon_as_its_table_has_its_name() {
+    run_long_test(TEST_TIMEOUT + 2 * TOKEN_LIFETIME, async |check| {
+        check.send_trade(1, 1).await?;
+        check.wait_until_archived().await?;
+        check.make_cluster_forget_trades().await?;
+        check.delay_data_reads(10);
+        check.start_restore(None, "").await?;
+        while check.find_table(TABLE_NAME).await?.is_none() {
+            check.sleep_seconds(1).await;
+        }
+        check.send_trade(1, 11).await?;
+        let key = ItemAddress::new(check.get_table_id(TABLE_NAME).await?, 11, 0).build_key();
+        let items = check.simulation.read_items([key]).await.context("the read failed")?;
+        ensure!(items == [None], "known issue 13: a repeat before the end of the restore has applied");
+        Ok(())
     });
 }
