@@ -3,11 +3,10 @@
 **Found by** the independent test of the fix of [bug 4](7004-refused-retry-of-an-applied-call.md).
 
 **Symptom.** A transaction applied and lost its response. One of its tables was created again with other keys, which its item also fitted. The retry got `IdempotentParameterMismatchException`, even without a token.
-Likewise, attempt 2 of a plain write got `ValidationException` for its key, and a delayed attempt 1 applied to the next table.
 
-**Cause.** The digest covers each key as the current schema encodes it, and a mismatch passed the check for earlier tries. An invalid key was checked only against deleted tables.
+**Cause.** The digest covers each key as the current schema encodes it, and a mismatch passed the check for earlier tries.
 
-**Fix.** A mismatch is an unknown outcome if the request has no token, or is a possible retry and one of its tables has the name of a recently deleted one. An invalid key is treated like a missing table.
+**Fix.** A mismatch is an unknown outcome if the request has no token, or is a possible retry and one of its tables has the name of a recently deleted one.
 
 **Cost.** For 320 s after such a deletion, a real mismatch of a possible retry gets 500.
 

@@ -30,7 +30,7 @@ from record import (
     get_table_name,
 )
 from sdk import Endpoints, Sdk, Signer, VectorClock
-from workload import SharedState, Worker, encode_key
+from workload import SharedState, Worker, build_table_definition, encode_key
 
 FINAL_TIMEOUT_SECONDS = 60
 PADDING_ITEM_COUNT = 20_000
@@ -44,13 +44,7 @@ def require_success(sdk: Sdk, operation: str, request: Json) -> None:
 
 
 def create_table(sdk: Sdk, table: str, limits: Json) -> None:
-    schema = {
-        "TableName": table,
-        "BillingMode": "PAY_PER_REQUEST",
-        "KeySchema": [{"AttributeName": "pk", "KeyType": "HASH"}, {"AttributeName": "sk", "KeyType": "RANGE"}],
-        "AttributeDefinitions": [{"AttributeName": name, "AttributeType": "S"} for name in ("pk", "sk")],
-    }
-    require_success(sdk, "CreateTable", schema)
+    require_success(sdk, "CreateTable", build_table_definition(table))
     require_success(sdk, "set_limits", {"table": table, **limits})
 
 

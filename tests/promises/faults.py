@@ -24,6 +24,7 @@ from checker import print_verdicts
 from node_process import wait_until
 from nodes import Cluster, FaultTestError, Node
 from record import Call, Json, load_calls
+from recreation import check_recreation
 from roles import ROLES, find_role_errors
 from workload import encode_key
 
@@ -38,6 +39,7 @@ RELAY_SEARCH_SECONDS, PROBE_SECONDS = 4, 5
 # A node is degraded after four slow seconds.
 THROTTLE_SECONDS = 7
 RESTORE_COUNT = 3
+PRINTED_LOG_LINE_COUNT = 20
 # The second start finds no spare log segment.
 FULL_DISK_RESTART_COUNT = 2
 CLIENT_FLAGS = {
@@ -142,6 +144,34 @@ class Faults:
     def empty_disk(self, nodes: list[Node]) -> None:
         self.restart_nodes(nodes[:1], lambda node: shutil.rmtree(node.data_directory))
 
+    def overlap_three_faults(self, nodes: list[Node]) -> None:
+        """One node is cut off, a second is paused and a third crashes. They return in another order."""
+        self.block_links(nodes[:1], [*nodes[1:], self.cluster.gateway])
+        time.sleep(1.5)
+        nodes[1].send_signal(signal.SIGSTOP)
+        time.sleep(1.5)
+        self.restart_nodes(nodes[2:3])
+        self.restore_links()
+        time.sleep(1)
+        nodes[1].send_signal(signal.SIGCONT)
+
+    def interrupt_refill(self, nodes: list[Node]) -> None:
+        """While one node refills its empty disk, a second is cut off and a third crashes."""
+        self.empty_disk(nodes)
+        time.sleep(0.5)
+        self.block_links(nodes[1:2], [nodes[0], *nodes[2:]])
+        self.restart_nodes(nodes[2:3])
+        time.sleep(1.5)
+        self.restore_links()
+
+    def recreate_table(self) -> None:
+        def crash_node() -> None:
+            self.restart_nodes(self.cluster.data_nodes[:1])
+            self.cluster.wait_until_healthy()
+
+        print(f"{time.strftime('%T', time.gmtime())} monotonic={time.monotonic():.1f} recreate_table")
+        check_recreation(self.cluster.sdk, crash_node)
+
     def restore_old_disk(self, nodes: list[Node]) -> None:
         """The restored node and a lagging one form a quorum that lacks acknowledged writes, and must not serve."""
         restored_node, lagging_node, others = nodes[0], nodes[1], nodes[2:]
@@ -215,6 +245,8 @@ class Faults:
         self.rng.shuffle(faults)
         # Puts of one item overlap only while no backup runs, so each mode gets half of the faults.
         faults.insert(len(faults) // 2, self.start_backup)
+        faults += [self.overlap_three_faults, self.interrupt_refill]
+        self.recreate_table()
         # Damage can be found late, so a fault after it could destroy a second copy of the same data.
         for fault in [*faults, self.interrupt_backup, self.damage_files]:
             time.sleep(1)
@@ -286,6 +318,13 @@ def run_faults(cluster: Cluster, directory: Path, arguments: argparse.Namespace)
     return bench_status == 0 and summary.get("verified") is True
 
 
+def print_log_problems(directory: Path) -> None:
+    """Puts the last warnings and errors of each node into the output, which outlives `directory` in CI."""
+    for path in sorted(directory.glob("node-*.log")):
+        lines = [line for line in path.read_text(errors="replace").splitlines() if " INFO " not in line]
+        print(f"{path.name}:", *lines[-PRINTED_LOG_LINE_COUNT:], sep="\n    ")
+
+
 def find_free_ports() -> int:
     """Returns the first of PORT_COUNT free ports below Linux's ephemeral range."""
     candidates = range(19_000, 21_000, PORT_COUNT)
@@ -326,6 +365,7 @@ def run_test() -> None:
             if arguments.mount_disks:
                 cluster.unmount_disks(keeps_content=not is_passed)
     if not is_passed:
+        print_log_problems(directory)
         sys.exit(f"FAILED with seed={arguments.seed}; the records, logs and disks are in {directory}")
     shutil.rmtree(directory)
     print("PASSED")

@@ -22,6 +22,8 @@ CONNECT_TIMEOUT_SECONDS = 1.0
 RESPONSE_TIMEOUT_SECONDS = 11.0
 CLOCK_INTERVAL_SECONDS = 0.01
 HEADER_FORMAT_WEIGHTS = {"standard": 6, "java": 1, "android": 1, "unnumbered": 2}
+# These SDKs resend a request unchanged when its connection closes.
+RESENDING_USER_AGENTS = ["aws-sdk-dotnet-coreclr/4.0.9", "aws-sdk-cpp/1.11.500"]
 
 
 def build_attempt_headers(header_format: str, invocation_id: str, number: int) -> dict[str, str]:
@@ -151,10 +153,15 @@ class Sdk:
         header_format = self.rng.choices(list(HEADER_FORMAT_WEIGHTS), list(HEADER_FORMAT_WEIGHTS.values()))[0]
         if call.copy_index is not None:
             invocation_id, header_format = self.repeated_invocation_id, "standard"
+        is_resent = abandons_first and max_attempts > 1 and self.rng.random() < 0.5
+        user_agent = self.rng.choice(RESENDING_USER_AGENTS) if is_resent else ""
         host = None
         for number in range(1, max_attempts + 1):
             headers = {}
-            if max_attempts > 1 or call.copy_index is not None or self.rng.random() < 0.5:
+            if is_resent:
+                headers = build_attempt_headers("standard", invocation_id, max(1, number - 1))
+                headers["user-agent"] = user_agent
+            elif max_attempts > 1 or call.copy_index is not None or self.rng.random() < 0.5:
                 headers = build_attempt_headers(header_format, invocation_id, number)
             host = self.endpoints.acquire_host(self.rng, host)
             attempt = Attempt(host, 0, "unsent", request, headers=headers)

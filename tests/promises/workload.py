@@ -46,6 +46,15 @@ BURST_SIZE, BURST_INTERVAL_SECONDS = 3, 0.5
 RESOLVE_TIMEOUT_SECONDS = 90
 
 
+def build_table_definition(table: str) -> Json:
+    return {
+        "TableName": table,
+        "BillingMode": "PAY_PER_REQUEST",
+        "KeySchema": [{"AttributeName": "pk", "KeyType": "HASH"}, {"AttributeName": "sk", "KeyType": "RANGE"}],
+        "AttributeDefinitions": [{"AttributeName": name, "AttributeType": "S"} for name in ("pk", "sk")],
+    }
+
+
 def encode_key(key: str) -> Json:
     hash_key, _, sort_key = key.partition("/")
     return {"pk": {"S": hash_key}, "sk": {"S": sort_key}}

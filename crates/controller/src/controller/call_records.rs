@@ -161,7 +161,8 @@ mod tests {
     fn test_records_of_versions_3_and_4_answer_their_retries_and_expire() {
         let mut store = MemoryGroupStore::default();
         let record = CallRecord { result: CatalogResponse::InUse, tries: TryHistory::default() };
-        for (id, value) in [(0, encode(&record.result)), (1, encode(&(&record, 65_537_u64)))] {
+        let values = [encode(&record.result), encode(&(&record, 65_537_u64))];
+        for (id, value) in (0..4).zip(values.into_iter().cycle()) {
             let key = build_call_key(id);
             let position_key = build_position_key(id as u64);
             store.write(Effect::Put { column: QUEUE_COLUMN, key: position_key, value: key.to_vec().into() });
@@ -169,9 +170,14 @@ mod tests {
         }
         store.write(Effect::Put { column: QUEUE_COLUMN, key: WRITE_COUNT_KEY, value: encode(&65_538_u64) });
         let mut expiry = RecordExpiry::default();
-        for (seconds, expected) in [(0, Some(record.clone())), (319, Some(record)), (320, None)] {
-            run_rounds(&mut expiry, &mut store, seconds);
-            (0..2).for_each(|id| assert_eq!(CatalogRecords(&mut store).read_record(id), expected, "id={id}"));
-        }
+        [0, 319].into_iter().for_each(|seconds| run_rounds(&mut expiry, &mut store, seconds));
+        let answer_try = |store: &mut MemoryGroupStore, id| CatalogRecords(store).answer_try(CallIdentity::new(id, 2));
+        let expected = TryStatus::Executed(record.result);
+        (0..2).for_each(|id| assert_eq!(answer_try(&mut store, id), expected, "id={id}"));
+
+        // Only the records that were renewed outlive their first lifetime.
+        run_rounds(&mut expiry, &mut store, 320);
+        let statuses = [0, 1, 2, 3].map(|id| answer_try(&mut store, id));
+        assert_eq!(statuses, [expected.clone(), expected, TryStatus::New, TryStatus::New]);
     }
 }
