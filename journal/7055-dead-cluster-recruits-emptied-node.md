@@ -7,7 +7,7 @@ cluster, whose peers were silent for a second, entered the old one, returned its
 
 **Fix.** `controller/src/agent/admission.rs`. A member gives a waiting node its first map only while it reaches the controller's quorum. Since a dead cluster can still have that
 quorum, the node also needs a join address in that cluster, unless `init` reserved it for the cluster, or most of its join addresses are waiting too.
-The other shards of a process follow shard 0.
+The other shards of a process follow shard 0. Bug 151 tightened this rule.
 
 **Cost.** No new or emptied node joins while the controller has no quorum, not even as a gateway. An emptied node whose `--join` addresses are all gone waits until the list is corrected.
 

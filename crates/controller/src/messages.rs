@@ -128,8 +128,12 @@ pub(crate) enum PeerMessage {
     Release {
         cluster_id: u64,
     },
-    /// Refuses the `PullMap` of a waiting node.
-    NoQuorum,
+    /// A waiting node asks for its first map. Answered by `Map` or `JoinRefusal`.
+    Join {
+        /// Its join addresses do not rule out that the receiver's cluster was replaced.
+        has_weak_evidence: bool,
+    },
+    JoinRefusal(String),
     /// The sender is a cluster of one node, whose join addresses name no other.
     Standalone,
     /// The sender is in another cluster than the receiver.

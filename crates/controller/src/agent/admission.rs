@@ -2,11 +2,12 @@
 //! peers' addresses for ever.
 //!
 //! Invariant: a node gets its first map only from its own process, or from a member that has recently reached the
-//! controller's quorum. That member's cluster has reserved the node, or one of the node's join addresses is in it, or
-//! most of them are waiting too.
+//! controller's quorum and serves clients. A dead cluster can have that quorum and a join address, so the member's
+//! cluster must also have [`Evidence::Strong`], or [`Evidence::Weak`] and a leader in every group.
 
 use super::Agent;
 use crate::messages::PeerMessage;
+use coppicedb_model::TableId;
 use coppicedb_protocol::{MonotonicTime, PeerAddress, is_same_process};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -14,6 +15,16 @@ use std::{collections::BTreeMap, time::Duration};
 const ANSWER_LIFETIME: Duration = Duration::from_secs(3);
 /// A node that cannot enter a cluster logs the reason at this interval.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// What shows a waiting node that a cluster is its own.
+#[derive(Clone, Copy, PartialEq)]
+enum Evidence {
+    None,
+    /// A join address is in the cluster, or most are waiting and none is in another, or there are none.
+    Weak,
+    /// The cluster has reserved the node, or has its process, or most of the join addresses that are not waiting.
+    Strong,
+}
 
 #[derive(Default)]
 pub(super) struct Admission {
@@ -37,10 +48,14 @@ impl Admission {
 }
 
 impl Agent {
-    fn is_cluster_confirmed(&self, now: MonotonicTime, address: &PeerAddress, cluster_id: u64) -> bool {
+    fn find_evidence(&self, now: MonotonicTime, address: &PeerAddress, cluster_id: u64) -> Evidence {
         let own = &self.config.node;
         if is_same_process(address, &own.peer_address) || cluster_id == self.bootstrap.reserved_cluster_id {
-            return true;
+            return Evidence::Strong;
+        }
+        // The other shards follow shard 0, so that a process is never in two clusters.
+        if own.shard_index > 0 {
+            return Evidence::None;
         }
         let find_cluster_id = |join_address: &PeerAddress| match self.admission.answers.get(join_address) {
             _ if is_same_process(join_address, &own.peer_address) => Some(0),
@@ -49,32 +64,58 @@ impl Agent {
         };
         let join_count = self.config.join_addresses.len();
         let cluster_ids: Vec<_> = self.config.join_addresses.iter().filter_map(find_cluster_id).collect();
-        let are_most_waiting = 2 * cluster_ids.len() > join_count && cluster_ids.iter().all(|&id| id == 0);
-        // The other shards follow shard 0, so that a process is never in two clusters.
-        own.shard_index == 0 && (join_count == 0 || are_most_waiting || cluster_ids.contains(&cluster_id))
+        let [waiting_count, member_count] =
+            [0, cluster_id].map(|expected_id| cluster_ids.iter().filter(|&&id| id == expected_id).count());
+        let are_most_waiting = 2 * waiting_count > join_count && waiting_count == cluster_ids.len();
+        if 2 * member_count > join_count - waiting_count {
+            Evidence::Strong
+        } else if member_count > 0 || are_most_waiting || join_count == 0 {
+            Evidence::Weak
+        } else {
+            Evidence::None
+        }
     }
 
-    /// Returns whether this waiting node may pull the map of the member at `address`. If not, and `may_probe` is set,
-    /// it asks its join addresses for their cluster.
-    pub(super) fn check_cluster(
+    /// Makes this waiting node pull the map of the member at `address`, if its cluster can be the right one. While that
+    /// is in doubt and `may_probe` is set, it asks its join addresses for their clusters.
+    pub(super) fn request_admission(
         &mut self,
         now: MonotonicTime,
         address: &PeerAddress,
         cluster_id: u64,
         may_probe: bool,
-    ) -> bool {
-        let is_confirmed = self.is_cluster_confirmed(now, address, cluster_id);
-        if !is_confirmed && may_probe && self.config.node.shard_index == 0 {
-            self.admission.log_refusal(now, address, "no --join address has answered as a member of it");
+    ) {
+        let evidence = self.find_evidence(now, address, cluster_id);
+        if evidence != Evidence::None {
+            let message = PeerMessage::Join { has_weak_evidence: evidence == Evidence::Weak };
+            self.start_pull(now, address, message);
+        }
+        if evidence != Evidence::Strong && may_probe && self.config.node.shard_index == 0 {
+            if evidence == Evidence::None {
+                self.admission.log_refusal(now, address, "no --join address has answered as a member of it");
+            }
             for join_address in self.config.join_addresses.clone() {
                 self.send_message(join_address.clone(), PeerMessage::Probe { nonce: 0, address: join_address });
             }
         }
-        is_confirmed
     }
 
-    /// Returns whether this member may give the waiting node at `address` its first map.
-    pub(super) fn has_quorum_to_admit(&self, now: MonotonicTime, address: &str) -> bool {
-        is_same_process(address, &self.config.node.peer_address) || self.is_controller_reachable(now)
+    /// Sends the waiting node at `address` its first map, or the reason why not.
+    pub(super) fn answer_join(&mut self, now: MonotonicTime, address: PeerAddress, has_weak_evidence: bool) {
+        let has_data_groups = self.get_map().tables.contains_key(&TableId::LEDGER);
+        let reason = if is_same_process(&address, &self.config.node.peer_address) {
+            None
+        } else if !self.is_controller_reachable(now) {
+            Some("that node reaches no quorum of the controller")
+        } else if self.find_preferred_cluster(now).is_some() {
+            Some("another cluster serves instead of it")
+        } else {
+            (has_weak_evidence && has_data_groups && !self.is_cluster_available(now))
+                .then_some("a group of it has no leader, and most --join addresses have not answered as its members")
+        };
+        match reason {
+            Some(reason) => self.send_message(address, PeerMessage::JoinRefusal(reason.into())),
+            None => self.serve_map(address, 0),
+        }
     }
 }

@@ -63,11 +63,18 @@ impl Agent {
 
     pub(super) fn pull_map(&mut self, now: MonotonicTime, address: &PeerAddress, version: u64) {
         let known_version = self.get_map().version;
-        if version > known_version && now >= self.gossip.pull_expires_at {
+        if version > known_version {
+            self.start_pull(now, address, PeerMessage::PullMap { known_version });
+        }
+    }
+
+    /// Sends `message`, which asks for a map, unless a pull is in progress.
+    pub(super) fn start_pull(&mut self, now: MonotonicTime, address: &PeerAddress, message: PeerMessage) {
+        if now >= self.gossip.pull_expires_at {
             self.gossip.pull_expires_at = now + PULL_TIMEOUT * (1 << self.gossip.unanswered_pull_count);
             self.gossip.unanswered_pull_count = (self.gossip.unanswered_pull_count + 1).min(MAX_PULL_TIMEOUT_EXPONENT);
             self.gossip.pull_address = Some(address.clone());
-            self.send_message(address.clone(), PeerMessage::PullMap { known_version });
+            self.send_message(address.clone(), message);
         }
     }
 

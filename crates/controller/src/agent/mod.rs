@@ -220,12 +220,10 @@ impl Agent {
                 self.record_conflict(now, cluster_id, conflict, true)
             }
             PeerMessage::OtherCluster { .. } | PeerMessage::Conflict { .. } => {}
-            PeerMessage::NoQuorum => {
+            PeerMessage::Join { has_weak_evidence } => self.answer_join(now, address.clone(), has_weak_evidence),
+            PeerMessage::JoinRefusal(reason) => {
                 self.gossip.finish_pull(now);
-                return self.admission.log_refusal(now, &address, "that node reaches no quorum of the controller");
-            }
-            PeerMessage::PullMap { .. } if cluster_id == 0 && !self.has_quorum_to_admit(now, &address) => {
-                self.send_message(address.clone(), PeerMessage::NoQuorum);
+                return self.admission.log_refusal(now, &address, &reason);
             }
             PeerMessage::PullMap { known_version } => self.serve_map(address.clone(), known_version),
             PeerMessage::Map(delta) => {
@@ -254,8 +252,10 @@ impl Agent {
             }
             PeerMessage::Answer { call_id, answer } => self.finish_call(now, call_id, Some(tasks::Reply::Node(answer))),
         }
-        if self.is_in_cluster() || (map_version > 0 && self.check_cluster(now, &address, cluster_id, !is_probe_reply)) {
+        if self.is_in_cluster() {
             self.pull_map(now, &address, map_version);
+        } else if map_version > 0 {
+            self.request_admission(now, &address, cluster_id, !is_probe_reply);
         }
     }
 

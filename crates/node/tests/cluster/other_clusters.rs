@@ -85,6 +85,35 @@ fn test_emptied_node_does_not_enter_a_dead_cluster_while_its_peers_are_silent() 
 }
 
 #[test]
+fn test_emptied_node_does_not_enter_a_dead_cluster_that_has_a_join_address_and_a_controller() {
+    for is_in_contact in [false, true] {
+        let (mut cluster, table, old_indices) = replace_cluster(true);
+        // In contact, the dead cluster may have most of the join addresses.
+        let join_indices = [old_indices[0], if is_in_contact { old_indices[1] } else { 0 }, 1];
+        for config in &mut cluster.configs {
+            config.join_addresses = join_indices.map(create_address).into();
+        }
+        for index in (0..3).chain(old_indices.iter().copied()) {
+            cluster.crash_node(index);
+            cluster.start_node(index);
+        }
+        if !is_in_contact {
+            cluster.blocked_links.extend(old_indices.iter().flat_map(|&old| [(old, 1), (old, 2), (1, old), (2, old)]));
+            cluster.crash_node(0);
+        }
+        cluster.advance_time(10 * SECOND);
+        cluster.blocked_links.extend([(1, 0), (2, 0)]);
+        empty_node(&mut cluster, 0);
+        cluster.advance_time(20 * SECOND);
+        assert_eq!(cluster.get_node(0).get_map().cluster_id, 0, "is_in_contact={is_in_contact}");
+
+        cluster.heal_network();
+        cluster.advance_time(5 * SECOND);
+        table.assert_values(&mut cluster, 0, 0..8, 1);
+    }
+}
+
+#[test]
 fn test_emptied_nodes_enter_their_cluster_although_they_are_all_its_join_addresses() {
     let mut cluster = Cluster::bootstrap_cluster(5, 2, |_, config| config.join_addresses.truncate(2));
     for index in 0..2 {
