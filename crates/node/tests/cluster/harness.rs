@@ -287,7 +287,8 @@ impl Cluster {
         }
         self.max_turn_bytes = self.max_turn_bytes.max(output.frames.iter().map(|(_, frame)| frame.len()).sum());
         for (address, frame) in output.frames {
-            let receiver = address.parse().unwrap();
+            // The reply to a mutated frame can have any address.
+            let Ok(receiver) = address.parse() else { continue };
             self.used_links.insert((index, receiver));
             if self.blocked_links.contains(&(index, receiver)) {
                 self.queued_frames.push((index, receiver, frame));
