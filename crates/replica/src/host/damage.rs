@@ -59,6 +59,18 @@ impl ReplicaHost {
         }
     }
 
+    /// Deletes the keys of a replica that is receiving a snapshot, whose sender has every key in a later state.
+    pub(super) fn free_obsolete_store(&mut self, group_id: GroupId) {
+        let Some(replica) = self.replicas.touch_replica(group_id) else { return };
+        tracing::warn!(%group_id, "the disk is full; deleting the store that the arriving snapshot replaces");
+        let (context, store_id) = (&mut self.context, replica.core.store_id);
+        let ranges = list_damaged_ranges(&DamagedRange::ALL, store_id);
+        context.append_record(&Record::LoseRanges { store_id, ranges: ranges.clone() });
+        ranges.iter().for_each(|(column, range)| context.storage.delete_range(store_id.get_space(*column), range));
+        replica.add_lost_ranges(context, ranges);
+        context.storage.request_checkpoint();
+    }
+
     /// Puts the lost ranges into the node state, for the checkpoint that begins now.
     pub(super) fn store_lost_ranges(&mut self) {
         let cores = self.replicas.by_group.values().map(|replica| &replica.core).filter(|core| !core.is_intact());

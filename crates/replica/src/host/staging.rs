@@ -1,7 +1,8 @@
 //! Receives snapshots and installs them.
 //!
 //! Invariant: a snapshot is staged in spaces that no replica uses, and one log record switches to it. Its data is
-//! either in that record or in a checkpoint that was durable before. Until then an existing replica is unchanged.
+//! either in that record or in a checkpoint that was durable before. Until then an existing replica is unchanged,
+//! unless the disk has no room for both. Its keys then count as lost, and it keeps its log and its votes.
 //!
 //! Each checkpoint records the progress of the incomplete snapshots that it holds, so that they outlast a restart.
 
@@ -32,6 +33,8 @@ pub(super) struct StagedSnapshot {
     progress: Option<CopyProgress>,
     is_complete: bool,
     is_repair: bool,
+    /// The store that this one will replace has been emptied to make room.
+    has_freed_old_store: bool,
     /// The checkpoint that began after the last chunk.
     checkpoint_id: Option<CheckpointId>,
     /// The indexes of `progress` when the last two checkpoints began. The later one can still be running.
@@ -50,6 +53,7 @@ impl StagedSnapshot {
             progress: None,
             is_complete: false,
             is_repair: false,
+            has_freed_old_store: false,
             checkpoint_id: None,
             checkpointed_indexes: [None; 2],
             idle_ticks: 0,
@@ -134,6 +138,9 @@ impl ReplicaHost {
             staged.state = state;
         }
         let StagedSnapshot { chunk_count, checkpointed_indexes: [previous_index, last_index], .. } = *staged;
+        if is_disk_full && !std::mem::replace(&mut staged.has_freed_old_store, true) {
+            self.free_obsolete_store(group_id);
+        }
         let pause_ticks = self.compute_pause_ticks(is_repair);
         let restart_index = previous_index.filter(|_| self.context.storage.is_checkpoint_running()).or(last_index);
         self.send_outcome(address, transfer_id, SnapshotOutcome::Received { chunk_count, pause_ticks, restart_index });

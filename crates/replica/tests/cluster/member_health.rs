@@ -134,13 +134,32 @@ fn test_group_lacks_space_once_its_majority_needs_a_full_disk() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 95")]
 fn test_returning_voter_catches_up_without_room_for_a_second_copy() {
-    let mut cluster = start_lagging_voter();
-    // The space that the old store and a part of the staged copy take would suffice for the new store.
-    fill_disk(&mut cluster, 2);
-    let elapsed = cluster.run_until(100 * SECOND, |cluster| cluster.is_replicated());
-    assert!(elapsed.is_some(), "known issue 95: the snapshot is neither installed nor discarded");
+    const VALUE_BYTES: usize = 256 << 10;
+    let mut cluster = Cluster::with_group(3, ReplicaConfig { log_memory_bytes: 256 << 10, ..Default::default() });
+    let write_values = |cluster: &mut Cluster, version: u8| {
+        for index in 0..100u8 {
+            let value = Bytes::from(vec![version; VALUE_BYTES]);
+            let effect = Effect::Put { column: Column(9), key: Key::copy_from_slice(&[index]), value };
+            cluster.get_host(0).get_leader_store(GROUP).unwrap().write(effect);
+            cluster.write_durably(GROUP);
+        }
+        cluster.run_for(SECOND);
+    };
+    write_values(&mut cluster, 0);
+    cluster.wait_for_convergence();
+    cluster.run_for(60 * SECOND);
+    cluster.get_host(2).begin_checkpoint().unwrap();
+    cluster.run_for(SECOND);
+    cluster.kill_process(2);
+    write_values(&mut cluster, 1);
+    cluster.machines[2].disk.set_capacity(170 * VALUE_BYTES as u64);
+    cluster.start_machine(2);
+    let elapsed =
+        cluster.run_until(100 * SECOND, |cluster| cluster.get_host(2).get_statistics().installed_snapshot_count > 0);
+    assert!(elapsed.is_some(), "the snapshot is neither installed nor discarded");
+    cluster.cycle_power();
+    cluster.verify_groups();
 }
 
 #[test]
