@@ -8,7 +8,8 @@
 of a table that is newer than the map stop it, unless `--allow-missing-ranges` is given.
 
 The independent test of this fix found the same mistake one level down: a group that had lost its leaf records looked unused, and its table was copied empty. Such a group now counts as missing, and with that flag its items are copied
-wherever no other group has a copy.
+wherever no other group has a copy. It also found that a damaged first block of a file made every scan wait 30 s for a report; those scans now share 3 s.
+Such a block still costs a salvage the keys before it in that directory.
 
 **Cost.** None.
 

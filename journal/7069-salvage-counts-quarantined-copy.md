@@ -6,6 +6,8 @@
 
 **Fix.** A `damaged-*` copy supplies keys and log entries, and never counts. Nothing is lost by that: a node that keeps its id also keeps its log, and counts by that.
 
+The script that showed it can no longer cause its quarantine, since a hard link now costs only one file ([bug 53](7053-transient-error-discards-store.md)). With a damaged MANIFEST instead, the salvage reports no majority.
+
 **Cost.** None.
 
 **Tests.** `test_quarantined_copy_supplies_keys_and_counts_for_no_majority` in `crates/node/tests/cluster/salvage_reports.rs`, and the last process test of salvage.

@@ -4,7 +4,7 @@
 
 **Cause.** The empty frame after the last records did not move the restart marker. A checkpoint that began after it started recovery beyond the marked frame.
 
-**Fix.** That frame moves the marker like any other.
+**Fix.** That frame moves the marker like any other. The marker says that it is empty, so that its loss is no damage.
 
 **Cost.** None.
 

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
-use std::{fs, io};
+use std::{fs, io, thread};
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
@@ -28,6 +28,7 @@ use crate::file_system::{DirectoryLock, ignore_not_found};
 use crate::lookup::Lookup;
 use crate::metadata_copy::MetadataCopy;
 use crate::options::{compute_block_cache_bytes, compute_file_bytes, create_options};
+use crate::read_confirmation::UNREADABLE_DATA_DELAYS;
 use crate::read_monitor::ReadMonitor;
 use crate::scan::Scanner;
 use crate::tables::sentinel::list_metadata_entries;
@@ -174,7 +175,8 @@ impl RocksEngine {
     /// RocksDB's C interface reports a status only as text.
     fn classify_error(&self, status: impl AsRef<str>) -> StorageError {
         let message = format!("store_directory={}: {}", self.directory.display(), status.as_ref());
-        if is_damage(status.as_ref()) {
+        // A checkpoint that fails to read back is no part of the store.
+        if is_damage(status.as_ref()) && !status.as_ref().contains(PARTIAL_FILE_NAME) {
             self.damage_reports.report_error(status.as_ref());
             StorageError::Damaged(message)
         } else if message.contains("No space left on device") || message.contains("Disk quota exceeded") {
@@ -284,11 +286,23 @@ impl EngineReader for RocksEngine {
 
 impl Engine for RocksEngine {
     fn read_metadata(&self) -> Result<Option<Bytes>, StorageError> {
-        match self.read_value(&METADATA_KEY) {
-            result @ (Ok(None) | Err(StorageError::Damaged(_))) => {
-                self.metadata_copy.read_metadata()?.map_or(result, |copy| Ok(Some(copy)))
+        let mut delays = UNREADABLE_DATA_DELAYS.into_iter();
+        loop {
+            let result = self.read_value(&METADATA_KEY);
+            if !matches!(result, Ok(None) | Err(StorageError::Damaged(_))) {
+                return result;
             }
-            result => result,
+            // The log would be replayed from the copy over a store that is one checkpoint ahead.
+            let may_be_stale = self.metadata_copy.is_update_pending()? && self.compactor.get_status().used_bytes > 0;
+            match (self.metadata_copy.read_metadata()?, result) {
+                (Some(copy), _) if !may_be_stale => return Ok(Some(copy)),
+                (_, Err(_)) if let Some(delay) = delays.next() => thread::sleep(delay),
+                (None, result) => return result,
+                (Some(_), _) => {
+                    let directory = self.directory.display();
+                    return Err(StorageError::Io(format!("cannot read the metadata of store_directory={directory}")));
+                }
+            }
         }
     }
 

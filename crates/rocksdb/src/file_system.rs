@@ -13,6 +13,7 @@ use coppicedb_storage::{DiskUsage, File, FileSystem};
 
 use crate::DiskBudget;
 use crate::read_confirmation::{UNREADABLE_EXTENSION, confirm_result, is_unreadable, retry_read};
+use crate::start_reserve::{release_log_reserve, restore_reserve};
 
 /// The locked file of a data directory.
 pub(crate) struct DirectoryLock(pub fs::File);
@@ -83,6 +84,14 @@ impl FileSystem for LogDirectory {
 
     fn remove_replaced_store(&self) -> io::Result<()> {
         self.path.parent().map_or(Ok(()), crate::quarantine::remove_replaced_store)
+    }
+
+    fn release_reserve(&self) -> io::Result<()> {
+        release_log_reserve(self.path.parent().unwrap_or(&self.path), &self.budget)
+    }
+
+    fn restore_reserve(&self) -> io::Result<bool> {
+        restore_reserve(self.path.parent().unwrap_or(&self.path), &self.budget)
     }
 
     fn sync_directory(&self) -> io::Result<()> {

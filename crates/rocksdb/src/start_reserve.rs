@@ -2,11 +2,13 @@
 //!
 //! RocksDB writes some files whenever it is opened, and an election needs the log. Each start on a full volume frees
 //! half of the file, so that several starts in a row succeed even if the other program takes what each one leaves.
+//! A running node whose log is blocked frees the upper half, since a restarted peer needs its votes.
 
-use std::fs::OpenOptions;
+use std::fs::{File, OpenOptions};
 use std::io;
 use std::path::Path;
 
+use coppicedb_storage::DiskUsage;
 use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::DiskBudget;
@@ -22,17 +24,61 @@ pub(crate) fn compute_start_reserve_bytes(total_bytes: u64) -> u64 {
     MAX_RESERVE_BYTES.min(total_bytes / VOLUME_DIVISOR)
 }
 
-/// Halves the file if the volume has less free space than that frees, and restores it if there is ample space.
-pub(crate) fn adjust_start_reserve(data_directory: &Path, budget: &DiskBudget) -> io::Result<()> {
+/// Returns the file, and the usage of its volume.
+fn open_reserve(data_directory: &Path, budget: &DiskBudget) -> io::Result<(File, DiskUsage)> {
     let file = OpenOptions::new().write(true).create(true).truncate(false).open(data_directory.join(FILE_NAME))?;
-    let usage = read_volume_usage(&file, budget)?;
-    let size_bytes = file.metadata()?.len();
-    let full_size_bytes = compute_start_reserve_bytes(usage.total_bytes);
-    if usage.free_bytes < size_bytes / 2 {
-        file.set_len(size_bytes / 2)?;
-    } else if usage.free_bytes > 2 * full_size_bytes {
-        fallocate(&file, FallocateFlags::empty(), 0, full_size_bytes)?;
+    read_volume_usage(&file, budget).map(|usage| (file, usage))
+}
+
+fn shrink_reserve(file: &File, size_bytes: u64) -> io::Result<()> {
+    if file.metadata()?.len() <= size_bytes {
+        return Ok(());
     }
+    file.set_len(size_bytes)?;
     // A journaling file system reuses freed blocks only after a commit.
     file.sync_all()
+}
+
+/// Halves the file if the volume has less free space than that frees, and restores it if there is ample space.
+pub(crate) fn adjust_start_reserve(data_directory: &Path, budget: &DiskBudget) -> io::Result<()> {
+    let (file, usage) = open_reserve(data_directory, budget)?;
+    let half_bytes = file.metadata()?.len() / 2;
+    if usage.free_bytes < half_bytes {
+        shrink_reserve(&file, half_bytes)
+    } else {
+        restore_reserve(data_directory, budget).map(drop)
+    }
+}
+
+pub(crate) fn release_log_reserve(data_directory: &Path, budget: &DiskBudget) -> io::Result<()> {
+    let (file, usage) = open_reserve(data_directory, budget)?;
+    shrink_reserve(&file, compute_start_reserve_bytes(usage.total_bytes) / 2)
+}
+
+/// Gives the file its full size if there is ample space. Returns whether there is.
+pub(crate) fn restore_reserve(data_directory: &Path, budget: &DiskBudget) -> io::Result<bool> {
+    let (file, usage) = open_reserve(data_directory, budget)?;
+    let full_size_bytes = compute_start_reserve_bytes(usage.total_bytes);
+    let has_space = usage.free_bytes > 2 * full_size_bytes;
+    if has_space {
+        fallocate(&file, FallocateFlags::empty(), 0, full_size_bytes)?;
+        file.sync_all()?;
+    }
+    Ok(has_space)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_blocked_log_leaves_half_of_the_reserve_for_starts() {
+        let (directory, budget) = (tempfile::tempdir().unwrap(), DiskBudget::default());
+        let measure_reserve = || directory.path().join(FILE_NAME).metadata().unwrap().len();
+        adjust_start_reserve(directory.path(), &budget).unwrap();
+        let full_size_bytes = measure_reserve();
+        (0..2).for_each(|_| release_log_reserve(directory.path(), &budget).unwrap());
+        assert!(full_size_bytes > 0 && measure_reserve() == full_size_bytes / 2);
+        assert!(restore_reserve(directory.path(), &budget).unwrap() && measure_reserve() == full_size_bytes);
+    }
 }

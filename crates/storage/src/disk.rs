@@ -30,6 +30,13 @@ pub struct DiskUsage {
     pub total_bytes: u64,
 }
 
+impl DiskUsage {
+    /// Returns the free space below which the volume counts as full, given the configured `reserved_bytes`.
+    pub fn limit_reserve(self, reserved_bytes: u64) -> u64 {
+        reserved_bytes.min(self.total_bytes / 8)
+    }
+}
+
 /// A directory of numbered files.
 pub trait FileSystem: Send + Sync {
     /// Returns the number and length in bytes of every file.
@@ -40,6 +47,10 @@ pub trait FileSystem: Send + Sync {
     fn remove_file(&self, file_number: u64) -> io::Result<()>;
     /// Removes the damaged store that the current one has replaced, if it was kept.
     fn remove_replaced_store(&self) -> io::Result<()>;
+    /// Frees the space that is kept for a log that has no other.
+    fn release_reserve(&self) -> io::Result<()>;
+    /// Takes that space again if there is ample space. Returns whether there is.
+    fn restore_reserve(&self) -> io::Result<bool>;
     /// Makes earlier creations and removals durable.
     fn sync_directory(&self) -> io::Result<()>;
     /// Returns the capacity of the volume. Must not block.

@@ -10,12 +10,15 @@ use crate::log::LogPosition;
 use crate::{MarkerStore, StorageError};
 
 const MARKER_VERSION: u32 = 1;
+/// Replaces the version if the marked frame has no record.
+const EMPTY_FRAME_VERSION: u32 = 2;
 
 /// The last frame whose sync was reported.
 #[derive(Clone, Copy)]
 pub(crate) struct MarkedFrame {
     pub next_frame_number: u64,
     pub checksum: u64,
+    pub is_empty: bool,
 }
 
 impl MarkedFrame {
@@ -34,11 +37,14 @@ impl RestartMarker {
         let marker = self.store.read_marker(self.disk_identity).map_err(describe_error)?;
         Ok(marker.and_then(|marker| {
             let mut input = &marker[..];
-            let is_own =
-                input.try_get_u32_le().ok()? == MARKER_VERSION && input.try_get_u64_le().ok()? == self.disk_identity;
-            let frame =
-                MarkedFrame { next_frame_number: input.try_get_u64_le().ok()?, checksum: input.try_get_u64_le().ok()? };
-            is_own.then_some(frame)
+            let version = input
+                .try_get_u32_le()
+                .ok()
+                .filter(|version| [MARKER_VERSION, EMPTY_FRAME_VERSION].contains(version))?;
+            let [disk_identity, next_frame_number, checksum] = [(); 3].map(|()| input.try_get_u64_le().ok());
+            let is_empty = version == EMPTY_FRAME_VERSION;
+            let frame = MarkedFrame { next_frame_number: next_frame_number?, checksum: checksum?, is_empty };
+            (disk_identity? == self.disk_identity).then_some(frame)
         }))
     }
 
@@ -46,14 +52,14 @@ impl RestartMarker {
         self.store.remove_marker(self.disk_identity).map_err(describe_error)
     }
 
-    pub fn write_position(&mut self, position: &LogPosition) -> Result<(), StorageError> {
-        self.store.write_marker(self.disk_identity, &self.encode(position)).map_err(describe_error)
+    pub fn write_position(&mut self, position: &LogPosition, is_empty: bool) -> Result<(), StorageError> {
+        self.store.write_marker(self.disk_identity, &self.encode(position, is_empty)).map_err(describe_error)
     }
 
-    fn encode(&self, position: &LogPosition) -> [u8; 28] {
+    fn encode(&self, position: &LogPosition, is_empty: bool) -> [u8; 28] {
         let mut marker = [0; 28];
         let mut output = &mut marker[..];
-        output.put_u32_le(MARKER_VERSION);
+        output.put_u32_le(if is_empty { EMPTY_FRAME_VERSION } else { MARKER_VERSION });
         output.put_u64_le(self.disk_identity);
         output.put_u64_le(position.frame_number);
         output.put_u64_le(position.checksum);

@@ -19,7 +19,10 @@ fn build_item(id: usize) -> Value {
 
 pub fn put_documents(mut client: Client) {
     client.create_table(TABLE_NAME);
-    for id in 0..ITEM_COUNT {
+    // The checkpoints then hold a finished transaction.
+    let put = json!({"Put": {"TableName": TABLE_NAME, "Item": build_item(0)}});
+    client.call_operation("TransactWriteItems", &json!({"TransactItems": [put]})).unwrap();
+    for id in 1..ITEM_COUNT {
         client.call_operation("PutItem", &json!({"TableName": TABLE_NAME, "Item": build_item(id)})).unwrap();
     }
 }

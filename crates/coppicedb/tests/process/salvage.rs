@@ -65,7 +65,7 @@ fn test_salvage_after_a_kill_under_load_reads_damaged_and_quarantined_data_and_k
     const TRADER_COUNT: usize = 8;
     let mut cluster = Cluster::start_default();
     put_documents(cluster.create_client());
-    cluster.create_client().create_table("trades");
+    ["trades", "idle"].into_iter().for_each(|name| cluster.create_client().create_table(name));
     let build_key = |id: usize| json!({"id": {"N": id.to_string()}});
     let update = json!({
         "TableName": "trades",
@@ -113,6 +113,7 @@ fn test_salvage_after_a_kill_under_load_reads_damaged_and_quarantined_data_and_k
     let new_cluster = Cluster::start_default();
     let command = format!("salvage --data-dir node-0 --endpoint {}", new_cluster.nodes[0].api_url);
     cluster.sandbox.expect_failure(&command, r#"lack key ranges of tables=["documents"]"#);
+    cluster.sandbox.expect_failure(&format!("{command} --allow-missing-ranges"), "pass --allow-partial-transactions");
     let other_cluster = Cluster::start_default();
     let output = cluster.sandbox.expect_success(&format!(
         "salvage --data-dir node-0 --data-dir node-1/damaged-1 --allow-missing-ranges --allow-partial-transactions --endpoint {}",

@@ -15,17 +15,21 @@ use crate::replica::{Core, Replica};
 
 /// The limit of the waits for the report that follows a failed read.
 const MAX_WAIT_COUNT: usize = 3_000;
+/// A scan also fails on the first block of a file that starts after its position, and no report then has that position.
+/// All scans of a storage that such a later report can explain wait this often in total.
+const MAX_SHARED_WAIT_COUNT: usize = 300;
 
 /// The storage that the replicas of one node share, and the damage that it has reported.
 pub(crate) struct SalvagedStorage {
     storage: Storage,
     damaged_ranges: Vec<DamagedRange>,
     wait: fn(),
+    shared_wait_count: usize,
 }
 
 impl SalvagedStorage {
     pub fn new(storage: Storage, damaged_ranges: Vec<DamagedRange>, wait: fn()) -> Self {
-        Self { storage, damaged_ranges, wait }
+        Self { storage, damaged_ranges, wait, shared_wait_count: 0 }
     }
 
     /// Returns the damaged range of `space` on which a scan from `key` has failed.
@@ -33,8 +37,12 @@ impl SalvagedStorage {
         let position = (space, key.clone());
         for _ in 0..MAX_WAIT_COUNT {
             self.damaged_ranges.extend(self.storage.take_damaged_ranges());
-            if self.damaged_ranges.iter().any(|damage| damage.start <= position && position < damage.end) {
-                break;
+            let later_ranges = self.damaged_ranges.iter().filter(|damage| position < damage.end);
+            if let Some(start) = later_ranges.map(|damage| &damage.start).min() {
+                if *start <= position || self.shared_wait_count >= MAX_SHARED_WAIT_COUNT {
+                    break;
+                }
+                self.shared_wait_count += 1;
             }
             (self.wait)();
         }

@@ -309,7 +309,8 @@ impl Scheduler {
     fn create_policy<'a>(&self, layout: &'a Layout) -> Result<Policy<'a>, String> {
         let free_bytes =
             self.table_files.read_free_bytes().map_err(|error| format!("cannot read the free space: {error}"))?;
-        Ok(Policy::new(layout, self.checkpoint_bytes, free_bytes).reserve_space(self.state.lock().reserved_bytes))
+        let policy = Policy::new(layout, self.checkpoint_bytes, free_bytes);
+        Ok(policy.keep_disk_reserve(self.table_files.reserved_bytes).reserve_space(self.state.lock().reserved_bytes))
     }
 
     fn get_layout(&self) -> Arc<Layout> {

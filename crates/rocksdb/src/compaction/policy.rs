@@ -71,14 +71,22 @@ impl<'a> Policy<'a> {
     /// `checkpoint_bytes` is the usual size of a checkpoint. Compactions shrink as the volume fills.
     pub fn new(layout: &'a Layout, checkpoint_bytes: u64, free_bytes: u64) -> Self {
         let checkpoint_count = (free_bytes / (FREE_SPACE_FACTOR * checkpoint_bytes)).clamp(1, MAX_CHECKPOINT_COUNT);
-        let free_share = free_bytes as f64 / sum_bytes(layout.get_files()).max(1) as f64;
         Self {
             layout,
             slices: layout.list_slices(STAGING_LEVEL + 1),
             free_bytes,
             checkpoint_count,
             slice_bytes: checkpoint_count * checkpoint_bytes,
-            max_upper_share: free_share.clamp(MAX_UPPER_SHARE / 8.0, MAX_UPPER_SHARE),
+            max_upper_share: compute_max_upper_share(layout, free_bytes),
+        }
+    }
+
+    /// Merges slices before their upper runs take the last `reserved_bytes`, below which the node refuses writes. Jobs
+    /// can still use that space.
+    pub fn keep_disk_reserve(self, reserved_bytes: u64) -> Self {
+        Self {
+            max_upper_share: compute_max_upper_share(self.layout, self.free_bytes.saturating_sub(reserved_bytes)),
+            ..self
         }
     }
 
@@ -194,6 +202,11 @@ impl<'a> Policy<'a> {
     }
 }
 
+fn compute_max_upper_share(layout: &Layout, available_bytes: u64) -> f64 {
+    let free_share = available_bytes as f64 / sum_bytes(layout.get_files()).max(1) as f64;
+    free_share.clamp(MAX_UPPER_SHARE / 8.0, MAX_UPPER_SHARE)
+}
+
 /// Returns the space of `files` that the deletions and overwrites of `newer_files` would free.
 fn estimate_deleted_bytes<'a>(
     newer_files: impl Iterator<Item = &'a TableFile>,
@@ -248,6 +261,25 @@ mod tests {
         policy.fit_boundaries(&mut boundaries);
         let job = policy.plan_slice_job(&boundaries).expect("writes wait for this slice");
         assert_eq!((job.file_numbers, job.output_level), (vec![20], 20));
+    }
+
+    #[test]
+    fn test_overwritten_values_are_merged_before_they_take_the_disk_reserve() {
+        let build_slice = |key: u8| {
+            [(LAST_LEVEL, 100), (LAST_LEVEL - 1, 15)].map(|(level, size_bytes)| TableFile {
+                number: u64::from(key) * 100 + level as u64,
+                level,
+                first_key: vec![key],
+                last_key: vec![key],
+                size_bytes,
+                ..TableFile::default()
+            })
+        };
+        let layout = Layout::new((0..10).flat_map(build_slice).collect());
+        for (reserved_bytes, has_job) in [(0, false), (175, true)] {
+            let policy = Policy::new(&layout, 100, 200).keep_disk_reserve(reserved_bytes);
+            assert_eq!(policy.plan_slice_job(&Boundaries::default()).is_some(), has_job);
+        }
     }
 
     #[test]

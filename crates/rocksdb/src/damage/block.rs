@@ -76,6 +76,13 @@ fn encode_deletions(key: &[u8], entry_count: u64, size_bytes: usize) -> Option<V
     Some(block)
 }
 
+/// Returns a number of entries that [`encode_deletions`] fits into `block`, with at least one byte of padding.
+pub(super) fn compute_entry_capacity(block: &DataBlock) -> u64 {
+    const MAX_OVERHEAD_BYTES: u64 = 24;
+    const MAX_REPETITION_BYTES: u64 = 4;
+    block.handle.size_bytes.saturating_sub(block.index_key.len() as u64 + MAX_OVERHEAD_BYTES) / MAX_REPETITION_BYTES
+}
+
 /// Durably replaces the block `handle` of `table`, which is at `path`, with `entry_count` deletions of `key`.
 pub(super) fn overwrite_block(
     (table, path): (&DeviceTable, &Path),

@@ -92,6 +92,7 @@ impl DamageReports {
     pub fn report_error(&self, message: &str) {
         match parse_table_name(message) {
             Some(name) => self.request_inspection(name),
+            None if is_failed_read(message) => self.report_io_failure(message),
             None => self.report_store_failure(message),
         }
     }

@@ -15,7 +15,7 @@ use coppicedb_storage::{DamageId, DamagedRange};
 use rocksdb::{DB, LiveFile};
 
 use super::adapter::compact_table;
-use super::block::{DataBlock, divide_missing_entries, overwrite_block, recover_keys};
+use super::block::{DataBlock, compute_entry_capacity, divide_missing_entries, overwrite_block, recover_keys};
 use super::table::{DeviceTable, Inspection};
 use super::{DamageReports, Task};
 use crate::engine::decode_bound;
@@ -231,13 +231,17 @@ impl Worker {
         Ok(())
     }
 
-    /// Gives a discarded block the number of entries that the file lacks. Format version 4 left only one in each.
+    /// Gives the discarded blocks the number of entries that the file lacks. Format version 4 left only one in each.
     fn correct_entry_count(&self, table: &DeviceTable, link: &TableLink, inspection: &Inspection) -> io::Result<()> {
-        let missing_count = table.properties.entry_count.saturating_sub(inspection.entry_count);
-        let Some((block, entry_count)) = inspection.discarded_block.as_ref().filter(|_| missing_count > 0) else {
-            return Ok(());
-        };
-        overwrite_block((table, &link.0), block.handle, &block.index_key, entry_count + missing_count)
+        let mut missing_count = table.properties.entry_count.saturating_sub(inspection.entry_count);
+        for (block, entry_count) in &inspection.discarded_blocks {
+            let added_count = missing_count.min(compute_entry_capacity(block).saturating_sub(*entry_count));
+            if added_count > 0 {
+                overwrite_block((table, &link.0), block.handle, &block.index_key, entry_count + added_count)?;
+                missing_count -= added_count;
+            }
+        }
+        Ok(())
     }
 
     fn report_block(&mut self, file: &LiveFile, block: &DataBlock, keys: Option<Vec<Vec<u8>>>) {

@@ -48,8 +48,8 @@ impl Properties {
 #[derive(Default)]
 pub(super) struct Inspection {
     pub damaged_blocks: Vec<DataBlock>,
-    /// A block that replaces a damaged one, and the number of its entries.
-    pub discarded_block: Option<(DataBlock, u64)>,
+    /// The blocks that replace damaged ones, each with the number of its entries.
+    pub discarded_blocks: Vec<(DataBlock, u64)>,
     /// Of the blocks that pass their checksums.
     pub entry_count: u64,
     /// Likewise; see [`Properties::key_checksum`].
@@ -179,7 +179,7 @@ impl Inspection {
         })?;
         self.entry_count += entry_count;
         if has_padding {
-            self.discarded_block = Some((DataBlock { index_key: last_key.clone(), ..block.clone() }, entry_count));
+            self.discarded_blocks.push((DataBlock { index_key: last_key.clone(), ..block.clone() }, entry_count));
         }
         Some(last_key)
     }

@@ -21,6 +21,7 @@ use std::{fs, io, thread};
 
 pub(crate) use adapter::create_env;
 pub(crate) use async_io::MAX_READ_COUNT;
+use coppicedb_storage::DiskUsage;
 pub(crate) use extents::{Extent, read_extents};
 use pacing::Pacing;
 pub(crate) use reader::{TableReader, limit_reads, run_lookup};
@@ -92,6 +93,8 @@ fn pace_read(read: impl FnOnce() -> io::Result<usize>) -> io::Result<usize> {
 pub(crate) struct TableFiles {
     pub pacing: Pacing,
     pub table_io: TableIo,
+    /// The free space below which the disk counts as full.
+    pub reserved_bytes: u64,
     spares: SpareFiles,
     directory: fs::File,
     /// For each [`FileKind`].
@@ -108,7 +111,9 @@ impl TableFiles {
         budget: Arc<DiskBudget>,
     ) -> io::Result<Arc<Self>> {
         let expected_bytes = [0, compaction_file_bytes].map(AtomicU64::new);
+        let total_bytes = read_volume_usage(&fs::File::open(directory)?, &budget)?.total_bytes;
         let files = Arc::new(Self {
+            reserved_bytes: DiskUsage { free_bytes: 0, total_bytes }.limit_reserve(reserved_disk_bytes),
             pacing: Pacing::new(budget),
             table_io,
             spares: SpareFiles::open(directory)?,

@@ -329,3 +329,56 @@ fn test_unreadable_end_of_the_log_is_damage_after_a_reboot() {
         assert!(path.with_extension("unreadable").exists());
     }
 }
+
+#[test]
+fn test_failed_read_of_the_metadata_never_returns_the_previous_checkpoint() {
+    for failing_index in 0..10 {
+        let fixture = Fixture::new();
+        let copy_path = fixture.directory.path().join("log/checkpoint");
+        let previous_copy = fs::read(&copy_path).unwrap();
+        let mut opened = fixture.open_storage().unwrap();
+        opened.run_jobs();
+        opened.storage.begin_checkpoint("new state".into()).unwrap();
+        opened.checkpoint_worker.run(opened.storage.take_checkpoint_job().unwrap());
+        drop(opened);
+        fs::rename(&copy_path, copy_path.with_extension("pending")).unwrap();
+        fs::write(&copy_path, previous_copy).unwrap();
+        let mut indexes = 0..;
+        let handle_call = move |call: &Call| {
+            // The metadata is in the first block of the last table.
+            let is_first_block =
+                call.path.extension().is_some_and(|extension| extension == "sst") && call.arguments[3] == 0;
+            (is_first_block && !is_scrubber_read(call) && indexes.next() == Some(failing_index)).then_some(IO_ERROR)
+        };
+        intercept_calls(libc::SYS_pread64, handle_call, || {
+            let state = fixture.open_storage().unwrap().recovery.checkpoint_state;
+            assert_eq!(state.unwrap(), "new state", "index={failing_index}");
+        });
+    }
+}
+
+#[test]
+fn test_failed_reads_of_new_checkpoints_record_no_damage() {
+    let fixture = Fixture::new();
+    for _ in 0..2 {
+        let handle_call = |call: &Call| call.path.ends_with("checkpoint.partial").then_some(IO_ERROR);
+        intercept_calls(libc::SYS_pread64, handle_call, || {
+            let mut opened = fixture.open_storage().unwrap();
+            opened.storage.begin_checkpoint(STATE).unwrap();
+            wait_for_failure(&mut opened);
+        });
+    }
+    assert_eq!(find_recorded_damage(fixture.directory.path()), None);
+}
+
+#[test]
+fn test_unreadable_start_of_an_unused_segment_is_harmless_after_a_reboot() {
+    let fixture = create_log_fixture();
+    fs::remove_dir_all(fixture.directory.path().join("markers")).unwrap();
+    let path = fixture.directory.path().join("log/00000999.segment");
+    fs::write(&path, vec![0; 64 << 10]).unwrap();
+    let handle_call = move |call: &Call| (call.path == path && call.arguments[3] == 0).then_some(IO_ERROR);
+    intercept_calls(libc::SYS_pread64, handle_call, || {
+        assert_eq!(fixture.open_storage().unwrap().recovery.records, LOG_RECORDS);
+    });
+}

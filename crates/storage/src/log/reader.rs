@@ -162,10 +162,13 @@ impl<'a> LogReader<'a> {
         Ok(successors)
     }
 
-    /// Returns whether a block in which the frame after `end` can start is unreadable.
+    /// Returns whether unreadable blocks can hide records after `end`.
     pub fn is_next_frame_unreadable(&self, end: &LogPosition) -> bool {
+        let segment_bytes = self.pool.segment_bytes;
+        // Otherwise only a new process leaves the segment, and its first frame has no records.
+        let can_leave_segment = end.offset >= segment_bytes || self.files.get(&end.file_number) != Some(&segment_bytes);
         self.unreadable_files.iter().any(|(&file_number, indexes)| {
-            indexes.contains(&0)
+            (indexes.contains(&0) && (can_leave_segment || indexes.len() > 1))
                 || (file_number == end.file_number && indexes.contains(&(end.offset as usize / BLOCK_BYTES)))
         })
     }

@@ -103,6 +103,11 @@ pub(crate) fn recover_log(
         let successors = reader.find_successors(&log.end)?;
         let synced_end = match (successors.last_key_value(), marked_frame) {
             (Some((last_number, _)), _) => last_number + 1,
+            (None, Some(frame)) if frame.is_empty && frame.next_frame_number == log.end.frame_number + 1 => {
+                // Its loss costs only a rejoin.
+                let Some(frame) = reader.read_next_frame(log.end, true)? else { break };
+                frame.header.frame_number + 1
+            }
             (None, Some(frame)) if reader.has_synced_remains(&log.end, frame)? => frame.next_frame_number,
             (None, Some(frame)) if log.batch_boundaries.iter().any(|end| frame.ends_at(end)) => break,
             (None, _) if reader.is_next_frame_unreadable(&log.end) => log.end.frame_number + 1,

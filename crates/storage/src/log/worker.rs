@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::{io, mem};
 
 use super::frame::{AlignedBuffer, FrameHeader, HEADER_BYTES};
 use super::pool::{describe_error, describe_sync_error};
@@ -62,6 +63,7 @@ pub struct LogWorker {
     file: Option<Box<dyn File>>,
     progress: LogProgress,
     buffer: AlignedBuffer,
+    has_released_reserve: bool,
 }
 
 impl LogWorker {
@@ -73,7 +75,16 @@ impl LogWorker {
     ) -> Self {
         let nonce = pool.file_system.generate_nonce();
         let progress = LogProgress { position, ..LogProgress::default() };
-        Self { pool, marker, nonce, segments, file: None, progress, buffer: AlignedBuffer::default() }
+        Self {
+            pool,
+            marker,
+            nonce,
+            segments,
+            file: None,
+            progress,
+            buffer: AlignedBuffer::default(),
+            has_released_reserve: false,
+        }
     }
 
     pub(crate) fn remove_marker(&mut self) -> Result<(), StorageError> {
@@ -83,7 +94,18 @@ impl LogWorker {
     /// Executes `job`. The result goes to [`crate::Storage::handle_event`].
     pub fn run(&mut self, job: LogJob) -> StorageEvent {
         let result = self.write_batch(&job);
+        if let Err(error) = self.adjust_reserve(matches!(result, Err(StorageError::NoSpace(_)))) {
+            tracing::warn!("cannot resize the reserve of the log: {error}");
+        }
         StorageEvent(EventKind::LogWritten(job, result))
+    }
+
+    /// Votes and a new leader's first entry need the log, even if another program has filled the volume.
+    fn adjust_reserve(&mut self, is_blocked: bool) -> io::Result<()> {
+        if mem::replace(&mut self.has_released_reserve, is_blocked) && !is_blocked {
+            self.has_released_reserve = !self.pool.file_system.restore_reserve()?;
+        }
+        if is_blocked { self.pool.file_system.release_reserve() } else { Ok(()) }
     }
 
     /// After an error the whole batch can be written again: recovery discards a batch that has no last frame.
@@ -125,7 +147,7 @@ impl LogWorker {
         }
         self.progress.position.sequence = job.last_sequence;
         if job.should_write_marker {
-            self.marker.write_position(&self.progress.position)?;
+            self.marker.write_position(&self.progress.position, job.data.is_empty())?;
         }
         Ok(self.progress)
     }

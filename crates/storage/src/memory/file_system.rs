@@ -88,6 +88,20 @@ impl FileSystem for MemoryDisk {
         Ok(())
     }
 
+    fn release_reserve(&self) -> io::Result<()> {
+        self.0.lock().reserve_bytes.0 = 0;
+        Ok(())
+    }
+
+    fn restore_reserve(&self) -> io::Result<bool> {
+        let mut state = self.0.lock();
+        let has_space = state.get_free_bytes() >= 2 * state.reserve_bytes.1;
+        if has_space {
+            state.reserve_bytes.0 = state.reserve_bytes.1;
+        }
+        Ok(has_space)
+    }
+
     fn sync_directory(&self) -> io::Result<()> {
         let mut state = self.0.lock();
         state.count_operation()?;

@@ -32,6 +32,8 @@ struct DiskState {
     rng: fastrand::Rng,
     capacity_bytes: u64,
     replaced_store_bytes: u64,
+    /// The current and the full size of the reserve.
+    reserve_bytes: (u64, u64),
     is_cold: bool,
     is_backlogged: bool,
     /// Writes and syncs that succeed before all of them fail.
@@ -40,7 +42,8 @@ struct DiskState {
 
 impl DiskState {
     fn get_used_bytes(&self) -> u64 {
-        self.replaced_store_bytes
+        self.reserve_bytes.0
+            + self.replaced_store_bytes
             + self.image.engine.size_bytes
             + self.image.files.values().map(MemoryFile::get_size_bytes).sum::<u64>()
     }
@@ -71,6 +74,7 @@ impl MemoryDisk {
             rng: fastrand::Rng::with_seed(seed),
             capacity_bytes: 1 << 40,
             replaced_store_bytes: 0,
+            reserve_bytes: (0, 0),
             is_cold: false,
             is_backlogged: false,
             remaining_operation_count: None,
@@ -99,6 +103,11 @@ impl MemoryDisk {
     /// Loses the marker and keeps all data, as an orderly reboot does.
     pub fn reboot(&self) {
         self.0.lock().markers.clear();
+    }
+
+    /// Occupies `size_bytes` until [`crate::FileSystem::release_reserve`].
+    pub fn keep_reserve(&self, size_bytes: u64) {
+        self.0.lock().reserve_bytes = (size_bytes, size_bytes);
     }
 
     /// Returns a backup of the log and the engine.

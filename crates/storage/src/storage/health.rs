@@ -83,7 +83,7 @@ pub struct StorageStatistics {
 impl Storage {
     /// Returns whether the node should admit client writes. Cheap enough to call for each request.
     pub fn get_health(&self) -> StorageHealth {
-        let reserved_bytes = self.config.reserved_disk_bytes.min(self.disk_usage.total_bytes / 8);
+        let reserved_bytes = self.disk_usage.limit_reserve(self.config.reserved_disk_bytes);
         StorageHealth {
             is_full: self.disk_usage.free_bytes < reserved_bytes
                 || self.log_worker.is_out_of_space

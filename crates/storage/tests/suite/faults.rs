@@ -274,3 +274,22 @@ fn test_log_with_random_damage_is_refused_or_yields_a_prefix() {
     }
     assert!(damaged_count > 0 && truncated_count > 0);
 }
+
+#[test]
+fn test_blocked_log_takes_the_reserve_and_restores_it_later() {
+    let disk = MemoryDisk::new(1);
+    let mut opened = open_storage(&disk);
+    disk.keep_reserve(64 << 10);
+    disk.set_capacity(disk.get_used_bytes());
+    for _ in 0..20 {
+        opened.storage.append_record(|output| output.push(1));
+        opened.storage.handle_tick();
+        opened.run_jobs();
+    }
+    assert!(opened.storage.get_synced_sequence().0 >= 12 && opened.storage.get_health().is_full);
+    let used_bytes = disk.get_used_bytes();
+    disk.set_capacity(1 << 30);
+    opened.storage.handle_tick();
+    sync_record(&mut opened, b"record");
+    assert!(disk.get_used_bytes() >= used_bytes + (64 << 10));
+}

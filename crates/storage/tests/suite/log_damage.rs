@@ -83,3 +83,19 @@ fn test_frame_that_is_destroyed_right_after_its_sync_and_a_reboot_is_reported() 
     damage_frame(&disk, RECORDS[2], |frame| frame.fill(0));
     assert!(is_reported_as_damaged(&disk), "known issue 11: the frame passes for a torn write");
 }
+
+#[test]
+fn test_destroyed_empty_last_frame_is_no_damage() {
+    let (disk, mut opened) = write_records(1);
+    let count_frames = |opened: &Opened| opened.storage.get_statistics().sync_count;
+    run_ticks(&mut opened, 10);
+    // A frame starts with its number.
+    let frame_number = (count_frames(&opened) - 1).to_le_bytes();
+    damage_frame(&disk, &frame_number, |frame| {
+        if frame.starts_with(&frame_number) {
+            frame[16..48].fill(0xab);
+        }
+    });
+    let recovery = open_storage(&disk).recovery;
+    assert!(recovery.records == RECORDS && !recovery.is_current);
+}
