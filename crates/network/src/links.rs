@@ -482,6 +482,7 @@ mod tests {
         assert_eq!(choose_relay(&mut links, 4), Some(preferred));
         links.set_inbound_relay(NodeId(4), Some(other));
         assert_eq!(choose_relay(&mut links, 4), Some(other));
+        assert_eq!(links.choose_grid_relay(NodeId(4), [preferred, other].into_iter(), true, now), Some(preferred));
 
         links.observe_disconnect(preferred, now);
         assert_eq!(choose_relay(&mut links, 5), Some(other));

@@ -102,7 +102,7 @@ impl GroupPlan<'_> {
     fn is_out_of_space(&self, layout: &Layout<'_>, node: NodeIndex) -> bool {
         let slot = &layout.nodes[node];
         let is_arriving = !self.record.members.contains(&slot.id);
-        slot.disk.is_nearly_full() && self.size_bytes > 0 && (is_arriving || self.full_voters.contains(&slot.id))
+        self.full_voters.contains(&slot.id) || (is_arriving && slot.disk.is_nearly_full() && self.size_bytes > 0)
     }
 
     fn repair_members(&mut self, layout: &mut Layout<'_>, replica_count: usize) {

@@ -41,3 +41,18 @@ fn test_full_voter_is_replaced_although_its_group_is_not_healthy() {
     let target = find_new_target(&model, GroupId(1)).expect("the group has a new target");
     assert!(target.len() == 3 && !target.contains(&full_node), "target={target:?}");
 }
+
+#[test]
+fn test_full_voter_is_replaced_above_the_threshold_of_shedding_and_in_an_empty_group() {
+    let eighth_free_disk = DiskSpace { capacity_bytes: 800 << 20, free_bytes: 99 << 20 };
+    for (disk, size_bytes) in [(eighth_free_disk, LEAF_BYTES), (FULL_DISK, 0)] {
+        let mut model = create_filled_model();
+        let full_node = model.map.groups[&GroupId(1)].members[1];
+        model.observations.nodes.get_mut(&full_node).unwrap().disk = disk;
+        let observation = model.observations.groups.get_mut(&GroupId(1)).unwrap();
+        (observation.is_healthy, observation.full_voters) = (false, vec![full_node]);
+        observation.load.size_bytes = size_bytes;
+        let target = find_new_target(&model, GroupId(1));
+        assert!(target.is_some_and(|target| !target.contains(&full_node)), "disk={disk:?}, size_bytes={size_bytes}");
+    }
+}
