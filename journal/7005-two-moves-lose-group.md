@@ -17,3 +17,6 @@ So while one end of an exchange is about to leave, the only step is the removal 
 
 **Tests.** `crates/replica/tests/cluster/concurrent_moves.rs`. The simulator checks every change of the voters of an active group (`sim/src/world/configurations.rs`), and
 finds the planted bug `move-ignores-failure-domains` within 300 seeds.
+
+The test on real processes paused a machine only when it saw five voters, which no longer occur, so it must pause at four (`--min-voters=4`). In that form, an independent run lost two groups
+before the fix, and none in 31 pauses after it.

@@ -90,11 +90,21 @@ impl Agent {
     }
 
     /// Stores a verdict of this node, or one that another member has sent to all if `is_shared` is set.
-    pub(super) fn record_conflict(&mut self, now: MonotonicTime, cluster_id: u64, conflict: Conflict, is_shared: bool) {
+    pub(super) fn record_conflict(
+        &mut self,
+        now: MonotonicTime,
+        cluster_id: u64,
+        mut conflict: Conflict,
+        is_shared: bool,
+    ) {
+        let is_available = self.is_cluster_available(now);
         let expires_at = now + 2 * get_down_timeout(self.get_map());
         let share_interval = 2 * get_report_interval(self.get_map());
         let entries = &mut self.conflicting_clusters.0;
         entries.retain(|_, entry| now < entry.expires_at);
+        // A restart or an outage in the other cluster is no reason for a cluster that lacks groups to serve again.
+        conflict.is_preferred |=
+            !is_available && entries.get(&cluster_id).is_some_and(|entry| entry.conflict.is_preferred);
         let previous = entries.get(&cluster_id).filter(|entry| entry.conflict.is_preferred == conflict.is_preferred);
         if previous.is_none() {
             let consequence = if conflict.is_preferred { "refuses requests" } else { "goes on serving" };

@@ -150,3 +150,21 @@ fn test_every_node_of_the_outranked_cluster_refuses_requests_even_during_an_outa
     cluster.crash_node(0);
     cluster.poll_until(|cluster| (3..7).all(|index| is_serving(cluster, index)));
 }
+
+#[test]
+fn test_dead_cluster_keeps_refusing_requests_while_the_nodes_of_its_replacement_restart() {
+    let (mut cluster, _, old_indices) = replace_cluster(true);
+    old_indices.iter().for_each(|&index| cluster.start_node(index));
+    cluster.advance_time(5 * SECOND);
+    for indices in [0..1, 1..2, 2..3, 0..3] {
+        restart_nodes(&mut cluster, indices, 0..3);
+        for _ in 0..300 {
+            cluster.advance_time(SECOND / 100);
+            for &index in &old_indices {
+                let result = cluster.execute_admin_request(index, AdminRequest::Health);
+                let Ok(AdminResponse::Health(health)) = result else { panic!("result={result:?}") };
+                assert!(health.problem.as_ref().is_some_and(|problem| problem.contains("instead")), "{health:?}");
+            }
+        }
+    }
+}
