@@ -6,7 +6,7 @@ and lost a machine while a group had two of its four voters there.
 **Cause.** An exchange is a joint consensus that survives the loss of both its ends. While its outgoing voter led, and so could not be
 removed, the leader went on to the next learner. That ended the exchange with both ends as plain voters: 4, 5, 4 and then 3 voters.
 
-**Fix.** `plan_configuration` takes the first step that keeps the group's tolerance of the loss of any one process, machine and zone
+**Fix.** `choose_step` takes the first step that keeps the group's tolerance of the loss of any one process, machine and zone
 (`ClusterView::keeps_fault_tolerance`). If there is none, it waits while a safe removal only lacks a leader transfer. Otherwise the placement
 itself has fewer domains, or an older release left such a configuration, and the step is taken. Either end of an exchange may now be
 removed, and hands off if it leads, so that a placement that changes in the middle of a move cannot block it.

@@ -19,6 +19,10 @@ pub(super) fn has_replacement(configuration: &Configuration, placement: &[NodeId
         || (!placement.is_empty() && placement.iter().all(has_voter))
 }
 
+fn is_outside_placement(placement: &[NodeId], id: ReplicaId) -> bool {
+    !placement.is_empty() && !placement.contains(&id.get_node_id())
+}
+
 impl Leadership {
     pub(super) fn reconcile_members(&mut self, core: &mut Core, context: &mut Context) {
         self.update_snapshots(core, context);
@@ -42,7 +46,7 @@ impl Leadership {
     fn plan_configuration(&self, core: &Core, context: &Context) -> Option<Configuration> {
         let current = core.get_configuration();
         let placement = context.cluster.get_placement(core.group_id);
-        let is_surplus = |id: ReplicaId| !placement.is_empty() && !placement.contains(&id.get_node_id());
+        let is_surplus = |id| is_outside_placement(placement, id);
         let is_incoming =
             |id| !current.is_voter(id) || current.exchange.is_some_and(|exchange| exchange.incoming == id);
 
@@ -67,16 +71,31 @@ impl Leadership {
             self.members.iter().filter(move |member| member.is_live == is_live && is_replaced(member.id))
         });
 
+        let changes = (useless_members.map(|member| current.clone().remove_member(member.id)))
+            .chain(outgoing_voter.filter(|&id| id != core.id).map(|id| current.clone().remove_member(id)))
+            .chain(self.iterate_installed_replicas().map(|id| current.clone().add_learner(id)))
+            .chain(ready_learners.map(promote_learner))
+            .chain(surplus_voters.map(|member| current.clone().remove_member(member.id)));
+        self.choose_step(core, context, changes, is_lost)
+    }
+
+    /// Returns the step towards the first of `changes` that leaves a quorum of live voters and keeps the group's fault
+    /// tolerance. It gives up that tolerance only if waiting would not help.
+    fn choose_step(
+        &self,
+        core: &Core,
+        context: &Context,
+        changes: impl Iterator<Item = Configuration>,
+        is_lost: impl Fn(ReplicaId) -> bool + Copy,
+    ) -> Option<Configuration> {
+        let current = core.get_configuration();
+        let placement = context.cluster.get_placement(core.group_id);
+        let is_surplus = |id| is_outside_placement(placement, id);
         // Any other step would end the exchange with both ends as voters, although one of them is about to leave.
         let ends = current.exchange.map(|exchange| [exchange.outgoing, exchange.incoming]);
         let must_remove_end = ends.is_some_and(|ends| ends.into_iter().any(is_surplus));
         let removes_end = |next: &Configuration| ends.into_iter().flatten().any(|id| !next.contains(id));
-
-        let mut steps = (useless_members.map(|member| current.clone().remove_member(member.id)))
-            .chain(outgoing_voter.filter(|&id| id != core.id).map(|id| current.clone().remove_member(id)))
-            .chain(self.iterate_installed_replicas().map(|id| current.clone().add_learner(id)))
-            .chain(ready_learners.map(promote_learner))
-            .chain(surplus_voters.map(|member| current.clone().remove_member(member.id)))
+        let mut steps = changes
             .filter(|configuration| !must_remove_end || removes_end(configuration))
             .map(|configuration| current.step_towards(configuration))
             .filter(|configuration| configuration.has_quorum(|id| self.is_live(core, id)));

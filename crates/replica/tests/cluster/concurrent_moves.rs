@@ -9,10 +9,14 @@ const MACHINE_COUNT: usize = 3;
 
 /// Returns a cluster in which node `index` is on machine `index % MACHINE_COUNT`.
 fn create_cluster() -> Cluster {
+    create_cluster_on_machines(MACHINE_COUNT)
+}
+
+fn create_cluster_on_machines(machine_count: usize) -> Cluster {
     let mut cluster = Cluster::with_group(NODE_COUNT, ReplicaConfig::default());
     let mut map = ClusterMap::default();
     for (index, node) in cluster.machines.iter().enumerate() {
-        let record = NodeRecord { machine: (index % MACHINE_COUNT).to_string(), ..NodeRecord::from_id(node.node_id) };
+        let record = NodeRecord { machine: (index % machine_count).to_string(), ..NodeRecord::from_id(node.node_id) };
         map.nodes.insert(node.node_id, record);
     }
     (0..NODE_COUNT).for_each(|index| cluster.get_host(index).set_locations(map.clone().into()));
@@ -83,6 +87,21 @@ fn test_group_that_has_two_voters_on_a_machine_ends_each_exchange_before_the_nex
         if let Some(status) = cluster.find_leader(GROUP).and_then(|index| cluster.get_status(index, GROUP)) {
             assert_eq!(status.voters.len() - usize::from(status.exchanged_voters.is_some()), 3, "status={status:?}");
         }
+        cluster.is_converged()
+    });
+}
+
+#[test]
+fn test_group_of_five_voters_first_removes_one_that_shares_a_machine() {
+    let mut cluster = create_cluster_on_machines(4);
+    cluster.set_placement(GROUP, vec![2, 0, 1, 3]);
+    cluster.wait_for_convergence();
+    // Nodes 1 and 5 share a machine, so they must not be two of four voters.
+    cluster.set_placement(GROUP, vec![2, 3, 5]);
+    let node_ids = [1, 5].map(|index| cluster.machines[index].node_id);
+    cluster.wait_until(|cluster| {
+        let voters = cluster.get_status(2, GROUP).unwrap().voters;
+        assert!(voters.len() != 4 || !node_ids.iter().all(|id| voters.contains(id)), "voters={voters:?}");
         cluster.is_converged()
     });
 }
