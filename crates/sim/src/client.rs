@@ -24,6 +24,8 @@ use crate::workloads::SCRATCH_TABLE_NAME;
 use crate::world::Input;
 
 const MAX_TRY_COUNT: u32 = 4;
+/// Longer than the longest fault phase plus its last fault, so nothing holds a try back for this long.
+const MAX_TRY_DELAY: Duration = Duration::from_secs(35);
 /// Covers the rounding of a record's remaining lifetime in migrations.
 const LIFETIME_MARGIN: Duration = Duration::from_millis(20);
 
@@ -338,8 +340,9 @@ impl Simulation {
                 }
             }
             let mut awaited_duration = Duration::ZERO;
-            while awaited_duration < self.get_world().frozen_duration {
-                awaited_duration = self.get_world().frozen_duration;
+            let get_frozen_duration = || self.get_world().frozen_duration.min(MAX_TRY_DELAY);
+            while awaited_duration < get_frozen_duration() {
+                awaited_duration = get_frozen_duration();
                 self.sleep_until(last_deadline + awaited_duration).await;
             }
             return Ok((outcome, is_first_try_applied));

@@ -29,7 +29,7 @@ pub(super) async fn check_reused_ids(simulation: &Simulation, table_id: TableId)
         let call_count = rng.i64(2..=4);
         let record_expires_at = simulation.compute_expiry(simulation.profile.partition.retry_record_lifetime);
         let mut acknowledged_count = 0;
-        for _ in 0..call_count {
+        for _ in (0..call_count).take_while(|_| simulation.is_fault_phase()) {
             let (_, is_first_try_applied) = simulation.send_tries(request.clone(), CallHeaders::ReusedId).await?;
             acknowledged_count += i64::from(is_first_try_applied);
         }
