@@ -5,7 +5,7 @@
 **Cause.** One limit covered all connections, ignored `--memory`, and never closed one.
 
 **Fix.** A connection holds a ticket until its first valid signature. Tickets are limited to a quarter of the connections and to the size of the request buffers, at 96 KB each. At the limit,
-a new connection evicts the oldest holder, once that is a second old. Without that second, a burst of real clients would evict its own handshakes.
+a new connection evicts the oldest holder, once that is a second old. Without that second, a burst of real clients would evict its own handshakes; bug 156 refined that.
 
 **Limit.** A flood of new connections still lengthens the listen backlog; established clients are not affected.
 

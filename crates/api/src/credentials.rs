@@ -9,7 +9,6 @@ use std::{fmt, fs, io};
 const ID_SETTING: &str = "aws_access_key_id";
 const SECRET_SETTING: &str = "aws_secret_access_key";
 const ROLE_SETTING: &str = "role";
-const QUOTES: [char; 2] = ['"', '\''];
 
 /// An access key id with its secret.
 #[derive(Clone, PartialEq, Eq)]
@@ -69,10 +68,13 @@ impl Credentials {
 
     /// Returns the keys whose id and secret the unusable `text` still has outside its comments.
     fn retain_mentioned_keys(&self, text: &str) -> Self {
+        let is_word_character = |character: char| character.is_ascii_alphanumeric();
         let is_mentioned = |value: &str| {
             iterate_lines(text).any(|line| {
-                let prefix = line.trim_end_matches(QUOTES).strip_suffix(value);
-                prefix.is_some_and(|prefix| !prefix.ends_with(|character: char| character.is_ascii_alphanumeric()))
+                line.match_indices(value).any(|(index, _)| {
+                    !line[..index].ends_with(is_word_character)
+                        && !line[index + value.len()..].starts_with(is_word_character)
+                })
             })
         };
         let is_retained = |profile: &&Profile| is_mentioned(&profile.key.id) && is_mentioned(&profile.key.secret);
@@ -135,7 +137,7 @@ fn parse_sections(text: &str) -> Result<Vec<Section<'_>>, String> {
             let name = header.trim().trim_start_matches("profile ").trim();
             sections.push(std::mem::replace(&mut section, Section { name, ..Section::default() }));
         } else if let Some((setting, value)) = line.split_once(['=', ':']) {
-            let value = value.trim().trim_matches(QUOTES);
+            let value = value.trim().trim_matches(['"', '\'']);
             let (setting, target) = match setting.trim().to_ascii_lowercase().as_str() {
                 ID_SETTING => (ID_SETTING, &mut section.id),
                 SECRET_SETTING => (SECRET_SETTING, &mut section.secret),
@@ -194,8 +196,11 @@ impl CredentialStore {
         let result = Credentials::parse_file(&self.path, &text);
         let text_hash = result.is_err().then(|| xxhash_rust::xxh3::xxh3_64(text.as_bytes()));
         let mut previous_hash = self.unusable_text_hash.lock().unwrap_or_else(PoisonError::into_inner);
-        if std::mem::replace(&mut *previous_hash, text_hash) == text_hash && result.is_err() {
-            self.replace_credentials(self.get_credentials().retain_mentioned_keys(&text));
+        if std::mem::replace(&mut *previous_hash, text_hash) == text_hash
+            && result.is_err()
+            && self.replace_credentials(self.get_credentials().retain_mentioned_keys(&text))
+        {
+            tracing::warn!("revoked the access keys that the unusable credentials file no longer has");
         }
         Ok(self.replace_credentials(result?))
     }
@@ -257,6 +262,7 @@ mod tests {
         for (content, expected_ids) in [
             (format!("{first}{second}a stray line"), &["KEY1", "KEY"][..]),
             (format!("{first}{}", second.replace('=', "")), &["KEY1", "KEY"]),
+            (format!("{first}{}{}", second.trim_end(), format_profile("NEW")), &["KEY1", "KEY"]),
             (format!("{first}a stray line"), &["KEY1"]),
             (format!("{first}a stray line\n# {}", second.replace('\n', "\n# ")), &["KEY1"]),
             (format!("{first}{}a stray line", second.replace("secretKEY", "rotated")), &["KEY1"]),

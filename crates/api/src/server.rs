@@ -101,6 +101,11 @@ impl<B: Backend> Server<B> {
         &self.backend
     }
 
+    /// Returns the settings.
+    pub fn get_config(&self) -> &ServerConfig {
+        &self.config
+    }
+
     /// Starts a graceful shutdown: idle connections close at once, and the others after their current response. The
     /// caller stops accepting, and waits for its [`Self::serve_connection`] and [`Self::run_expiry`] futures.
     pub fn begin_shutdown(&self) {
@@ -112,7 +117,8 @@ impl<B: Backend> Server<B> {
         self.is_shutting_down.get()
     }
 
-    pub(crate) async fn wait_for_shutdown(&self) {
+    /// Returns once [`Self::begin_shutdown`] has been called.
+    pub async fn wait_for_shutdown(&self) {
         if !self.is_shutting_down() {
             self.shutdown.notified().await;
         }

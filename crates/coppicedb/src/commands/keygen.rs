@@ -36,9 +36,10 @@ pub fn write_key_files(options: &KeygenOptions) -> Result<()> {
     getrandom::fill(&mut random_bytes)?;
     let key_id = hex::encode_upper(&random_bytes[..8]);
     let secret = hex::encode(&random_bytes[8..]);
-    // The role comes first, because a profile that is cut off before its role would be an admin's.
+    // The role comes first, because a profile that is cut off before its role would be an admin's. The
+    // empty line separates it from a file without a final newline to which it is appended.
     let credentials =
-        format!("[default]\nrole = {role}\naws_access_key_id = COPP{key_id}\naws_secret_access_key = {secret}\n");
+        format!("\n[default]\nrole = {role}\naws_access_key_id = COPP{key_id}\naws_secret_access_key = {secret}\n");
     write_private_file(credentials_file, &credentials)?;
     println!("Wrote {}: the access key for clients and nodes (--credentials-file)", credentials_file.display());
     if let Some(path) = cluster_key_file {

@@ -4,7 +4,10 @@ use super::backend::NodeBackend;
 use super::backup::BackupHost;
 use super::balancer::{BALANCE_INTERVAL, Balancer};
 use super::shared::SharedState;
-use super::unauthenticated::{MAX_CONNECTION_BYTES, Ticket, UnauthenticatedConnections, serve_until_eviction};
+use super::unauthenticated::{
+    MAX_CONNECTION_BYTES, MIN_BUFFER_LIFETIME, MIN_DESCRIPTOR_LIFETIME, Ticket, UnauthenticatedConnections,
+    acquire_ticket, serve_until_eviction,
+};
 use crate::process::get_open_file_limit;
 use coppicedb_api::{IdleTimes, Server, ServerConfig};
 use coppicedb_protocol::NodeId;
@@ -12,7 +15,7 @@ use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::sync::{Arc, atomic::Ordering};
 use std::{io, rc::Rc, time::Duration};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::{JoinSet, spawn_local};
 use tokio::time::MissedTickBehavior;
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
@@ -22,8 +25,8 @@ const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 enum ClientStream {
-    /// It is not yet registered with a runtime.
-    Accepted(std::net::TcpStream),
+    /// It is not yet registered with a runtime, and needs a ticket of these connections before it is read.
+    Accepted(std::net::TcpStream, Arc<Mutex<UnauthenticatedConnections>>),
     /// Another thread has released it.
     Plain(TcpStream),
     Tls(Box<TlsStream<TcpStream>>),
@@ -36,8 +39,8 @@ pub struct ClientConnection {
     shard_index: usize,
     /// Its share of the connection limit.
     permit: OwnedSemaphorePermit,
-    /// Present until it has sent a signed request.
-    ticket: Option<Ticket>,
+    /// Empty once it has sent a signed request.
+    tickets: Vec<Ticket>,
     /// Returns the connection to the [`Acceptor`].
     release_sender: mpsc::UnboundedSender<Self>,
 }
@@ -74,24 +77,24 @@ impl ApiThread {
             background_tasks.spawn_local(async move { server.run_expiry().await });
         }
         spawn_local(async move {
-            while let Some(ClientConnection { stream, shard_index, permit, ticket, release_sender }) =
+            while let Some(ClientConnection { stream, shard_index, permit, tickets, release_sender }) =
                 self.connections.recv().await
             {
                 let server = Rc::clone(&server);
                 let tls_acceptor = self.tls_acceptor.clone();
                 spawn_local(async move {
-                    let result = serve_until_eviction(ticket, serve_stream(&server, stream, tls_acceptor)).await;
+                    let result = serve_until_eviction(tickets, serve_stream(&server, stream, tls_acceptor)).await;
                     let thread = server.get_backend().get_thread_state();
                     thread.connection_count.fetch_sub(1, Ordering::Relaxed);
                     match result {
                         None | Some((Ok(None), _)) => {}
-                        Some((Ok(Some(stream)), ticket)) => {
+                        Some((Ok(Some(stream)), tickets)) => {
                             thread.moved_connection_count.fetch_add(1, Ordering::Relaxed);
                             drop(release_sender.clone().send(ClientConnection {
                                 stream,
                                 shard_index,
                                 permit,
-                                ticket,
+                                tickets,
                                 release_sender,
                             }))
                         }
@@ -114,10 +117,20 @@ async fn serve_stream(
     let track_idle_times = |descriptor| move || read_idle_times(descriptor);
     // The futures are boxed, so that a connection's task holds only one of them.
     Ok(match stream {
-        ClientStream::Accepted(socket) => {
+        ClientStream::Accepted(socket, buffered_connections) => {
             socket.set_nodelay(true)?;
             let get_idle_times = track_idle_times(socket.as_raw_fd());
             let socket = TcpStream::from_std(socket)?;
+            let wait_for_input = async {
+                tokio::time::timeout(server.get_config().transfer_timeout, socket.peek(&mut [0])).await??;
+                acquire_ticket(&buffered_connections).await;
+                io::Result::Ok(())
+            };
+            tokio::select! {
+                biased;
+                result = wait_for_input => result?,
+                () = server.wait_for_shutdown() => return Ok(None),
+            }
             let Some(acceptor) = tls_acceptor else {
                 return Ok(Box::pin(server.serve_connection(socket, get_idle_times)).await.map(ClientStream::Plain));
             };
@@ -164,6 +177,8 @@ pub struct Acceptor {
     permits: Arc<Semaphore>,
     max_connection_count: u32,
     max_unauthenticated_count: usize,
+    /// Those without a signed request that have sent a byte.
+    buffered_connections: Arc<Mutex<UnauthenticatedConnections>>,
 }
 
 impl Acceptor {
@@ -178,9 +193,20 @@ impl Acceptor {
         // The other quarter of the file descriptors is for the store and for peers.
         let max_connection_count = (get_open_file_limit() / 4 * 3).min(MAX_CONNECTION_COUNT) as u32;
         let permits = Arc::new(Semaphore::new(max_connection_count as usize));
-        let max_unauthenticated_count =
-            (max_buffered_bytes / MAX_CONNECTION_BYTES).min(max_connection_count.div_ceil(4) as usize);
-        Self { listener, shared, senders, permits, max_connection_count, max_unauthenticated_count }
+        let max_unauthenticated_count = max_connection_count.div_ceil(4) as usize;
+        let buffered_connections = Arc::new(Mutex::new(UnauthenticatedConnections::new(
+            max_buffered_bytes / MAX_CONNECTION_BYTES,
+            MIN_BUFFER_LIFETIME,
+        )));
+        Self {
+            listener,
+            shared,
+            senders,
+            permits,
+            max_connection_count,
+            max_unauthenticated_count,
+            buffered_connections,
+        }
     }
 
     /// Accepts connections, and balances them between each shard's threads, indefinitely.
@@ -210,17 +236,18 @@ impl Acceptor {
 
     /// At the connection limit, further connections wait in the listen backlog.
     async fn accept_sockets(&self, release_sender: mpsc::UnboundedSender<ClientConnection>) {
-        let mut unauthenticated_connections = UnauthenticatedConnections::new(self.max_unauthenticated_count);
+        let mut unauthenticated_connections =
+            UnauthenticatedConnections::new(self.max_unauthenticated_count, MIN_DESCRIPTOR_LIFETIME);
         while let Ok(permit) = Arc::clone(&self.permits).acquire_owned().await {
             match self.listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
                 Ok(socket) => {
-                    let ticket = Some(unauthenticated_connections.issue_ticket().await);
-                    let stream = ClientStream::Accepted(socket);
+                    let tickets = vec![unauthenticated_connections.issue_ticket().await];
+                    let stream = ClientStream::Accepted(socket, Arc::clone(&self.buffered_connections));
                     let release_sender = release_sender.clone();
                     let (shard_index, thread_index) = self.choose_thread();
                     self.send_connection(
                         thread_index,
-                        ClientConnection { stream, shard_index, permit, ticket, release_sender },
+                        ClientConnection { stream, shard_index, permit, tickets, release_sender },
                     );
                 }
                 Err(error) => {

@@ -178,7 +178,7 @@ impl Backend for NodeBackend {
     }
 
     fn record_authentication(&self) {
-        super::unauthenticated::return_ticket();
+        super::unauthenticated::return_tickets();
     }
 
     fn record_request(&self, operation: Operation, error_name: Option<&'static str>, duration: Duration) {

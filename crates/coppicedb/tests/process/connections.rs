@@ -166,3 +166,19 @@ fn test_connections_whose_requests_were_accepted_are_not_replaced() {
     let (_node, mut connections) = open_idle_connections(&sandbox, "");
     connections.iter_mut().for_each(|connection| _ = connection.fetch_metrics());
 }
+
+#[test]
+fn test_burst_of_connections_whose_first_requests_take_seconds_is_served() {
+    let sandbox = Sandbox::new();
+    let _node = sandbox.spawn_node(0, "");
+    wait_until("the node listens", || TcpStream::connect(("127.0.0.1", sandbox.first_port)).is_ok());
+    for first_part in ["", "GET /console/icon.svg HTTP/1.1\r\n"] {
+        let open_connection = |_| Connection::open(sandbox.first_port, None);
+        let mut connections: Vec<_> = (0..EXCESS_CONNECTION_COUNT).map(open_connection).collect();
+        connections.iter_mut().for_each(|connection| connection.send_text(first_part));
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        let request = "GET /console/icon.svg HTTP/1.1\r\nhost: localhost\r\n\r\n";
+        connections.iter_mut().for_each(|connection| connection.send_text(&request[first_part.len()..]));
+        connections.iter_mut().for_each(|connection| _ = connection.read_body());
+    }
+}
