@@ -16,8 +16,18 @@ pub trait Backend: 'static {
     fn get_cluster_map(&self) -> Arc<ClusterMap>;
 
     /// Executes a request, no write of which applies after `deadline`. The future must complete shortly after it.
-    /// Dropping the future withdraws a write, as far as it has not been sent.
     fn execute_until(&self, request: ClientRequest, deadline: Instant) -> impl Future<Output = ClientResult>;
+
+    /// Like [`Self::execute_until`], but stops sending a write once `withdrawal` completes. An unknown outcome can then
+    /// be reported before `deadline`, while a try is still in flight.
+    fn execute_unless_withdrawn(
+        &self,
+        request: ClientRequest,
+        deadline: Instant,
+        _withdrawal: impl Future<Output = ()>,
+    ) -> impl Future<Output = ClientResult> {
+        self.execute_until(request, deadline)
+    }
 
     /// Executes a request whose deadline starts now.
     fn execute(&self, request: ClientRequest) -> impl Future<Output = ClientResult> {

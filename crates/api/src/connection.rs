@@ -270,10 +270,6 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
             pin!(watch_stream(&mut self.stream, &mut pipelined_byte, &disconnection)),
         )
         .await;
-        // A withdrawn write can still be in flight, which a 500 would deny to a client that closed only its sending half.
-        if disconnection.initialized() && request.is_mutation() {
-            return Err(Termination::Close);
-        }
 
         let is_keep_alive = request.is_keep_alive && !server.is_shutting_down();
         let message = self.response.finish_message(is_keep_alive, request.method != "HEAD");

@@ -163,6 +163,10 @@ impl<'a> Request<'a> {
         Self { disconnection: Some(disconnection), ..self }
     }
 
+    pub fn is_disconnected(&self) -> bool {
+        self.disconnection.is_some_and(SetOnce::initialized)
+    }
+
     /// Returns once the client is known to have closed its connection.
     pub async fn wait_for_disconnection(&self) {
         match self.disconnection {
@@ -211,7 +215,7 @@ impl<'a> Request<'a> {
         attempt.or_else(|| Some(retry_count()?.saturating_add(1)))
     }
 
-    pub fn is_mutation(&self) -> bool {
+    fn is_mutation(&self) -> bool {
         Operation::from_target(self.target).is_ok_and(Operation::is_mutation)
     }
 

@@ -13,12 +13,10 @@ use coppicedb_model::{
     ExpressionBinder, ExpressionNames, ExpressionValues, Item, WriteAction, WriteFailure, WriteKind,
 };
 use coppicedb_protocol::{
-    CallIdentity, ClientError, ClientRequest, ClientResponse, ClientResult, ItemWrite, ReturnedItems, WriteReceipt,
-    WriteRejection,
+    CallIdentity, ClientError, ClientRequest, ClientResponse, ClientResult, ItemWrite, REQUEST_TIMEOUT, ReturnedItems,
+    WriteReceipt, WriteRejection,
 };
-use futures_util::future::{Either, select};
 use serde::Deserialize;
-use std::pin::pin;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum ActionType {
@@ -194,12 +192,15 @@ fn create_rejection_error(rejection: WriteRejection) -> ApiError {
 impl<B: Backend> Call<'_, B> {
     /// Executes a write or a transaction that sends `size_bytes` of data, and withdraws it if its client disconnects.
     pub async fn execute_write(&self, size_bytes: usize, write: ClientRequest) -> ClientResult {
-        let submit = async || self.server.backend.execute_write(write, self.received_at).await;
-        let execution = pin!(self.server.run_write(self.request, self.received_at, size_bytes, submit));
-        match select(pin!(self.request.wait_for_disconnection()), execution).await {
-            Either::Left(_) => Err(ClientError::Unknown("the client has closed its connection".into())),
-            Either::Right((result, _)) => result,
+        let deadline = self.received_at + REQUEST_TIMEOUT;
+        let disconnection = self.request.wait_for_disconnection();
+        let submit = async || self.server.backend.execute_unless_withdrawn(write, deadline, disconnection).await;
+        let result = self.server.run_write(self.request, self.received_at, size_bytes, submit).await;
+        // A client that closed only its sending half reads the 500, which promises that no try can still apply.
+        if matches!(result, Err(ClientError::Unknown(_))) && self.request.is_disconnected() {
+            Box::pin(tokio::time::sleep_until(deadline)).await;
         }
+        result
     }
 
     pub async fn submit_write(&self, write: ItemWrite, identity: CallIdentity) -> ApiResult<WriteReceipt> {

@@ -160,6 +160,20 @@ impl Backend for MemoryBackend {
         Arc::new(self.stale_map.borrow().clone().unwrap_or_else(|| self.catalog.borrow().clone()))
     }
 
+    /// A request that takes at most a second has already reached its leader.
+    async fn execute_unless_withdrawn(
+        &self,
+        request: ClientRequest,
+        deadline: tokio::time::Instant,
+        withdrawal: impl Future<Output = ()>,
+    ) -> ClientResult {
+        tokio::select! {
+            biased;
+            result = self.execute_until(request, deadline) => result,
+            () = withdrawal, if self.latency.get() > Duration::from_secs(1) => Err(ClientError::Unknown("withdrawn".into())),
+        }
+    }
+
     async fn execute_until(&self, request: ClientRequest, deadline: tokio::time::Instant) -> ClientResult {
         self.requests.borrow_mut().push(request.clone());
         // A slow catalog request stands for a pause of the process, which no deadline ends.

@@ -80,12 +80,26 @@ fn test_write_is_withdrawn_when_its_client_disconnects() {
         let fixture = Fixture::start_with_table().await;
         fixture.latency.set(Duration::from_secs(2));
         let mut connection = fixture.open_connection();
+        let started_at = Instant::now();
         connection.send_bytes(encode_put()).await;
         sleep(Duration::from_secs(1)).await;
         connection.0.shutdown().await.unwrap();
-        assert!(connection.read_response().await.is_none());
-        sleep(REQUEST_TIMEOUT).await;
+        assert_eq!(read_statuses(&mut connection).await, [500]);
+        assert_eq!(started_at.elapsed(), REQUEST_TIMEOUT, "a try can apply until the deadline");
         assert_eq!((fixture.requests.borrow().len(), fixture.items.borrow().len()), (1, 0));
+    });
+}
+
+#[test]
+fn test_write_that_applies_after_a_half_close_is_acknowledged() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        fixture.latency.set(Duration::from_millis(10));
+        let mut connection = fixture.open_connection();
+        connection.send_bytes(encode_put()).await;
+        sleep(Duration::from_millis(1)).await;
+        connection.0.shutdown().await.unwrap();
+        assert_eq!((read_statuses(&mut connection).await, fixture.items.borrow().len()), ([200], 1));
     });
 }
 

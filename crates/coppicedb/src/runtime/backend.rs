@@ -92,22 +92,6 @@ impl NodeBackend {
     }
 }
 
-/// Withdraws its request if it is dropped before the response.
-struct PendingReply<'a> {
-    backend: &'a NodeBackend,
-    token: RequestToken,
-    receiver: oneshot::Receiver<ClientResult>,
-}
-
-impl Drop for PendingReply<'_> {
-    fn drop(&mut self) {
-        // After the response, the token can belong to another request.
-        if matches!(self.receiver.try_recv(), Err(oneshot::error::TryRecvError::Empty)) {
-            self.backend.send_input(CoreInput::Withdraw(self.token));
-        }
-    }
-}
-
 impl Backend for NodeBackend {
     fn get_map_version(&self) -> u64 {
         self.get_shard().get_map_version()
@@ -118,14 +102,30 @@ impl Backend for NodeBackend {
     }
 
     fn execute_until(&self, request: ClientRequest, deadline: Instant) -> impl Future<Output = ClientResult> {
+        self.execute_unless_withdrawn(request, deadline, std::future::pending())
+    }
+
+    fn execute_unless_withdrawn(
+        &self,
+        request: ClientRequest,
+        deadline: Instant,
+        withdrawal: impl Future<Output = ()>,
+    ) -> impl Future<Output = ClientResult> {
         let time_since_start = deadline.into_std().saturating_duration_since(self.shared.get_start_time());
-        let (sender, receiver) = oneshot::channel();
+        let (sender, mut receiver) = oneshot::channel();
         let token = RequestToken::new(self.thread_index, self.replies.borrow_mut().insert(sender));
         self.send_input(CoreInput::Request { token, request, deadline: MonotonicTime::default() + time_since_start });
-        let reply = PendingReply { backend: self, token, receiver };
         async move {
-            let mut reply = reply;
-            (&mut reply.receiver).await.unwrap_or(Err(ClientError::Unknown("the node is stopping".into())))
+            // The reply comes first, whatever the task's budget, because after it the token can belong to another request.
+            let reply = tokio::select! {
+                biased;
+                reply = tokio::task::unconstrained(&mut receiver) => reply,
+                () = withdrawal => {
+                    self.send_input(CoreInput::Withdraw(token));
+                    receiver.await
+                }
+            };
+            reply.unwrap_or(Err(ClientError::Unknown("the node is stopping".into())))
         }
     }
 
