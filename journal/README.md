@@ -233,3 +233,160 @@ the commit at which it was written, and a later one on the same subject can repl
 - [510](510-review-of-interactions.md) Review of the interactions since 9f9835b
 - [520](520-review-of-structure-and-style.md) Review of the code's structure and style
 - [660](660-second-review.md) Second review: dependencies, the whole change and the caveats
+
+## Bugs
+
+Each has its finder, its cause, its fix or the reason for none, and its test. The [README](../README.md#known-issues) lists those that are open.
+
+- [1](7001-resent-request-applies-twice.md) A resent request applied twice
+- [2](7002-second-call-passes-for-a-retry.md) A second call with one id can pass for a retry
+- [3](7003-timed-out-write-applies-after-a-read.md) A timed-out write applied after a read that missed it
+- [4](7004-refused-retry-of-an-applied-call.md) A retry was refused although an attempt applied
+- [5](7005-two-moves-lose-group.md) With two moves in one group, the loss of one machine ends it
+- [6](7006-fast-clock-mislabels-times.md) A fast clock gave a restore another second's state
+- [7](7007-failover-leaves-gap.md) A failover of the controller left a gap
+- [8](7008-failed-restore-publishes-tables.md) A failed restore left some tables published
+- [9](7009-full-disk-leaves-gap.md) A full disk left a gap without a report
+- [10](7010-init-founds-second-cluster.md) `init` on an emptied node, or on both sides of a partition, gives two clusters
+- [11](7011-damaged-log-frame.md) A damaged log frame lost a write without a report
+- [12](7012-old-disk-leads-alone.md) An old disk leads alone with old data
+- [13](7013-restore-drops-tokens.md) A restore dropped the transaction tokens
+- [13](7013-salvage-halves-trades.md) Salvage halved trades that it did not list, and dropped tokens
+- [14](7014-fast-clocks-expire-live-items.md) Time to live deleted live items when most clocks stepped ahead
+- [16](7016-concurrent-inits-never-succeed.md) Concurrent `init`s that retry never succeed
+- [17](7017-reboot-waits-for-down-peer.md) A reboot while a peer is down waits for an operator
+- [18](7018-dials-to-the-controller.md) An election of the controller made all nodes dial its new leader
+- [19](7019-viral-key-on-1000-machines.md) A viral key did not spread on 1,000 machines
+- [20](7020-dead-group-blocks-others.md) A group without a quorum blocks others
+- [21](7021-full-volumes.md) A full volume blocked votes, and a volume with a quarter free stayed full
+- [22](7022-refill-beyond-memory.md) Beyond memory, a disk's refill dropped requests
+- [23](7023-resident-memory-exceeds-budget.md) Resident memory exceeded a small `--memory`
+- [24](7024-damaged-index-discards-store.md) A damaged index discarded the store
+- [25](7025-intents-keep-migration-from-sealing.md) A leaf whose intents always exceeded 8 MB never moved
+- [26](7026-multi-key-read-exceeds-deadline.md) A multi-key read took twice its deadline
+- [27](7027-unbounded-turns.md) Some work of one turn is unbounded
+- [28](7028-clocks-and-degraded-controller.md) The controller stays on a degraded node, and stepped clocks are trusted
+- [29](7029-uninitialized-buffer.md) A slice of uninitialized memory, and no limit on table descriptors
+- [30](7030-retry-records-keep-whole-items.md) Retry records keep whole items
+- [31](7031-large-uploads-and-endless-waits.md) Large batches from many connections made almost no progress, and the load test could wait for ever
+- [32](7032-equal-nodes-degraded.md) Equal machines are reported as degraded
+- [33](7033-health-of-minority-node.md) `/health` is 200 on a node that serves few groups
+- [34](7034-intent-age-omits-outage.md) An intent's age omits the time in which its group was down
+- [35](7035-contradictions.md) The documents contradicted each other in 13 places
+- [36](7036-rotation-makes-admin-key.md) The manual's key rotation made an admin key
+- [37](7037-replayed-write.md) A captured write can be replayed over plain HTTP
+- [38](7038-secrets-on-nodes.md) A gateway holds the cluster key, and the S3 secret is stored unencrypted
+- [39](7039-restore-checks-accept-gaps.md) The restore checks accepted any gap
+- [41](7041-gaps-of-the-promise-test.md) The test of the promises left out several kinds of fault
+- [44](7044-stale-read-from-deposed-leader.md) A deposed leader answered a read with the value from before an acknowledged transaction
+- [45](7045-scrubber-erases-intact-block.md) One wrong read made the scrubber erase an intact block
+- [46](7046-removal-recreates-item.md) An update that only removes created a missing item
+- [47](7047-reused-address-drops-replicas.md) A node is dropped from every group when another process takes its address
+- [48](7048-duplicate-advertise-evicts-node.md) A new node with a copied `--advertise` evicts the running node
+- [49](7049-canceled-by-its-own-token.md) A transaction was canceled by the effect of its own token
+- [50](7050-cancellation-omits-late-vote.md) A cancellation reported `None` for a false condition
+- [51](7051-cancellation-shows-half-a-transaction.md) The items of one cancellation showed half of another transaction
+- [52](7052-failed-manifest-sync.md) One failed sync of the MANIFEST discarded the store
+- [53](7053-transient-error-discards-store.md) One EIO discarded an intact store
+- [54](7054-sparse-blocks-lose-intact-keys.md) Damaged blocks with no common key ended a group
+- [55](7055-dead-cluster-recruits-emptied-node.md) An emptied node joins a dead cluster
+- [56](7056-both-clusters-serve.md) After a double `init`, both clusters acknowledge writes while in contact
+- [57](7057-dead-cluster-stops-live-one.md) One node of a dead cluster makes the live one refuse requests
+- [58](7058-table-call-records-dropped-by-count.md) A DeleteTable's retry deleted the next table of that name
+- [59](7059-applied-write-listed-as-unprocessed.md) A batch's retry listed an applied write as unprocessed
+- [60](7060-record-expires-during-retry.md) A retry in the last seconds of its period applied twice
+- [61](7061-renewed-retry-applies-to-recreated-table.md) A renewed retry applied again to a recreated table
+- [62](7062-token-is-not-renewed.md) Repeating a token did not renew it
+- [63](7063-expiry-after-disabling.md) Time to live deleted a page of items after it was disabled
+- [64](7064-restore-has-later-settings.md) A restore got later table settings
+- [65](7065-empty-imported-table.md) A restore gave an empty table in place of an imported one
+- [66](7066-restore-of-another-history.md) A restore returned another history
+- [67](7067-key-rotation-resets-retention.md) Changing the S3 key reset the retention
+- [68](7068-salvage-omits-recent-tables.md) Salvage omitted recent tables
+- [69](7069-salvage-counts-quarantined-copy.md) Salvage counted a quarantined copy towards a majority
+- [70](7070-new-key-loses-outage.md) `backup start` with a new key made the outage a gap
+- [71](7071-long-outage-leaves-gap.md) An outage beyond one hour left a gap
+- [72](7072-blocked-destination-stalls.md) A blocked destination stalled the backup without a report
+- [73](7073-imported-table-reported-restorable.md) An imported table was reported as restorable too early
+- [74](7074-retention-deletes-running-restore.md) Retention deleted the base of a running restore
+- [75](7075-hot-item-exceeds-memory.md) A restore held a hot item's whole log in memory
+- [76](7076-omitted-names-block-restore.md) Many omitted tables made a restore fail
+- [77](7077-export-is-not-importable.md) An import refused the cluster's own export
+- [78](7078-failed-retention-is-silent.md) A failed deletion of expired objects was never reported
+- [79](7079-backup-start-is-refused.md) `backup start` could be refused
+- [80](7080-lagging-replica-counted-as-healthy.md) A replica that lacked its data counted as healthy
+- [81](7081-full-followers.md) Followers' disks filled to 0 bytes
+- [82](7082-failed-compaction-blocks-writes.md) One failed I/O of a compaction made a node refuse writes
+- [83](7083-refused-transactions-fill-log.md) Refused transactions used up the log of full disks
+- [84](7084-snapshot-refused-after-failover.md) A leader's death during a snapshot stopped the group for 35 s
+- [85](7085-routes-lost-in-cluster-restart.md) After a restart of all nodes, a dead root group blocked healthy groups' keys
+- [86](7086-query-starves-over-shared-items.md) Query and Scan starved over items that transactions share
+- [87](7087-read-starves-on-bucket-collision.md) TransactGetItems of idle items starved beside an unrelated hot item
+- [88](7088-read-lock-shorter-than-round-trip.md) TransactGetItems of a busy item starved on slow links
+- [89](7089-read-refused-after-failover.md) TransactGetItems was refused with a false "deadline passed" after a failover
+- [90](7090-scan-over-empty-leaves.md) A Scan over many empty leaves never returned a page
+- [91](7091-nginx-rolling-restart.md) A rolling restart behind `nginx.conf` stopped all traffic
+- [92](7092-stopped-relay.md) Above 200 processes, one node's restart failed calls through others
+- [93](7093-unreadable-log-sector.md) An unreadable sector of the log prevented every start
+- [94](7094-store-replacement-fills-volume.md) A replaced store was never repaired on a volume over half full
+- [95](7095-staged-snapshot-fills-disk.md) A returning node filled its disk with a staged snapshot
+- [96](7096-repair-stuck-on-full-destination.md) A repair never ended if its destination's disk filled
+- [97](7097-handoff-between-full-disks.md) A node with fewer `--threads` on a 65% full disk refused writes for good
+- [98](7098-distant-learner.md) A distant learner was promoted late or never
+- [99](7099-gateway-ignores-join-addresses.md) A gateway-only node never serves again if the data nodes moved while it was stopped
+- [100](7100-migration-diverges-with-failed-conditions.md) A migration never converged while failed conditions returned the item
+- [101](7101-large-handoff-sent-for-ever.md) A handoff that took over 3 s to send was sent again for ever
+- [102](7102-retry-of-canceled-transaction.md) Every unnumbered retry of a canceled transaction got 500
+- [103](7103-expensive-expression-stalls-shard.md) A legal condition stalled a shard
+- [104](7104-unauthenticated-connections.md) Connections without a key took unbounded memory, or every slot
+- [105](7105-scans-read-checkpoint-metadata.md) With a large catalog, empty Scans read all of it from disk
+- [106](7106-bound-expression-memory.md) Repeated placeholders multiplied a request's memory by 340
+- [107](7107-canceled-transaction-memory.md) Canceled transactions with `ALL_OLD` took several times `--memory`
+- [108](7108-response-json-memory.md) A response's JSON could be 45 times the size that was admitted
+- [109](7109-read-retries-exhaust-gateway-memory.md) The retries of one read made a gateway refuse others
+- [110](7110-deleted-large-items-keep-disk-space.md) Deleting large items freed no disk space beside many small ones
+- [111](7111-catalog-limit-ignores-untagged-tables.md) The catalog's size limit ignored tables without tags
+- [112](7112-job-status-creates-table.md) A read-only key created a system table
+- [113](7113-retired-shard-keeps-space.md) A deleted shard kept its disk space
+- [114](7114-status-skips-nodes.md) `status` reported nodes as down that it had not asked
+- [115](7115-remove-node-omits-warning.md) `remove-node` gives no warning although every group needs the node
+- [116](7116-console-hides-backup-problems.md) The console stayed "Healthy" while the backup failed
+- [117](7117-console-stops-polling.md) The console showed "Healthy" for 22 s after its node had died
+- [118](7118-console-incomplete-figures.md) The console listed splits that never happened, and left incomplete figures unmarked
+- [119](7119-postgresql-ratios.md) The README's ratios to PostgreSQL were too high
+- [120](7120-stale-schema-refuses-valid-write.md) A gateway with a stale map refused valid writes to a recreated table
+- [121](7121-invalid-key-gets-500.md) An invalid key in a write to two tables got 500 for Ruby and PHP
+- [122](7122-legacy-add-to-list.md) `AttributeUpdates` could not `ADD` to a list
+- [123](7123-invalid-key-in-transaction.md) A key that does not fit its table did not cancel its transaction
+- [124](7124-empty-projection-in-transaction.md) TransactGetItems returned an empty `Item` for a projection that selects nothing
+- [125](7125-free-space-after-fewer-threads.md) The reported free space was a fraction of the real one after a lower `--threads`
+- [126](7126-start-node-dies-with-terminal.md) `scripts/start-node` under `ssh -t` left no node
+- [127](7127-retry-without-identity.md) A retry without an id, or over five minutes late, applies twice
+- [128](7128-compaction-count-check.md) Compactions did not check their record counts
+- [129](7129-restore-reorders-unrelated-writes.md) A restore can have a later write and lack an earlier, unrelated one
+- [130](7130-dead-group-fills-pools.md) Calls to a group without a quorum fill clients' pools
+- [131](7131-two-zones.md) With two zones, the loss of one stops groups
+- [132](7132-no-common-peer.md) Two nodes without a common peer stay cut off
+- [133](7133-half-closed-connection.md) A request whose client closed its sending half got no answer
+- [135](7135-old-cli-sends-no-id.md) The manual promised P8 for releases that send no invocation id
+- [136](7136-nginx-uses-dead-machine.md) Nginx kept sending calls to a dead machine
+- [137](7137-table-change-loses-outage.md) A table change made a new key lose the outage
+- [138](7138-restore-reads-ahead-catalogs.md) A restore held 64 catalogs in memory
+- [139](7139-paced-snapshot-without-quorum.md) A snapshot kept its pauses while its group had no quorum
+- [140](7140-job-tasks-exceed-memory.md) The tasks of a job are outside the memory budget
+- [141](7141-unmarked-tail-frame.md) A kill after an idle checkpoint made a current disk rejoin
+- [142](7142-copy-of-canceled-transaction-applies.md) The copy of a canceled transaction applied afterwards
+- [143](7143-retry-gets-token-mismatch.md) The retry of an applied transaction got a token mismatch
+- [144](7144-retry-refused-for-its-key.md) A retry was refused for its key, and its first attempt applied later
+- [145](7145-unreadable-end-of-log.md) An unreadable end of the log passed for a torn write
+- [146](7146-wrong-read-of-manifest.md) One wrong read of the MANIFEST destroyed an intact store
+- [147](7147-salvage-of-lost-leaf-records.md) Salvage copied a table empty whose leaf records were lost
+- [148](7148-salvage-stalls.md) One damaged block stalled a salvage
+- [149](7149-log-replayed-over-newer-store.md) One failed read at a start undid acknowledged transactions
+- [150](7150-two-read-errors-discard-store.md) Two failed reads, at any distance, discarded an intact store
+- [151](7151-emptied-node-enters-displaced-cluster.md) An emptied node enters a displaced dead cluster
+- [152](7152-full-disks-shed-nothing.md) Once the disks were full, added nodes got no data
+- [153](7153-empty-group-stays-on-full-disks.md) An empty group never left full disks
+- [154](7154-restart-lifts-refusal-of-dead-cluster.md) A live node's restart lets a displaced dead cluster serve
+- [155](7155-appended-key-revokes-old-one.md) Appending a key to a file without a final newline revoked the key in use
+- [156](7156-burst-of-connections-evicted.md) A burst of new TLS connections was evicted

@@ -53,10 +53,12 @@ fn read_page(fixture: &mut Fixture, has_item: impl Fn(u16) -> bool) -> Page {
 
 #[test]
 fn test_scan_passes_many_empty_ranges_and_omits_no_item() {
-    for (direction, indexes) in [(Direction::Forward, [700, 702]), (Direction::Backward, [300, 298])] {
+    for (direction, indexes) in [(Direction::Forward, [700, 702, 999]), (Direction::Backward, [300, 298, 0])] {
         assert_eq!(read_page(&mut start_scan(direction), |_| false), Page::default());
         let page = read_page(&mut start_scan(direction), |index| indexes.contains(&index));
-        assert_eq!(page.items, indexes.map(|index| create_item(index.into())));
+        // A page that ends before the last range must say so, or the listing would end too.
+        let expected_count = if page.is_limit_reached { 2 } else { 3 };
+        assert_eq!(page.items, indexes.map(|index| create_item(index.into()))[..expected_count]);
     }
 }
 
