@@ -8,7 +8,7 @@
 
 **Fix.** Both parts are in `controller/src/agent/clocks.rs`.
 
-- Each node compares its wall clock with its monotonic clock. It ignores a step forward, with a warning, until the step has lasted for a day.
+- Each node compares its wall clock with its monotonic clock. It ignores a step forward, with a warning, until the step has lasted for a day. Each further step starts that day again.
 - The agreed time is at most 10 minutes ahead of the lowest reading. That bounds two clocks that were wrong from the start, and a clock that is up to 10 minutes behind still delays nothing ([entry 481](481-time-to-live.md)).
 
 **What remains.** If every clock that is read was ahead when its node started, or stays ahead for a day, nothing in the cluster knows a better time. That is the same as a cluster that was

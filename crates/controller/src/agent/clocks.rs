@@ -24,30 +24,50 @@ const STEP_CONFIRMATION_DELAY: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// Checks the readings of this machine's wall clock against the monotonic clock.
 pub(super) struct StepFilter {
-    /// A reading that is believed, and its time.
-    reference: (u64, MonotonicTime),
-    stepped_at: Option<MonotonicTime>,
+    /// A reading that is believed.
+    reference: Reading,
+    /// The first reading after the latest step.
+    step: Option<Reading>,
+}
+
+#[derive(Clone, Copy)]
+struct Reading {
+    unix_seconds: u64,
+    time: MonotonicTime,
+}
+
+impl Reading {
+    /// Returns what the clock reads at `now` if it has not stepped since.
+    fn project_seconds(self, now: MonotonicTime) -> u64 {
+        self.unix_seconds + (now - self.time).as_secs()
+    }
+
+    fn is_continued_by(self, later: Self) -> bool {
+        later.unix_seconds.abs_diff(self.project_seconds(later.time)) <= MAX_SLEW_SECONDS
+    }
 }
 
 impl StepFilter {
     pub(super) fn new(unix_seconds: u64, now: MonotonicTime) -> Self {
-        Self { reference: (unix_seconds, now), stepped_at: None }
+        Self { reference: Reading { unix_seconds, time: now }, step: None }
     }
 
     /// Returns `unix_seconds` without any step forward that is not yet believed.
     fn filter_reading(&mut self, unix_seconds: u64, now: MonotonicTime) -> u64 {
-        let expected_seconds = self.reference.0 + (now - self.reference.1).as_secs();
-        if unix_seconds.abs_diff(expected_seconds) <= MAX_SLEW_SECONDS {
-            self.stepped_at = None;
+        let reading = Reading { unix_seconds, time: now };
+        if self.reference.is_continued_by(reading) {
+            self.step = None;
             return unix_seconds;
         }
-        if self.stepped_at.is_none() && unix_seconds > expected_seconds {
+        let expected_seconds = self.reference.project_seconds(now);
+        self.step = self.step.filter(|step| step.is_continued_by(reading));
+        if self.step.is_none() && unix_seconds > expected_seconds {
             tracing::warn!(
                 step_seconds = unix_seconds - expected_seconds,
                 "the wall clock has stepped forward; time to live ignores the step for a day, or until a restart"
             );
         }
-        if now - *self.stepped_at.get_or_insert(now) < STEP_CONFIRMATION_DELAY {
+        if now - self.step.get_or_insert(reading).time < STEP_CONFIRMATION_DELAY {
             return unix_seconds.min(expected_seconds);
         }
         *self = Self::new(unix_seconds, now);
@@ -116,6 +136,9 @@ mod tests {
             (2 * DAY + 19, 900, 0),
             (2 * DAY + 20, 900, 900),
             (2 * DAY + 30, 900, 900),
+            // A small step does not vouch for a later one.
+            (3 * DAY, 906, 900),
+            (4 * DAY + 10, 90_000, 900),
         ] {
             let now = MonotonicTime::default() + Duration::from_secs(elapsed);
             let add_offset = |offset| (10 * DAY + elapsed).saturating_add_signed(offset);
