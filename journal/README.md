@@ -278,6 +278,7 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [38](7038-secrets-on-nodes.md) A gateway holds the cluster key, and the S3 secret is stored unencrypted
 - [39](7039-restore-checks-accept-gaps.md) The restore checks accepted any gap
 - [41](7041-gaps-of-the-promise-test.md) The test of the promises left out several kinds of fault
+- [42](7042-loosened-tests.md) Six tests were loosened after a failure
 - [44](7044-stale-read-from-deposed-leader.md) A deposed leader answered a read with the value from before an acknowledged transaction
 - [45](7045-scrubber-erases-intact-block.md) One wrong read made the scrubber erase an intact block
 - [46](7046-removal-recreates-item.md) An update that only removes created a missing item
@@ -390,3 +391,4 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [154](7154-restart-lifts-refusal-of-dead-cluster.md) A live node's restart lets a displaced dead cluster serve
 - [155](7155-appended-key-revokes-old-one.md) Appending a key to a file without a final newline revoked the key in use
 - [156](7156-burst-of-connections-evicted.md) A burst of new TLS connections was evicted
+- [157](7157-half-closed-write-gets-no-answer.md) A write whose client closed its sending half applied and got no answer

@@ -60,6 +60,7 @@ class Faults:
         # The latest restorable time after each fault, once the backup runs.
         self.restorable_times: set[int] = set()
         self.crash_time = 0
+        self.kill_time = 0
 
     def block_links(self, senders: list[Node], receivers: list[Node], is_one_way: bool = False) -> None:
         links = [(sender.index, receiver.index) for sender, receiver in itertools.product(senders, receivers)]
@@ -233,6 +234,7 @@ class Faults:
         """The backup is 5-10 s behind, so it has usually not archived `crash_time` when all nodes are killed."""
         self.crash_time = int(time.time())
         time.sleep(2)
+        self.kill_time = int(time.time())
         self.restart_nodes(nodes)
 
     def inject_all(self, has_small_disks: bool) -> None:
@@ -261,15 +263,20 @@ class Faults:
 
 
 def read_restores(cluster: Cluster, client: list[str], faults: Faults) -> None:
-    """Restores the last of `restorable_times`, a time after every write, and `crash_time`."""
+    """Restores the last of `restorable_times`, a time after every write, `crash_time` and `kill_time`.
+
+    Only the point of `kill_time` can have been lost before it was stored.
+    """
     end_time = int(time.time()) + 2
     wait_until(lambda: cluster.get_restorable_time() >= end_time, f"the backup of end_time={end_time}")
-    for restore_time in {*sorted(faults.restorable_times)[-RESTORE_COUNT:], faults.crash_time, end_time}:
+    required_times = {*sorted(faults.restorable_times)[-RESTORE_COUNT:], faults.crash_time, end_time}
+    for restore_time in {*required_times, faults.kill_time}:
         flags = [f"--source={cluster.backup_url}", f"--time={restore_time}", f"--table-suffix=-{restore_time}"]
         result = cluster.run_command("restore", *flags)
-        if result.returncode != 0:
+        if result.returncode == 0:
+            subprocess.run([*client, "restored", f"--restore-time={restore_time}"], check=True)
+        elif restore_time in required_times or "is in a gap" not in result.stderr:
             raise FaultTestError(f"the restore of time={restore_time} failed: {result.stderr}")
-        subprocess.run([*client, "restored", f"--restore-time={restore_time}"], check=True)
 
 
 def check_roles(cluster: Cluster) -> None:

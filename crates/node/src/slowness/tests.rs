@@ -139,26 +139,35 @@ fn test_busy_peers_take_only_the_groups_of_a_far_slower_node() {
     assert_eq!(Mesh::new(3).run_windows(20, &[PAUSING, busy, busy]), [(0, Degradation::Cpu)]);
 }
 
+/// Returns the number of degraded nodes among three with `prefetch_counts`, of which the first has `hardware`.
+fn count_degraded_beside_cold_reads(prefetch_counts: [usize; 3], hardware: Hardware) -> usize {
+    let mut mesh = Mesh::new(3);
+    let mut degraded_nodes = Vec::new();
+    for _ in 0..20 {
+        mesh.monitors.iter_mut().zip(prefetch_counts).for_each(|(monitor, count)| monitor.meter.add_prefetches(count));
+        degraded_nodes = mesh.run_windows(1, &[hardware]);
+    }
+    degraded_nodes.len()
+}
+
 #[test]
 fn test_only_a_far_slower_node_is_degraded_beside_many_cold_reads() {
-    let stalling = Hardware { lateness_ms: 400, ..HEALTHY };
     for (prefetch_counts, hardware, expected_count) in [
         ([9_000, 0, 0], PAUSING, 0),
         ([0, 6_000, 6_000], PAUSING, 0),
-        ([6_000; 3], stalling, 1),
+        ([6_000; 3], Hardware { lateness_ms: 400, ..HEALTHY }, 1),
+        ([6_000; 3], Hardware { lateness_ms: 270, ..HEALTHY }, 1),
         ([500; 3], PAUSING, 1),
     ] {
-        let mut mesh = Mesh::new(3);
-        let mut degraded_nodes = Vec::new();
-        for _ in 0..20 {
-            mesh.monitors
-                .iter_mut()
-                .zip(prefetch_counts)
-                .for_each(|(monitor, count)| monitor.meter.add_prefetches(count));
-            degraded_nodes = mesh.run_windows(1, &[hardware]);
-        }
-        assert_eq!(degraded_nodes.len(), expected_count, "prefetch_counts={prefetch_counts:?}");
+        let degraded_count = count_degraded_beside_cold_reads(prefetch_counts, hardware);
+        assert_eq!(degraded_count, expected_count, "prefetch_counts={prefetch_counts:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue 132")]
+fn test_pausing_node_is_degraded_although_all_nodes_have_many_cold_reads() {
+    assert_eq!(count_degraded_beside_cold_reads([6_000; 3], PAUSING), 1, "known issue 132");
 }
 
 #[test]

@@ -1,0 +1,14 @@
+# Bug 42: six tests were loosened after a failure
+
+**Found by** a reading of the history. An independent review judged the present form of each, by reading.
+
+| Commit | Verdict | State |
+| --- | --- | --- |
+| 6e3dd66 | The test was wrong, and its replacement is as strict | Done |
+| d9a34e5 | No assertion was weakened | Done |
+| fc54f6b | Weaker: the product gave up a case, a pause of 100 ms beside cold reads | That case is back as `test_pausing_node_is_degraded_although_all_nodes_have_many_cold_reads`, which is expected to fail (bug 132) |
+| 64657fd | The bound of 20 MB of repaired bytes is not derived | Open: a variant without load should require under 5 MB |
+| 1b6df22 | Too weak: one good sample in about 15 runs passes | Open: one run of a fixed length should be spread in several consecutive samples |
+| 6545f4a | A report counts twice the earlier failure rate as recovered | Open: it should require 0.1% again, and say when there is no healthy baseline |
+
+The thirty tests that went with the old flow control have not been reviewed.
