@@ -1,7 +1,9 @@
 //! The clock that names the seconds of a backup. It follows the median of three machines' wall clocks.
 
 use crate::Host;
-use std::{cell::Cell, time::Duration};
+use crate::cluster::read_timestamp;
+use coppicedb_protocol::Timestamp;
+use std::{cell::Cell, collections::BTreeSet, time::Duration};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// Wall clocks that differ by less than this show the same second at this offset within it.
@@ -10,8 +12,18 @@ const QUERY_OFFSET: Duration = Duration::from_millis(500);
 /// Advances with the monotonic clock between two adjustments.
 #[derive(Default)]
 pub(crate) struct AgreedClock {
+    adjustment: Cell<Option<Adjustment>>,
+}
+
+/// The result of a query of the machines' clocks.
+#[derive(Clone, Copy)]
+pub(crate) struct Adjustment {
     /// The Unix time at which the monotonic clock read zero.
-    origin: Cell<Option<Duration>>,
+    pub origin: Duration,
+    /// The monotonic time at the start of the query.
+    pub started_at: Duration,
+    /// The hybrid time at the start of the query.
+    pub timestamp: Timestamp,
 }
 
 /// Returns the delay from `time` to the next time that is `offset` after the start of a second.
@@ -35,27 +47,51 @@ fn agree_on_time(estimate: Duration, local: Duration, mut readings: Vec<u64>, qu
     if nearest.abs_diff(estimate) < SECOND { nearest } else { median + QUERY_OFFSET }
 }
 
+/// Returns whether three machines have clocks that can be read, this one included.
+fn has_clock_majority(host: &impl Host) -> bool {
+    let (map, own_id) = (host.get_map(), host.get_node_id());
+    let nodes = map.nodes.values().filter(|node| node.id == own_id || node.can_receive_replicas());
+    nodes.map(|node| &node.machine).collect::<BTreeSet<_>>().len() >= 3
+}
+
 impl AgreedClock {
+    pub fn get_adjustment(&self) -> Option<Adjustment> {
+        self.adjustment.get()
+    }
+
     /// Returns the time since the Unix epoch, or `None` before the first adjustment.
     pub fn read_time(&self, host: &impl Host) -> Option<Duration> {
-        Some(self.origin.get()? + host.read_monotonic_clock())
+        Some(self.get_adjustment()?.origin + host.read_monotonic_clock())
     }
 
     /// Adjusts the clock in each second in which `is_needed` holds.
     pub async fn follow_machines(&self, host: &impl Host, is_needed: impl Fn() -> bool) {
-        let estimate_time = || self.read_time(host).unwrap_or_else(|| host.read_wall_clock());
         loop {
-            host.sleep(compute_delay(estimate_time(), QUERY_OFFSET)).await;
+            host.sleep(compute_delay(self.estimate_time(host), QUERY_OFFSET)).await;
             if !is_needed() {
-                self.origin.take();
+                self.adjustment.take();
                 continue;
             }
-            let (started_at, estimate, local) = (host.read_monotonic_clock(), estimate_time(), host.read_wall_clock());
-            if let Some(readings) = host.fetch_other_clocks().await {
-                let time = agree_on_time(estimate, local, readings, host.read_monotonic_clock() - started_at);
-                self.origin.set(Some(time.saturating_sub(started_at)));
-            }
+            self.adjust_to_machines(host).await;
         }
+    }
+
+    fn estimate_time(&self, host: &impl Host) -> Duration {
+        self.read_time(host).unwrap_or_else(|| host.read_wall_clock())
+    }
+
+    /// Returns the new adjustment, or `None` if a majority of clocks exists and does not answer.
+    pub async fn adjust_to_machines(&self, host: &impl Host) -> Option<Adjustment> {
+        let timestamp = read_timestamp(host).await.ok()?;
+        let (started_at, estimate, local) =
+            (host.read_monotonic_clock(), self.estimate_time(host), host.read_wall_clock());
+        let time = match host.fetch_other_clocks().await {
+            Some(readings) => agree_on_time(estimate, local, readings, host.read_monotonic_clock() - started_at),
+            None if has_clock_majority(host) => return None,
+            None => estimate,
+        };
+        self.adjustment.set(Some(Adjustment { origin: time.saturating_sub(started_at), started_at, timestamp }));
+        self.get_adjustment()
     }
 }
 

@@ -118,7 +118,10 @@ pub(crate) async fn publish_tables(host: &impl Host, job_id: u64, tables: &[NewT
             break;
         }
     }
-    let created_unix_ms = host.read_wall_clock().as_millis() as u64;
+    // The tables are reported as restorable from this time on, so a slow local clock must not set it.
+    let (agreed_seconds, local_time) = (host.fetch_agreed_unix_seconds().await, host.read_wall_clock());
+    let later_seconds = agreed_seconds.filter(|&seconds| seconds > local_time.as_secs());
+    let created_unix_ms = later_seconds.map_or(local_time.as_millis() as u64, |seconds| (seconds + 1) * 1_000);
     let request = ArchiveRequest::Publish { tables: publications, created_unix_ms };
     match call_archive(host, Some(GroupId::CONTROLLER), request).await? {
         Some(ArchiveResponse::Done { .. }) => Ok(()),

@@ -118,6 +118,9 @@ struct ChainLink {
     previous_name: Option<String>,
     positions: BTreeMap<GroupId, LogPosition>,
     segments: Vec<Block>,
+    _base: Option<Base>,
+    _log_bytes: u64,
+    points: Vec<Point>,
 }
 
 /// Returns the verified encoding of the manifest `name`.
@@ -180,17 +183,18 @@ impl Manifest {
 }
 
 /// Returns the base of the manifest `name`, which has a point, and the segments from the start of that base on.
-/// Those of manifests that end before `min_sequence` can be left out.
+/// `find_min_sequence` gets the points of each manifest, the latest manifest first. The segments of manifests that end
+/// before its result can be left out.
 pub(crate) async fn read_manifest_chain(
     host: &impl Host,
     archive: &impl Archive,
     name: &str,
-    min_sequence: Timestamp,
+    mut find_min_sequence: impl FnMut(&[Point]) -> Timestamp,
 ) -> Result<(Base, Vec<Block>)> {
-    let Manifest { number, previous_name, positions, segments, base, .. } =
+    let Manifest { number, previous_name, positions, segments, base, points, .. } =
         Manifest::read_object(archive, name).await?;
     let base = base.expect("a manifest with a point has a base");
-    let mut manifest = ChainLink { number, previous_name, positions, segments };
+    let mut manifest = ChainLink { number, previous_name, positions, segments, _base: None, _log_bytes: 0, points };
     // A day has 17,000 manifests, so those of a listing are read ahead. It also has those of deposed coordinators.
     let numbers = base.first_manifest_number..manifest.number;
     let mut objects = archive.list_objects(name.rsplit_once('/').unwrap_or_default().0).await?;
@@ -203,11 +207,12 @@ pub(crate) async fn read_manifest_chain(
     };
     let mut results = stream::iter(objects).map(read_link).buffered(read_ahead_count as usize);
     let mut segments = std::mem::take(&mut manifest.segments);
-    let needs_previous = |manifest: &ChainLink| {
+    let mut needs_previous = |manifest: &ChainLink| {
+        let min_sequence = find_min_sequence(&manifest.points);
         manifest.number > base.first_manifest_number
             && manifest.positions.values().any(|position| position.sequence >= min_sequence)
     };
-    while let Some(name) = manifest.previous_name.take().filter(|_| needs_previous(&manifest)) {
+    while let Some(name) = needs_previous(&manifest).then(|| manifest.previous_name.take()).flatten() {
         let result = results.by_ref().filter(|(_, listed_name)| ready(*listed_name == name)).next().await;
         manifest = result.ok_or_else(|| BackupError::Permanent(format!("the object {name} is missing")))?.0?;
         segments.append(&mut manifest.segments);

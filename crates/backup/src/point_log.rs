@@ -61,6 +61,15 @@ pub(crate) fn is_later_point(point: Point, previous: Option<Point>) -> bool {
     previous.is_none_or(|previous| point.timestamp > previous.timestamp && point.unix_seconds != previous.unix_seconds)
 }
 
+/// Removes the samples up to `last_point`, which can each hold a copy of the table list. The newest sample stays, so that
+/// the next one can share its tables.
+fn discard_stored_samples(samples: &mut VecDeque<Sample>, last_point: Option<Point>) {
+    let stored_timestamp = last_point.map(|point| point.timestamp);
+    while samples.len() > 1 && Some(samples[0].point.timestamp) <= stored_timestamp {
+        samples.pop_front();
+    }
+}
+
 /// Appends the entries that turn `old` into `new`.
 fn append_table_changes(entries: &mut Vec<Entry>, old: &Tables, new: &Tables) {
     if !Arc::ptr_eq(old, new) {
@@ -141,6 +150,7 @@ impl PointLog {
             item.save(host).await?;
             self.apply_item(item.value, &mut pending.borrow_mut());
         }
+        discard_stored_samples(&mut samples.borrow_mut(), self.last_point);
         Ok(())
     }
 
@@ -179,5 +189,21 @@ pub(crate) async fn run_point_log(host: &impl Host, table_id: TableId, samples: 
         let Err(error) = follow_samples().await;
         tracing::debug!(%error, "the log of the backup's points is loaded again");
         host.sleep(POLL_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_only_unstored_samples_and_the_newest_one_stay_in_memory() {
+        let build_point = |unix_seconds| Point { unix_seconds, timestamp: Timestamp(unix_seconds) };
+        for (stored_seconds, expected_count) in [(None, 4), (Some(2), 2), (Some(4), 1)] {
+            let build_sample = |seconds| Sample { point: build_point(seconds), tables: Tables::default() };
+            let mut samples = (1..=4).map(build_sample).collect();
+            discard_stored_samples(&mut samples, stored_seconds.map(build_point));
+            assert_eq!(samples.len(), expected_count, "stored_seconds={stored_seconds:?}");
+        }
     }
 }

@@ -11,7 +11,7 @@ use crate::coordinator::find_controller_rank;
 use crate::manifest::Point;
 use crate::{Host, Result};
 use coppicedb_model::TableId;
-use coppicedb_protocol::{ArchiveRequest, BACKUP_TABLE_NAME, ClusterMap, TableRecord};
+use coppicedb_protocol::{ArchiveRequest, BACKUP_TABLE_NAME, ClusterMap, TableRecord, Timestamp};
 use futures_util::future::{join, ready, select_ok};
 use futures_util::{StreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -67,28 +67,40 @@ async fn ping_leaders(host: &impl Host) -> Result<()> {
     if pings.is_empty() { Ok(()) } else { select_ok(pings).await.map(drop) }
 }
 
+/// Returns whether the hybrid clock has advanced from `earlier` to `later` by more than the monotonic time `elapsed`.
+fn has_clock_gained(earlier: Timestamp, later: Timestamp, elapsed: Duration) -> bool {
+    Duration::from_nanos(later.0.saturating_sub(earlier.0)) > elapsed + MAX_CLOCK_GAIN
+}
+
 /// Returns the sample of the current second, unless it cannot be confirmed.
 async fn take_sample(host: &impl Host, clock: &AgreedClock, samples: &Samples) -> Option<Sample> {
     let read_seconds = || clock.read_time(host).map(|time| time.as_secs());
     let read_tables = |map: &ClusterMap| {
         extract_tables(map, &samples.borrow().back().map(|sample| sample.tables.clone()).unwrap_or_default())
     };
-    let unix_seconds = read_seconds()?;
+    let (adjustment, unix_seconds) = (clock.get_adjustment()?, read_seconds()?);
     let is_same_second = || read_seconds() == Some(unix_seconds);
     let started_at = host.read_monotonic_clock();
     let local_tables = read_tables(&host.get_map());
     // After a pause, the timestamp can be of any second within it.
     let mut timestamp = read_timestamp(host).await.ok().filter(|_| is_same_second())?;
+    let mut read_at = host.read_monotonic_clock();
 
     ping_leaders(host).await.ok()?;
     let confirmed_timestamp = read_timestamp(host).await.ok()?;
-    let clock_advance = Duration::from_nanos(confirmed_timestamp.0 - timestamp.0);
-    if clock_advance > host.read_monotonic_clock() - started_at + MAX_CLOCK_GAIN {
+    if has_clock_gained(timestamp, confirmed_timestamp, host.read_monotonic_clock() - started_at) {
         timestamp = is_same_second().then_some(confirmed_timestamp)?;
+        read_at = host.read_monotonic_clock();
     }
     // This map has every table that a write up to `timestamp` has used.
     let tables = extract_tables(&*fetch_current_map(host).await.ok()?, &local_tables);
     let is_confirmed = Arc::ptr_eq(&tables, &local_tables) || is_same_second();
+    // The monotonic clock stops while a virtual machine is suspended, so only other machines can confirm the second.
+    if has_clock_gained(adjustment.timestamp, timestamp, read_at - adjustment.started_at)
+        && (clock.adjust_to_machines(host).await?.origin + read_at).as_secs() != unix_seconds
+    {
+        return None;
+    }
     is_confirmed.then_some(Sample { point: Point { unix_seconds, timestamp }, tables })
 }
 

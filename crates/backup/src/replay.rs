@@ -175,7 +175,8 @@ impl ArchivedPoint {
     ) -> Result<Vec<MergeTask>> {
         let task_bytes = host.get_config().get_task_bytes();
         let archive = host.open_archive(&self.source)?;
-        let (base, segments) = read_manifest_chain(host, &archive, &self.manifest_name, Timestamp::default()).await?;
+        let (base, segments) =
+            read_manifest_chain(host, &archive, &self.manifest_name, |_| Timestamp::default()).await?;
         let base_files: Vec<RangeBlock> = base.index.read_value(&archive).await?;
         let timestamp = self.point.timestamp;
         let run_sorts = async |tasks: Vec<SortTask>| {

@@ -82,6 +82,11 @@ impl Coverage<'_> {
             && (self.loaded_table_ids.contains(&table_id) || self.map.is_table_deleted(table_id));
         base.table_ids.contains(&table_id) || (table_id >= base.next_table_id && !may_lack_records)
     }
+
+    /// Returns whether `base` does not cover the table, or would cease to when the table is deleted.
+    fn needs_scan(&self, base: &Base, table_id: TableId) -> bool {
+        !base.table_ids.contains(&table_id) && table_id < base.next_table_id.max(self.first_logged_table_id)
+    }
 }
 
 struct Archiver<'a, H: Host> {
@@ -323,7 +328,7 @@ impl<H: Host> Archiver<'_, H> {
         let is_outdated = |base: &Base| {
             manifest.log_bytes > base.size_bytes.max(min_log_bytes)
                 || unix_seconds > base.started_unix_seconds + backup.retention_seconds / 2
-                || coverage.map.iterate_user_tables().any(|table| !coverage.is_table_covered(base, table.id))
+                || coverage.map.iterate_user_tables().any(|table| coverage.needs_scan(base, table.id))
         };
         self.base_scan.borrow().is_idle() && manifest.base.as_ref().is_none_or(is_outdated)
     }

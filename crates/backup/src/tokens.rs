@@ -2,12 +2,13 @@
 //! that has it.
 //!
 //! A token is a change record with the commit timestamp of its transaction, so a point has both or neither. The tokens
-//! from before a base are in further segments of the manifest that adopts it.
+//! from before a base are in further segments of the manifest that adopts it. A record's sequence is the hybrid time
+//! from which its remaining lifetime counts.
 
 use crate::block::{Block, divide_into_batches, read_blocks};
-use crate::cluster::{call_archive, create_response_error};
+use crate::cluster::{call_archive, create_response_error, read_timestamp};
 use crate::job::Progress;
-use crate::manifest::{ObjectNames, read_manifest_chain};
+use crate::manifest::{ObjectNames, Point, read_manifest_chain};
 use crate::replay::ArchivedPoint;
 use crate::task::Task;
 use crate::{Archive, BackupError, Host, Result};
@@ -36,6 +37,7 @@ impl ScanTokensTask {
         let mut content = Vec::new();
         let mut sequence = Some(0);
         while let Some(first_sequence) = sequence {
+            let read_at = read_timestamp(host).await?;
             let request = ArchiveRequest::ReadTokens { epoch, first_sequence };
             let Some(ArchiveResponse::Tokens { tokens, next_sequence }) =
                 call_archive(host, Some(group_id), request).await?
@@ -44,7 +46,7 @@ impl ScanTokensTask {
             };
             sequence = next_sequence;
             let offset = content.len();
-            tokens.iter().for_each(|token| encode_into(&token.to_record(token.timestamp), &mut content));
+            tokens.iter().for_each(|token| encode_into(&token.to_record(read_at), &mut content));
             host.sleep(Duration::from_secs_f64((content.len() - offset) as f64 / bytes_per_second)).await;
             if content.len() >= host.get_config().object_bytes || (sequence.is_none() && !content.is_empty()) {
                 let name = names.generate_data_name(host, "tokens");
@@ -84,20 +86,62 @@ pub(crate) async fn load_tokens(
     Ok(())
 }
 
+/// The restored point and those of the token lifetime before it, the latest first, each with its age at the first.
+///
+/// The hybrid clock jumps when a process starts with a fast wall clock, and the seconds jump when most wall clocks are
+/// set. The lesser advance of the two is therefore taken as the time between two points.
+#[derive(Clone, Serialize, Deserialize)]
+struct PointAges(Vec<(Point, Duration)>);
+
+impl PointAges {
+    /// Adds those of the ascending `points` that precede the known ones. Returns a sequence below which every token has
+    /// expired.
+    fn add_earlier_points(&mut self, points: &[Point]) -> Timestamp {
+        let mut points = points.iter().rev();
+        loop {
+            let &(later, age) = self.0.last().expect("the list starts with the restored point");
+            if age >= TOKEN_LIFETIME {
+                return later.timestamp;
+            }
+            let Some(&point) = points.find(|point| point.timestamp < later.timestamp) else {
+                return Timestamp::default();
+            };
+            let hybrid_advance = Duration::from_nanos(later.timestamp.0 - point.timestamp.0);
+            let wall_advance = Duration::from_secs(later.unix_seconds.saturating_sub(point.unix_seconds));
+            self.0.push((point, age + hybrid_advance.min(wall_advance)));
+        }
+    }
+
+    /// Returns the lifetime that is left of a token which had `expiry` at the hybrid time `sequence`. It counts from the
+    /// next point, so the result is never too short.
+    fn compute_remaining_lifetime(&self, sequence: Timestamp, expiry: Timestamp) -> Duration {
+        let later_count = self.0.partition_point(|(point, _)| point.timestamp >= sequence);
+        let age = self.0[..later_count].last().map_or(Duration::ZERO, |&(_, age)| age);
+        Duration::from_nanos(expiry.0.saturating_sub(sequence.0)).min(TOKEN_LIFETIME).saturating_sub(age)
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct RestoreTokensTask {
     segments: Vec<Block>,
     timestamp: Timestamp,
+    ages: PointAges,
 }
 
 impl RestoreTokensTask {
     pub async fn restore_tokens(self, host: &impl Host, archive: &impl Archive) -> Result<()> {
-        let Self { segments, timestamp } = self;
+        let Self { segments, timestamp, ages } = self;
         let contents = read_blocks(archive, &segments).await?;
         let select_tokens = move || {
             let records = contents.iter().flat_map(|content| iterate_stored::<ChangeRecord>(content));
-            let tokens = records.filter_map(ArchivedToken::from_record);
-            tokens.filter(|token| (token.timestamp..token.expiry).contains(&timestamp)).collect()
+            let select_token = |record: ChangeRecord| {
+                let sequence = record.sequence;
+                let token = ArchivedToken::from_record(record).filter(|token| token.timestamp <= timestamp)?;
+                let lifetime = ages.compute_remaining_lifetime(sequence, token.expiry);
+                let expiry = Timestamp(timestamp.0 + lifetime.as_nanos() as u64);
+                (expiry > timestamp).then_some(ArchivedToken { expiry, ..token })
+            };
+            records.filter_map(select_token).collect()
         };
         load_tokens(host, host.run_blocking(select_tokens).await, timestamp).await
     }
@@ -107,11 +151,15 @@ impl ArchivedPoint {
     /// Loads the tokens that were unexpired at this point.
     pub(crate) async fn restore_tokens(&self, host: &impl Host, progress: &Progress) -> Result<()> {
         let timestamp = self.point.timestamp;
-        let min_sequence = Timestamp(timestamp.0.saturating_sub(TOKEN_LIFETIME.as_nanos() as u64));
+        let mut ages = PointAges(vec![(self.point, Duration::ZERO)]);
+        let find_min_sequence = |points: &[Point]| ages.add_earlier_points(points);
         let (_, segments) =
-            read_manifest_chain(host, &host.open_archive(&self.source)?, &self.manifest_name, min_sequence).await?;
+            read_manifest_chain(host, &host.open_archive(&self.source)?, &self.manifest_name, find_min_sequence)
+                .await?;
         let batches = divide_into_batches(segments, host.get_config().get_task_bytes(), |segment| segment.size_bytes);
-        let tasks = batches.into_iter().map(|segments| Task::RestoreTokens(RestoreTokensTask { segments, timestamp }));
+        let tasks = batches
+            .into_iter()
+            .map(|segments| Task::RestoreTokens(RestoreTokensTask { segments, timestamp, ages: ages.clone() }));
         progress.run_phase::<()>(host, "loading the tokens", &self.source, tasks.collect()).await.map(drop)
     }
 }

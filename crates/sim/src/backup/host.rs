@@ -81,6 +81,10 @@ pub(super) struct SimulatedHost {
     config: BackupConfig,
     /// The errors of the wall clock that a node reads itself, and of those that it asks for.
     clock_error_seconds: Rc<Cell<(i64, i64)>>,
+    /// No other machine answers a query of its clock.
+    pub are_other_clocks_unreachable: Rc<Cell<bool>>,
+    /// The start and the end of a period in which each node's own clocks and timers stand still.
+    pub suspension: Rc<Cell<(Duration, Duration)>>,
     /// Makes the address that each process advertises differ from the one in the map.
     pub address_suffix: Rc<Cell<&'static str>>,
     /// The shard, and the id of its process.
@@ -96,6 +100,8 @@ impl SimulatedHost {
             archive,
             config,
             clock_error_seconds: Rc::default(),
+            are_other_clocks_unreachable: Rc::default(),
+            suspension: Rc::default(),
             address_suffix: Rc::default(),
             instance: Default::default(),
         }
@@ -187,15 +193,17 @@ impl Host for SimulatedHost {
 
     fn read_wall_clock(&self) -> Duration {
         Duration::from_secs(START_UNIX_SECONDS.saturating_add_signed(self.clock_error_seconds.get().0))
-            + self.archive.simulation.get_time()
+            + self.read_monotonic_clock()
     }
 
     fn read_monotonic_clock(&self) -> Duration {
-        self.archive.simulation.get_time()
+        let (now, (start, end)) = (self.archive.simulation.get_time(), self.suspension.get());
+        now - (now.clamp(start, end) - start)
     }
 
     async fn fetch_other_clocks(&self) -> Option<Vec<u64>> {
-        Some(vec![self.get_true_unix_seconds().saturating_add_signed(self.clock_error_seconds.get().1); 2])
+        let unix_seconds = self.get_true_unix_seconds().saturating_add_signed(self.clock_error_seconds.get().1);
+        (!self.are_other_clocks_unreachable.get()).then(|| vec![unix_seconds; 2])
     }
 
     async fn fetch_agreed_unix_seconds(&self) -> Option<u64> {
@@ -203,7 +211,11 @@ impl Host for SimulatedHost {
     }
 
     async fn sleep(&self, duration: Duration) {
+        let deadline = self.read_monotonic_clock() + duration;
         self.archive.simulation.sleep_for(duration).await;
+        while self.read_monotonic_clock() < deadline {
+            self.archive.simulation.sleep_for(deadline - self.read_monotonic_clock()).await;
+        }
     }
 
     fn generate_id(&self) -> u64 {

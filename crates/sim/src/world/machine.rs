@@ -145,7 +145,7 @@ impl World {
     }
 
     fn choose_unix_time(&mut self) -> Duration {
-        let unix_time = START_UNIX_TIME + self.now;
+        let unix_time = START_UNIX_TIME + self.now + self.wall_clock_lead;
         let skew = choose_duration(&mut self.rng, 1.0..1e9);
         match self.rng.u8(..40) {
             _ if !self.profile.has_clock_skew => unix_time,

@@ -55,6 +55,8 @@ pub(crate) struct World {
     pub machines: Vec<Machine>,
     pub network: Network,
     pub fault_phase_end: Duration,
+    /// Added to the wall clock of each process that starts.
+    pub wall_clock_lead: Duration,
     /// The total time for which monotonic clocks have stood still. No deadline passes later than that.
     pub frozen_duration: Duration,
     /// The ids of the data directories that no longer exist.
@@ -82,6 +84,7 @@ impl World {
             machines: Vec::new(),
             network: Network::new(profile.machine_count.max(MAX_MACHINE_COUNT) + profile.gateway_only_count),
             fault_phase_end: Duration::MAX,
+            wall_clock_lead: Duration::ZERO,
             frozen_duration: Duration::ZERO,
             lost_node_ids: BTreeSet::new(),
             running_check_count: 0,

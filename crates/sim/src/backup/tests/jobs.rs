@@ -149,6 +149,23 @@ impl BackupCheck {
 }
 
 #[test]
+fn test_table_of_an_earlier_release_is_restorable_until_its_deletion() {
+    run_test(async |check| {
+        check.simulation.create_table("orders").await?;
+        check.store_state_of_earlier_release().await?;
+        check.sleep_seconds(30).await;
+        check.start_outage();
+        let time = check.pass_second().await;
+        check.delete_table("orders").await?;
+        check.sleep_seconds(10).await;
+        check.end_interception();
+        check.wait_until_archived().await?;
+        check.check_restored_items(Some(time), &[]).await?;
+        check.get_table_id(&format!("orders-{time}")).await.map(drop)
+    });
+}
+
+#[test]
 fn test_restore_omits_more_tables_than_its_state_can_name() {
     const TABLE_COUNT: u64 = 1_700;
     run_test(async |check| {

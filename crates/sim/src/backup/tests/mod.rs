@@ -1,5 +1,6 @@
 //! Directed tests of backups and jobs, on three simulated machines without random faults.
 
+mod clocks;
 mod histories;
 mod jobs;
 mod points;

@@ -56,6 +56,32 @@ fn test_restore_has_exactly_the_unexpired_tokens_of_its_transactions() {
 }
 
 #[test]
+fn test_tokens_outlast_the_start_of_a_node_with_a_fast_clock() {
+    run_long_test(TEST_TIMEOUT + 2 * TOKEN_LIFETIME, async |check| {
+        // The base has the first token, and the log has the second.
+        check.execute_request(Request::BackupStop).await?;
+        check.send_trade(1, 1).await?;
+        check.start_backup(LONG_RETENTION_SECONDS).await?;
+        check.wait_until_archived().await?;
+        check.send_trade(2, 2).await?;
+        check.sleep_seconds(20).await;
+        check.simulation.get_world().stop_process(0, Termination::Crash);
+        check.simulation.get_world().wall_clock_lead = Duration::from_secs(3_600);
+        check.simulation.get_world().start_process(0);
+        check.simulation.wait_until_replicated(None).await;
+        check.sleep_seconds(20).await;
+        check.wait_until_archived().await?;
+        check.make_cluster_forget_trades().await?;
+        check.start_restore(None, "").await?;
+        check.wait_for_job().await?;
+        for token in 1..=3 {
+            check.send_trade(token, 10 + u64::from(token)).await?;
+        }
+        check.check_items(TABLE_NAME, &[1, 2, 13]).await
+    });
+}
+
+#[test]
 #[should_panic(expected = "known issue 13")]
 fn test_token_exists_as_soon_as_its_table_has_its_name() {
     run_long_test(TEST_TIMEOUT + 2 * TOKEN_LIFETIME, async |check| {

@@ -1,0 +1,45 @@
+//! The seconds of a backup while clocks are stopped or unreachable.
+
+use super::*;
+
+#[test]
+fn test_backup_starts_on_two_machines_although_the_other_clock_is_unreachable() {
+    run_test(async |check| {
+        check.execute_request(Request::BackupStop).await?;
+        let machine = (check.find_coordinator()? + 1) % MACHINE_COUNT;
+        check.simulation.get_world().stop_process(machine, Termination::Crash);
+        check.host.are_other_clocks_unreachable.set(true);
+        check.sleep_seconds(30).await;
+        check.start_backup(LONG_RETENTION_SECONDS).await?;
+        check.wait_until_archived().await.map(drop)
+    });
+}
+
+#[test]
+fn test_second_after_a_suspension_with_stopped_clocks_has_no_later_write() {
+    run_test(async |check| {
+        check.put_item(1).await?;
+        let time = check.pass_second().await + 1;
+        let start = check.simulation.get_time() + Duration::from_millis(800);
+        check.host.suspension.set((start, start + Duration::from_secs(6)));
+        check.sleep_seconds(4).await;
+        check.put_item(2).await?;
+        check.sleep_seconds(10).await;
+        check.wait_until_archived().await?;
+        match check.restore_tables(Some(time), "-copy").await? {
+            Some(_) => check.check_items(&format!("{TABLE_NAME}-copy"), &[1]).await,
+            None => check.check_gap(time).await,
+        }
+    });
+}
+
+#[test]
+fn test_slow_clock_of_the_coordinator_does_not_backdate_a_loaded_table() {
+    run_test(async |check| {
+        check.host.set_clock_errors(-60, 0);
+        let time = check.host.get_true_unix_seconds();
+        let created_unix_ms = check.check_restored_items(None, &[]).await?.created_unix_ms;
+        ensure!(created_unix_ms >= time * 1_000, "created_unix_ms={created_unix_ms} precedes time={time}");
+        Ok(())
+    });
+}
