@@ -8,4 +8,4 @@
 
 **Cost.** At most one scan after the upgrade.
 
-**Test.** `test_table_of_an_earlier_release_is_restorable_until_its_deletion` in `crates/sim/src/backup/tests/`.
+**Test.** `test_table_of_an_earlier_release_is_restorable_until_its_deletion` in `crates/sim/src/backup/tests/`. `test_table_of_an_earlier_release_is_restorable_if_it_is_deleted_before_the_next_scan` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_only_unstored_samples_and_the_newest_one_stay_in_memory` in `crates/backup/src/point_log.rs`.
+**Test.** `test_only_unstored_samples_and_the_newest_one_stay_in_memory` in `crates/backup/src/point_log.rs`. `test_pending_points_share_their_unchanged_tables` is expected to fail.

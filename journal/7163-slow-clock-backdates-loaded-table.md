@@ -8,4 +8,4 @@
 
 **Cost.** One query of the clocks for each job.
 
-**Test.** `test_slow_clock_of_the_coordinator_does_not_backdate_a_loaded_table` in `crates/sim/src/backup/tests/`.
+**Test.** `test_slow_clock_of_the_coordinator_does_not_backdate_a_loaded_table` in `crates/sim/src/backup/tests/`. `test_slow_clock_of_a_gateway_does_not_backdate_a_created_table` is expected to fail.

@@ -195,6 +195,8 @@ pub(crate) async fn run_point_log(host: &impl Host, table_id: TableId, samples: 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use coppicedb_model::{KeyAttribute, KeySchema, KeyType};
+    use coppicedb_protocol::GroupId;
 
     #[test]
     fn test_only_unstored_samples_and_the_newest_one_stay_in_memory() {
@@ -205,5 +207,44 @@ mod tests {
             discard_stored_samples(&mut samples, stored_seconds.map(build_point));
             assert_eq!(samples.len(), expected_count, "stored_seconds={stored_seconds:?}");
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue 162")]
+    fn test_pending_points_share_their_unchanged_tables() {
+        const TABLE_COUNT: usize = 100;
+        let mut log = PointLog {
+            table_id: TableId::default(),
+            bounds: StoredState::new(TableId::default(), BOUNDS_STATE_NAME, Bounds::default()),
+            end_index: 0,
+            tables: Tables::default(),
+            last_point: None,
+            snapshots: VecDeque::new(),
+            entries_since_snapshot: 0,
+        };
+        let first_table = build_table(0);
+        let mut pending = VecDeque::new();
+        log.apply_item(vec![Entry::PutTable(first_table.clone())], &mut pending);
+        for index in 1..TABLE_COUNT as u64 {
+            let point = Point { unix_seconds: index, timestamp: Timestamp(index) };
+            log.apply_item(vec![Entry::PutTable(build_table(index)), Entry::Point(point)], &mut pending);
+        }
+        let reference_count = Arc::strong_count(&first_table);
+        assert!(reference_count < TABLE_COUNT / 2, "known issue 162: reference_count={reference_count}");
+    }
+
+    fn build_table(id: u64) -> Arc<TableRecord> {
+        Arc::new(TableRecord {
+            id: TableId(id.try_into().unwrap()),
+            name: format!("table{id}"),
+            key_schema: KeySchema {
+                hash_key: KeyAttribute { name: "id".into(), key_type: KeyType::String },
+                sort_key: None,
+            },
+            root_group_id: GroupId::CONTROLLER,
+            created_unix_ms: 0,
+            is_deleting: false,
+            settings: Default::default(),
+        })
     }
 }

@@ -43,3 +43,16 @@ fn test_slow_clock_of_the_coordinator_does_not_backdate_a_loaded_table() {
         Ok(())
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue 163")]
+fn test_slow_clock_of_a_gateway_does_not_backdate_a_created_table() {
+    run_test(async |check| {
+        let time = check.host.get_true_unix_seconds();
+        // This request has `created_unix_ms` 0, like that of a gateway whose clock is behind.
+        check.simulation.create_table("orders").await?;
+        let created_unix_ms = check.find_table("orders").await?.context("the table is missing")?.created_unix_ms;
+        ensure!(created_unix_ms >= time * 1_000, "known issue 163: created_unix_ms={created_unix_ms}, time={time}");
+        Ok(())
+    });
+}

@@ -148,20 +148,40 @@ impl BackupCheck {
     }
 }
 
+/// Returns the tables that a restore omits from the last second of a table that is deleted `delay_seconds` after the
+/// upgrade.
+async fn list_omitted_tables_after_upgrade(check: &BackupCheck, delay_seconds: u64) -> Result<Vec<String>> {
+    check.simulation.create_table("orders").await?;
+    check.store_state_of_earlier_release().await?;
+    check.sleep_seconds(delay_seconds).await;
+    check.start_outage();
+    let time = check.pass_second().await;
+    check.delete_table("orders").await?;
+    check.sleep_seconds(10).await;
+    check.end_interception();
+    check.wait_until_archived().await?;
+    check.start_restore(Some(time), "-copy").await?;
+    let job = check.wait_for_job().await?;
+    ensure!(job.table_count + job.omitted_table_count == 2, "job={job:?}");
+    Ok(job.omitted_tables)
+}
+
 #[test]
 fn test_table_of_an_earlier_release_is_restorable_until_its_deletion() {
     run_test(async |check| {
-        check.simulation.create_table("orders").await?;
-        check.store_state_of_earlier_release().await?;
-        check.sleep_seconds(30).await;
-        check.start_outage();
-        let time = check.pass_second().await;
-        check.delete_table("orders").await?;
-        check.sleep_seconds(10).await;
-        check.end_interception();
-        check.wait_until_archived().await?;
-        check.check_restored_items(Some(time), &[]).await?;
-        check.get_table_id(&format!("orders-{time}")).await.map(drop)
+        let omitted_tables = list_omitted_tables_after_upgrade(check, 30).await?;
+        ensure!(omitted_tables.is_empty(), "omitted_tables={omitted_tables:?}");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue 160")]
+fn test_table_of_an_earlier_release_is_restorable_if_it_is_deleted_before_the_next_scan() {
+    run_test(async |check| {
+        let omitted_tables = list_omitted_tables_after_upgrade(check, 0).await?;
+        ensure!(omitted_tables.is_empty(), "known issue 160: omitted_tables={omitted_tables:?}");
+        Ok(())
     });
 }
 
