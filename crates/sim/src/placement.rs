@@ -44,6 +44,20 @@ fn check_change(old_map: &ClusterMap, new_map: &ClusterMap, kind: DomainKind) ->
     Ok(())
 }
 
+fn check_replica_counts(old_map: &ClusterMap, new_map: &ClusterMap) -> Result<()> {
+    let data_nodes = new_map.nodes.values().filter(|node| !node.is_gateway_only && node.state != NodeState::Removed);
+    let addresses = data_nodes.filter(|node| old_map.nodes.contains_key(&node.id)).map(NodeRecord::get_process_address);
+    let process_count = addresses.collect::<BTreeSet<_>>().len();
+    for old_group in old_map.groups.values().filter(|group| group.is_active) {
+        let group = &new_map.groups[&old_group.id];
+        ensure!(
+            group.target_members.len() >= old_group.target_members.len().min(process_count),
+            "a placement has shrunk although process_count={process_count}: {old_group:?}, {group:?}"
+        );
+    }
+    Ok(())
+}
+
 fn check_processes(map: &ClusterMap) -> Result<()> {
     for group in map.groups.values() {
         let members = group.target_members.iter().filter_map(|node_id| map.nodes.get(node_id));
@@ -68,6 +82,7 @@ impl Simulation {
             if let Some(new_map) = self.find_latest_map().filter(|map| map.version > old_map.version) {
                 check_change(&old_map, &new_map, DomainKind::Host)?;
                 check_change(&old_map, &new_map, DomainKind::Zone)?;
+                check_replica_counts(&old_map, &new_map)?;
                 check_processes(&new_map)?;
                 old_map = new_map;
             }

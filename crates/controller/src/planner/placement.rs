@@ -106,8 +106,13 @@ impl GroupPlan<'_> {
     }
 
     fn repair_members(&mut self, layout: &mut Layout<'_>, replica_count: usize) {
+        // A replacement within a short target would make the leader drop a working voter as soon as it has a third.
+        while self.target.len() < replica_count && self.replace_member(layout, None, |_, _| true) {}
         for node in self.target.clone() {
             let slot = &layout.nodes[node];
+            if self.target.len() < replica_count && (slot.is_up || slot.is_draining) {
+                continue;
+            }
             if slot.is_leaving && !slot.is_draining && self.target.len() > replica_count {
                 self.remove_member(layout, node);
             } else if slot.must_evacuate {
@@ -121,7 +126,6 @@ impl GroupPlan<'_> {
                 }
             }
         }
-        while self.target.len() < replica_count && self.replace_member(layout, None, |_, _| true) {}
 
         // The present leader is preferred where the preferred one leaves, and always in the controller group. A node
         // that is only down stays preferred: the leaves were balanced for it, and even counts would not restore that.

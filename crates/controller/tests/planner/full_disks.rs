@@ -56,3 +56,23 @@ fn test_full_voter_is_replaced_above_the_threshold_of_shedding_and_in_an_empty_g
         assert!(target.is_some_and(|target| !target.contains(&full_node)), "disk={disk:?}, size_bytes={size_bytes}");
     }
 }
+
+#[test]
+fn test_only_spare_node_fills_a_short_placement_instead_of_replacing_a_full_voter() {
+    let mut model = Model::new(1, 3, 1);
+    model.converge_placement();
+    let group = model.map.groups.get_mut(&GroupId(1)).unwrap();
+    group.target_members.pop();
+    group.members.clone_from(&group.target_members);
+    let full_node = group.members[1];
+    model.observations.nodes.get_mut(&full_node).unwrap().disk = FULL_DISK;
+    let observation = model.observations.groups.get_mut(&GroupId(1)).unwrap();
+    (observation.is_healthy, observation.full_voters) = (false, vec![full_node]);
+    // The leader sends two replicas of other groups, so it can start only one more copy.
+    let members = model.map.groups[&GroupId(1)].members.clone();
+    let spare_node = *model.map.nodes.keys().find(|node_id| !members.contains(node_id)).unwrap();
+    for group_id in [GroupId(2), GroupId(3)] {
+        model.map.groups.get_mut(&group_id).unwrap().members.clone_from(&members);
+    }
+    assert_eq!(find_new_target(&model, GroupId(1)), Some(vec![members[0], full_node, spare_node]));
+}
