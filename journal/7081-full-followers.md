@@ -10,7 +10,7 @@ quorum. That one predicate refuses client writes, pauses migrations and loads, a
 The planner replaces a full voter if another node has room.
 
 **Not chosen.** Refusing writes once *any* voter is full would keep every disk above zero, but one machine's fault would then stop its groups.
-A single full follower therefore still fills up if no other node has room; `status` reports it. Its recovery belongs to bug 95.
+A single full follower therefore still fills up if no other node has room; `status` reports it. Its recovery belongs to bugs 95 and 165.
 
 **Tests.** `test_group_lacks_space_once_its_majority_needs_a_full_disk` in `replica/tests/cluster/member_health.rs`, and
 `test_full_voter_is_replaced_although_its_group_is_not_healthy` in `controller/tests/planner/full_disks.rs`.

@@ -59,7 +59,8 @@ impl ReplicaHost {
         }
     }
 
-    /// Deletes the keys of a replica that is receiving a snapshot, whose sender has every key in a later state.
+    /// Deletes the keys of a replica that is receiving a snapshot. Its log must lack that snapshot's position, so that
+    /// a quorum has a later state without it.
     pub(super) fn free_obsolete_store(&mut self, group_id: GroupId) {
         let Some(replica) = self.replicas.touch_replica(group_id) else { return };
         tracing::warn!(%group_id, "the disk is full; deleting the store that the arriving snapshot replaces");

@@ -139,6 +139,12 @@ impl ReplicaHost {
         }
         let StagedSnapshot { chunk_count, checkpointed_indexes: [previous_index, last_index], .. } = *staged;
         if is_disk_full && !std::mem::replace(&mut staged.has_freed_old_store, true) {
+            // The replica can have caught up from another leader's log since the transfer began.
+            let state = staged.state.clone();
+            if let Some(outcome) = self.prepare_installation(address, &state) {
+                self.discard_staged_snapshot(group_id);
+                return self.send_outcome(address, transfer_id, outcome);
+            }
             self.free_obsolete_store(group_id);
         }
         let pause_ticks = self.compute_pause_ticks(is_repair);

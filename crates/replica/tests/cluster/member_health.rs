@@ -163,6 +163,69 @@ fn test_returning_voter_catches_up_without_room_for_a_second_copy() {
 }
 
 #[test]
+fn test_late_chunk_of_a_deposed_leader_deletes_no_current_store() {
+    let config = ReplicaConfig {
+        log_memory_bytes: 16 << 10,
+        snapshot_chunk_bytes: 128,
+        snapshot_bytes_per_second: 2_000,
+        ..Default::default()
+    };
+    let mut cluster = Cluster::with_group(3, config);
+    // Machine 1 keeps its whole log: it has the memory, and no heartbeat lets it compact.
+    cluster.config.log_memory_bytes = 64 << 20;
+    cluster.kill_process(1);
+    cluster.start_machine(1);
+    cluster.wait_for_convergence();
+    cluster.kill_process(2);
+    cluster.network.queue_filter = Some(|from, to, text| {
+        from == 0
+            && ((to == 1 && text.contains("Heartbeat"))
+                || (text.contains("SnapshotChunk") && !text.contains("sequence: 0")))
+    });
+    (0..1_000).for_each(|_| _ = cluster.write_durably(GROUP));
+    cluster.start_machine(2);
+    let node_id = cluster.machines[2].node_id;
+    while !cluster.network.queued_messages.iter().any(|(_, to, _)| *to == node_id) {
+        cluster.write_durably(GROUP);
+    }
+    cluster.network.queued_messages.retain(|(_, to, _)| *to == node_id);
+
+    cluster.kill_process(0);
+    cluster.wait_until(|cluster| cluster.get_status(1, GROUP).unwrap().intact_voters.contains(&node_id));
+    assert_eq!(cluster.get_host(2).get_statistics().installed_snapshot_count, 0);
+    fill_disk(&mut cluster, 2);
+    cluster.release_messages();
+    cluster.run_for(SECOND);
+    let statistics = cluster.get_host(2).get_statistics();
+    assert_eq!((statistics.incomplete_replica_count, statistics.repaired_bytes), (0, 0));
+}
+
+#[test]
+#[should_panic(expected = "known issue 165")]
+fn test_voter_that_returns_with_a_full_disk_gives_up_its_obsolete_store() {
+    let mut cluster = Cluster::with_group(3, ReplicaConfig { log_memory_bytes: 256 << 10, ..Default::default() });
+    let write_values = |cluster: &mut Cluster, value_bytes: usize| {
+        for index in 0..100u8 {
+            let value = Bytes::from(vec![0; value_bytes]);
+            let effect = Effect::Put { column: Column(9), key: Key::copy_from_slice(&[index]), value };
+            cluster.get_host(0).get_leader_store(GROUP).unwrap().write(effect);
+            cluster.write_durably(GROUP);
+        }
+        cluster.run_for(SECOND);
+    };
+    write_values(&mut cluster, 256 << 10);
+    cluster.wait_for_convergence();
+    cluster.get_host(2).begin_checkpoint();
+    cluster.run_for(SECOND);
+    fill_disk(&mut cluster, 2);
+    cluster.kill_process(2);
+    write_values(&mut cluster, 16 << 10);
+    cluster.start_machine(2);
+    let elapsed = cluster.run_until(60 * SECOND, |cluster| cluster.is_replicated());
+    assert!(elapsed.is_some(), "known issue 165: the snapshot is refused, although it is far smaller than the store");
+}
+
+#[test]
 fn test_replaced_leader_hands_off_to_a_voter_with_a_full_disk() {
     let mut cluster = Cluster::new(1, 2, ReplicaConfig::default());
     cluster.create_group(GROUP, vec![0]);
