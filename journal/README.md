@@ -392,3 +392,11 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [155](7155-appended-key-revokes-old-one.md) Appending a key to a file without a final newline revoked the key in use
 - [156](7156-burst-of-connections-evicted.md) A burst of new TLS connections was evicted
 - [157](7157-half-closed-write-gets-no-answer.md) A write whose client closed its sending half applied and got no answer
+- [158](7158-backup-waits-for-second-machine.md) On two machines, a backup recorded no second while one was down
+- [159](7159-fast-clock-expires-restored-tokens.md) A node that started with a fast clock made a restore drop every token
+- [160](7160-deleted-table-after-upgrade.md) After the upgrade, the last seconds of a deleted table were not restorable
+- [161](7161-suspended-coordinator-names-old-second.md) After a suspension of the coordinator, a restore gave a later second's state
+- [162](7162-stored-samples-stay-in-memory.md) A healthy backup kept up to 3,600 copies of the table list
+- [163](7163-slow-clock-backdates-loaded-table.md) A slow clock reported an imported table as restorable too early
+- [164](7164-late-chunk-deletes-current-store.md) A deposed leader's late chunk deleted a current store
+- [165](7165-full-node-refuses-snapshot.md) A node that returns with a full disk never gets its snapshot
