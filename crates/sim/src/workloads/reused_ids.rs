@@ -26,10 +26,11 @@ pub(super) async fn check_reused_ids(simulation: &Simulation, table_id: TableId)
             let ledger_key = call.build_ledger_key();
             ClientRequest::Transaction(WriteTransaction { ledger_key, digest: 0, call, writes: vec![write] })
         };
-        let call_count = rng.i64(2..=4);
+        let mut call_count = 0;
         let record_expires_at = simulation.compute_expiry(simulation.profile.partition.retry_record_lifetime);
         let mut acknowledged_count = 0;
-        for _ in (0..call_count).take_while(|_| simulation.is_fault_phase()) {
+        for _ in (0..rng.i64(2..=4)).take_while(|_| simulation.is_fault_phase()) {
+            call_count += 1;
             let (_, is_first_try_applied) = simulation.send_tries(request.clone(), CallHeaders::ReusedId).await?;
             acknowledged_count += i64::from(is_first_try_applied);
         }
