@@ -24,3 +24,4 @@ before the fix, and none in 31 pauses after it.
 The simulator's check also showed a fault of the planner. With a placement of two after a removal, it spent the only new node on replacing a full voter, and the leader dropped that voter
 as soon as the group had three. The check was first loosened for this, which an independent review rejected. The planner now fills a short placement first, and replaces no running member until it is
 complete (`test_only_spare_node_fills_a_short_placement_instead_of_replacing_a_full_voter`). The simulator also checks that no placement shrinks without a removal.
+The same held for a placement whose unfinished copy shared a machine with a member: a new machine now takes that copy first (`test_new_machine_replaces_a_colocated_copy_instead_of_a_full_voter`).

@@ -102,15 +102,31 @@ impl GroupPlan<'_> {
     fn is_out_of_space(&self, layout: &Layout<'_>, node: NodeIndex) -> bool {
         let slot = &layout.nodes[node];
         let is_arriving = !self.record.members.contains(&slot.id);
-        self.full_voters.contains(&slot.id) || (is_arriving && slot.disk.is_nearly_full() && self.size_bytes > 0)
+        // A small volume stops accepting data before the planner's reserve is reached.
+        self.full_voters.contains(&slot.id) || (is_arriving && self.size_bytes > 0 && !slot.disk.has_space_for(0))
+    }
+
+    /// Returns whether `node` has no replica yet, and shares a domain with another target although an unused one is up.
+    fn is_arriving_colocated(&self, layout: &Layout<'_>, node: NodeIndex) -> bool {
+        !self.record.members.contains(&layout.nodes[node].id) && layout.has_avoidable_conflict(node, &self.target)
     }
 
     fn repair_members(&mut self, layout: &mut Layout<'_>, replica_count: usize) {
-        // A replacement within a short target would make the leader drop a working voter as soon as it has a third.
+        // A replacement within a short or colocated target would make the leader drop a voter that spreads the group.
         while self.target.len() < replica_count && self.replace_member(layout, None, |_, _| true) {}
         for node in self.target.clone() {
+            if self.is_arriving_colocated(layout, node) {
+                self.replace_member(layout, Some(node), |new, old| {
+                    !new.lacks_space && old.is_some_and(|old| new.conflicts < old.conflicts)
+                });
+            }
+        }
+        let is_incomplete = self.target.len() < replica_count
+            || self.target.iter().any(|&node| self.is_arriving_colocated(layout, node));
+        for node in self.target.clone() {
             let slot = &layout.nodes[node];
-            if self.target.len() < replica_count && (slot.is_up || slot.is_draining) {
+            let is_member = self.record.members.contains(&slot.id);
+            if is_incomplete && is_member && (slot.is_up || slot.is_draining) {
                 continue;
             }
             if slot.is_leaving && !slot.is_draining && self.target.len() > replica_count {

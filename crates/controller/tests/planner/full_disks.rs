@@ -76,3 +76,29 @@ fn test_only_spare_node_fills_a_short_placement_instead_of_replacing_a_full_vote
     }
     assert_eq!(find_new_target(&model, GroupId(1)), Some(vec![members[0], full_node, spare_node]));
 }
+
+#[test]
+fn test_copy_that_stalls_above_the_reserve_gets_another_destination() {
+    let mut model = create_filled_model();
+    let destination = model.map.groups.get_mut(&GroupId(1)).unwrap().members.pop().unwrap();
+    let disk = DiskSpace { capacity_bytes: 400 << 20, free_bytes: 48 << 20 };
+    model.observations.nodes.get_mut(&destination).unwrap().disk = disk;
+    let target = find_new_target(&model, GroupId(1)).expect("the group has a new target");
+    assert!(!target.contains(&destination), "target={target:?}");
+}
+
+#[test]
+fn test_new_machine_replaces_a_colocated_copy_instead_of_a_full_voter() {
+    let mut model = Model::new(1, 4, 1);
+    model.converge_placement();
+    let target = model.map.groups[&GroupId(1)].target_members.clone();
+    let spare_node = *model.map.nodes.keys().find(|node_id| !target.contains(node_id)).unwrap();
+    for (node_id, machine) in [(target[0], "a"), (target[1], "b"), (target[2], "a"), (spare_node, "c")] {
+        model.map.nodes.get_mut(&node_id).unwrap().machine = machine.into();
+    }
+    model.map.groups.get_mut(&GroupId(1)).unwrap().members = target[..2].to_vec();
+    model.observations.nodes.get_mut(&target[1]).unwrap().disk = FULL_DISK;
+    let observation = model.observations.groups.get_mut(&GroupId(1)).unwrap();
+    (observation.is_healthy, observation.full_voters) = (false, vec![target[1]]);
+    assert_eq!(find_new_target(&model, GroupId(1)), Some(vec![target[0], target[1], spare_node]));
+}
