@@ -201,7 +201,6 @@ impl Coordinator {
 
     fn start_attempt(&mut self, step: &mut Step<'_>, attempt: AttemptId, backoff_exponent: Option<u32>) {
         std::mem::take(&mut self.cancellation).release_read_locks(step, self.priority);
-        step.release_results();
         if self.deferred_rejections.is_none() {
             step.release_results();
         }
