@@ -14,7 +14,7 @@ same request sent ten seconds later. The server receives the same bytes at the s
 first. Likewise, a try that is on its way to the leader cannot be overtaken by its withdrawal. Asking the gateway once more before the commit only moves the window to that answer. A read is
 therefore conclusive 6 s after the request's arrival, as P7 says, and a retry with the same id is conclusive at once.
 
-The simulator used to stop judging late writes once any clock had frozen (bug 40). It now waits for the total frozen time beyond the deadline, and then judges them.
+The simulator used to stop judging late writes once any clock had frozen (bug 40). It now waits beyond the deadline for the frozen time that can have extended it, and then judges them.
 
 **Cost.** A client that pipelines writes gets `ThrottlingException` for those that are followed, if its connection was idle, or never drained, for 5 s. No AWS SDK pipelines.
 

@@ -24,6 +24,8 @@ use crate::workloads::SCRATCH_TABLE_NAME;
 use crate::world::Input;
 
 const MAX_TRY_COUNT: u32 = 4;
+/// A gateway states deadlines by its last reading of the leader's clock, which a fault of their link can keep this long.
+const MAX_CLOCK_READING_AGE: Duration = Duration::from_secs(10);
 /// Longer than the longest fault phase plus its last fault, so nothing holds a try back for this long.
 const MAX_TRY_DELAY: Duration = Duration::from_secs(35);
 /// Covers the rounding of a record's remaining lifetime in migrations.
@@ -88,7 +90,7 @@ impl Simulation {
         CallIdentity::new(self.fork_rng().u128(..), 1)
     }
 
-    /// Makes `request` another HTTP request of its call.
+    /// Makes `request` another HTTP request of its call. An even call id is from an SDK whose ids are unique.
     pub fn start_try(&self, request: &mut ClientRequest, try_number: TryNumber) {
         if let ClientRequest::Write(_, call)
         | ClientRequest::Transaction(WriteTransaction { call, .. })
@@ -98,7 +100,9 @@ impl Simulation {
             | CatalogRequest::Delete { call, .. },
         ) = request
         {
-            *call = CallIdentity { id: call.id, try_number, nonce: self.fork_rng().u32(UNIQUE_ID_NONCE + 1..) };
+            let random_nonce = self.fork_rng().u32(UNIQUE_ID_NONCE + 1..);
+            let nonce = if call.id.is_multiple_of(2) { UNIQUE_ID_NONCE } else { random_nonce };
+            *call = CallIdentity { id: call.id, try_number, nonce };
         }
     }
 
@@ -285,11 +289,19 @@ impl Simulation {
         }))
     }
 
+    /// Returns the frozen time that can extend the deadlines of a call that began at `started_at`.
+    fn sum_freezes_since(&self, started_at: Duration) -> Duration {
+        let world = self.get_world();
+        let freezes = world.freezes.iter().filter(|freeze| freeze.end + MAX_CLOCK_READING_AGE > started_at);
+        freezes.map(|freeze| freeze.end.saturating_sub(freeze.start)).sum()
+    }
+
     /// Returns the outcome of the call, and whether its first try is known to have been acknowledged.
     pub async fn send_tries(&self, mut request: ClientRequest, headers: CallHeaders) -> Result<(WriteOutcome, bool)> {
         let mut rng = self.fork_rng();
         let is_transaction = matches!(request, ClientRequest::Transaction(_));
         let mut records_expire_at = self.compute_expiry(self.profile.partition.retry_record_lifetime);
+        let started_at = self.get_time();
         let mut is_first_try_applied = false;
         let mut tries = Vec::new();
         for try_number in 1..=MAX_TRY_COUNT {
@@ -340,7 +352,7 @@ impl Simulation {
                 }
             }
             let mut awaited_duration = Duration::ZERO;
-            let get_frozen_duration = || self.get_world().frozen_duration.min(MAX_TRY_DELAY);
+            let get_frozen_duration = || self.sum_freezes_since(started_at).min(MAX_TRY_DELAY);
             while awaited_duration < get_frozen_duration() {
                 awaited_duration = get_frozen_duration();
                 self.sleep_until(last_deadline + awaited_duration).await;

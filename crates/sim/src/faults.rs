@@ -267,7 +267,7 @@ impl Injection {
     fn pause_process(&self, end: Duration, is_clock_frozen: bool) {
         let mut world = self.simulation.get_world();
         let now = world.now;
-        world.frozen_duration += end.saturating_sub(now) * u32::from(is_clock_frozen);
+        world.freezes.extend(is_clock_frozen.then_some(now..end));
         if let Some(process) = &mut world.machines[self.machine].process {
             process.pause_until(now, end, is_clock_frozen);
         }

@@ -19,18 +19,19 @@ pub(super) async fn check_reused_ids(simulation: &Simulation, table_id: TableId)
     for hash_key in (FIRST_HASH_KEY..).take_while(|_| simulation.is_fault_phase()) {
         let address = ItemAddress::new(table_id, hash_key, 0);
         let write = address.build_update("ADD n :one", &format_numbers(&[(":one", 1)]), None);
-        let call = simulation.create_call();
+        // An odd id is one that can repeat.
+        let mut call = simulation.create_call();
+        call.id |= 1;
         let request = if rng.bool() {
             ClientRequest::Write(write, call)
         } else {
             let ledger_key = call.build_ledger_key();
             ClientRequest::Transaction(WriteTransaction { ledger_key, digest: 0, call, writes: vec![write] })
         };
-        let mut call_count = 0;
+        let call_count = rng.i64(2..=4);
         let record_expires_at = simulation.compute_expiry(simulation.profile.partition.retry_record_lifetime);
         let mut acknowledged_count = 0;
-        for _ in (0..rng.i64(2..=4)).take_while(|_| simulation.is_fault_phase()) {
-            call_count += 1;
+        for _ in 0..call_count {
             let (_, is_first_try_applied) = simulation.send_tries(request.clone(), CallHeaders::ReusedId).await?;
             acknowledged_count += i64::from(is_first_try_applied);
         }

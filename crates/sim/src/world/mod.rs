@@ -57,8 +57,8 @@ pub(crate) struct World {
     pub fault_phase_end: Duration,
     /// Added to the wall clock of each process that starts.
     pub wall_clock_lead: Duration,
-    /// The total time for which monotonic clocks have stood still. No deadline passes later than that.
-    pub frozen_duration: Duration,
+    /// The periods in which a monotonic clock stands still. Each can make a deadline pass that much later.
+    pub freezes: Vec<std::ops::Range<Duration>>,
     /// The ids of the data directories that no longer exist.
     pub lost_node_ids: BTreeSet<NodeId>,
     /// The run ends when this count reaches zero.
@@ -85,7 +85,7 @@ impl World {
             network: Network::new(profile.machine_count.max(MAX_MACHINE_COUNT) + profile.gateway_only_count),
             fault_phase_end: Duration::MAX,
             wall_clock_lead: Duration::ZERO,
-            frozen_duration: Duration::ZERO,
+            freezes: Vec::new(),
             lost_node_ids: BTreeSet::new(),
             running_check_count: 0,
             profile,
