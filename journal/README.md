@@ -219,6 +219,7 @@ the commit at which it was written, and a later one on the same subject can repl
 - [500](500-promises-of-the-fifth-version.md) The promises of the fifth version, and their checks
 - [501](501-faults-on-separate-machines-fifth-version.md) Faults on separate machines, for the fifth version
 - [650](650-the-remaining-promises.md) The promises that had no independent check
+- [680](680-promises-after-the-fixes.md) The promises after the fixes of the worst bugs
 - [651](651-faults-and-review-of-the-last-changes.md) Faults on separate machines, and a review of the last changes
 
 ## Reviews
@@ -400,3 +401,5 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [163](7163-slow-clock-backdates-loaded-table.md) A slow clock reported an imported table as restorable too early
 - [164](7164-late-chunk-deletes-current-store.md) A deposed leader's late chunk deleted a current store
 - [165](7165-full-node-refuses-snapshot.md) A node that returns with a full disk never gets its snapshot
+- [166](7166-copy-never-completes.md) A leaf under very large transactions does not move
+- [167](7167-load-waits-for-rounds.md) A restore beside a running backup advanced only once in each round

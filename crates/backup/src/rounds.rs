@@ -25,7 +25,7 @@ use crate::{BackupError, Host, Result};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{ArchiveRequest, ArchiveResponse, ClusterMap, GroupId, LogMark, LogPosition, Timestamp};
 use futures_util::future::{Either, FutureExt, LocalBoxFuture, join, join_all, select};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
 
@@ -33,6 +33,8 @@ use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
 const MIN_LOG_OBJECT_COUNT: u64 = 64;
 /// This many points can wait for the destination, or those of the retention period if they are more.
 const MIN_PENDING_POINT_LIMIT: u64 = 3_600;
+/// A job waits for a backlogged log, so the next round starts after this fraction of the usual interval.
+const BACKLOG_INTERVAL_DIVISOR: u32 = 10;
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 async fn mark_log(
@@ -95,6 +97,8 @@ struct Archiver<'a, H: Host> {
     pending: Samples,
     base_scan: RefCell<BackgroundWork<'a, (Base, Vec<Block>)>>,
     deletion: RefCell<BackgroundWork<'a, u64>>,
+    /// The last round archived a backlogged log.
+    is_backlogged: Cell<bool>,
 }
 
 /// Runs rounds until the backup stops or another coordinator takes over.
@@ -105,6 +109,7 @@ pub(crate) async fn run_rounds(host: &impl Host, samples: &Samples, state: Store
         pending: Samples::default(),
         base_scan: RefCell::new(BackgroundWork::IDLE),
         deletion: RefCell::new(BackgroundWork::IDLE),
+        is_backlogged: Cell::new(false),
     };
     let run_background = poll_fn(|context| {
         archiver.base_scan.borrow_mut().poll_future(context);
@@ -161,11 +166,12 @@ impl<H: Host> Archiver<'_, H> {
             if result.is_ok() && backup.has_expired_objects() && self.deletion.borrow().is_idle() {
                 self.deletion.borrow_mut().future = Some(backup.clone().delete_expired_objects(host).boxed_local());
             }
+            let divisor = if self.is_backlogged.take() && result.is_ok() { BACKLOG_INTERVAL_DIVISOR } else { 1 };
             // The groups free their records at once, so that most never reach their stores' files.
             let positions = result.unwrap_or_default().into_iter();
             let trim_logs = join_all(positions.map(|(id, position)| mark_log(host, backup.epoch, id, Some(position))));
             let trim_logs = pin!(trim_logs.then(|_| std::future::pending::<()>()));
-            select(trim_logs, pin!(host.sleep(host.get_config().round_interval))).await;
+            select(trim_logs, pin!(host.sleep(host.get_config().round_interval / divisor))).await;
         }
     }
 
@@ -244,6 +250,7 @@ impl<H: Host> Archiver<'_, H> {
             }
             manifest.log_bytes += segments.iter().map(|segment| segment.size_bytes).sum::<u64>();
             manifest.segments.extend(segments);
+            self.is_backlogged.set(self.is_backlogged.get() || mark.is_backlogged);
             cut = cut.min(mark.resolved);
             map_version = map_version.max(mark.map_version);
             loaded_table_ids.extend(mark.loaded_table_ids);

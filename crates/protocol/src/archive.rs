@@ -107,6 +107,8 @@ pub struct LogMark {
     pub map_version: u64,
     /// The existing tables that a job has loaded.
     pub loaded_table_ids: Vec<TableId>,
+    /// A job must wait until the log is archived.
+    pub is_backlogged: bool,
 }
 
 /// All items of `range` as they were at `sequence`.

@@ -160,6 +160,7 @@ impl PartitionLeader {
             resolved: self.migrations.iterate_sealed_bounds().fold(resolved, Ord::min),
             map_version: self.change_log.get_map_version(context.map),
             loaded_table_ids: self.change_log.get_settings().loaded_table_ids.iter().copied().collect(),
+            is_backlogged: self.change_log.is_backlogged(),
         })
     }
 

@@ -1,0 +1,7 @@
+# Bug 166: a leaf under very large transactions does not move
+
+**Found by** the independent test of the fix of bug 25. Ten clients updated items of 380 KB in transactions, about 110 MB/s on one leaf of 38 MB. It had not moved after 15 s, nor with commit 40d8802.
+
+**Cause,** by reading. A chunk's growth is capped, so above that rate the copy is never complete, and neither the drain of intents nor the abort starts.
+
+**Open;** no fix was tried, and it has no test yet.
