@@ -403,3 +403,5 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [165](7165-full-node-refuses-snapshot.md) A node that returns with a full disk never gets its snapshot
 - [166](7166-copy-never-completes.md) A leaf under very large transactions does not move
 - [167](7167-load-waits-for-rounds.md) A restore beside a running backup advanced only once in each round
+- [168](7168-write-sent-after-disconnection.md) A write was sent although its connection was known to be closed
+- [169](7169-short-group-blocks-replacements.md) A group that waits for its third replica moves no other

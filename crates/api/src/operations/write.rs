@@ -194,7 +194,13 @@ impl<B: Backend> Call<'_, B> {
     pub async fn execute_write(&self, size_bytes: usize, write: ClientRequest) -> ClientResult {
         let deadline = self.received_at + REQUEST_TIMEOUT;
         let disconnection = self.request.wait_for_disconnection();
-        let submit = async || self.server.backend.execute_unless_withdrawn(write, deadline, disconnection).await;
+        let submit = async || {
+            // It can have waited for its table or for capacity. An earlier attempt can still have applied.
+            if self.request.is_disconnected() {
+                return Err(ClientError::Unknown("the client closed its connection before the write was sent".into()));
+            }
+            self.server.backend.execute_unless_withdrawn(write, deadline, disconnection).await
+        };
         let result = self.server.run_write(self.request, self.received_at, size_bytes, submit).await;
         // A client that closed only its sending half reads the 500, which promises that no try can still apply.
         if matches!(result, Err(ClientError::Unknown(_))) && self.request.is_disconnected() {

@@ -14,7 +14,7 @@ pub type Interceptor = Box<dyn FnMut(&MemoryBackend, &ClientRequest) -> Option<C
 pub struct MemoryBackend {
     catalog: RefCell<ClusterMap>,
     /// Replaces the catalog as the node's copy of the map.
-    stale_map: RefCell<Option<ClusterMap>>,
+    pub stale_map: RefCell<Option<ClusterMap>>,
     ledger: RefCell<BTreeMap<Key, u128>>,
     pub items: RefCell<BTreeMap<Key, Item>>,
     pub requests: RefCell<Vec<ClientRequest>>,

@@ -2,7 +2,7 @@
 
 use crate::client::{Connection, Fixture, TABLE, build_key, encode_request, run_test};
 use coppicedb_api::IdleTimes;
-use coppicedb_protocol::REQUEST_TIMEOUT;
+use coppicedb_protocol::{ClientRequest, REQUEST_TIMEOUT};
 use serde_json::json;
 use std::time::Duration;
 use tokio::io::{AsyncWriteExt, BufReader};
@@ -87,6 +87,21 @@ fn test_write_is_withdrawn_when_its_client_disconnects() {
         assert_eq!(read_statuses(&mut connection).await, [500]);
         assert_eq!(started_at.elapsed(), REQUEST_TIMEOUT, "a try can apply until the deadline");
         assert_eq!((fixture.requests.borrow().len(), fixture.items.borrow().len()), (1, 0));
+    });
+}
+
+#[test]
+fn test_write_is_not_submitted_if_its_client_disconnects_during_the_table_lookup() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        fixture.stale_map.replace(Some(Default::default()));
+        fixture.latency.set(Duration::from_millis(500));
+        let mut connection = fixture.open_connection();
+        connection.send_bytes(encode_put()).await;
+        sleep(Duration::from_millis(100)).await;
+        connection.0.shutdown().await.unwrap();
+        assert_eq!((read_statuses(&mut connection).await, fixture.items.borrow().len()), ([500], 0));
+        assert!(matches!(fixture.requests.take()[..], [ClientRequest::Catalog(_)]));
     });
 }
 

@@ -151,3 +151,22 @@ fn test_random_failures_and_drains_keep_every_group_spread() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue 169")]
+fn test_drain_within_a_machine_proceeds_while_a_short_group_waits_for_another_machine() {
+    let mut model = create_model(1, 6, 3, 1);
+    let [removed_node, down_node] = list_machine_nodes(&model, "machine2")[..] else {
+        panic!("two nodes are expected")
+    };
+    for group in model.map.groups.values_mut() {
+        group.members.retain(|node_id| ![removed_node, down_node].contains(node_id));
+        group.target_members.clone_from(&group.members);
+    }
+    model.set_state(removed_node, NodeState::Removed, true);
+    model.set_state(down_node, NodeState::Down, true);
+    let drained_node = list_machine_nodes(&model, "machine0")[0];
+    assert!(count_replicas(&model, &[drained_node]) > 0);
+    converge_with_state(&mut model, &[drained_node], NodeState::Draining);
+    assert_eq!(count_replicas(&model, &[drained_node]), 0, "known issue 169");
+}
