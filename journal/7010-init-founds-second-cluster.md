@@ -17,3 +17,4 @@ intersect, so one emptied node, or the smaller side of a partition, cannot boots
 `crates/controller/tests/cluster/init.rs`. Two older tests bootstrapped a node whose join addresses were down, as their setup:
 `bootstrap_one_node_cluster` of the node crate and `test_second_init_with_same_join_addresses_leaves_one_serving_cluster`.
 They now add `--join` by a restart after `init`, and assert the same.
+`test_emptied_majority_of_the_join_addresses_refuses_init` shows the limit, and is expected to fail.

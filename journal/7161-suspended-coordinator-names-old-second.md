@@ -9,3 +9,4 @@
 **Cost.** One request after each jump of the hybrid clock.
 
 **Test.** `test_second_after_a_suspension_with_stopped_clocks_has_no_later_write` in `crates/sim/src/backup/tests/`.
+`test_second_after_a_suspension_has_no_later_write_without_other_clocks` is expected to fail.

@@ -4,4 +4,4 @@
 
 **Cause,** by reading. A chunk's growth is capped, so above that rate the copy is never complete, and neither the drain of intents nor the abort starts.
 
-**Open;** no fix was tried, and it has no test yet.
+**Open;** no fix was tried. `test_migration_ends_although_each_round_trip_rewrites_more_than_the_largest_chunk` is expected to fail. Its control with a fifth of the writes passes.

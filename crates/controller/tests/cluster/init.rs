@@ -71,3 +71,15 @@ fn test_only_the_side_with_most_join_addresses_bootstraps() {
     cluster.run_admin(4, AdminRequest::Init).unwrap();
     wait_until_replicated(&mut cluster, 4, 5 * SECOND);
 }
+
+/// Shows known issue 10. The harness panics when a second cluster creates its controller group.
+#[test]
+#[should_panic(expected = "group_id=0 was created twice")]
+fn test_emptied_majority_of_the_join_addresses_refuses_init() {
+    let mut cluster = start_with_three_join_addresses(2, 3);
+    cluster.run_admin(0, AdminRequest::Init).unwrap();
+    wait_until_replicated(&mut cluster, 3, 10 * SECOND);
+    cluster.stop_node(2);
+    (0..2).for_each(|index| cluster.wipe_node(index));
+    assert!(cluster.run_admin(0, AdminRequest::Init).is_err());
+}

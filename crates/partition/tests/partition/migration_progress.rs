@@ -97,3 +97,32 @@ fn test_migration_ends_although_overlapping_transactions_keep_its_handoff_too_la
     }
     assert_eq!(cluster.counters.migration_count, 1);
 }
+
+/// Returns whether a leaf moves within 20 s while transactions rewrite `item_count` items in each round trip.
+fn migrate_under_rewrites(item_count: u32) -> bool {
+    let config = coppicedb_partition::PartitionConfig { chunk_size_bytes: LARGE_ITEM_BYTES, ..Default::default() };
+    let mut cluster = Cluster::with_config(config);
+    (0..item_count).for_each(|sort_key| cluster.write_item(create_large_put(sort_key)));
+    cluster.start_migration(&create_key("player", 0));
+    for _ in 0..200 {
+        for sort_key in 0..item_count {
+            let attempt = cluster.issue_attempt_id();
+            let request_id = cluster.submit_prepare(attempt, create_large_put(sort_key));
+            if matches!(cluster.take_vote(request_id), Some(Vote::Yes(_))) {
+                cluster.commit_key(attempt, &create_key("player", sort_key));
+            }
+        }
+        cluster.advance_time(Duration::from_millis(100));
+        if !cluster.calls.is_empty() {
+            cluster.deliver_call();
+        }
+    }
+    cluster.counters.migration_count == 1
+}
+
+#[test]
+#[should_panic(expected = "known issue 166")]
+fn test_migration_ends_although_each_round_trip_rewrites_more_than_the_largest_chunk() {
+    assert!(migrate_under_rewrites(10));
+    assert!(migrate_under_rewrites(50), "known issue 166: the copy is never complete");
+}

@@ -15,21 +15,40 @@ fn test_backup_starts_on_two_machines_although_the_other_clock_is_unreachable() 
     });
 }
 
+impl BackupCheck {
+    /// Writes item 1, and item 2 during a suspension with stopped clocks. Returns the first second of the suspension.
+    async fn write_around_suspension(&self) -> Result<u64> {
+        self.put_item(1).await?;
+        let time = self.pass_second().await + 1;
+        let start = self.simulation.get_time() + Duration::from_millis(800);
+        self.host.suspension.set((start, start + Duration::from_secs(6)));
+        self.sleep_seconds(4).await;
+        self.put_item(2).await?;
+        self.sleep_seconds(10).await;
+        self.wait_until_archived().await?;
+        Ok(time)
+    }
+
+    async fn check_first_item_or_gap(&self, time: u64) -> Result<()> {
+        match self.restore_tables(Some(time), "-copy").await? {
+            Some(_) => self.check_items(&format!("{TABLE_NAME}-copy"), &[1]).await,
+            None => self.check_gap(time).await,
+        }
+    }
+}
+
 #[test]
 fn test_second_after_a_suspension_with_stopped_clocks_has_no_later_write() {
+    run_test(async |check| check.check_first_item_or_gap(check.write_around_suspension().await?).await);
+}
+
+#[test]
+#[should_panic(expected = "known issue 161")]
+fn test_second_after_a_suspension_has_no_later_write_without_other_clocks() {
     run_test(async |check| {
-        check.put_item(1).await?;
-        let time = check.pass_second().await + 1;
-        let start = check.simulation.get_time() + Duration::from_millis(800);
-        check.host.suspension.set((start, start + Duration::from_secs(6)));
-        check.sleep_seconds(4).await;
-        check.put_item(2).await?;
-        check.sleep_seconds(10).await;
-        check.wait_until_archived().await?;
-        match check.restore_tables(Some(time), "-copy").await? {
-            Some(_) => check.check_items(&format!("{TABLE_NAME}-copy"), &[1]).await,
-            None => check.check_gap(time).await,
-        }
+        check.host.is_only_clock.set(true);
+        let time = check.write_around_suspension().await?;
+        check.check_first_item_or_gap(time).await.context("known issue 161")
     });
 }
 
