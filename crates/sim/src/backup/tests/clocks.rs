@@ -43,7 +43,7 @@ fn test_second_after_a_suspension_with_stopped_clocks_has_no_later_write() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 161")]
+#[should_panic(expected = "known issue 161: table=receipts-copy has keys=[1, 2]")]
 fn test_second_after_a_suspension_has_no_later_write_without_other_clocks() {
     run_test(async |check| {
         check.host.is_only_clock.set(true);
