@@ -405,3 +405,4 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [167](7167-load-waits-for-rounds.md) A restore beside a running backup advanced only once in each round
 - [168](7168-write-sent-after-disconnection.md) A write was sent although its connection was known to be closed
 - [169](7169-short-group-blocks-replacements.md) A group that waits for its third replica moves no other
+- [170](7170-crash-and-damaged-metadata.md) A crash during a checkpoint and one damaged block cost a whole store

@@ -271,3 +271,25 @@ fn test_store_without_its_current_file_is_damaged_and_keeps_its_tables() {
     assert!(matches!(directories.open_storage(), Err(OpenError::Damaged(_))));
     assert!(table_path.exists(), "table_path={table_path:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue 170")]
+fn test_damaged_block_of_the_metadata_costs_no_store_after_a_crash_during_a_checkpoint() {
+    let can_open = |is_update_pending: bool| {
+        let directories = Directories::new();
+        let path = directories.0.path();
+        complete_checkpoint(&mut directories.open_storage().unwrap());
+        let paths = fs::read_dir(path.join("store")).unwrap().map(|entry| entry.unwrap().path());
+        let table_path = paths.filter(|path| path.extension().is_some_and(|name| name == "sst")).max().unwrap();
+        // The metadata is in the first block.
+        let mut contents = fs::read(&table_path).unwrap();
+        contents[10] ^= 3;
+        fs::write(table_path, contents).unwrap();
+        if is_update_pending {
+            fs::write(path.join("log/checkpoint.pending"), b"").unwrap();
+        }
+        open_disk(path, directories.1.path(), BUDGET_BYTES, TableIo::Buffered, Default::default()).is_ok()
+    };
+    assert!(can_open(false));
+    assert!(can_open(true), "known issue 170: the whole store is refused");
+}

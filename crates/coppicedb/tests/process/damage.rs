@@ -19,6 +19,17 @@ fn build_item(id: usize) -> Value {
 
 pub fn put_documents(mut client: Client) {
     client.create_table(TABLE_NAME);
+    write_documents(client);
+}
+
+/// Keeps the documents in one leaf. A migration leaves an obsolete copy, whose damage only the scrubber finds.
+pub fn put_unsplit_documents(cluster: &Cluster) {
+    cluster.create_client().create_table(TABLE_NAME);
+    cluster.query_json(0, &format!("admin set-limits {TABLE_NAME} --split-write-rate 1000000"));
+    write_documents(cluster.create_client());
+}
+
+fn write_documents(mut client: Client) {
     // The checkpoints then hold a finished transaction.
     let put = json!({"Put": {"TableName": TABLE_NAME, "Item": build_item(0)}});
     client.call_operation("TransactWriteItems", &json!({"TransactItems": [put]})).unwrap();
@@ -72,10 +83,8 @@ fn count_quarantines(cluster: &Cluster) -> usize {
     cluster.nodes.iter().filter(|node| !find_paths(&node.data_dir, "damaged-").is_empty()).count()
 }
 
-#[test]
-fn test_flipped_bits_on_every_running_node_are_repaired_under_load() {
-    let cluster = Cluster::start_default();
-    put_documents(cluster.create_client());
+/// Damages three documents on each node, and checks the data and the replicas.
+fn check_damage_under_load(cluster: &Cluster) {
     let mut bank = Bank::start_load(|| cluster.create_client());
     cluster.assert_replicas_equal();
     (0..9).for_each(|index| damage_document(&cluster.nodes[index % 3].data_dir, ".sst", index));
@@ -83,11 +92,27 @@ fn test_flipped_bits_on_every_running_node_are_repaired_under_load() {
     bank.wait_for_progress();
     bank.assert_balances(cluster.create_client());
     cluster.assert_replicas_equal();
+    assert_eq!(count_quarantines(cluster), 0);
+}
+
+#[test]
+fn test_flipped_bits_in_split_and_migrated_leaves_lose_nothing_under_load() {
+    let cluster = Cluster::start_default();
+    put_documents(cluster.create_client());
+    check_damage_under_load(&cluster);
+    let repaired_bytes = cluster.sum_metric("coppice_repaired_bytes_total");
+    assert!((60e3..20e6).contains(&repaired_bytes), "repaired_bytes={repaired_bytes}");
+}
+
+#[test]
+fn test_flipped_bits_on_every_running_node_are_repaired_under_load() {
+    let cluster = Cluster::start_default();
+    put_unsplit_documents(&cluster);
+    check_damage_under_load(&cluster);
     assert!(cluster.sum_metric("coppice_damaged_ranges_total") >= 9.0);
     // The nine documents have 540 KB. The key range of a block can have more. The three stores hold 120 MB.
     let repaired_bytes = cluster.sum_metric("coppice_repaired_bytes_total");
     assert!((540e3..20e6).contains(&repaired_bytes), "repaired_bytes={repaired_bytes}");
-    assert_eq!(count_quarantines(&cluster), 0);
 }
 
 #[test]

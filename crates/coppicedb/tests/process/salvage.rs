@@ -2,7 +2,7 @@
 
 use crate::bank::{Bank, TABLE_NAME};
 use crate::client::Client;
-use crate::damage::{assert_documents, damage_document, put_documents};
+use crate::damage::{assert_documents, damage_document, put_documents, put_unsplit_documents};
 use crate::harness::{Cluster, wait_until};
 use rustix::process::Signal;
 use serde_json::json;
@@ -61,6 +61,32 @@ fn test_removed_node_that_returns_with_its_data_restores_the_quorum() {
 }
 
 #[test]
+fn test_salvage_from_one_damaged_node_needs_a_flag_for_missing_ranges_and_one_for_unverified_tables() {
+    let mut cluster = Cluster::start_default();
+    cluster.wait_until_healthy();
+    // Of three tables in consecutive groups, one shares its group with neither the documents nor the ledger.
+    (0..3).for_each(|index| cluster.create_client().create_table(&format!("idle-{index}")));
+    put_unsplit_documents(&cluster);
+    cluster.assert_replicas_equal();
+    for signal in [Signal::STOP, Signal::KILL] {
+        (0..3).for_each(|index| cluster.signal_node(index, signal));
+    }
+    let directory = cluster.nodes[0].data_dir.clone();
+    cluster.stop_supervisor();
+    damage_document(&directory, ".sst", 1);
+
+    let new_cluster = Cluster::start_default();
+    let command = format!("salvage --data-dir node-0 --endpoint {}", new_cluster.nodes[0].api_url);
+    cluster.sandbox.expect_failure(&command, r#"lack key ranges of tables=["documents"]"#);
+    for expected_text in ["pass --allow-partial-transactions", "\"idle-"] {
+        cluster.sandbox.expect_failure(&format!("{command} --allow-missing-ranges"), expected_text);
+    }
+    assert_eq!(new_cluster.create_client().call_operation("ListTables", &json!({})).unwrap()["TableNames"], json!([]));
+    cluster.sandbox.expect_success(&format!("{command} --data-dir node-1"));
+    assert_documents(new_cluster.create_client());
+}
+
+#[test]
 fn test_salvage_after_a_kill_under_load_reads_damaged_and_quarantined_data_and_keeps_trades_whole() {
     const TRADER_COUNT: usize = 8;
     let mut cluster = Cluster::start_default();
@@ -112,8 +138,6 @@ fn test_salvage_after_a_kill_under_load_reads_damaged_and_quarantined_data_and_k
 
     let new_cluster = Cluster::start_default();
     let command = format!("salvage --data-dir node-0 --endpoint {}", new_cluster.nodes[0].api_url);
-    cluster.sandbox.expect_failure(&command, r#"lack key ranges of tables=["documents"]"#);
-    cluster.sandbox.expect_failure(&format!("{command} --allow-missing-ranges"), "pass --allow-partial-transactions");
     let other_cluster = Cluster::start_default();
     let output = cluster.sandbox.expect_success(&format!(
         "salvage --data-dir node-0 --data-dir node-1/damaged-1 --allow-missing-ranges --allow-partial-transactions --endpoint {}",
