@@ -23,9 +23,9 @@ use smallvec::SmallVec;
 
 use crate::compaction::{Compactor, ShrinkageSample};
 use crate::cursor::Snapshot;
-use crate::damage::{DamageReports, Scrubber, is_damage, listen_for_corruption};
+use crate::damage::{DamageReports, Scrubber, is_damage, listen_for_corruption, read_metadata_checksum};
 use crate::file_system::{DirectoryLock, ignore_not_found};
-use crate::lookup::Lookup;
+use crate::lookup::{Lookup, hash_key};
 use crate::metadata_copy::MetadataCopy;
 use crate::options::{compute_block_cache_bytes, compute_file_bytes, create_options};
 use crate::read_confirmation::UNREADABLE_DATA_DELAYS;
@@ -157,11 +157,29 @@ impl RocksEngine {
         let is_valid = match self.read_value(&METADATA_KEY) {
             Ok(Some(metadata)) => metadata == copy || (is_update_pending && !is_earlier_checkpoint(&metadata, &copy)),
             // The block of the metadata is damaged, or was discarded.
-            Ok(None) | Err(StorageError::Damaged(_)) => !is_update_pending && self.get_status()?.used_bytes > 0,
+            result @ (Ok(None) | Err(StorageError::Damaged(_))) => {
+                self.get_status()?.used_bytes > 0 && self.find_copied_metadata(result.is_ok())?.is_some()
+            }
             Err(error) => return Err(error),
         };
         let message = format!("store_directory={} lacks the last checkpoint", self.directory.display());
         if is_valid { Ok(()) } else { Err(StorageError::Damaged(message)) }
+    }
+
+    /// Returns the copy that is known to equal the store's metadata, whose own block is damaged or `is_discarded`.
+    /// With any other, the log would be replayed over the store of another checkpoint.
+    fn find_copied_metadata(&self, is_discarded: bool) -> Result<Option<Bytes>, StorageError> {
+        let copy = self.metadata_copy.read_metadata()?;
+        Ok(match read_metadata_checksum(&self.database)? {
+            // No block is discarded between an ingestion and the update of the copy.
+            Some(0) => copy,
+            Some(checksum) => {
+                let mut copies = copy.into_iter().chain(self.metadata_copy.read_pending_metadata()?);
+                copies.find(|metadata| hash_key(metadata) == checksum)
+            }
+            None if is_discarded || !self.metadata_copy.is_update_pending()? => copy,
+            None => None,
+        })
     }
 
     fn measure_memory(&self) {
@@ -250,7 +268,10 @@ impl RocksEngine {
         self.compactor.prepare_checkpoint()?;
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
-        self.table_files.run_ingestion(|| self.database.ingest_external_file_opts(&options, vec![path]))
+        // Until the copy is updated, only the table files tell which checkpoint the store holds.
+        let was_suspended = self.damage_reports.suspend_discards(true);
+        let result = self.table_files.run_ingestion(|| self.database.ingest_external_file_opts(&options, vec![path]));
+        result.inspect_err(|_| _ = self.damage_reports.suspend_discards(was_suspended))
     }
 
     fn record_checkpoint(&self, changes: &WriteBuffer, samples: Vec<ShrinkageSample>) -> Result<(), StorageError> {
@@ -292,10 +313,10 @@ impl Engine for RocksEngine {
             if !matches!(result, Ok(None) | Err(StorageError::Damaged(_))) {
                 return result;
             }
-            // The log would be replayed from the copy over a store that is one checkpoint ahead.
-            let may_be_stale = self.metadata_copy.is_update_pending()? && self.compactor.get_status().used_bytes > 0;
+            if let Some(metadata) = self.find_copied_metadata(result.is_ok())? {
+                return Ok(Some(metadata));
+            }
             match (self.metadata_copy.read_metadata()?, result) {
-                (Some(copy), _) if !may_be_stale => return Ok(Some(copy)),
                 (_, Err(_)) if let Some(delay) = delays.next() => thread::sleep(delay),
                 (None, result) => return result,
                 (Some(_), _) => {
@@ -346,6 +367,7 @@ impl Engine for RocksEngine {
             .map_err(|error| StorageError::from_io(&format!("cannot remove path={}", path.display()), &error))?;
         result.map_err(|error| self.classify_error(error))?;
         self.metadata_copy.commit_update()?;
+        self.damage_reports.suspend_discards(false);
         self.measure_memory();
         self.record_checkpoint(changes, samples)
     }

@@ -28,8 +28,17 @@ impl MetadataCopy {
 
     /// Returns `None` if the copy is absent, or if repeated reads show that it is damaged.
     pub fn read_metadata(&self) -> Result<Option<Bytes>, StorageError> {
+        self.read_file(FILE_NAME)
+    }
+
+    /// Returns the argument of an unfinished [`Self::begin_update`], if it was written in full.
+    pub fn read_pending_metadata(&self) -> Result<Option<Bytes>, StorageError> {
+        self.read_file(PENDING_FILE_NAME)
+    }
+
+    fn read_file(&self, name: &str) -> Result<Option<Bytes>, StorageError> {
         let read_copy = || {
-            let file = DeviceFile::open(&self.log_directory.join(FILE_NAME))?;
+            let file = DeviceFile::open(&self.log_directory.join(name))?;
             match file.read_bytes(0..file.size_bytes)?.split_last_chunk() {
                 Some((metadata, checksum)) if xxh3_64(metadata).to_le_bytes() == *checksum => {
                     Ok(Bytes::copy_from_slice(metadata))
@@ -58,9 +67,12 @@ impl MetadataCopy {
     /// Is called before `metadata` is written to the store.
     pub fn begin_update(&self, metadata: &[u8]) -> Result<(), StorageError> {
         self.change_directory(|| {
-            let mut file = fs::File::create(self.log_directory.join(PENDING_FILE_NAME))?;
+            // The store can already hold `metadata`, so a repetition must not truncate the file.
+            let path = self.log_directory.join(PENDING_FILE_NAME);
+            let mut file = fs::File::options().write(true).create(true).truncate(false).open(path)?;
             file.write_all(metadata)?;
             file.write_all(&xxh3_64(metadata).to_le_bytes())?;
+            file.set_len((metadata.len() + size_of::<u64>()) as u64)?;
             file.sync_data()
         })
     }

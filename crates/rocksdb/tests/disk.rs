@@ -273,7 +273,6 @@ fn test_store_without_its_current_file_is_damaged_and_keeps_its_tables() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 170")]
 fn test_damaged_block_of_the_metadata_costs_no_store_after_a_crash_during_a_checkpoint() {
     let can_open = |is_update_pending: bool| {
         let directories = Directories::new();
@@ -291,5 +290,5 @@ fn test_damaged_block_of_the_metadata_costs_no_store_after_a_crash_during_a_chec
         open_disk(path, directories.1.path(), BUDGET_BYTES, TableIo::Buffered, Default::default()).is_ok()
     };
     assert!(can_open(false));
-    assert!(can_open(true), "known issue 170: the whole store is refused");
+    assert!(can_open(true), "the whole store is refused");
 }

@@ -7,6 +7,7 @@
 #include <rocksdb/table_properties.h>
 
 #include <cstring>
+#include <optional>
 
 using namespace rocksdb;
 
@@ -45,26 +46,36 @@ class ErrorListener final : public EventListener {
     ReleaseContext release_context_;
 };
 
-// Writes `Properties::key_checksum` of `table.rs`, as a variable-length integer.
+std::string encode_varint(uint64_t value) {
+    std::string encoded;
+    for (; value >= 0x80; value >>= 7) encoded.push_back(static_cast<char>(value | 0x80));
+    encoded.push_back(static_cast<char>(value));
+    return encoded;
+}
+
+// Writes `Properties::key_checksum` and `Properties::metadata_checksum` of `table.rs`.
 class KeyChecksumCollector final : public TablePropertiesCollector {
   public:
     const char* Name() const override { return "KeyChecksumCollector"; }
-    Status AddUserKey(const Slice& key, const Slice&, EntryType type, SequenceNumber, uint64_t) override {
-        if (type != kEntryRangeDeletion) checksum_ += coppicedb_hash_filter_key(key.data(), key.size());
+    Status AddUserKey(const Slice& key, const Slice& value, EntryType type, SequenceNumber, uint64_t) override {
+        if (type == kEntryRangeDeletion) return Status::OK();
+        checksum_ += coppicedb_hash_filter_key(key.data(), key.size());
+        // The newest version of `METADATA_KEY` comes first.
+        if (!metadata_checksum_ && key == "\xff\xff\xff\xff\xff\xff\xff\xff") {
+            metadata_checksum_ = type == kEntryPut ? coppicedb_hash_filter_key(value.data(), value.size()) : 0;
+        }
         return Status::OK();
     }
     Status Finish(UserCollectedProperties* properties) override {
-        std::string encoded;
-        uint64_t rest = checksum_;
-        for (; rest >= 0x80; rest >>= 7) encoded.push_back(static_cast<char>(rest | 0x80));
-        encoded.push_back(static_cast<char>(rest));
-        (*properties)["coppicedb.key.checksum"] = encoded;
+        (*properties)["coppicedb.key.checksum"] = encode_varint(checksum_);
+        if (metadata_checksum_) (*properties)["coppicedb.metadata.checksum"] = encode_varint(*metadata_checksum_);
         return Status::OK();
     }
     UserCollectedProperties GetReadableProperties() const override { return {}; }
 
   private:
     uint64_t checksum_ = 0;
+    std::optional<uint64_t> metadata_checksum_;
 };
 
 class KeyChecksumCollectorFactory final : public TablePropertiesCollectorFactory {

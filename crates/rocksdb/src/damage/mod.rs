@@ -24,8 +24,11 @@ pub(crate) use adapter::listen_for_corruption;
 use coppicedb_storage::{DamageId, DamagedRange, StorageError};
 pub(crate) use marker::find_repeated_damage;
 use parking_lot::{Condvar, Mutex};
+use rocksdb::DB;
 pub(crate) use scrubber::Scrubber;
 pub(crate) use startup::open_with_repair;
+
+use crate::engine::METADATA_KEY;
 
 const TABLE_SUFFIX: &str = ".sst";
 
@@ -59,6 +62,23 @@ pub(crate) fn parse_table_name(message: &str) -> Option<&str> {
     Some(&message[message[..end].rfind('/')? + 1..end + TABLE_SUFFIX.len()])
 }
 
+/// Returns the hash of the checkpoint metadata that `database` holds, without a read of its block. It is 0 if that
+/// block was discarded and merged, and `None` if no file records it.
+pub(crate) fn read_metadata_checksum(database: &DB) -> Result<Option<u64>, StorageError> {
+    // RocksDB lists the files by level, and those of level 0 from the newest on.
+    let files = database.live_files().map_err(|error| StorageError::Io(error.into_string()))?;
+    for file in files.iter().filter(|file| file.end_key.as_deref() == Some(&METADATA_KEY)) {
+        let path = database.path().join(file.name.trim_start_matches('/'));
+        let table = table::DeviceTable::open(&path)
+            .map_err(|error| StorageError::Io(format!("cannot read path={}: {error}", path.display())))?;
+        // The end of a file without the property can be that of a range deletion.
+        if table.properties.metadata_checksum.is_some() {
+            return Ok(table.properties.metadata_checksum);
+        }
+    }
+    Ok(None)
+}
+
 /// Work that the scrubber does at once.
 enum Task {
     InspectTable(String),
@@ -73,6 +93,7 @@ struct ReportState {
     discarded_ids: Vec<DamageId>,
     failure: Option<StorageError>,
     scrubbed_bytes: u64,
+    are_discards_suspended: bool,
     is_stopped: bool,
 }
 
@@ -131,6 +152,13 @@ impl DamageReports {
         self.add_task(|state| state.discarded_ids.push(id));
     }
 
+    /// While `is_suspended`, the scrubber starts to discard no block. Returns the previous value.
+    pub fn suspend_discards(&self, is_suspended: bool) -> bool {
+        let was_suspended = mem::replace(&mut self.state.lock().are_discards_suspended, is_suspended);
+        self.has_task.notify_one();
+        was_suspended
+    }
+
     /// Returns the bytes that the scrubber has verified, or the error that must stop the node.
     pub fn get_scrubbed_bytes(&self) -> Result<u64, StorageError> {
         let state = self.state.lock();
@@ -164,7 +192,7 @@ impl DamageReports {
         loop {
             if state.is_stopped {
                 return Some(Task::Stop);
-            } else if !state.discarded_ids.is_empty() {
+            } else if !state.discarded_ids.is_empty() && !state.are_discards_suspended {
                 return Some(Task::DiscardBlocks(mem::take(&mut state.discarded_ids)));
             } else if let Some(name) = state.suspected_tables.pop_first() {
                 return Some(Task::InspectTable(name));

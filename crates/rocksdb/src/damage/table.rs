@@ -24,6 +24,8 @@ pub(super) struct Properties {
     pub entry_count: u64,
     /// The sum of the hashes of all entries' keys. Files of format version 4 and earlier lack it.
     pub key_checksum: Option<u64>,
+    /// The hash of the checkpoint metadata in this file, or 0 for its deletion. Files of version 4 and earlier lack it.
+    pub metadata_checksum: Option<u64>,
     pub index_key_suffix_bytes: usize,
 }
 
@@ -36,6 +38,7 @@ impl Properties {
             entry_count: read_number("rocksdb.num.entries")?
                 .checked_sub(read_number("rocksdb.num.range-deletions")?)?,
             key_checksum: read_number("coppicedb.key.checksum"),
+            metadata_checksum: read_number("coppicedb.metadata.checksum"),
             index_key_suffix_bytes: match read_number("rocksdb.index.key.is.user.key")? {
                 0 => KEY_SUFFIX_BYTES,
                 _ => 0,

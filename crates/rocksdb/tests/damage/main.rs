@@ -1,5 +1,6 @@
 //! Flipped bits and truncated files in a real store.
 
+mod checkpoint_crash;
 mod interception;
 mod io_errors;
 mod table_repair;
