@@ -2,12 +2,18 @@
 
 **Found by** a reading of the code. A trade that was repeated with its token after a restore applied again.
 
-**Cause.** Tokens are retained records, and a backup had only items.
+**Cause.** Tokens are retained records, and a backup had only items. The first fix loaded them after the tables were published, logged no renewal, and knew no age of a token from before a backup's first point.
 
-**Fix.** A committed token is a change record with its transaction's commit timestamp, and a base scan copies the older ones. The ledger key commits after the data keys, so the cut now waits for ledger intents too. A round marks all groups twice: a transaction that has committed everywhere before the first marks has its ledger intent before the second.
+**Fix.** A committed token is a change record with its transaction's commit timestamp, and so is each renewal. A base scan copies the older ones. The ledger key commits after the data keys, so the cut waits for ledger intents too. A round marks all groups twice: a transaction that has committed everywhere before the first marks has its ledger intent before the second. A manifest keeps the seconds of the scan before its first point, which give the tokens' ages.
 
-A restore without a suffix loads the tokens that were unexpired at its point. It does so after the tables are published, because a failed restore must leave no token without its transaction. A repeat between those two steps still applies again. So does one that relies on a renewal which no scan has seen, or on an archive of 40d8802.
+A restore without a suffix reserves all table names in one step, stores that it is committed, loads the tokens, and then publishes the tables.
 
-**Cost.** About 110 bytes in the change log for each transaction, and up to ten minutes of tokens in each base.
+- *No token without its trade.* No token is loaded before the commitment is stored. From then on no client can take a name, the job never gives up, and the publication needs only the controller. Until then a repeat fails on the table's name, before its token is read.
+- *No trade without its token.* Every coordinator, a deposed one included, publishes only after its own load has succeeded, or has failed for a whole token lifetime. The missing tokens have then expired, and the restore exits with 1.
+- *Delayed requests.* The controller never renames a published table. A reservation that arrives after its job has failed is deleted with the job's tables.
 
-**Test.** `tokens.rs` in `crates/sim/src/backup/tests/`, `test_trade_that_is_repeated_after_a_restore_applies_once`, and `test_mark_stays_below_a_transaction_whose_token_is_pending`. `test_token_exists_as_soon_as_its_table_has_its_name` is expected to fail.
+An archive of 40d8802 has no tokens, and its restore says so.
+
+**Cost.** About 110 bytes in the change log for each transaction and each repeat, and up to ten minutes of tokens in each base. The tables appear later by the time of the load. Manifests have format version 2, which 40d8802 refuses.
+
+**Test.** `tokens.rs` in `crates/sim/src/backup/tests/`, `test_trade_that_is_repeated_after_a_restore_applies_once`, and `test_mark_stays_below_a_transaction_whose_token_is_pending`.

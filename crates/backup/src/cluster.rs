@@ -4,8 +4,8 @@ use crate::{BackupError, Host, Result};
 use coppicedb_model::{KeyAttribute, KeySchema, KeyType};
 use coppicedb_protocol::{
     ArchiveRequest, ArchiveResponse, CallIdentity, CatalogRequest, CatalogResponse, ClientError, ClientRequest,
-    ClientResponse, ClusterMap, GroupError, GroupId, GroupRequest, GroupResponse, JobRequest, JobResponse, TableRecord,
-    TableSettings, Timestamp,
+    ClientResponse, ClusterMap, GroupError, GroupId, GroupRequest, GroupResponse, JobRequest, JobResponse, TableChange,
+    TableRecord, TableSettings, Timestamp,
 };
 use std::{sync::Arc, time::Duration};
 
@@ -125,6 +125,13 @@ pub(crate) async fn create_system_table(host: &impl Host, name: &str) -> Result<
 
 pub(crate) async fn delete_table(host: &impl Host, name: &str) -> Result<()> {
     call_catalog(host, |call| CatalogRequest::Delete { name: name.into(), call }).await.map(drop)
+}
+
+pub(crate) async fn remove_deletion_protection(host: &impl Host, name: &str) -> Result<()> {
+    let changes = vec![TableChange::SetDeletionProtection(false)];
+    call_catalog(host, |call| CatalogRequest::Update { name: name.into(), changes: changes.clone(), call })
+        .await
+        .map(drop)
 }
 
 /// Returns a map with every change of the catalog that was acknowledged before the call.

@@ -1,23 +1,28 @@
 //! The coordinator of a restore, an import or an export. A cluster runs one job at a time, and the next coordinator
 //! starts an interrupted one again.
+//!
+//! Invariant: a restored token exists only if its tables will be published, and they are published only once every token
+//! is loaded or has expired. A repeated transaction needs both the names and the token.
 
 use crate::block::delete_objects;
-use crate::cluster::{delete_table, list_data_groups};
+use crate::cluster::list_data_groups;
 use crate::dynamodb_format::{DataFile, ImportFileTask, list_data_files, write_manifests};
 use crate::lease::RENEWAL_INTERVAL;
-use crate::loading::{NewTable, parse_job_id, publish_tables, spread_table};
+use crate::loading::{NewTable, delete_abandoned_tables, publish_tables, reserve_names, spread_table};
 use crate::manifest::Manifest;
 use crate::replay::{ArchivedPoint, MergeTask, Sink};
 use crate::state::StoredState;
 use crate::task::{Task, run_tasks};
 use crate::{BackupError, Host, JobStatus, Location, Result};
 use coppicedb_model::TableId;
+use coppicedb_protocol::TOKEN_LIFETIME;
 use futures_util::future::{Either, OptionFuture, select};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{cell::RefCell, collections::BTreeMap, pin::pin, time::Duration};
 
 pub(crate) const JOB_STATE_NAME: &str = "job";
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+const TOKEN_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A job fails after this many runs that ended with a transient error.
 const MAX_FAILURE_COUNT: u32 = 5;
 
@@ -36,6 +41,9 @@ pub(crate) struct Job {
     pub status: JobStatus,
     /// Every task has succeeded.
     pub is_filled: bool,
+    /// The names of the tables are reserved, so the job ends only with their publication.
+    #[serde(default)]
+    pub is_committed: bool,
     pub failure_count: u32,
 }
 
@@ -145,53 +153,66 @@ async fn import_table(
     progress.run_phase::<()>(host, "writing the items", source, tasks).await.map(drop)
 }
 
-/// Completes `work` while it stores the progress of its tasks.
+/// Completes `work` while it stores the progress of its tasks. The outer error is that of the state.
 async fn track_progress(
     host: &impl Host,
     state: &mut StoredState<Job>,
     work: impl AsyncFnOnce(&Progress) -> Result<()>,
-) -> Result<()> {
+) -> Result<Result<()>> {
     let progress = Progress(RefCell::new(state.value.status.clone()));
     let mut tasks = pin!(work(&progress));
     loop {
         if let Either::Left((result, _)) = select(tasks.as_mut(), pin!(host.sleep(PROGRESS_INTERVAL))).await {
-            return result;
+            return Ok(result);
         }
         state.value.status = progress.0.borrow().clone();
         state.save(host).await?;
     }
 }
 
+/// Loads the tokens of `point`, and fails only once those that are missing have expired.
+async fn retry_token_load(host: &impl Host, point: &ArchivedPoint, progress: &Progress) -> Result<()> {
+    let deadline = host.read_monotonic_clock() + TOKEN_LIFETIME;
+    loop {
+        let Err(error) = point.restore_tokens(host, progress).await else { return Ok(()) };
+        if host.read_monotonic_clock() >= deadline {
+            return Err(error.add_context("the tables are restored, but some transaction tokens expired unloaded"));
+        }
+        tracing::warn!(%error, "the restore loads its tokens again");
+        host.sleep(TOKEN_RETRY_INTERVAL).await;
+    }
+}
+
 async fn complete_job(host: &impl Host, state: &mut StoredState<Job>, kind: &JobKind) -> Result<()> {
     let job_id = state.value.status.job_id;
     if !state.value.is_filled {
-        track_progress(host, state, async |progress| kind.run_tasks(host, job_id, progress).await).await?;
+        track_progress(host, state, async |progress| kind.run_tasks(host, job_id, progress).await).await??;
         state.value.is_filled = true;
         state.save(host).await?;
     }
-    let tables: Vec<_> = kind.list_new_tables(host).await?.into_iter().map(|(_, table)| table).collect();
-    publish_tables(host, job_id, &tables).await?;
-    // A token must never exist without its transaction. It stands for the tables of the original names, all of them.
-    match kind {
-        JobKind::Restore { point, table_suffix }
+    if !state.value.is_committed {
+        let tables: Vec<_> = kind.list_new_tables(host).await?.into_iter().map(|(_, table)| table).collect();
+        reserve_names(host, job_id, &tables).await?;
+        state.value.is_committed = true;
+        state.save(host).await?;
+    }
+    // A token stands for the tables of the original names, all of them.
+    let token_result = match kind {
+        JobKind::Restore { point, table_suffix, .. }
             if table_suffix.is_empty() && state.value.status.omitted_tables.is_empty() =>
         {
-            let result = track_progress(host, state, async |progress| point.restore_tokens(host, progress).await).await;
-            result.map_err(|error| error.add_context("the tables are restored, but not all transaction tokens"))
+            track_progress(host, state, async |progress| retry_token_load(host, point, progress).await).await?
         }
         _ => Ok(()),
-    }
+    };
+    publish_tables(host, job_id).await?;
+    token_result.map_err(|error| BackupError::Permanent(error.to_string()))
 }
 
 /// Runs the current job to its end, or else deletes the tables that failed jobs have left.
 pub(crate) async fn run_job(host: &impl Host, mut state: StoredState<Job>) -> Result<()> {
     let Some(kind) = state.value.kind.clone() else {
-        for table in host.get_map().tables.values().filter(|table| !table.is_deleting) {
-            if parse_job_id(table).is_some_and(|job_id| job_id <= state.value.status.job_id) {
-                delete_table(host, &table.name).await?;
-            }
-        }
-        return Ok(());
+        return delete_abandoned_tables(host, state.value.status.job_id).await;
     };
     let renew_lease = async {
         loop {
@@ -203,7 +224,8 @@ pub(crate) async fn run_job(host: &impl Host, mut state: StoredState<Job>) -> Re
     };
     let result = select(pin!(complete_job(host, &mut state, &kind)), pin!(renew_lease)).await.factor_first().0;
     state.value.failure_count += 1;
-    if matches!(result, Err(BackupError::Transient(_))) && state.value.failure_count < MAX_FAILURE_COUNT {
+    let can_retry = state.value.is_committed || state.value.failure_count < MAX_FAILURE_COUNT;
+    if matches!(result, Err(BackupError::Transient(_))) && can_retry {
         return state.save(host).await;
     }
     state.value.kind = None;

@@ -2,14 +2,18 @@
 
 use crate::block::divide_into_batches;
 use crate::cluster::{
-    call_archive, create_response_error, create_table, fetch_current_map, list_data_groups, wait_for_map,
+    call_archive, create_response_error, create_table, delete_table, fetch_current_map, list_data_groups,
+    remove_deletion_protection, wait_for_map,
 };
 use crate::{BackupError, Host, Result};
 use coppicedb_model::{Item, Key, KeyPosition, KeyRange, KeySchema, TableId};
-use coppicedb_protocol::{ArchiveRequest, ArchiveResponse, GroupId, TablePublication, TableRecord, TableSettings};
+use coppicedb_protocol::{
+    ArchiveRequest, ArchiveResponse, GroupId, RESERVED_NAME_SEPARATOR, TablePublication, TableRecord, TableSettings,
+    parse_reserved_name,
+};
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 const HIDDEN_NAME_PREFIX: &str = "system:load:";
 /// The chunks that one task has in flight.
@@ -46,10 +50,10 @@ impl NewTable {
         Ok(create_table(host, &self.get_hidden_name(job_id), &self.key_schema, &settings).await?.id)
     }
 
-    fn build_publication(&self, table_id: TableId) -> TablePublication {
+    fn build_publication(&self, table_id: TableId, name: String) -> TablePublication {
         TablePublication {
             table_id,
-            name: self.name.clone(),
+            name,
             is_deletion_protected: self.settings.is_deletion_protected,
             time_to_live_attribute: self.settings.time_to_live_attribute.clone(),
         }
@@ -94,14 +98,16 @@ pub(crate) async fn load_items(host: &impl Host, items: impl IntoIterator<Item =
     stream::iter(chunks).map(load_chunk).buffer_unordered(CHUNK_CONCURRENCY).try_collect().await
 }
 
-/// Gives all complete tables their names, or none. Every group first refuses further chunks, since a delayed one would
-/// overwrite a client's write.
-pub(crate) async fn publish_tables(host: &impl Host, job_id: u64, tables: &[NewTable]) -> Result<()> {
+/// Reserves the names of all complete tables, or of none. Every group first refuses further chunks, since a delayed one
+/// would overwrite a client's write.
+pub(crate) async fn reserve_names(host: &impl Host, job_id: u64, tables: &[NewTable]) -> Result<()> {
     let map = fetch_current_map(host).await?;
     let ids_by_name: BTreeMap<&str, TableId> = map.tables.values().map(|table| (&*table.name, table.id)).collect();
-    let build_publication =
-        |table: &NewTable| Some(table.build_publication(*ids_by_name.get(&*table.get_hidden_name(job_id))?));
-    // An earlier coordinator has published the others.
+    let build_publication = |table: &NewTable| {
+        let name = format!("{HIDDEN_NAME_PREFIX}{job_id}{RESERVED_NAME_SEPARATOR}{}", table.name);
+        Some(table.build_publication(*ids_by_name.get(&*table.get_hidden_name(job_id))?, name))
+    };
+    // An earlier coordinator has reserved the others.
     let publications: Vec<_> = tables.iter().filter_map(build_publication).collect();
     let table_ids: Vec<_> = publications.iter().map(|publication| publication.table_id).collect();
     let finish_load =
@@ -118,7 +124,38 @@ pub(crate) async fn publish_tables(host: &impl Host, job_id: u64, tables: &[NewT
             break;
         }
     }
-    // The tables are reported as restorable from this time on, so a slow local clock must not set it.
+    rename_tables(host, publications).await
+}
+
+/// Gives the tables of the job `job_id` their reserved names in one step. It needs only the controller.
+pub(crate) async fn publish_tables(host: &impl Host, job_id: u64) -> Result<()> {
+    let map = fetch_current_map(host).await?;
+    let build_publication = |table: &Arc<TableRecord>| {
+        Some(TablePublication {
+            table_id: table.id,
+            name: parse_reserved_name(&table.name).filter(|_| parse_job_id(table) == Some(job_id))?.into(),
+            is_deletion_protected: table.settings.is_deletion_protected,
+            time_to_live_attribute: table.settings.time_to_live_attribute.clone(),
+        })
+    };
+    rename_tables(host, map.tables.values().filter_map(build_publication).collect()).await
+}
+
+/// Deletes the tables that the failed jobs up to `last_job_id` have left.
+pub(crate) async fn delete_abandoned_tables(host: &impl Host, last_job_id: u64) -> Result<()> {
+    for table in host.get_map().tables.values().filter(|table| !table.is_deleting) {
+        if parse_job_id(table).is_some_and(|job_id| job_id <= last_job_id) {
+            if table.settings.is_deletion_protected {
+                remove_deletion_protection(host, &table.name).await?;
+            }
+            delete_table(host, &table.name).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn rename_tables(host: &impl Host, publications: Vec<TablePublication>) -> Result<()> {
+    // A slow local clock must not set the time of creation.
     let (agreed_seconds, local_time) = (host.fetch_agreed_unix_seconds().await, host.read_wall_clock());
     let later_seconds = agreed_seconds.filter(|&seconds| seconds > local_time.as_secs());
     let created_unix_ms = later_seconds.map_or(local_time.as_millis() as u64, |seconds| (seconds + 1) * 1_000);

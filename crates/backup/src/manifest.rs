@@ -16,7 +16,9 @@ use std::{ops::RangeInclusive, sync::Arc};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Covers every object of an archive.
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
+/// The version without a [`Header`].
+const FIRST_FORMAT_VERSION: u8 = 1;
 pub(crate) const MARKER_DIRECTORY: &str = "backups";
 pub(crate) const MANIFEST_DIRECTORY: &str = "manifests";
 const DATA_DIRECTORY: &str = "data";
@@ -93,8 +95,22 @@ pub(crate) struct Base {
     pub next_table_id: TableId,
 }
 
+/// Precedes the other fields of a manifest.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Header {
+    /// The last seconds before the manifest's points that no base can restore. They give the ages of tokens.
+    pub unrestorable_points: Vec<Point>,
+    /// The seconds that no second machine's clock has confirmed, each with the lead of the clock that disagreed.
+    pub clock_disagreements: BTreeMap<u64, i64>,
+    /// The history continues from copied or rolled-back disks, and no operator has confirmed it.
+    pub is_unconfirmed: bool,
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {
+    /// `None` in a manifest of the first format version.
+    #[serde(skip)]
+    pub header: Option<Header>,
     pub number: u64,
     pub previous_name: Option<String>,
     /// How far each group's log is archived.
@@ -118,18 +134,32 @@ struct ChainLink {
     previous_name: Option<String>,
     positions: BTreeMap<GroupId, LogPosition>,
     segments: Vec<Block>,
-    _base: Option<Base>,
+    base: Option<Base>,
     _log_bytes: u64,
+    /// Those of the header included.
     points: Vec<Point>,
 }
 
-/// Returns the verified encoding of the manifest `name`.
-async fn read_content(archive: &impl Archive, name: &str) -> Result<Bytes> {
+impl ChainLink {
+    async fn read_object(archive: &impl Archive, name: &str) -> Result<Self> {
+        let (header, content) = read_content(archive, name).await?;
+        let mut link: Self = take_stored(&mut &*content);
+        link.points.splice(..0, header.unwrap_or_default().unrestorable_points);
+        Ok(link)
+    }
+}
+
+/// Returns the header of the manifest `name`, and the verified encoding of its other fields.
+async fn read_content(archive: &impl Archive, name: &str) -> Result<(Option<Header>, Bytes)> {
     let object = archive.get_object(name, None).await?;
     match object.split_last_chunk().filter(|(content, checksum)| xxh3_64(content).to_le_bytes() == **checksum) {
-        Some(([FORMAT_VERSION, content @ ..], _)) => Ok(object.slice_ref(content)),
+        Some(([FIRST_FORMAT_VERSION, content @ ..], _)) => Ok((None, object.slice_ref(content))),
+        Some(([FORMAT_VERSION, content @ ..], _)) => {
+            let mut content = content;
+            Ok((Some(take_stored(&mut content)), object.slice_ref(content)))
+        }
         Some(([version, ..], _)) => Err(BackupError::Permanent(format!(
-            "the object {name} has format_version={version}, and this program reads {FORMAT_VERSION}"
+            "the object {name} has format_version={version}, and this program reads up to {FORMAT_VERSION}"
         ))),
         _ => Err(create_damage_error(name)),
     }
@@ -146,6 +176,7 @@ impl Manifest {
 
     pub async fn write_object(&self, archive: &impl Archive, name: &str) -> Result<()> {
         let mut content = vec![FORMAT_VERSION];
+        encode_into(&self.header.clone().unwrap_or_default(), &mut content);
         encode_into(self, &mut content);
         content.extend(xxh3_64(&content).to_le_bytes());
         archive.put_object(name, content.into()).await
@@ -172,7 +203,8 @@ impl Manifest {
     }
 
     pub async fn read_object(archive: &impl Archive, name: &str) -> Result<Self> {
-        decode(&read_content(archive, name).await?).map_err(|_| create_damage_error(name))
+        let (header, content) = read_content(archive, name).await?;
+        Ok(Self { header, ..decode(&content).map_err(|_| create_damage_error(name))? })
     }
 
     /// Returns the tables of `point` that can be restored, and the others.
@@ -191,10 +223,8 @@ pub(crate) async fn read_manifest_chain(
     name: &str,
     mut find_min_sequence: impl FnMut(&[Point]) -> Timestamp,
 ) -> Result<(Base, Vec<Block>)> {
-    let Manifest { number, previous_name, positions, segments, base, points, .. } =
-        Manifest::read_object(archive, name).await?;
-    let base = base.expect("a manifest with a point has a base");
-    let mut manifest = ChainLink { number, previous_name, positions, segments, _base: None, _log_bytes: 0, points };
+    let mut manifest = ChainLink::read_object(archive, name).await?;
+    let base = manifest.base.take().expect("a manifest with a point has a base");
     // A day has 17,000 manifests, so those of a listing are read ahead. It also has those of deposed coordinators.
     let numbers = base.first_manifest_number..manifest.number;
     let mut objects = archive.list_objects(name.rsplit_once('/').unwrap_or_default().0).await?;
@@ -202,9 +232,7 @@ pub(crate) async fn read_manifest_chain(
     objects.sort_unstable_by(|left, right| right.name.cmp(&left.name));
     let max_size_bytes = objects.iter().map(|object| object.size_bytes).fold(1, Ord::max);
     let read_ahead_count = (host.get_config().get_task_bytes() / max_size_bytes).clamp(1, MAX_READ_AHEAD_COUNT);
-    let read_link = async |object: ObjectInfo| {
-        (read_content(archive, &object.name).await.map(|content| take_stored::<ChainLink>(&mut &*content)), object.name)
-    };
+    let read_link = async |object: ObjectInfo| (ChainLink::read_object(archive, &object.name).await, object.name);
     let mut results = stream::iter(objects).map(read_link).buffered(read_ahead_count as usize);
     let mut segments = std::mem::take(&mut manifest.segments);
     let mut needs_previous = |manifest: &ChainLink| {

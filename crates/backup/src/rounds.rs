@@ -23,7 +23,9 @@ use crate::state::StoredState;
 use crate::task::{Task, run_task};
 use crate::{BackupError, Host, Result};
 use coppicedb_model::TableId;
-use coppicedb_protocol::{ArchiveRequest, ArchiveResponse, ClusterMap, GroupId, LogMark, LogPosition, Timestamp};
+use coppicedb_protocol::{
+    ArchiveRequest, ArchiveResponse, ClusterMap, GroupId, LogMark, LogPosition, TOKEN_LIFETIME, Timestamp,
+};
 use futures_util::future::{Either, FutureExt, LocalBoxFuture, join, join_all, select};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,6 +35,8 @@ use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
 const MIN_LOG_OBJECT_COUNT: u64 = 64;
 /// This many points can wait for the destination, or those of the retention period if they are more.
 const MIN_PENDING_POINT_LIMIT: u64 = 3_600;
+/// No token outlives this many points.
+const MAX_UNRESTORABLE_POINT_COUNT: usize = 2 * TOKEN_LIFETIME.as_secs() as usize;
 /// A job waits for a backlogged log, so the next round starts after this fraction of the usual interval.
 const BACKLOG_INTERVAL_DIVISOR: u32 = 10;
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -302,8 +306,13 @@ impl<H: Host> Archiver<'_, H> {
     fn publish_points(&self, manifest: &mut Manifest, backup: &mut Backup, cut: Timestamp, coverage: &Coverage<'_>) {
         let Some(base) = manifest.base.clone() else { return };
         let mut samples: Vec<Sample> = Vec::new();
+        let mut unrestorable_points = Vec::new();
         for sample @ &Sample { point, .. } in self.pending.borrow().iter() {
-            if point.timestamp < base.last_sequence || !is_later_point(point, backup.latest_point) {
+            if !is_later_point(point, backup.latest_point) {
+                continue;
+            }
+            if point.timestamp < base.last_sequence {
+                unrestorable_points.push(point);
                 continue;
             }
             // After the wall clock was set back, the remaining points go into the next manifest.
@@ -322,6 +331,8 @@ impl<H: Host> Archiver<'_, H> {
         let table_ids = manifest.tables.iter().map(|(table, _)| table.id);
         manifest.uncovered_table_ids = table_ids.filter(|&id| !coverage.is_table_covered(&base, id)).collect();
         if let Some(point) = manifest.points.first() {
+            unrestorable_points.drain(..unrestorable_points.len().saturating_sub(MAX_UNRESTORABLE_POINT_COUNT));
+            manifest.header.get_or_insert_default().unrestorable_points = unrestorable_points;
             let base = RetainedBase {
                 first_manifest_number: base.first_manifest_number,
                 first_unix_seconds: point.unix_seconds,

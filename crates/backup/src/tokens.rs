@@ -1,9 +1,9 @@
 //! Carries the `ClientRequestToken`s through a backup, so that a repeated transaction does not apply to a restored state
 //! that has it.
 //!
-//! A token is a change record with the commit timestamp of its transaction, so a point has both or neither. The tokens
-//! from before a base are in further segments of the manifest that adopts it. A record's sequence is the hybrid time
-//! from which its remaining lifetime counts.
+//! A token is a change record with the commit timestamp of its transaction, so a point has both or neither. Each renewal
+//! is another such record. The tokens from before a base are in further segments of the manifest that adopts it. A
+//! record's sequence is the hybrid time from which its remaining lifetime counts.
 
 use crate::block::{Block, divide_into_batches, read_blocks};
 use crate::cluster::{call_archive, create_response_error, read_timestamp};
@@ -67,7 +67,7 @@ pub(crate) fn decode_tokens(encoded_tokens: &[u8]) -> Result<Vec<ArchivedToken>>
 }
 
 /// Stores `tokens` in the cluster, each with the lifetime that it had left at the hybrid time `source_time`. A token
-/// that the cluster already has stays as it is.
+/// that the cluster already has is at most renewed.
 pub(crate) async fn load_tokens(
     host: &impl Host,
     mut tokens: Vec<ArchivedToken>,

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 pub const BACKUP_TABLE_NAME: &str = "system:backup";
 /// The table with the state of the backup and of jobs. It holds credentials, so its changes are never logged.
 pub const JOB_TABLE_NAME: &str = "system:jobs";
+/// Precedes the final name within the name of a restored table whose tokens are being loaded.
+pub const RESERVED_NAME_SEPARATOR: &str = ":reserved:";
 const TOKEN_ATTRIBUTE: &str = "token";
 
 /// Returns whether the table `name` holds the state of backups and jobs.
@@ -17,7 +19,12 @@ pub fn is_backup_state_table(name: &str) -> bool {
     matches!(name, BACKUP_TABLE_NAME | JOB_TABLE_NAME)
 }
 
-/// The final name of a table that a job has loaded, with the settings that would have disturbed the job.
+/// Returns the name that the table `name` reserves. No other table can be created with it.
+pub fn parse_reserved_name(name: &str) -> Option<&str> {
+    name.rsplit_once(RESERVED_NAME_SEPARATOR).map(|(_, reserved_name)| reserved_name)
+}
+
+/// The final or [reserving](parse_reserved_name) name of a table that a job has loaded, with the settings that would have disturbed the job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct TablePublication {

@@ -178,6 +178,7 @@ impl Controller {
     fn create_table(&mut self, context: &mut LeaderContext<'_>, table: TableRecord) -> CatalogResponse {
         match self.find_table(&table.name) {
             Some(_) => CatalogResponse::InUse,
+            None if self.is_name_reserved(&table.name) => CatalogResponse::InUse,
             None if !is_backup_state_table(&table.name) && self.count_limited_tables() >= MAX_TABLE_COUNT => {
                 CatalogResponse::Invalid(format!("the cluster has reached its limit of {MAX_TABLE_COUNT} tables"))
             }

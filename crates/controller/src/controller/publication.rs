@@ -3,6 +3,7 @@
 use super::Controller;
 use coppicedb_protocol::{
     ArchiveRequest, ArchiveResponse, GroupResponse, LeaderContext, RequestId, TablePublication, TableRecord,
+    is_valid_table_name, parse_reserved_name,
 };
 
 impl Controller {
@@ -22,6 +23,12 @@ impl Controller {
         context.reply_durably(request_id, Ok(GroupResponse::Archive(Box::new(response))));
     }
 
+    /// Returns whether a restore is about to give a table the name `name`.
+    pub(super) fn is_name_reserved(&self, name: &str) -> bool {
+        let mut tables = self.state.get_map().tables.values();
+        tables.any(|table| !table.is_deleting && parse_reserved_name(&table.name) == Some(name))
+    }
+
     /// Names all tables in one version of the map, or none. A table that is already published stays as it is.
     fn publish_tables(
         &mut self,
@@ -32,9 +39,11 @@ impl Controller {
         let (mut tables, table_count) = (Vec::new(), publications.len());
         for TablePublication { table_id, name, is_deletion_protected, time_to_live_attribute } in publications {
             let table = self.state.get_map().tables.get(&table_id);
-            let Some(table) = table.filter(|table| table.name != name && !table.is_deleting) else { continue };
-            if self.state.get_table_ids().contains_key(&name) {
-                return ArchiveResponse::NameInUse(name);
+            let table = table.filter(|table| table.name != name && !is_valid_table_name(&table.name));
+            let Some(table) = table.filter(|table| !table.is_deleting) else { continue };
+            let final_name = parse_reserved_name(&name).unwrap_or(&name);
+            if self.state.get_table_ids().contains_key(final_name) {
+                return ArchiveResponse::NameInUse(final_name.into());
             }
             let mut table = TableRecord { name, created_unix_ms, ..(**table).clone() };
             table.settings.is_deletion_protected = is_deletion_protected;

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use coppicedb_model::{Change, Direction, Item, Key, KeyPosition, KeyRange, TableId, WriteKind};
 use coppicedb_protocol::{
     ArchiveRequest, ArchiveResponse, ArchivedToken, BasePage, ChangeRecord, GroupError, GroupId, GroupResponse,
-    GroupStore, LeaderContext, LogMark, LogPosition, RequestId, ScanRequest, Timestamp, is_backup_state_table,
+    GroupStore, LeaderContext, LogMark, LogPosition, Prepare, RequestId, ScanRequest, Timestamp, Vote,
+    is_backup_state_table,
 };
 
 /// The caller repeats the request after a backoff.
@@ -85,6 +86,15 @@ impl PartitionLeader {
                 context.clock.get_latest(),
             );
             self.log_token(context, &token);
+        }
+    }
+
+    /// Records the new lifetime of the token of `prepare`, if `vote` has renewed it.
+    pub(super) fn log_token_renewal(&mut self, context: &mut LeaderContext<'_>, prepare: &Prepare, vote: &Vote) {
+        if let (&Vote::AlreadyCommitted(timestamp), Some(write)) = (vote, &prepare.ledger_write) {
+            // An imported token can have a timestamp above the group's high-water mark.
+            context.clock.observe_timestamp(timestamp);
+            self.log_committed_token(context, &prepare.ledger_key, write.digest, timestamp);
         }
     }
 

@@ -36,6 +36,7 @@ impl PartitionLeader {
         }
         let elapsed_ms = self.state.get_elapsed_ms(context.now);
         if let Some(vote) = self.records.check_ledger_write(context.store, elapsed_ms, prepare, &self.intents.locks) {
+            self.log_token_renewal(context, prepare, &vote);
             return Ok((GroupResponse::Vote(vote), get_durable_barrier(context)));
         }
         let rule = self.config.conflict_rule;

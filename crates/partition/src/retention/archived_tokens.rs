@@ -62,7 +62,8 @@ impl RetentionLog {
 }
 
 impl RetainedRecords {
-    /// Adds `token` with the lifetime that it had at `source_time`, unless its key has one. Returns it as of `now`.
+    /// Adds `token` with the lifetime that it had at `source_time`, and returns it as of `now`. If its key has a token,
+    /// that is at most renewed, since a backup has one record for each renewal and they are loaded in any order.
     pub(crate) fn load_token(
         &mut self,
         store: &mut dyn GroupStore,
@@ -72,16 +73,23 @@ impl RetainedRecords {
         now: Timestamp,
     ) -> Option<ArchivedToken> {
         let id = RecordId(token.id);
-        if self.tokens.find_record(store, id).is_some() {
-            return None;
-        }
         let remaining_ns = token.expiry.0.saturating_sub(source_time.0);
         let remaining_ms = (remaining_ns / NANOSECONDS_PER_MS).min(self.tokens.lifetime_ms);
+        let expiry_ms = elapsed_ms + remaining_ms;
+        let stored_expiry_ms = self.tokens.read_record(store, id).map(|(header, _)| header.expiry_ms);
+        let content = match stored_expiry_ms.and_then(|_| self.tokens.find_record(store, id)) {
+            // The other cluster's timestamps mean nothing here, and no recovery asks for its attempt.
+            None => Retained::Token { digest: token.digest, attempt: AttemptId::default(), timestamp: now },
+            Some(stored @ Retained::Token { digest, .. })
+                if digest == token.digest && stored_expiry_ms < Some(expiry_ms) =>
+            {
+                stored
+            }
+            Some(_) => return None,
+        };
         let mut writer = self.tokens.open_writer(store, elapsed_ms, KeyPosition::from_key(&token.position));
-        writer.expiry_ms = elapsed_ms + remaining_ms;
-        // The other cluster's timestamps mean nothing here, and no recovery asks for its attempt.
-        let content = Retained::Token { digest: token.digest, attempt: AttemptId::default(), timestamp: now };
-        writer.write_record(id, content, false);
+        writer.expiry_ms = expiry_ms;
+        writer.write_record(id, content, stored_expiry_ms.is_some());
         let expiry = Timestamp(now.0 + remaining_ms * NANOSECONDS_PER_MS);
         Some(ArchivedToken { timestamp: now, expiry, ..token.clone() })
     }

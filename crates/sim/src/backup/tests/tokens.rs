@@ -3,7 +3,9 @@
 use super::*;
 use crate::client::CallHeaders;
 use coppicedb_model::build_key;
-use coppicedb_protocol::{ClientRequest, TOKEN_LIFETIME};
+use coppicedb_protocol::{ClientRequest, TOKEN_LIFETIME, parse_reserved_name};
+use futures::future::{Either, select};
+use std::pin::pin;
 
 impl BackupCheck {
     /// Sends a transaction with `token` that puts `hash_key`. The digest depends only on the token.
@@ -82,7 +84,6 @@ fn test_tokens_outlast_the_start_of_a_node_with_a_fast_clock() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 13")]
 fn test_token_exists_as_soon_as_its_table_has_its_name() {
     run_long_test(TEST_TIMEOUT + 2 * TOKEN_LIFETIME, async |check| {
         check.send_trade(1, 1).await?;
@@ -96,7 +97,93 @@ fn test_token_exists_as_soon_as_its_table_has_its_name() {
         check.send_trade(1, 11).await?;
         let key = ItemAddress::new(check.get_table_id(TABLE_NAME).await?, 11, 0).build_key();
         let items = check.simulation.read_items([key]).await.context("the read failed")?;
-        ensure!(items == [None], "known issue 13: a repeat before the end of the restore has applied");
+        ensure!(items == [None], "a repeat before the end of the restore has applied");
         Ok(())
+    });
+}
+
+#[test]
+fn test_restore_has_a_token_that_was_renewed_after_the_last_scan() {
+    run_long_test(TEST_TIMEOUT + 3 * TOKEN_LIFETIME, async |check| {
+        check.send_trade(1, 1).await?;
+        check.sleep_seconds(TOKEN_LIFETIME.as_secs() - 60).await;
+        check.send_trade(1, 1).await?;
+        let renewed_time = check.pass_second().await;
+        check.sleep_seconds(120).await;
+        check.wait_until_archived().await?;
+        // The first of these seconds also has the token's earlier record, which is about to expire.
+        for time in [Some(renewed_time), None] {
+            check.make_cluster_forget_trades().await?;
+            check.start_restore(time, "").await?;
+            check.wait_for_job().await?;
+            check.sleep_seconds(150).await;
+            check.send_trade(1, 11).await?;
+            check.check_items(TABLE_NAME, &[1]).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn test_token_that_expires_during_the_first_scan_is_not_restored() {
+    run_long_test(TEST_TIMEOUT + 2 * TOKEN_LIFETIME, async |check| {
+        check.execute_request(Request::BackupStop).await?;
+        check.send_trade(1, 1).await?;
+        check.sleep_seconds(TOKEN_LIFETIME.as_secs() - 100).await;
+        check.send_trade(2, 2).await?;
+        check.intercept_requests(|_, name| Ok(Duration::from_secs(if name.contains("-tokens-") { 200 } else { 0 })));
+        check.start_backup(LONG_RETENTION_SECONDS).await?;
+        check.wait_until_archived().await?;
+        check.end_interception();
+        check.make_cluster_forget_trades().await?;
+        check.start_restore(None, "").await?;
+        check.wait_for_job().await?;
+        for token in 1..=2 {
+            check.send_trade(token, 10 + u64::from(token)).await?;
+        }
+        check.check_items(TABLE_NAME, &[1, 2, 11]).await
+    });
+}
+
+impl BackupCheck {
+    /// Starts a restore of one trade, and makes the destination fail once the restore has reserved its names.
+    async fn start_restore_without_tokens(&self) -> Result<()> {
+        self.send_trade(1, 1).await?;
+        self.wait_until_archived().await?;
+        self.make_cluster_forget_trades().await?;
+        self.delay_data_reads(5);
+        self.start_restore(None, "").await?;
+        let is_reserving = |table: &Arc<TableRecord>| parse_reserved_name(&table.name).is_some();
+        while !self.simulation.get_map().is_some_and(|map| map.tables.values().any(is_reserving)) {
+            self.simulation.sleep_for(POLL_INTERVAL).await;
+        }
+        self.start_outage();
+        self.restart_cluster(|| ()).await;
+        Ok(())
+    }
+}
+
+#[test]
+fn test_restore_keeps_its_names_reserved_until_it_has_loaded_the_tokens() {
+    run_long_test(TEST_TIMEOUT + 2 * TOKEN_LIFETIME, async |check| {
+        check.start_restore_without_tokens().await?;
+        check.sleep_seconds(120).await;
+        ensure!(check.find_table(TABLE_NAME).await?.is_none(), "the table is published without its tokens");
+        let (creation, timeout) = (pin!(check.simulation.create_table(TABLE_NAME)), pin!(check.sleep_seconds(10)));
+        ensure!(matches!(select(creation, timeout).await, Either::Right(_)), "a client has taken a reserved name");
+        check.end_interception();
+        check.wait_for_job().await?;
+        check.send_trade(1, 11).await?;
+        check.check_items(TABLE_NAME, &[1]).await
+    });
+}
+
+#[test]
+fn test_restore_publishes_its_tables_once_the_unreadable_tokens_have_expired() {
+    run_long_test(TEST_TIMEOUT + 3 * TOKEN_LIFETIME, async |check| {
+        check.start_restore_without_tokens().await?;
+        let error = check.wait_for_job().await.err().context("the restore has succeeded")?;
+        ensure!(error.to_string().contains("tokens expired unloaded"), "error={error}");
+        check.check_items(TABLE_NAME, &[1]).await
     });
 }
