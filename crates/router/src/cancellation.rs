@@ -1,8 +1,8 @@
 //! Collects the no votes of one attempt, and confirms that all its votes were true at one point in time.
 //!
 //! Groups vote at different times, and a no vote holds no intent. Invariant: a cancellation is reported only if, at the
-//! instant at which the last vote arrived, no key of a no vote had changed and every yes vote still held its intents.
-//! That includes the ledger key, so the transaction's own token cannot have caused a reason.
+//! instant at which the last data vote arrived, no key of a no vote had changed and every passed condition still had
+//! its intent. The token was unused at that instant or later, so it cannot have caused a reason.
 
 use crate::operation::Step;
 use coppicedb_model::WriteKind;
@@ -26,7 +26,8 @@ pub(crate) struct Cancellation {
     has_failed_check: bool,
 }
 
-fn can_fail(write: &ItemWrite) -> bool {
+/// Returns whether the vote for `write` depends on its item.
+pub(crate) fn can_fail(write: &ItemWrite) -> bool {
     write.action.condition.is_some() || matches!(write.action.kind, WriteKind::Update(_))
 }
 

@@ -11,7 +11,7 @@
 //!   before it reports a cancellation.
 
 use crate::addressing::find_key_indices;
-use crate::cancellation::Cancellation;
+use crate::cancellation::{Cancellation, can_fail};
 use crate::operation::{Step, Transition, convert_error};
 use crate::resolution::Resolution;
 use coppicedb_protocol::{
@@ -148,6 +148,25 @@ impl Coordinator {
         }
     }
 
+    /// After a no vote, a data key's intent only keeps its condition true until the last data vote has arrived.
+    fn release_unneeded_intents(&mut self, step: &mut Step<'_>) {
+        if self.cancellation.rejections.is_empty() {
+            return;
+        }
+        let writes = &self.transaction.writes;
+        let awaits_only_ledger = self.pending_key_count == 1 && self.key_states[writes.len()] == KeyState::Pending;
+        let mut keys = Keys::new();
+        for (write, state) in writes.iter().zip(&mut self.key_states) {
+            if *state == KeyState::Prepared && (awaits_only_ledger || !can_fail(write)) {
+                *state = KeyState::Released;
+                keys.push(write.key.clone());
+            }
+        }
+        if !keys.is_empty() {
+            step.release_keys(self.attempt, keys);
+        }
+    }
+
     /// Starts to confirm a cancellation, once every participant has voted.
     fn start_checks(&mut self, step: &mut Step<'_>) -> Transition {
         let ledger_index = self.transaction.writes.len();
@@ -273,6 +292,7 @@ impl Coordinator {
         self.are_earlier_tries_fenced |=
             prepare.ledger_write.is_some() && self.transaction.call.try_number != UNKNOWN_TRY_NUMBER;
         if self.pending_key_count > 0 {
+            self.release_unneeded_intents(step);
             Transition::Continue
         } else if self.cancellation.rejections.is_empty() {
             self.commit(step, self.timestamp)

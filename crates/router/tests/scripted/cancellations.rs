@@ -1,52 +1,13 @@
 //! The reasons of a cancellation describe every action at one point in time, at which the token was unused.
 
 use crate::fixture::*;
-use coppicedb_model::{Condition, Item, Value, WriteFailure};
+use coppicedb_model::{Item, Value, WriteFailure};
 use coppicedb_protocol::*;
-
-const HELD: GroupResult = Ok(GroupResponse::Probed(Some(Timestamp(10))));
-const UNCHANGED: GroupResult = Ok(GroupResponse::Validated(true));
 
 fn start_transaction() -> Fixture {
     let mut fixture = Fixture::new();
     fixture.submit_transaction(1);
     fixture
-}
-
-/// Starts a transaction with a condition on one key of each of `groups`.
-fn start_conditional_transaction(groups: [u32; 2]) -> Fixture {
-    let mut fixture = Fixture::new();
-    fixture.router.insert_route(create_route(LEDGER_GROUP, LEDGER_GROUP, 1), &fixture.map);
-    let mut writes = groups.map(|group| create_write(create_key(group, 0))).to_vec();
-    for write in &mut writes {
-        write.action.condition = Condition::parse("attribute_exists(id)", "").ok();
-    }
-    let call = CallIdentity::new(1, 1);
-    let transaction = WriteTransaction { ledger_key: create_ledger_key(), digest: 1, call, writes };
-    fixture.submit_request(ClientRequest::Transaction(transaction));
-    fixture
-}
-
-#[test]
-fn test_no_vote_waits_for_ledger() {
-    for (ledger_vote, expected_result) in [
-        (Vote::Yes(Timestamp(1)), TransactionResult::Canceled(vec![None, REJECTION])),
-        (Vote::AlreadyCommitted(Timestamp(3)), TransactionResult::Committed(Timestamp(3))),
-        (Vote::TokenMismatch, TransactionResult::TokenMismatch),
-    ] {
-        let mut fixture = start_transaction();
-        fixture.answer_prepare(1, YES);
-        fixture.answer_prepare(2, create_no_vote(2));
-        fixture.advance_time(500);
-        assert_eq!(fixture.take_response(), None);
-        fixture.answer_prepare(LEDGER_GROUP, Ok(ledger_vote.clone()));
-        if matches!(ledger_vote, Vote::Yes(_)) {
-            fixture.answer_request(LEDGER_GROUP, HELD);
-        }
-        assert_eq!(fixture.take_response(), create_response(expected_result));
-        assert_eq!(fixture.take_released_keys(), [create_ledger_key(), create_key(1, 0)]);
-        fixture.assert_no_request();
-    }
 }
 
 #[test]

@@ -20,6 +20,8 @@ pub const BACKLOG: GroupError =
 pub const REJECTION: Option<WriteRejection> =
     Some(WriteRejection { failure: WriteFailure::ConditionFailed, item: None });
 pub const YES: Result<Vote, GroupError> = Ok(Vote::Yes(Timestamp(10)));
+pub const HELD: GroupResult = Ok(GroupResponse::Probed(Some(Timestamp(10))));
+pub const UNCHANGED: GroupResult = Ok(GroupResponse::Validated(true));
 pub const LOCAL_NODE_ID: NodeId = NodeId(9);
 
 #[derive(Debug)]
@@ -214,7 +216,15 @@ impl Fixture {
 
     /// Writes one key in group 1 and one in group 2.
     pub fn submit_transaction(&mut self, try_number: u32) {
-        let writes = vec![create_write(create_key(1, 0)), create_write(create_key(2, 0))];
+        self.submit_writes(&[1, 2], false, try_number);
+    }
+
+    /// Submits a transaction that writes one key in each of `groups`.
+    pub fn submit_writes(&mut self, groups: &[u32], has_conditions: bool, try_number: u32) {
+        let mut writes: Vec<_> = groups.iter().map(|&group| create_write(create_key(group, 0))).collect();
+        for write in writes.iter_mut().filter(|_| has_conditions) {
+            write.action.condition = Condition::parse("attribute_exists(id)", "").ok();
+        }
         let call = CallIdentity::new(1, try_number);
         let transaction = WriteTransaction { ledger_key: create_ledger_key(), digest: 1, call, writes };
         self.submit_request(ClientRequest::Transaction(transaction));
@@ -311,4 +321,12 @@ impl Fixture {
         assert_eq!(releases, [1, 2].map(|group| RouterMessage::ReleaseMarkers(GroupId(group), attempt)));
         assert_eq!(self.router.get_call_count(), 0);
     }
+}
+
+/// Starts a transaction with a condition on one key of each of `groups`.
+pub fn start_conditional_transaction(groups: [u32; 2]) -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.router.insert_route(create_route(LEDGER_GROUP, LEDGER_GROUP, 1), &fixture.map);
+    fixture.submit_writes(&groups, true, 1);
+    fixture
 }

@@ -105,6 +105,78 @@ fn test_conflict_cancels_prepare_that_waits_for_retry() {
 }
 
 #[test]
+fn test_no_vote_waits_for_ledger() {
+    for has_conditions in [false, true] {
+        for (ledger_vote, expected_result) in [
+            (Vote::Yes(Timestamp(1)), TransactionResult::Canceled(vec![None, REJECTION])),
+            (Vote::AlreadyCommitted(Timestamp(3)), TransactionResult::Committed(Timestamp(3))),
+            (Vote::TokenMismatch, TransactionResult::TokenMismatch),
+        ] {
+            let mut fixture = if has_conditions { start_conditional_transaction([1, 2]) } else { start_transaction(1) };
+            fixture.answer_prepare(1, YES);
+            fixture.answer_prepare(2, create_no_vote(2));
+            assert_eq!(fixture.take_released_keys(), [create_key(1, 0)]);
+            fixture.advance_time(500);
+            assert_eq!(fixture.take_response(), None);
+            fixture.answer_prepare(LEDGER_GROUP, Ok(ledger_vote.clone()));
+            if matches!(ledger_vote, Vote::Yes(_)) {
+                if has_conditions {
+                    fixture.answer_request(2, UNCHANGED);
+                }
+                assert_eq!(fixture.take_response(), None);
+                fixture.answer_request(LEDGER_GROUP, HELD);
+            }
+            assert_eq!(fixture.take_response(), create_response(expected_result));
+            assert_eq!(fixture.take_released_keys(), [create_ledger_key()]);
+            fixture.assert_no_request();
+        }
+    }
+}
+
+#[test]
+fn test_no_vote_with_lost_ledger_vote_starts_new_attempt() {
+    let mut fixture = start_transaction(1);
+    fixture.answer_prepare(1, create_no_vote(1));
+    fixture.answer_prepare(2, YES);
+    let attempt = fixture.answer_prepare(LEDGER_GROUP, Err(GroupError::Unknown)).attempt;
+    assert_eq!(fixture.take_response(), None);
+    assert_eq!(fixture.take_released_keys(), [create_ledger_key(), create_key(2, 0)]);
+    assert!(fixture.answer_prepare(LEDGER_GROUP, YES).attempt > attempt);
+}
+
+/// Returns a transaction with a yes vote of group 1, a no vote of group 2, and no answer of group 3.
+fn await_third_vote(has_conditions: bool) -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.submit_writes(&[1, 2, 3], has_conditions, 1);
+    fixture.answer_prepare(LEDGER_GROUP, YES);
+    fixture.answer_prepare(1, YES);
+    fixture.answer_prepare(2, create_no_vote(2));
+    fixture
+}
+
+#[test]
+fn test_no_vote_keeps_only_the_intents_of_conditions_until_the_last_data_vote() {
+    assert_eq!(await_third_vote(false).take_released_keys(), [create_key(1, 0)]);
+    let mut fixture = await_third_vote(true);
+    assert!(fixture.take_released_keys().is_empty());
+    fixture.answer_prepare(3, YES);
+    assert_eq!(fixture.take_released_keys(), [create_key(1, 0), create_key(3, 0)]);
+}
+
+#[test]
+fn test_cancellation_waits_for_a_missing_vote_only_until_its_try_times_out() {
+    let mut fixture = await_third_vote(true);
+    let try_timeout_ms = coppicedb_router::RouterConfig::default().try_timeout.as_millis() as u64;
+    fixture.advance_time(try_timeout_ms + 100);
+    let all_keys = [create_ledger_key(), create_key(1, 0), create_key(3, 0)];
+    assert_eq!(fixture.take_released_keys(), all_keys);
+    assert_eq!(fixture.take_response(), None);
+    fixture.advance_time(TIMEOUT.as_millis() as u64 - try_timeout_ms + 300);
+    assert!(matches!(fixture.take_response(), Some(Err(_))), "an action without a vote has no reason");
+    assert_eq!(fixture.take_response(), None);
+}
+
+#[test]
 fn test_sdk_retry_is_refused_only_after_ledger_vote() {
     for (try_number, has_ledger_voted, is_refused) in [(1, false, true), (2, false, false), (2, true, true)] {
         let mut fixture = start_transaction(try_number);
