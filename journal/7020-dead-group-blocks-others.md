@@ -2,6 +2,35 @@
 
 **Found** by reading, and shown by the independent check of histories: 13 of 32 items of a healthy group were locked, and 10 of 20 transactions failed.
 
-**Cause.** A token's hash chooses its group, and only that group can decide its transaction. An undecidable intent must stay locked, but a transaction without a client's token need not depend on a dead group.
+**Cause of the locks.** Only the ledger key's owner could abort an attempt with a lost vote. Each prepare that went to a dead member of that group therefore
+locked the transaction's items until the quorum returned, and gateways kept sending such prepares throughout the outage.
 
-**Open;** no fix was tried. `test_transaction_does_not_need_a_group_that_has_none_of_its_items` in `node/tests/cluster/known_issues.rs` is expected to fail.
+**Fix.**
+
+- A coordinator that has lost a vote *revokes* the data intents if the ledger has not voted or gives no verdict. A group drops an intent unless it has logged a probe of it.
+- Once a group has had no leader for 2 s, a gateway prepares no key of a transaction that needs it until it has answered a read.
+
+**Why a revocation is safe.** An attempt commits in two ways: its coordinator has every yes vote, or a recoverer has probed every data key. A coordinator revokes only
+after it has stopped collecting votes, and then commits only on a verdict. The probe and the revocation of one key are ordered by that group's log:
+
+- If the probe is first, its `Probed` event is committed before its answer leaves, so every later leader refuses the revocation. The event is repeated when the intent is saved again, and a migrated intent counts as probed.
+- If the revocation is first, every probe finds no intent and proposes an abort. A prepare that it has overtaken is fenced.
+- If a deposed leader revokes, the entry never commits, and no read passes it, because a read's barrier includes the entry that unlocked its item.
+
+An intent of an earlier release has no `Probed` event, but its coordinator ended at the upgrade.
+
+**What no fix can remove.**
+
+| Remains | Two histories that the reachable groups cannot tell apart |
+| --- | --- |
+| A transaction fails while its token's group has no quorum. The SDKs send a token by default, and an invocation id serves as one. | The token is new. Or it committed a minute ago, with these actions or with others on other keys, and only its group knows. A token stored beside its items could not detect the other actions. |
+| An item stays locked if its coordinator failed together with a participant. | The lost group voted yes, and the client has its acknowledgment. Or the prepare never arrived there. |
+| An item stays locked if its intent was probed before the ledger's group failed. | That group logged the commit, and other keys have applied it. Or it logged an abort. |
+
+An intent that migrates between its prepare and its revocation also stays locked, needlessly. A request with neither a token nor an invocation id could choose another group; that is not built.
+A write to a recreated table and the reuse of a deleted name still need every group, since any can hold the old table's retry records or leaves.
+
+**Cost.** The first probe of an intent logs a few bytes, as a new kind of event in the intent log. After an outage, a gateway's first transactions take one more round trip.
+
+**Tests.** `node/tests/cluster/lost_ledger.rs`, `partition/tests/partition/revocations.rs`, `test_no_key_is_prepared_while_a_participant_lacks_a_quorum` and
+`test_intents_are_revoked_if_the_ledger_has_not_voted_or_gives_no_verdict`. `test_transaction_does_not_need_a_group_that_has_none_of_its_items` is expected to fail, for the first row above.

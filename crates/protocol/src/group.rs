@@ -173,6 +173,9 @@ pub enum GroupRequest {
     /// Drops the attempt's intents, queued prepares and outcome markers. Sent only when the attempt can never commit,
     /// or after its ledger key is committed. Idempotent. Answered by `Done` at once: recovery repeats a lost release.
     Release { attempt: AttemptId, keys: Keys },
+    /// Drops those of the attempt's intents that no probe has seen, which leaves recovery unable to commit it. Sent only
+    /// by a coordinator that will not commit without a verdict. Idempotent. Answered by `Done`.
+    Revoke { attempt: AttemptId, keys: Keys },
     /// Asks whether every key is prepared or committed, and fences the attempt if not. Answered by `Probed`.
     Probe { attempt: AttemptId, keys: Keys },
     /// Asks the ledger key's owner for the attempt's status, after logging `proposal` if there is no verdict yet. An
@@ -217,7 +220,14 @@ impl GroupRequest {
     /// Returns whether the request only ends a transaction or informs its participants, so that no client and no item
     /// waits for the reply. That reply can take [`MAX_CLEANUP_DELAY`] longer, and so can the commit of a ledger key.
     pub fn is_cleanup(&self) -> bool {
-        matches!(self, Self::Commit { .. } | Self::Release { .. } | Self::Withdraw { .. } | Self::OtherVotes { .. })
+        matches!(
+            self,
+            Self::Commit { .. }
+                | Self::Release { .. }
+                | Self::Revoke { .. }
+                | Self::Withdraw { .. }
+                | Self::OtherVotes { .. }
+        )
     }
 
     /// Returns the keys of the items that a read, a write or a prepare looks up.

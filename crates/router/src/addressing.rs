@@ -78,6 +78,7 @@ impl Resolver<'_> {
             }
             GroupRequest::Commit { keys, .. }
             | GroupRequest::Release { keys, .. }
+            | GroupRequest::Revoke { keys, .. }
             | GroupRequest::Withdraw { keys, .. }
             | GroupRequest::Probe { keys, .. } => {
                 targets.extend(keys.iter().map(resolve_key));
@@ -127,6 +128,7 @@ pub(crate) fn split_request<T: Copy + Eq>(request: GroupRequest, targets: &[T]) 
             split_keys(keys, &|keys| GroupRequest::Commit { attempt, keys, timestamp })
         }
         GroupRequest::Release { attempt, keys } => split_keys(keys, &|keys| GroupRequest::Release { attempt, keys }),
+        GroupRequest::Revoke { attempt, keys } => split_keys(keys, &|keys| GroupRequest::Revoke { attempt, keys }),
         GroupRequest::Withdraw { attempt, keys } => split_keys(keys, &|keys| GroupRequest::Withdraw { attempt, keys }),
         GroupRequest::Probe { attempt, keys } => split_keys(keys, &|keys| GroupRequest::Probe { attempt, keys }),
         GroupRequest::Prepare(Prepare {

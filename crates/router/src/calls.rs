@@ -528,6 +528,7 @@ impl Calls {
         let table_ids: Vec<TableId> = match &self.calls[index].request {
             GroupRequest::Commit { keys, .. }
             | GroupRequest::Release { keys, .. }
+            | GroupRequest::Revoke { keys, .. }
             | GroupRequest::Probe { keys, .. } => keys.iter().map(|key| TableId::from_key(key)).collect(),
             _ => Vec::new(),
         };

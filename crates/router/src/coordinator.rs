@@ -5,6 +5,8 @@
 //! - Intents are released only when the attempt can never commit: some prepare was refused or was never executed and
 //!   will not be sent again, or the ledger key's owner has answered with an abort.
 //! - After a lost vote, the coordinator proposes an abort and obeys the answer, since a recoverer may have committed.
+//!   If the ledger key's owner may be unavailable, it also revokes the intents, which no recoverer can then commit.
+//! - No key is prepared while the group of another is known to lack a quorum.
 //! - A cancellation needs the vote of every participant, since its reasons tell which actions have passed.
 //! - "Not applied" is reported only if no earlier try of the SDK call can commit. A yes or no vote of the ledger key's
 //!   owner proves that, unless the try has no number. Such a try fences all tries of its call in one more attempt
@@ -17,8 +19,8 @@ use crate::resolution::Resolution;
 use coppicedb_protocol::{
     AMBIGUOUS_CALL_REASON, AttemptId, AttemptStatus, ClientError, ClientResponse, ClientResult, FENCING_TRY_NUMBER,
     GroupError, GroupId, GroupRequest, GroupResponse, GroupResult, ItemWrite, Keys, LedgerWrite, MonotonicTime,
-    Prepare, Timestamp, TransactionResult, UNKNOWN_TRY_NUMBER, Verdict, Vote, WriteRejection, WriteTransaction,
-    get_encoded_bytes, limit_returned_items,
+    Prepare, ReadMode, Timestamp, TransactionResult, UNKNOWN_TRY_NUMBER, Verdict, Vote, WriteRejection,
+    WriteTransaction, get_encoded_bytes, limit_returned_items,
 };
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -104,6 +106,12 @@ impl Coordinator {
                 self.cancellation.record_check(&keys, &result);
                 self.finish_checks(step)
             }
+            (GroupRequest::Read { .. }, Ok(_)) => {
+                let attempt = step.issue_attempt_id();
+                self.start_attempt(step, attempt, None);
+                Transition::Continue
+            }
+            (GroupRequest::Read { .. }, Err(error)) => self.retry_transaction(step, error),
             (_, Ok(GroupResponse::Status(AttemptStatus::Aborted))) => self.retry_transaction(step, GroupError::Unknown),
             (_, Ok(GroupResponse::Status(AttemptStatus::Committing { timestamp, .. }))) => self.commit(step, timestamp),
             (_, Ok(GroupResponse::Status(AttemptStatus::Committed(timestamp)))) => {
@@ -113,7 +121,10 @@ impl Coordinator {
             (_, Ok(GroupResponse::Status(AttemptStatus::Expired))) => {
                 self.finish_with_error(step, ClientError::Unknown("the record of the transaction has expired".into()))
             }
-            _ => Transition::Respond(Err(convert_error(&GroupError::Unknown, true))),
+            _ => {
+                self.revoke_intents(step);
+                Transition::Respond(Err(convert_error(&GroupError::Unknown, true)))
+            }
         }
     }
 
@@ -230,6 +241,14 @@ impl Coordinator {
         self.is_wounded = false;
         self.timestamp = Timestamp::default();
         self.vote_queries.clear();
+        step.start_phase();
+        if let Some(key) = step.find_unavailable_key(writes.iter().map(|write| &write.key).chain([ledger_key])) {
+            // A read locks nothing, and its answer shows that the quorum is back.
+            self.key_states.fill(KeyState::Released);
+            let keys = [key.clone()].into();
+            let read = GroupRequest::Read { keys, mode: ReadMode::Complete, priority: self.priority };
+            return step.call_owners(read, backoff_exponent, self.deadline);
+        }
         let keys = writes.iter().map(|write| write.key.clone()).collect();
         let cancellation = self.deferred_rejections.as_ref();
         let cancellation = cancellation.filter(|reasons| get_encoded_bytes(reasons) <= MAX_STORED_CANCELLATION_BYTES);
@@ -247,7 +266,6 @@ impl Coordinator {
             writes: writes.clone(),
             read_lock_timeout: self.read_lock_timeout,
         };
-        step.start_phase();
         step.call_owners(GroupRequest::Prepare(prepare), backoff_exponent, self.deadline);
     }
 
@@ -310,10 +328,19 @@ impl Coordinator {
             let request = GroupRequest::Decide { attempt, ledger_key, proposal: Some(Verdict::Abort) };
             step.start_phase();
             step.call_owners(request, None, self.deadline.max(step.now + MIN_DECISION_TIMEOUT));
+            if self.key_states[self.transaction.writes.len()] != KeyState::Prepared {
+                self.revoke_intents(step);
+            }
             Transition::Continue
         } else {
             self.retry_transaction(step, error)
         }
+    }
+
+    /// Unlocks the items of an attempt with a lost vote without a verdict, unless a recoverer has probed them.
+    fn revoke_intents(&self, step: &mut Step<'_>) {
+        let keys = self.transaction.writes.iter().map(|write| write.key.clone()).collect();
+        step.send_detached(None, GroupRequest::Revoke { attempt: self.attempt, keys });
     }
 
     /// Sets the state of the keys of `prepare`, and returns the indices of its writes.

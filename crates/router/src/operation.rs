@@ -3,14 +3,16 @@
 //! Invariant: an operation receives only the results of calls that it started in its current phase, and a call of an
 //! earlier phase is never sent again. A prepare that waits for a retry is therefore canceled with its attempt.
 
+use crate::addressing::{Resolver, Target};
 use crate::calls::{Calls, Owner};
 use crate::coordinator::Coordinator;
 use crate::read::ReadTransaction;
 use crate::resolution::Resolution;
 use crate::scan::Scan;
+use coppicedb_model::Key;
 use coppicedb_protocol::{
-    AttemptId, ClientError, ClientResult, FailureCause, GroupError, GroupId, GroupRequest, HybridClock, Keys,
-    MonotonicTime, NodeId, Timestamp,
+    AttemptId, ClientError, ClientResult, ClusterMap, FailureCause, GroupError, GroupId, GroupRequest, HybridClock,
+    Keys, MonotonicTime, NodeId, Timestamp,
 };
 use std::time::Duration;
 
@@ -51,6 +53,7 @@ pub(crate) enum Transition {
 pub(crate) struct Step<'a> {
     pub now: MonotonicTime,
     pub node_id: NodeId,
+    pub map: &'a ClusterMap,
     pub clock: &'a mut HybridClock,
     pub calls: &'a mut Calls,
     pub index: usize,
@@ -81,6 +84,16 @@ impl Step<'_> {
     /// a lock must last for one, so the timeout follows the round trip and the waits in other groups.
     pub fn choose_read_lock_timeout(&self, started_at: MonotonicTime) -> Duration {
         (self.now - started_at).min(MAX_READ_LOCK_TIMEOUT)
+    }
+
+    /// Returns one of `keys` whose group is known to lack a quorum.
+    pub fn find_unavailable_key<'k>(&self, mut keys: impl Iterator<Item = &'k Key>) -> Option<&'k Key> {
+        let Calls { routes, outages, .. } = &*self.calls;
+        if outages.is_empty() {
+            return None;
+        }
+        let resolver = Resolver { routes, map: self.map };
+        keys.find(|key| matches!(resolver.resolve_client_key(key), Target::Group(id) if outages.lacks_quorum(id)))
     }
 
     /// Sends `request` to the owners of its keys, after a backoff of about 2^`backoff_exponent` milliseconds.

@@ -34,6 +34,8 @@ struct Outage {
     leaderless_since: MonotonicTime,
     /// From `leaderless_since` to the latest try that found no leader.
     leaderless_duration: Duration,
+    /// `leaderless_duration` has reached [`UNAVAILABILITY_TIMEOUT`], and no leader was named since. It does not expire.
+    lacks_quorum: bool,
     next_background_try_at: MonotonicTime,
 }
 
@@ -54,6 +56,16 @@ impl Outages {
         let is_refused = duration >= UNAVAILABILITY_TIMEOUT && count_client_calls() >= MAX_UNAVAILABLE_CALL_COUNT;
         let [value, max_value] = [duration, UNAVAILABILITY_TIMEOUT].map(|duration| duration.as_millis() as u64);
         is_refused.then(|| Overload::new(Limit::LeaderlessTime, Some(group_id), value, max_value))
+    }
+
+    /// Returns whether every group has answered since its latest try that found no leader.
+    pub fn is_empty(&self) -> bool {
+        self.by_group.is_empty()
+    }
+
+    /// Returns whether the group was unavailable when it was last tried, however long ago that was.
+    pub fn lacks_quorum(&self, group_id: GroupId) -> bool {
+        self.by_group.get(&group_id).is_some_and(|outage| outage.lacks_quorum)
     }
 
     /// Returns for how long the group's leader has been missing or silent.
@@ -88,6 +100,7 @@ impl Outages {
         }
         outage.expires_at = now + EVIDENCE_LIFETIME + get_try_interval(context.map);
         outage.leaderless_duration = now - outage.leaderless_since;
+        outage.lacks_quorum |= outage.leaderless_duration >= UNAVAILABILITY_TIMEOUT;
     }
 
     /// Records that the group's leader has answered.
@@ -100,6 +113,7 @@ impl Outages {
         if let Some(outage) = self.by_group.get_mut(&group_id) {
             outage.leaderless_since = now;
             outage.leaderless_duration = Duration::ZERO;
+            outage.lacks_quorum = false;
         }
     }
 

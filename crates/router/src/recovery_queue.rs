@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 pub(crate) fn is_recovery_try(request: &GroupRequest, is_first_try: bool) -> bool {
     match request {
         GroupRequest::Decide { proposal: None, .. } | GroupRequest::Probe { .. } => true,
-        GroupRequest::Commit { .. } | GroupRequest::Release { .. } => !is_first_try,
+        GroupRequest::Commit { .. } | GroupRequest::Release { .. } | GroupRequest::Revoke { .. } => !is_first_try,
         _ => false,
     }
 }

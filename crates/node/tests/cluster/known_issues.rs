@@ -4,7 +4,7 @@ use crate::*;
 
 const SECOND: Duration = Duration::from_secs(1);
 
-fn list_member_indexes(cluster: &mut Cluster, group_id: GroupId) -> Vec<usize> {
+pub fn list_member_indexes(cluster: &mut Cluster, group_id: GroupId) -> Vec<usize> {
     let members = cluster.get_node(0).get_map().groups[&group_id].members.clone();
     cluster.iterate_nodes().filter(|(_, node)| members.contains(&node.get_node_id())).map(|(index, _)| index).collect()
 }

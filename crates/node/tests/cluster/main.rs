@@ -8,6 +8,7 @@ mod harness;
 mod health;
 mod heat;
 mod known_issues;
+mod lost_ledger;
 mod memory;
 mod other_clusters;
 mod reboots;

@@ -42,6 +42,22 @@ pub(crate) enum Event<R> {
     Removed(Slot),
     /// Has the time of the intent's prepare.
     Saved(Slot, R, IntentTime),
+    /// A recoverer may have seen the intent. It is repeated after each later `Saved`.
+    Probed(Slot),
+}
+
+/// An intent that remains after the stored events.
+pub(crate) struct LoadedIntent {
+    pub(crate) record: IntentRecord,
+    pub(crate) prepared_at: IntentTime,
+    pub(crate) pin: Pin,
+    pub(crate) is_probed: bool,
+}
+
+impl LoadedIntent {
+    fn new(record: IntentRecord, prepared_at: IntentTime, pin: Pin) -> Self {
+        Self { record, prepared_at, pin, is_probed: false }
+    }
 }
 
 /// Keeps the bundle of a `Saved` event, and all later ones, until it is passed to [`IntentLog::release_pin`].
@@ -64,24 +80,30 @@ pub(crate) struct IntentLog {
 
 impl IntentLog {
     /// Returns the log and the intents that remain after its events.
-    pub(crate) fn load(store: &mut dyn GroupStore) -> (Self, BTreeMap<Slot, (IntentRecord, IntentTime, Pin)>) {
+    pub(crate) fn load(store: &mut dyn GroupStore) -> (Self, BTreeMap<Slot, LoadedIntent>) {
         let mut log = Self::default();
         let mut intents = BTreeMap::new();
         store.scan(INTENT_LOG, &KeyRange::ALL, Direction::Forward, &mut |key, value| {
             log.bundles.push_back(Bundle { last_event: Slot::from_key(key), pin_count: 0 });
             for event in iterate_stored::<Event<IntentRecord>>(value) {
                 let replaced = match event {
-                    Event::Saved(slot, record, time) => intents.insert(slot, (record, time, log.pin_last_bundle())),
+                    Event::Saved(slot, record, time) => {
+                        intents.insert(slot, LoadedIntent::new(record, time, log.pin_last_bundle()))
+                    }
                     Event::SavedWithoutTime(slot, record) => {
-                        intents.insert(slot, (record, IntentTime::default(), log.pin_last_bundle()))
+                        intents.insert(slot, LoadedIntent::new(record, IntentTime::default(), log.pin_last_bundle()))
                     }
                     Event::Removed(slot) => intents.remove(&slot),
                     Event::Committed(slot) => {
-                        intents.entry(slot).and_modify(|(record, ..)| record.state = IntentState::Committed);
+                        intents.entry(slot).and_modify(|intent| intent.record.state = IntentState::Committed);
+                        None
+                    }
+                    Event::Probed(slot) => {
+                        intents.entry(slot).and_modify(|intent| intent.is_probed = true);
                         None
                     }
                 };
-                if let Some((.., pin)) = replaced {
+                if let Some(LoadedIntent { pin, .. }) = replaced {
                     log.release_pin(pin);
                 }
             }
@@ -95,7 +117,7 @@ impl IntentLog {
         for (slot, record) in single_intents {
             store.write(Effect::Delete { column: SINGLE_INTENTS, key: slot.to_key() });
             let pin = log.save_intent(store, slot, &record, IntentTime::default());
-            intents.insert(slot, (record, IntentTime::default(), pin));
+            intents.insert(slot, LoadedIntent::new(record, IntentTime::default(), pin));
         }
         (log, intents)
     }

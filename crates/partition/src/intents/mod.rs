@@ -18,7 +18,7 @@ use coppicedb_model::{Item, Key, KeyRange, WriteAction, WriteKind, preload_memor
 use coppicedb_protocol::{
     AttemptId, Effect, GroupStore, Keys, LeaderContext, MonotonicTime, Timestamp, get_encoded_bytes,
 };
-use log::{Event, IntentLog, Pin, Slot};
+use log::{Event, IntentLog, LoadedIntent, Pin, Slot};
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
@@ -40,12 +40,21 @@ pub(crate) struct Intent {
     pub(crate) checked_at: MonotonicTime,
     /// A migration has brought it, so it can be far older than `created_at`, and its recovery was not yet asked for.
     pub(crate) is_imported: bool,
+    /// A recoverer may have seen it prepared, and may propose the commit.
+    is_probed: bool,
 }
 
 impl Intent {
     fn save(&mut self, store: &mut dyn GroupStore, log: &mut IntentLog) {
         let pin = log.save_intent(store, self.slot, &self.record, self.prepared_at);
         log.release_pin(std::mem::replace(&mut self.pin, pin));
+        if self.is_probed {
+            log.append_event(store, Event::Probed(self.slot));
+        }
+    }
+
+    fn is_revocable(&self) -> bool {
+        !self.is_probed && !matches!(self.record.state, IntentState::Committed | IntentState::Ledger { .. })
     }
 }
 
@@ -106,11 +115,11 @@ impl Intents {
     /// longer owns its key.
     pub(crate) fn load(store: &mut dyn GroupStore, now: MonotonicTime, is_owned: impl Fn(&Key) -> bool) -> Self {
         let (log, records) = IntentLog::load(store);
-        let clock = IntentClock::load(store, now, records.values().map(|(_, prepared_at, _)| *prepared_at));
+        let clock = IntentClock::load(store, now, records.values().map(|intent| intent.prepared_at));
         let mut intents = Self { log, clock, ..Self::default() };
-        for (slot, (record, prepared_at, pin)) in records {
+        for (slot, LoadedIntent { record, prepared_at, pin, is_probed }) in records {
             if is_owned(&record.key) || !record.is_marker() {
-                intents.register_intent(record, slot, pin, None, prepared_at, now);
+                intents.register_intent(record, slot, pin, None, prepared_at, now).is_probed = is_probed;
             } else {
                 intents.log.release_pin(pin);
             }
@@ -126,7 +135,7 @@ impl Intents {
         staged_item: Option<Item>,
         prepared_at: IntentTime,
         now: MonotonicTime,
-    ) {
+    ) -> &mut Intent {
         self.locks.register_intent(&record, staged_item, now);
         let attempt = record.attempt;
         let siblings = self.table.0.entry(attempt).or_default();
@@ -134,7 +143,16 @@ impl Intents {
             siblings.iter().all(|other| other.record.key != record.key),
             "attempt={attempt:?} was prepared twice on one key"
         );
-        siblings.push(Intent { record, slot, pin, prepared_at, created_at: now, checked_at: now, is_imported: false });
+        siblings.push_mut(Intent {
+            record,
+            slot,
+            pin,
+            prepared_at,
+            created_at: now,
+            checked_at: now,
+            is_imported: false,
+            is_probed: false,
+        })
     }
 
     /// Logs an intent. If its item has other intents, the caller has checked [`Self::can_share_item`] or
@@ -179,6 +197,21 @@ impl Intents {
         let key = record.key.clone();
         self.log_intent(store, now, record, staged_item, age);
         self.table.find_intent(attempt, &key).expect("the intent was just added").is_imported = true;
+        // A handoff does not tell which intents were probed.
+        self.mark_probed(store, attempt, &key);
+    }
+
+    /// Returns whether the data key `key` has an intent of `attempt` that no recoverer can have seen.
+    pub(crate) fn is_revocable(&mut self, attempt: AttemptId, key: &Key) -> bool {
+        self.table.find_intent(attempt, key).is_some_and(|intent| intent.is_revocable())
+    }
+
+    /// Logs that the intent can no longer be revoked.
+    pub(crate) fn mark_probed(&mut self, store: &mut dyn GroupStore, attempt: AttemptId, key: &Key) {
+        if let Some(intent) = self.table.find_intent(attempt, key).filter(|intent| intent.is_revocable()) {
+            intent.is_probed = true;
+            self.log.append_event(store, Event::Probed(intent.slot));
+        }
     }
 
     /// See [`ItemLocks::can_share_item`].

@@ -149,6 +149,7 @@ impl PartitionLeader {
             }
             GroupRequest::Commit { attempt, keys, timestamp } => self.try_commit(context, *attempt, keys, *timestamp),
             GroupRequest::Release { attempt, keys } => self.try_release(context, *attempt, keys),
+            GroupRequest::Revoke { attempt, keys } => self.try_revoke(context, *attempt, keys),
             GroupRequest::Withdraw { attempt, keys } => self.try_withdraw(context, *attempt, keys),
             GroupRequest::Probe { attempt, keys } => self.try_probe(context, *attempt, keys),
             GroupRequest::Decide { attempt, ledger_key, proposal } => {

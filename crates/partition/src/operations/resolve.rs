@@ -1,7 +1,8 @@
 //! The second phase of a transaction, and the participant's side of recovery.
 //!
 //! Invariants: the first verdict that the ledger key's owner logs is final. "No such intent" is answered only by the
-//! key's confirmed owner, after it has logged a fence or found the attempt at or below its floor.
+//! key's confirmed owner, after it has logged a fence or found the attempt at or below its floor. "Prepared" is
+//! answered only after logging that the intent was probed, and such an intent is never revoked.
 
 use super::{BlockReason, Purpose, TryResult, get_durable_barrier, read_item};
 use crate::intents::{IntentRecord, IntentState};
@@ -129,7 +130,29 @@ impl PartitionLeader {
         keys: &Keys,
     ) -> TryResult {
         self.try_withdraw(context, attempt, keys)?;
-        // The prepare can be on a slower path than its release, and its intents would then wait for recovery.
+        self.fence_missing_prepare(context, attempt, keys);
+        self.intents.release_markers(attempt);
+        for key in keys {
+            self.release_intent(context, attempt, key);
+        }
+        Ok((GroupResponse::Done, Barrier::default()))
+    }
+
+    /// A verdict to commit needs a successful probe of every data key, so one revoked intent excludes it.
+    pub(super) fn try_revoke(&mut self, context: &mut LeaderContext<'_>, attempt: AttemptId, keys: &Keys) -> TryResult {
+        self.try_withdraw(context, attempt, keys)?;
+        self.fence_missing_prepare(context, attempt, keys);
+        for key in keys {
+            if self.intents.is_revocable(attempt, key) {
+                self.release_intent(context, attempt, key);
+            }
+        }
+        // Recovery cannot repeat a revocation, so its sender must.
+        Ok((GroupResponse::Done, get_durable_barrier(context)))
+    }
+
+    /// The prepare can be on a slower path than its release, and its intents would then wait for recovery.
+    fn fence_missing_prepare(&mut self, context: &mut LeaderContext<'_>, attempt: AttemptId, keys: &Keys) {
         // A full group refuses that prepare too, and must keep its log space for elections.
         if !context.store.is_disk_full()
             && let Some(key) = keys.iter().find(|key| self.intents.get_intent(attempt, key).is_none())
@@ -137,11 +160,6 @@ impl PartitionLeader {
         {
             self.fence_attempt(context, attempt, key);
         }
-        self.intents.release_markers(attempt);
-        for key in keys {
-            self.release_intent(context, attempt, key);
-        }
-        Ok((GroupResponse::Done, Barrier::default()))
     }
 
     fn release_intent(&mut self, context: &mut LeaderContext<'_>, attempt: AttemptId, key: &Key) {
@@ -168,6 +186,7 @@ impl PartitionLeader {
                 break;
             };
             highest_vote = highest_vote.max(Some(intent.vote));
+            self.intents.mark_probed(context.store, attempt, key);
         }
         Ok((GroupResponse::Probed(highest_vote), get_durable_barrier(context)))
     }

@@ -37,6 +37,7 @@ pub(super) fn list_stored_intents(store: &mut dyn GroupStore) -> Vec<StoredInten
                 Event::Removed(slot) => {
                     intents.entry(slot).and_modify(|intent| intent.is_removed = true);
                 }
+                Event::Probed(_) => {}
             }
         }
         true

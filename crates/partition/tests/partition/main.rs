@@ -15,5 +15,6 @@ mod read_barriers;
 mod read_locks;
 mod removals;
 mod retention;
+mod revocations;
 mod shape;
 mod transactions;

@@ -41,6 +41,7 @@ impl Router {
         let mut step = Step {
             now: context.now,
             node_id: self.node_id,
+            map: context.map,
             clock: context.clock,
             calls: &mut self.calls,
             index: self.slots.vacant_key(),
@@ -74,6 +75,7 @@ impl Router {
         let mut step = Step {
             now: context.now,
             node_id: self.node_id,
+            map: context.map,
             clock: context.clock,
             calls: &mut self.calls,
             index,

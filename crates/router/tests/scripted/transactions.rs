@@ -83,6 +83,51 @@ fn test_lost_vote_without_verdict_is_unknown_and_releases_nothing() {
 }
 
 #[test]
+fn test_intents_are_revoked_if_the_ledger_has_not_voted_or_gives_no_verdict() {
+    let assert_revoked = |fixture: &mut Fixture, attempt| {
+        for group in [1, 2] {
+            let revocation = GroupRequest::Revoke { attempt, keys: [create_key(group, 0)].into() };
+            assert_eq!(fixture.take_request(group).request, revocation);
+        }
+    };
+    let mut fixture = start_transaction(1);
+    fixture.answer_prepare(1, YES);
+    fixture.answer_prepare(2, YES);
+    let attempt = fixture.answer_prepare(LEDGER_GROUP, Err(GroupError::Unknown)).attempt;
+    assert_revoked(&mut fixture, attempt);
+    assert_eq!(fixture.take_response(), None, "a recoverer may have probed the intents");
+
+    let (mut fixture, attempt) = lose_vote();
+    fixture.advance_time(5_200);
+    assert_revoked(&mut fixture, attempt);
+}
+
+#[test]
+fn test_no_key_is_prepared_while_a_participant_lacks_a_quorum() {
+    for (lost_group, key) in [(2, create_key(2, 0)), (LEDGER_GROUP, create_ledger_key())] {
+        let mut fixture = Fixture::new();
+        fixture.submit_request(ClientRequest::Read([key].into(), 1));
+        assert!(fixture.fail_until_response(&GroupError::NotLeader { leader: None }).0.is_err());
+        fixture.advance_time(60_000);
+
+        fixture.submit_transaction(1);
+        fixture.advance_time(5_200);
+        assert!(matches!(fixture.take_response(), Some(Err(ClientError::Refused(_)))));
+        for sent in std::mem::take(&mut fixture.transport.requests) {
+            assert!(sent.group_id == GroupId(lost_group) && sent.request.is_item_read(), "sent={sent:?}");
+        }
+
+        fixture.submit_transaction(1);
+        let items = GroupResponse::Items { items: [None].into_iter().collect(), version: create_version(lost_group) };
+        fixture.answer_request(lost_group, Ok(items));
+        for group in [1, 2, LEDGER_GROUP] {
+            fixture.answer_prepare(group, YES);
+        }
+        assert_eq!(fixture.take_response(), create_response(TransactionResult::Committed(Timestamp(10))));
+    }
+}
+
+#[test]
 fn test_expired_attempt_is_unknown() {
     let (mut fixture, _) = lose_vote();
     fixture.answer_request(LEDGER_GROUP, Ok(GroupResponse::Status(AttemptStatus::Expired)));

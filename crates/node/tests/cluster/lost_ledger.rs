@@ -1,0 +1,77 @@
+//! Transactions and their items while the group of their token has no quorum.
+
+use crate::known_issues::list_member_indexes;
+use crate::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Returns a cluster, a table, a gateway, and two other nodes that are a majority of the ledger's root group and a
+/// minority of the table's group.
+fn create_separate_groups() -> (Cluster, Table, usize, Vec<usize>) {
+    let mut cluster = Cluster::bootstrap_cluster(7, 1, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    let item_indexes = list_member_indexes(&mut cluster, table.0.root_group_id);
+    let ledger_id = cluster.get_node(0).get_map().tables[&coppicedb_model::TableId::LEDGER].root_group_id;
+    let mut lost_indexes = list_member_indexes(&mut cluster, ledger_id);
+    lost_indexes.sort_by_key(|index| item_indexes.contains(index));
+    lost_indexes.truncate(2);
+    let gateway = (0..7).find(|index| !lost_indexes.contains(index)).unwrap();
+    (cluster, table, gateway, lost_indexes)
+}
+
+/// Submits one transaction for each item, and returns the token of each request.
+fn submit_transactions(cluster: &mut Cluster, table: &Table, gateway: usize, value: u32) -> Vec<u64> {
+    let submit_transaction = |id: u32| {
+        let transaction =
+            table.create_transaction((value * ITEM_COUNT + id).into(), vec![table.create_write(id, value)]);
+        cluster.submit_request(gateway, transaction)
+    };
+    (0..ITEM_COUNT).map(submit_transaction).collect()
+}
+
+#[test]
+fn test_items_of_transactions_with_a_lost_ledger_vote_are_unlocked() {
+    for is_silent in [false, true] {
+        let (mut cluster, table, gateway, lost_indexes) = create_separate_groups();
+        for token in submit_transactions(&mut cluster, &table, gateway, 0) {
+            assert_committed(&cluster.wait_for_response(token));
+        }
+        cluster.advance_time(SECOND);
+        let tokens = submit_transactions(&mut cluster, &table, gateway, 1);
+        for &index in &lost_indexes {
+            if is_silent { cluster.isolate_node(index) } else { cluster.crash_node(index) }
+        }
+        let is_committed: Vec<_> = tokens.into_iter().map(|token| cluster.wait_for_response(token).is_ok()).collect();
+        assert!(is_committed.contains(&false));
+        let expected_items: Vec<_> =
+            (0..).zip(is_committed).map(|(id, is_committed)| Some(create_item(id, is_committed.into()))).collect();
+        assert_eq!(table.read_items(&mut cluster, gateway, 0..ITEM_COUNT), expected_items);
+
+        if is_silent {
+            cluster.heal_network();
+        } else {
+            lost_indexes.iter().for_each(|&index| cluster.start_node(index));
+        }
+        cluster.advance_time(10 * SECOND);
+        assert_eq!(table.read_items(&mut cluster, gateway, 0..ITEM_COUNT), expected_items);
+        for token in submit_transactions(&mut cluster, &table, gateway, 1) {
+            assert_committed(&cluster.wait_for_response(token));
+        }
+        table.assert_values(&mut cluster, gateway, 0..ITEM_COUNT, 1);
+    }
+}
+
+/// Only the group of a token knows whether it was used, so each of these transactions must fail.
+#[test]
+fn test_used_token_is_not_executed_again_while_its_group_has_no_quorum() {
+    let (mut cluster, table, gateway, lost_indexes) = create_separate_groups();
+    for token in submit_transactions(&mut cluster, &table, gateway, 1) {
+        assert_committed(&cluster.wait_for_response(token));
+    }
+    table.put_items(&mut cluster, gateway, 0..ITEM_COUNT, 2);
+    cluster.advance_time(SECOND);
+    lost_indexes.iter().for_each(|&index| cluster.crash_node(index));
+    let tokens = submit_transactions(&mut cluster, &table, gateway, 1);
+    assert!(tokens.into_iter().filter(|&token| cluster.wait_for_response(token).is_err()).count() > 0);
+    table.assert_values(&mut cluster, gateway, 0..ITEM_COUNT, 2);
+}
