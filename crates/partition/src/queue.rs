@@ -87,6 +87,8 @@ pub(crate) struct Queues {
     pub(crate) paused_scans: VecDeque<RequestId>,
     /// Waiters that found the open batch or the turn full. A request id can be stale or repeated.
     pub(crate) deferred_writes: VecDeque<RequestId>,
+    /// Waiters that a migration has throttled. A request id can be stale or repeated.
+    pub(crate) throttled_writes: Vec<RequestId>,
 }
 
 impl Queues {

@@ -3,12 +3,14 @@
 //! The copy needs no snapshot. A cursor moves through the live items, and a key that is written behind the cursor is
 //! sent again. Those keys and the range's growth are exempt from the rate limit, so a range that is written faster
 //! than the limit still converges. A chunk grows with the writes of the previous round trip, so on an overloaded
-//! leader, whose round trips are long, the copy takes precedence over the writes that cause the overload.
+//! leader, whose round trips are long, the copy takes precedence over the writes that cause the overload. Writes
+//! that outpace the largest chunks are throttled.
 //!
 //! Requests wait behind a chunk in the connection and the log, and for the handoff from the seal until the activation,
 //! so both are kept small. See `journal/150-migration-chunks.md`.
 
 use super::messages::Chunk;
+use super::throttle::Throttle;
 use crate::layout::ITEMS;
 use crate::leader::PartitionLeader;
 use crate::retention::ExportProgress;
@@ -65,6 +67,7 @@ pub(super) struct CopyProgress {
     idle_at: MonotonicTime,
     /// The end of the pause after a step through the records, or after a seal that had to wait.
     resume_at: MonotonicTime,
+    pub(super) throttle: Throttle,
 }
 
 /// What happens to the next chunk after a step of the copy.
@@ -178,7 +181,12 @@ impl PartitionLeader {
         let chunk = &mut copy.chunk;
         let grown_bytes = usize::try_from(std::mem::take(&mut copy.grown_bytes)).unwrap_or(0);
         let catch_up_bytes = CATCH_UP_FACTOR * std::mem::take(&mut copy.written_bytes) + grown_bytes;
-        let mut budget_bytes = (usual_bytes + catch_up_bytes).min(self.config.chunk_size_bytes * MAX_CHUNK_GROWTH);
+        let max_bytes = self.config.chunk_size_bytes * MAX_CHUNK_GROWTH;
+        let required_bytes = usual_bytes + catch_up_bytes;
+        copy.throttle.record_chunk(context.now, required_bytes > max_bytes, max_bytes / CATCH_UP_FACTOR);
+        // Throttled writes no longer show how far the copy is behind.
+        let is_behind = copy.throttle.is_active() && copy.item_cursor >= range.end;
+        let mut budget_bytes = if is_behind { max_bytes } else { required_bytes.min(max_bytes) };
         if copy.item_cursor < range.end {
             let unsent =
                 KeyRange { start: std::mem::replace(&mut copy.item_cursor, range.end.clone()), end: range.end.clone() };

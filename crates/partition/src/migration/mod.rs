@@ -17,6 +17,7 @@ mod seal;
 mod selection;
 mod source;
 mod suspension;
+mod throttle;
 
 use crate::intents::IntentRecord;
 use crate::intents::clock::{IntentClock, IntentTime};
@@ -257,6 +258,7 @@ impl PartitionLeader {
                 break;
             }
         }
+        self.retry_throttled_writes(context);
         let incoming = self.migrations.incoming.iter_mut();
         for id in incoming
             .filter_map(|(id, migration)| is_due(&mut migration.next_check_at).then_some(*id))

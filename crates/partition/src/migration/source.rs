@@ -4,6 +4,7 @@ use super::copy::{ChunkState, CopyProgress};
 use super::messages::{Chunk, MigrationId, Reply, Step};
 use super::pacer::Pacer;
 use super::seal::SealedRecord;
+use super::throttle::Throttle;
 use crate::layout::{ITEMS, RecordKind};
 use crate::leader::{BACKGROUND_STEP_INTERVAL, PartitionLeader};
 use coppicedb_model::{Key, KeyRange, TableId};
@@ -100,10 +101,15 @@ impl Outgoing {
     }
 
     /// Returns the copy if it includes `key`, and whether the rate limit delays its next step.
-    fn find_copy(&mut self, key: &Key) -> Option<(&mut CopyProgress, bool)> {
+    fn find_copy(&mut self, key: &[u8]) -> Option<(&mut CopyProgress, bool)> {
         let Phase::Copying(copy) = &mut self.phase else { return None };
         let is_rate_limited = self.next_step_at.is_some() && !copy.has_sent_items(&self.range);
         self.range.contains(key).then_some((copy, is_rate_limited))
+    }
+
+    /// Returns the throttle for `key`, unless the copy waits for its rate limit and not for the writes.
+    pub(super) fn find_throttle(&mut self, key: &[u8]) -> Option<&mut Throttle> {
+        self.find_copy(key).filter(|(_, is_rate_limited)| !is_rate_limited).map(|(copy, _)| &mut copy.throttle)
     }
 
     pub(super) fn record_change(&mut self, key: &Key, size_bytes: usize, grown_bytes: i64) {

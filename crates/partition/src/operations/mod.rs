@@ -76,6 +76,8 @@ enum BlockReason {
     Items(Keys),
     /// A key's migration is sealed or its requests are suspended, and its destination is about to take over.
     Migration,
+    /// A migration limits the writes to a key, so that its copy converges.
+    Throttle,
     /// A scan has read enough for one turn.
     StepLimit,
     /// A scan has passed enough deleted keys for one turn. Its prefetch has ended near the same key.

@@ -34,6 +34,9 @@ impl PartitionLeader {
         {
             return Ok(CONFLICT);
         }
+        if prepare.writes.iter().any(|write| self.migrations.is_throttled(&write.key, context.now)) {
+            return Err(BlockReason::Throttle);
+        }
         let elapsed_ms = self.state.get_elapsed_ms(context.now);
         if let Some(vote) = self.records.check_ledger_write(context.store, elapsed_ms, prepare, &self.intents.locks) {
             self.log_token_renewal(context, prepare, &vote);
@@ -153,7 +156,9 @@ impl PartitionLeader {
         let Prepare { attempt, priority, ref ledger_key, .. } = *prepare;
         let build_record =
             |key, state| IntentRecord { key, attempt, priority, ledger_key: ledger_key.clone(), vote, state };
-        for (ItemWrite { key, action, .. }, current) in prepare.writes.drain(..).zip(current_items) {
+        for (write, current) in prepare.writes.drain(..).zip(current_items) {
+            self.migrations.charge_write(&write, current.as_ref(), context.now);
+            let ItemWrite { key, action, .. } = write;
             self.changes.record_change(&key, attempt.time);
             let is_locked = self.intents.locks.is_locked(&key);
             let (state, staged_item) = match action.kind {

@@ -74,6 +74,9 @@ impl PartitionLeader {
         if matches!(block_reason, BlockReason::StepLimit | BlockReason::WorkLimit) && !is_prefetching {
             self.queues.paused_scans.push_back(request_id);
         }
+        if matches!(block_reason, BlockReason::Throttle) {
+            self.queues.throttled_writes.push(request_id);
+        }
         let BlockReason::Items(keys) = block_reason else { return self.queues.leave_queues(request_id) };
         if let Some(time) = self.get_scan_timeout(request_id) {
             self.queues.advance_timeout(request_id, time);

@@ -24,6 +24,9 @@ impl PartitionLeader {
     ) -> TryResult {
         let ItemWrite { key, returned_items, .. } = write;
         self.check_ownership(context, [key], Purpose::Access)?;
+        if self.migrations.is_throttled(key, context.now) {
+            return Err(BlockReason::Throttle);
+        }
         let position = KeyPosition::from_key(key);
         let returned_paths = write.get_returned_paths();
         let elapsed_ms = self.state.get_elapsed_ms(context.now);
@@ -41,6 +44,7 @@ impl PartitionLeader {
         }
         let current = read_item(context.store, key);
         let result = self.evaluate_write(context.now, write, current.as_ref())?;
+        self.migrations.charge_write(write, current.as_ref(), context.now);
         context.counters.shared_write_count += u64::from(is_locked);
         let leaf = self.record_access(context, key, Access::Write);
         let is_range_leaf = leaf.is_some_and(|leaf| leaf.record.shape.is_range_leaf);

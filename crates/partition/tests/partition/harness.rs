@@ -350,9 +350,14 @@ impl Cluster {
         attempt
     }
 
-    pub fn commit_key(&mut self, attempt: AttemptId, key: &Key) {
+    pub fn submit_commit(&mut self, attempt: AttemptId, key: &Key) -> RequestId {
         let request = GroupRequest::Commit { attempt, keys: [key.clone()].into(), timestamp: self.clock.get_latest() };
-        assert_eq!(self.execute_request(self.find_owner(key), request), Ok(GroupResponse::Done));
+        self.submit_request(self.find_owner(key), request)
+    }
+
+    pub fn commit_key(&mut self, attempt: AttemptId, key: &Key) {
+        let request_id = self.submit_commit(attempt, key);
+        assert_eq!(self.take_reply(request_id), Some(Ok(GroupResponse::Done)));
     }
 
     pub fn release_key(&mut self, attempt: AttemptId, key: &Key) {

@@ -121,8 +121,83 @@ fn migrate_under_rewrites(item_count: u32) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue 166")]
 fn test_migration_ends_although_each_round_trip_rewrites_more_than_the_largest_chunk() {
     assert!(migrate_under_rewrites(10));
-    assert!(migrate_under_rewrites(50), "known issue 166: the copy is never complete");
+    assert!(migrate_under_rewrites(50), "the copy is never complete");
+}
+
+/// Clients that each rewrite their own item in a closed loop, alternately with a transaction and with a plain write.
+struct RewritingClients {
+    cluster: Cluster,
+    /// The open request of each client, with the attempt of a prepare.
+    requests: Vec<Option<(RequestId, Option<AttemptId>)>>,
+    write_counts: Vec<u32>,
+}
+
+impl RewritingClients {
+    const CLIENT_COUNT: u32 = 200;
+
+    fn start_migration() -> Self {
+        let config = coppicedb_partition::PartitionConfig { chunk_size_bytes: LARGE_ITEM_BYTES, ..Default::default() };
+        let mut cluster = Cluster::with_config(config);
+        cluster.map.settings.split_limits.write_rate = u32::MAX;
+        (0..Self::CLIENT_COUNT).for_each(|sort_key| cluster.write_item(create_large_put(sort_key)));
+        cluster.start_migration(&create_key("player", 0));
+        let client_count = Self::CLIENT_COUNT as usize;
+        Self { cluster, requests: vec![None; client_count], write_counts: vec![0; client_count] }
+    }
+
+    /// Runs 100 ms, in which all prepares precede all commits. Returns the number of finished writes.
+    fn run_round_trip(&mut self, is_call_delivered: bool) -> usize {
+        let Self { cluster, requests, write_counts } = self;
+        for (sort_key, request) in (0..).zip(requests.iter_mut()).filter(|(_, request)| request.is_none()) {
+            let attempt =
+                (sort_key + write_counts[sort_key as usize]).is_multiple_of(2).then(|| cluster.issue_attempt_id());
+            let request_id = match attempt {
+                Some(attempt) => cluster.submit_prepare(attempt, create_large_put(sort_key)),
+                None => cluster.submit_write(create_large_put(sort_key)),
+            };
+            *request = Some((request_id, attempt));
+        }
+        let mut finished_count = 0;
+        for (sort_key, request) in (0..).zip(requests) {
+            let (request_id, attempt) = request.unwrap();
+            let Some(reply) = cluster.take_reply(request_id) else { continue };
+            match (reply, attempt) {
+                (Ok(GroupResponse::Vote(Vote::Yes(_))), Some(attempt)) => {
+                    cluster.submit_commit(attempt, &create_key("player", sort_key));
+                }
+                (Ok(GroupResponse::Write(Ok(_))), None) | (Err(GroupError::Redirect(_)), _) => {}
+                (reply, _) => panic!("sort_key={sort_key} got reply={reply:?}"),
+            }
+            *request = None;
+            write_counts[sort_key as usize] += 1;
+            finished_count += 1;
+        }
+        if is_call_delivered {
+            cluster.deliver_call();
+        }
+        cluster.advance_time(Duration::from_millis(100));
+        finished_count
+    }
+}
+
+#[test]
+fn test_migration_ends_and_refuses_no_throttled_write() {
+    let mut clients = RewritingClients::start_migration();
+    for _ in 0..50 {
+        clients.run_round_trip(true);
+    }
+    assert_eq!(clients.cluster.counters.migration_count, 1);
+    assert_eq!(clients.cluster.count_stored_items(OTHER), RewritingClients::CLIENT_COUNT as usize);
+}
+
+#[test]
+fn test_throttle_ends_if_the_destination_does_not_answer() {
+    let mut clients = RewritingClients::start_migration();
+    let client_count = RewritingClients::CLIENT_COUNT as usize;
+    let is_throttled = (0..50).any(|_| clients.run_round_trip(true) < client_count);
+    assert!(is_throttled);
+    (0..22).for_each(|_| _ = clients.run_round_trip(false));
+    assert_eq!(clients.run_round_trip(false), client_count);
 }
