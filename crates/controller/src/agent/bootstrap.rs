@@ -1,7 +1,7 @@
 //! Bootstraps a cluster from waiting nodes. The node that has received the `init` request is the *initiator*.
 //!
 //! Invariant: no cluster is bootstrapped while a reachable node is in one, or is reserved by another initiator, or
-//! unless a majority of each reserved node's join addresses is reserved too. The initiator stores a first map, creates
+//! unless every join address of each reserved node is reserved too. The initiator stores a first map, creates
 //! the controller group alone, and then invites the reserved nodes.
 //!
 //! Of two initiators that meet, the one with the lower address waits, and the other fails and releases its nodes.
@@ -68,8 +68,8 @@ struct DiscoveryAttempt {
     known_addresses: BTreeSet<PeerAddress>,
     asked_addresses: BTreeSet<PeerAddress>,
     reserved_addresses: BTreeSet<PeerAddress>,
-    /// The distinct `--join` lists of the reserved nodes, except the empty one.
-    join_lists: BTreeSet<BTreeSet<PeerAddress>>,
+    /// The `--join` addresses of the reserved nodes.
+    join_addresses: BTreeSet<PeerAddress>,
     other_initiators: BTreeSet<PeerAddress>,
     member_address: Option<PeerAddress>,
 }
@@ -139,7 +139,7 @@ impl Discovery {
                 attempt.nodes.insert(node.id, node);
                 attempt.reserved_addresses.insert(address.clone());
                 attempt.known_addresses.extend(addresses.into_iter().chain(join_addresses.iter().cloned()));
-                attempt.join_lists.extend((!join_addresses.is_empty()).then_some(join_addresses));
+                attempt.join_addresses.extend(join_addresses);
             }
             Answer::ReservedElsewhere(initiator) => drop(attempt.other_initiators.insert(initiator)),
             _ => attempt.member_address = Some(address.clone()),
@@ -149,18 +149,16 @@ impl Discovery {
 
 impl DiscoveryAttempt {
     /// A join address that does not answer can be a member of a cluster, or be reserved by another initiator.
-    fn check_join_lists(&self) -> Result<(), AdminError> {
-        for addresses in &self.join_lists {
-            let silent_addresses: Vec<_> = addresses.difference(&self.reserved_addresses).map(|a| &**a).collect();
-            if 2 * silent_addresses.len() >= addresses.len() {
-                return Err(AdminError::Unavailable(format!(
-                    "init needs a majority of the --join addresses, but {} did not answer; start those nodes, and if \
-                     they are in a cluster, this node joins it without init",
-                    silent_addresses.join(", ")
-                )));
-            }
+    fn check_join_addresses(&self) -> Result<(), AdminError> {
+        let silent_addresses: Vec<_> = self.join_addresses.difference(&self.reserved_addresses).map(|a| &**a).collect();
+        if silent_addresses.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        Err(AdminError::Unavailable(format!(
+            "init needs all --join addresses, but {} did not answer; start those nodes, and if they are in a cluster, \
+             this node joins it without init; if they do not exist, restart the nodes without them in --join",
+            silent_addresses.join(", ")
+        )))
     }
 }
 
@@ -237,7 +235,7 @@ impl Agent {
             discovery.queried_addresses.extend(addresses.iter().cloned());
             let targets = addresses.into_iter().map(|address| Target::Node(address, Query::Reserve { cluster_id }));
             return Ok(Some(Step::Call(Operation::Discover(discovery), targets.collect())));
-        } else if let Err(error) = attempt.check_join_lists() {
+        } else if let Err(error) = attempt.check_join_addresses() {
             (error, true)
         } else {
             self.bootstrap.is_discovering = false;

@@ -61,20 +61,21 @@ fn test_emptied_node_refuses_init_while_its_peers_are_down() {
 }
 
 #[test]
-fn test_only_the_side_with_most_join_addresses_bootstraps() {
+fn test_init_needs_every_join_address() {
     let mut cluster = start_with_three_join_addresses(3, 5);
     (0..2).for_each(|index| cluster.stop_node(index));
     assert!(matches!(cluster.run_admin(3, AdminRequest::Init), Err(AdminError::Unavailable(_))));
+    cluster.start_node(1);
+    assert!(matches!(cluster.run_admin(3, AdminRequest::Init), Err(AdminError::Unavailable(_))));
 
     // The failed request has released its nodes, so that an initiator with a higher address succeeds at once.
-    cluster.start_node(1);
+    cluster.start_node(0);
     cluster.run_admin(4, AdminRequest::Init).unwrap();
-    wait_until_replicated(&mut cluster, 4, 5 * SECOND);
+    wait_until_replicated(&mut cluster, 5, 5 * SECOND);
 }
 
-/// Shows known issue 10. The harness panics when a second cluster creates its controller group.
+/// The harness panics when a second cluster creates its controller group.
 #[test]
-#[should_panic(expected = "group_id=0 was created twice")]
 fn test_emptied_majority_of_the_join_addresses_refuses_init() {
     let mut cluster = start_with_three_join_addresses(2, 3);
     cluster.run_admin(0, AdminRequest::Init).unwrap();
