@@ -14,3 +14,21 @@ The other shards of a process follow shard 0. Bug 151 tightened this rule.
 **Tests.** `test_emptied_node_does_not_enter_a_dead_cluster_while_its_peers_are_silent` in `crates/node/tests/cluster/other_clusters.rs`.
 `test_removal_without_a_quorum_reaches_a_node_that_the_map_lacks` made its node by a join without a quorum, which is this bug. Its node now joins
 just before the quorum's loss is noticed, and the assertions are the same.
+
+## Restarted nodes of the replaced cluster
+
+Two old nodes that held a group's quorum returned old values and acknowledged writes after a restart, although the new cluster ran at their join addresses.
+
+**Cause.** They served at once, and met the new cluster only through a ping of their successors, or after 3 s without a controller.
+
+**Fix.** `controller/src/agent/replacement_check.rs`. A node that starts with a stored map probes its join addresses, and defers clients' requests until each has answered or refused the connection.
+The answer of another cluster brings the verdict. Deferred requests keep their order and deadlines and have not been sent anywhere, so they are like requests that arrived later.
+
+**Cost.** One round trip after each start, or 1 s if a join address is silent. Each node connects to its join addresses after a restart, as at its first start.
+
+**No fix is possible for the rest.** In one history the three seeds have lost power, and the other nodes restart; they must serve the groups that have a quorum, and admit an emptied node if the controller has one.
+In the other the seeds hold a new cluster behind a partition, or that cluster has other addresses. The old nodes have the same disks and get the same messages in both.
+Waiting for the seeds without a timeout would stop every restarted node of a healthy cluster while one seed is down.
+
+**Tests.** In `other_clusters.rs`: `test_restarted_nodes_of_a_replaced_cluster_serve_no_request`, which served 4 requests before the fix, and `test_restarted_node_serves_although_its_join_addresses_are_silent`.
+`test_restarted_nodes_of_a_replaced_cluster_serve_no_request_while_cut_off_from_its_replacement` is expected to fail.

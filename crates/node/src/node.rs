@@ -66,6 +66,8 @@ pub struct Node {
     pub(crate) admin_responses: Vec<(u64, AdminResult)>,
     pub(crate) clock: HybridClock,
     pub(crate) inputs: Vec<Input>,
+    /// Clients' inputs that arrived while [`Agent::is_awaiting_join_addresses`].
+    deferred_inputs: Vec<Input>,
     replica_messages: Vec<(NodeId, ReplicaMessage)>,
     shutdown_started_at: Option<MonotonicTime>,
 }
@@ -127,6 +129,7 @@ impl Node {
             admin_responses: Vec::new(),
             clock: HybridClock::new(unix_time, now),
             inputs: Vec::new(),
+            deferred_inputs: Vec::new(),
             replica_messages: Vec::new(),
             shutdown_started_at: None,
         };
@@ -248,7 +251,8 @@ impl Node {
 
     /// Returns the time at which [`Self::finish_turn`] is due even without an input. It can be in the past.
     pub fn get_next_deadline(&self) -> MonotonicTime {
-        if !self.inputs.is_empty() {
+        let can_resume_inputs = !self.deferred_inputs.is_empty() && !self.agent.is_awaiting_join_addresses(self.now);
+        if !self.inputs.is_empty() || can_resume_inputs {
             return self.now;
         }
         let deadline = self
@@ -335,6 +339,12 @@ impl Node {
 
     fn process_inputs(&mut self) {
         let mut inputs = std::mem::take(&mut self.inputs);
+        if self.agent.is_awaiting_join_addresses(self.now) {
+            let is_from_client = |input: &mut Input| matches!(input, Input::Request { .. } | Input::Withdraw { .. });
+            self.deferred_inputs.extend(inputs.extract_if(.., is_from_client));
+        } else if !self.deferred_inputs.is_empty() {
+            inputs.splice(..0, std::mem::take(&mut self.deferred_inputs));
+        }
         let mut sender = Sender::Foreign;
         let messages = inputs
             .iter()

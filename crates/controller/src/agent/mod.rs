@@ -10,6 +10,7 @@ mod gossip;
 mod health;
 mod map_copy;
 mod operations;
+mod replacement_check;
 mod reporting;
 mod split_brain;
 mod stale_restore_guard;
@@ -20,6 +21,7 @@ use crate::{AgentConfig, AgentOutput, LocalNode};
 use coppicedb_protocol::{
     CatalogResponse, ClusterMap, DecodeError, GroupResponse, GroupResult, MonotonicTime, PeerAddress, decode, encode,
 };
+use replacement_check::ReplacementCheck;
 pub(crate) use split_brain::{ClusterSummary, Conflict};
 use stale_restore_guard::StaleRestoreGuard;
 use std::sync::Arc;
@@ -35,6 +37,7 @@ pub struct Agent {
     admission: admission::Admission,
     gossip: gossip::Gossip,
     stale_restore_guard: StaleRestoreGuard,
+    replacement_check: ReplacementCheck,
     reporting: reporting::Reporting,
     quorum_monitor: health::QuorumMonitor,
     conflicting_clusters: split_brain::ConflictingClusters,
@@ -66,6 +69,7 @@ impl Agent {
             // An answer to the previous process must not match a call of this one.
             last_call_id: rng.u64(..1 << 40),
             stale_restore_guard: StaleRestoreGuard::new(seed, has_stored_map, &config.join_addresses),
+            replacement_check: if has_stored_map { ReplacementCheck::new(&config, now) } else { Default::default() },
             step_filter: clocks::StepFilter::new((config.read_unix_seconds)(), now),
             config,
             rng,
@@ -134,6 +138,7 @@ impl Agent {
         if now >= self.gossip.next_ping_at {
             self.send_discovery_pings(now);
             self.send_probes();
+            self.probe_join_addresses(now);
         }
         if self.is_in_cluster() && now >= self.reporting.next_poll_at {
             self.poll_node(now, node);
@@ -212,6 +217,7 @@ impl Agent {
                 self.admission.record_answer(now, probed_address, cluster_id);
             }
             PeerMessage::ProbeReply { nonce, address: probed_address } => {
+                self.replacement_check.record_answer(&probed_address, is_same_cluster);
                 self.handle_probe_reply(&address, map_version, nonce, probed_address);
             }
             PeerMessage::Release { cluster_id } => self.bootstrap.release_reservation(cluster_id),

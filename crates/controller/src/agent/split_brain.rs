@@ -130,6 +130,7 @@ impl Agent {
         let PeerMessage::OtherCluster { summary: other, needs_reply } = message else {
             return self.send_message(address, PeerMessage::OtherCluster { summary, needs_reply: true });
         };
+        self.replacement_check.stop_awaiting_address(&address);
         if summary.conflicts_with(&other) {
             let previous = self.conflicting_clusters.0.get(&other.rank.cluster_id);
             let had_outranked = previous.is_some_and(|entry| now < entry.expires_at && entry.conflict.has_outranked);

@@ -72,6 +72,7 @@ impl Agent {
 
     /// Notes that no connection to `address` can be made, so that admin requests need not wait for a timeout.
     pub fn handle_peer_unreachable(&mut self, now: MonotonicTime, address: &str) {
+        self.replacement_check.stop_awaiting_address(address);
         self.fail_calls(now, |call| matches!(&call.target, Target::Node(target, _) if **target == *address));
     }
 

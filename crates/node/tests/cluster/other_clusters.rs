@@ -168,3 +168,80 @@ fn test_dead_cluster_keeps_refusing_requests_while_the_nodes_of_its_replacement_
         }
     }
 }
+
+/// Stops a cluster of seven nodes, and bootstraps a new one on its emptied join addresses. Returns the old table, and
+/// two old nodes that hold a quorum of its group.
+fn replace_cluster_with_readable_group(seed: u64) -> (Cluster, Table, Vec<usize>) {
+    let mut cluster = Cluster::bootstrap_cluster(7, seed, |_, _| {});
+    for index in 0..3 {
+        let node_id = cluster.get_node(index).get_node_id();
+        cluster.execute_admin_request(6, AdminRequest::DrainNode { node_id }).unwrap();
+    }
+    cluster
+        .poll_until(|cluster| (0..3).all(|index| cluster.get_node(index).get_replica_host().list_groups().is_empty()));
+    let old_table = Table::create_table(&mut cluster);
+    old_table.put_items(&mut cluster, 0, 0..1, 0);
+    cluster.advance_time(3 * SECOND);
+    let hosts =
+        cluster.iterate_nodes().filter(|(_, node)| node.get_replica_host().has_replica(old_table.0.root_group_id));
+    let old_indices = hosts.map(|(index, _)| index).take(2).collect();
+    (0..7).for_each(|index| cluster.crash_node(index));
+    cluster.advance_time(SECOND);
+
+    (0..3).for_each(|index| empty_node(&mut cluster, index));
+    cluster.execute_admin_request(0, AdminRequest::Init).unwrap();
+    Table::create_table(&mut cluster).put_items(&mut cluster, 0, 0..1, 1);
+    (cluster, old_table, old_indices)
+}
+
+/// Starts the nodes `old_indices`, and returns how many of their reads and writes succeed in the next 10 s.
+fn count_requests_served_after_restart(cluster: &mut Cluster, table: &Table, old_indices: &[usize]) -> usize {
+    old_indices.iter().for_each(|&index| cluster.start_node(index));
+    let mut tokens = Vec::new();
+    for _ in 0..100 {
+        for &index in old_indices {
+            tokens.push(cluster.submit_request(index, ClientRequest::Read([table.build_key(0)].into(), 1)));
+            tokens.push(table.submit_put(cluster, index, 0, 2));
+        }
+        cluster.advance_time(SECOND / 10);
+    }
+    tokens.into_iter().filter(|&token| cluster.wait_for_response(token).is_ok()).count()
+}
+
+#[test]
+fn test_restarted_nodes_of_a_replaced_cluster_serve_no_request() {
+    for seed in 0..4 {
+        let (mut cluster, table, old_indices) = replace_cluster_with_readable_group(seed);
+        assert_eq!(count_requests_served_after_restart(&mut cluster, &table, &old_indices), 0, "seed={seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 55")]
+fn test_restarted_nodes_of_a_replaced_cluster_serve_no_request_while_cut_off_from_its_replacement() {
+    let (mut cluster, table, old_indices) = replace_cluster_with_readable_group(0);
+    cluster
+        .blocked_links
+        .extend(old_indices.iter().flat_map(|&old| (0..3).flat_map(move |new| [(old, new), (new, old)])));
+    assert_eq!(count_requests_served_after_restart(&mut cluster, &table, &old_indices), 0, "known issue 55");
+}
+
+#[test]
+fn test_restarted_node_serves_although_its_join_addresses_are_silent() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    cluster.isolate_node(2);
+    cluster.advance_time(3 * SECOND);
+    restart_nodes(&mut cluster, 0..1, 2..3);
+    table.put_items(&mut cluster, 0, 0..8, 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue 10")]
+fn test_init_is_refused_while_only_nodes_outside_the_join_addresses_have_a_cluster() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, config| config.join_addresses.truncate(1));
+    (1..3).for_each(|index| cluster.crash_node(index));
+    cluster.advance_time(SECOND);
+    empty_node(&mut cluster, 0);
+    assert!(cluster.execute_admin_request(0, AdminRequest::Init).is_err(), "known issue 10");
+}
