@@ -2,9 +2,11 @@
 
 Known from journals 026 and 260. Partly fixed.
 
-**`--rejoin-timeout`.** The manual advised it to a one-node cluster that had rebooted while its `--join` named nodes that never came. No procedure needs it now.
-`init` no longer accepts a node whose join addresses are absent (bug 10), which was the usual way into that state. The ways out are an empty node at each address, or a
-salvage of the directory, which is a majority of every group. `status` names both; its earlier advice to drop `--join` did not work. The flag remains, off by default.
+**Fixed: `--rejoin-timeout` is removed.** It ended a rejoin without the report of a member that was down. [Bug 17](7017-reboot-waits-for-down-peer.md) shows that no rule can do so safely, so the flag had no safe meaning.
+A node that gets it refuses to start, and `COPPICE_REJOIN_TIMEOUT` is no longer read. The cost is that such a wait always needs the peer, or `remove-node`. A one-node cluster whose `--join` names nodes that never came needs
+an empty node at each address, or a salvage of the directory; `status` names both.
+
+Two tests required the flag to trust the disk, which is this bug. `test_no_switch_makes_a_node_trust_a_disk_that_could_be_old` in `coppicedb/tests/process/switches.rs` replaces them.
 
 **No fix is possible for the other two cases.** In each, everything that the node can observe equals a state in which it must serve.
 

@@ -111,11 +111,6 @@ pub struct SharedOptions {
     /// --memory; see journal/270-direct-io.md
     #[arg(long, env = "COPPICE_DIRECT_IO", help_heading = "Switches", value_parser = BoolishValueParser::new())]
     pub direct_io: bool,
-    /// Trust a rebooted node's disk after waiting this long for peers that are down. It restores service without an
-    /// operator, but a disk restored from a backup can then lose acknowledged writes; see
-    /// journal/026-replica-identity-and-rejoin.md [default: wait]
-    #[arg(long, env = "COPPICE_REJOIN_TIMEOUT", value_name = "SECONDS", help_heading = "Switches")]
-    pub rejoin_timeout: Option<u64>,
     /// Has no effect, because a node never polls. Earlier releases did
     #[arg(long, env = "COPPICE_NO_POLLING", hide = true, value_parser = BoolishValueParser::new())]
     pub no_polling: bool,
@@ -163,7 +158,6 @@ impl SharedOptions {
             ("--split-write-rate", self.split_write_rate.map(u64::from)),
             ("--split-read-rate", self.split_read_rate.map(u64::from)),
             ("--migration-rate", self.migration_rate),
-            ("--rejoin-timeout", self.rejoin_timeout),
         ];
         for (flag, number) in numbers {
             arguments.extend(number.into_iter().flat_map(|number| [flag.into(), number.to_string()]));

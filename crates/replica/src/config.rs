@@ -28,12 +28,6 @@ pub struct ReplicaConfig {
     pub snapshot_bytes_per_second: u64,
     /// The rate at which the node sends old log entries to lagging followers, on top of twice their groups' write rate.
     pub catch_up_bytes_per_second: u64,
-    /// The time after which a rejoining replica stops waiting for unreachable members and trusts its disk.
-    ///
-    /// It restores availability without an operator when one machine reboots while another is down. It is off by
-    /// default, because a disk that was restored from a backup can then lose acknowledged writes. Turn it on only where
-    /// disks are never restored or rolled back. See `journal/026-replica-identity-and-rejoin.md`.
-    pub rejoin_timeout: Option<Duration>,
 }
 
 impl Default for ReplicaConfig {
@@ -50,7 +44,6 @@ impl Default for ReplicaConfig {
             snapshot_chunk_bytes: 256 << 10,
             snapshot_bytes_per_second: 64 << 20,
             catch_up_bytes_per_second: 2 << 20,
-            rejoin_timeout: None,
         }
     }
 }

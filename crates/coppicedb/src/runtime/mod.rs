@@ -242,7 +242,6 @@ fn build_node_config(options: &NodeOptions, addresses: &NodeAddresses, memory_by
     config.read_unix_seconds = || UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     config.memory_bytes = memory_bytes;
     config.settings = options.shared.build_cluster_settings();
-    config.replica.rejoin_timeout = options.shared.rejoin_timeout.map(Duration::from_secs);
     config.router.is_gossip_frozen = options.shared.freeze_routes;
     if options.shared.fail_fast_conflicts {
         config.partition.conflict_rule = ConflictRule::FAIL_FAST;

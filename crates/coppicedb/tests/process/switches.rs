@@ -20,8 +20,8 @@ fn test_fail_fast_conflicts_retries_where_the_default_shares_an_item() {
 }
 
 /// Returns a cluster that lost power, and of which two nodes have started again.
-fn reboot_two_nodes(arguments: &str) -> (Cluster, Bank) {
-    let mut cluster = Cluster::start_in(Sandbox::new(), arguments);
+fn reboot_two_nodes() -> (Cluster, Bank) {
+    let mut cluster = Cluster::start_in(Sandbox::new(), "");
     let mut bank = Bank::start_load(|| cluster.create_client());
     bank.stop_load();
     (0..3).for_each(|index| cluster.stop_node(index, Signal::KILL));
@@ -35,7 +35,7 @@ fn reboot_two_nodes(arguments: &str) -> (Cluster, Bank) {
 
 #[test]
 fn test_rebooted_nodes_wait_for_a_lost_peer_until_it_is_removed() {
-    let (cluster, mut bank) = reboot_two_nodes("");
+    let (cluster, mut bank) = reboot_two_nodes();
     wait_until("the wait is reported", || cluster.fetch_metric(0, "coppice_unavailable_groups") > 0.0);
     assert_eq!(send_get(&cluster.nodes[0].api_url, "/health").unwrap().0, 503);
     let status = cluster.query_json(0, "status");
@@ -48,7 +48,7 @@ fn test_rebooted_nodes_wait_for_a_lost_peer_until_it_is_removed() {
 }
 
 #[test]
-fn test_rejoin_timeout_ends_the_wait_for_a_lost_peer() {
-    let (cluster, mut bank) = reboot_two_nodes("--rejoin-timeout 1");
-    bank.assert_balances(cluster.create_client());
+fn test_no_switch_makes_a_node_trust_a_disk_that_could_be_old() {
+    let output = Sandbox::new().run_command("node --rejoin-timeout 1 --help");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("unexpected argument '--rejoin-timeout'"), "{output:?}");
 }

@@ -221,12 +221,10 @@ impl Replica {
     pub(super) fn advance_rejoin(&mut self, context: &mut Context) {
         let awaited = self.list_awaited_members(context);
         let Some(rejoin) = &self.rejoin else { return };
-        let timeout_ticks = context.config.rejoin_timeout.map(|timeout| context.config.convert_to_ticks(timeout));
         let min_ticks = context.config.convert_to_ticks(SOLE_VOTER_TIMEOUT_COUNT * context.config.election_timeout);
         let is_placement_known = !self.is_sole_voter(context, self.core.get_configuration())
             || (context.can_lead_alone && rejoin.elapsed_ticks >= min_ticks);
-        if (awaited.is_empty() && is_placement_known) || timeout_ticks.is_some_and(|ticks| rejoin.elapsed_ticks > ticks)
-        {
+        if awaited.is_empty() && is_placement_known {
             return self.finish_rejoin(context);
         }
         // The placement's nodes are not awaited, but they can show that the awaited members were replaced long ago.

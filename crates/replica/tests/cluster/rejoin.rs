@@ -175,16 +175,6 @@ fn test_rejoin_ends_when_the_awaited_member_is_replaced() {
 }
 
 #[test]
-fn test_rejoin_timeout_trusts_the_disk() {
-    let config = ReplicaConfig { rejoin_timeout: Some(5 * SECOND), ..ReplicaConfig::default() };
-    let mut cluster = Cluster::with_group(3, config);
-    cluster.cut_power(0);
-    cluster.cut_power(1);
-    cluster.start_machine(1);
-    assert!(cluster.write_durably(GROUP) >= 5 * SECOND);
-}
-
-#[test]
 fn test_empty_disk_joins_as_new_node() {
     let mut cluster = create_cluster();
     let old_node_id = cluster.machines[0].node_id;
