@@ -59,13 +59,17 @@ impl ReplicaHost {
         }
     }
 
-    /// Deletes the keys of a replica that is receiving a snapshot. Its log must lack that snapshot's position, so that
+    /// Deletes the keys of a replica that is offered a snapshot. Its log must lack that snapshot's position, so that
     /// a quorum has a later state without it.
     pub(super) fn free_obsolete_store(&mut self, group_id: GroupId) {
         let Some(replica) = self.replicas.touch_replica(group_id) else { return };
-        tracing::warn!(%group_id, "the disk is full; deleting the store that the arriving snapshot replaces");
         let (context, store_id) = (&mut self.context, replica.core.store_id);
         let ranges = list_damaged_ranges(&DamagedRange::ALL, store_id);
+        let has_no_key = replica.core.lost_ranges.iterate_ranges().eq(ranges.iter().cloned());
+        if std::mem::replace(&mut replica.has_freed_store, true) && has_no_key {
+            return;
+        }
+        tracing::warn!(%group_id, "the disk is full; deleting the store that the arriving snapshot replaces");
         context.append_record(&Record::LoseRanges { store_id, ranges: ranges.clone() });
         ranges.iter().for_each(|(column, range)| context.storage.delete_range(store_id.get_space(*column), range));
         replica.add_lost_ranges(context, ranges);

@@ -33,8 +33,6 @@ pub(super) struct StagedSnapshot {
     progress: Option<CopyProgress>,
     is_complete: bool,
     is_repair: bool,
-    /// The store that this one will replace has been emptied to make room.
-    has_freed_old_store: bool,
     /// The checkpoint that began after the last chunk.
     checkpoint_id: Option<CheckpointId>,
     /// The indexes of `progress` when the last two checkpoints began. The later one can still be running.
@@ -53,7 +51,6 @@ impl StagedSnapshot {
             progress: None,
             is_complete: false,
             is_repair: false,
-            has_freed_old_store: false,
             checkpoint_id: None,
             checkpointed_indexes: [None; 2],
             idle_ticks: 0,
@@ -95,8 +92,11 @@ impl ReplicaHost {
             let is_resumed = resumed_progress.is_some();
             let lacks_start =
                 sequence > 0 || (is_resumed && staged.is_none_or(|staged| staged.progress != resumed_progress));
-            let outcome = if lacks_start || is_superseded || is_disk_full {
+            let outcome = if lacks_start || is_superseded {
                 Some(SnapshotOutcome::Refused)
+            } else if is_disk_full {
+                // The sender tries again, by which time there can be room.
+                self.make_room_for_snapshot(address, &state).or(Some(SnapshotOutcome::Refused))
             } else {
                 self.prepare_installation(address, &state)
             };
@@ -138,18 +138,25 @@ impl ReplicaHost {
             staged.state = state;
         }
         let StagedSnapshot { chunk_count, checkpointed_indexes: [previous_index, last_index], .. } = *staged;
-        if is_disk_full && !std::mem::replace(&mut staged.has_freed_old_store, true) {
-            // The replica can have caught up from another leader's log since the transfer began.
-            let state = staged.state.clone();
-            if let Some(outcome) = self.prepare_installation(address, &state) {
-                self.discard_staged_snapshot(group_id);
-                return self.send_outcome(address, transfer_id, outcome);
-            }
-            self.free_obsolete_store(group_id);
+        if let Some(state) = is_disk_full.then(|| staged.state.clone())
+            && let Some(outcome) = self.make_room_for_snapshot(address, &state)
+        {
+            self.discard_staged_snapshot(group_id);
+            return self.send_outcome(address, transfer_id, outcome);
         }
         let pause_ticks = self.compute_pause_ticks(is_repair);
         let restart_index = previous_index.filter(|_| self.context.storage.is_checkpoint_running()).or(last_index);
         self.send_outcome(address, transfer_id, SnapshotOutcome::Received { chunk_count, pause_ticks, restart_index });
+    }
+
+    /// Deletes the store that the snapshot at `state` replaces, if its sender leads the replica. Returns the answer to a
+    /// snapshot that must not be installed, for example because the replica has caught up from another leader's log.
+    fn make_room_for_snapshot(&mut self, address: Address, state: &CommittedState) -> Option<SnapshotOutcome> {
+        let outcome = self.prepare_installation(address, state);
+        if outcome.is_none() && self.get_leader_node(address.group_id) == Some(address.remote.get_node_id()) {
+            self.free_obsolete_store(address.group_id);
+        }
+        outcome
     }
 
     fn compute_pause_ticks(&self, is_repair: bool) -> u32 {

@@ -146,7 +146,13 @@ fn send_probe(core: &Core, context: &mut Context, target: ReplicaId) {
 }
 
 impl SnapshotSender {
-    fn start_stream(&mut self, core: &Core, context: &mut Context, staged_progress: Option<CopyProgress>) {
+    fn start_stream(
+        &mut self,
+        core: &Core,
+        context: &mut Context,
+        staged_progress: Option<CopyProgress>,
+        is_target_full: bool,
+    ) {
         let disk_bytes = context.storage.estimate_disk_bytes(&core.store_id.get_spaces());
         let mut stream = Box::new(Stream::new(core, context, staged_progress, disk_bytes));
         stream.pacer.is_urgent = self.is_urgent;
@@ -157,8 +163,9 @@ impl SnapshotSender {
             .filter(|other| (other.is_repair, other.is_urgent) >= (self.is_repair, self.is_urgent));
         let receivers: Vec<_> = competitors.map(|other| other.receiver).collect();
         let has_capacity = receivers.len() < MAX_LARGE_SNAPSHOTS && !receivers.contains(&self.target.get_node_id());
-        // A copy that waited would lose the log from which it resumes.
-        let may_be_large = has_capacity || self.resume_index.is_some();
+        // A copy that waited would lose the log from which it resumes. A full member refuses the first chunk and deletes
+        // its obsolete store, which can be the room that its competitor waits for.
+        let may_be_large = has_capacity || self.resume_index.is_some() || is_target_full;
         let may_be_small = disk_bytes <= MAX_SMALL_STORE_CHUNKS * context.config.snapshot_chunk_bytes as u64;
         let chunk = if may_be_large || may_be_small { stream.read_chunk(core, context, self.is_repair) } else { None };
         self.phase = match chunk.filter(|chunk| chunk.is_last || may_be_large) {
@@ -261,6 +268,7 @@ impl Leadership {
         from: ReplicaId,
         staged_copy: Option<StagedCopy>,
     ) {
+        let is_target_full = self.find_member(from).is_some_and(|member| member.is_full);
         let is_probed = |sender: &&mut SnapshotSender| sender.target == from && matches!(sender.phase, Phase::Probing);
         let Some(sender) = self.snapshots.iter_mut().find(is_probed) else { return };
         if let Some(StagedCopy { position, .. }) = staged_copy {
@@ -272,7 +280,7 @@ impl Leadership {
                 return;
             }
         }
-        sender.start_stream(core, context, staged_copy.and_then(|copy| copy.progress));
+        sender.start_stream(core, context, staged_copy.and_then(|copy| copy.progress), is_target_full);
     }
 
     pub(super) fn iterate_chunk_times(&self) -> impl Iterator<Item = MonotonicTime> {

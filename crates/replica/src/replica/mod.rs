@@ -105,6 +105,8 @@ pub(crate) struct Replica {
     pub checksums: Checksums,
     /// The snapshot transfer that created this copy of the store, to answer its retransmissions.
     pub installed_transfer_id: Option<u64>,
+    /// This process has deleted the keys of the store to make room for a snapshot.
+    pub has_freed_store: bool,
     /// Whether the host's list of groups with work contains this one.
     pub is_queued: bool,
     /// The earliest timer that the host holds for this replica.
@@ -162,6 +164,7 @@ impl Replica {
             barrier_progress: BarrierProgress::default(),
             checksums: Checksums::default(),
             installed_transfer_id: None,
+            has_freed_store: false,
             is_queued: false,
             timer: None,
             election: Election::default(),

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use coppicedb_model::Key;
-use coppicedb_protocol::{Column, Effect, GroupStore};
+use coppicedb_protocol::{Column, Effect, GroupId, GroupStore};
 use coppicedb_replica::ReplicaConfig;
 
 use crate::harness::{Cluster, GROUP, MILLISECOND, SECOND};
@@ -201,7 +201,6 @@ fn test_late_chunk_of_a_deposed_leader_deletes_no_current_store() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 165")]
 fn test_voter_that_returns_with_a_full_disk_gives_up_its_obsolete_store() {
     let mut cluster = Cluster::with_group(3, ReplicaConfig { log_memory_bytes: 256 << 10, ..Default::default() });
     let write_values = |cluster: &mut Cluster, value_bytes: usize| {
@@ -222,7 +221,37 @@ fn test_voter_that_returns_with_a_full_disk_gives_up_its_obsolete_store() {
     write_values(&mut cluster, 16 << 10);
     cluster.start_machine(2);
     let elapsed = cluster.run_until(60 * SECOND, |cluster| cluster.is_replicated());
-    assert!(elapsed.is_some(), "known issue 165: the snapshot is refused, although it is far smaller than the store");
+    assert!(elapsed.is_some(), "the snapshot is refused, although it is far smaller than the store");
+    cluster.cycle_power();
+    cluster.verify_groups();
+}
+
+#[test]
+fn test_copy_that_waits_for_room_does_not_keep_another_group_from_freeing_it() {
+    const SHRINKING_GROUP: GroupId = GroupId(GROUP.0 + 1);
+    let mut cluster = Cluster::with_group(3, ReplicaConfig { log_memory_bytes: 256 << 10, ..Default::default() });
+    cluster.create_group(SHRINKING_GROUP, vec![0, 1, 2]);
+    cluster.wait_for_convergence();
+    let write_values = |cluster: &mut Cluster, group_id: GroupId, value_bytes: usize| {
+        for index in 0..100u8 {
+            let value = Bytes::from(vec![0; value_bytes]);
+            let effect = Effect::Put { column: Column(9), key: Key::copy_from_slice(&[index]), value };
+            cluster.get_host(0).get_leader_store(group_id).unwrap().write(effect);
+            cluster.write_durably(group_id);
+        }
+        cluster.run_for(SECOND);
+    };
+    write_values(&mut cluster, SHRINKING_GROUP, 256 << 10);
+    cluster.run_for(60 * SECOND);
+    cluster.get_host(2).begin_checkpoint();
+    cluster.run_for(SECOND);
+    cluster.kill_process(2);
+    write_values(&mut cluster, GROUP, 128 << 10);
+    write_values(&mut cluster, SHRINKING_GROUP, 16 << 10);
+    cluster.machines[2].disk.set_capacity(36 << 20);
+    cluster.start_machine(2);
+    assert!(cluster.run_until(60 * SECOND, |cluster| cluster.is_replicated()).is_some(), "the copy waits for ever");
+    cluster.verify_groups();
 }
 
 #[test]
