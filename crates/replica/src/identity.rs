@@ -147,12 +147,10 @@ impl Configuration {
         self
     }
 
-    /// Starts an exchange with `replaced_voter`, unless the number of voters is even: its quorums would then be larger.
+    /// Starts an exchange if there is a `replaced_voter`.
     pub fn promote_learner(self, id: ReplicaId, replaced_voter: Option<ReplicaId>) -> Self {
         let mut configuration = self.remove_member(id);
-        if configuration.voters.len() % 2 == 1 {
-            configuration.exchange = replaced_voter.map(|outgoing| Exchange { outgoing, incoming: id });
-        }
+        configuration.exchange = replaced_voter.map(|outgoing| Exchange { outgoing, incoming: id });
         configuration.voters.push(id);
         configuration
     }

@@ -121,7 +121,12 @@ impl GroupPlan<'_> {
                 });
             }
         }
-        let is_incomplete = self.target.len() < replica_count
+        // A member that no available node can be is not waited for, because no replacement competes with it.
+        let can_add_member = |layout: &Layout<'_>| {
+            let constraints = layout.failure_domains.list_constraints(&layout.get_ids(&self.target), None);
+            constraints.iter().all(|constraint| constraint.is_satisfiable)
+        };
+        let is_incomplete = (self.target.len() < replica_count && can_add_member(layout))
             || self.target.iter().any(|&node| self.is_arriving_colocated(layout, node));
         for node in self.target.clone() {
             let slot = &layout.nodes[node];

@@ -153,7 +153,6 @@ fn test_random_failures_and_drains_keep_every_group_spread() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 169")]
 fn test_drain_within_a_machine_proceeds_while_a_short_group_waits_for_another_machine() {
     let mut model = create_model(1, 6, 3, 1);
     let [removed_node, down_node] = list_machine_nodes(&model, "machine2")[..] else {
@@ -168,5 +167,6 @@ fn test_drain_within_a_machine_proceeds_while_a_short_group_waits_for_another_ma
     let drained_node = list_machine_nodes(&model, "machine0")[0];
     assert!(count_replicas(&model, &[drained_node]) > 0);
     converge_with_state(&mut model, &[drained_node], NodeState::Draining);
-    assert_eq!(count_replicas(&model, &[drained_node]), 0, "known issue 169");
+    assert_eq!(count_replicas(&model, &[drained_node]), 0);
+    assert_domain_count(&model, GET_MACHINE, 2);
 }

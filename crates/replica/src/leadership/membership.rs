@@ -60,7 +60,15 @@ impl Leadership {
         // With two moves under way, another choice can leave two voters on one machine.
         let promote_learner = |&id: &ReplicaId| {
             let surplus_ids = current.voters.iter().copied().filter(|&voter_id| is_surplus(voter_id));
-            let replaced_voter = surplus_ids.min_by_key(|&voter_id| context.cluster.measure_distance([id, voter_id]));
+            let measure_distance = |voter_id| context.cluster.measure_distance([id, voter_id]);
+            // With an even number of voters, an exchange has larger quorums. A group that stays at two needs those, or
+            // the two ends of the move would be a quorum within their failure domain.
+            let needs_exchange = |&replaced_id: &ReplicaId| {
+                let is_farther = |&voter_id: &ReplicaId| measure_distance(voter_id) > measure_distance(replaced_id);
+                current.voters.len() % 2 == 1
+                    || (current.voters.len() == 2 && placement.len() == 2 && current.voters.iter().any(is_farther))
+            };
+            let replaced_voter = surplus_ids.min_by_key(|&voter_id| measure_distance(voter_id)).filter(needs_exchange);
             current.clone().promote_learner(id, replaced_voter)
         };
         let are_voters_intact =

@@ -105,3 +105,25 @@ fn test_group_of_five_voters_first_removes_one_that_shares_a_machine() {
         cluster.is_converged()
     });
 }
+
+/// Two of three plain voters on one machine could acknowledge a write that no other machine has.
+#[test]
+fn test_no_machine_is_a_quorum_while_one_of_two_voters_moves_within_its_machine() {
+    for placement in [vec![3, 1], vec![0, 4], vec![4, 3]] {
+        let mut cluster = create_cluster();
+        cluster.set_placement(GROUP, vec![0, 1]);
+        cluster.wait_for_convergence();
+        cluster.set_placement(GROUP, placement);
+        cluster.wait_until(|cluster| {
+            if let Some(status) = cluster.find_leader(GROUP).and_then(|index| cluster.get_status(index, GROUP)) {
+                assert_eq!(
+                    status.voters.len() - usize::from(status.exchanged_voters.is_some()),
+                    2,
+                    "status={status:?}"
+                );
+            }
+            cluster.is_converged()
+        });
+        cluster.verify_groups();
+    }
+}
