@@ -122,10 +122,18 @@ impl Simulation {
         let (sender, receiver) = oneshot::channel();
         let id = self.get_world().allocate_id();
         tracing::trace!(id, machine, ?deadline, ?request);
-        self.get_world().push_input(machine, Input::Request { request, deadline, sender });
+        let withdrawal_time = self.choose_withdrawal_time(&request);
+        self.get_world().push_input(machine, Input::Request { request, deadline, withdrawal_time, sender });
         let result = receiver.await.ok();
         tracing::trace!(id, ?result);
         result
+    }
+
+    /// Some writes of the fault phase are withdrawn. Their responses are judged like any other.
+    fn choose_withdrawal_time(&self, request: &ClientRequest) -> Option<Duration> {
+        let mut rng = self.fork_rng();
+        let is_withdrawn = request.get_call().is_some() && self.is_fault_phase() && rng.u8(..16) == 0;
+        is_withdrawn.then(|| self.get_time() + choose_duration(&mut rng, 0.05..500.0))
     }
 
     /// Prefers a machine whose process is running, as a load balancer does.

@@ -185,7 +185,12 @@ impl Host for SimulatedHost {
     async fn execute_request(&self, request: ClientRequest) -> ClientResult {
         let simulation = &self.archive.simulation;
         let (sender, receiver) = oneshot::channel();
-        let input = Input::Request { request, deadline: simulation.get_time() + REQUEST_TIMEOUT, sender };
+        let input = Input::Request {
+            request,
+            deadline: simulation.get_time() + REQUEST_TIMEOUT,
+            withdrawal_time: None,
+            sender,
+        };
         simulation.get_world().push_shard_input(self.instance.0, input);
         receiver.await.unwrap_or(Err(ClientError::Unknown("the process has stopped".into())))
     }

@@ -161,7 +161,9 @@ impl Traffic {
     async fn send_request(&self, machine: MachineIndex, request: ClientRequest) -> Option<ClientResult> {
         let (sender, receiver) = oneshot::channel();
         let deadline = self.simulation.get_time() + REQUEST_TIMEOUT;
-        self.simulation.get_world().push_input(machine, Input::Request { request, deadline, sender });
+        self.simulation
+            .get_world()
+            .push_input(machine, Input::Request { request, deadline, withdrawal_time: None, sender });
         receiver.await.ok()
     }
 

@@ -25,6 +25,8 @@ pub(crate) enum Input {
     Request {
         request: ClientRequest,
         deadline: Duration,
+        /// The first turn from this time on withdraws the request, as after a disconnection of its client.
+        withdrawal_time: Option<Duration>,
         sender: oneshot::Sender<ClientResult>,
     },
     Admin(AdminRequest, oneshot::Sender<AdminResult>),
@@ -51,6 +53,8 @@ pub(super) struct ShardThread {
     inputs: Vec<Input>,
     last_token: u64,
     clients: FxHashMap<u64, oneshot::Sender<ClientResult>>,
+    /// The time and the token of each request that is still to be withdrawn.
+    withdrawals: Vec<(Duration, u64)>,
     operators: FxHashMap<u64, oneshot::Sender<AdminResult>>,
 }
 
@@ -133,6 +137,7 @@ impl ShardThread {
             inputs: Vec::new(),
             last_token: 0,
             clients: FxHashMap::default(),
+            withdrawals: Vec::new(),
             operators: FxHashMap::default(),
         }
     }
@@ -146,7 +151,8 @@ impl ShardThread {
                 Input::Disconnect(address) => self.shard.handle_disconnect(&address),
                 Input::Shard(message) => self.shard.handle_message(message),
                 Input::Request { deadline, .. } if now >= deadline => {}
-                Input::Request { request, deadline, sender } => {
+                Input::Request { request, deadline, withdrawal_time, sender } => {
+                    self.withdrawals.extend(withdrawal_time.map(|time| (time, self.last_token)));
                     self.clients.insert(self.last_token, sender);
                     node.submit_request(self.last_token, request, clock.convert_time(deadline));
                 }
@@ -157,6 +163,9 @@ impl ShardThread {
                 Input::Storage(event) => node.handle_storage_event(event),
                 Input::Shutdown => node.begin_shutdown(),
             }
+        }
+        for (_, token) in self.withdrawals.extract_if(.., |(time, _)| *time <= now) {
+            self.shard.get_node_mut().withdraw_request(token);
         }
     }
 
