@@ -10,7 +10,8 @@
 - Of the writes whose first attempt is abandoned, half are resent with the same number and the headers of .NET or C++.
 - `recreation.py` retries each kind of write after its table's deletion, and again after a crash and the table's creation.
 - A failed run prints the last warnings and errors of each node.
+- Each data node's wall clock steps 12 minutes ahead and then behind, under load, while a client checks time to live. The test reads each step back from the node.
 
-**What remains.** It steps no clock and does not check time to live. Those run only on separate machines, and in `controller/tests/cluster/clocks.rs` and `api/tests/protocol/expiry.rs`.
+`--outage-seconds` extends P6 only for a run on separate machines, which has faults that cost a quorum for that long. This test passes 0.
 
-**Cost.** About half a minute.
+**Cost.** A little over a minute.

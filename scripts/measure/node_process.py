@@ -80,9 +80,11 @@ class Node:
         self.log_file = log_file
         self.is_started = False
 
-    def start_process(self) -> None:
+    def start_process(self, environment: Mapping[str, str] | None = None) -> None:
+        """Starts the node, with the variables of `environment` in addition to those of this process."""
+        variables = {**os.environ, **(environment or {})}
         with self.log_file.open("ab") as log:
-            self.process = subprocess.Popen(self.command, stdout=log, stderr=log)
+            self.process = subprocess.Popen(self.command, stdout=log, stderr=log, env=variables)
         self.is_started = True
 
     def send_signal(self, signal_number: int) -> None:

@@ -26,6 +26,7 @@ from nodes import Cluster, FaultTestError, Node
 from record import Call, Json, load_calls
 from recreation import check_recreation
 from roles import ROLES, find_role_errors
+from wall_clock import WallClock
 from workload import encode_key
 
 CLOCK_PORT_OFFSET, PORT_COUNT = 29, 32
@@ -38,6 +39,8 @@ PAUSE_SECONDS = 12
 RELAY_SEARCH_SECONDS, PROBE_SECONDS = 4, 5
 # A node is degraded after four slow seconds.
 THROTTLE_SECONDS = 7
+# A step exceeds the life of a retry record and of an expiring item, but not the skew that a signature may have.
+CLOCK_STEP_SECONDS, EXPIRING_ITEM_SECONDS = 720, 30
 RESTORE_COUNT = 3
 PRINTED_LOG_LINE_COUNT = 20
 # The second start finds no spare log segment.
@@ -173,6 +176,25 @@ class Faults:
         print(f"{time.strftime('%T', time.gmtime())} monotonic={time.monotonic():.1f} recreate_table")
         check_recreation(self.cluster.sdk, crash_node)
 
+    def step_clocks(self) -> None:
+        """Each data node's wall clock is ahead and then behind for a while, and a client checks time to live."""
+        print(f"{time.strftime('%T', time.gmtime())} monotonic={time.monotonic():.1f} step_clocks")
+        nodes = self.cluster.data_nodes
+        clocks = [WallClock(self.directory / f"clock-{node.index}") for node in nodes]
+        self.cluster.stop_nodes(nodes)
+        for node, clock in zip(nodes, clocks, strict=True):
+            node.start_process(clock.build_environment())
+        self.cluster.wait_until_healthy()
+        with subprocess.Popen([*self.client, "expiry", f"--duration={EXPIRING_ITEM_SECONDS}"]) as expiry_client:
+            for node, clock in zip(nodes, clocks, strict=True):
+                for offset_seconds in (CLOCK_STEP_SECONDS, -CLOCK_STEP_SECONDS, 0):
+                    time.sleep(1.5)
+                    clock.set_offset(offset_seconds)
+                    self.cluster.wait_for_clock_offset(node, offset_seconds)
+        if expiry_client.returncode:
+            raise FaultTestError(f"the check of time to live exited with status={expiry_client.returncode}")
+        self.cluster.wait_until_healthy()
+
     def restore_old_disk(self, nodes: list[Node]) -> None:
         """The restored node and a lagging one form a quorum that lacks acknowledged writes, and must not serve."""
         restored_node, lagging_node, others = nodes[0], nodes[1], nodes[2:]
@@ -251,6 +273,8 @@ class Faults:
         self.recreate_table()
         # Damage can be found late, so a fault after it could destroy a second copy of the same data.
         for fault in [*faults, self.interrupt_backup, self.damage_files]:
+            if fault == self.interrupt_backup:
+                self.step_clocks()
             time.sleep(1)
             nodes = self.rng.sample(self.cluster.data_nodes, len(self.cluster.data_nodes))
             order = [node.index for node in nodes]

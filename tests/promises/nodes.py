@@ -12,6 +12,7 @@ import subprocess
 import time
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from email.utils import parsedate_to_datetime
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -165,6 +166,21 @@ class Cluster(node_process.LocalCluster[Node]):
                 return connection.getresponse().status == expected_status
 
         node_process.wait_until(has_expected_status, f"status={expected_status} of /health on node={node.index}", 20)
+
+    def wait_for_clock_offset(self, node: Node, expected_seconds: int) -> None:
+        """A node states its wall clock in the response to a wrong signature."""
+
+        def has_expected_offset() -> bool:
+            address = urlsplit(node.endpoint).netloc
+            headers = self.sdk.signer.sign_request(
+                "/", {"host": address, "x-amz-target": "DynamoDB_20120810.ListTables"}, b"another body"
+            )
+            with contextlib.closing(http.client.HTTPConnection(address, timeout=10)) as connection:
+                connection.request("POST", "/", b"{}", headers)
+                node_time = parsedate_to_datetime(connection.getresponse().headers["date"]).timestamp()
+            return abs(node_time - time.time() - expected_seconds) < 10
+
+        node_process.wait_until(has_expected_offset, f"offset_seconds={expected_seconds} on node={node.index}", 20)
 
     def wait_until_healthy(self, are_disks_full: bool = False) -> None:
         deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
