@@ -11,7 +11,7 @@ from database import Document
 from generator import merge_summaries
 from phases import OVERLOAD_FACTORS
 from results import SUFFIX, count_requests, is_clean, is_rate_held, load_results
-from timeline import compute_quantile_ms, find_longest_period, find_recovery_seconds, find_served_second
+from timeline import compute_quantile_ms, find_longest_period, find_served_second, format_recovery
 
 SPLIT_WRITE_RATE = 500
 # Load counts as spread while no machine leads more than this multiple of the mean, plus one leaf at its limit.
@@ -99,10 +99,9 @@ def print_overload(summary: Document) -> None:
         goodput = statistics.mean(steps[index]["requests_per_second"] for index in indexes)
         sent_count = statistics.mean(steps[index]["request_count"] - steps[index]["dropped_count"] for index in indexes)
         after = entries[(indexes[-1] + 1) * step_seconds :][:step_seconds]
-        recovery_seconds = find_recovery_seconds(entries[:step_seconds], after)
         print(
             f"Offered {factor}x the peak: sent {sent_count / step_seconds / peak_rate:.1f}x, "
-            f"goodput {goodput / peak_rate:.0%}, {recovery_seconds=}"
+            f"goodput {goodput / peak_rate:.0%}, {format_recovery(entries[:step_seconds], after)}"
         )
 
 
@@ -121,8 +120,7 @@ def print_findings(step: Document, summary: Document) -> None:
         print(f"At least {step['active_leaf_count']} of {step['leaf_count']} leaves take traffic")
     if (fault_second := step.get("kill_second", step.get("repair", {}).get("loss_second"))) is not None:
         index = max(0, int(fault_second))
-        recovery_seconds = find_recovery_seconds(entries[:index], entries[index:])
-        print(f"Fault at second {fault_second}: {recovery_seconds=}")
+        print(f"Fault at second {fault_second}: {format_recovery(entries[:index], entries[index:])}")
     if "repair" in step:
         print(f"Fully replicated after repair_seconds={step['repair'].get('repair_seconds')}")
     if samples := step.get("heat_samples"):

@@ -33,16 +33,23 @@ def list_windows(entries: list[Document]) -> list[list[Document]]:
 
 
 def find_recovery_seconds(before: list[Document], after: list[Document]) -> int | None:
-    """Returns the seconds of `after` that precede the first window with about the latency and failures of `before`."""
+    """Returns the seconds of `after` that precede the first window with the latency of `before` and few failures."""
     if not before:
         return None
     max_p99_ms = RECOVERY_FACTOR * statistics.median(compute_quantile_ms(entry, 0.99) for entry in before)
-    max_failed_fraction = max(MAX_FAILED_FRACTION, RECOVERY_FACTOR * compute_failed_fraction(before))
     for index, window in enumerate(list_windows(after)):
         is_fast = all(compute_quantile_ms(entry, 0.99) <= max_p99_ms for entry in window)
-        if is_fast and compute_failed_fraction(window) <= max_failed_fraction:
+        if is_fast and compute_failed_fraction(window) <= MAX_FAILED_FRACTION:
             return index
     return None
+
+
+def format_recovery(before: list[Document], after: list[Document]) -> str:
+    """Returns the recovery time, with a remark if the failures of `before` already exceeded their limit."""
+    text = f"recovery_seconds={find_recovery_seconds(before, after)}"
+    if (failed_fraction := compute_failed_fraction(before)) > MAX_FAILED_FRACTION:
+        return f"{text} (no healthy baseline: failed_fraction={failed_fraction:.2%} before)"
+    return text
 
 
 def find_served_second(entries: list[Document], requests_per_second: float) -> int | None:

@@ -1,6 +1,12 @@
 import unittest
 
-from timeline import compute_quantile_ms, find_longest_period, find_recovery_seconds, find_served_second
+from timeline import (
+    compute_quantile_ms,
+    find_longest_period,
+    find_recovery_seconds,
+    find_served_second,
+    format_recovery,
+)
 
 
 def build_entry(bucket_index, answered_count=1000, failed_count=0):
@@ -17,6 +23,12 @@ class TimelineTest(unittest.TestCase):
         fast, slow, failing = build_entry(4), build_entry(12), build_entry(4, failed_count=50)
         self.assertEqual(find_recovery_seconds([fast] * 3, [slow, fast, slow, failing] + [fast] * 5), 4)
         self.assertIsNone(find_recovery_seconds([fast] * 3, [slow] + [fast] * 4))
+
+    def test_failures_before_the_fault_do_not_count_as_recovered(self):
+        fast, failing = build_entry(4), build_entry(4, failed_count=50)
+        self.assertIsNone(find_recovery_seconds([failing] * 3, [failing] * 5))
+        self.assertIn("no healthy baseline", format_recovery([failing] * 3, [fast] * 5))
+        self.assertEqual(format_recovery([fast] * 3, [fast] * 5), "recovery_seconds=0")
 
     def test_rate_must_be_served_until_the_end(self):
         served, stalled = build_entry(4), build_entry(4, answered_count=0)

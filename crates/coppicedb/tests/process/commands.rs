@@ -125,11 +125,12 @@ fn test_bench_verifies_and_prints_json_summary() {
 fn test_purlane_on_five_nodes_spreads_leaves_within_their_limits() {
     const SIZE_LIMIT_BYTES: u64 = 1 << 20;
     const WRITE_LIMIT: f64 = 100.0;
+    const STEADY_SAMPLE_COUNT: usize = 10;
     let mut cluster = Cluster::start_in(Sandbox::new(), "--split-size 1MB --split-write-rate 100");
     cluster.stop_supervisor();
     cluster.start_supervisor(5);
     let endpoints = cluster.nodes.iter().map(|node| node.api_url.as_str()).collect::<Vec<_>>().join(",");
-    let arguments = format!("bench purlane --endpoints {endpoints} --players 100 --write-rate 800 --duration 8");
+    let arguments = format!("bench purlane --endpoints {endpoints} --players 100 --write-rate 800 --duration 30");
     let is_spread = || {
         let tree = cluster.query_json(0, "tree purlane");
         let partitions = tree["partitions"].as_array().into_iter().flatten();
@@ -142,18 +143,17 @@ fn test_purlane_on_five_nodes_spreads_leaves_within_their_limits() {
         let write_rate: f64 = leaves.iter().filter_map(|leaf| leaf["write_rate"].as_f64()).sum();
         group_ids.len() >= 4 && write_rate > 3.0 * WRITE_LIMIT && leaves.iter().all(is_within_limits)
     };
-    // The condition needs traffic, so a slow machine gets further runs.
-    wait_until("the leaves are spread and within their limits under load", || {
-        std::thread::scope(|scope| {
-            let bench = scope.spawn(|| cluster.sandbox.expect_success(&arguments));
-            let mut was_spread = false;
-            while !bench.is_finished() {
-                was_spread = was_spread || is_spread();
-                std::thread::sleep(Duration::from_millis(200));
-            }
-            let summary: Value = serde_json::from_str(bench.join().unwrap().lines().last().unwrap()).unwrap();
-            assert_eq!((&summary["verified"], &summary["violation_count"]), (&json!(true), &json!(0)));
-            was_spread
-        })
+    let mut samples = Vec::new();
+    let output = std::thread::scope(|scope| {
+        let bench = scope.spawn(|| cluster.sandbox.expect_success(&arguments));
+        while !bench.is_finished() {
+            samples.push(is_spread());
+            std::thread::sleep(Duration::from_millis(200));
+        }
+        bench.join().unwrap()
     });
+    let summary: Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
+    assert_eq!((&summary["verified"], &summary["violation_count"]), (&json!(true), &json!(0)));
+    let is_steady = samples.windows(STEADY_SAMPLE_COUNT).any(|window| !window.contains(&false));
+    assert!(is_steady, "the leaves were never spread and within their limits for long: samples={samples:?}");
 }
