@@ -6,22 +6,26 @@
 
 **Cause.** The gateway reported the result of resolving the name, which says nothing about other tries. An authentication error had the same fault.
 
-**Fix.** A possible retry reports a missing table, or keys that do not fit it, only after a check (`api/src/operations/earlier_tries.rs`). Otherwise its outcome is unknown.
+**Fix.** A write with an invocation id reports a missing table, or keys that do not fit it, only after a check (`api/src/operations/earlier_tries.rs`). If the check cannot be made, the outcome of a possible retry is unknown.
 
 | Request | Check |
 | --- | --- |
 | Transaction | It fences its call at the ledger. That excludes earlier and delayed tries. |
-| Plain write or batch with an attempt number above 1 | None can exclude a delayed try, so the outcome is unknown. |
-| Other plain writes and batches | If the controller remembers a deleted table with that name, every group is asked for the call's records (`node/src/write_lookups.rs`). |
+| Plain write or batch with an attempt number above 1 | The outcome is unknown. |
+| Other plain writes and batches | The controller records the refusal. If it remembers a deleted table with that name, every group is asked for the call's records (`node/src/write_lookups.rs`). |
 | Write with an attempt number above 1 that fails authentication | It may look nothing up, so the outcome is unknown. |
 
 The simulator now judges "table not found" as a refusal for every try (bug 40).
 
-**What remains.** A request that states no attempt number above 1, as from Ruby, can be a first attempt, and must then learn that its table is missing or its key is wrong.
-If it was a retry, a delayed earlier try of a plain write can still apply to a table that is created later. Closing that needs a fence in the catalog that every write to a new
-table consults, which was not built. An authentication error of such a request cannot be improved, since it must not cause a lookup.
+A recorded refusal fences the delayed requests with its id and number (`controller/src/controller/refused_writes.rs`). When a table gets a name that has such records, the same map version
+publishes their latest `X-Amz-Date`. Only a write that is not dated later asks the controller, so other tables and later writes pay nothing. The controller records a refusal only while the name
+still has the table that the request saw. So a creation either follows the record and publishes it, or precedes it and makes the outcome unknown. A gateway whose map lacks the table asks about every write.
 
-**Cost.** If the first attempt of a plain write is throttled and its table is missing or its key invalid, the call ends with 500, whose message names the table.
+**What remains.** An authentication error of a request without an attempt number says nothing about earlier tries. A retry whose key was revoked after its first attempt, and a first attempt with a revoked key,
+are the same bytes. Only a lookup could separate them, and that would tell someone without a key whether a write was applied, and let them load every group. The fence also assumes that the client's clock was not set back between two tries.
 
-**Tests.** `test_table_error_is_reported_only_if_no_try_applies`, `test_delayed_try_does_not_apply_after_its_retry_reported_a_missing_table` and
-`test_retry_of_a_write_that_fails_authentication_has_an_unknown_outcome`. `test_delayed_unnumbered_try_does_not_apply_to_a_table_that_was_created_after_its_retry` is expected to fail.
+**Cost.** If the first attempt of a plain write is throttled and its table is missing or its key invalid, the call ends with 500, whose message names the table. A write's error about its table or its keys
+takes a log entry of the controller or of the ledger. Above about 800 of them a second for five minutes, possible retries get 500 instead.
+
+**Tests.** `test_table_error_is_reported_only_if_no_try_applies`, `test_delayed_try_does_not_apply_after_its_retry_reported_a_missing_table`, `test_retry_of_a_write_that_fails_authentication_has_an_unknown_outcome`,
+`test_delayed_unnumbered_try_does_not_apply_to_a_table_that_was_created_after_its_retry` and `test_refusal_is_published_with_the_next_table_until_its_record_expires`.

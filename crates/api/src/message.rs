@@ -6,7 +6,7 @@
 use crate::Operation;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::sdk::{Numbering, SdkProfile};
-use coppicedb_protocol::{FENCING_TRY_NUMBER, TryNumber, UNKNOWN_TRY_NUMBER};
+use coppicedb_protocol::{FENCING_TRY_NUMBER, RequestDate, TryNumber, UNKNOWN_TRY_NUMBER};
 use httparse::{Header, Status};
 use std::{mem::MaybeUninit, sync::Arc};
 use tokio::sync::SetOnce;
@@ -230,6 +230,12 @@ impl<'a> Request<'a> {
         let can_be_new =
             matches!(error.kind, ErrorKind::UnrecognizedClient | ErrorKind::InvalidSignature | ErrorKind::AccessDenied);
         if can_be_new && self.is_declared_retry() && self.is_mutation() { error.into_unknown_outcome() } else { error }
+    }
+
+    /// Returns the date of a request whose copy would be recognized by its invocation id.
+    pub fn parse_date(&self) -> Option<RequestDate> {
+        let unix_seconds = || crate::sigv4::parse_timestamp(self.timestamp)?.try_into().ok();
+        (!self.invocation_id.is_empty()).then(|| unix_seconds().unwrap_or(0))
     }
 
     /// Returns whether no other call can have the identity of this one.

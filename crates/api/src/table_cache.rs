@@ -5,7 +5,7 @@
 use crate::Backend;
 use crate::error::{ApiError, ApiResult};
 use coppicedb_model::{KeySchema, TableId};
-use coppicedb_protocol::TableRecord;
+use coppicedb_protocol::{ClusterMap, RequestDate, TableRecord};
 use rustc_hash::FxHashMap;
 use std::rc::Rc;
 
@@ -14,6 +14,8 @@ pub(crate) struct Table {
     pub id: TableId,
     pub name: String,
     pub key_schema: KeySchema,
+    /// A write that is not dated later can belong to a call that was refused before the table had its name.
+    pub refusal_date: Option<RequestDate>,
 }
 
 #[derive(Default)]
@@ -34,15 +36,22 @@ impl TableCache {
             return Some(table.clone());
         }
         let map = backend.get_cluster_map();
-        self.insert_table(map.tables.values().find(|record| record.name == name)?)
+        self.insert_table(map.tables.values().find(|record| record.name == name)?, &map)
     }
 
     /// Caches a table until the map changes. Returns `None` for a table that clients cannot use.
-    pub fn insert_table(&mut self, record: &TableRecord) -> Option<Rc<Table>> {
+    pub fn insert_table(&mut self, record: &TableRecord, map: &ClusterMap) -> Option<Rc<Table>> {
         if record.is_deleting || record.id == TableId::LEDGER {
             return None;
         }
-        let table = Rc::new(Table { id: record.id, name: record.name.clone(), key_schema: record.key_schema.clone() });
+        let is_mapped = map.tables.get(&record.id).is_some_and(|table| table.name == record.name);
+        let refusal_date = if is_mapped { map.refusal_dates.get(&record.id).copied() } else { Some(RequestDate::MAX) };
+        let table = Rc::new(Table {
+            id: record.id,
+            name: record.name.clone(),
+            key_schema: record.key_schema.clone(),
+            refusal_date,
+        });
         self.tables.insert(record.name.as_str().into(), table.clone());
         Some(table)
     }

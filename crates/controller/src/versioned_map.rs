@@ -5,7 +5,8 @@
 
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
-    ClusterMap, ClusterSettings, GroupId, GroupRecord, NodeId, NodeRecord, NodeState, PeerAddress, TableRecord,
+    ClusterMap, ClusterSettings, GroupId, GroupRecord, NodeId, NodeRecord, NodeState, PeerAddress, RequestDate,
+    TableRecord,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,7 @@ pub(crate) enum RecordKey {
     Table(TableId),
     DeletedTable(TableId),
     ReplicaCount,
+    RefusalDate(TableId),
 }
 
 /// A record, or its tombstone if the value is `None`.
@@ -35,6 +37,7 @@ pub(crate) enum Record {
     DeletedTable(TableId, Option<Arc<str>>),
     Node(NodeId, Option<NodeRecord>),
     ReplicaCount(u8),
+    RefusalDate(TableId, Option<RequestDate>),
 }
 
 /// A node as data directories up to version 3 store it. Such a node is a process of its own.
@@ -75,6 +78,7 @@ impl Record {
             RecordKey::Group(id) => Self::Group(id, map.groups.get(&id).cloned()),
             RecordKey::Table(id) => Self::Table(id, map.tables.get(&id).cloned()),
             RecordKey::DeletedTable(id) => Self::DeletedTable(id, map.deleted_tables.get(&id).cloned()),
+            RecordKey::RefusalDate(id) => Self::RefusalDate(id, map.refusal_dates.get(&id).copied()),
             RecordKey::ReplicaCount => Self::ReplicaCount(map.replica_count),
         }
     }
@@ -85,6 +89,7 @@ impl Record {
             Self::Group(id, _) => RecordKey::Group(*id),
             Self::Table(id, _) => RecordKey::Table(*id),
             Self::DeletedTable(id, _) => RecordKey::DeletedTable(*id),
+            Self::RefusalDate(id, _) => RecordKey::RefusalDate(*id),
             Self::ReplicaCount(_) => RecordKey::ReplicaCount,
         }
     }
@@ -105,6 +110,7 @@ impl Record {
             Self::Group(id, group) => write_entry(&mut map.groups, id, group),
             Self::Table(id, table) => write_entry(&mut map.tables, id, table),
             Self::DeletedTable(id, name) => write_entry(&mut map.deleted_tables, id, name),
+            Self::RefusalDate(id, date) => write_entry(&mut map.refusal_dates, id, date),
             Self::ReplicaCount(count) => {
                 map.replica_count = count;
                 false
@@ -118,7 +124,8 @@ pub(crate) fn list_record_keys(map: &ClusterMap) -> impl Iterator<Item = RecordK
     let groups = map.groups.keys().copied().map(RecordKey::Group);
     let tables = map.tables.keys().copied().map(RecordKey::Table);
     let deleted_tables = map.deleted_tables.keys().copied().map(RecordKey::DeletedTable);
-    nodes.chain(groups).chain(tables).chain(deleted_tables).chain([RecordKey::ReplicaCount])
+    let refusal_dates = map.refusal_dates.keys().copied().map(RecordKey::RefusalDate);
+    nodes.chain(groups).chain(tables).chain(deleted_tables).chain(refusal_dates).chain([RecordKey::ReplicaCount])
 }
 
 /// The fields of the map that are not records. Every delta has them.

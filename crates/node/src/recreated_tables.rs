@@ -1,8 +1,8 @@
 //! Looks for the other tries of a plain write whose table was deleted and created again.
 //!
 //! The old table's records can be in any group, and they no longer move, because every group logged the deletion before
-//! the name became free. A retry always asks for them. A first try can only be preceded by its own retry, so it asks
-//! only if it is among the calls that a retry executed on an old table, which the node lists once.
+//! the name became free. A retry always asks for them. A first try asks only if it is among the calls that a retry
+//! executed on an old table, or if its date allows it to be a copy of a request to one. The node lists both once.
 //!
 //! Invariant: a write is routed only after every data group has shown that it has no record of the call.
 
@@ -12,7 +12,7 @@ use crate::write_lookups::{LookupOwner, UNAVAILABLE_GROUP_REASON};
 use coppicedb_model::{Key, TableId};
 use coppicedb_protocol::{
     CallFingerprint, CallIdentity, ClientRequest, ClusterMap, FailureCause, GroupId, GroupRequest, GroupResponse,
-    GroupResult, ItemWrite, Limit, MonotonicTime, Overload,
+    GroupResult, ItemWrite, Limit, MonotonicTime, Overload, RequestDate,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::{mem, time::Duration};
@@ -20,6 +20,8 @@ use std::{mem, time::Duration};
 const MAX_QUEUED_WRITE_COUNT: u64 = 65_536;
 /// A queued write is refused this long after its deadline, so that one pass over the queued writes refuses many.
 const EXPIRY_DELAY: Duration = Duration::from_millis(100);
+/// How often a write checks whether the node can start its lookup.
+const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(crate) struct RecreatedTableDeduplicator {
@@ -35,6 +37,8 @@ pub(crate) struct RecreatedTableDeduplicator {
 struct RecreatedTable {
     predecessor_ids: Vec<TableId>,
     retried_calls: FxHashSet<CallFingerprint>,
+    /// Of the requests that were executed on the predecessors.
+    latest_date: Option<RequestDate>,
     /// The groups whose retried calls are incomplete, or `None` before the first write.
     unlisted_groups: Option<Vec<GroupListing>>,
 }
@@ -88,7 +92,12 @@ impl Node {
         let Some(table) = self.recreated_tables.tables.get(&table_id) else { return self.route_write(pending) };
         if pending.call.is_possible_retry()
             || table.retried_calls.contains(&CallFingerprint::from_call_id(pending.call.id))
+            || pending.call.signed_at.is_some_and(|date| Some(date) <= table.latest_date)
         {
+            if self.check_call_count(Limit::RetryLookups).is_err() {
+                self.enqueue_write(pending, "the node has too many lookups for a table that was created again");
+                return self.recreated_tables.schedule_resumption(self.now + LOOKUP_RETRY_DELAY);
+            }
             self.start_lookup(LookupOwner::Write(pending), self.map.tables[&table_id].name.clone());
         } else if table.unlisted_groups.as_ref().is_some_and(Vec::is_empty) {
             self.route_write(pending);
@@ -157,7 +166,8 @@ impl Node {
         let Some(listings) = &mut table.unlisted_groups else { return };
         let Some(index) = listings.iter().position(|listing| listing.group_id == group_id) else { return };
         listings[index].is_in_flight = false;
-        if let Ok(GroupResponse::RetriedWrites { fingerprints, cursor }) = result {
+        if let Ok(GroupResponse::RetriedWrites { fingerprints, cursor, latest_date }) = result {
+            table.latest_date = table.latest_date.max(latest_date);
             table.retried_calls.extend(fingerprints);
             match cursor {
                 Some(cursor) => listings[index].cursor = cursor,

@@ -122,6 +122,10 @@ impl Node {
                 self.respond(pending.token, if response.is_some() { recorded_result.clone() } else { Err(error) });
                 self.write_lookups.remove(index);
             }
+            (Stage::RenewingName(_), &LookupOwner::Query { token, .. }, _) => {
+                self.respond(token, Err(ClientError::Unknown(DELETED_TABLE_REASON.into())));
+                self.write_lookups.remove(index);
+            }
             _ => self.fail_lookup(index, DELETED_TABLE_REASON),
         }
     }
@@ -136,7 +140,7 @@ impl Node {
     fn fail_lookup(&mut self, index: usize, cause: impl Into<FailureCause>) {
         match self.write_lookups.remove(index).owner {
             LookupOwner::Write(pending) => self.refuse_write(pending, cause),
-            LookupOwner::Query { token, .. } => self.respond(token, Err(ClientError::Unknown(cause.into()))),
+            LookupOwner::Query { token, .. } => self.respond(token, Err(ClientError::Refused(cause.into()))),
         }
     }
 }

@@ -37,6 +37,7 @@ pub(crate) enum RecordKind {
     RetriedWrite = 7,
     IntentClock = 8,
     ChangeLog = 16,
+    WriteDate = 17,
 }
 
 impl RecordKind {

@@ -1,13 +1,17 @@
-//! The plain writes that a retry executed. Only their first tries can arrive after the call has been executed, so a
-//! gateway needs only these to protect a table that was deleted and created again.
+//! What a gateway needs to protect a table that was deleted and created again. A first try can arrive after its call
+//! has been executed if a retry executed it, and those calls are listed. Otherwise it is a copy of the executed
+//! request, and has its date, so the latest date is kept for each table.
 //!
 //! A key starts with the period of its write, whose length is the lifetime of a retry record. Keys never migrate.
 //!
-//! Invariant: a call is listed for at least that lifetime.
+//! Invariant: a call is listed for at least that lifetime, and a date while the map has its table or its deleted name.
 
 use crate::layout::{METADATA, RecordKind};
 use coppicedb_model::{Direction, Key, KeyRange, TableId};
-use coppicedb_protocol::{CallFingerprint, Effect, GroupResponse, GroupStore, decode_stored, encode};
+use coppicedb_protocol::{
+    CallFingerprint, Effect, GroupResponse, GroupStore, LeaderContext, RequestDate, decode_stored, encode,
+};
+use rustc_hash::FxHashMap;
 use std::time::Duration;
 
 /// The keys that one page reads.
@@ -17,6 +21,14 @@ pub(crate) struct RetriedWrites {
     period_ms: u64,
     /// This leader has deleted the earlier periods.
     first_period: u64,
+    /// A cache of the stored dates.
+    latest_dates: FxHashMap<TableId, RequestDate>,
+    next_date_cleanup_ms: u64,
+}
+
+fn read_latest_date(store: &mut dyn GroupStore, table_id: TableId) -> Option<RequestDate> {
+    let value = store.get(METADATA, &RecordKind::WriteDate.build_key(&encode(&table_id)))?;
+    Some(decode_stored::<(TableId, RequestDate)>(&value).1)
 }
 
 fn build_period_key(period: u64) -> Key {
@@ -25,7 +37,12 @@ fn build_period_key(period: u64) -> Key {
 
 impl RetriedWrites {
     pub(crate) fn new(lifetime: Duration) -> Self {
-        Self { period_ms: (lifetime.as_millis() as u64).max(1), first_period: 0 }
+        Self {
+            period_ms: (lifetime.as_millis() as u64).max(1),
+            first_period: 0,
+            latest_dates: FxHashMap::default(),
+            next_date_cleanup_ms: 0,
+        }
     }
 
     fn compute_first_live_period(&self, elapsed_ms: u64) -> u64 {
@@ -42,6 +59,39 @@ impl RetriedWrites {
         let call = encode(&(TableId::from_key(key), CallFingerprint::from_call_id(call_id)));
         let key = Key::from_parts(&[&build_period_key(elapsed_ms / self.period_ms), &call]);
         store.write(Effect::Put { column: METADATA, key, value: call });
+    }
+
+    /// Notes that a request with `date` is executed on the table of `key`.
+    pub(crate) fn record_date(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        elapsed_ms: u64,
+        key: &[u8],
+        date: RequestDate,
+    ) {
+        let table_id = TableId::from_key(key);
+        if self.latest_dates.get(&table_id) >= Some(&date) {
+            return;
+        }
+        if elapsed_ms >= self.next_date_cleanup_ms {
+            self.next_date_cleanup_ms = elapsed_ms + self.period_ms;
+            self.delete_obsolete_dates(context);
+        }
+        let stored_date =
+            self.latest_dates.get(&table_id).copied().or_else(|| read_latest_date(context.store, table_id));
+        if stored_date < Some(date) {
+            RecordKind::WriteDate.put_record(context.store, &encode(&table_id), &(table_id, date));
+        }
+        self.latest_dates.insert(table_id, date.max(stored_date.unwrap_or(0)));
+    }
+
+    fn delete_obsolete_dates(&mut self, context: &mut LeaderContext<'_>) {
+        for (table_id, _) in RecordKind::WriteDate.load_records::<(TableId, RequestDate)>(context.store) {
+            if context.map.is_table_deleted(table_id) && !context.map.deleted_tables.contains_key(&table_id) {
+                RecordKind::WriteDate.delete_record(context.store, &encode(&table_id));
+                self.latest_dates.remove(&table_id);
+            }
+        }
     }
 
     pub(crate) fn list_calls(
@@ -65,6 +115,7 @@ impl RetriedWrites {
             cursor = (key_count == PAGE_KEY_COUNT).then(|| coppicedb_model::get_next_key(key));
             cursor.is_none()
         });
-        GroupResponse::RetriedWrites { fingerprints, cursor }
+        let latest_date = table_ids.iter().filter_map(|&table_id| read_latest_date(store, table_id)).max();
+        GroupResponse::RetriedWrites { fingerprints, cursor, latest_date }
     }
 }

@@ -13,6 +13,10 @@ use std::time::Duration;
 /// The attempt number of the `amz-sdk-request` header, from 1, or one of the two constants below.
 pub type TryNumber = u32;
 
+/// The `X-Amz-Date` of a request in Unix seconds, or 0 without one. A copy of a request has the same date, so dates are
+/// compared only with each other, and never with a server's clock.
+pub type RequestDate = u32;
+
 /// The number of a try that has an invocation id and no attempt number. It can be any try of its call.
 pub const UNKNOWN_TRY_NUMBER: TryNumber = 0;
 
@@ -60,12 +64,14 @@ pub struct CallIdentity {
     /// [`UNIQUE_ID_NONCE`], or else random for each HTTP request and constant over the router's own retries of it.
     #[serde(with = "postcard::fixint::le")]
     pub nonce: u32,
+    /// `None` if no other request can have this `id` and `try_number`, because the sender of the call is the node.
+    pub signed_at: Option<RequestDate>,
 }
 
 impl CallIdentity {
     /// Returns a try of a call whose `id` no other call has.
     pub fn new(id: u128, try_number: TryNumber) -> Self {
-        Self { id, try_number, nonce: UNIQUE_ID_NONCE }
+        Self { id, try_number, nonce: UNIQUE_ID_NONCE, signed_at: None }
     }
 
     /// Returns whether an earlier try may have been applied, or may still be in flight.
@@ -203,7 +209,7 @@ mod tests {
 
     impl MemoryRecords {
         fn send_try(&mut self, (try_number, nonce): (TryNumber, u32)) -> TryStatus<()> {
-            let call = CallIdentity { id: 7, try_number, nonce };
+            let call = CallIdentity { nonce, ..CallIdentity::new(7, try_number) };
             let status = self.answer_try(call);
             if status == New {
                 self.record_result(call, ());

@@ -1,7 +1,12 @@
 //! Validated client operations: the interface between the API and a node's router.
 
-use crate::{CallIdentity, FENCING_TRY_NUMBER, FailureCause, GroupId, SplitLimits, TableRecord, Timestamp, TryNumber};
-use coppicedb_model::{Direction, Item, Key, KeyRange, KeySchema, Projection, WriteAction, WriteFailure, WriteKind};
+use crate::{
+    CallIdentity, FENCING_TRY_NUMBER, FailureCause, GroupId, RequestDate, SplitLimits, TableRecord, Timestamp,
+    TryNumber,
+};
+use coppicedb_model::{
+    Direction, Item, Key, KeyRange, KeySchema, Projection, TableId, WriteAction, WriteFailure, WriteKind,
+};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -213,6 +218,11 @@ pub enum CatalogRequest {
     FindDeleted { name: String },
     /// Like `FindDeleted`, and keeps the name for as long as a retry record that has just been renewed.
     RenewDeleted { name: String },
+    /// Records that the try `call` of plain writes is refused because `table_name` names `table_id`, or no table.
+    /// Answered by `Refusal`, or by `InUse` if that is no longer true.
+    RecordRefusal { call: CallIdentity, table_name: String, table_id: Option<TableId> },
+    /// Answered by `Refusal` if a request with the id and the try number of `call` was refused, else by `NotFound`.
+    FindRefusal { call: CallIdentity },
 }
 
 impl CatalogRequest {
@@ -220,7 +230,12 @@ impl CatalogRequest {
     pub fn get_call(&self) -> Option<CallIdentity> {
         match *self {
             Self::Create { call, .. } | Self::Update { call, .. } | Self::Delete { call, .. } => Some(call),
-            Self::Describe { .. } | Self::List { .. } | Self::FindDeleted { .. } | Self::RenewDeleted { .. } => None,
+            Self::Describe { .. }
+            | Self::List { .. }
+            | Self::FindDeleted { .. }
+            | Self::RenewDeleted { .. }
+            | Self::RecordRefusal { .. }
+            | Self::FindRefusal { .. } => None,
         }
     }
 }
@@ -242,6 +257,8 @@ pub enum CatalogResponse {
     AmbiguousCall,
     /// The groups that can hold the retry records of a deleted table.
     DataGroups(Vec<GroupId>),
+    /// Writes with at most this date were refused.
+    Refusal(RequestDate),
 }
 
 /// An operation that a node executes for a client.
@@ -260,7 +277,8 @@ pub enum ClientRequest {
     /// Answered by [`ClientResponse::Job`].
     Job(Box<crate::JobRequest>),
     /// Asks whether a try of plain writes was executed on a deleted table called `table_name`. Without `calls`, any
-    /// recent deletion counts. The result is [`ClientError::TableDropped`] if none was, and otherwise another error.
+    /// recent deletion counts. The result is [`ClientError::TableDropped`] if none was, [`ClientError::Unknown`] if
+    /// one was, and [`ClientError::Refused`] if that is not known.
     #[allow(missing_docs)]
     FindWrites { table_name: Box<str>, calls: Vec<CallIdentity> },
 }

@@ -282,6 +282,8 @@ pub enum GroupResponse {
     RetriedWrites {
         fingerprints: Vec<CallFingerprint>,
         cursor: Option<Key>,
+        /// Of all plain writes to the tables, also those that a first try executed.
+        latest_date: Option<crate::RequestDate>,
     },
 }
 

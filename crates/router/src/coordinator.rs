@@ -10,7 +10,7 @@
 //! - A cancellation needs the vote of every participant, since its reasons tell which actions have passed.
 //! - "Not applied" is reported only if no earlier try of the SDK call can commit. A yes or no vote of the ledger key's
 //!   owner proves that, unless the try has no number. Such a try fences all tries of its call in one more attempt
-//!   before it reports a cancellation.
+//!   before it reports a cancellation, and so does every HTTP request with an id, since a proxy can have copied it.
 
 use crate::addressing::find_key_indices;
 use crate::cancellation::{Cancellation, can_fail};
@@ -209,7 +209,7 @@ impl Coordinator {
     fn cancel_transaction(&mut self, step: &mut Step<'_>) -> Transition {
         let rejections = std::mem::take(&mut self.cancellation.rejections);
         self.read_lock_timeout = None;
-        if self.are_earlier_tries_fenced {
+        if self.are_earlier_tries_fenced && self.transaction.call.signed_at.is_none() {
             return self.finish_with_result(step, TransactionResult::Canceled(rejections));
         }
         self.deferred_rejections = Some(rejections);

@@ -102,7 +102,8 @@ impl Simulation {
         {
             let random_nonce = self.fork_rng().u32(UNIQUE_ID_NONCE + 1..);
             let nonce = if call.id.is_multiple_of(2) { UNIQUE_ID_NONCE } else { random_nonce };
-            *call = CallIdentity { id: call.id, try_number, nonce };
+            let signed_at = call.id.is_multiple_of(3).then(|| self.get_time().as_secs() as u32);
+            *call = CallIdentity { id: call.id, try_number, nonce, signed_at };
         }
     }
 
@@ -201,17 +202,20 @@ impl Simulation {
 
     pub async fn send_one_try(&self, write: ItemWrite) -> Option<AcknowledgedTry> {
         let mut rng = self.fork_rng();
-        let call = CallIdentity::new(rng.u128(..), rng.u32(1..=2));
+        let call = CallIdentity {
+            signed_at: rng.bool().then(|| rng.u32(..4)),
+            ..CallIdentity::new(rng.u128(..), rng.u32(1..=2))
+        };
         let record_expires_at = self.compute_expiry(self.profile.partition.retry_record_lifetime);
         let response = self.send_request(ClientRequest::Write(write, call), self.choose_deadline()).await?.ok()?;
         Some(AcknowledgedTry { call, response, record_expires_at })
     }
 
-    /// Sends the call's other try to the table that has replaced that of `acknowledged`.
+    /// Sends the call's other try, or a copy of a dated one, to the table that has replaced that of `acknowledged`.
     pub async fn send_other_try(self, acknowledged: AcknowledgedTry, write: ItemWrite) -> Result<()> {
         let AcknowledgedTry { call, response: expected, record_expires_at } = acknowledged;
-        let try_number = 3 - call.try_number;
-        let request = ClientRequest::Write(write, CallIdentity::new(call.id, try_number));
+        let try_number = if call.signed_at.is_some() { call.try_number } else { 3 - call.try_number };
+        let request = ClientRequest::Write(write, CallIdentity { try_number, ..call });
         if let Some(Ok(response)) = self.send_request(request, self.choose_deadline().min(record_expires_at)).await {
             self.count_branch(if try_number == 1 {
                 "late first try on a new table"

@@ -213,11 +213,9 @@ impl<B: Backend> Call<'_, B> {
         for (reference, requests) in tables {
             let elements = requests.into_elements("the write requests of a table", 1)?;
             require_range("number of writes in RequestItems", writes.len() + elements.len(), 1..=MAX_WRITE_COUNT)?;
-            let call_count = if has_one_table { elements.len() } else { 0 };
-            self.plan_write_lookup(&reference, |batch| {
-                (0..call_count).map(|index| derive_identity(batch, index)).collect()
-            });
-            let table = self.resolve_table(&reference).await?;
+            // An earlier try can still be in flight on the other tables.
+            let lookup_count = if has_one_table || !self.request.is_possible_retry() { elements.len() } else { 0 };
+            let table = self.resolve_written_table(&reference, Some(writes.len()..writes.len() + lookup_count)).await?;
             for request in &elements {
                 let (key, kind) = match (&request.put_request, &request.delete_request) {
                     (Some(PutRequest { item }), None) => (table.build_item_key(item)?, WriteKind::Put(item.clone())),
@@ -241,7 +239,7 @@ impl<B: Backend> Call<'_, B> {
         let is_dropped = |error: &&ApiError| error.kind == ErrorKind::TableDropped;
         let dropped_errors: Vec<_> =
             results.iter().filter_map(|result| result.as_ref().err()).filter(is_dropped).collect();
-        if identity.is_possible_retry() && (1..results.len()).contains(&dropped_errors.len()) {
+        if self.can_have_other_requests() && (1..results.len()).contains(&dropped_errors.len()) {
             return Err(dropped_errors[0].clone().into_unknown_outcome());
         }
         // After a write to another table, a dropped table cannot fail the batch: that would claim that nothing applied.

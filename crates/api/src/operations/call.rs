@@ -3,6 +3,7 @@
 //! Invariant: within one execution of a request, a table name always resolves to the same table.
 
 use super::decoding::ReturnConsumedCapacity;
+use super::earlier_tries::EarlierTryCheck;
 use super::encoding::{begin_element, begin_member, write_member};
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::message::Request;
@@ -56,7 +57,7 @@ pub(super) struct Call<'a, B> {
     pub request: &'a Request<'a>,
     pub received_at: Instant,
     /// See [`Self::account_for_earlier_tries`].
-    pub earlier_try_check: Option<Box<ClientRequest>>,
+    pub earlier_try_check: Option<EarlierTryCheck>,
     /// See [`CallIdentity::nonce`]. Every execution of the request has the same one.
     nonce: OnceCell<u32>,
     read_deadline: OnceCell<Instant>,
@@ -104,7 +105,7 @@ impl<'a, B: Backend> Call<'a, B> {
         let generate_nonce = || (self.server.generate_unique_id() as u32).max(UNIQUE_ID_NONCE + 1);
         let nonce =
             if self.request.has_unique_id() { UNIQUE_ID_NONCE } else { *self.nonce.get_or_init(generate_nonce) };
-        CallIdentity { id, try_number: self.request.get_try_number(), nonce }
+        CallIdentity { id, try_number: self.request.get_try_number(), nonce, signed_at: self.request.parse_date() }
     }
 
     /// Returns the table with the name or ARN `reference`.
@@ -129,13 +130,13 @@ impl<'a, B: Backend> Call<'a, B> {
     }
 
     /// Returns the tables that this execution has resolved.
-    pub fn iterate_table_names(&self) -> impl Iterator<Item = &str> {
-        self.used_tables.iter().map(|used| &*used.table.name)
+    pub fn iterate_tables(&self) -> impl Iterator<Item = &Table> {
+        self.used_tables.iter().map(|used| &*used.table)
     }
 
     async fn fetch_table(&self, name: &str) -> ApiResult<Rc<Table>> {
         let record = self.fetch_record(name).await?;
-        let table = self.server.table_cache.borrow_mut().insert_table(&record);
+        let table = self.server.table_cache.borrow_mut().insert_table(&record, &self.server.backend.get_cluster_map());
         if self.received_at.elapsed() > MAX_RESOLUTION_TIME {
             let message = format!("looking up table={name:?} exceeded timeout={MAX_RESOLUTION_TIME:?}");
             return Err(ApiError::new(ErrorKind::NotSubmitted, message));
@@ -146,14 +147,7 @@ impl<'a, B: Backend> Call<'a, B> {
     /// Returns the catalog's current record of a table, which may be in deletion.
     pub async fn fetch_record(&self, name: &str) -> ApiResult<Arc<TableRecord>> {
         let result = self.execute_table_request(name, CatalogRequest::Describe { name: name.into() }).await;
-        result.map_err(|error| match error.kind {
-            // The backend's statement is about the lookup, not about the request that needs it.
-            ErrorKind::Refused | ErrorKind::Unknown => {
-                let message = format!("the catalog is unavailable for table={name:?}: {}", error.message);
-                ApiError::new(ErrorKind::NotSubmitted, message)
-            }
-            _ => error,
-        })
+        result.map_err(|error| convert_lookup_error(name, error))
     }
 
     /// Executes a catalog request about the table `name`, and returns the table afterwards.
@@ -245,6 +239,17 @@ pub(super) fn require_distinct_keys<'a>(keys: impl Iterator<Item = &'a Key>, mes
         Ok(())
     } else {
         Err(ApiError::new(ErrorKind::SchemaMismatch, message))
+    }
+}
+
+/// The backend's statement is about the lookup for the table `name`, not about the request that needs it.
+pub(super) fn convert_lookup_error(name: &str, error: ApiError) -> ApiError {
+    match error.kind {
+        ErrorKind::Refused | ErrorKind::Unknown => {
+            let message = format!("the catalog is unavailable for table={name:?}: {}", error.message);
+            ApiError::new(ErrorKind::NotSubmitted, message)
+        }
+        _ => error,
     }
 }
 

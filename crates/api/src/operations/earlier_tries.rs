@@ -1,65 +1,157 @@
-//! Decides whether a possible retry of a write may report that its table is missing, or that its keys do not fit it.
+//! Decides whether a write may report that its table is missing, or that its keys do not fit it.
 //!
-//! An earlier try can have been applied to a table that was deleted since, or can still reach one that is created later.
-//! So that error is reported only after the backend has excluded the first, and otherwise the outcome is unknown.
+//! Another request of its call, which is an earlier try or the original of a proxy's copy, can have been applied to a
+//! table that was deleted since, or can still reach one that is created later. So that error is reported only after the
+//! backend has excluded both. If it cannot answer, the outcome of a possible retry is unknown.
 
-use super::call::Call;
+use super::call::{Call, convert_lookup_error, derive_identity};
 use crate::Backend;
-use crate::error::{ApiError, ErrorKind};
-use crate::table_cache::parse_table_name;
+use crate::error::{ApiError, ApiResult, ErrorKind};
+use crate::table_cache::{Table, parse_table_name};
 use coppicedb_model::Key;
 use coppicedb_protocol::{
-    CallIdentity, ClientError, ClientRequest, ClientResponse, TransactionResult, WriteTransaction,
+    CallIdentity, CatalogRequest, CatalogResponse, ClientError, ClientRequest, ClientResponse, ClientResult,
+    TransactionResult, WriteTransaction,
 };
 use futures_util::future::join_all;
+use std::{ops::Range, rc::Rc};
+
+/// How the other requests of a call are excluded.
+pub(super) enum EarlierTryCheck {
+    /// The table that was resolved last, and the indexes of its writes in a batch.
+    Writes {
+        table_name: String,
+        batch_indexes: Option<Range<usize>>,
+    },
+    Transaction(Box<WriteTransaction>),
+}
+
+/// What is known about the other requests of a call.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Evidence {
+    NoneApplies,
+    Unavailable,
+    MayApply,
+}
 
 impl<B: Backend> Call<'_, B> {
-    /// Precedes the resolution of the table `reference` for plain writes. `list_calls` returns their identities, or none
-    /// if the request also writes to other tables, on which an earlier try can still be in flight.
-    pub fn plan_write_lookup(&mut self, reference: &str, list_calls: impl FnOnce(CallIdentity) -> Vec<CallIdentity>) {
-        if self.request.is_possible_retry()
-            && let Ok(name) = parse_table_name("TableName", reference)
-        {
-            let calls = list_calls(self.compute_identity());
-            self.earlier_try_check = Some(Box::new(ClientRequest::FindWrites { table_name: name.into(), calls }));
+    /// Returns whether the call can have an earlier try, or this request can be a recognizable copy.
+    pub fn can_have_other_requests(&self) -> bool {
+        !self.request.invocation_id.is_empty() || self.request.is_possible_retry()
+    }
+
+    /// Resolves the table `reference` for a plain write, or for the writes at `batch_indexes` of a batch. That range is
+    /// empty if any recent deletion of such a table makes the outcome unknown.
+    pub async fn resolve_written_table(
+        &mut self,
+        reference: &str,
+        batch_indexes: Option<Range<usize>>,
+    ) -> ApiResult<Rc<Table>> {
+        if self.can_have_other_requests() {
+            let table_name = parse_table_name("TableName", reference)?.into();
+            self.earlier_try_check = Some(EarlierTryCheck::Writes { table_name, batch_indexes });
         }
+        let table = self.resolve_table(reference).await?;
+        if table.refusal_date.is_some_and(|latest| self.request.parse_date().is_some_and(|date| date <= latest)) {
+            Box::pin(self.check_refusal(&table.name)).await?;
+        }
+        Ok(table)
+    }
+
+    async fn check_refusal(&self, name: &str) -> ApiResult {
+        let request = ClientRequest::Catalog(CatalogRequest::FindRefusal { call: self.compute_identity() });
+        if self.execute_check(request).await.map_err(|error| convert_lookup_error(name, error.into()))?
+            == ClientResponse::Catalog(CatalogResponse::NotFound)
+        {
+            return Ok(());
+        }
+        let message =
+            format!("a request with the same invocation id and body was refused before table={name:?} existed");
+        Err(ApiError::new(ErrorKind::Unknown, message))
     }
 
     /// Precedes the resolution of a transaction's tables.
     pub fn plan_transaction_fence(&mut self, ledger_key: &Key, call: CallIdentity) {
-        if call.is_possible_retry() {
+        if self.can_have_other_requests() {
             let fence = WriteTransaction::create_fence(ledger_key.clone(), call);
-            self.earlier_try_check = Some(Box::new(ClientRequest::Transaction(fence)));
+            self.earlier_try_check = Some(EarlierTryCheck::Transaction(Box::new(fence)));
         }
     }
 
-    async fn may_use_recreated_table(&self) -> bool {
-        let checks = self.iterate_table_names().map(|name| {
-            let check = ClientRequest::FindWrites { table_name: name.into(), calls: Vec::new() };
-            self.server.backend.execute_write(check, self.received_at)
-        });
-        join_all(checks).await.iter().any(|result| *result != Err(ClientError::TableDropped))
+    async fn execute_check(&self, request: ClientRequest) -> ClientResult {
+        self.server.backend.execute_write(request, self.received_at).await
     }
 
-    /// Returns `error`, or an unknown outcome if it would wrongly claim that no try of the call applies.
+    async fn may_use_recreated_table(&self) -> bool {
+        let checks = self.iterate_tables().map(|table| self.find_writes(&table.name, Vec::new()));
+        join_all(checks).await.iter().any(|evidence| *evidence != Evidence::NoneApplies)
+    }
+
+    async fn find_writes(&self, table_name: &str, calls: Vec<CallIdentity>) -> Evidence {
+        match self.execute_check(ClientRequest::FindWrites { table_name: table_name.into(), calls }).await {
+            Err(ClientError::TableDropped) => Evidence::NoneApplies,
+            Err(ClientError::Refused(_)) => Evidence::Unavailable,
+            _ => Evidence::MayApply,
+        }
+    }
+
+    /// Keeps the call from applying to a later table, and then looks for it on the earlier ones.
+    async fn exclude_writes(&self, table_name: &str, batch_indexes: Option<Range<usize>>) -> Evidence {
+        let call = self.compute_identity();
+        let table_id = self.iterate_tables().find(|table| table.name == table_name).map(|table| table.id);
+        let request = CatalogRequest::RecordRefusal { call, table_name: table_name.into(), table_id };
+        let evidence = match self.execute_check(ClientRequest::Catalog(request)).await {
+            Ok(ClientResponse::Catalog(CatalogResponse::Refusal(_))) => Evidence::NoneApplies,
+            Ok(_) => return Evidence::MayApply,
+            Err(_) => Evidence::Unavailable,
+        };
+        let calls =
+            batch_indexes.map_or(vec![call], |indexes| indexes.map(|index| derive_identity(call, index)).collect());
+        evidence.max(self.find_writes(table_name, calls).await)
+    }
+
+    async fn fence_transaction(&self, fence: WriteTransaction) -> Evidence {
+        match self.execute_check(ClientRequest::Transaction(fence)).await {
+            Ok(ClientResponse::Transaction(TransactionResult::Canceled(_))) | Err(ClientError::TableDropped) => {
+                Evidence::NoneApplies
+            }
+            Ok(_) => Evidence::MayApply,
+            Err(_) => Evidence::Unavailable,
+        }
+    }
+
+    /// Returns `error`, or an unknown outcome if it would wrongly claim that no request of the call applies.
     pub async fn account_for_earlier_tries(&mut self, error: ApiError) -> ApiError {
         let Some(check) = self.earlier_try_check.take() else { return error };
-        let is_fence = matches!(*check, ClientRequest::Transaction(_));
-        let can_check = match error.kind {
-            // Nothing fences a plain write. A request that can be the first attempt must still learn of its error.
-            ErrorKind::ResourceNotFound | ErrorKind::SchemaMismatch | ErrorKind::TransactionSchemaMismatch => {
-                is_fence || !self.request.is_declared_retry()
-            }
+        let is_possible_retry = self.request.is_possible_retry();
+        let is_table_error = matches!(
+            error.kind,
+            ErrorKind::ResourceNotFound
+                | ErrorKind::SchemaMismatch
+                | ErrorKind::TransactionSchemaMismatch
+                | ErrorKind::TableDropped
+        );
+        let evidence = match check {
             // The token can be this call's own, with a digest of the keys of a deleted table.
-            ErrorKind::IdempotentParameterMismatch if self.may_use_recreated_table().await => false,
-            ErrorKind::TableDropped => is_fence,
-            _ => return error,
+            _ if error.kind == ErrorKind::IdempotentParameterMismatch
+                && is_possible_retry
+                && self.may_use_recreated_table().await =>
+            {
+                Evidence::MayApply
+            }
+            _ if !is_table_error => Evidence::NoneApplies,
+            EarlierTryCheck::Transaction(fence) => self.fence_transaction(*fence).await,
+            // A refusal fences only its own try number.
+            EarlierTryCheck::Writes { .. }
+                if self.request.is_declared_retry() || error.kind == ErrorKind::TableDropped =>
+            {
+                Evidence::MayApply
+            }
+            EarlierTryCheck::Writes { table_name, batch_indexes } => {
+                self.exclude_writes(&table_name, batch_indexes).await
+            }
         };
-        let is_excluded = can_check
-            && matches!(
-                self.server.backend.execute_write(*check, self.received_at).await,
-                Err(ClientError::TableDropped) | Ok(ClientResponse::Transaction(TransactionResult::Canceled(_)))
-            );
-        if is_excluded { error } else { error.into_unknown_outcome() }
+        let is_unknown = evidence == Evidence::MayApply || (evidence == Evidence::Unavailable && is_possible_retry);
+        if is_unknown { error.into_unknown_outcome() } else { error }
     }
 }

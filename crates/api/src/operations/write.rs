@@ -230,8 +230,7 @@ impl<B: Backend> Call<'_, B> {
         let capacity_mode = input.return_consumed_capacity;
         let mut memory = ExpressionMemory::new(self.server);
         let write = input.bind_action(action_type, &mut memory)?;
-        self.plan_write_lookup(&input.table_name, |call| vec![call]);
-        let table = self.resolve_table(&input.table_name).await?;
+        let table = self.resolve_written_table(&input.table_name, None).await?;
         let write = write.into_item_write(&table)?;
         let receipt = self.submit_write(write, self.compute_identity()).await?;
         if let Some(attributes) = receipt.old_item.or(receipt.new_item) {

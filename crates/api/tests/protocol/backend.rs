@@ -139,6 +139,8 @@ impl MemoryBackend {
                 Some(TableRecord { settings, ..(*table).clone() })
             }
             CatalogRequest::FindDeleted { .. } | CatalogRequest::RenewDeleted { .. } => unreachable!("a node sends it"),
+            CatalogRequest::RecordRefusal { .. } => return CatalogResponse::Refusal(0),
+            CatalogRequest::FindRefusal { .. } => return CatalogResponse::NotFound,
             CatalogRequest::Delete { name, .. } => {
                 find_table(&name).map(|table| TableRecord { is_deleting: true, ..(*table).clone() })
             }

@@ -31,7 +31,8 @@ pub(super) struct RecordExpiry {
 }
 
 impl RecordExpiry {
-    pub(super) fn expire_records(&mut self, store: &mut dyn GroupStore, now: MonotonicTime) {
+    /// Returns whether the start of the queue has advanced.
+    pub(super) fn expire_records(&mut self, store: &mut dyn GroupStore, now: MonotonicTime) -> bool {
         let mut records = CatalogRecords(store);
         let write_count = records.read_count(&WRITE_COUNT_KEY);
         if write_count > self.write_counts.back().map_or(self.expired_count, |&(_, count)| count) {
@@ -40,7 +41,7 @@ impl RecordExpiry {
         while let Some((_, count)) = self.write_counts.pop_front_if(|(time, _)| now - *time >= RETRY_RECORD_LIFETIME) {
             self.expired_count = count;
         }
-        records.drop_records(self.expired_count);
+        records.drop_records(self.expired_count)
     }
 }
 
@@ -58,10 +59,17 @@ fn build_position_key(position: u64) -> Key {
 impl CatalogRecords<'_> {
     /// Returns an overload if the record of a new call does not fit.
     pub(super) fn check_capacity(&mut self) -> Result<(), Overload> {
-        match self.read_count(&WRITE_COUNT_KEY).saturating_sub(self.read_count(&DROP_COUNT_KEY)) {
-            0..MAX_QUEUE_LENGTH => Ok(()),
-            length => Err(Overload::new(Limit::TableOperations, None, length, MAX_QUEUE_LENGTH)),
-        }
+        self.check_length(MAX_QUEUE_LENGTH)
+    }
+
+    /// Like [`Self::check_capacity`], but keeps half of the queue for table operations.
+    pub(super) fn check_refusal_capacity(&mut self) -> Result<(), Overload> {
+        self.check_length(MAX_QUEUE_LENGTH / 2)
+    }
+
+    fn check_length(&mut self, max_length: u64) -> Result<(), Overload> {
+        let length = self.read_count(&WRITE_COUNT_KEY).saturating_sub(self.read_count(&DROP_COUNT_KEY));
+        if length < max_length { Ok(()) } else { Err(Overload::new(Limit::TableOperations, None, length, max_length)) }
     }
 
     fn read_count(&mut self, key: &Key) -> u64 {
@@ -69,11 +77,11 @@ impl CatalogRecords<'_> {
     }
 
     /// Drops some of the records that were last written below `end_position`.
-    fn drop_records(&mut self, end_position: u64) {
+    fn drop_records(&mut self, end_position: u64) -> bool {
         let first_position = self.read_count(&DROP_COUNT_KEY);
         let positions = first_position..end_position.min(first_position + MAX_EXPIRY_COUNT);
         if positions.is_empty() {
-            return;
+            return false;
         }
         self.0.write(Effect::Put { column: QUEUE_COLUMN, key: DROP_COUNT_KEY, value: encode(&positions.end) });
         for position_key in positions.map(build_position_key) {
@@ -83,6 +91,7 @@ impl CatalogRecords<'_> {
             }
             self.0.write(Effect::Delete { column: QUEUE_COLUMN, key: position_key });
         }
+        true
     }
 
     fn read_entry(&mut self, key: &[u8]) -> Option<(CallRecord<CatalogResponse>, Option<u64>)> {
@@ -128,7 +137,8 @@ mod tests {
     }
 
     fn run_rounds(expiry: &mut RecordExpiry, store: &mut MemoryGroupStore, seconds: u64) {
-        (0..100).for_each(|_| expiry.expire_records(store, MonotonicTime::default() + Duration::from_secs(seconds)));
+        (0..100)
+            .for_each(|_| _ = expiry.expire_records(store, MonotonicTime::default() + Duration::from_secs(seconds)));
     }
 
     #[test]

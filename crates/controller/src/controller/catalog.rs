@@ -5,6 +5,7 @@
 //! its response, a refusal included, so a delayed try cannot act on a later table with the same name.
 
 use super::call_records::CatalogRecords;
+use super::refused_writes::find_refusal;
 use super::{Controller, LONG_POLL_TIMEOUT, reply_confirmed};
 use crate::messages::ControllerResponse;
 use crate::topology::list_named_nodes;
@@ -36,7 +37,7 @@ pub(super) struct PendingDeletion {
 const RECENT_TABLE_COUNT: usize = 4;
 
 impl Controller {
-    fn find_table(&self, name: &str) -> Option<Arc<TableRecord>> {
+    pub(super) fn find_table(&self, name: &str) -> Option<Arc<TableRecord>> {
         let table_id = self.state.get_table_ids().get(name)?;
         self.state.get_map().tables.get(table_id).cloned()
     }
@@ -138,6 +139,13 @@ impl Controller {
                 self.renew_deleted_name(context.now, &name);
                 self.find_deleted_name(&name)
             }
+            CatalogRequest::RecordRefusal { call, table_name, table_id } => {
+                if let Err(overload) = CatalogRecords(context.store).check_refusal_capacity() {
+                    return context.reply_now(request_id, Err(GroupError::Overloaded(overload)));
+                }
+                self.record_refusal(context.store, call, &table_name, table_id)
+            }
+            CatalogRequest::FindRefusal { call } => find_refusal(context.store, call),
             CatalogRequest::Update { name, changes, .. } => self.update_table(context, &name, changes),
             CatalogRequest::Delete { name, .. } => match self.find_table(&name) {
                 None => CatalogResponse::NotFound,
@@ -163,6 +171,7 @@ impl Controller {
 
     fn write_table(&mut self, context: &mut LeaderContext<'_>, table: TableRecord) -> Arc<TableRecord> {
         self.has_changed |= self.state.has_pending_changes();
+        self.publish_refusal_date(context.store, &table);
         let table = self.state.put_table(table);
         self.state.write_version(context.store);
         table

@@ -7,6 +7,7 @@ mod call_records;
 mod catalog;
 mod membership;
 mod publication;
+mod refused_writes;
 mod state;
 
 pub use catalog::LEDGER_TABLE_NAME;
@@ -91,7 +92,9 @@ impl Controller {
         self.create_ledger_if_due();
         self.finish_deletions(now);
         self.expire_deleted_names(now);
-        self.record_expiry.expire_records(context.store, now);
+        if self.record_expiry.expire_records(context.store, now) {
+            self.expire_refusal_dates(context.store);
+        }
 
         let has_changed = std::mem::take(&mut self.has_changed) || self.state.has_pending_changes();
         if has_changed || now - self.last_placement_at >= IDLE_PLACEMENT_INTERVAL {

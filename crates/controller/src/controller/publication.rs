@@ -56,6 +56,7 @@ impl Controller {
         }
         self.has_changed |= self.state.has_pending_changes();
         for table in tables {
+            self.publish_refusal_date(context.store, &table);
             self.state.put_table(table);
         }
         self.state.write_version(context.store);

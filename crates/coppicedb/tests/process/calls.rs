@@ -141,19 +141,47 @@ fn test_retry_is_not_refused_for_the_keys_of_a_table_that_can_be_replaced() {
     }
 }
 
-/// Without an attempt number, the retry cannot be told from a first attempt, which must learn of a missing table.
+/// Without an attempt number, the retry cannot be told from a first attempt, which must learn of a missing table. Nor can
+/// a proxy's copy.
 #[test]
-#[should_panic(expected = "known issue 4")]
 fn test_delayed_unnumbered_try_does_not_apply_to_a_table_that_was_created_after_its_retry() {
     let cluster = Cluster::start_default();
     let mut client = Client::new(vec![cluster.nodes[0].api_url.clone()]);
-    client.user_agent = "aws-sdk-ruby3";
-    let put = json!({"TableName": "items", "Item": {"id": {"N": "1"}}});
-    wait_until("the table is reported missing", || client.send_try("PutItem", &put, CALL_ID, 1).unwrap().0 == 400);
+    client.create_table("kept");
+    for (table, user_agent) in [("unnumbered", "aws-sdk-ruby3"), ("copied", "Boto3/1.45.13")] {
+        client.user_agent = user_agent;
+        let item = json!({"id": {"N": "1"}});
+        let requests = [build_puts(&[table], &item), build_puts(&[table, "kept"], &item)].concat();
+        for (operation, body) in &requests {
+            wait_until("the table is reported missing", || {
+                client.send_try(operation, body, CALL_ID, 1).unwrap().0 == 400
+            });
+        }
+        client.create_table(table);
+        requests.iter().for_each(|(operation, body)| drop(client.send_try(operation, body, CALL_ID, 1)));
+        for name in [table, "kept"] {
+            let page = client.call_operation("Scan", &json!({"TableName": name})).unwrap();
+            assert_eq!(page["Count"], 0, "table={name}: a try applied after its call was refused");
+        }
+        client.call_operation("PutItem", &requests[0].1).unwrap();
+    }
+}
+
+#[test]
+fn test_copy_of_a_first_try_is_not_refused_after_its_table_was_deleted() {
+    let cluster = Cluster::start_default();
+    let mut client = Client::new(vec![cluster.nodes[0].api_url.clone()]);
+    client.user_agent = "Boto3/1.45.13";
     client.create_table("items");
-    client.send_tries("PutItem", &put, CALL_ID, 1).ok();
-    let page = client.call_operation("Scan", &json!({"TableName": "items"})).unwrap();
-    assert_eq!(page["Count"], 0, "known issue 4: a try applied after its call was refused");
+    let requests = build_puts(&["items"], &json!({"id": {"N": "1"}}));
+    requests.iter().for_each(|(operation, body)| drop(client.send_tries(operation, body, CALL_ID, 1).unwrap()));
+    let table = json!({"TableName": "items"});
+    client.call_operation("DeleteTable", &table).unwrap();
+    wait_until("the table is gone", || client.call_operation("DescribeTable", &table).is_err());
+    for (operation, body) in &requests {
+        wait_until("the copy gets 500", || client.send_try(operation, body, CALL_ID, 1).unwrap().0 == 500);
+        assert_eq!(client.send_try(operation, body, CALL_ID + 1, 1).unwrap().0, 400, "operation={operation}");
+    }
 }
 
 #[test]

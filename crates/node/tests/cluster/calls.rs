@@ -10,6 +10,7 @@ use std::time::Duration;
 
 /// A short lifetime of records.
 const LIFETIME: Duration = Duration::from_secs(10);
+const REQUEST_DATE: u32 = 1_800_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum CallKind {
@@ -34,7 +35,7 @@ fn read_counter(cluster: &mut Cluster, table: &Table, kind: CallKind) -> Option<
 }
 
 fn create_try(cluster: &mut Cluster, id: u128, try_number: TryNumber) -> CallIdentity {
-    CallIdentity { id, try_number, nonce: cluster.allocate_id() as u32 }
+    CallIdentity { id, try_number, nonce: cluster.allocate_id() as u32, signed_at: Some(REQUEST_DATE) }
 }
 
 /// Returns a new HTTP request with the call id of `kind`.
@@ -153,15 +154,63 @@ fn test_renewed_retry_never_applies_to_a_table_that_was_created_again() {
     }
 }
 
-/// A first try looks only for the calls that a retry executed on the old table.
 #[test]
-#[should_panic(expected = "known issue 1:")]
 fn test_copy_of_a_first_try_does_not_apply_to_a_table_that_was_created_again() {
     let mut cluster = Cluster::bootstrap_cluster(1, 441, |_, _| {});
     let table = write_and_recreate_table(&mut cluster);
     let kind = CallKind::PlainWrite;
     send_try(&mut cluster, kind, create_increment(&table, kind), 1).ok();
-    assert_eq!(read_counter(&mut cluster, &table, kind), None, "known issue 1: the copy applied to the new table");
+    assert_eq!(read_counter(&mut cluster, &table, kind), None, "the copy applied to the new table");
+}
+
+#[test]
+fn test_first_tries_to_a_table_that_was_created_again_apply_whatever_their_date() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 442, |_, _| {});
+    let table = write_and_recreate_table(&mut cluster);
+    // Their lookups exceed the node's limit of calls.
+    let submit_write = |id: u32| {
+        let call = CallIdentity { signed_at: Some(REQUEST_DATE - 1 + id % 3), ..CallIdentity::new(id.into(), 1) };
+        cluster.submit_request(0, ClientRequest::Write(table.create_write(id, 7), call))
+    };
+    let tokens: Vec<_> = (0..3_000).map(submit_write).collect();
+    tokens.into_iter().for_each(|token| drop(cluster.wait_for_response(token).unwrap()));
+}
+
+/// Only a quorum could tell the gateway that this is no first try, whose refusal would be true.
+#[test]
+#[should_panic(expected = "known issue 1:")]
+fn test_copy_of_an_applied_first_try_is_not_refused_without_a_quorum() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 443, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    let kind = CallKind::PlainWrite;
+    send_try(&mut cluster, kind, create_increment(&table, kind), 1).unwrap();
+    (1..3).for_each(|index| cluster.crash_node(index));
+    cluster.advance_time(Duration::from_secs(10));
+    let error = send_try(&mut cluster, kind, create_increment(&table, kind), 1).unwrap_err();
+    assert!(matches!(error, ClientError::Unknown(_)), "known issue 1: error={error:?}");
+}
+
+#[test]
+fn test_refusal_is_published_with_the_next_table_until_its_record_expires() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 444, |_, _| {});
+    let call = create_try(&mut cluster, 7, UNKNOWN_TRY_NUMBER);
+    let send_request =
+        |cluster: &mut Cluster, request| match cluster.execute_request(0, ClientRequest::Catalog(request)) {
+            Ok(ClientResponse::Catalog(response)) => response,
+            result => panic!("result={result:?}"),
+        };
+    let refusal = CatalogRequest::RecordRefusal { call, table_name: TABLE_NAME.into(), table_id: None };
+    let expected = CatalogResponse::Refusal(REQUEST_DATE);
+    assert_eq!(send_request(&mut cluster, refusal.clone()), expected);
+    let table = Table::create_table(&mut cluster);
+    assert_eq!(send_request(&mut cluster, refusal), CatalogResponse::InUse);
+    (0..3).for_each(|index| cluster.crash_node(index));
+    (0..3).for_each(|index| cluster.start_node(index));
+    cluster.advance_time(Duration::from_secs(312));
+    assert_eq!(cluster.get_node(1).get_map().refusal_dates, [(table.0.id, REQUEST_DATE)].into());
+    assert_eq!(send_request(&mut cluster, CatalogRequest::FindRefusal { call }), expected);
+    cluster.advance_time(Duration::from_secs(30));
+    assert!(cluster.get_node(1).get_map().refusal_dates.is_empty());
 }
 
 #[test]
@@ -179,16 +228,32 @@ fn test_retry_after_the_lifetime_of_its_record_applies_once() {
 
 #[test]
 fn test_unnumbered_try_reports_a_cancellation_only_after_fencing_the_other_tries() {
+    check_try_after_cancellation(UNKNOWN_TRY_NUMBER, None);
+}
+
+#[test]
+fn test_original_does_not_commit_after_its_copy_was_canceled() {
+    [1, 2].into_iter().for_each(|try_number| check_try_after_cancellation(try_number, Some(REQUEST_DATE)));
+}
+
+fn check_try_after_cancellation(try_number: TryNumber, signed_at: Option<u32>) {
+    let send_try = |cluster: &mut Cluster, kind, write| {
+        let mut request = create_request(cluster, kind, write, try_number);
+        if let ClientRequest::Transaction(transaction) = &mut request {
+            transaction.call = CallIdentity { signed_at, ..CallIdentity::new(transaction.call.id, try_number) };
+        }
+        cluster.execute_request(0, request)
+    };
     let mut cluster = Cluster::bootstrap_cluster(3, 432, |_, _| {});
     let table = Table::create_table(&mut cluster);
     for kind in [CallKind::TransactionWithoutToken, CallKind::TransactionWithToken] {
         let mut write = create_increment(&table, kind);
         write.action.condition = Some(Condition::parse("attribute_exists(id)", "{}").unwrap());
-        let result = send_try(&mut cluster, kind, write.clone(), UNKNOWN_TRY_NUMBER);
+        let result = send_try(&mut cluster, kind, write.clone());
         assert!(matches!(result, Ok(ClientResponse::Transaction(TransactionResult::Canceled(_)))), "result={result:?}");
 
         table.put_items(&mut cluster, 0, kind as u32..kind as u32 + 1, 0);
-        let delayed_result = send_try(&mut cluster, kind, write, UNKNOWN_TRY_NUMBER);
+        let delayed_result = send_try(&mut cluster, kind, write);
         assert_eq!(delayed_result, result);
         assert_eq!(read_counter(&mut cluster, &table, kind), None);
     }

@@ -69,6 +69,9 @@ impl PartitionLeader {
             records.bind_to_key(key);
         }
         records.record_result(call, result.clone());
+        if let Some(date) = call.signed_at {
+            self.retried_writes.record_date(context, elapsed_ms, key, date);
+        }
         if call.try_number > 1 {
             self.retried_writes.insert_call(context.store, elapsed_ms, key, call.id);
         }

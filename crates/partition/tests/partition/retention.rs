@@ -76,12 +76,12 @@ fn test_first_try_is_ambiguous_while_a_ledger_intent_outlives_the_record_of_its_
         let request_id = cluster.submit_request(ROOT, GroupRequest::Prepare(prepare));
         cluster.take_vote(request_id)
     };
-    let [first_call, second_call] = [1, 2].map(|nonce| CallIdentity { id: 7, try_number: 1, nonce });
+    let [first_call, second_call] = [1, 2].map(|nonce| CallIdentity { nonce, ..CallIdentity::new(7, 1) });
     assert!(matches!(send_first_try(&mut cluster, first_call), Some(Vote::Yes(_))));
     cluster.advance_time(Duration::from_secs(700));
     assert_eq!(send_first_try(&mut cluster, second_call), Some(Vote::AmbiguousCall));
     assert_eq!(
-        send_first_try(&mut cluster, CallIdentity { id: 7, try_number: 2, nonce: 3 }),
+        send_first_try(&mut cluster, CallIdentity { nonce: 3, ..CallIdentity::new(7, 2) }),
         Some(Vote::AmbiguousCall)
     );
 }
