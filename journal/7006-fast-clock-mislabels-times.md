@@ -4,7 +4,9 @@
 
 **Cause.** A point was named by the coordinator's wall clock, which was corrected only if it was behind.
 
-**Fix.** Points are named by a clock that advances monotonically, and is adjusted to the median of three machines in the middle of each second. With only two readings, its own estimate is the third. One or two machines have no majority, and follow the coordinator's clock.
+**Fix.** Points are named by a clock that advances monotonically, and is adjusted to the median of three machines in the middle of each second. With only two readings, its own estimate is the third. One or two machines have no majority, and follow the coordinator's clock; [161](7161-suspended-coordinator-names-old-second.md) reports their disagreements.
+
+A second of 40d8802 that is ahead of its hybrid timestamp shows a step of the clock, and its restore exits with 1. A clock that was already ahead when its node started moved both, and leaves no trace, so every restore of that release's seconds warns that one clock named them.
 
 **Cost.** None.
 

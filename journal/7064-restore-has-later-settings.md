@@ -4,8 +4,10 @@
 
 **Cause.** A manifest kept one definition of each table: that of its last point.
 
-**Fix.** A manifest starts a new entry whenever a definition changes; its format already allowed that. Each point's tables are also confirmed by the controller after its timestamp is read, so a stale map cannot omit a table that a restored transaction wrote. Manifests that 40d8802 wrote keep the defect, since the earlier definitions were never stored.
+**Fix.** A manifest starts a new entry whenever a definition changes; its format already allowed that. Each point's tables are also confirmed by the controller after its timestamp is read, so a stale map cannot omit a table that a restored transaction wrote.
+
+40d8802 never stored the earlier definitions, so a restore of its seconds compares the manifest with the previous one. Unless the second is the manifest's last, a time to live that the previous one lacks stays disabled, and each table whose settings differ is named; the command exits with 1. A setting that changed and changed back within one manifest leaves no trace, which a warning says.
 
 **Cost.** Each member of the controller's group sends four small requests a second while a backup runs.
 
-**Test.** `test_each_second_has_its_own_table_settings` in `crates/sim/src/backup/tests/`.
+**Test.** `test_each_second_has_its_own_table_settings` in `crates/sim/src/backup/tests/`, and `earlier_release.rs` in `crates/backup`.

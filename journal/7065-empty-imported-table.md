@@ -4,8 +4,10 @@
 
 **Cause.** Loaded items had no change records. The backup asked the groups which tables were loaded, and they forget deleted ones.
 
-**Fix.** Loaded items are logged like any others, with timestamp 0, since no point has the table's name before all are stored. A base also scans the tables that are being loaded. Only tables from before the upgrade still need a scan, and a deleted one among them counts as loaded.
+**Fix.** Loaded items are logged like any others, with timestamp 0, since no point has the table's name before all are stored. A base also scans the tables that are being loaded. Only [tables that 40d8802 loaded](7160-deleted-table-after-upgrade.md) still need a scan.
+
+In that release's manifests, a table that no base has is certainly whole if it still existed after a round that did not report it as loaded. A restore names every other one. It exits with 1 if the table was deleted, and warns if the archive ends first.
 
 **Cost.** While a backup runs, a restore or an import also writes its items to the change log and the archive. It waits while a group holds a quarter of the log's limit, and fails if the destination stays down.
 
-**Test.** `test_loaded_table_is_restorable_from_its_first_second_although_it_is_deleted` and `test_table_that_is_loaded_during_the_start_of_a_backup_is_restorable` in `crates/sim/src/backup/tests/`.
+**Test.** `test_loaded_table_is_restorable_from_its_first_second_although_it_is_deleted` and `test_table_that_is_loaded_during_the_start_of_a_backup_is_restorable` in `crates/sim/src/backup/tests/`, and `earlier_release.rs` in `crates/backup`.

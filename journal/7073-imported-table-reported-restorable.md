@@ -4,7 +4,7 @@
 
 **Cause.** The report uses the table's time of creation, but a loaded table was in the backup only after the next scan.
 
-**Fix.** Its items are now [logged](7065-empty-imported-table.md), and its time of creation is that of its publication. A table that 40d8802 loaded is still reported too early, until the first scan after the upgrade ends.
+**Fix.** Its items are now [logged](7065-empty-imported-table.md), and the report comes [from the manifests](7163-slow-clock-backdates-loaded-table.md).
 
 **Cost.** None.
 

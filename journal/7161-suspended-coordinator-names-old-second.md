@@ -2,11 +2,14 @@
 
 **Found by** the independent test of the backup's fixes. After a pause of 6 s with stopped clocks, the next second had writes from the end of the pause.
 
-**Cause.** The node resumed with its old second, learned the current hybrid time, and took a sample before it next adjusted its clock.
+**Cause.** The node resumed with its old second, and took a sample before it next adjusted its clock. On two machines, the coordinator's clock won every disagreement without a report.
 
-**Fix.** Each adjustment notes the hybrid time. If a sample's timestamp has gained on the monotonic clock since then, the machines' clocks are queried again, and the sample is dropped unless they confirm its second. This needs three machines.
+**Fix.** If the hybrid clock or the wall clock has gained on the monotonic clock since the last adjustment, the machines' clocks are queried again, and the sample is dropped unless they confirm its second. A suspension that advances `CLOCK_BOOTTIME` advances the wall clock too. That query comes at the start of a second, where a clock that is slightly behind shows the previous one, so it allows 500 ms; without that, a jump left a gap of one second.
 
-**Cost.** One request after each jump of the hybrid clock.
+A second on which no two machines agree is archived with the other clock's time. A restore with `--time` prints that time and exits with 1. It does the same for a second that the clocks showed twice.
 
-**Test.** `test_second_after_a_suspension_with_stopped_clocks_has_no_later_write` in `crates/sim/src/backup/tests/`.
-`test_second_after_a_suspension_has_no_later_write_without_other_clocks` is expected to fail.
+**Open.** The only machine's wall clock can stay wrong. A virtual machine that is frozen for 6 s with all its clocks, and one that runs on while its clients wait 6 s less, execute the same instructions. A gain of the hybrid clock is no evidence either: each election adds up to 1 s.
+
+**Cost.** One request after each jump of a clock.
+
+**Test.** `clocks.rs` in `crates/sim/src/backup/tests/`. `test_second_after_a_suspension_has_no_later_write_without_other_clocks` is expected to fail.

@@ -70,7 +70,7 @@ impl Backend for ConstantBackend {
         TableStatistics::default()
     }
 
-    async fn fetch_backup_state(&self) -> Option<coppicedb_api::BackupState> {
+    async fn fetch_backup_state(&self, _: &TableRecord) -> Option<coppicedb_api::BackupState> {
         Some(coppicedb_api::BackupState::default())
     }
 

@@ -3,7 +3,7 @@
 use crate::{Operation, Role};
 use bytes::Bytes;
 use coppicedb_model::TableId;
-use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, REQUEST_TIMEOUT};
+use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, REQUEST_TIMEOUT, TableRecord};
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
@@ -58,8 +58,8 @@ pub trait Backend: 'static {
     /// Returns a Unix time that has passed even if one machine's wall clock is wrong, or `None` if none is known.
     fn fetch_agreed_unix_seconds(&self) -> impl Future<Output = Option<u64>>;
 
-    /// Returns the state of the cluster's backup, or `None` if it is unavailable.
-    fn fetch_backup_state(&self) -> impl Future<Output = Option<BackupState>>;
+    /// Returns the state of the cluster's backup for `table`, or `None` if it is unavailable.
+    fn fetch_backup_state(&self, table: &TableRecord) -> impl Future<Output = Option<BackupState>>;
 
     /// Serves every request other than `POST /`. A `GET` must have no side effect.
     fn serve_other(&self, request: OtherRequest<'_>) -> impl Future<Output = OtherResponse>;
@@ -85,7 +85,7 @@ pub struct TableStatistics {
 pub struct BackupState {
     /// A backup has started and not stopped.
     pub is_running: bool,
-    /// In Unix seconds.
+    /// Those of the table, in Unix seconds.
     pub restorable_times: Option<RangeInclusive<u64>>,
 }
 

@@ -45,8 +45,10 @@ pub(crate) struct Backup {
     pub bases: Vec<RetainedBase>,
     /// The objects of lower manifest numbers are deleted.
     pub first_stored_number: u64,
-    /// An earlier release may have loaded the tables with lower ids, which it did without change records.
-    pub first_logged_table_id: Option<TableId>,
+    /// This release has started the chain, so it has no [unlogged tables](crate::unlogged_tables).
+    pub has_logged_all_loads: bool,
+    /// When the base was adopted, while it has no point.
+    pub base_timestamp: Option<Timestamp>,
     pub latest_point: Option<Point>,
     /// The latest ones, the oldest first.
     pub gaps: Vec<Gap>,
@@ -58,6 +60,15 @@ pub(crate) struct Backup {
     pub problem: Option<String>,
     /// Why the latest deletion of expired objects failed.
     pub deletion_problem: Option<String>,
+}
+
+/// Returns the latest backup, with the operator's latest settings.
+pub(crate) async fn load_backup(host: &impl Host) -> Result<Option<Backup>> {
+    let mut backup: Option<Backup> = load_state(host, BACKUP_STATE_NAME).await?;
+    if let Some(backup) = &mut backup {
+        backup.load_settings(host).await?;
+    }
+    Ok(backup)
 }
 
 impl Backup {

@@ -8,6 +8,8 @@ use std::{cell::Cell, collections::BTreeSet, time::Duration};
 const SECOND: Duration = Duration::from_secs(1);
 /// Wall clocks that differ by less than this show the same second at this offset within it.
 const QUERY_OFFSET: Duration = Duration::from_millis(500);
+/// A larger change of the wall clock against the monotonic clock between two queries is a jump.
+const MAX_WALL_CLOCK_DRIFT: Duration = Duration::from_millis(100);
 
 /// Advances with the monotonic clock between two adjustments.
 #[derive(Default)]
@@ -24,6 +26,26 @@ pub(crate) struct Adjustment {
     pub started_at: Duration,
     /// The hybrid time at the start of the query.
     pub timestamp: Timestamp,
+    /// This machine's wall clock at the start of the query.
+    local: Duration,
+    /// The lead of the most distant clock, if several were read and no two agree with `origin`, or the only one does not.
+    pub disagreement_seconds: Option<i64>,
+}
+
+impl Adjustment {
+    /// Returns whether this machine's wall clock was set, or has advanced during a suspension, since the query.
+    pub fn has_wall_clock_jumped(&self, host: &impl Host) -> bool {
+        let expected = self.local + (host.read_monotonic_clock() - self.started_at);
+        host.read_wall_clock().abs_diff(expected) > MAX_WALL_CLOCK_DRIFT
+    }
+}
+
+/// Returns [`Adjustment::disagreement_seconds`] for the `readings` of a query that started at `time`.
+fn measure_disagreement(time: Duration, readings: &[u64], query_duration: Duration) -> Option<i64> {
+    let agreeing_seconds = time.as_secs().saturating_sub(1)..=(time + query_duration).as_secs() + 1;
+    let agreeing_count = readings.iter().filter(|reading| agreeing_seconds.contains(reading)).count();
+    let leads = readings.iter().map(|&reading| reading as i64 - time.as_secs() as i64);
+    leads.max_by_key(|lead| lead.abs()).filter(|_| agreeing_count < readings.len().min(2))
 }
 
 /// Returns the delay from `time` to the next time that is `offset` after the start of a second.
@@ -72,7 +94,9 @@ impl AgreedClock {
                 self.adjustment.take();
                 continue;
             }
-            self.adjust_to_machines(host).await;
+            if let Some(adjustment) = self.query_machines(host).await {
+                self.adjustment.set(Some(adjustment));
+            }
         }
     }
 
@@ -80,18 +104,21 @@ impl AgreedClock {
         self.read_time(host).unwrap_or_else(|| host.read_wall_clock())
     }
 
-    /// Returns the new adjustment, or `None` if a majority of clocks exists and does not answer.
-    pub async fn adjust_to_machines(&self, host: &impl Host) -> Option<Adjustment> {
+    /// Returns an adjustment without applying it, or `None` if a majority of clocks exists and does not answer.
+    pub async fn query_machines(&self, host: &impl Host) -> Option<Adjustment> {
         let timestamp = read_timestamp(host).await.ok()?;
         let (started_at, estimate, local) =
             (host.read_monotonic_clock(), self.estimate_time(host), host.read_wall_clock());
-        let time = match host.fetch_other_clocks().await {
-            Some(readings) => agree_on_time(estimate, local, readings, host.read_monotonic_clock() - started_at),
+        let other_readings = host.fetch_other_clocks().await;
+        let query_duration = host.read_monotonic_clock() - started_at;
+        let (time, earlier_disagreement) = match &other_readings {
+            Some(readings) => (agree_on_time(estimate, local, readings.clone(), query_duration), None),
             None if has_clock_majority(host) => return None,
-            None => estimate,
+            None => (estimate, self.get_adjustment().and_then(|adjustment| adjustment.disagreement_seconds)),
         };
-        self.adjustment.set(Some(Adjustment { origin: time.saturating_sub(started_at), started_at, timestamp }));
-        self.get_adjustment()
+        let readings = [other_readings.unwrap_or_default(), vec![local.as_secs()]].concat();
+        let disagreement_seconds = measure_disagreement(time, &readings, query_duration).or(earlier_disagreement);
+        Some(Adjustment { origin: time.saturating_sub(started_at), started_at, timestamp, local, disagreement_seconds })
     }
 }
 

@@ -1,19 +1,19 @@
 //! An operator's requests, which any node executes. Their JSON forms are part of the admin API.
 
-use crate::backup_state::{BACKUP_STATE_NAME, Backup, SETTINGS_STATE_NAME, Settings};
+use crate::backup_state::{BACKUP_STATE_NAME, Backup, SETTINGS_STATE_NAME, Settings, load_backup};
 use crate::cluster::{create_system_table, delete_table, fetch_table, list_data_groups, read_timestamp, wait_for_map};
 use crate::dynamodb_format::list_data_files;
 use crate::gaps::{Gap, GapCause};
 use crate::history::{create_marker, list_own_markers, list_peer_addresses};
 use crate::job::{JOB_STATE_NAME, Job, JobKind};
 use crate::loading::{NewTable, create_existence_error};
-use crate::manifest::{Manifest, find_point};
 use crate::replay::ArchivedPoint;
+use crate::selection::{Caveats, Selection, list_manifest_seconds};
 use crate::state::{StoredState, find_state_table, load_state, open_state_table};
 use crate::task::{Task, run_task};
 use crate::tokens::{decode_tokens, load_tokens};
 use crate::{BackupError, Host, Location, Result};
-use coppicedb_model::{KeySchema, TableId};
+use coppicedb_model::KeySchema;
 use coppicedb_protocol::{BACKUP_TABLE_NAME, JOB_TABLE_NAME, TableSettings, Timestamp, is_valid_table_name};
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -115,6 +115,9 @@ pub struct JobStatus {
     /// The number of all such tables.
     #[serde(default)]
     pub omitted_table_count: u64,
+    /// What the archive cannot vouch for.
+    #[serde(flatten)]
+    pub caveats: Caveats,
     /// The directory of an export, below its destination.
     pub directory: Option<String>,
     pub phase: String,
@@ -126,7 +129,7 @@ pub struct JobStatus {
 
 /// Executes an operator's request.
 pub async fn execute_request(host: &impl Host, request: Request) -> Result<Response> {
-    let mut omitted_tables = Vec::new();
+    let mut status = JobStatus::default();
     let kind = match request {
         Request::BackupStart { destination, retention_seconds } => {
             for _ in 0..MAX_START_TRY_COUNT {
@@ -160,28 +163,17 @@ pub async fn execute_request(host: &impl Host, request: Request) -> Result<Respo
             return Ok(Response::Job(job.status));
         }
         Request::Restore { source, time, table_suffix } => {
-            let (point, manifest) = select_point(host, source, time).await?;
-            let (_, uncovered_tables) = manifest.list_tables(point.point);
-            omitted_tables.extend(uncovered_tables.iter().map(|table| table.name.clone()));
-            JobKind::Restore { point, table_suffix }
+            plan_restore(host, source, time, table_suffix, &mut status).await?
         }
         Request::Import { source, table, key_schema } => {
             list_data_files(&host.open_archive(&source)?).await?;
             JobKind::Import { source, table: NewTable { name: table, key_schema, settings: TableSettings::default() } }
         }
         Request::Export { source, time, table, destination } => {
-            plan_export(host, source, time, &table, destination).await?
+            plan_export(host, source, time, &table, destination, &mut status).await?
         }
     };
-    start_job(host, kind, omitted_tables).await.map(Response::Job)
-}
-
-async fn load_backup(host: &impl Host) -> Result<Option<Backup>> {
-    let mut backup: Option<Backup> = load_state(host, BACKUP_STATE_NAME).await?;
-    if let Some(backup) = &mut backup {
-        backup.load_settings(host).await?;
-    }
-    Ok(backup)
+    start_job(host, kind, status).await.map(Response::Job)
 }
 
 /// Returns why a running backup is behind at `now`, if it is. A coordinator that hangs, or that cannot save
@@ -202,11 +194,13 @@ fn explain_stall(backup: &Backup, now: Timestamp) -> Option<String> {
     if backup.problem.is_some() {
         return backup.problem.clone();
     }
-    if backup.has_dropped_changes {
+    if backup.has_dropped_changes && backup.base_timestamp.is_none() {
         return Some(format!("{}, and the new scan of the tables has not ended", GapCause::DroppedChanges));
     }
-    let age = measure_stall(backup.latest_point?.timestamp)?;
-    Some(format!("it is behind by seconds={}; a transaction is in doubt, or the uploads are slow", age.as_secs()))
+    let age = measure_stall(backup.base_timestamp.or(backup.latest_point.map(|point| point.timestamp))?)?;
+    let causes =
+        "a transaction is in doubt, the uploads are slow, or the machines do not answer queries of their clocks";
+    Some(format!("it is behind by seconds={}; {causes}", age.as_secs()))
 }
 
 async fn describe_backup(host: &impl Host) -> Result<Response> {
@@ -256,7 +250,7 @@ async fn try_start_backup(host: &impl Host, destination: Location, retention_sec
         destination,
         retention_seconds,
         peer_addresses: list_peer_addresses(host),
-        first_logged_table_id: Some(TableId::default()),
+        has_logged_all_loads: true,
         round_timestamp: Some(read_timestamp(host).await?),
         ..Backup::default()
     });
@@ -272,10 +266,33 @@ async fn try_start_backup(host: &impl Host, destination: Location, retention_sec
     state.try_save(host).await
 }
 
-async fn select_point(host: &impl Host, source: Location, time: Option<u64>) -> Result<(ArchivedPoint, Manifest)> {
-    let (point, manifest, manifest_name) = find_point(&host.open_archive(&source)?, time).await?;
+fn build_archived_point(host: &impl Host, source: Location, selection: &Selection) -> ArchivedPoint {
     let temporary_directory = format!("temporary/{:016x}", host.generate_id());
-    Ok((ArchivedPoint { source, manifest_name, point, temporary_directory }, manifest))
+    ArchivedPoint {
+        source,
+        manifest_name: selection.manifest_name.clone(),
+        point: selection.point,
+        temporary_directory,
+    }
+}
+
+async fn plan_restore(
+    host: &impl Host,
+    source: Location,
+    time: Option<u64>,
+    table_suffix: String,
+    status: &mut JobStatus,
+) -> Result<JobKind> {
+    let archive = host.open_archive(&source)?;
+    let manifests = list_manifest_seconds(&archive).await?;
+    let mut selection = Selection::find_point(&archive, &manifests, time).await?;
+    let unexpiring_table_ids = selection.check_earlier_release(&archive, &manifests, None).await?;
+    let (_, omitted_tables) = selection.manifest.list_tables(selection.point);
+    status.omitted_table_count = omitted_tables.len() as u64;
+    status.omitted_tables =
+        omitted_tables.iter().take(MAX_OMITTED_NAME_COUNT).map(|table| table.name.clone()).collect();
+    status.caveats = selection.caveats.clone();
+    Ok(JobKind::Restore { point: build_archived_point(host, source, &selection), table_suffix, unexpiring_table_ids })
 }
 
 async fn plan_export(
@@ -284,20 +301,27 @@ async fn plan_export(
     time: Option<u64>,
     table_name: &str,
     destination: Location,
+    status: &mut JobStatus,
 ) -> Result<JobKind> {
     let Some(source) = source.or(load_backup(host).await?.map(|backup| backup.destination)) else {
         return Err(BackupError::Permanent("an export reads a backup; run `coppice backup start` first".into()));
     };
-    let (point, manifest) = select_point(host, source, time).await?;
-    let Some(table) = manifest.list_tables(point.point).0.into_iter().find(|table| table.name == table_name) else {
-        let time = crate::format_unix_time(point.point.unix_seconds);
+    let archive = host.open_archive(&source)?;
+    let manifests = list_manifest_seconds(&archive).await?;
+    let mut selection = Selection::find_point(&archive, &manifests, time).await?;
+    let tables = selection.manifest.list_tables(selection.point).0;
+    let Some(table_id) = tables.iter().find(|table| table.name == table_name).map(|table| table.id) else {
+        let time = crate::format_unix_time(selection.point.unix_seconds);
         return Err(BackupError::Permanent(format!("the backup has no table {table_name} at {time}")));
     };
     let directory = format!("AWSDynamoDB/{:014}-{:08x}", host.read_wall_clock().as_millis(), host.generate_id() as u32);
-    Ok(JobKind::Export { point, table_id: table.id, destination, directory })
+    selection.check_earlier_release(&archive, &manifests, Some(table_id)).await?;
+    status.caveats = selection.caveats.clone();
+    Ok(JobKind::Export { point: build_archived_point(host, source, &selection), table_id, destination, directory })
 }
 
-async fn start_job(host: &impl Host, kind: JobKind, omitted_tables: Vec<String>) -> Result<JobStatus> {
+/// `status` has what the plan of the job reports.
+async fn start_job(host: &impl Host, kind: JobKind, status: JobStatus) -> Result<JobStatus> {
     let mut state = StoredState::<Job>::load(host, open_state_table(host).await?, JOB_STATE_NAME).await?;
     if state.value.kind.is_some() {
         return Err(BackupError::Transient("another restore, import or export is running".into()));
@@ -322,11 +346,9 @@ async fn start_job(host: &impl Host, kind: JobKind, omitted_tables: Vec<String>)
         time: point.map(|point| point.unix_seconds),
         timestamp: point.map(|point| point.timestamp),
         table_count: tables.len() as u64,
-        omitted_table_count: omitted_tables.len() as u64,
-        omitted_tables: omitted_tables.into_iter().take(MAX_OMITTED_NAME_COUNT).collect(),
         directory,
         phase: "starting".into(),
-        ..JobStatus::default()
+        ..status
     };
     if let Some(point) = kind.get_point() {
         point.write_lease(host).await?;

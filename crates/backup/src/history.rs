@@ -152,6 +152,15 @@ impl HistoryGuard {
 async fn start_new_chain(host: &impl Host, backup: &mut Backup) -> Result<()> {
     let name = create_marker(host, &host.open_archive(&backup.destination)?, &backup.destination.url).await?;
     let Backup { epoch, destination, retention_seconds, start_id, round_timestamp, .. } = std::mem::take(backup);
-    *backup = Backup { name, epoch, destination, retention_seconds, start_id, round_timestamp, ..Backup::default() };
+    *backup = Backup {
+        name,
+        epoch,
+        destination,
+        retention_seconds,
+        start_id,
+        round_timestamp,
+        has_logged_all_loads: true,
+        ..Backup::default()
+    };
     Ok(())
 }

@@ -4,6 +4,7 @@
 //! Invariant: a restored token exists only if its tables will be published, and they are published only once every token
 //! is loaded or has expired. A repeated transaction needs both the names and the token.
 
+use crate::backup_state::load_backup;
 use crate::block::delete_objects;
 use crate::cluster::list_data_groups;
 use crate::dynamodb_format::{DataFile, ImportFileTask, list_data_files, write_manifests};
@@ -13,12 +14,14 @@ use crate::manifest::Manifest;
 use crate::replay::{ArchivedPoint, MergeTask, Sink};
 use crate::state::StoredState;
 use crate::task::{Task, run_tasks};
+use crate::unlogged_tables::fetch_unlogged_table_ids;
 use crate::{BackupError, Host, JobStatus, Location, Result};
 use coppicedb_model::TableId;
 use coppicedb_protocol::TOKEN_LIFETIME;
 use futures_util::future::{Either, OptionFuture, select};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{cell::RefCell, collections::BTreeMap, pin::pin, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{cell::RefCell, pin::pin, time::Duration};
 
 pub(crate) const JOB_STATE_NAME: &str = "job";
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
@@ -28,9 +31,23 @@ const MAX_FAILURE_COUNT: u32 = 5;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum JobKind {
-    Restore { point: ArchivedPoint, table_suffix: String },
-    Import { source: Location, table: NewTable },
-    Export { point: ArchivedPoint, table_id: TableId, destination: Location, directory: String },
+    Restore {
+        point: ArchivedPoint,
+        table_suffix: String,
+        /// The archived tables whose time to live is not restored.
+        #[serde(default)]
+        unexpiring_table_ids: BTreeSet<TableId>,
+    },
+    Import {
+        source: Location,
+        table: NewTable,
+    },
+    Export {
+        point: ArchivedPoint,
+        table_id: TableId,
+        destination: Location,
+        directory: String,
+    },
 }
 
 /// The replicated state of the latest job.
@@ -86,11 +103,12 @@ impl JobKind {
     /// Returns the tables that the job creates, with their ids in the archive.
     pub async fn list_new_tables(&self, host: &impl Host) -> Result<Vec<(TableId, NewTable)>> {
         Ok(match self {
-            Self::Restore { point, table_suffix } => {
+            Self::Restore { point, table_suffix, unexpiring_table_ids } => {
                 let manifest = Manifest::read_object(&host.open_archive(&point.source)?, &point.manifest_name).await?;
                 let tables = manifest.list_tables(point.point).0.into_iter().map(|table| {
                     let key_schema = table.key_schema.clone();
-                    let settings = table.settings.clone();
+                    let mut settings = table.settings.clone();
+                    settings.time_to_live_attribute.take_if(|_| unexpiring_table_ids.contains(&table.id));
                     (table.id, NewTable { name: format!("{}{table_suffix}", table.name), key_schema, settings })
                 });
                 tables.collect()
@@ -185,6 +203,10 @@ async fn retry_token_load(host: &impl Host, point: &ArchivedPoint, progress: &Pr
 
 async fn complete_job(host: &impl Host, state: &mut StoredState<Job>, kind: &JobKind) -> Result<()> {
     let job_id = state.value.status.job_id;
+    if let Some(backup) = load_backup(host).await?.filter(|backup| backup.is_running(&host.get_map())) {
+        // The end of this job makes the groups forget some of them.
+        fetch_unlogged_table_ids(host, &backup).await?;
+    }
     if !state.value.is_filled {
         track_progress(host, state, async |progress| kind.run_tasks(host, job_id, progress).await).await??;
         state.value.is_filled = true;

@@ -5,7 +5,7 @@
 
 use crate::block::{Block, create_damage_error};
 use crate::points::{Sample, is_same_table};
-use crate::{Archive, BackupError, Host, ObjectInfo, Result, format_unix_time};
+use crate::{Archive, BackupError, Host, ObjectInfo, Result};
 use bytes::Bytes;
 use coppicedb_model::TableId;
 use coppicedb_protocol::{GroupId, LogPosition, TableRecord, Timestamp, decode, encode_into, take_stored};
@@ -185,7 +185,7 @@ impl Manifest {
     /// Adds the points of `samples`, whose seconds ascend, and their tables.
     pub fn add_samples(&mut self, samples: &[Sample]) {
         let mut indexes: BTreeMap<TableId, usize> = BTreeMap::new();
-        for run in samples.chunk_by(|left, right| Arc::ptr_eq(&left.tables, &right.tables)) {
+        for run in samples.chunk_by(|left, right| left.tables.ptr_eq(&right.tables)) {
             let (first_seconds, last_seconds) = (run[0].point.unix_seconds, run[run.len() - 1].point.unix_seconds);
             for table in run[0].tables.values() {
                 match indexes.get(&table.id).map(|&index| &mut self.tables[index]) {
@@ -199,6 +199,8 @@ impl Manifest {
                 }
             }
         }
+        let disagreements = samples.iter().filter_map(|s| Some((s.point.unix_seconds, s.disagreement_seconds?)));
+        self.header.get_or_insert_default().clock_disagreements.extend(disagreements);
         self.points.extend(samples.iter().map(|sample| sample.point));
     }
 
@@ -246,41 +248,4 @@ pub(crate) async fn read_manifest_chain(
         segments.append(&mut manifest.segments);
     }
     Ok((base, segments))
-}
-
-/// Returns the point of `unix_seconds`, or else the latest of all, with its manifest and that manifest's name.
-/// Manifests are ordered by their names, because a wall clock that was ahead has left points with future times.
-pub(crate) async fn find_point(archive: &impl Archive, unix_seconds: Option<u64>) -> Result<(Point, Manifest, String)> {
-    let mut candidates = BTreeMap::new();
-    for object in archive.list_objects(MANIFEST_DIRECTORY).await? {
-        if let [_, first, last] = parse_name_numbers(&object.name).take(3).collect::<Vec<_>>()[..] {
-            candidates.insert(object.name, (first, last));
-        }
-    }
-    let earliest = candidates.values().map(|(first, _)| *first).min();
-    let Some((earliest, &(_, latest))) = earliest.zip(candidates.values().next_back()) else {
-        return Err(BackupError::Permanent("the source has no restorable backup".into()));
-    };
-    let unix_seconds = unix_seconds.unwrap_or(latest);
-    let mut known_seconds: BTreeSet<u64> = candidates.values().flat_map(|&(first, last)| [first, last]).collect();
-    candidates.retain(|_, &mut (first, last)| (first..=last).contains(&unix_seconds));
-    if let Some((name, _)) = candidates.pop_last() {
-        let manifest = Manifest::read_object(archive, &name).await?;
-        if let Some(&point) = manifest.points.iter().find(|point| point.unix_seconds == unix_seconds) {
-            return Ok((point, manifest, name));
-        }
-        known_seconds.extend(manifest.points.iter().map(|point| point.unix_seconds));
-    }
-    let time = format_unix_time(unix_seconds);
-    let nearest = known_seconds.range(..unix_seconds).next_back().zip(known_seconds.range(unix_seconds..).next());
-    Err(BackupError::Permanent(match nearest.map(|(&earlier, &later)| [earlier, later].map(format_unix_time)) {
-        Some([earlier, later]) => {
-            format!("time={time} is in a gap of the backup; the nearest times are {earlier} and {later}")
-        }
-        None => format!(
-            "time={time} is outside the backup's {} to {}",
-            format_unix_time(earliest),
-            format_unix_time(latest)
-        ),
-    }))
 }

@@ -31,6 +31,8 @@ enum Entry {
     PutTable(Arc<TableRecord>),
     DeleteTable(TableId),
     Point(Point),
+    /// A point with its [`Sample::disagreement_seconds`].
+    DisputedPoint(Point, i64),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -61,8 +63,7 @@ pub(crate) fn is_later_point(point: Point, previous: Option<Point>) -> bool {
     previous.is_none_or(|previous| point.timestamp > previous.timestamp && point.unix_seconds != previous.unix_seconds)
 }
 
-/// Removes the samples up to `last_point`, which can each hold a copy of the table list. The newest sample stays, so that
-/// the next one can share its tables.
+/// Removes the samples up to `last_point`. The newest sample stays, so that the next one can share its tables.
 fn discard_stored_samples(samples: &mut VecDeque<Sample>, last_point: Option<Point>) {
     let stored_timestamp = last_point.map(|point| point.timestamp);
     while samples.len() > 1 && Some(samples[0].point.timestamp) <= stored_timestamp {
@@ -72,7 +73,7 @@ fn discard_stored_samples(samples: &mut VecDeque<Sample>, last_point: Option<Poi
 
 /// Appends the entries that turn `old` into `new`.
 fn append_table_changes(entries: &mut Vec<Entry>, old: &Tables, new: &Tables) {
-    if !Arc::ptr_eq(old, new) {
+    if !old.ptr_eq(new) {
         entries.extend(old.keys().filter(|id| !new.contains_key(id)).map(|&id| Entry::DeleteTable(id)));
         let changed = new.values().filter(|table| old.get(&table.id).is_none_or(|old| !is_same_table(old, table)));
         entries.extend(changed.cloned().map(Entry::PutTable));
@@ -112,15 +113,18 @@ impl PointLog {
                     self.entries_since_snapshot = 0;
                     self.tables = Tables::default();
                 }
-                Entry::PutTable(table) => drop(Arc::make_mut(&mut self.tables).insert(table.id, table)),
-                Entry::DeleteTable(table_id) => drop(Arc::make_mut(&mut self.tables).remove(&table_id)),
-                Entry::Point(point) => {
-                    self.last_point = Some(point);
-                    points.push_back(Sample { point, tables: self.tables.clone() });
-                }
+                Entry::PutTable(table) => self.tables.insert_mut(table.id, table),
+                Entry::DeleteTable(table_id) => _ = self.tables.remove_mut(&table_id),
+                Entry::Point(point) => points.push_back(self.apply_point(point, None)),
+                Entry::DisputedPoint(point, seconds) => points.push_back(self.apply_point(point, Some(seconds))),
             }
         }
         self.end_index += 1;
+    }
+
+    fn apply_point(&mut self, point: Point, disagreement_seconds: Option<i64>) -> Sample {
+        self.last_point = Some(point);
+        Sample { point, tables: self.tables.clone(), disagreement_seconds }
     }
 
     /// Returns the entries for those of `samples` that follow the log's last point.
@@ -131,12 +135,15 @@ impl PointLog {
             if !is_later_point(sample.point, last_point) {
                 continue;
             }
-            if entries.is_empty() && self.entries_since_snapshot >= MIN_SNAPSHOT_DISTANCE + 2 * tables.len() {
+            if entries.is_empty() && self.entries_since_snapshot >= MIN_SNAPSHOT_DISTANCE + 2 * tables.size() {
                 entries.push(Entry::Snapshot);
                 tables = Tables::default();
             }
             append_table_changes(&mut entries, &tables, &sample.tables);
-            entries.push(Entry::Point(sample.point));
+            entries.push(match sample.disagreement_seconds {
+                Some(seconds) => Entry::DisputedPoint(sample.point, seconds),
+                None => Entry::Point(sample.point),
+            });
             (tables, last_point) = (sample.tables.clone(), Some(sample.point));
         }
         entries
@@ -202,7 +209,8 @@ mod tests {
     fn test_only_unstored_samples_and_the_newest_one_stay_in_memory() {
         let build_point = |unix_seconds| Point { unix_seconds, timestamp: Timestamp(unix_seconds) };
         for (stored_seconds, expected_count) in [(None, 4), (Some(2), 2), (Some(4), 1)] {
-            let build_sample = |seconds| Sample { point: build_point(seconds), tables: Tables::default() };
+            let build_sample =
+                |seconds| Sample { point: build_point(seconds), tables: Tables::default(), disagreement_seconds: None };
             let mut samples = (1..=4).map(build_sample).collect();
             discard_stored_samples(&mut samples, stored_seconds.map(build_point));
             assert_eq!(samples.len(), expected_count, "stored_seconds={stored_seconds:?}");
@@ -210,7 +218,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue 162")]
     fn test_pending_points_share_their_unchanged_tables() {
         const TABLE_COUNT: usize = 100;
         let mut log = PointLog {
@@ -230,7 +237,7 @@ mod tests {
             log.apply_item(vec![Entry::PutTable(build_table(index)), Entry::Point(point)], &mut pending);
         }
         let reference_count = Arc::strong_count(&first_table);
-        assert!(reference_count < TABLE_COUNT / 2, "known issue 162: reference_count={reference_count}");
+        assert!(reference_count < TABLE_COUNT / 2, "reference_count={reference_count}");
     }
 
     fn build_table(id: u64) -> Arc<TableRecord> {

@@ -11,10 +11,10 @@ use crate::coordinator::find_controller_rank;
 use crate::manifest::Point;
 use crate::{Host, Result};
 use coppicedb_model::TableId;
-use coppicedb_protocol::{ArchiveRequest, BACKUP_TABLE_NAME, ClusterMap, TableRecord, Timestamp};
+use coppicedb_protocol::{ArchiveRequest, BACKUP_TABLE_NAME, ClusterMap, TableRecord, Timestamp, is_valid_table_name};
 use futures_util::future::{join, ready, select_ok};
 use futures_util::{StreamExt, stream};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::{cell::RefCell, sync::Arc, time::Duration};
 
 /// The seconds that can become restorable after the coordinator could not store its samples.
@@ -27,15 +27,19 @@ const MAX_UNCONFIRMED_SAMPLE_COUNT: usize = 60;
 const PINGED_GROUP_COUNT: usize = 3;
 /// A hybrid clock that gains more than this on the monotonic clock has learned of a later one.
 const MAX_CLOCK_GAIN: Duration = Duration::from_millis(100);
+/// Clocks that are this far behind the start of a second still confirm it.
+const MAX_CONFIRMATION_LAG: Duration = Duration::from_millis(500);
 
-/// The users' tables. Consecutive samples share the value while it is unchanged.
-pub(crate) type Tables = Arc<BTreeMap<TableId, Arc<TableRecord>>>;
+/// The users' tables. Consecutive samples share all entries that are unchanged.
+pub(crate) type Tables = rpds::RedBlackTreeMap<TableId, Arc<TableRecord>>;
 
 /// A point that is not yet restorable, with the tables of its time.
 #[derive(Clone)]
 pub(crate) struct Sample {
     pub point: Point,
     pub tables: Tables,
+    /// See [`crate::clock::Adjustment::disagreement_seconds`].
+    pub disagreement_seconds: Option<i64>,
 }
 
 /// The oldest first.
@@ -47,12 +51,18 @@ pub(crate) fn is_same_table(left: &Arc<TableRecord>, right: &Arc<TableRecord>) -
 
 /// Returns the tables of `map`, which are `previous` itself if they are equal.
 fn extract_tables(map: &ClusterMap, previous: &Tables) -> Tables {
-    let is_unchanged = map.iterate_user_tables().count() == previous.len()
-        && map.iterate_user_tables().zip(previous.values()).all(|(left, right)| is_same_table(left, right));
-    if is_unchanged {
-        return previous.clone();
+    let mut tables = previous.clone();
+    for table in map.iterate_user_tables() {
+        if previous.get(&table.id).is_none_or(|previous| !is_same_table(previous, table)) {
+            tables.insert_mut(table.id, table.clone());
+        }
     }
-    Arc::new(map.iterate_user_tables().map(|table| (table.id, table.clone())).collect())
+    // An outdated map also lacks the tables that are not yet created or published.
+    let is_user_table = |table: &Arc<TableRecord>| is_valid_table_name(&table.name) && !table.is_deleting;
+    for table_id in previous.keys().filter(|id| !map.tables.get(id).is_some_and(is_user_table)) {
+        tables.remove_mut(table_id);
+    }
+    tables
 }
 
 /// Advances the node's hybrid clock to that of a leader which has a quorum.
@@ -78,7 +88,7 @@ async fn take_sample(host: &impl Host, clock: &AgreedClock, samples: &Samples) -
     let read_tables = |map: &ClusterMap| {
         extract_tables(map, &samples.borrow().back().map(|sample| sample.tables.clone()).unwrap_or_default())
     };
-    let (adjustment, unix_seconds) = (clock.get_adjustment()?, read_seconds()?);
+    let (mut adjustment, unix_seconds) = (clock.get_adjustment()?, read_seconds()?);
     let is_same_second = || read_seconds() == Some(unix_seconds);
     let started_at = host.read_monotonic_clock();
     let local_tables = read_tables(&host.get_map());
@@ -94,14 +104,20 @@ async fn take_sample(host: &impl Host, clock: &AgreedClock, samples: &Samples) -
     }
     // This map has every table that a write up to `timestamp` has used.
     let tables = extract_tables(&*fetch_current_map(host).await.ok()?, &local_tables);
-    let is_confirmed = Arc::ptr_eq(&tables, &local_tables) || is_same_second();
-    // The monotonic clock stops while a virtual machine is suspended, so only other machines can confirm the second.
+    let is_confirmed = tables.ptr_eq(&local_tables) || is_same_second();
+    // The monotonic clock stops while a machine is suspended, so only wall clocks can confirm the second.
     if has_clock_gained(adjustment.timestamp, timestamp, read_at - adjustment.started_at)
-        && (clock.adjust_to_machines(host).await?.origin + read_at).as_secs() != unix_seconds
+        || adjustment.has_wall_clock_jumped(host)
     {
-        return None;
+        adjustment = clock.query_machines(host).await?;
+        // The sample is from the start of its second, where a clock that is slightly behind shows the previous one.
+        let (time, start) = (adjustment.origin + read_at, Duration::from_secs(unix_seconds));
+        if time + MAX_CONFIRMATION_LAG < start || time.as_secs() > unix_seconds {
+            return None;
+        }
     }
-    is_confirmed.then_some(Sample { point: Point { unix_seconds, timestamp }, tables })
+    let disagreement_seconds = adjustment.disagreement_seconds;
+    is_confirmed.then_some(Sample { point: Point { unix_seconds, timestamp }, tables, disagreement_seconds })
 }
 
 /// Appends a sample for each second in which a backup runs and this node can become its coordinator.

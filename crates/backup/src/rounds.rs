@@ -20,12 +20,12 @@ use crate::points::{Sample, Samples};
 use crate::retention::{RetainedBase, record_base};
 use crate::segment::UploadTask;
 use crate::state::StoredState;
+use crate::table_times::record_table_times;
 use crate::task::{Task, run_task};
+use crate::unlogged_tables::fetch_unlogged_table_ids;
 use crate::{BackupError, Host, Result};
 use coppicedb_model::TableId;
-use coppicedb_protocol::{
-    ArchiveRequest, ArchiveResponse, ClusterMap, GroupId, LogMark, LogPosition, TOKEN_LIFETIME, Timestamp,
-};
+use coppicedb_protocol::{ArchiveRequest, ArchiveResponse, GroupId, LogMark, LogPosition, TOKEN_LIFETIME, Timestamp};
 use futures_util::future::{Either, FutureExt, LocalBoxFuture, join, join_all, select};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,7 +41,7 @@ const MAX_UNRESTORABLE_POINT_COUNT: usize = 2 * TOKEN_LIFETIME.as_secs() as usiz
 const BACKLOG_INTERVAL_DIVISOR: u32 = 10;
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-async fn mark_log(
+pub(crate) async fn mark_log(
     host: &impl Host,
     epoch: TableId,
     group_id: GroupId,
@@ -73,26 +73,10 @@ impl<T> BackgroundWork<'_, T> {
     }
 }
 
-/// Tells which tables a base and the change records after it can restore.
-struct Coverage<'a> {
-    map: &'a ClusterMap,
-    first_logged_table_id: TableId,
-    /// The groups forget a table once it is deleted.
-    loaded_table_ids: BTreeSet<TableId>,
-}
-
-impl Coverage<'_> {
-    /// A table that was created after the base started is restored from its changes alone.
-    fn is_table_covered(&self, base: &Base, table_id: TableId) -> bool {
-        let may_lack_records = table_id < self.first_logged_table_id
-            && (self.loaded_table_ids.contains(&table_id) || self.map.is_table_deleted(table_id));
-        base.table_ids.contains(&table_id) || (table_id >= base.next_table_id && !may_lack_records)
-    }
-
-    /// Returns whether `base` does not cover the table, or would cease to when the table is deleted.
-    fn needs_scan(&self, base: &Base, table_id: TableId) -> bool {
-        !base.table_ids.contains(&table_id) && table_id < base.next_table_id.max(self.first_logged_table_id)
-    }
+/// Returns whether `base` and the change records after it can restore a table. One that was created after the base
+/// started is restored from its changes alone.
+fn is_table_covered(base: &Base, table_id: TableId, unlogged_ids: &BTreeSet<TableId>) -> bool {
+    base.table_ids.contains(&table_id) || (table_id >= base.next_table_id && !unlogged_ids.contains(&table_id))
 }
 
 struct Archiver<'a, H: Host> {
@@ -243,13 +227,12 @@ impl<H: Host> Archiver<'_, H> {
 
         let mut failure = None;
         let mut map_version = 0;
-        let mut loaded_table_ids = BTreeSet::new();
         for (&group_id, result) in group_ids.iter().zip(results) {
             let Ok((mark, segments)) = result.map_err(|error| failure = Some(error)) else { continue };
             if manifest.positions.insert(group_id, mark.end).unwrap_or_default().gap_count != mark.end.gap_count {
                 tracing::warn!(%group_id, "a change log overflowed, so the backup has a gap until its next base");
                 backup.has_dropped_changes = true;
-                manifest.base = None;
+                (manifest.base, backup.base_timestamp) = (None, None);
                 self.base_scan.replace(BackgroundWork::IDLE);
             }
             manifest.log_bytes += segments.iter().map(|segment| segment.size_bytes).sum::<u64>();
@@ -257,18 +240,21 @@ impl<H: Host> Archiver<'_, H> {
             self.is_backlogged.set(self.is_backlogged.get() || mark.is_backlogged);
             cut = cut.min(mark.resolved);
             map_version = map_version.max(mark.map_version);
-            loaded_table_ids.extend(mark.loaded_table_ids);
         }
         if let Some(error) = failure.take_if(|_| backup.manifest_name.is_none()) {
             return Err(error);
         }
         let map = wait_for_map(self.host, |map| map.version >= map_version).await?;
-        let first_logged_table_id = *backup.first_logged_table_id.get_or_insert(map.next_table_id);
-        let coverage = Coverage { map: &map, first_logged_table_id, loaded_table_ids };
         let is_complete = failure.is_none() && list_data_groups(&map) == group_ids;
+        let mut unlogged_ids = BTreeSet::new();
         if is_complete {
+            unlogged_ids = fetch_unlogged_table_ids(self.host, backup).await?;
+            let had_base = manifest.base.is_some();
             failure = self.adopt_base(&mut manifest, backup).err();
-            self.publish_points(&mut manifest, backup, cut, &coverage);
+            if !had_base && manifest.base.is_some() {
+                backup.base_timestamp = Some(read_timestamp(self.host).await?);
+            }
+            self.publish_points(&mut manifest, backup, cut, &unlogged_ids);
         }
         backup.problem = failure.as_ref().map(BackupError::to_string);
         let names = backup.get_names(manifest.number);
@@ -277,8 +263,17 @@ impl<H: Host> Archiver<'_, H> {
         names.check_marker(&archive).await?;
         manifest.write_object(&archive, &manifest_name).await?;
         backup.manifest_name = Some(manifest_name);
+        record_table_times(self.host, backup, &manifest, &unlogged_ids).await?;
         let unix_seconds = last_point.map_or(self.host.read_wall_clock().as_secs(), |point| point.unix_seconds);
-        if is_complete && self.needs_base(&manifest, backup, &coverage, unix_seconds) {
+        let lacks_table =
+            |base| map.iterate_user_tables().any(|table| !is_table_covered(base, table.id, &unlogged_ids));
+        if is_complete
+            && self.base_scan.borrow().is_idle()
+            && manifest
+                .base
+                .as_ref()
+                .is_none_or(|base| lacks_table(base) || self.is_outdated(base, &manifest, backup, unix_seconds))
+        {
             // This round's manifest may yet lose to another coordinator's, but then this coordinator ends.
             let names = backup.get_names(manifest.number + 1);
             let scan = scan_base(self.host, backup.destination.clone(), names, backup.epoch, map, unix_seconds);
@@ -303,7 +298,13 @@ impl<H: Host> Archiver<'_, H> {
         Ok(())
     }
 
-    fn publish_points(&self, manifest: &mut Manifest, backup: &mut Backup, cut: Timestamp, coverage: &Coverage<'_>) {
+    fn publish_points(
+        &self,
+        manifest: &mut Manifest,
+        backup: &mut Backup,
+        cut: Timestamp,
+        unlogged_ids: &BTreeSet<TableId>,
+    ) {
         let Some(base) = manifest.base.clone() else { return };
         let mut samples: Vec<Sample> = Vec::new();
         let mut unrestorable_points = Vec::new();
@@ -329,8 +330,9 @@ impl<H: Host> Archiver<'_, H> {
         }
         manifest.add_samples(&samples);
         let table_ids = manifest.tables.iter().map(|(table, _)| table.id);
-        manifest.uncovered_table_ids = table_ids.filter(|&id| !coverage.is_table_covered(&base, id)).collect();
+        manifest.uncovered_table_ids = table_ids.filter(|&id| !is_table_covered(&base, id, unlogged_ids)).collect();
         if let Some(point) = manifest.points.first() {
+            backup.base_timestamp = None;
             unrestorable_points.drain(..unrestorable_points.len().saturating_sub(MAX_UNRESTORABLE_POINT_COUNT));
             manifest.header.get_or_insert_default().unrestorable_points = unrestorable_points;
             let base = RetainedBase {
@@ -341,13 +343,9 @@ impl<H: Host> Archiver<'_, H> {
         }
     }
 
-    fn needs_base(&self, manifest: &Manifest, backup: &Backup, coverage: &Coverage<'_>, unix_seconds: u64) -> bool {
+    fn is_outdated(&self, base: &Base, manifest: &Manifest, backup: &Backup, unix_seconds: u64) -> bool {
         let min_log_bytes = MIN_LOG_OBJECT_COUNT * self.host.get_config().object_bytes as u64;
-        let is_outdated = |base: &Base| {
-            manifest.log_bytes > base.size_bytes.max(min_log_bytes)
-                || unix_seconds > base.started_unix_seconds + backup.retention_seconds / 2
-                || coverage.map.iterate_user_tables().any(|table| coverage.needs_scan(base, table.id))
-        };
-        self.base_scan.borrow().is_idle() && manifest.base.as_ref().is_none_or(is_outdated)
+        manifest.log_bytes > base.size_bytes.max(min_log_bytes)
+            || unix_seconds > base.started_unix_seconds + backup.retention_seconds / 2
     }
 }

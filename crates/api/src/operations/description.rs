@@ -85,15 +85,12 @@ impl<B: Backend> Call<'_, B> {
             ErrorKind::ResourceNotFound => ApiError { kind: ErrorKind::TableNotFound, ..error },
             _ => error,
         })?;
-        let state = self.server.backend.fetch_backup_state().await;
+        let state = self.server.backend.fetch_backup_state(&table).await;
         let state = state.ok_or_else(|| ApiError::new(ErrorKind::Refused, "the state of the backup is unavailable"))?;
         let status = if state.is_running { "ENABLED" } else { "DISABLED" };
         let mut recovery = json!({ "PointInTimeRecoveryStatus": status });
-        let created_unix_seconds = table.created_unix_ms.div_ceil(1_000);
-        if let Some(times) =
-            state.restorable_times.filter(|times| state.is_running && created_unix_seconds <= *times.end())
-        {
-            recovery["EarliestRestorableDateTime"] = created_unix_seconds.max(*times.start()).into();
+        if let Some(times) = state.restorable_times {
+            recovery["EarliestRestorableDateTime"] = (*times.start()).into();
             recovery["LatestRestorableDateTime"] = (*times.end()).into();
         }
         Ok(json!({ "ContinuousBackupsDescription": {

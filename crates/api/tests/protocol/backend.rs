@@ -226,7 +226,7 @@ impl Backend for MemoryBackend {
         TableStatistics { item_count: sizes.clone().count() as u64, size_bytes: sizes.sum() }
     }
 
-    async fn fetch_backup_state(&self) -> Option<coppicedb_api::BackupState> {
+    async fn fetch_backup_state(&self, _: &TableRecord) -> Option<coppicedb_api::BackupState> {
         Some(coppicedb_api::BackupState::default())
     }
 

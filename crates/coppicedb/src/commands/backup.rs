@@ -201,12 +201,15 @@ fn run_job(options: &ClientOptions, request: &Request, describe_result: impl Fn(
     }
     let text = if options.json { serde_json::to_string(&job)? } else { describe_result(&job) };
     writeln!(stdout(), "{text}")?;
-    ensure!(
-        job.omitted_tables.is_empty(),
-        "table_count={} tables, among them tables={:?}, are not restored, because no scan of the backup had read them \
-         by that time; choose another --time",
-        job.omitted_table_count,
-        job.omitted_tables
-    );
+    job.caveats.warnings.iter().for_each(|warning| eprintln!("WARNING: {warning}"));
+    let mut problems = job.caveats.uncertainties;
+    if !job.omitted_tables.is_empty() {
+        problems.push(format!(
+            "table_count={} tables, among them tables={:?}, are not restored, because no scan of the backup had read \
+             them by that time; choose another --time",
+            job.omitted_table_count, job.omitted_tables
+        ));
+    }
+    ensure!(problems.is_empty(), "the result may differ from the state of that second:\n- {}", problems.join("\n- "));
     Ok(())
 }

@@ -167,10 +167,8 @@ impl Backend for NodeBackend {
         }
     }
 
-    async fn fetch_backup_state(&self) -> Option<BackupState> {
-        let status = BackupHost(self).fetch_status().await?;
-        let times = status.earliest_restorable_time.zip(status.latest_restorable_time);
-        Some(BackupState { is_running: status.is_running, restorable_times: times.map(|(first, last)| first..=last) })
+    async fn fetch_backup_state(&self, table: &coppicedb_protocol::TableRecord) -> Option<BackupState> {
+        BackupHost(self).fetch_table_state(table).await
     }
 
     async fn serve_other(&self, request: OtherRequest<'_>) -> OtherResponse {

@@ -1,11 +1,11 @@
 //! A shard as backups and jobs see it.
 
 use super::backend::NodeBackend;
-use coppicedb_api::Backend;
+use coppicedb_api::{Backend, BackupState};
 use coppicedb_backup::{BackupConfig, BackupStatus, Host, Location, Request, Response, Result};
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_object_store::ObjectArchive;
-use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, NodeId, PeerAddress};
+use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, NodeId, PeerAddress, TableRecord};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -26,6 +26,13 @@ impl BackupHost<'_> {
             Ok(Ok(Response::Backup(status))) => Some(status),
             _ => None,
         }
+    }
+
+    /// Returns `None` if the state is unavailable.
+    pub async fn fetch_table_state(&self, table: &TableRecord) -> Option<BackupState> {
+        let request = Box::pin(coppicedb_backup::fetch_table_times(self, table));
+        let times = tokio::time::timeout(STATUS_TIMEOUT, request).await.ok()?.ok()?;
+        Some(BackupState { is_running: times.is_some(), restorable_times: times.flatten() })
     }
 }
 

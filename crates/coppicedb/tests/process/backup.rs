@@ -124,8 +124,7 @@ fn test_loaded_table_is_restorable_from_its_earliest_reported_time() {
     let request = json!({ "TableName": format!("{TABLE_NAME}-copy") });
     let description = client.call_operation("DescribeContinuousBackups", &request).unwrap();
     let recovery = &description["ContinuousBackupsDescription"]["PointInTimeRecoveryDescription"];
-    // The table gets its name just after its time of creation, which can be in the next second.
-    let unix_seconds = recovery["EarliestRestorableDateTime"].as_u64().unwrap() + 1;
+    let unix_seconds = recovery["EarliestRestorableDateTime"].as_u64().unwrap();
     cluster.sandbox.expect_success(&format!("{restore} --table-suffix -later --time {unix_seconds}"));
     let mut scan_table = |suffix: &str| {
         let request = json!({ "TableName": format!("{TABLE_NAME}{suffix}"), "ConsistentRead": true });

@@ -83,8 +83,10 @@ pub(super) struct SimulatedHost {
     clock_error_seconds: Rc<Cell<(i64, i64)>>,
     /// No other machine answers a query of its clock.
     pub are_other_clocks_unreachable: Rc<Cell<bool>>,
-    /// A query of the clocks has no readings, as in a cluster on one machine.
-    pub is_only_clock: Rc<Cell<bool>>,
+    /// The number of other machines whose clocks a query reads.
+    pub other_clock_count: Rc<Cell<usize>>,
+    /// Is subtracted from the clocks of the other machines.
+    pub other_clock_lag: Rc<Cell<Duration>>,
     /// The start and the end of a period in which each node's own clocks and timers stand still.
     pub suspension: Rc<Cell<(Duration, Duration)>>,
     /// Makes the address that each process advertises differ from the one in the map.
@@ -103,7 +105,8 @@ impl SimulatedHost {
             config,
             clock_error_seconds: Rc::default(),
             are_other_clocks_unreachable: Rc::default(),
-            is_only_clock: Rc::default(),
+            other_clock_count: Rc::new(Cell::new(2)),
+            other_clock_lag: Rc::default(),
             suspension: Rc::default(),
             address_suffix: Rc::default(),
             instance: Default::default(),
@@ -210,9 +213,10 @@ impl Host for SimulatedHost {
     }
 
     async fn fetch_other_clocks(&self) -> Option<Vec<u64>> {
-        let unix_seconds = self.get_true_unix_seconds().saturating_add_signed(self.clock_error_seconds.get().1);
-        let reading_count = if self.is_only_clock.get() { 0 } else { 2 };
-        (!self.are_other_clocks_unreachable.get()).then(|| vec![unix_seconds; reading_count])
+        let time = self.archive.simulation.get_time().saturating_sub(self.other_clock_lag.get());
+        let unix_seconds =
+            (START_UNIX_SECONDS + time.as_secs()).saturating_add_signed(self.clock_error_seconds.get().1);
+        (!self.are_other_clocks_unreachable.get()).then(|| vec![unix_seconds; self.other_clock_count.get()])
     }
 
     async fn fetch_agreed_unix_seconds(&self) -> Option<u64> {

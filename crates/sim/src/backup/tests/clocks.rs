@@ -1,6 +1,7 @@
 //! The seconds of a backup while clocks are stopped or unreachable.
 
 use super::*;
+use coppicedb_backup::{fetch_table_times, format_unix_time};
 
 #[test]
 fn test_backup_starts_on_two_machines_although_the_other_clock_is_unreachable() {
@@ -46,7 +47,7 @@ fn test_second_after_a_suspension_with_stopped_clocks_has_no_later_write() {
 #[should_panic(expected = "known issue 161: table=receipts-copy has keys=[1, 2]")]
 fn test_second_after_a_suspension_has_no_later_write_without_other_clocks() {
     run_test(async |check| {
-        check.host.is_only_clock.set(true);
+        check.host.other_clock_count.set(0);
         let time = check.write_around_suspension().await?;
         check.check_first_item_or_gap(time).await.context("known issue 161")
     });
@@ -64,14 +65,91 @@ fn test_slow_clock_of_the_coordinator_does_not_backdate_a_loaded_table() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 163")]
 fn test_slow_clock_of_a_gateway_does_not_backdate_a_created_table() {
     run_test(async |check| {
-        let time = check.host.get_true_unix_seconds();
+        let time = check.pass_second().await;
         // This request has `created_unix_ms` 0, like that of a gateway whose clock is behind.
         check.simulation.create_table("orders").await?;
-        let created_unix_ms = check.find_table("orders").await?.context("the table is missing")?.created_unix_ms;
-        ensure!(created_unix_ms >= time * 1_000, "known issue 163: created_unix_ms={created_unix_ms}, time={time}");
+        let table = check.find_table("orders").await?.context("the table is missing")?;
+        let host = check.host.choose_node().context("no node runs")?;
+        let times = fetch_table_times(&host, &table).await?;
+        ensure!(times == Some(None), "a table that no manifest has is reported with times={times:?}");
+        check.wait_until_archived().await?;
+        let times = fetch_table_times(&host, &table).await?.flatten().context("the table has no times")?;
+        ensure!(*times.start() == time + 1, "times={times:?}, time={time}");
+        check.check_restored_items(Some(*times.start()), &[]).await?;
+        check.check_items(&format!("orders-{}", times.start()), &[]).await
+    });
+}
+
+#[test]
+fn test_second_after_a_suspension_has_no_later_write_once_the_only_wall_clock_has_jumped() {
+    run_test(async |check| {
+        check.host.other_clock_count.set(0);
+        check.put_item(1).await?;
+        let time = check.pass_second().await + 1;
+        // All processes are suspended together, so only the wall clock shows that time has passed.
+        check.simulation.sleep_for(Duration::from_millis(600)).await;
+        check.host.set_clock_errors(6, 0);
+        check.put_item(2).await?;
+        check.sleep_seconds(10).await;
+        check.wait_until_archived().await?;
+        check.check_first_item_or_gap(time).await
+    });
+}
+
+#[test]
+fn test_restore_reports_a_second_on_which_two_machines_disagreed() {
+    run_test(async |check| {
+        check.host.other_clock_count.set(1);
+        let time = check.write_around_suspension().await?;
+        for (time, expected_count) in [(time - 1, 0), (time + 1, 1)] {
+            let job = check.restore_tables(Some(time), &format!("-{time}")).await?.context("the time is in a gap")?;
+            let uncertainties = &job.caveats.uncertainties;
+            ensure!(uncertainties.len() == expected_count, "time={time} has uncertainties={uncertainties:?}");
+            ensure!(uncertainties.iter().all(|text| text.contains(&format_unix_time(time + 6))), "job={job:?}");
+        }
         Ok(())
+    });
+}
+
+#[test]
+fn test_restore_reports_a_second_that_the_clocks_showed_twice() {
+    run_test(async |check| {
+        let time = check.pass_second().await;
+        check.sleep_seconds(10).await;
+        check.host.set_clock_errors(-15, -15);
+        check.sleep_seconds(30).await;
+        let job = check.restore_tables(Some(time), "-copy").await?.context("the time is in a gap")?;
+        ensure!(job.caveats.uncertainties.iter().any(|text| text.contains("twice")), "job={job:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn test_jump_of_one_clock_leaves_no_gap_while_the_others_are_slightly_behind() {
+    run_test(async |check| {
+        check.host.other_clock_lag.set(Duration::from_millis(200));
+        check.pass_second().await;
+        check.simulation.sleep_for(Duration::from_millis(600)).await;
+        let machine = (check.find_coordinator()? + 1) % MACHINE_COUNT;
+        check.simulation.get_world().stop_process(machine, Termination::Crash);
+        check.simulation.get_world().wall_clock_lead = Duration::from_secs(3_600);
+        check.simulation.get_world().start_process(machine);
+        check.sleep_seconds(10).await;
+        let gaps = check.wait_until_archived().await?.gaps;
+        ensure!(gaps.is_empty(), "gaps={gaps:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn test_base_without_a_point_is_reported() {
+    run_test(async |check| {
+        check.execute_request(Request::BackupStop).await?;
+        check.host.are_other_clocks_unreachable.set(true);
+        check.sleep_seconds(3).await;
+        check.start_backup(LONG_RETENTION_SECONDS).await?;
+        check.wait_for_problem("queries of their clocks").await.map(drop)
     });
 }

@@ -2,7 +2,7 @@
 
 use super::*;
 use coppicedb_model::{Item, Value, WriteAction, WriteKind, build_key};
-use coppicedb_protocol::{ItemWrite, JOB_TABLE_NAME, ReturnedItems};
+use coppicedb_protocol::{BACKUP_TABLE_NAME, ItemWrite, JOB_TABLE_NAME, ReturnedItems};
 use futures::future::try_join_all;
 use std::cell::{Cell, RefCell};
 use std::{collections::BTreeMap, rc::Rc};
@@ -138,14 +138,44 @@ impl BackupCheck {
     /// Removes the field that an earlier release lacks from the backup's state. The coordinator then starts again.
     async fn store_state_of_earlier_release(&self) -> Result<()> {
         let key = build_key(self.get_table_id(JOB_TABLE_NAME).await?, b"backup", &[]);
-        let item = self.simulation.read_items([key.clone()]).await.and_then(|mut items| items.pop()?);
+        let item = self.simulation.read_items([key]).await.and_then(|mut items| items.pop()?);
         let content = item.as_ref().and_then(|item| item.get_attribute("content")?.as_str()).context("no state")?;
-        let content = content.replace(r#""first_logged_table_id":0,"#, "");
-        let attributes = [("id", "backup"), ("content", &content), ("revision", "earlier")];
+        self.store_state(JOB_TABLE_NAME, "backup", &content.replace(r#""has_logged_all_loads":true,"#, "")).await
+    }
+
+    async fn store_state(&self, table_name: &str, name: &str, content: &str) -> Result<()> {
+        let key = build_key(self.get_table_id(table_name).await?, name.as_bytes(), &[]);
+        let attributes = [("id", name), ("content", content), ("revision", "earlier")];
         let item = Item::from_attributes(attributes.map(|(name, text)| (name, Value::from_string(text))));
         let action = WriteAction { kind: WriteKind::Put(item), condition: None };
         self.simulation.write_item(ItemWrite { key, action, returned_items: ReturnedItems::default() }).await.map(drop)
     }
+}
+
+#[test]
+fn test_table_that_an_earlier_release_loaded_is_omitted_although_the_groups_have_forgotten_it() {
+    run_test(async |check| {
+        let source_time = check.wait_until_archived().await?.latest_restorable_time;
+        let copy = check.check_restored_items(source_time, &[]).await?;
+        // No round completes until the second job has ended.
+        check.intercept_requests(|_, name| match name.starts_with("backups") {
+            true => Err(BackupError::Transient("the test's outage".into())),
+            false => Ok(Duration::ZERO),
+        });
+        check.put_item(1).await?;
+        check.sleep_seconds(6).await;
+        check.store_state_of_earlier_release().await?;
+        let time = check.pass_second().await;
+        check.delete_table(&copy.name).await?;
+        check.start_restore(source_time, "-other").await?;
+        check.wait_for_job().await?;
+        check.end_interception();
+        check.wait_until_archived().await?;
+        check.start_restore(Some(time), "-last").await?;
+        let job = check.wait_for_job().await?;
+        ensure!(job.omitted_tables == [copy.name.clone()], "job={job:?}");
+        Ok(())
+    });
 }
 
 /// Returns the tables that a restore omits from the last second of a table that is deleted `delay_seconds` after the
@@ -176,11 +206,10 @@ fn test_table_of_an_earlier_release_is_restorable_until_its_deletion() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 160")]
 fn test_table_of_an_earlier_release_is_restorable_if_it_is_deleted_before_the_next_scan() {
     run_test(async |check| {
         let omitted_tables = list_omitted_tables_after_upgrade(check, 0).await?;
-        ensure!(omitted_tables.is_empty(), "known issue 160: omitted_tables={omitted_tables:?}");
+        ensure!(omitted_tables.is_empty(), "omitted_tables={omitted_tables:?}");
         Ok(())
     });
 }
@@ -192,14 +221,17 @@ fn test_restore_omits_more_tables_than_its_state_can_name() {
         let simulation = &check.simulation;
         let names: Vec<_> = (0..TABLE_COUNT).map(|index| format!("{index:x<250}")).collect();
         check.start_outage();
+        let mut table_ids = Vec::new();
         for names in names.chunks(100) {
-            try_join_all(names.iter().map(|name| simulation.create_table(name))).await?;
+            let new_ids = try_join_all(names.iter().map(|name| simulation.create_table(name))).await?;
+            table_ids.extend(new_ids.iter().map(|id| id.0));
         }
         let time = check.pass_second().await;
         for names in names.chunks(100) {
             try_join_all(names.iter().map(|name| check.delete_table(name))).await?;
         }
-        // That release may have loaded these tables, which it did without change records.
+        // That release has loaded these tables, which it did without change records.
+        check.store_state(BACKUP_TABLE_NAME, "unlogged-tables", &format!("{table_ids:?}")).await?;
         check.store_state_of_earlier_release().await?;
         check.sleep_seconds(15).await;
         check.end_interception();

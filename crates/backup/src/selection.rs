@@ -1,0 +1,121 @@
+//! Finds the point that a restore or an export reads, and what the archive cannot vouch for in it.
+
+use crate::manifest::{MANIFEST_DIRECTORY, Manifest, Point, parse_name_numbers};
+use crate::{Archive, BackupError, Result, format_unix_time};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What the operator must know about the result of a job.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Caveats {
+    /// Limits of the archive, which has no sign of a wrong result.
+    pub warnings: Vec<String>,
+    /// Signs that the result differs from the state of the chosen second.
+    pub uncertainties: Vec<String>,
+}
+
+/// The first and the last second of each manifest that has points, by its name.
+pub(crate) type ManifestSeconds = BTreeMap<String, (u64, u64)>;
+
+/// A point with its manifest.
+pub(crate) struct Selection {
+    pub point: Point,
+    pub manifest: Manifest,
+    pub manifest_name: String,
+    /// The operator has named the second, so it matters whether that name is right.
+    pub is_time_chosen: bool,
+    pub caveats: Caveats,
+}
+
+pub(crate) async fn list_manifest_seconds(archive: &impl Archive) -> Result<ManifestSeconds> {
+    let mut manifests = ManifestSeconds::new();
+    for object in archive.list_objects(MANIFEST_DIRECTORY).await? {
+        if let [_, first, last] = parse_name_numbers(&object.name).take(3).collect::<Vec<_>>()[..] {
+            manifests.insert(object.name, (first, last));
+        }
+    }
+    Ok(manifests)
+}
+
+fn create_time_error(unix_seconds: u64, known_seconds: &BTreeSet<u64>, latest_seconds: u64) -> BackupError {
+    let time = format_unix_time(unix_seconds);
+    let nearest = known_seconds.range(..unix_seconds).next_back().zip(known_seconds.range(unix_seconds..).next());
+    BackupError::Permanent(match nearest.map(|(&earlier, &later)| [earlier, later].map(format_unix_time)) {
+        Some([earlier, later]) => {
+            format!("time={time} is in a gap of the backup; the nearest times are {earlier} and {later}")
+        }
+        None => format!(
+            "time={time} is outside the backup's {} to {}",
+            format_unix_time(known_seconds.first().copied().unwrap_or(latest_seconds)),
+            format_unix_time(latest_seconds)
+        ),
+    })
+}
+
+impl Selection {
+    /// Selects the point of `time`, or else the latest of all. Manifests are ordered by their names, because a wall
+    /// clock that was ahead has left points with future times. A confirmed history precedes an unconfirmed one.
+    pub async fn find_point(archive: &impl Archive, manifests: &ManifestSeconds, time: Option<u64>) -> Result<Self> {
+        let Some(&(_, latest_seconds)) = manifests.values().next_back() else {
+            return Err(BackupError::Permanent("the source has no restorable backup".into()));
+        };
+        let unix_seconds = time.unwrap_or(latest_seconds);
+        let mut known_seconds: BTreeSet<u64> = manifests.values().flat_map(|&(first, last)| [first, last]).collect();
+        let names = manifests.iter().rev().filter(|(_, (first, last))| (*first..=*last).contains(&unix_seconds));
+        let mut selections = Vec::new();
+        for (name, _) in names.take(if time.is_some() { usize::MAX } else { 1 }) {
+            let manifest = match Manifest::read_object(archive, name).await {
+                Err(BackupError::Permanent(_)) if !selections.is_empty() => continue,
+                result => result?,
+            };
+            known_seconds.extend(manifest.points.iter().map(|point| point.unix_seconds));
+            if let Some(&point) = manifest.points.iter().find(|point| point.unix_seconds == unix_seconds) {
+                let (manifest_name, is_time_chosen) = (name.clone(), time.is_some());
+                selections.push(Self { point, manifest, manifest_name, is_time_chosen, caveats: Caveats::default() });
+            }
+        }
+        selections.sort_by_key(Self::is_unconfirmed);
+        let mut selections = selections.into_iter();
+        let mut selection =
+            selections.next().ok_or_else(|| create_time_error(unix_seconds, &known_seconds, latest_seconds))?;
+        if selections
+            .any(|other| other.point != selection.point && other.is_unconfirmed() == selection.is_unconfirmed())
+        {
+            selection.caveats.uncertainties.push(
+                "the backup has that second twice, because a clock was set back or a copy of the cluster wrote to it; \
+                 this is the state that was archived last"
+                    .into(),
+            );
+        }
+        selection.check_header();
+        Ok(selection)
+    }
+
+    fn is_unconfirmed(&self) -> bool {
+        self.manifest.header.as_ref().is_some_and(|header| header.is_unconfirmed)
+    }
+
+    /// Reports that the second may have another name on a right clock.
+    pub fn report_wrong_time(&mut self, message: String) {
+        let Caveats { warnings, uncertainties } = &mut self.caveats;
+        if self.is_time_chosen { uncertainties } else { warnings }.push(message);
+    }
+
+    fn check_header(&mut self) {
+        let header = self.manifest.header.as_ref();
+        if let Some(lead) = header.and_then(|header| header.clock_disagreements.get(&self.point.unix_seconds)) {
+            let other_time = format_unix_time(self.point.unix_seconds.saturating_add_signed(*lead));
+            self.report_wrong_time(format!(
+                "no two machines agreed on that second; by another clock, this is the state of {other_time}"
+            ));
+        }
+        if self.is_unconfirmed() {
+            self.caveats.warnings.push(
+                "this is the state of a cluster that had started from copied or rolled-back disks, and on which nobody \
+                 had repeated `coppice backup start`; the earlier history is restorable with --time"
+                    .into(),
+            );
+        }
+    }
+}
