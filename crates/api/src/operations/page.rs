@@ -152,11 +152,15 @@ fn measure_page(page: &Page) -> usize {
     page.items.iter().map(Item::get_size_bytes).sum()
 }
 
-/// Ends `page` before the item on which `filter` would exceed one [`EvaluationBudget`], and returns the cost of the rest.
-fn limit_filter_cost(page: &mut Page, filter: &Condition) -> ApiResult<usize> {
+/// Ends `page` before the item on which the filter and the projection would exceed one [`EvaluationBudget`], and returns
+/// the cost of the rest. Each item also costs the size of both, because an evaluation can pass all their names and values.
+fn limit_evaluation_cost(page: &mut Page, expressions: &Expressions) -> ApiResult<usize> {
+    let (filter, projection) = (expressions.filter.as_ref(), expressions.projection.as_ref());
+    let expression_bytes =
+        filter.map_or(0, Condition::get_size_bytes) + projection.map_or(0, Projection::get_size_bytes);
     let mut budget = EvaluationBudget::default();
     for (index, item) in page.items.iter().enumerate() {
-        match budget.spend_bytes(filter.estimate_cost(Some(item))) {
+        match budget.spend_bytes(expression_bytes + filter.map_or(0, |filter| filter.estimate_cost(Some(item)))) {
             Ok(()) => {}
             Err(error) if index == 0 => return Err(error.into()),
             Err(_) => {
@@ -250,7 +254,7 @@ impl<B: Backend> Call<'_, B> {
             Ok(if is_cut { ReadSample::Large { size_bytes: max_size_bytes } } else { ReadSample::Complete(page) })
         };
         let mut page = server.run_multi_item_read(max_size_bytes, read_sample, || read_up_to(MAX_PAGE_BYTES)).await?;
-        let cost_bytes = expressions.filter.as_ref().map_or(Ok(0), |filter| limit_filter_cost(&mut page, filter))?;
+        let cost_bytes = limit_evaluation_cost(&mut page, expressions)?;
         let size_bytes = measure_page(&page);
         server
             .wait_for_large_step(size_bytes.max(if cost_bytes > CHEAP_EVALUATION_BYTES { cost_bytes } else { 0 }))

@@ -129,3 +129,25 @@ fn test_filter_ends_its_page_at_the_limit_of_evaluation() {
         fixture.call_table("Scan", build_scan(400)).await.assert_error("ValidationException", "evaluation_bytes=");
     });
 }
+
+#[test]
+fn test_large_expressions_end_a_page_of_small_items_at_the_limit_of_evaluation() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        for sort_key in 0..100 {
+            fixture.put_item(build_key("a", sort_key), json!({ "t": { "S": "x" } })).await;
+        }
+        let filter_text = ["NOT contains(t, :v)"; 5].join(" AND ");
+        let large_filter = json!({
+            "FilterExpression": filter_text,
+            "ExpressionAttributeValues": { ":v": { "S": "y".repeat(390_000) } },
+        });
+        let names: serde_json::Map<_, _> =
+            (0..30).map(|index| (format!("#n{index}"), json!(format!("{index}{}", "y".repeat(65_000))))).collect();
+        let paths = names.keys().fold("sk".to_owned(), |paths, name| format!("{paths},{name}"));
+        let large_projection = json!({ "ProjectionExpression": paths, "ExpressionAttributeNames": names });
+        for input in [large_filter, large_projection] {
+            assert_eq!(read_pages(&fixture, "Scan", input).await, [Vec::from_iter(0..68), Vec::from_iter(68..100)]);
+        }
+    });
+}

@@ -27,6 +27,11 @@ impl Projection {
         project_elements(root, &mut collect_targets(&self.0), &mut output);
         Item::from_unsized_buffer(output)
     }
+
+    /// Returns the size of the encoded paths.
+    pub fn get_size_bytes(&self) -> usize {
+        self.0.len()
+    }
 }
 
 /// Appends the selected entries of a map or elements of a list.
@@ -38,8 +43,7 @@ fn project_elements(parent: Node<'_>, targets: &mut [Target<'_>], output: &mut V
         let start = output.len();
         let child = match (parent.tag, segment.tag) {
             (tag::MAP, tag::NAME) => {
-                write_chunk(segment.payload, output);
-                seek_entry(&mut entries, segment.payload).1
+                seek_entry(&mut entries, segment.payload).1.inspect(|_| write_chunk(segment.payload, output))
             }
             (tag::LIST, tag::INDEX) => {
                 let skipped_count = get_index(segment).saturating_sub(next_index);
