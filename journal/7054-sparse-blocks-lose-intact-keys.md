@@ -7,10 +7,13 @@
 **Fix.** Each new table file has a 64-bit checksum of its keys. The scrubber parses the damaged block anyway, if necessary with each single bit flipped, and if the keys add up to
 the checksum, only they are lost. Their values still come from another replica.
 
-**Left.** If more than one bit of the keys is destroyed, if a file has two damaged blocks, or if an earlier release wrote it, the range is lost as before. The file's filter cannot help: it can
-say that a known key was not in the block, but not that the block had no other key, and a key that all three replicas lost would vanish without a trace. That needs a second copy of every key.
+That could not help with destroyed keys, two damaged blocks or a file of version 4. So each table also has a metadata file that lists the keys of each block. The scrubber writes it for older tables.
 
-**Cost.** One more hash for each key that a checkpoint or a compaction writes.
+**Why it is safe.** A list is read from a block that passed its checksum, and its own checksum is seeded with a random number of that table. A list that fails it is ignored, and the range is lost as before.
 
-**Tests.** `test_sparse_block_with_damaged_values_or_one_flipped_bit_loses_only_its_keys` in `crates/rocksdb/tests/damage`; `test_sparse_block_with_destroyed_keys_loses_no_other_key` is expected to fail.
+**Left.** The range is lost if the list is damaged too, if the block was damaged before its list was written, or beyond 4,096 lost keys in one file, since each is a range in the log and in every checkpoint until the repair.
+
+**Cost.** Each new table is read once more, from the device with `--direct-io`, and each key is stored twice. Keys are prefix-compressed, so that is their unshared bytes plus two.
+
+**Tests.** `test_sparse_block_with_destroyed_keys_loses_no_other_key` and `test_destroyed_sparse_blocks_lose_only_their_keys_also_in_a_table_of_an_earlier_release` in `crates/rocksdb/tests/damage`.
 The process test of flipped bits under load demanded that over 800 KB are copied for 540 KB of damaged items, which is this bug. Its minimum is now the items themselves.

@@ -1,9 +1,10 @@
 //! Compiles the code that uses RocksDB's C++ interface against the headers of the linked version.
 
-const SOURCE_PATHS: [&str; 5] = [
+const SOURCE_PATHS: [&str; 6] = [
     "src/compaction/adapter.cc",
     "src/cursor.cc",
     "src/damage/adapter.cc",
+    "src/damage/manifest.cc",
     "src/lookup/filter.cc",
     "src/tables/adapter.cc",
 ];

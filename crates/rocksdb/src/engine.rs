@@ -23,7 +23,10 @@ use smallvec::SmallVec;
 
 use crate::compaction::{Compactor, ShrinkageSample};
 use crate::cursor::Snapshot;
-use crate::damage::{DamageReports, Scrubber, is_damage, listen_for_corruption, read_metadata_checksum};
+use crate::damage::{
+    DamageReports, ManifestSource, MetadataQueue, Scrubber, is_damage, listen_for_corruption, read_metadata_checksum,
+    remove_obsolete_manifest_copies,
+};
 use crate::file_system::{DirectoryLock, ignore_not_found};
 use crate::lookup::{Lookup, hash_key};
 use crate::metadata_copy::MetadataCopy;
@@ -68,6 +71,7 @@ pub(crate) struct RocksEngine {
     _scrubber: Scrubber,
     damage_reports: Arc<DamageReports>,
     metadata_copy: MetadataCopy,
+    metadata_queue: Arc<MetadataQueue>,
     database: Arc<DB>,
     options: Options,
     get_options: ReadOptions,
@@ -85,6 +89,7 @@ impl RocksEngine {
     pub fn open(
         directory: PathBuf,
         metadata_copy: MetadataCopy,
+        manifest_source: ManifestSource,
         config: StorageConfig,
         table_io: TableIo,
         budget: Arc<DiskBudget>,
@@ -99,7 +104,7 @@ impl RocksEngine {
         let file_bytes = compute_file_bytes(config.write_buffer_bytes);
         let table_files = TableFiles::open(&directory, file_bytes, config.reserved_disk_bytes, table_io, budget)
             .map_err(describe_error)?;
-        options.set_env(&create_env(Arc::clone(&table_files)));
+        options.set_env(&create_env(Arc::clone(&table_files), manifest_source));
         let damage_reports = Arc::new(DamageReports::new(directory.clone()));
         listen_for_corruption(&mut options, Arc::clone(&damage_reports));
         let database = DB::open_cf_with_opts(&options, &directory, [(DEFAULT_COLUMN_FAMILY_NAME, options.clone())])
@@ -113,15 +118,22 @@ impl RocksEngine {
                 }
             })?;
         let database = Arc::new(database);
+        let metadata_queue = Arc::new(MetadataQueue::new(directory.clone(), Arc::clone(&table_files)));
         let compactor = Compactor::open(
             Arc::clone(&database),
             Arc::clone(&table_files),
             Arc::clone(&damage_reports),
+            Arc::clone(&metadata_queue),
             config.write_buffer_bytes,
         )
         .map_err(|error| OpenError::Io(format!("cannot start compaction: {error}")))?;
-        let scrubber = Scrubber::start(Arc::clone(&database), Arc::clone(&damage_reports), Arc::clone(&table_files))
-            .map_err(|error| OpenError::Io(format!("cannot start the scrubber: {error}")))?;
+        let scrubber = Scrubber::start(
+            Arc::clone(&database),
+            Arc::clone(&damage_reports),
+            Arc::clone(&table_files),
+            Arc::clone(&metadata_queue),
+        )
+        .map_err(|error| OpenError::Io(format!("cannot start the scrubber: {error}")))?;
         let mut get_options = ReadOptions::default();
         // The item cache keeps the value.
         get_options.fill_cache(false);
@@ -130,6 +142,7 @@ impl RocksEngine {
             _scrubber: scrubber,
             damage_reports,
             metadata_copy,
+            metadata_queue,
             database,
             options,
             get_options,
@@ -369,7 +382,9 @@ impl Engine for RocksEngine {
         self.metadata_copy.commit_update()?;
         self.damage_reports.suspend_discards(false);
         self.measure_memory();
-        self.record_checkpoint(changes, samples)
+        self.record_checkpoint(changes, samples)?;
+        while self.metadata_queue.write_next_file(true) {}
+        Ok(())
     }
 
     fn replace_metadata(&self, metadata: &[u8]) -> Result<(), StorageError> {
@@ -399,6 +414,8 @@ impl Engine for RocksEngine {
         {
             self.metadata_copy.restore_copy(&metadata)?;
         }
+        (self.metadata_queue.remove_obsolete_files().and_then(|()| remove_obsolete_manifest_copies(&self.directory)))
+            .map_err(|error| StorageError::from_io("cannot remove an obsolete copy of metadata", &error))?;
         self.compactor.enable_jobs();
         self.table_files
             .allow_deletions()

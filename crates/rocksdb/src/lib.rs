@@ -83,11 +83,12 @@ pub fn open_disk(
     }
     let usage = read_volume_usage(&lock.0, &budget).map_err(describe_error)?;
     let config = StorageConfig::from_memory_budget(memory_budget_bytes).limit_to_volume(usage.total_bytes);
-    let engine = damage::open_with_repair(&store_directory, || {
+    let engine = damage::open_with_repair(&store_directory, |manifest_source| {
         let metadata_copy = MetadataCopy::new(&log_directory);
         RocksEngine::open(
             store_directory.clone(),
             metadata_copy,
+            manifest_source,
             config.clone(),
             table_io,
             Arc::clone(&budget),

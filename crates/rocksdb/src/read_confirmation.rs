@@ -11,6 +11,7 @@ use std::{fs, io, thread};
 
 use rustix::fs::{Advice, fadvise};
 
+use crate::TableIo;
 use crate::tables::{Extent, TableReader, read_extents};
 
 /// The delays before the further reads of data that has failed its checksum.
@@ -51,16 +52,23 @@ pub(crate) fn evict_cached_pages(path: &Path) -> io::Result<()> {
     Ok(fadvise(fs::File::open(path)?, 0, None, Advice::DontNeed)?)
 }
 
-/// A file whose reads bypass the page cache.
+/// A file whose reads bypass the page cache, unless it is opened with [`Self::open_with_io`].
 pub(crate) struct DeviceFile {
     reader: Arc<TableReader>,
     pub size_bytes: u64,
+    may_use_cache: bool,
 }
 
 impl DeviceFile {
     pub fn open(path: &Path) -> io::Result<Self> {
         let reader = TableReader::open(path, true).or_else(|_| TableReader::open(path, false))?;
-        Ok(Self { reader, size_bytes: path.metadata()?.len() })
+        Ok(Self { reader, size_bytes: path.metadata()?.len(), may_use_cache: false })
+    }
+
+    /// Opens a table file that was just written with `table_io`, and leaves it in the page cache.
+    pub fn open_with_io(path: &Path, table_io: TableIo) -> io::Result<Self> {
+        let reader = TableReader::open(path, table_io == TableIo::Direct)?;
+        Ok(Self { reader, size_bytes: path.metadata()?.len(), may_use_cache: true })
     }
 
     /// Fails with `InvalidData` if the file ends before `offsets` does.
@@ -69,7 +77,9 @@ impl DeviceFile {
             let message = format!("offsets={offsets:?} exceed file size_bytes={}", self.size_bytes);
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
-        self.reader.evict_cached_pages();
+        if !self.may_use_cache {
+            self.reader.evict_cached_pages();
+        }
         Ok(read_extents(&[Extent { reader: &self.reader, offsets }], |parts| parts[0].to_vec())?.0)
     }
 }

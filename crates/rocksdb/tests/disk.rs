@@ -226,6 +226,7 @@ fn test_store_behind_the_metadata_copy_is_damaged_also_during_a_checkpoint() {
     let old_manifest = fs::read(&manifest_path).unwrap();
     complete_checkpoint(&mut opened);
     drop(opened);
+    fs::write(manifest_path.with_extension("copy"), &old_manifest).unwrap();
     fs::write(manifest_path, old_manifest).unwrap();
     fs::write(directories.0.path().join("log/checkpoint.pending"), b"").unwrap();
     // Only damage that `open_disk` reports leaves the log, and so the node's id, in use.
@@ -234,16 +235,19 @@ fn test_store_behind_the_metadata_copy_is_damaged_also_during_a_checkpoint() {
     assert!(matches!(result, Err(OpenError::Damaged(_))));
 }
 
+/// Removes both files of the manifest that lists `table_path`.
+fn remove_manifest(table_path: &Path) -> std::io::Result<()> {
+    let path = table_path.with_file_name(fs::read_to_string(table_path.with_file_name("CURRENT"))?.trim());
+    fs::remove_file(path.with_extension("copy")).and_then(|()| fs::remove_file(path))
+}
+
 #[test]
 fn test_missing_or_truncated_file_is_damage() {
     let faults: [fn(&Path) -> std::io::Result<()>; 4] = [
         |table_path| fs::remove_file(table_path),
         |table_path| fs::write(table_path, b""),
-        |table_path| fs::remove_file(table_path.with_file_name("CURRENT")),
-        |table_path| {
-            let manifest_name = fs::read_to_string(table_path.with_file_name("CURRENT"))?;
-            fs::remove_file(table_path.with_file_name(manifest_name.trim()))
-        },
+        |table_path| remove_manifest(table_path).and_then(|()| fs::remove_file(table_path.with_file_name("CURRENT"))),
+        remove_manifest,
     ];
     for (index, inject_fault) in faults.into_iter().enumerate() {
         let directories = Directories::new();
@@ -264,9 +268,10 @@ fn test_other_users_cannot_read_the_data() {
 }
 
 #[test]
-fn test_store_without_its_current_file_is_damaged_and_keeps_its_tables() {
+fn test_store_without_its_manifest_and_its_current_file_is_damaged_and_keeps_its_tables() {
     let directories = Directories::new();
     let table_path = directories.write_table_file();
+    remove_manifest(&table_path).unwrap();
     fs::remove_file(directories.0.path().join("store/CURRENT")).unwrap();
     assert!(matches!(directories.open_storage(), Err(OpenError::Damaged(_))));
     assert!(table_path.exists(), "table_path={table_path:?}");

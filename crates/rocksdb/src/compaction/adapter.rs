@@ -86,7 +86,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let files = TableFiles::open(directory.path(), 1 << 20, 0, TableIo::Buffered, Arc::default()).unwrap();
         let mut options = create_options(1 << 20, TableIo::Buffered);
-        options.set_env(&create_env(files));
+        options.set_env(&create_env(files, crate::damage::ManifestSource::Original));
         listen_for_corruption(&mut options, Arc::new(DamageReports::new(directory.path().into())));
         let database = DB::open(&options, directory.path()).unwrap();
         database.put("key", "value").unwrap();

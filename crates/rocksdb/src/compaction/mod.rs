@@ -32,7 +32,7 @@ use rocksdb::{DB, LiveFile, WriteOptions};
 pub(crate) use shrinkage::ShrinkageSample;
 use shrinkage::{assign_samples, sample_shrinkage};
 
-use crate::damage::{DamageReports, is_count_mismatch};
+use crate::damage::{DamageReports, MetadataQueue, is_count_mismatch};
 use crate::engine::METADATA_KEY;
 use crate::lookup::TableSet;
 use crate::options::compute_file_bytes;
@@ -74,6 +74,7 @@ struct Scheduler {
     database: Arc<DB>,
     table_files: Arc<TableFiles>,
     damage_reports: Arc<DamageReports>,
+    metadata_queue: Arc<MetadataQueue>,
     checkpoint_bytes: u64,
     state: Mutex<State>,
     /// `None` until the threads have started, so that it does not delay the start of the node.
@@ -105,6 +106,7 @@ impl Compactor {
         database: Arc<DB>,
         table_files: Arc<TableFiles>,
         damage_reports: Arc<DamageReports>,
+        metadata_queue: Arc<MetadataQueue>,
         checkpoint_bytes: u64,
     ) -> Result<Self, String> {
         let layout = build_layout(database.live_files()?, &mut Vec::new());
@@ -124,6 +126,7 @@ impl Compactor {
             database,
             table_files,
             damage_reports,
+            metadata_queue,
             checkpoint_bytes,
             state,
             table_set,
@@ -222,6 +225,7 @@ impl Scheduler {
         loop {
             let layout = self.get_layout();
             let result = run_job(self);
+            while !self.state.lock().is_stopped && self.metadata_queue.write_next_file(false) {}
             let mut state = self.state.lock();
             let is_idle =
                 |state: &mut State| !state.is_stopped && (result.is_err() || Arc::ptr_eq(&state.layout, &layout));
@@ -321,6 +325,7 @@ impl Scheduler {
     fn refresh_layout(&self) -> Result<Arc<Layout>, String> {
         let _guard = self.refresh_lock.lock();
         let files = self.database.live_files()?;
+        self.metadata_queue.set_live_files(&files);
         if self.state.lock().is_enabled {
             let previous_set = self.table_set.lock().clone().unwrap_or_default();
             let table_set = previous_set.replace_files(self.database.path(), &files, self.table_files.table_io);

@@ -26,12 +26,17 @@ pub(super) struct DataBlock {
 }
 
 /// Appends `value` as a variable-length integer that is as long as that of `max_value`.
-pub(super) fn append_varint(output: &mut Vec<u8>, value: usize, max_value: usize) {
+fn append_varint(output: &mut Vec<u8>, value: usize, max_value: usize) {
     let byte_count = max_value.max(1).ilog2() / 7 + 1;
     for index in 0..byte_count {
         let continuation_bit = if index + 1 < byte_count { 0x80 } else { 0 };
         output.push((value >> (7 * index)) as u8 & 0x7f | continuation_bit);
     }
+}
+
+/// Appends `value` as the shortest variable-length integer.
+pub(super) fn append_number(output: &mut Vec<u8>, value: usize) {
+    append_varint(output, value, value);
 }
 
 /// Returns the keys of the only damaged block of `inspection`, if the damage has changed at most one bit outside of its

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use super::block::append_varint;
+use super::block::append_number;
 use super::table::{DeviceTable, describe_damage};
 use crate::lookup::block::{BlockHandle, KEY_SUFFIX_BYTES, take_entry};
 use crate::options::{DATA_RESTART_INTERVAL, INDEX_RESTART_INTERVAL};
@@ -52,7 +52,7 @@ fn read_block_keys(table: &DeviceTable, offset: u64) -> io::Result<BlockKeys> {
     }
 }
 
-fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
+pub(super) fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
     left.iter().zip(right).take_while(|(left, right)| left == right).count()
 }
 
@@ -86,7 +86,6 @@ pub(super) fn build_index(table: &DeviceTable) -> io::Result<Vec<u8>> {
             previous_key.clear();
         }
         let shared_bytes = count_shared_bytes(&previous_key, &key);
-        let append_number = |output: &mut Vec<u8>, value| append_varint(output, value, value);
         append_number(&mut output, shared_bytes);
         append_number(&mut output, key.len() - shared_bytes);
         output.extend(&key[shared_bytes..]);

@@ -10,6 +10,8 @@ mod block;
 mod index;
 mod manifest;
 mod marker;
+mod metadata_file;
+mod metadata_queue;
 mod scrubber;
 mod startup;
 mod table;
@@ -22,9 +24,11 @@ use std::{fs, io, mem};
 
 pub(crate) use adapter::listen_for_corruption;
 use coppicedb_storage::{DamageId, DamagedRange, StorageError};
+pub(crate) use manifest::{ManifestSource, remove_obsolete_manifest_copies};
 pub(crate) use marker::find_repeated_damage;
+pub(crate) use metadata_queue::MetadataQueue;
 use parking_lot::{Condvar, Mutex};
-use rocksdb::DB;
+use rocksdb::{DB, LiveFile};
 pub(crate) use scrubber::Scrubber;
 pub(crate) use startup::open_with_repair;
 
@@ -62,13 +66,17 @@ pub(crate) fn parse_table_name(message: &str) -> Option<&str> {
     Some(&message[message[..end].rfind('/')? + 1..end + TABLE_SUFFIX.len()])
 }
 
+fn get_table_name(file: &LiveFile) -> &str {
+    file.name.trim_start_matches('/')
+}
+
 /// Returns the hash of the checkpoint metadata that `database` holds, without a read of its block. It is 0 if that
 /// block was discarded and merged, and `None` if no file records it.
 pub(crate) fn read_metadata_checksum(database: &DB) -> Result<Option<u64>, StorageError> {
     // RocksDB lists the files by level, and those of level 0 from the newest on.
     let files = database.live_files().map_err(|error| StorageError::Io(error.into_string()))?;
     for file in files.iter().filter(|file| file.end_key.as_deref() == Some(&METADATA_KEY)) {
-        let path = database.path().join(file.name.trim_start_matches('/'));
+        let path = database.path().join(get_table_name(file));
         let table = table::DeviceTable::open(&path)
             .map_err(|error| StorageError::Io(format!("cannot read path={}: {error}", path.display())))?;
         // The end of a file without the property can be that of a range deletion.

@@ -16,8 +16,9 @@ use rocksdb::{DB, LiveFile};
 
 use super::adapter::compact_table;
 use super::block::{DataBlock, compute_entry_capacity, divide_missing_entries, overwrite_block, recover_keys};
+use super::metadata_file::{read_block_keys, verify_metadata_file};
 use super::table::{DeviceTable, Inspection};
-use super::{DamageReports, Task};
+use super::{DamageReports, MetadataQueue, Task, get_table_name};
 use crate::engine::decode_bound;
 use crate::lookup::block::BlockHandle;
 use crate::read_confirmation::{evict_cached_pages, is_invalid, is_unreadable};
@@ -39,7 +40,12 @@ pub(crate) struct Scrubber {
 }
 
 impl Scrubber {
-    pub fn start(database: Arc<DB>, reports: Arc<DamageReports>, table_files: Arc<TableFiles>) -> io::Result<Self> {
+    pub fn start(
+        database: Arc<DB>,
+        reports: Arc<DamageReports>,
+        table_files: Arc<TableFiles>,
+        metadata_queue: Arc<MetadataQueue>,
+    ) -> io::Result<Self> {
         for entry in fs::read_dir(&reports.store_directory)? {
             let path = entry?.path();
             if path.extension().is_some_and(|extension| extension == LINK_EXTENSION) {
@@ -50,6 +56,7 @@ impl Scrubber {
             database,
             reports: Arc::clone(&reports),
             table_files,
+            metadata_queue,
             step_started_at: Instant::now(),
             reported_blocks: BTreeMap::new(),
             clean_inspection_counts: BTreeMap::new(),
@@ -92,6 +99,7 @@ struct Worker {
     database: Arc<DB>,
     reports: Arc<DamageReports>,
     table_files: Arc<TableFiles>,
+    metadata_queue: Arc<MetadataQueue>,
     /// When the thread last stopped waiting.
     step_started_at: Instant,
     reported_blocks: BTreeMap<DamageId, ReportedBlock>,
@@ -100,10 +108,6 @@ struct Worker {
     last_number: u64,
     bytes_per_second: f64,
     is_stopped: bool,
-}
-
-fn get_table_name(file: &LiveFile) -> &str {
-    file.name.trim_start_matches('/')
 }
 
 impl Worker {
@@ -216,16 +220,22 @@ impl Worker {
             }
             !self.is_stopped
         })?;
+        let path = self.reports.store_directory.join(name);
         if inspection.damaged_blocks.is_empty() {
+            if is_paced && !verify_metadata_file(&path, table.footer, index.len()) {
+                self.metadata_queue.request_file(name);
+            }
             self.correct_entry_count(&table, link, &inspection)?;
             // A failure is damage of another input of that compaction, which reports it. The next pass retries.
             table.verify_metadata_blocks().or_else(|error| self.rewrite_table(name, error)).ok();
             return Ok(());
         }
         self.clean_inspection_counts.remove(name);
+        let mut keys_by_offset = read_block_keys(&path, table.footer, &inspection.damaged_blocks);
         for block in &inspection.damaged_blocks {
             if !self.reported_blocks.values().any(|other| other.handle == block.handle && other.table_name == name) {
-                self.report_block(file, block, recover_keys(&table, &inspection));
+                let keys = keys_by_offset.remove(&block.handle.offset).or_else(|| recover_keys(&table, &inspection));
+                self.report_block(file, block, keys);
             }
         }
         Ok(())

@@ -11,9 +11,10 @@ use std::{fs, io, thread};
 use coppicedb_storage::{BLOCK_BYTES, OpenError, correct_bit};
 
 use super::index::build_index;
-use super::manifest::SavedManifest;
+use super::manifest::{ManifestSource, SavedManifest, has_manifest_copy, list_names, repair_current_file};
+use super::metadata_file::restore_tail;
 use super::table::{DeviceTable, describe_damage, read_block, read_footer, read_metadata_handles};
-use super::{marker, parse_table_name, write_durably};
+use super::{TABLE_SUFFIX, marker, parse_table_name, write_durably};
 use crate::lookup::block::BlockHandle;
 use crate::lookup::footer::{FOOTER_BYTES, Footer, PROPERTIES_BLOCK_NAME};
 use crate::read_confirmation::{
@@ -26,9 +27,11 @@ const COPY_FILE_NAME: &str = "table.copy";
 const MAX_ATTEMPT_COUNT: usize = 2;
 
 /// Returns the first result of `open` that is not a confirmed or repairable [`OpenError::Damaged`].
-pub(crate) fn open_with_repair<T>(directory: &Path, open: impl Fn() -> Result<T, OpenError>) -> Result<T, OpenError> {
-    let describe_error =
-        |error| OpenError::Io(format!("cannot repair store_directory={}: {error}", directory.display()));
+pub(crate) fn open_with_repair<T>(
+    directory: &Path,
+    open: impl Fn(ManifestSource) -> Result<T, OpenError>,
+) -> Result<T, OpenError> {
+    let describe_error = |error| describe_repair_error(directory, &error);
     if let Some(name) = marker::read_marked_table(directory) {
         match copy_table(directory, &name) {
             // The node stops again only if the damage is real.
@@ -39,6 +42,25 @@ pub(crate) fn open_with_repair<T>(directory: &Path, open: impl Fn() -> Result<T,
         }
         marker::remove_marker(directory).map_err(describe_error)?;
     }
+    repair_current_file(directory).map_err(describe_error)?;
+    match open_repeatedly(directory, || open(ManifestSource::Original)) {
+        Err(OpenError::Damaged(cause)) if has_manifest_copy(directory).map_err(describe_error)? => {
+            match open_repeatedly(directory, || open(ManifestSource::Copy)) {
+                Err(OpenError::Damaged(_)) => Err(OpenError::Damaged(cause)),
+                result => result.inspect(|_| tracing::error!(cause, "opened the store with the copy of its manifest")),
+            }
+        }
+        result => result,
+    }
+}
+
+fn describe_repair_error(directory: &Path, error: &io::Error) -> OpenError {
+    OpenError::Io(format!("cannot repair store_directory={}: {error}", directory.display()))
+}
+
+/// Calls `open` again after the repair of each table file that it names, and to confirm any other damage.
+fn open_repeatedly<T>(directory: &Path, open: impl Fn() -> Result<T, OpenError>) -> Result<T, OpenError> {
+    let describe_error = |error| describe_repair_error(directory, &error);
     let mut repaired_names = BTreeSet::new();
     let mut failure_count = 0;
     loop {
@@ -64,6 +86,12 @@ pub(crate) fn open_with_repair<T>(directory: &Path, open: impl Fn() -> Result<T,
             }
         } else {
             failure_count += 1;
+            if failure_count == 1 {
+                // Some errors about a table's metadata name no file. The next attempt reports what is left.
+                let names = list_names(directory, "").map_err(describe_error)?;
+                let table_names = names.iter().filter(|name| name.ends_with(TABLE_SUFFIX));
+                table_names.for_each(|name| _ = repair_metadata(&directory.join(name)));
+            }
             match UNREADABLE_DATA_DELAYS.get(failure_count - 1) {
                 Some(&delay) if is_unreadable_file => thread::sleep(delay),
                 _ if failure_count < MAX_ATTEMPT_COUNT => {}
@@ -118,9 +146,13 @@ fn copy_sectors(directory: &Path, source: &DeviceFile, copy: &fs::File) -> io::R
     copy.sync_all().map(|()| offsets.len())
 }
 
-/// Corrects one flipped bit in each of the footer, the list of metadata blocks and the properties, and rebuilds a
-/// damaged index. Fails with `InvalidData` at any other damage to those.
+/// Restores all but the data blocks from the table's metadata file. Without one, it corrects one flipped bit in each of
+/// the footer, the list of metadata blocks and the properties, rebuilds a damaged index, and fails with `InvalidData`
+/// at any other damage to those.
 fn repair_metadata(path: &Path) -> io::Result<()> {
+    if restore_tail(path)? {
+        return Ok(());
+    }
     let file = DeviceFile::open(path)?;
     let correct_part = |offset, end, is_valid: &dyn Fn(&[u8]) -> bool| {
         let mut data = file.read_bytes(offset..end)?;

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 
 use super::block::DataBlock;
@@ -17,6 +18,9 @@ use crate::read_confirmation::{DeviceFile, is_invalid, retry_read};
 
 /// The size of one read of data blocks, unless a block is larger.
 const STEP_BYTES: u64 = 256 << 10;
+
+/// A data block, and its key in the index.
+type IndexEntry = (BlockHandle, Vec<u8>);
 
 /// The part of the properties block that describes the data blocks.
 pub(super) struct Properties {
@@ -93,10 +97,19 @@ pub(super) fn read_metadata_handles(file: &DeviceFile, footer: Footer) -> io::Re
         .ok_or_else(|| describe_damage("list of metadata blocks", footer.list_handle.offset))
 }
 
+/// Divides `index` into the parts that one read covers, each with its offsets.
+pub(super) fn list_steps(index: &[IndexEntry]) -> impl Iterator<Item = (&[IndexEntry], Range<u64>)> {
+    let steps = index.chunk_by(|(left, _), (right, _)| left.offset / STEP_BYTES == right.offset / STEP_BYTES);
+    steps.map(|step| (step, step[0].0.offset..step[step.len() - 1].0.get_end_offset()))
+}
+
 impl DeviceTable {
     /// Reads the footer, the list of metadata blocks and the properties.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let file = DeviceFile::open(path)?;
+        Self::from_file(DeviceFile::open(path)?)
+    }
+
+    pub fn from_file(file: DeviceFile) -> io::Result<Self> {
         let footer = read_footer(&file)?;
         let metadata_handles = read_metadata_handles(&file, footer)?;
         let handle = metadata_handles[PROPERTIES_BLOCK_NAME];
@@ -113,8 +126,18 @@ impl DeviceTable {
         self.metadata_handles.values().try_for_each(|&handle| self.read_block(handle).map(drop))
     }
 
+    /// Returns everything after the data blocks, if all of it passes its checksums.
+    pub fn read_tail(&self) -> io::Result<Vec<u8>> {
+        let offset = self.properties.data_bytes;
+        let tail = self.file.read_bytes(offset..self.file.size_bytes)?;
+        let mut handles = self.metadata_handles.values().chain([&self.footer.list_handle]);
+        let is_valid = Footer::decode_footer(&tail, self.file.size_bytes).is_some()
+            && handles.all(|handle| handle.verify_block(&tail, offset, self.footer.checksum_context).is_some());
+        if is_valid { Ok(tail) } else { Err(describe_damage("tail", offset)) }
+    }
+
     /// Returns each data block with its key in the index.
-    pub fn read_index(&self) -> io::Result<Vec<(BlockHandle, Vec<u8>)>> {
+    pub fn read_index(&self) -> io::Result<Vec<IndexEntry>> {
         let index = self.read_block(self.index_handle)?;
         let decode_entries = || {
             let mut entries = Vec::new();
@@ -134,13 +157,12 @@ impl DeviceTable {
     /// fails with `Interrupted` if that returns false.
     pub fn inspect_blocks(
         &self,
-        index: &[(BlockHandle, Vec<u8>)],
+        index: &[IndexEntry],
         mut pace_read: impl FnMut(u64) -> bool,
     ) -> io::Result<Inspection> {
         let mut inspection = Inspection::default();
         let mut last_key = Vec::new();
-        for step in index.chunk_by(|(left, _), (right, _)| left.offset / STEP_BYTES == right.offset / STEP_BYTES) {
-            let offsets = step[0].0.offset..step[step.len() - 1].0.get_end_offset();
+        for (step, offsets) in list_steps(index) {
             // After a failure, each block is read by itself.
             let data = self.file.read_bytes(offsets.clone()).unwrap_or_default();
             for (handle, index_key) in step {

@@ -1,5 +1,5 @@
 // Forwards the creation, writing, reading and deletion of table files to `adapter.rs`. RocksDB's C interface cannot
-// replace the file system. Every other file uses RocksDB's own implementation.
+// replace the file system. Every other file is passed to `damage/manifest.cc`.
 
 #include <rocksdb/env.h>
 #include <rocksdb/file_system.h>
@@ -30,6 +30,9 @@ struct Callbacks {
     void (*start_readahead)(const void* reader, uint64_t offset, size_t size_bytes);
     void (*release_reader)(const void* reader);
 };
+
+// Defined in `damage/manifest.cc`.
+std::shared_ptr<FileSystem> create_manifest_file_system(bool should_read_copy);
 
 namespace {
 
@@ -107,8 +110,8 @@ class TableReader final : public FSRandomAccessFile {
 
 class TableFileSystem final : public FileSystemWrapper {
   public:
-    TableFileSystem(Callbacks callbacks, const void* files)
-        : FileSystemWrapper(FileSystem::Default()), callbacks_(callbacks), files_(files) {}
+    TableFileSystem(const std::shared_ptr<FileSystem>& base, Callbacks callbacks, const void* files)
+        : FileSystemWrapper(base), callbacks_(callbacks), files_(files) {}
     ~TableFileSystem() override { callbacks_.release_files(files_); }
 
     const char* Name() const override { return "TableFileSystem"; }
@@ -141,6 +144,8 @@ class TableFileSystem final : public FileSystemWrapper {
 
 }  // namespace
 
-extern "C" rocksdb_env_t* coppicedb_create_env(const Callbacks* callbacks, const void* files) {
-    return new rocksdb_env_t{NewCompositeEnv(std::make_shared<TableFileSystem>(*callbacks, files)).release(), false};
+extern "C" rocksdb_env_t* coppicedb_create_env(const Callbacks* callbacks, const void* files, bool should_read_copy) {
+    const auto base = create_manifest_file_system(should_read_copy);
+    const auto file_system = std::make_shared<TableFileSystem>(base, *callbacks, files);
+    return new rocksdb_env_t{NewCompositeEnv(file_system).release(), false};
 }

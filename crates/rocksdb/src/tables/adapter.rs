@@ -15,6 +15,7 @@ use rocksdb::Env;
 use super::reader::TableReader;
 use super::writer::TableWriter;
 use super::{FileKind, TableFiles};
+use crate::damage::ManifestSource;
 
 #[repr(C)]
 struct Callbacks {
@@ -32,11 +33,11 @@ struct Callbacks {
 }
 
 unsafe extern "C" {
-    fn coppicedb_create_env(callbacks: &Callbacks, files: *const c_void) -> *mut rocksdb_env_t;
+    fn coppicedb_create_env(callbacks: &Callbacks, files: *const c_void, should_read_copy: bool) -> *mut rocksdb_env_t;
 }
 
 /// Returns an environment that reads table files itself, and writes and deletes them through `files`.
-pub(crate) fn create_env(files: Arc<TableFiles>) -> Env {
+pub(crate) fn create_env(files: Arc<TableFiles>, manifest_source: ManifestSource) -> Env {
     let callbacks = Callbacks {
         is_table,
         create_file,
@@ -50,8 +51,9 @@ pub(crate) fn create_env(files: Arc<TableFiles>) -> Env {
         start_readahead,
         release_reader,
     };
+    let should_read_copy = manifest_source == ManifestSource::Copy;
     // SAFETY: the adapter copies `callbacks` and returns a new environment, which nothing else frees.
-    unsafe { Env::from_raw(coppicedb_create_env(&callbacks, Box::into_raw(Box::new(files)).cast())) }
+    unsafe { Env::from_raw(coppicedb_create_env(&callbacks, Box::into_raw(Box::new(files)).cast(), should_read_copy)) }
 }
 
 fn convert_result(result: io::Result<()>) -> c_int {

@@ -139,8 +139,8 @@ fn test_unreadable_sector_costs_the_keys_of_its_blocks() {
 
 #[test]
 fn test_failed_sync_of_the_manifest_leaves_a_store_that_opens() {
-    // A checkpoint syncs the manifest to reserve a file number, and to add the file.
-    for failing_index in 0..2 {
+    // A checkpoint syncs the manifest and its copy to reserve a file number, and to add the file.
+    for failing_index in 0..4 {
         let fixture = Fixture::new();
         let is_armed = Arc::new(AtomicBool::new(false));
         let flag = Arc::clone(&is_armed);

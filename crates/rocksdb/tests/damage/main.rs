@@ -3,6 +3,7 @@
 mod checkpoint_crash;
 mod interception;
 mod io_errors;
+mod metadata_copies;
 mod table_repair;
 
 use std::collections::BTreeMap;
@@ -39,6 +40,10 @@ fn flip_bit(path: &Path, offset: u64) {
     let mut byte = [0];
     file.read_exact_at(&mut byte, offset).unwrap();
     file.write_all_at(&[byte[0] ^ 1 << (offset % 8)], offset).unwrap();
+}
+
+fn truncate_file(path: &Path, size_bytes: u64) {
+    fs::File::options().write(true).open(path).unwrap().set_len(size_bytes).unwrap();
 }
 
 fn wait_until(opened: &mut Opened, mut condition: impl FnMut(&mut Opened) -> bool) {
@@ -113,6 +118,11 @@ impl Fixture {
         paths
     }
 
+    /// Leaves the tables as an earlier release has written them, until the scrubber's next pass.
+    fn remove_metadata_files(&self) {
+        self.list_files(".metadata").into_iter().for_each(|path| fs::remove_file(path).unwrap());
+    }
+
     fn get_newest_table(&self) -> PathBuf {
         self.list_files(".sst").pop().unwrap()
     }
@@ -169,7 +179,7 @@ impl Fixture {
 }
 
 #[test]
-fn test_flipped_bit_costs_the_keys_of_its_block_or_fails_the_open_and_never_changes_a_result() {
+fn test_flipped_bit_costs_the_keys_of_its_block_and_never_changes_a_result() {
     let size_bytes = Fixture::new().get_newest_table().metadata().unwrap().len();
     // The last 2,500 bytes hold the metadata, the filter, the index, the range deletions, the properties and the
     // footer.
@@ -177,10 +187,7 @@ fn test_flipped_bit_costs_the_keys_of_its_block_or_fails_the_open_and_never_chan
     for offset in (0..tail_offset - 1_000).step_by(7_919).chain((tail_offset..size_bytes).step_by(23)) {
         let fixture = Fixture::new();
         flip_bit(&fixture.get_newest_table(), offset);
-        let mut opened = match fixture.open_storage() {
-            Err(OpenError::Damaged(_)) if offset >= tail_offset => continue,
-            result => result.unwrap_or_else(|error| panic!("offset={offset}: {error:?}")),
-        };
+        let mut opened = fixture.open_storage().unwrap_or_else(|error| panic!("offset={offset}: {error:?}"));
         assert_eq!(opened.recovery.checkpoint_state, Some(STATE));
         let key_count = fixture.repair_until_readable(&mut opened);
         assert!(key_count < 40 && (key_count > 0 || offset >= tail_offset), "offset={offset}, key_count={key_count}");
@@ -276,7 +283,7 @@ fn test_truncated_manifest_is_damage_and_keeps_every_table() {
     for (length, has_copy) in (0..size_bytes).step_by(9).flat_map(|length| [(length, true), (length, false)]) {
         let fixture = Fixture::new();
         let table_paths = fixture.list_files(".sst");
-        fs::File::options().write(true).open(&fixture.list_files("MANIFEST")[0]).unwrap().set_len(length).unwrap();
+        fixture.list_files("MANIFEST").iter().for_each(|path| truncate_file(path, length));
         if !has_copy {
             fs::remove_file(fixture.directory.path().join("log/checkpoint")).unwrap();
         }

@@ -19,26 +19,26 @@ fn take_varint(input: &mut &[u8]) -> u64 {
 }
 
 /// Returns the offsets of a metadata block, from the list at the end of the file.
-fn find_metadata_block(path: &Path, name: &str) -> Range<u64> {
+pub fn find_metadata_block(path: &Path, name: &str) -> Range<u64> {
     let contents = fs::read(path).unwrap();
     let mut handle = &contents[find_bytes(&contents, name.as_bytes()) as usize + name.len()..];
     let offset = take_varint(&mut handle);
     offset..offset + take_varint(&mut handle)
 }
 
-fn erase_bytes(path: &Path, offsets: Range<u64>) {
+pub fn erase_bytes(path: &Path, offsets: Range<u64>) {
     let file = fs::File::options().write(true).open(path).unwrap();
     file.write_all_at(&vec![0xab; (offsets.end - offsets.start) as usize], offsets.start).unwrap();
 }
 
-fn assert_opens_whole(fixture: &Fixture) {
+pub fn assert_opens_whole(fixture: &Fixture) {
     let mut opened = fixture.open_storage().unwrap();
     assert!(fixture.verify_contents(&mut opened.storage));
     assert_eq!(opened.storage.take_damaged_ranges(), []);
 }
 
 /// Writes checkpoints until a compaction has merged the file `table_path`.
-fn merge_table(fixture: &mut Fixture, opened: &mut Opened, table_path: &Path) {
+pub fn merge_table(fixture: &mut Fixture, opened: &mut Opened, table_path: &Path) {
     for number in 0..15 {
         fixture.put_value(opened, SPACES[0], number, vec![9]);
         complete_checkpoint(opened);
@@ -51,6 +51,7 @@ fn merge_table(fixture: &mut Fixture, opened: &mut Opened, table_path: &Path) {
 fn test_destroyed_indexes_of_checkpoints_and_compactions_are_rebuilt() {
     let mut fixture = Fixture::new();
     for _ in 0..2 {
+        fixture.remove_metadata_files();
         let paths = fixture.list_files(".sst");
         let expected: Vec<_> = paths.iter().map(|path| fs::read(path).unwrap()).collect();
         paths.iter().for_each(|path| erase_bytes(path, find_metadata_block(path, "rocksdb.index")));
@@ -67,20 +68,20 @@ fn test_flipped_bit_in_the_properties_the_block_list_or_the_footer_is_corrected(
     for distance_bytes in [1, 30, 45, 55, 70, 100, 300, 700] {
         let fixture = Fixture::new();
         let path = fixture.get_newest_table();
+        fixture.remove_metadata_files();
         flip_bit(&path, path.metadata().unwrap().len() - distance_bytes);
         assert_opens_whole(&fixture);
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue 24")]
 fn test_destroyed_footer_costs_less_than_the_store() {
     let fixture = Fixture::new();
     let path = fixture.get_newest_table();
     let size_bytes = path.metadata().unwrap().len();
     erase_bytes(&path, size_bytes - 53..size_bytes);
     let is_damaged = matches!(fixture.open_storage(), Err(coppicedb_storage::OpenError::Damaged(_)));
-    assert!(!is_damaged, "known issue 24: a file whose footer is destroyed makes the node replace its store");
+    assert!(!is_damaged, "a file whose footer is destroyed makes the node replace its store");
 }
 
 /// Writes a checkpoint of two distant keys, lets `damage_table` change it at the first value, and returns the report.
@@ -105,13 +106,19 @@ fn damage_sparse_block(fixture: &mut Fixture, damage_table: impl FnOnce(&Path, u
 #[test]
 fn test_sparse_block_with_damaged_values_or_one_flipped_bit_loses_only_its_keys() {
     let expected = vec![(SPACES[0], create_key(30)), (SPACES[2], create_key(140))];
-    let range =
-        damage_sparse_block(&mut Fixture::new(), |path, offset| erase_bytes(path, offset + 100..offset + 5_000));
+    let remove_metadata_file = |path: &Path| fs::remove_file(path.with_extension("metadata")).unwrap();
+    let range = damage_sparse_block(&mut Fixture::new(), |path, offset| {
+        remove_metadata_file(path);
+        erase_bytes(path, offset + 100..offset + 5_000);
+    });
     assert_eq!(range.keys.as_ref(), Some(&expected));
     // The first entry has three lengths, a key of ten bytes and its suffix.
     for offset in (0..21).step_by(2) {
         let mut fixture = Fixture::new();
-        let range = damage_sparse_block(&mut fixture, |path, _| flip_bit(path, offset));
+        let range = damage_sparse_block(&mut fixture, |path, _| {
+            remove_metadata_file(path);
+            flip_bit(path, offset);
+        });
         assert_eq!(range.keys.as_ref(), Some(&expected), "offset={offset}");
         assert_eq!(fixture.repair_until_readable(&mut fixture.open_storage().unwrap()), 2);
     }
@@ -120,15 +127,17 @@ fn test_sparse_block_with_damaged_values_or_one_flipped_bit_loses_only_its_keys(
 #[test]
 fn test_sparse_block_with_destroyed_keys_loses_at_least_those() {
     let mut fixture = Fixture::new();
-    damage_sparse_block(&mut fixture, |path, offset| erase_bytes(path, 3..offset - 8));
+    damage_sparse_block(&mut fixture, |path, offset| {
+        fs::remove_file(path.with_extension("metadata")).unwrap();
+        erase_bytes(path, 3..offset - 8);
+    });
     fixture.repair_until_readable(&mut fixture.open_storage().unwrap());
 }
 
 #[test]
-#[should_panic(expected = "known issue 54")]
 fn test_sparse_block_with_destroyed_keys_loses_no_other_key() {
     let range = damage_sparse_block(&mut Fixture::new(), |path, offset| erase_bytes(path, 3..offset - 8));
-    assert!(range.list_lost_ranges(SPACES[1]).is_empty(), "known issue 54: the block's whole key range is lost");
+    assert!(range.list_lost_ranges(SPACES[1]).is_empty(), "the block's whole key range is lost");
 }
 
 #[test]
